@@ -255,7 +255,9 @@ bool ChainChecker::check_findings(const Reading& reading) {
   settle_each(
       [&](const Finding& finding) { return explain_as_pairs(verdict, finding, suspects, finding.packets); });
   settle_each([&](const Finding& finding) {
-    return finding.others.empty() || is_vague(verdict, finding) ? 0 : explain(verdict, finding, suspects);
+    // One that names no connection must not take a packet that a stray names.
+    const bool waits = finding.others.empty() || !finding.connection || is_vague(verdict, finding);
+    return waits ? 0 : explain(verdict, finding, suspects);
   });
   if (findings.empty()) violation("false_tampered", verdict, "it has no finding");
   std::erase_if(findings, [](const Finding& finding) { return finding.packets == 0; });

@@ -14,7 +14,9 @@ Result<int> LocalRun::run(Testbed& testbed, const Schedule& schedule, nlohmann::
                           const std::optional<Summary>& untapped) const {
   const auto listener = open_verdict_log(verdict_log);
   if (!listener) return listener.error();
-  const Result<Summary> summary = testbed.run(schedule, *listener);
+  std::optional<DeedLog> deeds;
+  if (!data_dir.empty()) deeds.emplace(data_dir, testbed.plan());
+  const Result<Summary> summary = testbed.run(schedule, *listener, deeds ? &*deeds : nullptr);
   if (!summary) return summary.error();
   figures.update(figures_of(*summary));
   if (untapped) figures.update(figures_against(*summary, *untapped));

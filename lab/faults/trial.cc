@@ -2,9 +2,9 @@
 
 #include "base/verdict_text.h"
 #include "io/temp_folder.h"
-#include "lab/faults/deed_log.h"
 #include "lab/faults/drill.h"
 #include "lab/live/cost_meter.h"
+#include "lab/live/deed_log.h"
 #include "lab/live/verdict_log.h"
 
 namespace cw::lab {
@@ -46,7 +46,7 @@ Result<std::vector<Deck>> deal(const TrialOptions& options) {
 class Trial {
  public:
   Trial(const TrialOptions& options, FaultCluster& cluster, const std::filesystem::path& folder)
-      : options_(options), cluster_(cluster), folder_(folder), deeds_(folder / "deeds.log") {}
+      : options_(options), cluster_(cluster), folder_(folder), deeds_(folder, cluster.plan()) {}
 
   Status start_readers();
   Result<TrialResult> run(const std::vector<Deck>& decks);
@@ -99,8 +99,7 @@ void Trial::hear_probe(const std::string& chain, const Heard& heard) {
 }
 
 void Trial::see(uint32_t vni, const Truth& truth) {
-  const auto vni_of = [](const ChainPlan& chain) { return chain.route.vni; };
-  deeds_.see(std::ranges::find(cluster_.plan().chains, vni, vni_of)->name, truth);
+  deeds_.see(vni, truth);
   cluster_.outages().see(vni, truth);
 }
 

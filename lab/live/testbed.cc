@@ -121,8 +121,9 @@ Costs Testbed::measure(MeasuredTime time, Experiment* experiment) {
   return meter.end();
 }
 
-Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& listener) {
+Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& listener, DeedLog* deeds) {
   Experiment experiment(listener);
+  if (deeds != nullptr) experiment.tell_truth(std::bind_front(&DeedLog::see, deeds));
   if (Status added = experiment.add_host(plan_, *network_); !added) return added.error();
   if (Status current = experiment.wait_current(lab_now() + kStartLimit); !current) return current.error();
   schedule.start = lab_now() + kStartIn;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/temp_folder.h"
+#include "lab/live/deed_log.h"
 #include "lab/live/experiment.h"
 #include "node/supervisor.h"
 
@@ -33,7 +34,7 @@ class Testbed {
 
   // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is
   // ignored.
-  Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {});
+  Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {}, DeedLog* deeds = nullptr);
 
  private:
   Testbed(Plan plan, std::string host) : plan_(std::move(plan)), host_(std::move(host)) {}

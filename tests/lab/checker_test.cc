@@ -509,6 +509,19 @@ TEST_F(CheckerTest, TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt) {
   EXPECT_THAT(check().misreports, IsEmpty());
 }
 
+TEST_F(CheckerTest, ANamelessFindingLeavesAStrayThePacketThatItNames) {
+  for (const uint32_t packet : {251, 255}) befall(packet, Fate::kModified, 0);
+  accuse(251, Kind::kDrop, "tagger>firewall");
+  verdict_of(251).findings[0].connection.reset();
+  verdict_of(251).findings[0].others = {{Kind::kModify, "tagger>firewall"}};
+  Verdict stray = verdict_of(251);
+  stray.flow = kStrayFlow;
+  stray.block = 0;
+  stray.findings[0].connection = connection_of(251);
+  verdicts_.insert(verdicts_.begin() + place_of(251), stray);
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
 TEST_F(CheckerTest, AFindingAtAnotherHopIsWrongThoughTheLabLostSightOfAnotherConnection) {
   befall(251, Fate::kDropped, 2);
   accuse(251, Kind::kDrop, "dpi>exit");

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "lab/check/truth.h"
+#include "lab/live/plan.h"
 
 namespace cw::lab {
 
@@ -12,13 +13,15 @@ namespace cw::lab {
 // thread.
 class DeedLog {
  public:
-  explicit DeedLog(const std::filesystem::path& file) : file_(file) {}
+  // Writes deeds.log in that folder.
+  DeedLog(const std::filesystem::path& folder, const Plan& plan);
 
   // Leaves out the packets that were delivered untouched.
-  void see(const std::string& chain, const Truth& truth);
+  void see(uint32_t vni, const Truth& truth);
   void note(Nanos time, const std::string& what);
 
  private:
+  std::map<uint32_t, std::string> chains_;  // By VNI.
   std::mutex mutex_;
   std::ofstream file_;
 };

@@ -1,4 +1,4 @@
-#include "lab/faults/deed_log.h"
+#include "lab/live/deed_log.h"
 
 #include "base/text.h"
 #include "base/verdict_text.h"
@@ -13,7 +13,12 @@ static_assert(kFates.size() == static_cast<size_t>(Fate::kUnsure) + 1);
 
 }  // namespace
 
-void DeedLog::see(const std::string& chain, const Truth& truth) {
+DeedLog::DeedLog(const std::filesystem::path& folder, const Plan& plan) : file_(folder / "deeds.log") {
+  for (const ChainPlan& chain : plan.chains) chains_[chain.route.vni] = chain.name;
+}
+
+void DeedLog::see(uint32_t vni, const Truth& truth) {
+  const std::string& chain = chains_.at(vni);
   for (const auto* packets : {&truth.packets, &truth.unseen}) {
     for (const PacketTruth& packet : *packets) {
       if (packet.fate == Fate::kDelivered) continue;
