@@ -10,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 # Checkouts in different folders share what they have compiled.
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: all demo test sanitize fuzz lint format package test-package test-kernel drill configure promtool clean
+.PHONY: all demo test test-unskipped sanitize fuzz lint format package test-package test-kernel drill configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -32,7 +32,11 @@ promtool: configure
 test: configure promtool
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
-	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
+	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600 --output-junit tests.xml
+
+# For a release. A test that this machine had to skip fails it.
+test-unskipped: test
+	tools/check-skips build/tests.xml
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
 # runs none of their code.

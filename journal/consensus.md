@@ -127,8 +127,8 @@ within reach.
 | **With the roll call** | 5 2 2 1 3 | holds in 16,190,939 |
 | | 3 3 3 3 3 | holds in 26,140,791 |
 
-With no bound on restarts (5 2 2 1 0) the search did not end in 400 s, nor with five (5 2 2 1 5) in 1,200 s on a busy machine. So
-the new rule has not been searched to the end at a size where `VOTES_ADD_UP` fails; the argument and the scripted tests cover that.
+With no bound on restarts (5 2 2 1 0) the search did not end in 400 s, nor with five (5 2 2 1 5) in 1,200 s on a busy machine. At
+the size where `VOTES_ADD_UP` fails (5 2 2 1 4) it holds, in 60,182,746 states and ten minutes, which is too long for the suite.
 
 In the simulator one seed in four now has tours: a sleeping leader wakes for a moment beside each rolled-back disk in turn. With the
 old rule 14 of the suite's 400 seeds fail, and none with the new; nor do seeds 1,000 to 8,999 (404,406 faults,

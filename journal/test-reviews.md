@@ -56,3 +56,43 @@ spell.
 
 K35's argument about `may_drop` is accepted. A drop there is never a finding, and any of those packets may be the one that the tap lost, so promise 3
 wants them all unknown. K35 stays open for its other parts.
+
+# From `7fe3c04` on
+
+A second reviewer, also a model, read every hunk that removes or alters a line under tests/ and lab/, and every change to a checker, up to `0694443`. New test files were not read,
+but for `CuttingTest` and `FragmentsTest`. Its own changes (K99, K105, K107, K108, tests/live_check, and the tests of the six bugs that it judged to be none) need another reader.
+
+## Wrong, and mended
+
+**The live checker's records of unlogged packets (`71929b2`).** The rule is right: a record stands only for packets of its own time, and never for one of a block that has all its
+packets. But it brought two false alarms, which could have failed `Trial.TrafficOutlivesEveryProcessWithTapsInTheKernel` by chance. K108 has them.
+
+## Weaker, and left
+
+**The audit's blindness after a pause (`may_be_from_blindness`)** now covers a `modify` and a `reroute` too, and lets either go wholly untold. Only the extra half looks like a packet that waited.
+The missing half can still be proven, unless the packet has copies or the hop may drop. Its block may still not be vouched for. The author was asked to narrow it.
+
+**`CuttingTest`'s tests of merged segments** do not assert that the receiver merged any, so on a kernel that does not they pass without showing anything. The others compare the tap's pieces
+with Linux's own, byte for byte, which is stricter than the rules for ids and CWR whose tests they replace.
+
+**`AFileThatIsOutOfOrderAndSteppedIsRefused`** wanted no accusation, and now wants a refusal. That says less, and nothing false.
+
+## Rightly changed, and as strict
+
+| Change | Judgement |
+|---|---|
+| `FragmentsTest`, in place of `CountsADatagramThatCameInFragments` | Stricter: a joined datagram excuses nothing, and an overflow is still counted exactly. |
+| reference.cc and duties.cc: the exit's failed send (`caaf21b`) | Its victim's block now must be doubted, and others may be only near its time. The stray of no packets is allowed at any time, but a history lasts only seconds. |
+| reference.cc: records of unlogged packets (`bf7ce00`) | Each needs its own lapse and tap, and each such lapse now needs a record. |
+| The histories kill by a checksum, not a TTL (`667688c`) | They had called a packet dead at a TTL of 64, which no tap can log. `Envelopes` has the TTL's cases. |
+| The audit: an injection that a restarted tap logged; a tampered block as a reason; a `modify` for two acts | All three are narrower. |
+| The audit: a `function_silent` stray, and the strays' numbers after a lost mark | Each needs its cause in the record. The second replaces a test that erased every such complaint. |
+| The simulator counts evictions from a fixed time | That is what its comment meant. |
+| `ATapKeepsNoVniForALostChainThatItHasLetGo` kills the witness, and no longer pauses it | Run with the pause put back, it passes too. |
+| N23's bound on a command's rows | It follows the fix, and now tries the four costliest shapes. |
+| `Lookalikes`' two tests of a full table | `Floods` has them, and asks which packets are excused, not only how many. |
+| `SteeredGatesTest` | It now checks where frames go, not a setting. |
+| The seeds of `Open_K17` and `Open_K31` | Mended ones went, and others that fail came. Such a test passes while any one of its seeds fails. |
+| A NAT's witness that overflows gives `tap_overflow`, with a bound | Stricter. |
+
+K12, K97, K98, K100 and K101 each have a second opinion, and this reviewer agrees with them. K12's removed test needed most of a group's disks rolled back, which the promises exclude.

@@ -14,7 +14,10 @@ The record at once traced two alarms that K6's change had brought in (`faults --
 packet that passed a dead tagger was refused, as the packet counted as judged but had no block. And such packets were retired while their blocks waited behind a
 stray with a later time.
 
-**Left.** Of two connections that share a tag, one gets another number at a new key. Packets over 10 s old were not tried.
+A third showed with every tap paused (K30): a block's nameless finding took the packet that a true stray named. A benchmark with `--data-dir` now keeps `deeds.log` too.
+
+**Left.** One run of K30's, at idle priority, gave a `packet_count` of 42 where 41 fitted, in a call's block just after the tagger's pause. That was not traced.
+Of two connections that share a tag, one gets another number at a new key. Packets over 10 s old were not tried.
 
 **Test.** `ConnectionIds.Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey`. For what is mended: `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`,
-`UnloggedCheckerTest.AStrayMayTellOfAPacketThatPassedUnlogged` and `Planted.AFindingAtAnotherHopIsCaughtAndCanBeTraced`. The early retiring has no test of its own.
+`CheckerTest.ANamelessFindingLeavesAStrayThePacketThatItNames`, `UnloggedCheckerTest.AStrayMayTellOfAPacketThatPassedUnlogged` and `Planted.AFindingAtAnotherHopIsCaughtAndCanBeTraced`. The early retiring has no test of its own.

@@ -1,11 +1,15 @@
-# K110: some things have never been checked, such as Raft's rule at the size where the old one fails, and the `MemErrors` path
+# K110: an inline tap's handling of a host that is out of socket memory has never been run, nor have live faults together with clock steps, retention or permissions
 
 Status: open
 
-**Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of it.
+**Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of the product.
 
-**How it showed.** The last round's closing notes list them.
+**How it showed.** The last round's closing notes list what was not checked.
 
-**Judgement.** These are gaps, not faults. This review ran none of them, and so cannot close any.
+**Closed.** Raft's restart rule now has been searched to the end at the size where `VOTES_ADD_UP` fails: `lab/models/check.sh 5 2 2 1 4` holds in 60,182,746 states, and takes
+ten minutes. Live faults have run on today's kernel programs, with `max_delay` measured ([live-check-runs.md](../live-check-runs.md)).
 
-**Test.** None.
+**Left.** The `MemErrors` path needs `net.ipv4.udp_mem` lowered, which holds for the whole machine, and others were using this one. Clock steps, full disks, retention, expelled
+servers and permissions have tests of their own, but no live run has them under overlapping faults.
+
+**Test.** None can be expected to fail: these are gaps in checking, with no known fault behind them.

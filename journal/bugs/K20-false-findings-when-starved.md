@@ -1,4 +1,4 @@
-# K20: on a machine so short of CPU that links run seconds late, a run can have one or two false findings
+# K20: on a machine so short of CPU that links run seconds late, a run could report one or two false findings
 
 Status: open
 
@@ -6,11 +6,12 @@ Status: open
 
 **How it showed.** `bench cluster --seconds 10 --rate 42000 --chains 60 --servers 8`, on three cores.
 
-**Cause.** Not traced. Some may be the checker's (K108).
+**Tried again** by a reviewer (a model), on `beb3ba9` and three cores, with the lab's links 4.3 s late at the 99th percentile. That command gave one `false_tampered`: an `inject` and a
+`drop` of one of the lab's own injected packets. The checker knew nothing of a link that holds such a packet for seconds, which is a true drop. That run kept no record of
+its holds, so this is the likely cause, not a proven one. With `--attach inline --rate 28000 --chains 45 --servers 7` there was no violation.
 
-**Fix.** Nothing was tried: the bugs of grade 1 came first.
+**Fix.** The checker now takes such a drop, at the hop where the lab held the packet (K108). The plain `modify` of the first report did not show.
 
-**Test.** None fails every time. It shows only when real cores are short, which the simulator does not model, and no test may
-check speed.
+**Test.** `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`. None can be expected to fail: no false finding of the product has been shown.
 
 **Cost.** None.

@@ -6,9 +6,15 @@ Status: open
 
 **How it showed.** `lab/overload.py pause` with `--tamper 0.001`, before the verifier's rewrite.
 
-**Cause.** Unknown.
+**Tried again** by a reviewer (a model): `lab/overload.py pause 's1-(tagger|firewall|ids|dpi|exit)' --rate 60000 --servers 1 --tamper 0.001`, in the kernel, with 120 to 164 reroutes a run.
 
-**Fix.** It has not been seen since, which does not show that it is gone.
+| Runs | Checker | Result |
+|---|---|---|
+| 1 | Before K108's mends | Three findings refused, all strays, with the tagger's ring full |
+| 3 | With the first of them | One stray refused in each of two. The one that had a record was true: a nameless finding had taken its packet. The other had no record. |
+| 4 | With all | No finding refused |
+
+An earlier run, at 100,000 packets/s, showed only K6, which was mended meanwhile. No run showed a reroute told twice, which does not prove that it is gone.
 
 **Test.** None: we know no way to make it show.
 

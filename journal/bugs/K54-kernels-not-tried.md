@@ -12,6 +12,9 @@ Status: open
 tests have run on 6.18.44. Left: the programs have changed, and `make test-kernel`, which boots 6.1, could not be run since. They use only helpers that 6.1's
 `linux/bpf.h` lists. Run it before a release.
 
+**Tried again** by a reviewer (a model), on 7.3 alone: the programs load, and `faults --attach kernel` and tests/live_check ran on them. No other kernel was at hand, and
+virtual machines were not to be used, so `make test-kernel` has still not run.
+
 **Test.** None can be expected to fail, since no kernel is known to refuse the programs. `make test-kernel` is the check.
 
 **Cost.** None.

@@ -1,13 +1,16 @@
-# K99: the script that proves kernel taps on real functions does not check verdicts that blame the tagger
+# K99: the script that proves kernel taps on real functions did not check verdicts that blame the tagger
 
-Status: open
+Status: fixed
 
-**Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of it.
+**Found by.** The project's own records, as a test in doubt. The judgement and the fix are a reviewer's (a model) that wrote none of the product.
 
-**How it showed.** Each tampering was sent again until it was found. Verdicts at the tagger are left out, and one loss there skips the count of
+**How it showed.** Each tampering was sent again until it was found. Verdicts at the tagger were left out, and one loss there skipped the count of
 rejections.
 
-**Judgement.** The repeats could hide a miss, and are gone: each deed is done once, and again only if the tagger counted a loss meanwhile. The rest
-stays. A loaded machine may stall the tagger, and the script cannot tell when it did, so a stricter check would fail by chance.
+**Fix.** Each deed is done once, and again only if the tagger counted a loss meanwhile. Verdicts at the tagger now count like any others, unless it has lost packets or
+passed them on unlogged, which a loaded machine can cause. Rejections are always counted, and may fall short only by the packets of unknown contents.
+That a tagger loses nothing without a stall is checked by `faults` (K105).
 
-**Test.** `KernelTapsInNamespaces`. No test shows the leniency itself.
+**Test.** `KernelTapsInNamespaces`. It passed four runs of four at idle priority on a busy machine.
+
+**Cost.** None.

@@ -20,7 +20,15 @@ findings() { verdicts '[.[].findings[]?]'; }
 
 # A tagger that the machine stalls loses what it held, and says so. That is no doing of the other taps.
 lost_by_tagger() { metric 7101 'chainwitness_tap_lost_total{cause="send_failed"}'; }
-not_taggers='.where != "tagger"'
+
+# The verdicts that count: all, unless the tagger has lost packets or passed them on unlogged.
+judged() {
+  if (($(lost_by_tagger) + $(metric 7101 chainwitness_tap_unlogged_total) > 0)); then
+    echo '.where != "tagger"'
+  else
+    echo true
+  fi
+}
 
 start_everything() {
   "$here/network.sh" watched "$prefix"
@@ -45,8 +53,10 @@ check_honest_chain() {
   await "a verdict on every packet" all_judged
   report_coverage
   expect "findings" "$(findings)" '[]'
-  expect "packets of unknown contents" "$(packets ".first_time >= \"$start\" and .contents == \"unknown\" and $not_taggers")" 0
-  (($(lost_by_tagger) > 0 || ($(sum policy_drops) >= 3 * rejected && $(sum policy_sends) >= rejected))) ||
+  expect "packets of unknown contents" "$(packets ".first_time >= \"$start\" and .contents == \"unknown\" and $(judged)")" 0
+  local unknown
+  unknown=$(packets ".first_time >= \"$start\" and .contents == \"unknown\"")
+  (($(sum policy_drops) + unknown >= 3 * rejected && $(sum policy_sends) + unknown >= rejected)) ||
     die "rejections are not counted"
   (($(forwarded router1) > 100 && $(forwarded router2) > 100)) || die "one router got next to nothing"
 }
@@ -60,7 +70,7 @@ check_trouble() {
   await "a verdict on every packet" all_judged
   expect "findings after $1" "$(findings)" '[]'
   expect "verdicts during $1" \
-    "$(verdicts "map(select(.first_time <= \"$to\" and .last_time >= \"$from\" and .packets > 0 and $not_taggers)
+    "$(verdicts "map(select(.first_time <= \"$to\" and .last_time >= \"$from\" and .packets > 0 and $(judged))
                      | .reason) | unique - [\"$2\"]")" '[]'
   (($(packets ".last_time >= \"$from\" and .contents == \"unknown\"") >= 600)) || die "the pings of $1 have no verdict"
 }
@@ -112,7 +122,7 @@ check_pause() {
   signal CONT "${taps[@]}"
   await "a verdict on every packet" all_judged
   expect "findings after a pause" "$(findings)" '[]'
-  expect "packets of unknown contents" "$(packets ".last_time >= \"$from\" and .contents == \"unknown\" and $not_taggers")" 0
+  expect "packets of unknown contents" "$(packets ".last_time >= \"$from\" and .contents == \"unknown\" and $(judged)")" 0
 }
 
 check_tampering() {
