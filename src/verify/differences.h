@@ -111,6 +111,7 @@ struct Missing {
   bool inherits = false;      // It is bypassed, and has an earlier copy's excuse.
   bool excused = false;       // Once it is told: no finding has said so.
   bool seen_below = false;    // It is lost, and an extra packet further down has been taken for it.
+  bool accused = false;       // A finding was made of this very one. See MissingList::count_as_told().
   bool due = false;           // See Cursor::Loss.
   bool foreign = false;       // The tagger never sent it.
   Nanos found_at = kLongAgo;  // Unless lost: when its other half was seen.

@@ -59,6 +59,7 @@ void ReplayPoint::resume_losses(size_t point) {
                    .hop = static_cast<uint8_t>(point),
                    .excused = loss.excused,
                    .seen_below = loss.seen_below,
+                   .accused = !loss.excused && !loss.due,
                    .due = loss.due});
   }
   if (cursor.forgotten_at) list.forgotten_at = on_timeline(*cursor.forgotten_at);
@@ -257,7 +258,7 @@ void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
     }
     if (cursor.losses.size() == kMostSavedLosses) {
       forgotten_at = std::max(forgotten_at, missing.sent_by);
-      forgotten.add({missing.sent_by, 1});
+      if (missing.accused) forgotten.add({missing.sent_by, 1});
       continue;
     }
     cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log),

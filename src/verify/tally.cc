@@ -71,6 +71,7 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
       const bool found = ruling.type == Ruling::Type::kFinding;
       const bool policy = ruling.type == Ruling::Type::kPolicyDrop;
       missing.excused = ruling.type == Ruling::Type::kUnknown;
+      missing.accused = found;
       if (ruling.shares_from != kForever && missing.fate == Missing::Fate::kLost)
         list.count_as_told(ruling.shares_from - kStallLimit);
       if (!policy) copies_.harm(missing);
@@ -127,7 +128,7 @@ void Tally::forget_missing(uint8_t hop, bool blocked, Nanos resolved) {
       if (list.told - list.begin() <= kMostRemembered) break;
       if (oldest.fate != Missing::Fate::kArrived && !oldest.came_late_in) {
         list.forgotten_at = std::max(list.forgotten_at, oldest.sent_by);
-        if (!oldest.excused && !blocked) list.forgotten_drops.add({oldest.sent_by, 1});
+        if (oldest.accused && !blocked) list.forgotten_drops.add({oldest.sent_by, 1});
       }
     }
     list.forget_oldest();

@@ -50,6 +50,25 @@ TEST_P(NextOwner, ThoseThatAreNotListedExcuseNoMoreThanTheirNumber) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, NextOwner, testing::Values(7000, 10'000, 13'500));
 
+// The one finding may be about any of the packets that the exit lost, but only one was told as dropped.
+TEST(Overflow, WithOneDropInItExcusesNoLaterInjectionUnderANewOwner) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    if (hop != PlayedChain::kLastLink || serial < 3000 || serial > 12'000) return false;
+    sim::Process& exit = chain.tap(PlayedChain::kExit);
+    if (serial % 300 == 0 && serial > 3000)
+      exit.program<SimTap>()->tap().add_lapse(
+          {tap::Lapse::Kind::kOverflow, tap::Side::kIn, exit.now() - 100 * kMillisecond, exit.now(), 300, 1});
+    return true;
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 3000, 16 * kSecond);
+  chain.verifier->restart();
+  chain.world.run_for(2 * kSecond);
+  chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(kFirstHeld));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1), Pair("inject dpi>exit", 1)));
+}
+
 // A firewall holds every packet, so a copy of each keepalive is in it wherever a replay begins. Returns the
 // first of so many stories in which anything is found, or 0.
 uint64_t first_accusing_seed(Nanos hold, uint64_t seeds) {
