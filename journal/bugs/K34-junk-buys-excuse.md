@@ -1,6 +1,6 @@
 # K34: junk that overflows an inline tap's socket lets a link's drops in that time read `tap_overflow`
 
-Status: not a bug
+Status: open
 
 **Found by.** The project's own documents.
 
@@ -18,6 +18,9 @@ trouble excuses "its own chains where it knows them, and a proven upper bound on
 The socket really was full, the tap does not know the chains, and a dropped message can hold 128 datagrams. No smaller bound can be proven, since the link could
 have put the chain's own packets into those very messages. So the tenant loses the word `drop`, and is still told.
 
-**Test.** `TapPumpTest.JunkThatFillsTheSocketExcusesOnlyWhatTheLostMessagesCouldHold`, in place of the test that wanted no excuse at all.
+A second reader (a model) did not agree, so it stays open. The bound is proven, but a link can buy it whenever it likes, and the same promise says that flooding a
+tap hides nothing. The reviewer's argument stands as the proof that an unprivileged inline tap can do no better.
+
+**Test.** `TapPumpTest.Open_K34_JunkThatFillsTheSocketExcusesNothing`, which also checks the bound.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# N266: in capture files, a NAT can be accused if TCP is merged on one side of it and split on the other, and resent bytes are inside it twice
+# N266: in capture files, a NAT can be accused if its two sides merge TCP differently, and resent bytes are inside it twice
 
 Status: open
 
@@ -6,10 +6,10 @@ Status: open
 
 **How it showed.** As `modify` and `drop`, in 4 of 387 runs.
 
-**Cause.** The tie takes the share that begins nearest, though it may have another acknowledgement.
+**Cause.** A tie takes the share that begins nearest, which may be the resent segment's.
 
-**Fix.** None yet.
+**Fix.** In part. A share under another acknowledgement, and one that would be a whole packet with another header, are now passed over first. That left 1 run of 173. What is left is a piece that is taken for the start of a longer, resent frame, which then leaves whole. The first guess, that the function seemed to hold too much future traffic, changed nothing.
 
-**Test.** `BeforeANat.Open_N266_BytesAreInsideTwiceUnderOtherAcknowledgements`.
+**Test.** `BeforeANat.BytesAreInsideTwiceUnderOtherAcknowledgements` and `APieceIsLikeASegmentThatWasSentAgain` failed before. `Open_N266_APieceIsLikeTheStartOfAFrameThatWasSentAgain` shows what is left.
 
-**Cost.** None.
+**Cost.** A second search for a piece whose header was edited.

@@ -74,16 +74,22 @@ std::optional<Interior::Recut> Interior::cut_stream(const Held& first, uint32_t 
                             : std::optional(Share{&packet, from, from + size, shape.size, differs});
   };
   Recut recut;
-  if (!tile(recut, By::kStream, first.shape.connection, start, left.size, share_at)) return std::nullopt;
+  // Bytes that were sent again may be inside twice, under other headers, and an offload changes none.
+  const auto unedited_share_at = [&](Held& packet, uint32_t done) {
+    const Keyed& shape = packet.shape;
+    const bool is_edited =
+        shape.ack != left.ack || shape.edits != left.edits || signals_of(shape) != signals_of(left);
+    const bool is_uncut = shape.seq == start && shape.size == left.size;  // So it differs in its header.
+    return is_edited || is_uncut ? std::nullopt : share_at(packet, done);
+  };
+  const bool is_free = settings_.segments_free && !allows(kNormalize) && start == left.seq &&
+                       tile(recut, By::kStream, first.shape.connection, start, left.size, unedited_share_at);
+  if (!is_free) recut.shares.clear();
+  if (!is_free && !tile(recut, By::kStream, first.shape.connection, start, left.size, share_at))
+    return std::nullopt;
   find_header(recut, start, left);
   if (recut.fit == Fit::kBreaks) return std::nullopt;
 
-  const auto is_edited = [&](const Share& share) {
-    const Keyed& shape = share.packet->shape;
-    return shape.ack != left.ack || shape.edits != left.edits || signals_of(shape) != signals_of(left);
-  };
-  const bool is_free = settings_.segments_free && !allows(kNormalize) && start == left.seq &&
-                       std::ranges::none_of(recut.shares, is_edited);
   recut.needs = (first.shape.ends != left.ends ? kNat : 0) | (is_free ? 0 : kNormalize);
   return recut;
 }

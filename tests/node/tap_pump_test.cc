@@ -1,6 +1,7 @@
 #include "node/tap_pump.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <thread>
@@ -227,7 +228,7 @@ TEST_F(TapPumpTest, AnOverflowIsALapseThoughNothingFollowsIt) {
   EXPECT_EQ(pump->stats().overflows * burst.size(), lost);
 }
 
-TEST_F(TapPumpTest, JunkThatFillsTheSocketExcusesOnlyWhatTheLostMessagesCouldHold) {
+TEST_F(TapPumpTest, Open_K34_JunkThatFillsTheSocketExcusesNothing) {
   start(tap::Role::kExit);
   const std::vector<Packet> junk(40, Packet(1400));
   for (int i = 0; i < 1000; ++i) send(junk);
@@ -235,6 +236,7 @@ TEST_F(TapPumpTest, JunkThatFillsTheSocketExcusesOnlyWhatTheLostMessagesCouldHol
   ASSERT_EQ(lapses[Lapse::Kind::kOverflow].size(), 1);
   EXPECT_LT(pump->stats().overflows, 1000);
   EXPECT_EQ(lapses[Lapse::Kind::kOverflow][0].packets, 128 * pump->stats().overflows);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lapses[Lapse::Kind::kOverflow][0].packets, 0), "");
 }
 
 TEST_F(TapPumpTest, ATaggerKeepsATunnelsFragmentsInOrderWithItsWholePackets) {

@@ -115,9 +115,11 @@ TEST_F(WatchedPumpTest, ItsNextTurnIsDueWhileTheRingIsHalfRead) {
     send(kEnters, kernel::numbered_frame(number));
   EXPECT_FALSE(pump->turn().drained);
   EXPECT_LE(pump->next_deadline(), io::monotonic_now());
+  const Nanos half_read = io::monotonic_now();
   while (!pump->turn().drained) {
   }
-  EXPECT_EQ(pump->next_deadline(), kForever);
+  // What is left is the look that an idle watcher takes now and then.
+  EXPECT_GT(pump->next_deadline(), half_read + 50 * kMillisecond);
 }
 
 TEST_F(WatchedPumpTest, ItsSocketTakesNothingForSuchAChain) {

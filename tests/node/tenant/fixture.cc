@@ -122,7 +122,9 @@ void Cluster::claim(ChainId chain) {
         const Nanos now = verifier().now();
         return complete_at.contains(chain) ? complete_at.at(chain)(now) : now;
       },
-      [this, chain](const Result<SavedChain>& saved) { saved_[chain] = *saved; });
+      [this, chain](const Result<SavedChain>& saved) {
+        if (saved) saved_[chain] = *saved;  // It is called again if another claim displaces this one.
+      });
   ASSERT_TRUE(world.run_until([&] { return saved_.contains(chain); }, kPatience));
   world.run_for(300 * kMillisecond);
 }

@@ -147,9 +147,19 @@ TEST_F(BeforeANat, AFirewallMayBlockOneOfAPacketsSegments) {
   EXPECT_EQ(verify(out, {{"firewall", in, passed}, {"nat", passed, out}}).exit_code, 0);
 }
 
-TEST_F(BeforeANat, Open_N266_BytesAreInsideTwiceUnderOtherAcknowledgements) {
+TEST_F(BeforeANat, BytesAreInsideTwiceUnderOtherAcknowledgements) {
   const Trace sent = tag_sends(v4(kTcp), {{0, 0, 4, 100, 5}, {0, 1, 2, 104, 55}});
-  const Verified verified = through_nat(sent, split(kMss));
+  EXPECT_THAT(through_nat(sent, split(kMss)).findings(), IsEmpty());
+}
+
+TEST_F(BeforeANat, APieceIsLikeASegmentThatWasSentAgain) {
+  const Trace sent = tag_sends(v4(kTcp), {{0, 0, 4, 100}, {0, 2, 1, 104}});
+  EXPECT_THAT(through_nat(sent, split(kMss)).findings(), IsEmpty());
+}
+
+TEST_F(BeforeANat, Open_N266_APieceIsLikeTheStartOfAFrameThatWasSentAgain) {
+  const Trace sent = tag_sends(v4(kTcp), {{0, 0, 10, 100}, {0, 9, 3, 110}});
+  const Verified verified = through_nat(sent, split(3 * kMss));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
 }
 

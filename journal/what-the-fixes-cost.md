@@ -1,0 +1,23 @@
+# What this round's fixes cost
+
+Each bug's entry has its own cost. This is the whole, against `9bb1a7a`.
+
+`bench cluster --rate 84000 --chains 134 --servers 20 --seconds 15 --seed 84168659`, on a 32-core AMD EPYC VM with Linux 6.18.44 that ran nothing else. The two
+commits took turns, three runs each, and each run did both attachments. The figures are medians, with ranges.
+
+| | `9bb1a7a` | `47b5b55` |
+|---|---|---|
+| In the kernel: covered packets/s a core | 31,200 (30,400 to 31,500) | 16,900 (16,800 to 17,600) |
+| Cores, for 20 typical servers | 2.64 (2.62 to 2.71) | 4.87 (4.67 to 4.91) |
+| Timely coverage, least of the three; by chain | 99.93%; 99.89% | 99.96%; 99.90% |
+| Inline: covered packets/s a core | 6,760 (6,710 to 6,780) | 6,660 (6,550 to 6,710) |
+| Cores | 12.2 (12.2 to 12.3) | 12.4 (12.3 to 12.6) |
+| Timely coverage, least of the three; by chain | 99.95%; 99.96% | 99.96%; 99.95% |
+
+No run had a wrong verdict or lost a packet. That seed is the one which had failed once, for no known reason, in the round's first check; it did not repeat in these twelve runs.
+
+**Taps in the kernel now take 1.85 times the CPU.** Most of that is probably [N120](bugs/N120-checksum-in-the-wrong-place.md): each frame that leaves its checksum to a card is
+cloned at each point, and all of the lab's frames do. Its developer measured 0.07 more cores for a typical server, of the 0.11 here. The rest was not traced. The fix is kept, as the round's
+rules say. Frames that arrive from a cable with finished checksums should not pay it, which was not measured.
+
+On the same machine all 211 tests of the kernel programs passed at `47b5b55`. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
