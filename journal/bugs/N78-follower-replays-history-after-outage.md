@@ -15,5 +15,5 @@ reconnect and start later.
 
 **Test.** `Claims.AStreamOpenedInAnOutageGivesNewsAndNoHistory`.
 
-**Cost.** A stream with `last` above 0 gives nothing while one of its groups is down. A reader with `last=0` that also loses its
-gateway in the outage resumes from 0 in that group: a repeat, not a gap.
+**Cost.** A stream with `last` above 0 gives nothing while one of its groups is down. A reader with `last=0` that also lost its
+gateway got the history after all, until [N275](N275-outage-replays-incidents.md).

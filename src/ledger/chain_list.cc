@@ -4,6 +4,7 @@
 #include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
 #include "ledger/patch.h"
+#include "ledger/restore.h"
 
 namespace cw::ledger {
 namespace {
@@ -114,8 +115,8 @@ void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& change
         verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
     if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);
+    note_lost_span(verdict, head_);
     if (verdict.reason == Reason::kVerdictsLost) {
-      head_.set_lost_until(std::max(head_.lost_until(), verdict.last_time));
       head_.set_loss_end(next_sequence() + 1);
       head_.set_lost_incident(meta.incidents() + 1);
     }

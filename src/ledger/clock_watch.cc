@@ -17,19 +17,25 @@ void note_step(Nanos from, Nanos to, Nanos wall, pb::TaggersClock& clock) {
   const Nanos earliest = wall - kNoticedWithin;
   if (is_right(from)) clock.set_wrong_since(earliest);
   auto& spans = *clock.mutable_stepped();
-  Span& added = *spans.Add();
-  added.set_first(is_right(from) ? earliest : std::max(earliest + std::min(from, to), clock.wrong_since()));
-  added.set_last(std::max(wall + std::max(from, to), added.first()));
+  const Nanos first =
+      is_right(from) ? earliest : std::max(earliest + std::min(from, to), clock.wrong_since());
+  add_span(first, std::max(wall + std::max(from, to), first), spans);
   for (Span& span : spans) {
     if (is_right(to)) span.set_last(std::min(span.last(), wall));
   }
+}
+
+}  // namespace
+
+void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<Span>& spans) {
+  Span& added = *spans.Add();
+  added.set_first(first);
+  added.set_last(last);
   if (spans.size() <= kMostSpans) return;
   spans[1].set_first(std::min(spans[0].first(), spans[1].first()));
   spans[1].set_last(std::max(spans[0].last(), spans[1].last()));
   spans.erase(spans.begin());
 }
-
-}  // namespace
 
 std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall) {
   const Nanos skew = clock - wall;

@@ -15,6 +15,9 @@ inline constexpr Nanos kLeastStep = 5 * kSecond;
 // if it does.
 std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall);
 
+// Keeps the list short by joining its oldest.
+void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<pb::TaggersClock::Span>& spans);
+
 // Whether the clock skipped that time, or showed it twice. A period that ends there may lack blocks.
 bool is_stepped_over(const pb::TaggersClock& clock, Nanos time);
 

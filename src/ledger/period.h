@@ -29,10 +29,17 @@ bool has_expired(const pb::ChainHead& head, const Filter& filter) {
   return head.oldest_sequence() > 0 && (!head.has_expired_until() || filter.since() <= head.expired_until());
 }
 
-// Whether a restore may have lost some.
+// Whether a restore may have lost some. Until the tagger is heard from, nothing says when the loss ended.
 template <typename Filter>
-bool has_lost(const pb::ChainHead& head, const Filter& filter) {
-  return head.has_lost_until() && filter.since() <= head.lost_until();
+bool has_lost(const pb::ChainHead& head, const Filter& filter, Age age) {
+  if (head.loss_open() && is_behind(moment_of(age, 0), 0)) return true;
+  return std::ranges::any_of(head.lost(), [&](const auto& span) { return filter.since() <= span.last(); });
+}
+
+inline bool overlaps_loss(const pb::ChainHead& head, const pb::VerdictFilter& filter) {
+  return std::ranges::any_of(head.lost(), [&](const auto& span) {
+    return filter.since() <= span.last() && (!filter.has_until() || span.first() <= filter.until());
+  });
 }
 
 }  // namespace cw::ledger

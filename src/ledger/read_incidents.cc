@@ -171,7 +171,8 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
   for (auto bound = bounds_.begin(); const ChainId id : query.chains()) {
     const ChainList& chain = machine.chain(id);
     const pb::ChainHead& head = chain.head();
-    list.add_ages(machine.age(chain, now));
+    const Age age = machine.age(chain, now);
+    list.add_ages(age);
     const Nanos skew = skew_of(machine.taggers_clock(chain, now), query.wall());
     std::optional<pb::IncidentFilter> skewed;
     if (skew != 0) {
@@ -180,7 +181,7 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     }
     const pb::IncidentFilter& filter = skewed ? *skewed : query.filter();
     if (head.expired_incident() > query.after() && has_expired(head, filter)) list.set_expired(true);
-    if (has_lost(head, filter) && query.after() < head.lost_incident()) list.set_lost(true);
+    if (has_lost(head, filter, age) && query.after() < head.lost_incident()) list.set_lost(true);
     if (head.last_incident() > horizon) list.set_held_back(true);
     const uint64_t last = std::min(head.last_incident(), horizon);
     newest = std::max(newest, last);

@@ -41,7 +41,7 @@ Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& que
   list.set_age(machine.age(query.chain(), now));
   const pb::ChainHead& head = machine.chain(query.chain()).head();
   list.set_expired(has_expired(head, pb::VerdictFilter()));
-  list.set_lost(has_lost(head, pb::VerdictFilter()));
+  list.set_lost(has_lost(head, pb::VerdictFilter(), list.age()));
   return list;
 }
 

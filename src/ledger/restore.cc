@@ -1,6 +1,7 @@
 #include "ledger/restore.h"
 
 #include "base/restore_stamp.h"
+#include "ledger/clock_watch.h"
 #include "ledger/patch.h"
 
 namespace cw::ledger {
@@ -34,6 +35,18 @@ void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction) {
   PageContext context = unpack_context(head.context());
   const std::string page = encode_page(std::vector{record}, context);
   chain.append({head.serial(), page, make_patch(head.mark(), head.mark())}, transaction);
+}
+
+void note_lost_span(const Verdict& verdict, pb::ChainHead& head) {
+  if (verdict.reason == Reason::kVerdictsLost) {
+    add_span(verdict.first_time, verdict.last_time, *head.mutable_lost());
+    return head.set_loss_open(true);
+  }
+  if (!head.loss_open()) return;
+  pb::TaggersClock::Span& span = *head.mutable_lost()->rbegin();
+  span.set_first(std::min(span.first(), verdict.first_time));
+  span.set_last(std::max(span.last(), verdict.last_time));
+  head.set_loss_open(!closes_log(verdict) && (verdict.packets == 0 || verdict.flow == kStrayFlow));
 }
 
 std::string restore_command(uint64_t stamp) {

@@ -11,6 +11,10 @@ bool follows_restore(const pb::ChainHead& head, uint64_t assignment);
 // Skips the chain's numbers up to `stamp`, and there appends the record of the span whose verdicts are lost.
 void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
 
+// For each verdict of a chain. That record ends by the ledger's clock, but periods are read on the tagger's.
+// So the span reaches on to the first block, or end of a log, that follows it.
+void note_lost_span(const Verdict& verdict, pb::ChainHead& head);
+
 // The first command of a leader that restored disks have elected (raft::HostOptions).
 std::string restore_command(uint64_t stamp);
 

@@ -52,6 +52,8 @@ TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.deni
 Result<control::Principal> TenantApi::authenticate(const http::Request& request) {
   if (Status known = streams_.tokens_known(); !known) return known.error();
   if (auto principal = directory_.authenticate(request.bearer_token())) return std::move(*principal);
+  if (Status known = streams_.absence_known(); !known && !request.bearer_token().empty())
+    return known.error();
   ++stats_.denied;
   return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
 }
@@ -83,8 +85,11 @@ Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
   const bool known = principal->is_operator
                          ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
                          : call.tenant == principal->tenant;
-  if (!known) return fail(Code::kNotFound, "this token reads no tenant named '{}'", call.tenant);
-  return (this->*endpoint)(call);
+  Status handled = known ? (this->*endpoint)(call)
+                         : fail(Code::kNotFound, "this token reads no tenant named '{}'", call.tenant);
+  if (handled || handled.error().code != Code::kNotFound) return handled;
+  const Status absent = streams_.absence_known();
+  return absent ? handled : absent;
 }
 
 // Another tenant's chain and a chain that does not exist get the same answer.
@@ -96,6 +101,7 @@ Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::str
       (tenant.empty() || named->chain().tenant() == tenant))
     return ChainRef::of(*named);
   if (id) return fail(Code::kNotFound, "there is no chain named '{}' with the id {}", name, *id);
+  if (Status known = streams_.absence_known(); of_cursor && !known) return known.error();
 
   const pb::ChainRecord* found = directory_.find_chain(tenant, name);
   if (tenant.empty()) {
@@ -142,10 +148,11 @@ Status TenantApi::list_chains(Call& call) {
     page.push_back(record);
     after = chain.id();
   }
+  if (Status known = streams_.absence_known(); page.empty() && !known) return known;
   work_.charge(call.principal.tenant,
                std::ssize(all) * kWorkPerChainSearched + std::ssize(page) * kWorkPerChainListed);
   read_overview(
-      ledger_, call.share(), page,
+      ledger_, call.share(), page, streams_.synced_at(),
       [after, more, all_tenants = call.tenant.empty(), responder = call.responder](Result<Json> overview) {
         if (!overview) return respond(*responder, overview.error());
         overview->update({{"cursor", std::to_string(after)}, {"more", more}, {"all_tenants", all_tenants}});
@@ -178,6 +185,7 @@ Status TenantApi::list_incidents(Call& call) {
   query.cursor.chain = query.heirs ? *query.chain : 0;
   const std::vector<const pb::ChainRecord*> read = chains_of(directory_, query);
   work_.charge(call.principal.tenant, std::ssize(read) * kWorkPerChainSearched);
+  if (Status known = streams_.absence_known(); read.empty() && !known) return known;
   if (follow) {
     if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
     const size_t chains = std::ranges::count(read, false, &pb::ChainRecord::retired);

@@ -91,6 +91,7 @@ class Export : public std::enable_shared_from_this<Export> {
 
   void find_first(const VerdictRange& range) {
     expired_ |= range.expired;
+    lost_ |= range.lost_within;
     query_.set_from(range.verdicts.empty() ? range.to : range.verdicts.front().sequence);
     if (range.verdicts.empty() && range.more) return read(&Export::find_first);
     query_.set_to(std::max(query_.from(), query_.to()));
@@ -116,6 +117,7 @@ class Export : public std::enable_shared_from_this<Export> {
             {"first_sequence", query_.from()},
             {"end_sequence", query_.to()},
             {"expired", expired_},
+            {"lost", lost_},
             {"clock", "tagger"},
             {"clock_stepped", stepped_},
             {"made_at", format_time(ledger_.runtime().wall())},
@@ -157,6 +159,7 @@ class Export : public std::enable_shared_from_this<Export> {
   pb::VerdictFilter period_;  // Both are on the tagger's clock.
   std::optional<Nanos> complete_until_;
   bool expired_ = false;
+  bool lost_ = false;
   bool stepped_ = false;
   bool begun_ = false;
 };

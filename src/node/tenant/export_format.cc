@@ -177,9 +177,9 @@ std::vector<std::string> ExportSummary::shortfalls() const {
     all.emplace_back(
         "the tagger's clock stepped over an end of this period, so some of its blocks may be dated outside "
         "it");
-  if (lost_spans > 0)
+  if (lost_spans > 0 || header.value("lost", false))
     all.emplace_back(
-        "the ledger was restored, and lost verdicts of this period; see the `verdicts_lost` records");
+        "the ledger was restored, and lost verdicts of this period; see the chain's `verdicts_lost` records");
   return all;
 }
 

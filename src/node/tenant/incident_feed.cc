@@ -20,6 +20,7 @@ struct Offer {
   bool more = false;           // Beyond the items.
   uint64_t position = 0;       // Both as in pb::IncidentList.
   uint64_t earlier = 0;
+  bool reached_end = false;  // `position` is the source's last.
 };
 
 // One read of the feed, while its groups answer.
@@ -30,6 +31,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
         share_(std::move(share)),
         query_(std::move(query)),
         synced_at_(synced_at),
+        began_(ledger.runtime().wall()),
         deadline_(ledger.runtime().now() + kLongestSearch),
         done_(std::move(done)),
         page_{.cursor = query_.cursor, .complete_at = synced_at} {}
@@ -106,6 +108,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void give_up(Source group, const Error& error) {
     page_.complete_at = kLongAgo;
     page_.silent.insert(group);
+    if (query_.newest && query_.limit == 0) page_.cursor.news_since.try_emplace(group, began_);
     if (error.code != Code::kUnavailable) status_ = error;
     finish_one();
   }
@@ -115,6 +118,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     Offer& offer = offers_.at(group);
     offer.more = list.more();
     offer.earlier = list.earlier();
+    offer.reached_end = !list.held_back() && (query_.newest || !list.more());
     if (first || !query_.newest) offer.position = list.position();
     if (!list.more()) offer.position = std::max(offer.position, query_.reached.at(group));
     page_.answered = true;
@@ -125,9 +129,20 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     for (pb::Incident& incident : *list.mutable_incidents()) {
       if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
       const auto skew = list.skews().find(incident.chain());
-      offer.items.push_back({group, incident.position(), incident.chain(), incident.last_time(),
-                             std::move(incident), skew == list.skews().end() ? 0 : skew->second});
+      FeedItem item{group,
+                    incident.position(),
+                    incident.chain(),
+                    incident.last_time(),
+                    std::move(incident),
+                    skew == list.skews().end() ? 0 : skew->second};
+      if (is_news(item)) offer.items.push_back(std::move(item));
     }
+  }
+
+  bool is_news(const FeedItem& item) const {
+    const auto since = query_.cursor.news_since.find(item.source);
+    return since == query_.cursor.news_since.end() ||
+           item.last_time >= since->second + item.skew - ledger::kBehindAfter;
   }
 
   void note_freshness(const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at) {
@@ -170,6 +185,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void note_place(Source source, const Offer& offer) {
     const bool left = !offer.items.empty();
     page_.cursor.advance(source, left && !query_.newest ? offer.items.front().position - 1 : offer.position);
+    if (offer.reached_end && (!left || query_.newest)) page_.cursor.news_since.erase(source);
     if (!left && !offer.more) return;
     page_.more = !query_.newest;
     if (!query_.newest) return;
@@ -183,6 +199,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   const Share share_;
   const FeedQuery query_;
   const Nanos synced_at_;
+  const Nanos began_;  // On the wall clock.
   const Nanos deadline_;
   const IncidentFeed::Done done_;
   std::map<Source, Offer> offers_;

@@ -18,7 +18,6 @@ std::string IncidentStream::status(Nanos /*now*/) {
 void IncidentFollowers::add(const std::shared_ptr<IncidentStream>& stream) {
   const auto [entry, is_new] = polls_.try_emplace(stream->query_.tenant);
   entry->second.streams.push_back(stream);
-  stream->opened_ = ledger_.runtime().wall();
   catch_up(stream, entry->second.cursor.value_or(FeedCursor()));
   if (is_new) poll(entry->first);
 }
@@ -61,9 +60,10 @@ bool IncidentFollowers::concerns(const IncidentStream& stream, Source source) co
 }
 
 bool IncidentFollowers::keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const {
-  return stream.started_ && !stream.reading_ && std::ranges::all_of(cursor.positions, [&](const auto& place) {
-           return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
-         });
+  if (!stream.started_ || stream.reading_ || !stream.query_.cursor.news_since.empty()) return false;
+  return std::ranges::all_of(cursor.positions, [&](const auto& place) {
+    return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
+  });
 }
 
 void IncidentFollowers::catch_up(const std::shared_ptr<IncidentStream>& stream, const FeedCursor& reached) {
@@ -101,7 +101,6 @@ void IncidentFollowers::take_last_ones(const std::shared_ptr<IncidentStream>& st
 
   Lines lines(found->items.size());
   give(*found, lines, *stream);
-  stream->unmarked_ = found->silent;
   found.reset();
   stream->started_ = true;
   query.newest = false;
@@ -119,9 +118,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   stream.spend(page.items.size() * kBytesPerLook);
   for (size_t i = 0; i < page.items.size(); ++i) {
     const FeedItem& item = page.items[i];
-    const bool old = stream.unmarked_.contains(item.source) &&
-                     item.last_time < stream.opened_ + item.skew - ledger::kBehindAfter;
-    if (old || item.position <= query.cursor.at(item.source) || (query.chain && !own.contains(item.chain)) ||
+    if (item.position <= query.cursor.at(item.source) || (query.chain && !own.contains(item.chain)) ||
         !item.matches(query)) {
       continue;
     }
@@ -132,6 +129,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   for (const auto& [source, position] : page.cursor.positions) {
     if (concerns(stream, source)) query.cursor.advance(source, position);
   }
+  query.cursor.news_since = page.cursor.news_since;
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;
   if (page.more) return;
@@ -142,8 +140,6 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
         std::min(complete_at, known == page.chain_complete_at.end() ? page.complete_at : known->second);
   }
   stream.complete_at_ = std::max(stream.complete_at_, complete_at);
-  if (page.silent.empty() && !ledger::is_behind(complete_at, ledger_.runtime().now()))
-    stream.unmarked_.clear();
 }
 
 }  // namespace cw::node::tenant

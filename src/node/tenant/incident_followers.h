@@ -32,11 +32,6 @@ class IncidentStream final : public Stream {
   bool expired_ = false;
   bool lost_ = false;
   std::optional<FeedPage> last_ones_;  // What the search for those that it begins with has found so far.
-
-  // A group that could not say where its feed ended is read from its start, and gives what is no older than
-  // the stream.
-  std::set<Source> unmarked_;
-  Nanos opened_ = 0;  // On the wall clock.
   Nanos complete_at_ = kLongAgo;
 };
 

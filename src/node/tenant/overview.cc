@@ -44,6 +44,7 @@ struct Overview {
   };
 
   LedgerAccess& ledger;
+  Nanos synced_at;
   std::function<void(Result<Json>)> done;
   std::map<ChainId, Row> rows;
   Status status;
@@ -70,7 +71,7 @@ struct Overview {
     if (!status) return done(status.error());
     if (!silence && !answered) return done(silence.error());
     const Nanos now = ledger.runtime().now();
-    Nanos least_complete = now;
+    Nanos least_complete = synced_at;
     Json chains = Json::array();
     for (auto& [id, row] : rows) {
       least_complete = std::min(least_complete, row.complete_at);
@@ -86,9 +87,9 @@ struct Overview {
 }  // namespace
 
 void read_overview(LedgerAccess& ledger, const Share& share,
-                   const std::vector<const pb::ChainRecord*>& chains,
+                   const std::vector<const pb::ChainRecord*>& chains, Nanos synced_at,
                    std::function<void(Result<Json>)> done) {
-  const auto overview = std::make_shared<Overview>(Overview{ledger, std::move(done)});
+  const auto overview = std::make_shared<Overview>(Overview{ledger, synced_at, std::move(done)});
   std::map<uint32_t, pb::SummaryQuery> groups;
   for (const pb::ChainRecord* record : chains) {
     overview->rows[record->chain().id()].json = settings_json(record->chain());

@@ -109,6 +109,13 @@ Status Streams::tokens_known() const {
               "this gateway has lost touch with the cluster and cannot check tokens; try another");
 }
 
+Status Streams::absence_known() const {
+  if (!ledger::is_behind(synced_at_(), runtime_.now())) return {};
+  return fail(
+      Code::kUnavailable,
+      "this gateway is out of touch with the cluster, and knows of no such token or chain; try another");
+}
+
 Status Streams::admit(const std::shared_ptr<Stream>& stream) {
   StreamUse& use = use_[stream->share().tenant];
   if (use.streams >= kMaxStreamsPerTenant) {

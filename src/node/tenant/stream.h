@@ -94,6 +94,11 @@ class Streams {
   // Fails with kUnavailable if the directory is too old to say whose tokens are good.
   Status tokens_known() const;
 
+  // The same if it is too old to say that a token, tenant or chain does not exist.
+  Status absence_known() const;
+
+  Nanos synced_at() const { return synced_at_(); }
+
   // Fails with kLimit. When the gateway is full, a tenant with more streams gives one up.
   Status admit(const std::shared_ptr<Stream>& stream);
 

@@ -49,6 +49,7 @@ class Search : public std::enable_shared_from_this<Search> {
     }
     range_.expired |= slice.expired();
     range_.lost |= slice.lost();
+    range_.lost_within |= slice.lost_within();
     range_.stepped |= slice.stepped();
     bytes_ += slice.page().size();
     advance(slice);
@@ -88,33 +89,34 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
       : ledger_(ledger),
         share_(std::move(share)),
         group_(group),
-        connection_(ledger::pack(connection)),
+        connection_(connection),
         query_(std::move(query)),
         done_(std::move(done)) {}
 
   // Four reads go at once. Whether the connection had a flow depends on the time alone, so that every page
   // of one look-up agrees.
   void start() {
+    const std::string packed = ledger::pack(connection_);
     pb::VerdictQuery probe = newest_in_time(1);
-    probe.mutable_filter()->set_flows_of(connection_);
+    probe.mutable_filter()->set_flows_of(packed);
     probe.mutable_filter()->clear_outcomes();
     probe.mutable_filter()->set_without_closing(true);
     read(probe, last_own_);
 
     pb::VerdictQuery own = query_;
-    own.mutable_filter()->set_flows_of(connection_);
+    own.mutable_filter()->set_flows_of(packed);
     read(own, record_.verdicts);
 
     pb::VerdictQuery findings = newest_in_time(kDefaultLimit);
-    findings.mutable_filter()->set_findings_of(connection_);
+    findings.mutable_filter()->set_findings_of(packed);
     read(findings, record_.findings);
 
-    // No address is of this length, so only findings that name no connection match.
+    // The index lacks findings that name no connection, or not its protocol.
     pb::VerdictQuery nameless = newest_in_time(kDefaultLimit);
     pb::VerdictFilter& filter = *nameless.mutable_filter();
     if (filter.outcomes() != 0 && (filter.outcomes() & ledger::bit_of(Outcome::kTampered)) == 0) return;
     filter.set_outcomes(ledger::bit_of(Outcome::kTampered));
-    filter.mutable_address()->set_ip("-");
+    *filter.mutable_address() = ledger::filter_for(connection_);
     read(nameless, nameless_);
   }
 
@@ -157,6 +159,7 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
       record_.verdicts.complete_at = std::min(record_.verdicts.complete_at, record_.findings.complete_at);
       add_nameless();
       record_.verdicts.expired |= record_.findings.expired;
+      record_.verdicts.lost |= record_.findings.lost;
       return done_(std::move(record_));
     }
     if (last_own_.more)
@@ -170,7 +173,7 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
   LedgerAccess& ledger_;
   const Share share_;
   const uint32_t group_;
-  const std::string connection_;
+  const Connection connection_;
   const pb::VerdictQuery query_;
   const Done done_;
   int waiting_ = 0;

@@ -12,6 +12,7 @@ struct VerdictRange {
   bool more = false;     // Some of the range that was asked for has not been searched.
   bool expired = false;  // The search ran into verdicts that retention has erased.
   bool lost = false;     // A restore has lost some of that time.
+  bool lost_within = false;
   bool stepped = false;  // As in pb::VerdictSlice.
   Nanos complete_at = kLongAgo;
   Nanos skew = 0;                     // Of the tagger's clock.

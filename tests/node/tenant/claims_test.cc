@@ -165,6 +165,46 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
   EXPECT_THAT(column(two->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
 }
 
+TEST_F(Claims, ACursorFromAnOutageGivesNewsAndNoHistory) {
+  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  cut_ledgers_off(true);
+  const auto first = send("/v1/incidents?follow=true&last=0");
+  world.run_for(8 * kSecond);
+  const std::string cursor = first->lines_with("status").back()["status"]["cursor"];
+  first->ended = true;
+  save(kWeb, {at(wall(), tampered(3, 0))});
+  world.run_for(8 * kSecond);
+  cut_ledgers_off(false);
+  const auto second = send("/v1/incidents?follow=true&cursor=" + cursor, "acme", 1);
+  world.run_for(3 * kSecond);
+  EXPECT_THAT(column(get("/v1/incidents?cursor=" + cursor)->body["incidents"], "id"), ElementsAre("1.1"));
+  save(kWeb,
+       {at(wall() - 60 * kSecond, tampered(4, 0))});  // Once it has caught up, all that is saved is news.
+  world.run_for(3 * kSecond);
+  EXPECT_THAT(column(second->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
+}
+
+TEST_F(Claims, ARestoresLossIsToldOnAFastTaggersClock) {
+  constexpr Nanos kSkew = 300 * kSecond;
+  set_taggers_clock(kSkew);
+  const Nanos restored = wall() / kSecond * kSecond;
+  const auto gap = [](Reason reason, Nanos first, Nanos last) {
+    return Verdict{.log = kLog, .first_time = first, .last_time = last, .reason = reason, .open_ended = true};
+  };
+  save(kWeb, {at(restored - 900 * kSecond, clean(2, 0)), gap(Reason::kVerdictsLost, restored, restored),
+              gap(Reason::kSettingsChanged, restored + kSkew - 20 * kSecond, restored + kSkew)});
+  world.run_for(20 * kSecond);
+  save(kWeb, {at(wall() + kSkew, clean(3, 0))});
+  for (const std::string path :
+       {"/v1/chains/web/verdicts?verdict=tampered", "/v1/incidents?type=tampering"}) {
+    EXPECT_EQ(get(path + "&since=1m")->body["lost"], true);
+    EXPECT_FALSE(get(path + "&since=10s")->body.contains("lost"));
+  }
+  EXPECT_THAT(shortfalls("since=1m"), ElementsAre(HasSubstr("restored")));
+  EXPECT_THAT(shortfalls("since=10s"), IsEmpty());
+  EXPECT_THAT(shortfalls("until=10m"), IsEmpty());
+}
+
 TEST_F(Claims, AStreamFindsItsLastIncidentsHoweverFarBack) {
   save(kWeb, {tampered(2, 0, Kind::kModify)});
   std::vector<Verdict> verdicts;

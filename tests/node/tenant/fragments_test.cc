@@ -42,6 +42,9 @@ TEST_F(Fragments, MayBeOfAnyConnectionBetweenTheirAddresses) {
 TEST_F(Fragments, InIpv6MayHideTheirProtocol) {
   save(kWeb, {naming({.src = {0x20, 0x01, 0x0d, 0xb8}, .proto = 60, .family = 6}, 0)});
   EXPECT_THAT(sequences("verdicts?ip=2001:db8::&port=53&proto=UDP"), ElementsAre(0));
+  EXPECT_THAT(
+      sequences("connection?src_ip=2001:db8::&src_port=9&dest_ip=::&dest_port=53&proto=UDP", "findings"),
+      ElementsAre(0));
   EXPECT_THAT(sequences("verdicts?ip=2001:db8::1&port=53&proto=UDP"), IsEmpty());
 }
 

@@ -67,6 +67,25 @@ TEST_F(Lagging, SkipsNoChangeOfSettingsThatIsInALaterPage) {
   EXPECT_THAT(chains, testing::UnorderedElementsAre("voice", "web"));
 }
 
+TEST_F(Lagging, DeniesNothingThatMayBeNew) {
+  directory.set_tenant("idle", "idle");
+  claim(kWeb);
+  claim(kVoice);
+  const auto statuses = [&] {
+    return std::vector{
+        get("/v1/chains", "new")->status,       get("/v1/chains/new/verdicts")->status,
+        get("/v1/incidents?chain=new")->status, get("/v1/chains/web/verdicts?cursor=9.0")->status,
+        get("/v1/chains", "idle")->status,      get("/v1/incidents", "idle")->status};
+  };
+  EXPECT_THAT(statuses(), testing::ElementsAre(401, 404, 404, 400, 200, 200));
+  EXPECT_EQ(get("/v1/chains")->body["freshness"]["behind"], false);
+  cut_off_at = gateway(0).now();
+  world.run_for(2 * kSecond);
+  EXPECT_THAT(statuses(), testing::Each(503));
+  EXPECT_EQ(get("/v1/chains")->body["freshness"]["behind"], true);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 200);
+}
+
 TEST_F(Lagging, TrustsTheTokensThatItKnowsForThirtySecondsOnly) {
   const auto stream = send("/v1/chains/web/verdicts?follow=true");
   cut_off_at = gateway(0).now();

@@ -30,5 +30,14 @@ TEST_F(LostVerdicts, AreToldToAStreamWhateverItsFilter) {
   }
 }
 
+TEST_F(LostVerdicts, MayBeOfAnyLaterTimeUntilTheTaggerIsHeardFrom) {
+  complete_at[kWeb] = [](Nanos) { return kLongAgo; };
+  save(kWeb, {gap(Reason::kVerdictsLost, kStart, kStart)});
+  const std::string path = "/v1/chains/web/verdicts?since=" + format_time(kStart + 300 * kSecond);
+  EXPECT_EQ(get(path)->body["lost"], true);
+  save(kWeb, {gap(Reason::kSettingsChanged, kStart, kStart + kSecond)});
+  EXPECT_FALSE(get(path)->body.contains("lost"));
+}
+
 }  // namespace
 }  // namespace cw::node::test
