@@ -13,6 +13,16 @@ to the server can deliver the warning; only the reader's clock can.
 behind ([K86](K86-no-warning-after-a-pause.md)). The commands and the page count. A watchdog process that closes the sockets would
 cover a paused process, but not a paused machine or a cut link.
 
+**Second opinion.** A model that did not write this code holds that promise 6 is kept, and that this is no bug.
+
+- "Stale data is never shown as current": a paused gateway shows nothing. A status claims an age at a stated moment, and that stays
+  true. In five pauses of 4 s on the real programs, the first status after each said `behind`, within 4 ms of the resume.
+- "The reader is told that it is behind": a status is a lease, which says beforehand when it runs out. In those pauses `observe` and
+  `incidents` said `BEHIND` after 0.8 to 1.2 s.
+- No design can send a line to a reader whose only peer is paused or cut off, so the expected failure below can never pass.
+
+Against that, no clause of requirements.md says in so many words that a reader must count. A client that reads only `behind` is not warned.
+
 **Test.** `Claims.Open_K94_APausedGatewaysReaderIsToldThatItIsBehind`.
 
 **Cost.** None.
