@@ -72,6 +72,7 @@ struct Verdict {
   uint32_t policy_drops = 0;
   uint32_t policy_sends = 0;
   uint32_t policy_changes = 0;  // Packets that a function changed as it is allowed to.
+  uint32_t silenced = 0;  // Packets that a silent function kept. Not shown; the ledger finds blackouts by it.
   Outcome outcome = Outcome::kUnverifiable;
   Reason reason = Reason::kNone;
   bool intact = false;  // Unverifiable only: the evidence showed no difference.

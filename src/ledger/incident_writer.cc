@@ -11,15 +11,6 @@ namespace {
 // The position of an incident that has grown since its row was written.
 constexpr uint64_t kUnpublished = 0;
 
-bool is_near(const pb::Incident& incident, Nanos time) {
-  return std::abs(time / kSecond - incident.last_time() / kSecond) <= kIncidentGap / kSecond;
-}
-
-// A verdict's times may be any numbers at all.
-bool is_gap(Nanos earlier, Nanos later, uint64_t longest = kIncidentGap) {
-  return later > earlier && static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier) > longest;
-}
-
 // Whether the verdict is of the incident's flow, or lost coverage for its cause.
 bool concerns(const pb::Incident& incident, const Verdict& verdict) {
   if (incident.type() == pb::Incident::FLOW_TAMPERED) {
@@ -28,16 +19,6 @@ bool concerns(const pb::Incident& incident, const Verdict& verdict) {
   return incident.type() == pb::Incident::MANY_FLOWS_TAMPERED ||
          (incident.reason() == static_cast<uint32_t>(verdict.reason) && incident.where() == verdict.where);
 }
-
-uint64_t found_dropped(const Verdict& verdict) {
-  uint64_t packets = 0;
-  for (const Finding& finding : verdict.findings)
-    packets += finding.kind == Kind::kDrop ? finding.packets : 0;
-  return packets;
-}
-
-// How well a blocked verdict shows which function has gone dark. Another may be blocking one flow, as ever.
-enum Sureness : uint8_t { kBlocksAFlow, kBlocksAFlowThatPassed, kSilent };
 
 // What a tap's new log leaves in every chain's list, with traffic or without.
 bool is_empty_gap(const Verdict& verdict) {
@@ -123,7 +104,8 @@ void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
   parts_ = 0;
   if (verdict.outcome == Outcome::kTampered) add_tampered(verdict, sequence);
   if (verdict.outcome == Outcome::kUnverifiable) add_unverifiable(verdict, sequence);
-  if (verdict.packets > 0 && !first_rules_) watch_for_blackout(verdict, sequence);
+  if (verdict.packets == 0 || first_rules_) return;
+  third_rules_ ? watch_for_blackout(verdict, sequence) : watch_in_list_order(verdict, sequence);
 }
 
 void IncidentWriter::begin_keeping_times(const Verdict& first) {
@@ -202,40 +184,6 @@ void IncidentWriter::release_lost_ends(const Verdict& verdict, pb::Incident& inc
   }
 }
 
-// A blackout begins only on a chain that was lately passing packets, and ends with the next that passes.
-// Strays, and packets that were lost on the way, say nothing of it.
-void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
-  const uint64_t lost = third_rules_ ? found_dropped(verdict) : 0;
-  if (third_rules_ && (verdict.flow == kStrayFlow || lost >= verdict.packets)) return;
-  const bool silent = verdict.reason == Reason::kFunctionSilent;
-  const bool blocked = silent || verdict.policy_drops + lost >= verdict.packets;
-  if (head_.has_blackout() && (!blocked || !is_near(head_.blackout(), verdict.last_time))) {
-    publish(*head_.mutable_blackout());
-    head_.clear_blackout();
-  }
-  pb::FlowName& passed = *head_.mutable_last_passed_flow();
-  if (!blocked) {
-    passed.set_log(verdict.log);
-    passed.set_flow(verdict.flow);
-    return head_.set_last_passed_time(verdict.last_time);
-  }
-  const bool begins = !head_.has_blackout();
-  if (begins) {
-    if (head_.last_passed_time() == 0 || is_gap(head_.last_passed_time(), verdict.first_time)) return;
-    begin(*head_.mutable_blackout(), pb::Incident::BLACKOUT, verdict, sequence);
-  }
-  pb::Incident& incident = *head_.mutable_blackout();
-  const bool had_passed = passed.log() == verdict.log && passed.flow() == verdict.flow;
-  const Sureness sureness = silent ? kSilent : had_passed ? kBlocksAFlowThatPassed : kBlocksAFlow;
-  if (begins || (third_rules_ && sureness > head_.blackout_sureness())) {
-    incident.set_where(silent ? verdict.where : verdict.dropped_by);
-    head_.set_blackout_sureness(sureness);
-  }
-  grow(incident, verdict, sequence);
-  incident.set_withheld(incident.packets() < kLeastBlackoutPackets ||
-                        !is_gap(incident.first_time(), incident.last_time(), kShortestBlackout - 1));
-}
-
 pb::Incident& IncidentWriter::incident_for(const Verdict& verdict, uint64_t sequence,
                                            std::optional<Kind> kind) {
   auto type =
@@ -288,9 +236,13 @@ void IncidentWriter::begin(pb::Incident& incident, pb::Incident::Type type, cons
   incident.set_where(verdict.where);
 }
 
-void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64_t sequence) {
+void IncidentWriter::unpublish(pb::Incident& incident) {
   if (incident.position() != kUnpublished) changes_.erase(incident_key(chain_, incident.position()));
   incident.set_position(kUnpublished);
+}
+
+void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64_t sequence) {
+  unpublish(incident);
   incident.set_last_sequence(sequence);
   incident.set_last_block(verdict.block);
   incident.set_first_time(std::min(incident.first_time(), verdict.first_time));
@@ -308,6 +260,7 @@ void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64
 
 void IncidentWriter::finish() {
   for (pb::Incident& incident : *head_.mutable_open_incidents()) publish(incident);
+  if (head_.has_ended_blackout()) publish(*head_.mutable_ended_blackout());
   if (head_.has_blackout()) publish(*head_.mutable_blackout());
   for (int i = head_.open_incidents_size() - 1; i >= 0; --i) {
     const pb::Incident& incident = head_.open_incidents(i);

@@ -20,6 +20,15 @@ inline constexpr Nanos kIncidentGap = 30 * kSecond;
 inline constexpr uint64_t kLeastBlackoutPackets = 20;
 inline constexpr Nanos kShortestBlackout = 2 * kSecond;
 
+// A verdict's times may be any numbers at all.
+inline bool is_gap(Nanos earlier, Nanos later, uint64_t longest = kIncidentGap) {
+  return later > earlier && static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier) > longest;
+}
+
+inline bool is_near(const pb::Incident& incident, Nanos time) {
+  return std::abs(time / kSecond - incident.last_time() / kSecond) <= kIncidentGap / kSecond;
+}
+
 inline RowKey incident_key(ChainId chain, uint64_t position) {
   return RowKey(Table::kIncident, chain) / position;
 }
@@ -45,7 +54,14 @@ class IncidentWriter {
   void add_tampered(const Verdict& verdict, uint64_t sequence);
   void add_unverifiable(const Verdict& verdict, uint64_t sequence);
   void release_lost_ends(const Verdict& verdict, pb::Incident& incident);
+
+  // In blackouts.cc.
   void watch_for_blackout(const Verdict& verdict, uint64_t sequence);
+  void note_passage(const Verdict& verdict, bool proven);
+  void note_blocked(const Verdict& verdict, uint64_t sequence);
+  void end_blackout(Nanos by);
+  void close_ended_blackout();
+  void watch_in_list_order(const Verdict& verdict, uint64_t sequence);
 
   pb::Incident& incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind);
   pb::Incident* find_open(pb::Incident::Type type, const Verdict& verdict, std::optional<Kind> kind);
@@ -53,6 +69,7 @@ class IncidentWriter {
   void grow(pb::Incident& incident, const Verdict& verdict, uint64_t sequence);
   void close(int index);
   void publish(pb::Incident& incident);
+  void unpublish(pb::Incident& incident);  // Before it changes.
 
   ChainId chain_;
   pb::ChainHead& head_;

@@ -19,6 +19,7 @@ constexpr uint8_t kHasRange = 0x01;
 constexpr uint8_t kHasDropper = 0x02;
 constexpr uint8_t kHasChanges = 0x04;
 constexpr uint8_t kCarriedByNeighbour = 0x08;  // Nothing follows for it.
+constexpr uint8_t kHasSilenced = 0x10;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -39,7 +40,7 @@ int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(
 
 uint8_t rare_parts_of(const Verdict& verdict, const PageContext& context) {
   return (verdict.blocks_before != 0 || verdict.blocks_after != 0 ? kHasRange : 0) |
-         (verdict.policy_changes != 0 ? kHasChanges : 0) |
+         (verdict.policy_changes != 0 ? kHasChanges : 0) | (verdict.silenced != 0 ? kHasSilenced : 0) |
          (verdict.carried_by_neighbour ? kCarriedByNeighbour : 0) |
          (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0);
 }
@@ -53,6 +54,7 @@ void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context)
   }
   if ((parts & kHasDropper) != 0) out.text(context.dropped_by = verdict.dropped_by);
   if ((parts & kHasChanges) != 0) out.varint(verdict.policy_changes);
+  if ((parts & kHasSilenced) != 0) out.varint(verdict.silenced);
 }
 
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
@@ -196,7 +198,7 @@ void PageReader::read_findings(std::vector<Finding>& findings) {
 
 void PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
-  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour))
+  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour | kHasSilenced))
     return in_.fail();
   verdict.carried_by_neighbour = (parts & kCarriedByNeighbour) != 0;
   if ((parts & kHasRange) != 0) {
@@ -205,6 +207,7 @@ void PageReader::read_rare_parts(Verdict& verdict) {
   }
   if ((parts & kHasDropper) != 0) context_.dropped_by = read_place();
   if ((parts & kHasChanges) != 0) verdict.policy_changes = in_.varint();
+  if ((parts & kHasSilenced) != 0) verdict.silenced = in_.varint();
 }
 
 bool PageReader::next(Verdict& verdict) {
@@ -226,7 +229,7 @@ bool PageReader::next(Verdict& verdict) {
   verdict.packets = in_.varint();
   verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
-  verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = 0;
+  verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = verdict.silenced = 0;
   verdict.carried_by_neighbour = false;
   if ((flags & kHasRareParts) != 0) read_rare_parts(verdict);
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;

@@ -14,7 +14,7 @@
 namespace cw::ledger {
 
 // A page's first byte. Version 1 lacks ranges, alternatives and `dropped_by`, and is still read.
-// Versions 2 and 3 differ only in the incidents that they make.
+// Version 2 lacks `silenced`, and makes other incidents.
 inline constexpr uint8_t kPageVersion = 3;
 
 // Limits on a verdict, above all that a chain of eight functions can give rise to.

@@ -14,6 +14,7 @@ void Notes::add(const Ruling& ruling, const std::optional<Connection>& connectio
       ++policy_changes_;
       return;
     case Ruling::Type::kUnknown:
+      silenced_ += ruling.reason == Reason::kFunctionSilent ? 1 : 0;
       // The least of them, so that it does not depend on which came first. Copies only share another's doubt.
       excuse_ = std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)),
                          {ruling.reason, ruling.where}, [](const auto& one, const auto& other) {
@@ -63,6 +64,7 @@ void Notes::count_policy(const Layout& layout, Verdict& verdict) const {
   }
   verdict.policy_sends = policy_sends_;
   verdict.policy_changes = policy_changes_;
+  verdict.silenced = silenced_;
 }
 
 bool Notes::decide(const Layout& layout, Verdict& verdict) const {

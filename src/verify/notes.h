@@ -77,6 +77,7 @@ class Notes {
   boost::container::small_flat_map<uint8_t, uint32_t, 2> policy_drops_;  // By hop.
   uint32_t policy_sends_ = 0;
   uint32_t policy_changes_ = 0;
+  uint32_t silenced_ = 0;
 };
 
 }  // namespace cw::verify

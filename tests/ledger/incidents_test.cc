@@ -213,6 +213,7 @@ TEST_F(Incidents, LossOnTheWayAndAFunctionsOwnPacketsHideNoBlackout) {
   Verdict silent = tampered(kPoolFlow, 3);
   silent.reason = Reason::kFunctionSilent;
   silent.where = "firewall";
+  silent.silenced = silent.packets - 2;
   Verdict lost = tampered(2, 3);
   lost.packets = 2;
   append({clean(0, 0), blocked(1), lossy, silent, lost, unverifiable(kStrayFlow, 3), blocked(4)});
@@ -228,7 +229,8 @@ TEST_F(Incidents, ABlackoutNamesTheFunctionThatStoppedWhatHadPassed) {
     verdict.dropped_by = "ips";
     return verdict;
   };
-  append({clean(2, 0), blocked(0), by_ips(1), blocked(1), by_ips(2), blocked(2)});
+  append({clean(2, 0), blocked(1), by_ips(1), blocked(2), by_ips(2), by_ips(3), blocked(3), by_ips(4),
+          blocked(4)});  // The other function is both the first to block and the last.
   EXPECT_EQ(read().incidents(0).where(), "ips");
 }
 

@@ -14,6 +14,7 @@ std::vector<Verdict> one_of_each() {
   first.policy_drops = 3;
   first.policy_sends = 1;
   first.policy_changes = 40;
+  first.silenced = 9;
   first.carried_by_neighbour = true;
   first.dropped_by = "firewall";
   Verdict ranged = tampered(3, 7, Kind::kDrop);

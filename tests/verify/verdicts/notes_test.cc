@@ -18,6 +18,8 @@ TEST(Notes, ATamperedBlockKeepsItsSilentFunctionForTheLedgerAlone) {
   EXPECT_EQ(verdict.outcome, Outcome::kTampered);
   EXPECT_EQ(verdict.reason, Reason::kFunctionSilent);
   EXPECT_EQ(verdict.where, "ips");
+  notes.count_policy(Layout(chain), verdict);
+  EXPECT_EQ(verdict.silenced, 1);
   std::string json;
   append_json(json, "web", verdict);
   EXPECT_THAT(json, testing::Not(testing::ContainsRegex("function_silent|\"ips\"")));

@@ -1,0 +1,173 @@
+// A blackout is a time in which packets were blocked and none passed, on a chain that was lately passing
+// some.
+//
+// Blocks are listed as they close, and those of different flows overlap. So a packet that passed is heard of
+// up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
+// the times of the blocks that passed, and is told only once the list has got so far that no such block can
+// still spoil it.
+
+#include "ledger/incident_writer.h"
+
+namespace cw::ledger {
+namespace {
+
+constexpr Nanos kLongestBlock = 1500 * kMillisecond;  // From its first packet until it closes.
+
+// What a verdict shows of whether the functions let its packets through.
+enum class Passage : uint8_t { kUnrelated, kBlocked, kPossible, kProven };
+
+// Strays, and packets that were lost on the way, say nothing of it.
+Passage passage_of(const Verdict& verdict) {
+  uint64_t lost = 0;
+  uint64_t harmed = 0;
+  for (const Finding& finding : verdict.findings) {
+    lost += finding.kind == Kind::kDrop ? finding.packets : 0;
+    harmed += finding.kind != Kind::kInject ? finding.packets : 0;
+  }
+  if (verdict.flow == kStrayFlow || lost >= verdict.packets) return Passage::kUnrelated;
+  const bool silent = verdict.reason == Reason::kFunctionSilent;
+  const uint64_t kept = uint64_t{verdict.policy_drops} + (silent ? verdict.silenced : 0);
+  if (kept + lost >= verdict.packets) return Passage::kBlocked;
+  const bool unknown = verdict.outcome == Outcome::kUnverifiable && !verdict.intact && !silent;
+  return unknown || kept + harmed >= verdict.packets ? Passage::kPossible : Passage::kProven;
+}
+
+// How well a blocked verdict shows which function has gone dark. Another may be blocking one flow, as ever.
+enum Sureness : uint8_t { kBlocksAFlow, kBlocksAFlowThatPassed, kSilent };
+
+Sureness sureness_of(const Verdict& blocked, const pb::FlowName& last_passed) {
+  if (blocked.reason == Reason::kFunctionSilent) return kSilent;
+  const bool had_passed = last_passed.log() == blocked.log && last_passed.flow() == blocked.flow;
+  return had_passed ? kBlocksAFlowThatPassed : kBlocksAFlow;
+}
+
+const std::string& blocker_of(const Verdict& blocked) {
+  return blocked.reason == Reason::kFunctionSilent ? blocked.where : blocked.dropped_by;
+}
+
+bool was_passing(const pb::ChainHead& head, Nanos time) {
+  return head.last_passed_time() != 0 && !is_gap(head.last_passed_time(), time);
+}
+
+bool is_long_enough(const pb::Incident& blackout) {
+  return blackout.packets() >= kLeastBlackoutPackets &&
+         is_gap(blackout.first_time(), blackout.last_time(), kShortestBlackout - 1);
+}
+
+// `listed` is the end of a block that has its verdict.
+void tell_if_proven(pb::Incident& blackout, Nanos listed) {
+  if (is_long_enough(blackout) &&
+      is_gap(blackout.first_time(), listed, kShortestBlackout + kLongestBlock - 1))
+    blackout.set_withheld(false);
+}
+
+}  // namespace
+
+void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
+  const Passage passage = passage_of(verdict);
+  if (passage == Passage::kUnrelated) return;
+  head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
+  const bool clock_went_back =
+      is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
+  if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time)))
+    end_blackout(head_.blackout().last_time());
+  if (clock_went_back) {
+    close_ended_blackout();
+    head_.clear_dark_from();
+    head_.clear_last_passed_time();
+    head_.clear_last_blocked_time();
+  }
+
+  passage == Passage::kBlocked ? note_blocked(verdict, sequence)
+                               : note_passage(verdict, passage == Passage::kProven);
+
+  if (head_.has_blackout()) tell_if_proven(*head_.mutable_blackout(), verdict.last_time);
+  if (!head_.has_ended_blackout()) return;
+  pb::Incident& ended = *head_.mutable_ended_blackout();
+  if (ended.last_time() > head_.blackout_ended_by()) {
+    unpublish(ended);
+    ended.set_last_time(head_.blackout_ended_by());
+  }
+  tell_if_proven(ended, verdict.last_time);
+  if (is_gap(head_.blackout_ended_by(), verdict.last_time, kLongestBlock)) close_ended_blackout();
+}
+
+void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {
+  const auto reaches = [&](const pb::Incident& blackout) {
+    return verdict.last_time > blackout.first_time();
+  };
+  const auto end_of = [&](const pb::Incident& blackout) {
+    return std::max(verdict.first_time, blackout.first_time());
+  };
+  if (head_.has_ended_blackout() && reaches(head_.ended_blackout()))
+    head_.set_blackout_ended_by(std::min(head_.blackout_ended_by(), end_of(head_.ended_blackout())));
+  if (head_.has_blackout() && reaches(head_.blackout())) end_blackout(end_of(head_.blackout()));
+  head_.set_dark_from(std::max(head_.dark_from(), verdict.last_time));
+  if (!proven || verdict.last_time < head_.last_passed_time()) return;
+  head_.set_last_passed_time(verdict.last_time);
+  head_.mutable_last_passed_flow()->set_log(verdict.log);
+  head_.mutable_last_passed_flow()->set_flow(verdict.flow);
+}
+
+// A block that reaches outside a blackout is counted whole.
+void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence) {
+  if (head_.has_ended_blackout() && verdict.first_time < head_.blackout_ended_by()) {
+    pb::Incident& ended = *head_.mutable_ended_blackout();
+    const Nanos began = ended.first_time();
+    grow(ended, verdict, sequence);
+    ended.set_first_time(began);
+  }
+  const bool was_dark = head_.last_blocked_time() > head_.dark_from();
+  head_.set_last_blocked_time(std::max(head_.last_blocked_time(), verdict.last_time));
+  const bool begins = !head_.has_blackout();
+  if (verdict.last_time <= head_.dark_from() || (begins && !was_passing(head_, verdict.first_time))) return;
+
+  pb::Incident& blackout = *head_.mutable_blackout();
+  if (begins) {
+    begin(blackout, pb::Incident::BLACKOUT, verdict, sequence);
+    blackout.set_withheld(true);
+    if (was_dark) blackout.set_first_time(head_.dark_from());  // Those blocks were listed before the pass.
+  }
+  if (const Sureness sureness = sureness_of(verdict, head_.last_passed_flow());
+      begins || sureness > head_.blackout_sureness()) {
+    blackout.set_where(blocker_of(verdict));
+    head_.set_blackout_sureness(sureness);
+  }
+  grow(blackout, verdict, sequence);
+  blackout.set_first_time(std::max(blackout.first_time(), head_.dark_from()));
+}
+
+void IncidentWriter::end_blackout(Nanos by) {
+  const pb::Incident& blackout = head_.blackout();
+  if (!blackout.withheld() || is_gap(blackout.first_time(), by, kShortestBlackout - 1)) {
+    close_ended_blackout();
+    *head_.mutable_ended_blackout() = blackout;
+    head_.set_blackout_ended_by(by);
+  }
+  head_.clear_blackout();
+}
+
+void IncidentWriter::close_ended_blackout() {
+  if (head_.has_ended_blackout()) publish(*head_.mutable_ended_blackout());
+  head_.clear_ended_blackout();
+  head_.clear_blackout_ended_by();
+}
+
+// The rule of pages of version 2.
+void IncidentWriter::watch_in_list_order(const Verdict& verdict, uint64_t sequence) {
+  const bool blocked = verdict.reason == Reason::kFunctionSilent || verdict.policy_drops >= verdict.packets;
+  if (head_.has_blackout() && (!blocked || !is_near(head_.blackout(), verdict.last_time))) {
+    publish(*head_.mutable_blackout());
+    head_.clear_blackout();
+  }
+  if (!blocked) return head_.set_last_passed_time(verdict.last_time);
+  if (!head_.has_blackout()) {
+    if (!was_passing(head_, verdict.first_time)) return;
+    begin(*head_.mutable_blackout(), pb::Incident::BLACKOUT, verdict, sequence);
+    head_.mutable_blackout()->set_where(blocker_of(verdict));
+  }
+  grow(*head_.mutable_blackout(), verdict, sequence);
+  head_.mutable_blackout()->set_withheld(!is_long_enough(head_.blackout()));
+}
+
+}  // namespace cw::ledger

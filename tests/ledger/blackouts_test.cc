@@ -1,0 +1,127 @@
+#include <random>
+
+#include "ledger/incidents.h"
+#include "tests/ledger/fixture.h"
+
+namespace cw::ledger::test {
+namespace {
+
+using Span = std::pair<Nanos, Nanos>;  // In milliseconds from kStart.
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Blackouts : public testing::Test, public Ledger {
+ protected:
+  Verdict passed(Nanos first, Nanos last, uint64_t flow = 2) {
+    Verdict verdict = clean(flow, next_block_[flow]++);
+    verdict.first_time = kStart + first * kMillisecond;
+    verdict.last_time = kStart + last * kMillisecond;
+    return verdict;
+  }
+
+  Verdict blocked(Nanos first, Nanos last) {
+    Verdict verdict = passed(first, last, 3);
+    verdict.policy_drops = verdict.packets;
+    verdict.dropped_by = "firewall";
+    return verdict;
+  }
+
+  void block(Nanos from, Nanos to) {
+    for (; from < to; from += 100) append({blocked(from, from + 100)});
+  }
+
+  std::vector<Span> told() {
+    pb::IncidentQuery query;
+    query.add_chains(kChain);
+    query.set_limit(kMaxReadIncidents);
+    query.mutable_filter()->set_types(bit_of(IncidentType::kBlackout));
+    const auto list = read_incidents(machine(), query, 0);
+    std::vector<Span> spans;
+    for (const pb::Incident& each : list->incidents())
+      spans.emplace_back((each.first_time() - kStart) / kMillisecond,
+                         (each.last_time() - kStart) / kMillisecond);
+    std::ranges::sort(spans);
+    return spans;
+  }
+
+  std::map<uint64_t, uint64_t> next_block_;
+};
+
+TEST_F(Blackouts, APacketThatPassedCountsThoughItIsListedLate) {
+  append({passed(0, 0)});
+  block(0, 3300);
+  append({passed(1800, 1800)});
+  EXPECT_THAT(told(), IsEmpty());
+}
+
+TEST_F(Blackouts, LieBetweenThePacketsThatPassed) {
+  append({passed(0, 0)});
+  block(0, 3600);
+  append({passed(2100, 2100)});
+  block(3600, 7000);
+  append({passed(6900, 7000), passed(6000, 7100, 4)});
+  EXPECT_THAT(told(), ElementsAre(Span(0, 2100), Span(2100, 6000)));
+}
+
+TEST_F(Blackouts, AShortOneIsToldOnceNoBlockCanSpoilIt) {
+  append({passed(0, 100)});
+  block(100, 2200);
+  append({passed(2200, 2300)});
+  EXPECT_THAT(told(), IsEmpty());
+  append({passed(2300, 3700)});
+  EXPECT_THAT(told(), ElementsAre(Span(100, 2200)));
+}
+
+TEST_F(Blackouts, OnlyABlockOfKnownContentsShowsThatTrafficWasPassing) {
+  Verdict blind = passed(0, 100);
+  blind.outcome = Outcome::kUnverifiable;
+  blind.reason = Reason::kTapBlind;
+  Verdict bypassed = passed(5000, 5100);
+  bypassed.outcome = Outcome::kTampered;
+  bypassed.findings = {{Kind::kReroute, bypassed.packets, "firewall"}};
+  append({blind});
+  block(100, 5000);
+  append({bypassed});
+  block(5100, 10'000);
+  EXPECT_THAT(told(), IsEmpty());
+}
+
+TEST_F(Blackouts, ABlockThatMetASilenceMayHoldPacketsThatPassed) {
+  const auto silent = [&](Nanos first, uint32_t kept) {
+    Verdict verdict = passed(first, first + 1500);
+    verdict.outcome = Outcome::kUnverifiable;
+    verdict.reason = Reason::kFunctionSilent;
+    verdict.silenced = kept;
+    return verdict;
+  };
+  append({passed(0, 0), silent(0, 20), silent(1500, 5), silent(3000, 20), silent(4500, 24)});
+  EXPECT_THAT(told(), IsEmpty());
+  append({silent(6000, 25), silent(7500, 25), silent(9000, 25)});
+  EXPECT_THAT(told(), ElementsAre(Span(6000, 10'500)));
+}
+
+TEST_F(Blackouts, AreFoundAfterTheClockHasGoneBack) {
+  append({passed(20'000, 20'100), passed(0, 100)});
+  block(100, 4000);
+  EXPECT_THAT(told(), ElementsAre(Span(100, 4000)));
+}
+
+TEST_F(Blackouts, AreExactlyTheGapsOfTwoSecondsInWhateverOrderBlocksClose) {
+  std::mt19937 random(1);
+  std::multimap<Nanos, Span> by_close;  // A packet that passed has a span of no length.
+  std::vector<Span> gaps;
+  Nanos time = 0;
+  for (int i = 0; i < 200; ++i) {
+    by_close.emplace(time + (i == 0 ? 0 : random() % 1500), Span(time, time));
+    const Nanos gap = i == 199 ? 0 : 100 + random() % 3500;
+    if (gap >= 2000) gaps.emplace_back(time, time + gap);
+    time += gap;
+  }
+  for (Nanos at = 0; at < time + 1900; at += 100) by_close.insert({at + 100, {at, at + 100}});
+  for (const auto& [close, span] : by_close)
+    append({span.first == span.second ? passed(span.first, span.first) : blocked(span.first, span.second)});
+  EXPECT_EQ(told(), gaps);
+}
+
+}  // namespace
+}  // namespace cw::ledger::test
