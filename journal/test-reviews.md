@@ -59,7 +59,7 @@ wants them all unknown. K35 stays open for its other parts.
 
 # From `7fe3c04` on
 
-A second reviewer, also a model, read every hunk that removes or alters a line under tests/ and lab/, and every change to a checker, up to `0694443`. New test files were not read,
+A second reviewer, also a model, read every hunk that removes or alters a line under tests/ and lab/, and every change to a checker, up to `2bc3a64`. New test files were not read,
 but for `CuttingTest` and `FragmentsTest`. Its own changes (K99, K105, K107, K108, tests/live_check, and the tests of the six bugs that it judged to be none) need another reader.
 
 ## Wrong, and mended
@@ -93,6 +93,8 @@ with Linux's own, byte for byte, which is stricter than the rules for ids and CW
 | `Lookalikes`' two tests of a full table | `Floods` has them, and asks which packets are excused, not only how many. |
 | `SteeredGatesTest` | It now checks where frames go, not a setting. |
 | The seeds of `Open_K17` and `Open_K31` | Mended ones went, and others that fail came. Such a test passes while any one of its seeds fails. |
+| `ItsNextTurnIsDueWhileTheRingIsHalfRead` no longer wants `kForever` | N244 gave an idle watcher a look every 200 ms. It counts from the last drain, which follows the test's own clock reading, so no pause can fail it. |
+| The tenant fixture's claim ignores an error | It still fails unless a claim succeeds. |
 | A NAT's witness that overflows gives `tap_overflow`, with a bound | Stricter. |
 
 K12, K97, K98, K100 and K101 each have a second opinion, and this reviewer agrees with them. K12's removed test needed most of a group's disks rolled back, which the promises exclude.

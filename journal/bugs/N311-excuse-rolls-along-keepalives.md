@@ -6,6 +6,7 @@ Status: open
 
 **How it showed.** Nobody tampered. A firewall that may drop held every packet 0.6 s. Every node was paused for 7.5 s, and the witnesses' excuses ended by 76.8 s. Blocks at 80.7 and
 83.3 s, and a stray of one packet at 84.4 s, still read `tap_overflow`. Promise 4 lets a tap's trouble excuse "its own time".
+On the same chain, `--attach vxlan --seed 31207` on `6008b7e` gave one `late_or_injected` stray at the firewall, 9 s after such a pause.
 
 **Cause.** Not traced. The manual lets a later copy be excused in place of one that a tap missed, so the excuse probably rolled along a keepalive.
 
