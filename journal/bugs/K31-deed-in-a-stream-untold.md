@@ -16,6 +16,5 @@ copies as the stream ends. In a lone dense stream no fix is possible, since one 
 
 **Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`; `Keepalives.AReplayLongAfterANewKeyIsTold` for what is mended, which fails on the old code.
 
-**Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. A new owner of a chain that has ever
-restarted does not know which streams were in step, so it may excuse a replay in a keepalive in the first 3 s that it reads. That is new, and
-hid one replay in 8,000 simulated seeds (4005480 at `2419331`). A flag in the checkpoint would end it.
+**Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. A new owner may excuse a replay:
+[N330](N330-replay-excused-in-a-keepalive.md).

@@ -1,16 +1,20 @@
-# N170: a function with `nat` and `normalize` can, rarely, alter a packet and keep its block clean, while the finding goes to the strays
+# N170: a function with `nat` and `normalize` could alter a piece of a new connection's segment and keep its block clean
 
-Status: open
+Status: fixed
 
-**Found by.** A developer (a model), in story 3403 of `SeededPermissions`. The code from before this round's last changes to ties fails it too.
+**Found by.** A developer (a model), in story 3403 of `SeededPermissions` at `6008b7e`.
 
-**How it showed.** The function altered a server's TCP segment. The finding was a stray `inject` or `modify`, named by the translated connection, and the
-pool's block was clean. The witness restarted 0.9 s later.
+**How it showed.** The function cut a server's first TCP segment and altered one piece. The finding was a stray `inject`, named by the translated
+connection, and the pool's block was clean. The witness's restart 0.9 s later had no part in it. From `2419331` on, that seed tells another story and
+passes, as did 4,000 others, but the bug stood.
 
-**Cause.** Not traced.
+**Cause.** The witness knew no translation for the connection yet. It then names an altered packet after the one inside that is most like it, but it
+compared only packets of the same size. So a piece had no name, and the segment that it came from counted as dropped by policy.
 
-**Fix.** None.
+**Fix.** Under `normalize`, a segment of 16 bytes or more is also compared with those of other sizes, from their start and from where its first bytes lie
+in them. A packet that is like none is still left unnamed: [N331](N331-rewritten-first-packet.md).
 
-**Test.** None yet. `CW_SEEDS=1 CW_FIRST_SEED=425 verdicts_tests --gtest_filter='*OneDeed*/3'` shows it. It needs a played story.
+**Test.** `HarmedPieces.AnAlteredOneSpoilsItsBlockBeforeItsTranslationIsKnown`, whose three cases fail without the fix. Story 3403 passes with the
+fix and the verifier of `6008b7e`.
 
-**Cost.** None yet.
+**Cost.** A search of up to 24 packets' bytes for each segment that nothing allows, within the witness's budget. Not measured.

@@ -112,6 +112,10 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const bool was_answered = !pass_answers_on(packet);
   const bool is_guess = choice.fit != Fit::kKnown && packet.shape.is_mere_lookalike(left);
   const bool is_refused = was_answered && !is_guess;
+  // Its twin, which nothing has refused, may have been taken for another that left.
+  if (is_refused && packet.shape.is_mere_lookalike(left) &&
+      forgotten_.take(left, left.way) != Forgotten::Match::kNone)
+    return untied(left);
   const bool is_unsure = choice.fit == Fit::kUnsure || (was_answered && is_guess);
   // A forgotten packet may fit as well.
   const bool has_rival =
@@ -155,15 +159,25 @@ const Digested* Interior::find_like(const Leaving& left) {
   if (left.way != nullptr && !left.fragment) return untied(left).like;
   if (!allows(kNat) || has_inside(left.connection)) return nullptr;
   const Bytes sample = left.data.first(std::min(kNamingBytes, left.data.size()));
+  const auto equal_to = [&](Bytes data) -> size_t {
+    const Bytes both = sample.first(std::min(sample.size(), data.size()));
+    return std::inner_product(both.begin(), both.end(), data.begin(), size_t{0}, std::plus(),
+                              std::equal_to());
+  };
+  // A few bytes may be found anywhere.
+  const bool may_be_piece =
+      allows(kNormalize) && is_stream_data(left) && sample.size() >= HeldPackets::kHeadSize;
   const Held* best = nullptr;
   size_t most = 0;
   held_.each(
       By::kAll, 0,
       [&](const Held& packet) {
         const Shape& shape = packet.shape;
-        if (shape.rest != left.rest || shape.data.size() != left.data.size()) return false;
-        const size_t equal = std::inner_product(sample.begin(), sample.end(), shape.data.begin(), size_t{0},
-                                                std::plus(), std::equal_to());
+        const bool may_be_recut = may_be_piece && is_stream_data(shape) && cut_alike(shape, left);
+        if (!may_be_recut && (shape.rest != left.rest || shape.data.size() != left.data.size())) return false;
+        size_t equal = equal_to(shape.data);
+        if (const auto start = may_be_recut ? find_start(left.data, shape.data, 1) : std::nullopt)
+          equal = std::max(equal, equal_to(shape.data.subspan(*start)));
         const bool is_like = sample.empty() ? shape.seq == left.seq : 2 * equal >= sample.size();
         const size_t score = 1 + equal + likeness(shape, left);
         if (is_like && score > std::exchange(most, std::max(most, score))) best = &packet;

@@ -38,6 +38,22 @@ TEST(Lookalikes, AForgeryIsNotNamedAfterAStrangersBlockedPacket) {
   }
 }
 
+// The first to leave is taken for the second twin, since the answer has overtaken the others.
+TEST(Lookalikes, AWrongGuessDoesNotMakeARefusedPacketOfItsTwin) {
+  Function function(kNormalize | kReject);
+  for (const uint32_t ack : {100, 200, 200}) function.enter(bare(kInner, 1, ack));
+  ASSERT_EQ(function.leave(reset(reversed(kInner), 200, 1)).kind, kAnswer);
+  function.leave(bare(kInner, 1, 100 - 7));
+  function.pass(segment(reversed(kInner), 0, 50), segment(reversed(kInner), 0, 50, 7));
+  function.pass(segment(kInner, 0, 50), lab::build_frame({.connection = kInner,
+                                                          .payload = stream(0, 50),
+                                                          .tcp_seq = 1000,
+                                                          .tcp_ack = 77 - 7,
+                                                          .tcp_flags = kTcpAck}));
+  EXPECT_EQ(function.leave(bare(kInner, 1, 200 - 7)).kind, kForgotten);
+  EXPECT_EQ(function.leave(bare(kInner, 1, 200 - 7)).kind, kRefused);
+}
+
 TEST(Lookalikes, TheFirstPacketsAreNotExcusedWhateverTheClockSays) {
   Function function(kNat);
   function.now = kLongAgo;

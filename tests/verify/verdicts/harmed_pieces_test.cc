@@ -79,6 +79,39 @@ TEST(HarmedPieces, EachIsToldInTheBlockOfThePacketThatItWasCutFrom) {
   }
 }
 
+// The block of a connection's first segment, of 400 bytes, where a NAT lets these out in its place.
+Verdict block_of_first_segment(const std::vector<Datagram>& leaving) {
+  constexpr uint16_t kNewPort = 8080;
+  PlayedChain chain(1, {"nat", "normalize"});
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall || shape_of(datagram).ends.dest_port != kNewPort) return false;
+    for (const Datagram& each : leaving) chain.deliver(hop, each);
+    return true;
+  };
+  Nanos sent = 0;
+  chain.world.after(3 * kSecond + kGap / 2, [&] {
+    sent = chain.tap(0).steady_wall();
+    chain.send(segment(0, 400, kNewPort));
+  });
+  send_stream(chain);
+  EXPECT_THAT(chain.findings(), testing::Not(testing::IsEmpty()));
+  return chain.block_of(kNewPort, sent);
+}
+
+TEST(HarmedPieces, AnAlteredOneSpoilsItsBlockBeforeItsTranslationIsKnown) {
+  EXPECT_FALSE(is_vouched_for(block_of_first_segment({altered(segment(0, 200, 81)), segment(200, 400, 81)})));
+  EXPECT_FALSE(is_vouched_for(block_of_first_segment({altered(segment(200, 400, 81)), segment(0, 200, 81)})));
+  EXPECT_FALSE(is_vouched_for(block_of_first_segment({altered(segment(0, 500, 81))})));
+}
+
+// Its addresses and nearly all its bytes are new.
+TEST(HarmedPieces, Open_N331_ARewrittenFirstSegmentSpoilsItsBlock) {
+  const Frame data(400, 0x55);
+  const Connection ends = shape_of(segment(0, 1, 81)).ends;
+  const Verdict block = block_of_first_segment({wrapped(build_frame({.connection = ends, .payload = data}))});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_vouched_for(block)), "is_vouched_for");
+}
+
 TEST(HarmedPieces, AFunctionCannotSpoilAnyOfThem) {
   constexpr size_t kChecksum = packet::kVxlanSize + 50;
   for (const uint32_t spoilt : {0, 25, 75}) {

@@ -214,5 +214,10 @@ TEST_P(SeededPermissions, AWitnessThatMissesPacketsLeavesNoHarmedBlockClean) {
 
 INSTANTIATE_TEST_SUITE_P(EachSet, SeededPermissions, testing::Range(0, kAllPermissions + 1));
 
+// A bare ACK overtakes its connection's SYN, while the function has rejected one of two later ones.
+TEST(SeededStories, AnHonestNormalizerThatRejectsOneOfTwinsGetsNoFinding) {
+  EXPECT_THAT(Story(2382, Deed::kNone).findings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace cw::lab
