@@ -185,6 +185,7 @@ void roll_out_from(Edit edit, pb::Chain running, std::string why) {
   pb::ChainRecord record = *edit.state.chain(running.id());
   pb::Chain wanted = wanted_settings(record);
   record.set_ran_version(running.version());
+  if (describe_change(running, record.chain()).empty()) return edit.state.put(std::move(record));
   running.set_version(new_version(record));
   running.set_key(record.chain().key());
   for (auto* former : {record.mutable_leaving(), record.mutable_departed()}) {

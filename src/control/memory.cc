@@ -73,9 +73,8 @@ void add_place_tenures(const ClusterState& state, const pb::NodeSpec& node, cons
 Due due_for_live_chain(const ClusterState& state, const pb::ChainRecord& own, const pb::Tenure& tenure) {
   if (tenure.version() >= own.chain().version()) return Due::kRenumber;
   if (tenure.let_go()) return Due::kNothing;
-  if (own.ran_version() != 0 && tenure.path().version() > own.ran_version() &&
-      !describe_change(tenure.path(), own.chain()).empty())
-    return Due::kRollOut;
+  // A path that is like the restored one counts too, since it outdates those that other taps remember.
+  if (own.ran_version() != 0 && tenure.path().version() > own.ran_version()) return Due::kRollOut;
   const bool is_held = state.chain_with_vni(tenure.vni()) != nullptr ||
                        std::ranges::count(own.given_up(), tenure.vni(), &pb::ChainRecord::GivenUp::vni) > 0;
   return tenure.forwards() && !is_held ? Due::kHold : Due::kNothing;

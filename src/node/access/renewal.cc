@@ -5,6 +5,7 @@
 #include "control/protocol.h"
 #include "io/authority.h"
 #include "io/certificate.h"
+#include "io/clock.h"
 #include "io/files.h"
 
 namespace cw::node {
@@ -53,15 +54,20 @@ bool Renewer::is_due() const {
   return !saved || saved->not_after - runtime_.wall() < own.life() / 2;
 }
 
-// kConflict if only the node's own certificate has been replaced. An unreadable file is no replacement.
+// kConflict if the file holds a certificate that this node can take into use. One that is unreadable, stale
+// or says nothing new is no replacement.
 Status Renewer::check_unreplaced(const pb::Identity& own) const {
   if (const auto authority = io::read_file(authority_file_);
       authority && authority_ && *authority != *authority_)
     return fail(Code::kInvalid, "{} is of a new authority; restart this node", authority_file_.string());
-  const auto saved = io::read_certificate(file_);
-  if (saved && saved->identity.SerializeAsString() != own.SerializeAsString())
-    return fail(Code::kConflict, "{} has been replaced", file_.string());
-  return {};
+  auto saved = io::read_certificate(file_);
+  if (!saved || saved->not_after - io::wall_now() < saved->identity.life() / 2) return {};
+  pb::Identity& other = saved->identity;
+  other.set_issued(own.issued());
+  if (other.SerializeAsString() == own.SerializeAsString()) return {};
+  if (other.server() != own.server() || other.host() != own.host())
+    return fail(Code::kInvalid, "{} names another server or host; restart this node", file_.string());
+  return fail(Code::kConflict, "{} has been replaced", file_.string());
 }
 
 void Renewer::save(const Result<pb::Renewal>& renewal, const std::string& private_key) {

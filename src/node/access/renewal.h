@@ -10,7 +10,7 @@ namespace cw::node {
 // node certify it, saves both and takes them into use. It must last until the runtime has stopped.
 //
 // It never overwrites what the operator has put in the data folder meanwhile. A new certificate is taken into
-// use, and renewed in its turn. A new authority must wait for a restart.
+// use, and renewed in its turn. A new authority, server or host must wait for a restart.
 class Renewer {
  public:
   Renewer(io::NetRuntime& runtime, const control::Agent& agent, const DataFolder& data,

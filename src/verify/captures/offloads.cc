@@ -82,16 +82,18 @@ Likeness Offloads::of_filler(const Dissected& frame, const Vitals& layer) const 
 
 // Nothing has befallen a checksum that both captures hold unfinished, unless a card lies between them.
 Likeness Offloads::of_still_unfinished(const Dissected& frame, const Vitals& ours, const Vitals& theirs,
-                                       const Offloads& earlier, Vitals::Field field) const {
+                                       const Earlier& earlier, Vitals::Field field) const {
   if (field == Vitals::kTransport && ours.filler != theirs.filler) return of_unfinished(frame, ours, field);
   const auto finished = [](const Count& before, const Count& now, uint64_t least) {
     return now.right >= before.right + least && before.unfinished >= now.unfinished + least;
   };
-  const Count before = value_of(earlier.by_address_, address_of(theirs, field));
+  const Count before = value_of(earlier.offloads.by_address_, address_of(theirs, field));
   const Count now = value_of(by_address_, address_of(ours, field));
-  if (!finished(before, now, 1) && !finished(earlier.whole_[field], whole_[field], least_habit(frames_)))
+  if (!(ours.source == theirs.source && finished(before, now, 1)) &&
+      !finished(earlier.offloads.whole_[field], whole_[field], least_habit(frames_)))
     return Likeness::kSame;
-  const bool all_finished = nearly_all(before.unfinished, before.all) && nearly_all(now.right, now.all);
+  const bool all_finished =
+      !earlier.past_a_function && nearly_all(before.unfinished, before.all) && nearly_all(now.right, now.all);
   return std::min(of_unfinished(frame, ours, field), all_finished ? Likeness::kChanged : Likeness::kDoubtful);
 }
 
@@ -119,7 +121,7 @@ Likeness Offloads::of_omitted(const Vitals& layer, const Offloads& previous) con
 }
 
 void Offloads::compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs,
-                       const Offloads& earlier, Cut cut, State& state) const {
+                       const Earlier& earlier, Cut cut, State& state) const {
   using enum Checksum;
   if (is_harm(theirs.ttl, ours.ttl)) state.fit = Likeness::kChanged;
   state.health = std::max(state.health, ours.ttl);
@@ -144,7 +146,7 @@ void Offloads::compare(const Dissected& frame, const Vitals& ours, const Vitals&
   }
 }
 
-Offloads::State Offloads::compare(const Dissected& frame, const Dissected& original, const Offloads& earlier,
+Offloads::State Offloads::compare(const Dissected& frame, const Dissected& original, const Earlier& earlier,
                                   Cut cut) const {
   State state;
   compare(frame, frame.vitals, original.vitals, earlier, cut, state);
@@ -159,8 +161,8 @@ Offloads::State Offloads::compare(const Dissected& frame, const Dissected& origi
 
 bool Offloads::is_killed(const Dissected& frame) const {
   State state;
-  compare(frame, frame.vitals, {}, *this, Cut::kAsItWas, state);
-  for (const Tunnel& tunnel : frame.tunnels) compare(frame, tunnel.vitals, {}, *this, Cut::kAsItWas, state);
+  compare(frame, frame.vitals, {}, {*this}, Cut::kAsItWas, state);
+  for (const Tunnel& tunnel : frame.tunnels) compare(frame, tunnel.vitals, {}, {*this}, Cut::kAsItWas, state);
   return state.fit != Likeness::kSame;
 }
 

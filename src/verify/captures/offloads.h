@@ -21,11 +21,16 @@ class Offloads {
     Health health = Health::kHealthy;  // The worst of any layer. What an offload explains is only weak.
   };
 
+  // The capture that holds an original.
+  struct Earlier {
+    const Offloads& offloads;
+    bool past_a_function = false;  // Which may finish some checksums and not others.
+  };
+
   void note(const Dissected& frame);
 
   // Field by field and layer by layer, since one that is explained must not excuse another.
-  // `earlier` is of the capture that holds the original.
-  State compare(const Dissected& frame, const Dissected& original, const Offloads& earlier, Cut cut) const;
+  State compare(const Dissected& frame, const Dissected& original, const Earlier& earlier, Cut cut) const;
 
   // Of a datagram that has lost its checksum, with only a link between this capture and `previous`.
   Likeness of_omitted(const Vitals& layer, const Offloads& previous) const;
@@ -43,12 +48,12 @@ class Offloads {
   };
 
   void note(const Dissected& frame, const Vitals& layer);
-  void compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs, const Offloads& earlier,
+  void compare(const Dissected& frame, const Vitals& ours, const Vitals& theirs, const Earlier& earlier,
                Cut cut, State& state) const;
   Likeness of_unfinished(const Dissected& frame, const Vitals& layer, Vitals::Field field) const;
   Likeness of_filler(const Dissected& frame, const Vitals& layer) const;
   Likeness of_still_unfinished(const Dissected& frame, const Vitals& ours, const Vitals& theirs,
-                               const Offloads& earlier, Vitals::Field field) const;
+                               const Earlier& earlier, Vitals::Field field) const;
   Likeness of_merged(const Vitals& layer) const;
 
   uint64_t frames_ = 0;

@@ -24,7 +24,8 @@ struct Original {
     bool doubtful = false;
     Health health = Health::kHealthy;
     Nanos last_clock = 0;
-    bool changed = false;  // By the function before that point, as it is allowed to.
+    bool as_frames = false;  // It enters the function after that point in the frames that held it.
+    bool changed = false;    // By the function before that point, as it is allowed to.
 
     // The part of it that was passed on as a packet of its own, because the rest did not come in time.
     struct Told {

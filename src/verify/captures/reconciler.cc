@@ -304,7 +304,9 @@ Original* Reconciler::find_same(const Dissected& frame) const {
 void Reconciler::note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,
                              Original::Cover& seen) const {
   const Dissected& first = original.packet;
-  auto [fit, health] = survey_.offloads.compare(frame, first, pairs_[original.point].earlier.offloads, cut);
+  const Offloads::Earlier earlier{pairs_[original.point].earlier.offloads,
+                                  place_.after_function || original.point + 1 < place_.point};
+  auto [fit, health] = survey_.offloads.compare(frame, first, earlier, cut);
   // As live, a function may take a checksum away, and a link may not.
   if (!place_.after_function && frame.vitals.omitted && !first.vitals.omitted &&
       first.vitals.checksums[Vitals::kTransport] != Checksum::kUnchecked)

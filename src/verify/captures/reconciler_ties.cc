@@ -14,7 +14,15 @@ Original& original_of(const Interior::Packet& packet) { return *Given::of(packet
 
 }  // namespace
 
+// Segments that were only merged go in as they were, since any function may give them back in other frames.
 void Reconciler::keep_for_function(Dissected frame, std::vector<Original::Part> parts) {
+  const auto is_whole = [](const Original::Part& part) {
+    return part.of != nullptr && part.to - part.from == part.size && !part.of->packet.inner.fragment;
+  };
+  if (frame.inner.connection.proto == packet::kTcp && std::ranges::all_of(parts, is_whole)) return;
+  for (const Original::Part& part : parts) {
+    if (part.of != nullptr) part.of->cover_at(place_.point)->as_frames = true;
+  }
   const Original& first =
       *std::ranges::find_if(parts, [](const auto& part) { return part.of != nullptr; })->of;
   frame.identity = first.packet.identity;
@@ -28,9 +36,8 @@ void Reconciler::keep_for_function(Dissected frame, std::vector<Original::Part> 
 // A packet that came to the function recut is inside only as those frames.
 bool Reconciler::is_gone(Original& given) const {
   if (given.parts.empty()) {
-    return !given.awaited_at(place_.point) ||
-           (!place_.earlier.empty() && place_.earlier.back()->place_.before_change &&
-            given.cover_at(place_.point - 1) != nullptr);
+    const Original::Cover* before = given.cover_at(place_.point - 1);
+    return !given.awaited_at(place_.point) || (before != nullptr && before->as_frames);
   }
   return std::ranges::any_of(given.parts, [&](const Original::Part& part) {
     if (part.of == nullptr) return false;
