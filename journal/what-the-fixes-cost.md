@@ -20,4 +20,7 @@ No run had a wrong verdict or lost a packet. That seed is the one which had fail
 cloned at each point, and all of the lab's frames do. Its developer measured 0.07 more cores for a typical server, of the 0.11 here. The rest was not traced. The fix is kept, as the round's
 rules say. Frames that arrive from a cable with finished checksums should not pay it, which was not measured.
 
-On the same machine all 211 tests of the kernel programs passed at `47b5b55`. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
+The runs in the kernel were repeated at `efbc50a`, after the last change to the product: 17,000 covered packets/s a core (16,100 to 17,100), against 30,600 (29,700 to 31,000).
+Timely coverage was 99.89% or more, and 99.70% by chain, against 100% for both.
+
+On the same kind of machine all 212 tests of the kernel programs passed at `efbc50a`. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).

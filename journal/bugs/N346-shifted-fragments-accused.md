@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** `DatagramPart::differs` lets only the ports and the checksum differ in a first fragment.
 
-**Fix.** None yet; it was found too late to be tried.
+**Fix.** None yet; it was found too late to be tried. The tester expects the same of a changed MSS or option in fragments, and once saw fragmented UDP-Lite accused behind a NAT.
 
 **Test.** `tests/bugs/verdicts/shifted_fragments_accused.py`.
 

@@ -105,7 +105,7 @@ TEST(Link, KeepsOrderThroughStalls) {
 }
 
 TEST(Link, NamesAMissingTrace) {
-  EXPECT_EQ(read_trace("/nonexistent").error().message, "cannot open the delay trace /nonexistent");
+  EXPECT_EQ(read_trace("/dev/null/none").error().message, "cannot open the delay trace /dev/null/none");
 }
 
 // Queueing theory gives a mean stay of service / (1 - load).
