@@ -152,8 +152,9 @@ TEST_P(GatesTest, NoPacketPassesTheHeldOnesOfAChainThatIsTakenAway) {
   expect_all_in_order();
 }
 
-// As while a chain moves from one node to another of the same server.
+// As while a chain moves from one node to another of the same server. A capture runs meanwhile.
 TEST_P(GatesTest, TwoTaggersAtOnePointKeepTheOrderAndLogEachPacketOnce) {
+  const Wire capture("b");
   start(kPatient, {{1, kShut}});
   timing::Schedule other = kShut;
   other.key0 = 7;

@@ -232,6 +232,42 @@ TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
   EXPECT_GT(watcher->stats().holder.held, 0);
 }
 
+// Each of these fields can be set without a program, as by `flowid` or `skbedit`.
+TEST_P(GatesTest, NoMarksOfASendersLetAFramePassUnlogged) {
+  start(kPatient, {{1, kShut}});
+  add_first_filter("a", Point::Direction::kTx,
+                   {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TicketLabel::kHeld},
+                    {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, tc_index), 0},
+                    {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, mark), 0},
+                    {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, priority), 0},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
+                    {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  send_slowly(100);
+  expect_all_in_order();
+  ASSERT_GT(watcher->stats().holder.held, 0);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+}
+
+// Linux drops a received frame that ends within two bytes of its VLAN tag, and the hold device receives.
+TEST_P(GatesTest, AFrameThatEndsInItsVlanTagIsNeitherLostNorWaitedFor) {
+  if (std::string_view(GetParam()) != "a:tx") GTEST_SKIP() << "only a plain tx point takes such a frame";
+  start(kPatient, {{1, kShut}});
+  const io::Descriptor raw(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  const sockaddr_ll to{AF_PACKET, htons(ETH_P_8021Q), static_cast<int>(if_nametoindex("a"))};
+  for (size_t size = packet::kEthernetSize; size < 24; ++size) {
+    Packet frame(size, 2);
+    packet::store_be16(&frame[packet::kEthernetSize - 2], ETH_P_8021Q);
+    send_slowly(5);
+    ASSERT_EQ(sendto(raw.get(), frame.data(), size, 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+              size);
+  }
+  send();
+  expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
+  EXPECT_GT(watcher->stats().holder.held, 0);
+  EXPECT_EQ(watcher->stats().holder.lost, 0);
+}
+
 // Linux gives such a program a copy of a frame that has little room before it.
 io::Descriptor add_passing_xdp(const char* interface) {
   const std::array<bpf_insn, 2> steps{

@@ -151,7 +151,7 @@ extern "C" __attribute__((noinline)) int prepare(__sk_buff* frame, Passage* pass
   wake_standby_if_late(*passage, *state);
   if (frame->len > kLongestFrame) passage->awkward = 1;
   if (passage->behind == 0 && (passage->closed == 0 || passage->awkward != 0)) return 1;
-  if (has_tunnel_key(frame) || is_from_bridge(frame, passage->sent != 0)) {
+  if (ends_in_tag(frame) || has_tunnel_key(frame) || is_from_bridge(frame, passage->sent != 0)) {
     passage->behind = 0;  // No frame of its connection is ever held, so it overtakes none.
   } else {
     take_tickets(*passage, *state, frame->len);
@@ -259,7 +259,7 @@ static long act_on_datagram([[maybe_unused]] __u32 index, Tour* tour) {
 }
 
 static CW_INLINE int tag(__sk_buff* frame, bool sent) {
-  if (const int verdict = take_back(frame); verdict != kNotReturning) return verdict;
+  if (const int verdict = take_back(frame, sent); verdict != kNotReturning) return verdict;
 
   Tour tour{};
   Passage& passage = tour.passage;

@@ -2,6 +2,7 @@
 
 #include "devices.h"
 #include "gate_maps.h"
+#include "match.h"
 #include "offloads.h"
 
 // A held frame's way back: from the hold device to its own interface, with what the kernel kept beside it.
@@ -31,9 +32,6 @@ namespace cw::kernel {
 
 inline constexpr int kNotReturning = -2;
 
-// The `tc_index` of a frame on its way back. Another tagger at the same hook has seen such a frame already.
-inline constexpr __u16 kOnItsWayBack = 0xc302;
-
 // A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
 inline constexpr __u32 kFenceLaps = 8;
 
@@ -48,6 +46,15 @@ CW_INLINE bool has_tunnel_key(__sk_buff* frame) {
 CW_INLINE bool is_from_bridge(__sk_buff* frame, bool sent) {
   const __u32 interface = frame->ifindex;
   return !sent && look_up<__u8>(&bridges, interface) != nullptr;
+}
+
+// The hold device receives what is written back, and Linux drops a received frame that ends within two bytes
+// of its VLAN tag.
+CW_INLINE bool ends_in_tag(__sk_buff* frame) {
+  if (frame->vlan_present != 0) return frame->len < kEthernetSize + 2;
+  __be16 type = 0;
+  return frame->len < kEthernetSize + 4 + 2 && load(frame, kEthernetSize - 2, type) &&
+         is_tag(__builtin_bswap16(type));
 }
 
 // All but the hash.
@@ -79,6 +86,27 @@ CW_INLINE void restore_marks(__sk_buff* frame, const Origin& origin) {
   frame->priority = origin.priority;
   frame->tc_index = origin.tc_index;
   call(BPF_FUNC_skb_change_type, frame, origin.type);
+}
+
+// Another tagger at the same hook has seen a returning frame already, and knows it by a pass in its `cb`. A
+// sender's sockets and filters can set every mark, but only a privileged program can write there.
+inline constexpr __u32 kPass[] = {0xc302e7a1, 0x9bd4f68e, 0xa5f1c9d7, 0xec83b2fb};
+
+// A pass is good for one hook, in case its own tagger has left that and never takes it away.
+CW_INLINE __u32 hook_number(__u32 interface, bool sent) { return interface << 1 | (sent ? 1 : 0); }
+
+CW_INLINE void give_pass(__sk_buff* frame, const Origin& origin) {
+  for (int word = 0; word < 4; ++word) frame->cb[word] = kPass[word];
+  frame->cb[4] = hook_number(origin.interface, origin.sent != 0);
+}
+
+CW_INLINE void take_pass(__sk_buff* frame) {
+  for (__u32& word : frame->cb) word = 0;
+}
+
+CW_INLINE bool has_pass(__sk_buff* frame, bool sent) {
+  return frame->cb[0] == kPass[0] && frame->cb[1] == kPass[1] && frame->cb[2] == kPass[2] &&
+         frame->cb[3] == kPass[3] && frame->cb[4] == hook_number(frame->ifindex, sent);
 }
 
 // The number of the frame's label. Null if it is not on its way back.
@@ -128,7 +156,7 @@ CW_INLINE int release(__sk_buff* frame) {
       call(BPF_FUNC_map_update_elem, &returning, &address, &number, BPF_ANY) != 0)
     return TC_ACT_SHOT;
   restore_marks(frame, origin);
-  frame->tc_index = kOnItsWayBack;
+  give_pass(frame, origin);
   frame->queue_mapping = origin.queue;
   if (origin.checked != 0) call(BPF_FUNC_csum_level, frame, BPF_CSUM_LEVEL_INC);
   call(BPF_FUNC_set_hash_invalid, frame);
@@ -169,9 +197,9 @@ static long check_part(__u32 index, Leaving* leaving) {
 
 // What becomes of a frame that is back at its interface, or kNotReturning. This is the last place at which
 // one that has been overtaken can be stopped.
-extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame) {
+extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame, __u32 sent) {
   const __u64* entry = label_of(frame, hold_state());
-  if (entry == nullptr) return frame->tc_index == kOnItsWayBack ? TC_ACT_UNSPEC : kNotReturning;
+  if (entry == nullptr) return has_pass(frame, sent != 0) ? TC_ACT_UNSPEC : kNotReturning;
   const __u64 number = *entry;
   __sk_buff* const address = frame;
   call(BPF_FUNC_map_delete_elem, &returning, &address);
@@ -182,6 +210,7 @@ extern "C" __attribute__((noinline)) int take_back(__sk_buff* frame) {
   Leaving leaving{number, label->fence, parts};
   call(BPF_FUNC_loop, parts, check_part, &leaving, 0);
   restore_marks(frame, label->origin);
+  take_pass(frame);
   const bool allowed = parts != 0 && leaving.parts == 0;
   if (!allowed) __sync_fetch_and_add(&label->refused, 1);
   __sync_fetch_and_add(&label->returned, 1);

@@ -1,5 +1,5 @@
 """Frames that a tc filter has put in class :c302 pass a kernel tagger unlogged, and read as a link's injection."""
-# Open: N340
+# Fixed: N340
 
 import net
 
