@@ -16,5 +16,5 @@ copies as the stream ends. In a lone dense stream no fix is possible, since one 
 
 **Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`; `Keepalives.AReplayLongAfterANewKeyIsTold` for what is mended, which fails on the old code.
 
-**Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. A new owner may excuse a replay:
-[N330](N330-replay-excused-in-a-keepalive.md).
+**Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. It also caused
+[N330](N330-replay-excused-in-a-keepalive.md), now mended.

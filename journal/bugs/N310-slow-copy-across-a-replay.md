@@ -10,7 +10,7 @@ That run was not repeated. Played stories showed the same form at a hold of 0.9 
 **Cause.** Two. A replay sets aside the arrivals that earlier runs took, but a slow copy is paired with its arrival later, so that one was left for a new copy. The stream was then out of step, and its
 last arrival was extra. And a replay forgot each packet of its first runs that it found lost, taking it that the checkpoint listed it. If the first pass had not lost it, its arrival was accused.
 
-**Fix.** The checkpoint lists such slow copies as due, and each accounts for one extra copy. A replay forgets a loss only if the checkpoint does list it. [N229](N229-keepalive-that-leaves-as-the-next-enters.md) is what is left.
+**Fix.** The checkpoint lists such slow copies as due, and each accounts for one extra copy. A replay forgets a loss only if the checkpoint does list it. [N229](N229-keepalive-that-leaves-as-the-next-enters.md) was what was left.
 
 **Test.** `SlowFirewall.ItsKeepalivesGetNoFindingFromANewOwner`.
 

@@ -12,7 +12,7 @@ constexpr uint8_t kCheckpointFormat = 4;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
-enum CursorFlag : uint8_t {
+enum CursorFlag : uint16_t {
   kUnsure = 1,
   kForgotten = 2,
   kHasLosses = 4,
@@ -21,9 +21,10 @@ enum CursorFlag : uint8_t {
   kHadGap = 32,
   kHasDebts = 64,
   kRecorded = 128,
+  kInStep = 256,
 };
 
-constexpr int flag_bits(uint8_t format) { return format < 4 ? 5 : 8; }
+constexpr int flag_bits(uint8_t format) { return format < 4 ? 5 : 9; }
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,
@@ -117,6 +118,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     cursor.run = in.varint();
     cursor.new_run = cursor.run + (head >> flag_bits(format));
     cursor.had_gap = (flags & kHadGap) != 0;
+    cursor.in_step = (flags & kInStep) != 0;
     cursor.untold_run = cursor.new_run + in.varint();
     const uint64_t old_below = in.varint();
     cursor.old_below = old_below >> 1;
@@ -197,7 +199,8 @@ std::string encode(const Checkpoint& checkpoint) {
                (cursor.had_gap ? kHadGap : 0) | (cursor.debts.empty() ? 0 : kHasDebts) |
                (cursor.unsure_until ? kUnsure : 0) | (cursor.forgotten_at ? kForgotten : 0) |
                (cursor.losses.empty() ? 0 : kHasLosses) | (cursor.log == previous ? kSameLog : 0) |
-               (cursor.told.empty() ? 0 : kHasTold) | (cursor.recorded_until ? kRecorded : 0));
+               (cursor.told.empty() ? 0 : kHasTold) | (cursor.recorded_until ? kRecorded : 0) |
+               (cursor.in_step ? kInStep : 0));
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
     out.varint(cursor.untold_run - cursor.new_run);

@@ -227,7 +227,9 @@ Copies::Window Copies::window(const Missing& missing) const {
   return window(name(missing.digest), missing.hop, missing.sent, missing.sent_by, missing.led);
 }
 
+// An old one that stood for a later copy would leave that one's arrival over, long after the replay began.
 Copies::Window Copies::window(uint8_t hop, const Extra& extra) const {
+  if (extra.old) return {};
   return window(name(extra.digest), hop, extra.arrived, extra.seen_by, false);
 }
 

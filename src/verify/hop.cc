@@ -44,6 +44,17 @@ Missing blocked_of(const tap::Absent& absent, const PointLog::Entry& run) {
 
 }  // namespace
 
+// A sum ignores order, so the last owner may have had a run's traces in other places. Only a run that the
+// seam covers whole is surely old.
+void Hop::begin() {
+  first_seam_ = ends_.up.seam_before({});
+  if (first_seam_.in_step) loose_.resume_in_step();
+  const std::vector<uint16_t>& free = first_seam_.free;
+  if (free.size() < kMostFreeAtSeam)
+    leftovers_.trust_old_before(first_seam_.below -
+                                std::min<uint64_t>(first_seam_.below, free.empty() ? 0 : free.back()));
+}
+
 bool Hop::advance() {
   size_t room = kExtrasAtOnce;
   size_t runs = 0;
@@ -69,7 +80,8 @@ void Hop::set_old_aside() {
 
 PointLog::Seam Hop::seam() const {
   const TraceStream& below = ends_.below;
-  PointLog::Seam seam{.place = ends_.above.end(), .below = std::max(after_taken_, below.head())};
+  PointLog::Seam seam{
+      .place = ends_.above.end(), .below = std::max(after_taken_, below.head()), .in_step = loose_.in_step()};
   const uint64_t reach =
       std::min(HopEnds::kReach, seam.below - std::clamp(first_free_, below.head(), seam.below));
   for (uint64_t back = 1; back <= reach && seam.free.size() < kMostFreeAtSeam; ++back) {

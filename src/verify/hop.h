@@ -26,7 +26,7 @@ class Hop {
   Hop(const Hop&) = delete;
   Hop& operator=(const Hop&) = delete;
 
-  void begin() { first_seam_ = ends_.up.seam_before({}); }
+  void begin();
 
   // Returns whether it stopped early, to let the differences so far be dealt with.
   bool advance();

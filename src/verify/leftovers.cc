@@ -76,6 +76,8 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
   if (extra.spare) spare_.pop();
   extra.place = ends_.below.head();
   extra.old = trace.is(Trace::kOld);
+  // The clocks may not show that it came before a new copy was sent, so none is offered it.
+  if (extra.old && trace.delivered() && segment.end <= surely_old_before_) return;
   extra.repeats = std::ranges::any_of(last_passed_, [&](const Passed& each) {
     return each.digest == extra.digest && each.seen + kOvertakenLimit >= extra.last_seen;
   });

@@ -15,7 +15,8 @@ class Leftovers {
   bool list(size_t& room);
 
   void pass_taken(uint64_t end);
-  void note_spare(uint64_t place) { spare_.push(place); }  // Rising. See Extra::spare.
+  void trust_old_before(uint64_t place) { surely_old_before_ = place; }  // See Hop::begin().
+  void note_spare(uint64_t place) { spare_.push(place); }                // Rising. See Extra::spare.
 
   // No run that is still to be matched has an earlier packet, and no extra one to come an earlier `seen`.
   Nanos listed_through() const;
@@ -46,6 +47,7 @@ class Leftovers {
   std::array<Passed, 8> last_passed_{};  // By their place among those.
   Fifo<Crossing> crossings_;
   Fifo<uint64_t> spare_;
+  uint64_t surely_old_before_ = 0;
 
   // The packets of the last run that had extra ones.
   std::optional<RunId> indexed_run_;

@@ -15,12 +15,14 @@ void LooseStreams::begin_run(const PointLog::Entry& run) {
   // The order below a hop is only as good as the hops below it.
   for (size_t point = hop_; point < evidence_.logs.size(); ++point) {
     const PointLog& log = evidence_.logs[point];
+    // The last owner's word is of its last run, and blindness may have come between that and this one.
+    if (resumed_in_step_ && log.trouble.unsure_until(until - kStallLimit, run.last)) resumed_in_step_ = false;
     until = std::max(until, log.trouble.unsure_until(until, run.last).value_or(until));
   }
   if (blind_until_ != until) {
     if (std::exchange(in_step_, false)) evidence_.hops[hop_].in_step.back().to = run.first;
     const auto restarted = [](const PointLog& log) { return log.restarted() || log.has_gap; };
-    // A replay does not know whether the last owner had seen them in step.
+    // A replay looks at their order anew, since the groups that it resumes keep their excuses until then.
     was_blind_ = blind_until_ || restarted(evidence_.logs[hop_]) || restarted(evidence_.logs[hop_ + 1]);
     blind_until_ = until;
     for (auto& [digest, stream] : streams_) stream.in_step_at = kForever;

@@ -16,6 +16,10 @@ class LooseStreams {
  public:
   LooseStreams(Evidence& evidence, uint8_t hop) : evidence_(evidence), hop_(hop) {}
 
+  // The last owner had no loose stream where this replay begins. So none has spares, until a tap is blind.
+  void resume_in_step() { resumed_in_step_ = true; }
+  bool in_step() const { return in_step_ || resumed_in_step_; }
+
   // Call it before each attempt to match a run.
   void begin_run(const PointLog::Entry& run);
 
@@ -28,7 +32,7 @@ class LooseStreams {
   // The run's packets. They are `in_order` if they were read in full, and came out as they went in.
   void end_run(const PointLog::Entry& run, std::span<const Trace> traces, bool in_order);
 
-  bool has_spares() const { return !streams_.empty(); }  // If not, none need be offered.
+  bool has_spares() const { return !streams_.empty() && !resumed_in_step_; }  // If not, none need be offered.
 
   // No run has taken this trace. Returns whether it may be a copy that a loose stream has to spare.
   bool take_spare(const Trace& trace, Nanos seen);
@@ -54,6 +58,7 @@ class LooseStreams {
   bool was_blind_ = false;
   bool admits_ = false;  // A stream that shows in this run may have met that blindness.
   bool in_step_ = false;
+  bool resumed_in_step_ = false;
   Nanos next_sweep_ = kLongAgo;
 };
 

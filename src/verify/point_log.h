@@ -41,6 +41,7 @@ class PointLog {
     uint64_t place = 0;
     uint64_t below = 0;
     std::vector<uint16_t> free;  // How far before `below` the traces are that they did not take, rising.
+    bool in_step = false;        // They left no stream loose. See LooseStreams.
   };
 
   // When a run that has been read was written.

@@ -205,8 +205,13 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
 
   if (evidence_.layout.may_drop(hop) || missing.replaced) {
     // No count can say which of these the function dropped, and which the tap lost.
-    if (const auto lapses = excuses_.sources(hop, claim); !lapses.empty())
-      return unknown(Reason::kTapOverflow, lapses.front().point);
+    if (const auto lapses = excuses_.sources(hop, claim); !lapses.empty()) {
+      // A lapse that only an endless stream reaches back to is long over.
+      const bool over =
+          missing.group && missing.group->endless && lapses.back().budget->to + kStallLimit < missing.sent;
+      return over ? unknown(Reason::kIdenticalCopies, hop)
+                  : unknown(Reason::kTapOverflow, lapses.front().point);
+    }
     // Its altered form, if that is what stands in its place, is a finding of its own.
     if (!evidence_.layout.may_drop(hop)) return unknown(Reason::kIdenticalCopies, hop);
     // Or it may be excused, as a packet that came in unlogged.

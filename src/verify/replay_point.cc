@@ -77,7 +77,8 @@ void ReplayPoint::begin(Nanos began) {
     const Cursor& cursor = saved_.cursors[point];
     resume_losses(point);
     if ((resumed_ >> point & 3) == 3)
-      evidence_.logs[point].set_first_seam({.below = cursor.old_below, .free = cursor.but_for});
+      evidence_.logs[point].set_first_seam(
+          {.below = cursor.old_below, .free = cursor.but_for, .in_step = cursor.in_step});
   }
   for (size_t point = 0; point < evidence_.logs.size(); ++point) {
     for (const Debt& debt : saved_.cursors[point].debts) {
@@ -187,8 +188,9 @@ Checkpoint ReplayPoint::checkpoint() const {
     cursor.had_gap = unsure && log.has_gap;
     save_debts(point, cursor);
     if (point < evidence_.hops.size()) {
-      save_seam(point, cursor);
-      save_losses(point, cursor);
+      const PointLog::Seam seam = seam_of(point);
+      save_seam(point, seam, cursor);
+      save_losses(point, seam, cursor);
     }
     cursor.told = notebook_.told.halves(point);
     for (Half& half : cursor.told) {
@@ -213,9 +215,34 @@ void ReplayPoint::save_debts(size_t point, Cursor& cursor) const {
   }
 }
 
-void ReplayPoint::save_seam(size_t hop, Cursor& cursor) const {
-  const PointLog::Seam& seam = evidence_.logs[hop].seam_before(cursors_[hop].id);
+// A run does not wait for a slow hop, so its packets' arrivals may have been paired later. Those that come
+// next are as old as the ones that it took.
+PointLog::Seam ReplayPoint::seam_of(size_t hop) const {
+  PointLog::Seam seam = evidence_.logs[hop].seam_before(cursors_[hop].id);
+  const MissingList& list = evidence_.hops[hop].missing;
+  boost::unordered_flat_set<uint64_t> slow;
+  for (uint64_t number = list.end(); number-- > list.begin();) {
+    const Missing& missing = list[number];
+    if (missing.sent_by + kLateLimit < earliest_) break;
+    if (came_slowly(missing) && missing.found_place >= seam.below) slow.insert(missing.found_place);
+  }
+  const uint64_t most = seam.free.empty() ? UINT64_MAX : UINT16_MAX - seam.free.back();
+  uint64_t more = 0;
+  while (more < most && slow.contains(seam.below + more)) ++more;
+  seam.below += more;
+  for (uint16_t& back : seam.free) back += more;
+  return seam;
+}
+
+// Whether it was sent before its hop's cursor, and paired with its arrival after its run.
+bool ReplayPoint::came_slowly(const Missing& missing) const {
+  return missing.fate == Missing::Fate::kArrived && missing.run < cursors_[missing.hop].id &&
+         missing.found_at > kLongAgo && missing.rejoined == missing.hop;
+}
+
+void ReplayPoint::save_seam(size_t hop, const PointLog::Seam& seam, Cursor& cursor) const {
   const uint64_t begins = evidence_.logs[hop + 1].seam_before(cursors_[hop + 1].id).place;
+  cursor.in_step = seam.in_step;
   if (seam.below <= begins) return;
   cursor.old_below = seam.below - begins;
   cursor.but_for = seam.free;
@@ -223,23 +250,20 @@ void ReplayPoint::save_seam(size_t hop, Cursor& cursor) const {
 
 // Those that a replay may not find again. One that has turned up since is listed only if the replay will see
 // it do so, or it would take the next copy for its arrival.
-void ReplayPoint::save_losses(size_t hop, Cursor& cursor) const {
+void ReplayPoint::save_losses(size_t hop, const PointLog::Seam& seam, Cursor& cursor) const {
   const MissingList& list = evidence_.hops[hop].missing;
   const PointLog& log = evidence_.logs[hop];
   Nanos forgotten_at = list.forgotten_at;
   ForgottenDrops forgotten = list.forgotten_drops;
-  // The seam has only the arrivals that runs took. A slow copy's was paired later, and is one too many in a
-  // replay.
+  // A slow copy's arrival that the seam does not cover is one too many in a replay.
   const boost::unordered_flat_set<Digest> repeated(spanning_.digests.begin(), spanning_.digests.end());
-  const PointLog::Seam& seam = log.seam_before(cursors_[hop].id);
   const auto is_left_free = [&](uint64_t place) {
     return place >= evidence_.logs[hop + 1].seam_before(cursors_[hop + 1].id).place &&
            (place >= seam.below || std::ranges::binary_search(seam.free, seam.below - place, std::less()));
   };
   const auto is_due = [&](const Missing& missing) {
     if (missing.due) return !missing.came_late_in || is_left_free(missing.found_place);
-    return missing.fate == Missing::Fate::kArrived && missing.run < cursors_[hop].id &&
-           missing.found_at > kLongAgo && repeated.contains(evidence_.names.of(missing.digest)) &&
+    return came_slowly(missing) && repeated.contains(evidence_.names.of(missing.digest)) &&
            is_left_free(missing.found_place);
   };
   for (uint64_t number = list.end(); number-- > list.begin();) {

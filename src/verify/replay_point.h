@@ -35,8 +35,10 @@ class ReplayPoint {
   void resume_losses(size_t point);
   bool move_to(const Cut& cut, Nanos time, Nanos undecided);
   void save_debts(size_t point, Cursor& cursor) const;
-  void save_seam(size_t hop, Cursor& cursor) const;
-  void save_losses(size_t hop, Cursor& cursor) const;
+  PointLog::Seam seam_of(size_t hop) const;
+  bool came_slowly(const Missing& missing) const;
+  void save_seam(size_t hop, const PointLog::Seam& seam, Cursor& cursor) const;
+  void save_losses(size_t hop, const PointLog::Seam& seam, Cursor& cursor) const;
 
   Evidence& evidence_;
   Notebook& notebook_;

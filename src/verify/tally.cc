@@ -220,8 +220,10 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
     if (extra.follower) pairing_.set_home(*extra.follower, home, true, extra.arrived);
   };
 
-  // Its block has told of it, so only what befalls it from here on is news.
-  const std::optional<Proof::Lost> lost = pairing_.claim_lost(hop, extra);
+  // Its block has told of it, so only what befalls it from here on is news. The checkpoint lists no loss
+  // that an old one accounts for.
+  const std::optional<Proof::Lost> lost =
+      extra.old && !extra.expected ? std::nullopt : pairing_.claim_lost(hop, extra);
   if (lost && lost->hop == hop && !lost->excused) {
     tell_late_chatter(hop, extra);
     return lead(extra.follower ? notebook_.stray_home(point, extra) : Home());

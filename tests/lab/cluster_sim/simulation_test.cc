@@ -1,7 +1,6 @@
 #include "lab/cluster_sim/simulation.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 namespace cw::cluster_sim {
@@ -33,8 +32,8 @@ TEST_P(Simulations, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
 
-TEST_F(Simulations, Open_N330_AReplayInAKeepaliveIsTold) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulate(4005480).violations, IsEmpty()), "by replay");
+TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
+  EXPECT_THAT(simulate(4005480).violations, IsEmpty());
 }
 
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {

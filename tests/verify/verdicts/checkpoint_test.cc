@@ -20,6 +20,7 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .untold_run = 21,
                    .old_below = 300,
                    .but_for = {1, 3, 200},
+                   .in_step = true,
                    .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
                    .forgotten_at = -4 * kSecond,
                    .forgotten_drops = {{-5 * kSecond, 7}, {-4 * kSecond, 300}},

@@ -73,6 +73,70 @@ TEST(Keepalives, AReplayLongAfterANewKeyIsTold) {
   }
 }
 
+// The last owner had seen the stream in step, and died before it could tell of the replay. By then the link
+// swaps the other packets, so they show the next owner nothing.
+TEST(Keepalives, AReplayIsToldByANewOwnerLongAfterANewKey) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    PlayedChain chain(seed);
+    Random random(seed);
+    const Nanos swaps_from = chain.world.now() + 8 * kSecond;
+    bool replay = false;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop != 2) return false;
+      const uint32_t serial = PlayedChain::serial(datagram);
+      if (serial == 0 && std::exchange(replay, false)) {
+        chain.deliver(hop, datagram);
+        chain.world.after(20 * kMillisecond, [&] { chain.verifier->restart(); });
+      }
+      const bool swapped = serial % 2 == 1 && chain.world.now() > swaps_from;
+      if (swapped) chain.deliver(hop, datagram, 3 * kMillisecond);
+      return swapped;
+    };
+    chain.world.after(2 * kSecond, [&] { chain.rotate_key(random); });
+    uint32_t serial = 0;
+    chain.every(2007 * kMicrosecond, 30 * kSecond, [&] { chain.send(PlayedChain::packet(++serial)); });
+    chain.every(500 * kMillisecond, 30 * kSecond, [&] { chain.send(PlayedChain::packet(0, 4500)); });
+    chain.world.run_for(14 * kSecond);
+
+    // It comes just after a checkpoint, and so in the first seconds that the next owner reads.
+    const std::string& saved = chain.saved().saved.checkpoint;
+    for (const std::string last = saved; saved == last;) chain.world.run_for(10 * kMillisecond);
+    replay = true;
+    EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject firewall>ids", 1))) << seed;
+  }
+}
+
+// A slow firewall blocks some of the copies, and its witness misses most of what comes out for 2 s.
+TEST(Keepalives, CarryNoOverflowPastItsTime) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    PlayedChain chain(seed);
+    Random random(seed);
+    constexpr Nanos kHold = 600 * kMillisecond;
+    const Nanos from = chain.world.now() + 4 * kSecond;
+    const Nanos ended = chain.tap(0).steady_wall() + 6 * kSecond;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall) return false;
+      if (PlayedChain::serial(datagram) == 0 && random.chance(0.2)) return true;
+      const Nanos leaves = chain.world.now() + kHold;
+      if (from < leaves && leaves < from + 2 * kSecond && random.chance(0.7)) {
+        chain.world.after(kHold, [&] { chain.tap(1).program<SimTap>()->overflow(tap::Side::kOut); });
+      } else {
+        chain.deliver(hop, datagram, kHold);
+      }
+      return true;
+    };
+    chain.every(250 * kMillisecond, 25 * kSecond, [&] { chain.send(PlayedChain::packet(0, 4500)); });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth + 1); }, 10 * kMillisecond, 26 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty()) << seed;
+    Nanos last = kLongAgo;
+    for (const Verdict& verdict : chain.saved().verdicts) {
+      if (verdict.reason == Reason::kTapOverflow) last = std::max(last, verdict.first_time);
+    }
+    EXPECT_GT(last, ended - 3 * kSecond) << seed;
+    EXPECT_LT(last, ended + 4 * kSecond) << seed;
+  }
+}
+
 std::vector<std::string> wrong_stories(const std::vector<uint64_t>& seeds, std::string_view kind) {
   std::vector<std::string> wrong;
   for (const uint64_t seed : seeds) {

@@ -69,43 +69,75 @@ TEST(Overflow, WithOneDropInItExcusesNoLaterInjectionUnderANewOwner) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1), Pair("inject dpi>exit", 1)));
 }
 
-// A firewall holds every packet, so a copy of each keepalive is in it wherever a replay begins. Returns the
-// first of so many stories in which anything is found, or 0.
-uint64_t first_accusing_seed(Nanos hold, uint64_t seeds) {
-  for (uint64_t seed = 1; seed <= seeds; ++seed) {
-    PlayedChain chain(seed);
-    Random random(seed);
-    const auto below = [&](Nanos most) { return static_cast<Nanos>(random.below(most)); };
-    chain.play = [&](size_t hop, const Datagram& datagram) {
-      if (hop != PlayedChain::kFirewall && hop != 2) return false;
-      chain.deliver(hop, datagram, hop == 2 ? 200 * kMillisecond : hold + below(2 * kMillisecond));
-      return true;
-    };
-    const Nanos time = 12 * kSecond + below(10 * kSecond);
-    for (uint16_t port = 4500; port < 4506; ++port) {
-      const auto keepalive = [&, port] { chain.send(PlayedChain::packet(0, port)); };
-      chain.world.after(below(kSecond), [&, keepalive] { chain.every(kSecond, time - kSecond, keepalive); });
-    }
-    chain.world.network().weather = {.jitter = below(60 * kMillisecond)};
-    const Nanos end = chain.world.now() + time;
-    for (uint32_t nth = 1; chain.world.now() < end; ++nth) {
-      chain.send(PlayedChain::packet(nth, 1000 + random.below(2000)));
-      chain.world.run_for(below(20 * kMillisecond));
-      if (random.below(600) == 0) chain.verifier->restart();
-    }
-    chain.world.run_for(18 * kSecond);
+// A function holds every packet, so a copy of each keepalive is in it wherever a replay begins. If it is the
+// IDS, the firewall's witness dies soon after each verifier. Returns whether anything is found.
+bool accuses_slow(size_t function, Nanos hold, uint64_t seed) {
+  PlayedChain chain(seed);
+  Random random(seed);
+  const auto below = [&](Nanos most) { return static_cast<Nanos>(random.below(most)); };
+  const bool is_firewall = function == PlayedChain::kFirewall;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != function && (hop != 2 || !is_firewall)) return false;
+    chain.deliver(hop, datagram, hop == 2 ? 200 * kMillisecond : hold + below(2 * kMillisecond));
+    return true;
+  };
+  const Nanos time = 12 * kSecond + below(10 * kSecond);
+  for (uint16_t port = 4500; port < 4506; ++port) {
+    const auto keepalive = [&, port] { chain.send(PlayedChain::packet(0, port)); };
+    chain.world.after(below(kSecond), [&, keepalive] { chain.every(kSecond, time - kSecond, keepalive); });
+  }
+  const auto restart_witness = [&] {
+    if (!chain.tap(1).up()) return;
+    chain.tap(1).kill();
+    chain.world.after(300 * kMillisecond, [&] { chain.tap(1).start(); });
+  };
+  chain.world.network().weather = {.jitter = below(60 * kMillisecond)};
+  const Nanos end = chain.world.now() + time;
+  for (uint32_t nth = 1; chain.world.now() < end; ++nth) {
+    chain.send(PlayedChain::packet(nth, 1000 + random.below(2000)));
+    chain.world.run_for(below(20 * kMillisecond));
+    if (random.below(600) != 0) continue;
     chain.verifier->restart();
-    if (!chain.findings().empty()) return seed;
+    if (!is_firewall) chain.world.after(800 * kMillisecond, restart_witness);
+  }
+  chain.world.run_for(18 * kSecond);
+  chain.verifier->restart();
+  return !chain.findings().empty();
+}
+
+// The first such story from `first` to `last` in which anything is found, or 0.
+uint64_t first_accusing_seed(size_t function, int hold_ms, uint64_t first, uint64_t last) {
+  for (uint64_t seed = first; seed <= last; ++seed) {
+    if (accuses_slow(function, hold_ms * kMillisecond, seed)) return seed;
   }
   return 0;
 }
 
+constexpr size_t kIds = 3;
+
 TEST(SlowFirewall, ItsKeepalivesGetNoFindingFromANewOwner) {
-  EXPECT_EQ(first_accusing_seed(900 * kMillisecond, 40), 0);
+  EXPECT_EQ(first_accusing_seed(PlayedChain::kFirewall, 900, 1, 40), 0);
 }
 
-TEST(SlowFirewall, Open_N229_NorIfEachLeavesAsTheNextEnters) {
-  const uint64_t seed = first_accusing_seed(985 * kMillisecond, 300);
+TEST(SlowFirewall, NorIfEachLeavesAsTheNextEnters) {
+  EXPECT_EQ(first_accusing_seed(PlayedChain::kFirewall, 985, 1, 300), 0);
+}
+
+TEST(SlowFirewall, Open_N361_NorIfItsWitnessTookOneForBlocked) {
+  const uint64_t seed = first_accusing_seed(PlayedChain::kFirewall, 999, 1, 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, 0), "");
+}
+
+TEST(SlowIds, ItsKeepalivesGetNoFindingIfAWitnessRestartsWithTheVerifier) {
+  EXPECT_EQ(first_accusing_seed(kIds, 600, 1, 300), 0);
+}
+
+TEST(SlowIds, NorDoesThePacketThatAKeepaliveSeemsToOvertake) {
+  EXPECT_EQ(first_accusing_seed(kIds, 950, 1, 100), 0);
+}
+
+TEST(SlowIds, Open_N360_NorWhereverTheReplayBegins) {
+  const uint64_t seed = first_accusing_seed(kIds, 950, 101, 600);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, 0), "");
 }
 
