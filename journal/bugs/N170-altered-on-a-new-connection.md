@@ -12,7 +12,7 @@ passes, as did 4,000 others, but the bug stood.
 compared only packets of the same size. So a piece had no name, and the segment that it came from counted as dropped by policy.
 
 **Fix.** Under `normalize`, a segment of 16 bytes or more is also compared with those of other sizes, from their start and from where its first bytes lie
-in them. A packet that is like none is still left unnamed: [N331](N331-rewritten-first-packet.md).
+in them. A packet that is like none is left unnamed: see [N331](N331-rewritten-first-packet.md).
 
 **Test.** `HarmedPieces.AnAlteredOneSpoilsItsBlockBeforeItsTranslationIsKnown`, whose three cases fail without the fix. Story 3403 passes with the
 fix and the verifier of `6008b7e`.

@@ -1,6 +1,6 @@
 # N347: under a flood, an honest NAT that cuts some datagrams and joins others of the same length can read `inject`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on this round's fixes. Its figures are not our own runs.
 
@@ -8,8 +8,11 @@ Status: open
 
 **Cause.** Read, and not traced: in `GivenUp::take_opening`, a cut datagram's first fragment spends the mark of a joined one.
 
-**Fix.** None yet; it was found too late to be tried.
+A unit test confirmed it.
 
-**Test.** `tests/bugs/verdicts/flooded_nat_joins_accused.py`. It needs a core of its own to keep its rate, so CI does not run it.
+**Fix.** A fragment takes a whole packet's mark first. A joined packet can use only a first fragment's.
+
+**Test.** `Floods.ADatagramThatIsCutLeavesTheExcuseOfOneThatIsJoined`, and `tests/bugs/verdicts/flooded_nat_joins_accused.py`. The script needs a core of its own to keep
+its rate, so CI does not run it.
 
 **Cost.** None.

@@ -14,6 +14,7 @@ constexpr size_t kPortsSize = 4;
 constexpr size_t kEchoIdAt = 4;
 constexpr size_t kIcmpChecksumAt = 2;
 constexpr size_t kUdpChecksumAt = 6;
+constexpr size_t kTcpNumbersAt = 4;
 constexpr size_t kTcpChecksumAt = 16;
 constexpr size_t kTcpWindowAt = 14;
 constexpr size_t kSctpChecksumAt = 8;
@@ -21,7 +22,13 @@ constexpr size_t kSctpSize = 12;
 constexpr size_t kFragmentIdSize = 4;
 
 bool is_icmp(const Connection& ends) { return ends.proto == (ends.family == 4 ? kIcmp : kIcmp6); }
-bool has_ports(const Connection& ends) { return ends.proto == kTcp || ends.proto == kUdp; }
+bool is_udp(const Connection& ends) { return ends.proto == kUdp || ends.proto == kUdpLite; }
+bool has_ports(const Connection& ends) { return ends.proto == kTcp || is_udp(ends); }
+
+// Of a segment of at least kTcpSize bytes, as far as it holds the header.
+size_t tcp_header_size(Bytes segment) {
+  return std::clamp<size_t>(4 * (segment[12] >> 4), kTcpSize, segment.size());
+}
 
 bool is_echo(const Connection& ends, Bytes segment) {
   if (!is_icmp(ends) || segment.size() < kIcmpSize) return false;
@@ -68,10 +75,12 @@ bool quotes_data(const Shape& error, const Shape& packet) {
 Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment_of(packet).offset != 0) {
   ends = split(packet, false);
   vlans = packet.connection.vlans;
-  // No tap can check a fragment's checksum, so it must stay as right or wrong as it was.
-  if (const std::optional<Ports> ports = fragment ? Ports::of(packet) : std::nullopt)
-    append(rest, std::bit_cast<std::array<uint8_t, 2>>(ports->other_sum));
   const Bytes segment = packet.body.subspan(packet.transport);
+  // No tap checks such a checksum, so it must stay as right or wrong as it was.
+  if (const std::optional<Ports> ports =
+          fragment || ends.proto == kUdpLite ? Ports::of(packet) : std::nullopt)
+    append(rest, std::bit_cast<std::array<uint8_t, 2>>(ports->kept_sum(segment)));
+  if (fragment) rest.push_back(options.size());  // The next fragment begins where this one ends.
   if (packet.fragment || !is_error(ends, segment)) return;
   const Parsed quote = parse_body(data, packet.ether_type);
   if (quote.connection.family != ends.family) return;
@@ -94,17 +103,18 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
   if (place.offset == 0 && has_ports(found) && segment.size() >= kUdpSize) {
     found.src_port = load_be16(&segment[0]);
     found.dest_port = load_be16(&segment[2]);
-    header_size = found.proto == kUdp || segment.size() < kTcpSize
-                      ? (found.proto == kUdp ? kUdpSize : segment.size())
-                      : std::clamp<size_t>(4 * (segment[12] >> 4), kTcpSize, segment.size());
+    header_size = is_udp(found)               ? kUdpSize
+                  : segment.size() < kTcpSize ? segment.size()
+                                              : tcp_header_size(segment);
     if (found.proto == kTcp) split_tcp(segment, header_size);
-    if (found.proto == kUdp) append(rest, segment.subspan(kPortsSize, 2));
+    if (is_udp(found)) append(rest, segment.subspan(kPortsSize, 2));
   } else if (place.offset == 0 && is_icmp(found) && segment.size() >= kIcmpSize) {
     header_size = kIcmpSize;
     const std::span<uint8_t> header = append(rest, segment.first(kIcmpSize));
     zero(header, kIcmpChecksumAt, 2);
     if (is_echo(found, segment)) {
-      found.src_port = found.dest_port = load_be16(&segment[kEchoIdAt]);
+      const bool is_request = segment[0] == 8 || segment[0] == 128;
+      (is_request ? found.src_port : found.dest_port) = load_be16(&segment[kEchoIdAt]);
       zero(header, kEchoIdAt, 2);
     }
   } else if (found.proto == kSctp && !packet.fragment &&
@@ -197,7 +207,7 @@ std::optional<Ports> Ports::of(const Parsed& packet) {
   const Bytes segment = packet.body.subspan(packet.transport);
   if (fragment_of(packet).offset != 0 || !(has_ports(ends) || is_icmp(ends))) return std::nullopt;
   Ports ports{.size = kPortsSize, .checksum_at = kTcpChecksumAt};
-  if (ends.proto == kUdp) ports.checksum_at = kUdpChecksumAt;
+  if (is_udp(ends)) ports.checksum_at = kUdpChecksumAt;
   if (is_icmp(ends))
     ports = {kEchoIdAt, static_cast<uint8_t>(is_echo(ends, segment) ? 2 : 0), kIcmpChecksumAt};
   if (segment.size() < std::max<size_t>(ports.checksum_at + 2, kIcmpSize)) return std::nullopt;
@@ -207,6 +217,29 @@ std::optional<Ports> Ports::of(const Parsed& packet) {
   if (field != 0 || ends.proto != kUdp)
     ports.other_sum = fold(field + addresses + sum_words(segment.subspan(ports.at, ports.size)));
   return ports;
+}
+
+std::array<Bytes, 2> Ports::normalized(Bytes start) const {
+  if (checksum_at != kTcpChecksumAt || start.size() < kTcpSize) return {};
+  return {start.subspan(kTcpNumbersAt, (start[kTcpFlagsAt] & kTcpAck) != 0 ? 8 : 4),
+          start.first(tcp_header_size(start)).subspan(kTcpSize)};
+}
+
+uint16_t Ports::kept_sum(Bytes start) const {
+  const auto [numbers, options] = normalized(start);
+  return fold(other_sum + sum_words(numbers) + sum_words(options));
+}
+
+Ports::Head Ports::kept_of(Bytes start) const {
+  start = start.first(std::min(start.size(), Head::static_capacity));
+  Head head(start.begin(), start.end());
+  const std::span<uint8_t> bytes(head.data(), head.size());
+  zero(bytes, at, size);
+  for (const Bytes field : normalized(start)) {
+    if (!field.empty()) zero(bytes, field.data() - start.data(), field.size());
+  }
+  store<uint16_t>(&head[checksum_at], kept_sum(start));
+  return head;
 }
 
 // No error answers an error.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "base/permissions.h"
@@ -21,7 +22,7 @@ inline constexpr uint8_t kTcpUrg = 0x20;
 
 // What a function must change in one way for a whole connection, and what says where that begins.
 struct Header {
-  // Without VLANs. A first fragment has its ports, and an ICMP echo has its id as both.
+  // Without VLANs. A first fragment has its ports, and an ICMP echo has its id as the port of who asks.
   Connection ends;
   Vlans vlans{};
 
@@ -79,15 +80,23 @@ uint32_t signals_of(const Shape& segment);
 
 // The fields that translating a datagram changes after its IP header, by their places there.
 struct Ports {
+  using Head = boost::container::static_vector<uint8_t, 60>;  // As long as a TCP header can be.
+
   // Nothing unless the packet holds them all.
   static std::optional<Ports> of(const Parsed& packet);
+
+  // `start` is the datagram's first bytes, at least to the checksum's end. These give what no permission lets
+  // change: of the checksum, and of the first bytes with that in the checksum's place.
+  uint16_t kept_sum(Bytes start) const;
+  Head kept_of(Bytes start) const;
+
+  // The numbers and the options, if it is TCP.
+  std::array<Bytes, 2> normalized(Bytes start) const;
 
   uint8_t at = 0;
   uint8_t size = 0;
   uint8_t checksum_at = 0;
   uint16_t other_sum = 0;  // The checksum, if it did not count the ports or the addresses.
-
-  bool operator==(const Ports&) const = default;
 };
 
 enum class Answer : uint8_t { kNone = 0, kToSender = 1, kToReceiver = 2 };

@@ -67,17 +67,15 @@ bool DatagramPart::differs(const DatagramPart& piece, uint32_t from, uint32_t si
   const uint8_t* ours = &bytes[from - offset];
   const uint8_t* theirs = &piece.bytes[from - piece.offset];
   uint32_t at = 0;
-  if (from == 0 && ports && ports == piece.ports) {
-    const auto within = [&](uint32_t start, uint32_t length) { return at >= start && at < start + length; };
-    for (; at < std::min<uint32_t>(size, kTcpSize); ++at) {
-      if (ours[at] != theirs[at] && !within(ports->at, ports->size) && !within(ports->checksum_at, 2))
-        return true;
-    }
+  if (from == 0 && ports && piece.ports && size >= ports->checksum_at + 2U) {
+    const Ports::Head kept = ports->kept_of({ours, size});
+    if (kept != piece.ports->kept_of({theirs, size})) return true;
+    at = kept.size();
   }
   return !std::equal(ours + at, ours + size, theirs + at);
 }
 
-uint64_t opening_of(const Parsed& packet) {
+uint64_t opening_of(const Parsed& packet, uint32_t seq_offset) {
   const uint8_t proto = packet.connection.proto;
   const Bytes bytes = packet.body.subspan(packet.transport);
   // A cut may move the start to an extension header.
@@ -85,8 +83,9 @@ uint64_t opening_of(const Parsed& packet) {
                            (proto == kDestinationOptions ||
                             packet.transport > kIpv6Size + (packet.fragment ? kFragmentHeaderSize : 0));
   if (is_extended || bytes.size() < kUdpSize) return 0;
-  uint64_t kept = load_be32(&bytes[4]);
-  if (proto == kUdp) kept = kept >> 16 << 16 | Ports::of(packet).value_or(Ports()).other_sum;
+  uint64_t kept = load_be32(&bytes[4]) - seq_offset;
+  if (proto == kUdp || proto == kUdpLite)
+    kept = kept >> 16 << 16 | Ports::of(packet).value_or(Ports()).other_sum;
   if (proto == kIcmp || proto == kIcmp6) kept = load_be16(&bytes[6]);
   return kept << 8 | proto;
 }

@@ -15,7 +15,8 @@ struct DatagramPart {
   // Whether their headers let `piece` hold some of this one's bytes.
   bool goes_with(const DatagramPart& piece) const;
 
-  // Whether so many bytes from this offset in the datagram on differ, other than by a translation.
+  // Whether so many bytes from this offset in the datagram on differ, other than in the fields
+  // that some permission lets change.
   bool differs(const DatagramPart& piece, uint32_t from, uint32_t size) const;
 
   uint32_t end() const { return offset + bytes.size(); }
@@ -29,6 +30,7 @@ struct DatagramPart {
 };
 
 // For a whole packet or a first fragment: what of its datagram's first 8 bytes no cut or translation changes.
-uint64_t opening_of(const Parsed& packet);
+// `seq_offset` is what has been added to a TCP segment's sequence number.
+uint64_t opening_of(const Parsed& packet, uint32_t seq_offset = 0);
 
 }  // namespace cw::packet

@@ -57,10 +57,11 @@ bool GivenUp::has_stream(const Keyed& left, const Translations::Way* way) const 
                              [&](uint32_t page) { return marks_.has(combined(kPage, page, source)); });
 }
 
+// A packet that is joined can use only a first fragment's mark, so a fragment takes that last.
 bool GivenUp::take_opening(const Keyed& left, const Translations::Way* way) {
   const uint64_t source = source_of(left, way);
-  return marks_.take(combined(kFirstFragment, left.opening, source)) ||
-         (left.fragment && marks_.take(combined(kWhole, left.opening, source)));
+  return (left.fragment && marks_.take(combined(kWhole, left.opening, source))) ||
+         marks_.take(combined(kFirstFragment, left.opening, source));
 }
 
 bool GivenUp::has_datagram(uint64_t datagram) const { return marks_.has(combined(kDatagram, datagram)); }

@@ -61,6 +61,8 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   held_.take_shortfall();
   Leaving left{Keyed(packet, hash_), packet, digest, time, nullptr, 0};
   if (!left.quoted && !left.follows) left.way = translations_.way_to(left.ends, left.vlans, time);
+  if (left.way != nullptr && left.ends.proto == kTcp && !left.opens())
+    left.opening = opening_of(packet, left.way->seq_offset.value_or(0));
   left.source = hash_(left.way != nullptr ? left.way->source() : translations_.likely_source(left, time));
 
   const std::optional<Choice> whole = choose_whole(left);
@@ -68,6 +70,12 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   if (is_allowed && (whole->needs & kNormalize) != 0 && is_anothers(*whole, left))
     return excuse(left).value_or(untied(left));
   if (is_allowed && (whole->needs == 0 || whole->fit != Fit::kUnsure)) return take_whole(*whole, left);
+  // Whatever else were said of it, its digest would pass for the packet's.
+  if (whole && whole->needs == 0) {
+    if (left.way != nullptr && translations_.doubt_offsets(*left.way)) return leave(packet, digest, time);
+    held_.let_out(*whole->packet);
+    return {.kind = TieKind::kRefused, .like = &whole->packet->identity};
+  }
   bool unchecked = held_.take_shortfall() && settings_.allowed != 0;
 
   std::optional<Tie> unallowed = tie_answer(left);
@@ -146,7 +154,10 @@ Interior::Tie Interior::untied(const Leaving& left, uint32_t stands_for) const {
 // Each excuse is spent on the packet that uses it.
 std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   const Forgotten::Match match = forgotten_.take(left, left.way);
-  if (match == Forgotten::Match::kUnchanged) return Tie();  // Its digest says all.
+  if (match == Forgotten::Match::kUnchanged) {  // Its digest says all, unless it had to be shifted.
+    const bool skips = !left.follows && translations_.skips_offsets(left, left.time - Forgotten::kMemory);
+    return Tie{.kind = skips ? TieKind::kRefused : TieKind::kUnknown};
+  }
   if (match != Forgotten::Match::kNone) return untied(left);
   // Its digest would pass for the packet's, and nothing would tell of the pieces or the answer.
   if (spent_.take(left.digest)) return Tie{.kind = TieKind::kRefused};

@@ -12,7 +12,8 @@ namespace cw::packet {
 //
 // A tie needs the same connection, under its translation so far, and equal bytes wherever no permission
 // applies. Each byte that entered can leave once. A packet that leaves as it entered needs no permission,
-// whatever was done to the others of its connection.
+// whatever was done to the others of its connection, unless its receiver would join it to some that were
+// changed: in a stream that was shifted, or in a datagram.
 //
 // A packet is kUnknown only if no tie exists. If the state or the budget to tell is lacking, it is
 // kForgotten.
@@ -101,6 +102,7 @@ class Interior {
     uint32_t to;
     uint32_t size;  // Of all that packet's.
     bool differs;
+    bool is_foreign = false;  // The piece has another acknowledgement or window than that packet.
   };
 
   // A leaving packet as parts of those that entered.
@@ -108,12 +110,14 @@ class Interior {
     boost::container::small_vector<Share, 2> shares;
     std::optional<Header> entered;  // What its own header would have been, if it has ports.
     Fit fit = Fit::kNew;
-    int equal = 0;  // Of its first bytes, if some may differ.
+    bool rivalled = false;  // Another packet with the same bytes may have had other numbers.
+    int equal = 0;          // Of its first bytes, if some may differ.
     Permissions needs = 0;
   };
 
   // How the fragments of one datagram are leaving, until they all have.
   struct Datagram {
+    uint64_t entered_as = 0;
     uint64_t leaves_as = 0;
     Nanos used = 0;
     uint32_t gone = 0;
@@ -161,6 +165,7 @@ class Interior {
   // interior_fragments.cc
   std::optional<Recut> find_fragments(const Leaving& left, bool exact);
   std::optional<Recut> cut_datagram(Held& first, const DatagramPart& piece, const Leaving& left, bool exact);
+  bool fit_header(Recut& recut, const Leaving& left, bool exact) const;
   const Datagram* open_datagram(const Held& packet, const Leaving& left) const;
   const uint64_t* begun_as(const Leaving& left) const;
   bool may_hold_given_up(const Leaving& left);

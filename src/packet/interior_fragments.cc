@@ -22,21 +22,30 @@ const Interior::Datagram* Interior::open_datagram(const Held& packet, const Leav
   return is_again && packet.is_whole() ? nullptr : datagram;
 }
 
-// All the fragments of a datagram must leave with the same hosts and id.
+// All the fragments of a datagram must leave with the same hosts and id. If those are another's that has yet
+// to leave whole, the receiver may mix the two.
 Fit Interior::fit_datagram(const Held& packet, const Leaving& left) const {
   const Datagram* datagram = open_datagram(packet, left);
-  if (datagram == nullptr) return Fit::kNew;
-  return datagram->leaves_as == held_.key_of(By::kDatagram, left) ? Fit::kKnown : Fit::kBreaks;
+  const uint64_t leaves_as = held_.key_of(By::kDatagram, left);
+  if (datagram != nullptr) return datagram->leaves_as == leaves_as ? Fit::kKnown : Fit::kBreaks;
+  const uint64_t* key = begun_.find(leaves_as);
+  const Datagram* other =
+      key != nullptr && *key != held_.datagram_of(packet) ? datagrams_.find(*key) : nullptr;
+  if (other == nullptr || other->leaves_as != leaves_as || left.time > other->used + kMemory)
+    return Fit::kNew;
+  return other->entered_as == held_.key_of(By::kDatagram, packet.shape) ? Fit::kNew : Fit::kUnsure;
 }
 
 void Interior::learn_datagram(const Held& packet, const Leaving& left) {
   const Datagram* open = open_datagram(packet, left);
-  Datagram datagram = open != nullptr ? *open : Datagram{held_.key_of(By::kDatagram, left)};
+  Datagram datagram = open != nullptr ? *open
+                                      : Datagram{held_.key_of(By::kDatagram, packet.shape),
+                                                 held_.key_of(By::kDatagram, left)};
   const Fragment place = fragment_of(left.parsed);
   const uint32_t size = left.parsed.body.size() - left.parsed.transport;
   datagram.used = std::max(left.time, packet.time);
   datagram.gone += size;
-  if (!left.follows) datagram.opening = left.opening;
+  if (!left.follows) datagram.opening = packet.shape.opening;
   if (!place.more) datagram.size = place.offset + size;
 
   const uint64_t key = held_.datagram_of(packet);
@@ -109,9 +118,44 @@ std::optional<Interior::Recut> Interior::find_fragments(const Leaving& left, boo
     if (exact && left.fragment) search(By::kHosts, false, kNormalize);
     if (exact) search(By::kProtocol, true, kNat | kNormalize);
     if (exact && left.fragment) search(By::kProtocol, false, kNat | kNormalize);
+    // A sequence offset that is not yet known hides the opening.
+    if (exact && !left.follows && left.ends.proto == kTcp && allows(kNormalize)) {
+      const auto glance = [&](By by, uint64_t key) {
+        if (!found()) held_.each(by, key, attempt, kGlance);
+      };
+      if (left.id != 0) glance(By::kId, held_.key_of(By::kId, left));
+      if (left.fragment) glance(By::kConnection, left.source);
+      const By by = allows(kNat) ? By::kProtocol : By::kHosts;
+      glance(by, held_.key_of(by, left, true));
+      if (left.fragment) glance(by, held_.key_of(by, left, false));
+    }
     if (found()) break;
   }
   return best;
+}
+
+// Holds a piece with its datagram's header to how the connection has been changed so far. Unless `exact`, one
+// with other numbers than that allows is an altered piece.
+bool Interior::fit_header(Recut& recut, const Leaving& left, bool exact) const {
+  Share& share = recut.shares.front();
+  const Held& head = *share.packet;
+  // Where a cut runs through the TCP header, its bytes must be equal.
+  const bool is_shifted = Ports::of(head.parsed) && Ports::of(left.parsed) && !head.shape.same_numbers(left);
+  Header entered = is_shifted ? static_cast<const Header&>(head.shape) : left;
+  entered.ends = head.shape.ends;
+  entered.vlans = head.shape.vlans;
+  entered.size = left.size;
+  entered.flags |= head.shape.flags;
+  const Fit fit = translations_.fit(entered, left, head.time);
+  const bool is_changed = is_shifted || entered.ends != left.ends;
+  if (fit == Fit::kBreaks && (is_changed || translations_.skips_offsets(entered, head.time))) {
+    share.differs = true;
+    return !exact && (entered.ends == left.ends || head.shape.connection == left.source);
+  }
+  if (is_changed && recut.fit != Fit::kUnsure) recut.fit = fit;
+  if (is_changed || fit > Fit::kUnsure) recut.entered = entered;
+  recut.rivalled = is_shifted;
+  return true;
 }
 
 // `first` would have the piece's first byte.
@@ -138,17 +182,10 @@ std::optional<Interior::Recut> Interior::cut_datagram(Held& first, const Datagra
     return std::nullopt;
 
   const Held& head = *recut.shares.front().packet;
-  const bool has_ports = piece.ports && Ports::of(head.parsed);
+  const bool opens_tcp = piece.offset == 0 && left.ends.proto == kTcp && head.shape.ends.proto == kTcp;
+  const bool has_ports = opens_tcp || (piece.ports && Ports::of(head.parsed));
   const bool translated = has_ports ? head.shape.ends != left.ends : !same_hosts(head.shape.ends, left.ends);
-  if (has_ports && !head.shape.quoted && !left.quoted) {
-    Header entered = left;
-    entered.ends = head.shape.ends;
-    entered.vlans = head.shape.vlans;
-    const Fit fit = translations_.fit(entered, left, head.time);
-    if (translated && fit == Fit::kBreaks) return std::nullopt;
-    if (translated) recut.fit = fit;
-    if (translated || fit > Fit::kUnsure) recut.entered = entered;
-  }
+  if (has_ports && !head.shape.quoted && !left.quoted && !fit_header(recut, left, exact)) return std::nullopt;
   const Share& share = recut.shares.front();
   if (!exact) {
     const Bytes sample = piece.bytes.first(std::min(share.to - share.from, kSampleBytes));

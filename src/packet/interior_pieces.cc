@@ -25,15 +25,17 @@ std::optional<Interior::Recut> Interior::find_recut(const Leaving& left, bool ex
 bool Interior::tile(Recut& recut, By by, uint64_t key, uint32_t start, uint32_t size,
                     const std::function<std::optional<Share>(Held&, uint32_t)>& share_at) {
   const auto rank = [&](const Share& share) {
-    return std::tuple(!share.differs, !share.packet->is_whole(), !share.packet->answered(),
+    return std::tuple(!share.differs, !share.is_foreign, !share.packet->is_whole(), !share.packet->answered(),
                       held_.turn_of(*share.packet));
   };
   for (uint32_t done = 0; done < size;) {
     std::optional<Share> best;
-    // Those that begin at one place are copies.
+    // Those that begin at one place are copies. Bytes that were sent again may also lie in an earlier one.
+    size_t looks = 0;
     const auto weigh_share = [&](Held& packet) {
       const std::optional<Share> share = share_at(packet, done);
-      if (best && (!share || share->from != best->from)) return true;
+      if (best && (!share || share->from != best->from) && (!best->is_foreign || ++looks > kGlance))
+        return true;
       if (share && !intersects(packet.gone, Interval::right_open(share->from, share->to)) &&
           (!best || rank(*share) > rank(*best)))
         best = share;
@@ -62,9 +64,9 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
       std::ranges::any_of(recut.shares, is_refused))
     return {.like = tie.like};
 
-  if (recut.entered && !differs) learn(*recut.entered, first, left, false, false);
+  if (recut.entered && !differs) learn(*recut.entered, first, left, false, recut.rivalled);
   if (left.fragment) learn_datagram(first, left);
-  for (const auto& [packet, from, to, size, other_bytes] : recut.shares) {
+  for (const auto& [packet, from, to, size, other_bytes, is_foreign] : recut.shares) {
     const bool told = std::exchange(packet->altered, packet->altered || other_bytes);
     packet->doubtful |= recut.fit == Fit::kUnsure;
     const size_t parts = packet->gone.iterative_size();

@@ -70,8 +70,11 @@ std::optional<Interior::Recut> Interior::cut_stream(const Held& first, uint32_t 
     const bool ends_stream = from + size == shape.size && (shape.flags & kTcpFin) != 0;
     if (ends_stream != (done + size == left.size && (left.flags & kTcpFin) != 0)) return std::nullopt;
     const bool differs = !std::ranges::equal(shape.data.subspan(from, size), left.data.subspan(done, size));
-    return exact && differs ? std::nullopt
-                            : std::optional(Share{&packet, from, from + size, shape.size, differs});
+    const uint32_t ack_offset = left.way != nullptr && left.acks() ? left.way->ack_offset.value_or(0) : 0;
+    const bool is_foreign = shape.ack + ack_offset != left.ack || signals_of(shape) != signals_of(left);
+    return exact && differs
+               ? std::nullopt
+               : std::optional(Share{&packet, from, from + size, shape.size, differs, is_foreign});
   };
   Recut recut;
   // Bytes that were sent again may be inside twice, under other headers, and an offload changes none.

@@ -37,13 +37,14 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
   const std::optional<Permissions> needs = needed_for(shape, left);
   if (!needs || (*needs == 0 && packet.digest != left.digest)) return false;
   Fit fit = left.follows ? Fit::kKnown : translations_.fit(shape, left, packet.time);
-  if (const Fit together = left.fragment ? fit_datagram(packet, left) : Fit::kKnown;
-      left.follows || together == Fit::kBreaks)
-    fit = together;
+  const Fit together = left.fragment ? fit_datagram(packet, left) : Fit::kKnown;
+  if (left.follows || together <= Fit::kUnsure) fit = std::min(fit, together);
+  const bool may_stay =
+      together > Fit::kUnsure && (fit != Fit::kBreaks || !translations_.skips_offsets(shape, packet.time));
   Choice choice{.packet = &packet,
                 .needs = *needs,
                 .fit = fit,
-                .allowed = *needs == 0 || (fit != Fit::kBreaks && allows(*needs)),
+                .allowed = *needs == 0 ? may_stay : fit != Fit::kBreaks && allows(*needs),
                 .own = shape.connection == left.source,
                 .likeness = likeness(shape, left)};
 

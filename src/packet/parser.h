@@ -24,6 +24,7 @@ inline constexpr uint8_t kTcp = 6;
 inline constexpr uint8_t kUdp = 17;
 inline constexpr uint8_t kIcmp6 = 58;
 inline constexpr uint8_t kSctp = 132;
+inline constexpr uint8_t kUdpLite = 136;
 
 inline constexpr uint16_t kEtherIpv4 = 0x0800;
 inline constexpr uint16_t kEtherIpv6 = 0x86dd;

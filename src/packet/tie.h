@@ -11,7 +11,7 @@ enum class TieKind : uint8_t {
   kChanged,    // It is one that entered, changed as allowed, or the last piece of one or more.
   kPiece,      // It is a part of one that has yet to leave whole.
   kAnswer,     // It rejects one.
-  kRefused,    // It is one that the function has rejected or begun to cut, and lets through all the same.
+  kRefused,    // It leaves as it entered, though the function has rejected or cut it, or had to change it.
   kForgotten,  // It may be allowed, but the witness lacks the state or the budget to tell.
   kChatter,    // It is meant for the function's neighbours (packet/chatter.h).
 };

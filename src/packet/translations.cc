@@ -69,10 +69,15 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
     return goes_on ? Fit::kNew : Fit::kUnsure;
   }
 
-  // Once a NAT has given a port to another host, the answers go to that one.
+  // Once a NAT has given a port to another host, the answers go to that one. But they may be a live
+  // connection's packets, which the function only passes off as such.
   const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
-  if (forward != nullptr && left.ends == reversed(forward->source()))
+  if (forward != nullptr && left.ends == reversed(forward->source())) {
+    const bool refuses = (entered.flags & kTcpRst) != 0 && entered.size == 0;
+    if (way != nullptr && !way->guessed_ends && !refuses && time < way->used + kShortestMemory)
+      return Fit::kUnsure;
     return entered.same_numbers(left) || mirrors_opposite(entered, left, time) ? Fit::kKnown : Fit::kNew;
+  }
   if (way == nullptr && forward == nullptr) return fit_new(entered, left, time);
   if (way != nullptr ? time < way->since : forward->left.vlans != entered.vlans) return Fit::kUnsure;
   if ((way == nullptr || way->guessed_ends) && (forward == nullptr || forward->guessed_ends))
@@ -83,6 +88,14 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
   const Connection before = way != nullptr ? way->left : reversed(forward->entered);
   return time >= used + kShortestMemory && may_be_picked_anew(entered.ends, before, left.ends) ? Fit::kUnsure
                                                                                                : Fit::kBreaks;
+}
+
+// A reset may have numbers that belong to no connection.
+bool Translations::skips_offsets(const Header& packet, Nanos time) const {
+  if (packet.ends.proto != kTcp || (packet.flags & (kTcpSyn | kTcpRst)) != 0) return false;
+  const Way* way = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
+  return way != nullptr && with_vlans(way->left, {}) == packet.ends &&
+         fit(packet, packet, time) == Fit::kBreaks;
 }
 
 // A function could pass off a forgery as the translation of some lookalike that it has blocked.
@@ -135,7 +148,11 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
   const bool is_guess = entered.is_mere_lookalike(left) && !entered.opens() && entered.ends != left.ends;
   way.guessed_ends = is_guess && (!goes_on || way.guessed_ends) && !mirrors_opposite(entered, left, time);
   if (entered.opens() && !entered.acks()) {
-    if (!goes_on) ways_.erase(hash_(reversed(way.left)));
+    // Only its own answers begin anew. Another connection's way must not be freed by a SYN that takes its
+    // ends.
+    const uint64_t back = hash_(reversed(way.left));
+    const Way* answers = goes_on ? nullptr : ways_.find(back);
+    if (answers != nullptr && with_vlans(answers->left, {}) == reversed(entered.ends)) ways_.erase(back);
     way.ack_offset.reset();
   }
   // A reset ends its connection, and may have numbers that belong to none.

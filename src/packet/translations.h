@@ -53,6 +53,10 @@ class Translations {
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
   Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
 
+  // Whether a segment that leaves with the ends and the numbers that it had lands in another place of a
+  // stream that has been shifted so far.
+  bool skips_offsets(const Header& packet, Nanos time) const;
+
   bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
 
   // For a packet that no way leads to: the connection that it would be of, as an answer or else as it is.

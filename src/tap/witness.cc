@@ -122,12 +122,13 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
   // It may have entered as it is, before the ties began.
   if (tied.forged && may_drop_ && settings_.allowed == 0 && find_first(packet.digest)) return false;
-  for (const Digest digest : tied.entered) tick_off(digest, time);
+  bool has_entered = false;
+  for (const Digest digest : tied.entered) has_entered |= tick_off(digest, time);
   // Or it may be about to be seen entering, and is then not the packet that it was likened to.
   if (may_drop_ && tied.forged && !tied.entered.empty() && tied.entered.front() != packet.digest)
     note_early(packet.digest, time);
   if (tied.forged) note_forged(*tied.forged);
-  if (tied.may_be_anybodys) any_forged_ = end_waiting();
+  if (tied.may_be_anybodys && !has_entered) any_forged_ = end_waiting();
   if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
   for (const Edit& edit : tied.edits) out_.tie(edit);
   if (packet.chatter != packet::Chatter::kNone && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});

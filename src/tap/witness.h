@@ -20,6 +20,7 @@ namespace cw::tap {
 // kAbsentMemory after that, it is marked as returned.
 //
 // It is not listed as absent if a new packet of its connection left meanwhile, which may be its altered form.
+// Nor is it if a function that rewrites packets let out a new one that may be of any connection.
 //
 // Of identical packets, the one that leaves is the first that is neither overtaken nor overdue. Whichever it
 // really was, those that entered less the absent always equal those that left less the returned.

@@ -45,7 +45,8 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
   if (tie.kind == TieKind::kSame) return tied;
   if (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kRefused) {
     tied.forged = like != nullptr ? like->tag : packet.tag;
-    tied.may_be_anybodys = like == nullptr && may_translate_ && parsed.connection.family != 0;
+    tied.may_be_anybodys = like == nullptr && may_rewrite_ && parsed.connection.family != 0 &&
+                           packet.chatter == packet::Chatter::kNone;
   }
 
   Edit edit{tie.kind == TieKind::kChanged ? TieKind::kForgotten : tie.kind, tie.lacks};

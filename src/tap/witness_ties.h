@@ -15,14 +15,14 @@ class WitnessTies {
     boost::container::small_vector<Edit, 1> edits;
     std::optional<Digest> rejected;
     std::optional<Tag> forged;     // The connection that it is named after, if nothing allows it.
-    bool may_be_anybodys = false;  // That name may be a translated one.
+    bool may_be_anybodys = false;  // That name may be a translated one, or a fragment's.
     bool surely_rejected = false;
     uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
   };
 
   // The function may hold packets that entered before `began`.
   WitnessTies(const Key& chain_key, Permissions allowed, Nanos began)
-      : may_translate_((allowed & kNat) != 0),
+      : may_rewrite_((allowed & (kNat | kNormalize)) != 0),
         code_(chain_key),
         interior_(packet::Digester(chain_key),
                   {.allowed = allowed, .most_bytes = kMostBytes, .began = began}) {}
@@ -34,7 +34,7 @@ class WitnessTies {
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
  private:
-  bool may_translate_;
+  bool may_rewrite_;
   packet::FieldCode code_;
   packet::Interior interior_;
 };

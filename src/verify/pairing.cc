@@ -435,15 +435,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
 
-  if (!blocked && evidence_.layout.may_drop(hop)) {
-    auto entry = extras.unpaired.lower_bound(
-        {missing.tag, missing.position - std::min(missing.position, kMostLoose), 0});
-    for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
-      const auto [tag, position, each] = *entry;
-      missing.rivalled |=
-          tag == missing.tag && extras[each].seen >= missing.sent && extras[each].arrived <= limit;
-    }
-  }
+  if (!blocked && evidence_.layout.may_drop(hop)) missing.rivalled |= has_rival(missing, limit);
 
   // Any extra packet of that time may yet be this one, moved or with other addresses.
   const uint64_t oldest =
@@ -456,6 +448,23 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     missing.loose = true;
     if (std::exchange(extras[each].loose, true)) break;
   }
+}
+
+// For a packet that its witness did not list as blocked: whether a new one may be its altered form. Where the
+// function rewrites packets, that may go by any connection's name, and too many to look at hide none.
+bool Pairing::has_rival(const Missing& missing, Nanos limit) const {
+  const ExtraList& extras = evidence_.hops[missing.hop].extra;
+  const bool renames = evidence_.layout.may_rewrite(missing.hop);
+  auto entry = renames ? extras.unpaired.begin()
+                       : extras.unpaired.lower_bound(
+                             {missing.tag, missing.position - std::min(missing.position, kMostLoose), 0});
+  for (int tries = 0; tries < kMostTries && entry != extras.unpaired.end(); ++tries, ++entry) {
+    const auto [tag, position, each] = *entry;
+    if (extras[each].seen >= missing.sent &&
+        (renames || (tag == missing.tag && extras[each].arrived <= limit)))
+      return true;
+  }
+  return renames && entry != extras.unpaired.end();
 }
 
 // Any later packet of the connection that the function kept may be the one that it altered.

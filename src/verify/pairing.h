@@ -66,6 +66,7 @@ class Pairing {
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Nanos limit);
   std::optional<uint64_t> find_altered(uint8_t hop, const Missing& missing, Places places, Nanos since,
                                        Nanos limit);
+  bool has_rival(const Missing& missing, Nanos limit) const;
   void mark_rivals(Missing& missing, const Extra& extra);
   void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
 

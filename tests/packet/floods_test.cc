@@ -133,6 +133,23 @@ TEST(Floods, ADatagramThatWasGivenUpMayStillBeCutOrJoined) {
   }
 }
 
+// Without checksums, datagrams of one length open alike.
+TEST(Floods, ADatagramThatIsCutLeavesTheExcuseOfOneThatIsJoined) {
+  const auto unchecked = [](const Connection& ends, uint16_t nth, size_t piece) {
+    std::vector<Frame> frames = datagram(from_port(ends, nth), nth, piece);
+    frames[0] = cuttable(frames[0]);
+    store_be16(&frames[0][kIpAt + kIpv4Size + 6], 0);
+    return frames;
+  };
+  Function function({.allowed = kNat | kNormalize, .most_bytes = 0});
+  function.recut(unchecked(kInner, 1, 2000), {});
+  function.recut(unchecked(kInner, 2, 800), {});
+  for (const auto& [nth, piece] : {std::pair(1, 800), {2, 2000}}) {
+    for (const Frame& frame : unchecked(kOuter, nth, piece))
+      EXPECT_EQ(function.leave(frame).kind, kForgotten);
+  }
+}
+
 TEST(Floods, APacketThatWasRejectedAndGivenUpMayNotLeave) {
   Function function({.allowed = kReject, .most_bytes = 100'000});
   EXPECT_EQ(function.pass(segment(kInner, 0, 100), reset(reversed(kInner), 77)).kind, kAnswer);
@@ -158,6 +175,42 @@ TEST(Floods, OneOfConnectionsDoesNotFreeANatToRedirectAnother) {
   elsewhere.dest_port = 9;
   EXPECT_TRUE(is_allowed(pass(1, 20, kOuter)));
   EXPECT_TRUE(is_in_doubt(pass(2, 20, elsewhere)));
+}
+
+TEST(Translations, ASynThatTakesAConnectionsEndsDoesNotFreeANatToRedirectIt) {
+  Function function(kNat);
+  function.pass(segment(kInner, 0, 10), segment(kOuter, 0, 10));
+  for (const Connection& ends : {reversed(kInner), from_port(kOuter, 7)})
+    function.pass(segment(kFlooder, 0, 0, 0, kTcpSyn), segment(ends, 0, 0, 0, kTcpSyn));
+  Connection elsewhere = kOuter;
+  elsewhere.dest_port = 9;
+  EXPECT_TRUE(is_accused(function.pass(segment(kInner, 10, 10), segment(elsewhere, 10, 10))));
+  EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 20, 10), segment(kOuter, 20, 10))));
+}
+
+TEST(Translations, ALiveConnectionDoesNotPassForTheAnswersToAnother) {
+  for (const Nanos silence : {Nanos{0}, Translations::kShortestMemory}) {
+    Function function(kNat);
+    function.pass(segment(udp(kInner), 0, 10), segment(udp(kInner), 0, 10));
+    function.now += silence;
+    function.pass(segment(udp(kFlooder), 10, 10), segment(udp(reversed(kInner)), 10, 10));
+    const Interior::Tie tie =
+        function.pass(segment(udp(kInner), 20, 10), segment(udp(reversed(kFlooder)), 20, 10));
+    EXPECT_EQ(is_in_doubt(tie), silence == 0);
+  }
+}
+
+TEST(Translations, APingAndTheAnswerToAnotherWithItsIdAreTwoConnections) {
+  const auto echo = [](Connection ends, uint8_t type) {
+    ends.proto = kIcmp;
+    return lab::rewritten(segment(ends, 0, 10), [&](Frame& bytes) {
+      bytes[kIpAt + kIpv4Size] = type;
+      store_be16(&bytes[kIpAt + kIpv4Size + 4], 1);
+    });
+  };
+  Function function(kNat);
+  EXPECT_TRUE(is_allowed(function.pass(echo(kInner, 0), echo(kInner, 0))));
+  EXPECT_TRUE(is_allowed(function.pass(echo(kInner, 8), echo(kOuter, 8))));
 }
 
 TEST(Misses, ASynAmongThemMayHaveChangedOneConnectionsOffsets) {

@@ -1,3 +1,4 @@
+#include "packet/checksum.h"
 #include "tests/packet/played_function.h"
 
 // Packets that leave cut in other places.
@@ -171,6 +172,181 @@ TEST(Pieces, FragmentsThatPassOneAtATimeMustStayTogether) {
   elsewhere.dest[3] = 1;
   EXPECT_EQ(function.pass(in[1], fragments(elsewhere, 1480)[1]).kind, kUnknown);
   EXPECT_TRUE(is_allowed(function.pass(in[2], fragments(udp(kOuter), 1480)[2])));
+}
+
+// An IPv4 packet in fragments of so many bytes, or whole if it has no more. A router may cut it.
+std::vector<Frame> in_fragments(const Frame& whole, size_t piece, uint16_t id) {
+  constexpr size_t kBody = kIpAt + kIpv4Size;
+  std::vector<Frame> pieces;
+  for (size_t at = kBody; at < whole.size(); at += piece) {
+    const size_t end = std::min(at + piece, whole.size());
+    Frame& frame = pieces.emplace_back(whole.begin(), whole.begin() + kBody);
+    frame.insert(frame.end(), whole.begin() + at, whole.begin() + end);
+    store_be16(&frame[kIpAt + 2], frame.size() - kIpAt);
+    store_be16(&frame[kIpAt + 4], id);
+    store_be16(&frame[kIpAt + 6], (at - kBody) / 8 | (end < whole.size() ? 0x2000 : 0));
+    write_checksum(&frame[kIpAt + 10], Bytes(frame).subspan(kIpAt, kIpv4Size), 0);
+  }
+  return pieces;
+}
+
+// The sizes of the fragments that enter and that leave: cut, joined, kept, and cut anew.
+constexpr std::array<std::pair<size_t, size_t>, 4> kCuts{{{2000, 800}, {800, 2000}, {800, 800}, {800, 400}}};
+
+Frame normalized(const Connection& ends, uint32_t from, uint32_t offset) {
+  return lab::rewritten(with_mss(segment(ends, from, 1200, offset), 1400),
+                        [](Frame& bytes) { store_be32(&bytes[kIpAt + 28], 555); });
+}
+
+TEST(Pieces, ASegmentInFragmentsMayBeNormalized) {
+  for (const auto& [in_size, out_size] : kCuts) {
+    for (const Connection& outer : {kInner, kOuter}) {
+      for (const uint16_t id_shift : {0, 100}) {
+        Function function(outer == kInner ? kNormalize : kNat | kNormalize);
+        for (uint16_t nth = 1; nth < 4; ++nth) {
+          const std::vector<Frame> in =
+              in_fragments(with_mss(segment(kInner, 1200 * nth, 1200), 1460), in_size, nth);
+          EXPECT_EQ(function.recut(
+                        in, in_fragments(normalized(outer, 1200 * nth, 99'999), out_size, nth + id_shift)),
+                    Counts(in.size(), 0))
+              << in_size << " to " << out_size << ", id + " << id_shift << ", segment " << nth;
+        }
+      }
+    }
+  }
+}
+
+TEST(Pieces, ASegmentInFragmentsKeepsItsOffsetAndTheRestOfItsHeader) {
+  const Frame honest = normalized(kInner, 1200, 99'999);
+  Frame spoilt = honest;
+  spoilt[kIpAt + 36] ^= 1;
+  const Frame narrowed = lab::rewritten(honest, [](Frame& bytes) { bytes[kIpAt + 34] ^= 1; });
+  for (const auto& [in_size, out_size] : kCuts) {
+    const std::vector<Frame> in = in_fragments(with_mss(segment(kInner, 1200, 1200), 1460), in_size, 2);
+    for (const Frame& out : {normalized(kInner, 1200, 88'888), spoilt, narrowed}) {
+      Function function(kNormalize);
+      ASSERT_TRUE(
+          is_allowed(function.pass(with_mss(segment(kInner, 0, 1200), 1460), normalized(kInner, 0, 99'999))));
+      EXPECT_GT(function.recut(in, in_fragments(out, out_size, 2)).second, 0)
+          << in_size << " to " << out_size;
+    }
+    EXPECT_GT(Function(kNat).recut(in, in_fragments(honest, out_size, 2)).second, 0);
+  }
+}
+
+// It would land on other bytes of the stream.
+TEST(Pieces, NoSegmentOfAShiftedStreamMayKeepItsNumbers) {
+  const auto shifting = [] {
+    auto function = std::make_unique<Function>(kNormalize);
+    function->pass(segment(kInner, 0, 100), segment(kInner, 0, 100, 1000));
+    return function;
+  };
+  const Frame next = in_fragments(segment(kInner, 100, 1200), 2000, 1)[0];
+  EXPECT_EQ(shifting()->pass(next, next).kind, kRefused);
+  for (const size_t piece : {16, 800})
+    EXPECT_GT(shifting()->recut({next}, in_fragments(next, piece, 1)).second, 0) << piece;
+  EXPECT_EQ(shifting()->pass(reset(kInner, 5), reset(kInner, 5)).kind, kSame);
+
+  const auto slow = shifting();
+  slow->enter(next);
+  slow->now += 2 * Interior::kMemory;
+  EXPECT_EQ(slow->leave(next).kind, kRefused);
+
+  const auto anew = shifting();
+  for (const Frame& frame : {segment(kInner, 99, 0, 0, kTcpSyn), next})
+    EXPECT_EQ(anew->pass(frame, frame).kind, kSame);
+}
+
+// The new address has the old one's sum, so no byte of the segment changes.
+TEST(Pieces, ACutThroughTheTcpHeaderHidesNoOtherTranslation) {
+  Connection thief = kInner;
+  std::swap(thief.dest[0], thief.dest[2]);
+  const Frame next = in_fragments(segment(kInner, 100, 100), 2000, 1)[0];
+  for (const size_t piece : {8, 16}) {
+    for (const Connection& ends : {kInner, thief}) {
+      Function function(kNat | kNormalize);
+      function.pass(segment(kInner, 0, 100), segment(kInner, 0, 100));
+      const Counts counts = function.recut({next}, in_fragments(segment(ends, 100, 100), piece, 1));
+      EXPECT_EQ(counts == Counts(1, 0), ends == kInner) << piece;
+    }
+  }
+}
+
+TEST(Pieces, AFirstFragmentCannotStayAsItIsOnceTheRestWentElsewhere) {
+  const std::vector<Frame> in = fragments(udp(kInner), 2400);
+  Function function(kNat);
+  EXPECT_TRUE(is_allowed(function.pass(in[1], fragments(udp(kOuter), 2400)[1])));
+  EXPECT_EQ(function.pass(in[0], in[0]).kind, kRefused);
+}
+
+TEST(Pieces, TwoDatagramsCannotLeaveAsOne) {
+  const auto datagram = [](uint32_t from, uint16_t id) {
+    return in_fragments(segment(udp(kInner), from, 1200), 800, id);
+  };
+  for (const uint16_t id : {7, 2, 8}) {
+    Function function(kNormalize);
+    const uint16_t first_id = id == 2 ? 2 : 7;
+    EXPECT_TRUE(is_allowed(function.pass(datagram(0, 1)[0], datagram(0, first_id)[0])));
+    EXPECT_EQ(is_allowed(function.pass(datagram(50, 2)[1], datagram(50, id)[1])), id != first_id) << id;
+  }
+}
+
+// Its second fragment would overlap the first.
+TEST(Pieces, AFirstFragmentsOptionsCannotGrowAlone) {
+  const Frame whole = segment(kInner, 0, 1200);
+  Frame grown = in_fragments(whole, 800, 1)[0];
+  grown.insert(grown.begin() + kIpAt + 40, 8, 0);
+  grown[kIpAt + 32] = 7 << 4;
+  store_be16(&grown[kIpAt + 2], grown.size() - kIpAt);
+  EXPECT_EQ(Function(kNormalize).recut(in_fragments(whole, 800, 1), {grown}).second, 1);
+}
+
+Frame udp_lite(const Connection& ends) {
+  Frame frame = segment(udp(ends), 0, 1200);
+  frame[kIpAt + 9] = 136;
+  write_checksum(&frame[kIpAt + 26], Bytes(frame).subspan(kIpAt + kIpv4Size),
+                 sum_pseudo_header(parse(frame)));
+  return frame;
+}
+
+TEST(Pieces, UdpLiteMayBeTranslatedButNotSpoilt) {
+  Frame spoilt = udp_lite(kOuter);
+  spoilt[kIpAt + 26] ^= 1;
+  for (const size_t in_size : {800, 2000}) {
+    for (const size_t out_size : {800, 2000}) {
+      const std::vector<Frame> in = in_fragments(udp_lite(kInner), in_size, 1);
+      EXPECT_EQ(Function(kNat | kNormalize).recut(in, in_fragments(udp_lite(kOuter), out_size, 1)),
+                Counts(in.size(), 0));
+      EXPECT_GT(Function(kNat | kNormalize).recut(in, in_fragments(spoilt, out_size, 1)).second, 0);
+    }
+  }
+}
+
+// A sender resends bytes in other segments, and the function cuts some and passes others as they are.
+TEST(Pieces, ResentSegmentsThatOverlapMayBeCutInAnyOrder) {
+  const std::vector<std::pair<uint32_t, uint32_t>> sent{
+      {0, 1000}, {0, 500}, {0, 1000}, {250, 1000}, {500, 1500}};
+  for (size_t a = 0; a < sent.size(); ++a) {
+    for (size_t b = 0; b < sent.size(); ++b) {
+      for (uint32_t cuts = 0; cuts < 4; ++cuts) {
+        for (const bool swaps : {false, true}) {
+          std::vector<Frame> in;
+          std::vector<Frame> out;
+          for (const size_t nth : {0, 1}) {
+            const auto [from, to] = sent[nth == 0 ? a : b];
+            in.push_back(with_ip_id(acking(from, to - from, 10 + nth), 1 + nth));
+            const uint32_t piece = (cuts >> nth & 1) != 0 ? 250 : to - from;
+            std::vector<Frame> pieces;
+            for (uint32_t at = from; at < to; at += piece)
+              pieces.push_back(with_ip_id(acking(at, piece, 10 + nth), 1 + nth));
+            out.insert(swaps ? out.begin() : out.end(), pieces.begin(), pieces.end());
+          }
+          EXPECT_EQ(Function(kNormalize).recut(in, out), Counts(2, 0))
+              << a << " and " << b << ", cuts " << cuts << ", swaps " << swaps;
+        }
+      }
+    }
+  }
 }
 
 }  // namespace

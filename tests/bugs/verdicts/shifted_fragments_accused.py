@@ -2,7 +2,7 @@
 
 Both are permitted. With --control the offset is 0.
 """
-# Open: N346
+# Fixed: N346
 
 import os
 

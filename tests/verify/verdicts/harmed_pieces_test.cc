@@ -79,10 +79,11 @@ TEST(HarmedPieces, EachIsToldInTheBlockOfThePacketThatItWasCutFrom) {
   }
 }
 
-// The block of a connection's first segment, of 400 bytes, where a NAT lets these out in its place.
-Verdict block_of_first_segment(const std::vector<Datagram>& leaving) {
+// The block of a connection's first segment, of 400 bytes, where the firewall lets these out in its place.
+Verdict block_of_first_segment(const std::vector<Datagram>& leaving,
+                               const std::vector<std::string>& allowed = {"nat", "normalize"}) {
   constexpr uint16_t kNewPort = 8080;
-  PlayedChain chain(1, {"nat", "normalize"});
+  PlayedChain chain(1, allowed);
   chain.play = [&](size_t hop, const Datagram& datagram) {
     if (hop != PlayedChain::kFirewall || shape_of(datagram).ends.dest_port != kNewPort) return false;
     for (const Datagram& each : leaving) chain.deliver(hop, each);
@@ -105,11 +106,23 @@ TEST(HarmedPieces, AnAlteredOneSpoilsItsBlockBeforeItsTranslationIsKnown) {
 }
 
 // Its addresses and nearly all its bytes are new.
-TEST(HarmedPieces, Open_N331_ARewrittenFirstSegmentSpoilsItsBlock) {
+TEST(HarmedPieces, ARewrittenFirstSegmentSpoilsItsBlock) {
   const Frame data(400, 0x55);
   const Connection ends = shape_of(segment(0, 1, 81)).ends;
   const Verdict block = block_of_first_segment({wrapped(build_frame({.connection = ends, .payload = data}))});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_vouched_for(block)), "is_vouched_for");
+  EXPECT_FALSE(is_vouched_for(block));
+}
+
+TEST(HarmedPieces, OneThatIsTooShortToNameSpoilsItsBlock) {
+  EXPECT_FALSE(is_vouched_for(block_of_first_segment({altered(segment(0, 1, 81))})));
+}
+
+// A fragment has no ports, so it is not of its datagram's connection.
+TEST(HarmedPieces, ARewrittenFragmentSpoilsItsBlock) {
+  const Frame data(400, 0x55);
+  const Connection ends = shape_of(segment(0, 1)).ends;
+  const Frame fragment = build_fragments({.connection = ends, .payload = data, .ip_id = 7}, 200)[1];
+  EXPECT_FALSE(is_vouched_for(block_of_first_segment({wrapped(fragment)}, {"normalize"})));
 }
 
 TEST(HarmedPieces, AFunctionCannotSpoilAnyOfThem) {
