@@ -14,6 +14,10 @@ quick hop seem slow for good, so that an honest keepalive stayed `identical_copi
 other packets have shown the stream in step. It stays where none do: with no other traffic, on a hop of over 400 ms, after a lapse, and for extra
 copies as the stream ends. In a lone dense stream no fix is possible, since one more copy may always have been lost in the blindness.
 
+The fix of N330 left the 6,000 stories as they were, with 36 deeds not told. Three were looked at, and no fix was tried. In 3789 and 5129, with a copy each millisecond,
+the runs' sums still add up when the stream is shifted, so the difference shows only as it ends, where it is excused. In 5293 the only trouble is a new verifier.
+A hop of 1 s makes arrivals count as extra until they are paired, which marks the stream as troubled, so the replay gives it excuses.
+
 **Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`; `Keepalives.AReplayLongAfterANewKeyIsTold` for what is mended, which fails on the old code.
 
 **Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. It also caused
