@@ -19,6 +19,19 @@ Status check_admitted(const raft::Host& host, const pb::NodeSpec& node, uint64_t
   return fail(Code::kDenied, "node '{}' was removed or has moved, or its server was expelled", node.name());
 }
 
+// An earlier release's certificate cannot show that its machine is the later of two. So it moves a node only
+// for a process that the cluster served until a restore took the record back.
+Status check_may_move(const ClusterState* state, const pb::Identity& caller, const pb::SyncRequest& sync) {
+  if (caller.may_move() || state == nullptr || state->revision() < sync.revision()) return {};
+  const pb::NodeRecord* known = state->node(sync.node().name());
+  if (known == nullptr) return {};
+  const pb::NodeSpec& spec = known->spec();
+  if (spec.host() == caller.server() && is_at(caller, spec.rpc_address())) return {};
+  if (!sync.first() && sync.restored_at() != state->settings().restored_at()) return {};
+  return fail(Code::kDenied, "node '{}' is at {}; to move it here, make this server a new bundle",
+              spec.name(), spec.rpc_address());
+}
+
 // Otherwise an edge server could keep its taps back, and pass for a spare, which may be given any chain.
 Status check_no_false_spare(const ClusterState* state, const pb::Identity& caller, const pb::NodeSpec& node) {
   if (state == nullptr || node.role() != pb::NodeSpec::VERIFIER) return {};
@@ -42,6 +55,7 @@ void inspect_sync(const raft::Host& host, control::CertificateClock& clock, cons
   if (allowed) allowed = check_admitted(host, sync->node(), caller.enrolment());
   if (const ClusterState* state = control::state_on(host); allowed && state != nullptr)
     allowed = control::check_not_left_behind(*state, sync->node(), caller.enrolment());
+  if (allowed) allowed = check_may_move(control::state_on(host), caller, *sync);
   if (allowed) allowed = check_no_false_spare(control::state_on(host), caller, sync->node());
   if (!allowed) return reply(allowed.error());
   sync->set_enrolment(caller.enrolment());

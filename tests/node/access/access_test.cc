@@ -194,6 +194,28 @@ TEST_F(Access, AnEdgeServerCannotPassForASpareByKeepingItsTapsBack) {
   EXPECT_TRUE(soon([&] { return joins("exit-9") && joins("verifier-9"); }));
 }
 
+TEST_F(Access, AMachineThatATapLeftUnderAnEarlierReleaseCannotTakeItBack) {
+  ASSERT_NO_FATAL_FAILURE(start());
+  const fs::path file = folder_.path() / "left.pem";
+  const auto authority = io::Authority::load(*io::read_file(settings_.data.authority()),
+                                             *io::read_file(settings_.data.authority_key()));
+  pb::Identity left = io::read_certificate(settings_.data.identity("witness-1"))->identity;
+  left.set_server("former");
+  pb::SyncRequest request;
+  request.set_format(control::kFormat);
+  request.set_first(true);
+  *request.mutable_node() = at("witness-1").spec();
+  request.mutable_node()->set_host("former");
+  const auto boot = [&](bool may_move) {
+    left.set_may_move(may_move);
+    EXPECT_TRUE(io::write_file(file, *authority->issue(left)));
+    return Caller(settings_, {settings_.data.authority(), file, file})
+        .call(at("ledger-1"), control::kSync, request.SerializeAsString());
+  };
+  EXPECT_THAT(boot(false), IsDenied("a new bundle"));
+  EXPECT_TRUE(boot(true));
+}
+
 TEST_F(Access, OnlyAChainsVerifierReadsItsLogs) {
   ASSERT_NO_FATAL_FAILURE(start());
   Caller edge(settings_, "verifier-1");
