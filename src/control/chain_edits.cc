@@ -103,6 +103,18 @@ void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   put_changed(edit, std::move(record));
 }
 
+void save_version(Edit edit, pb::ChainRecord record, pb::Chain chain) {
+  const ChainId id = record.chain().id();
+  if (describe_change(wanted_settings(record), chain).empty()) {
+    edit.result.set_unchanged(edit.result.unchanged() + 1);
+  } else {
+    if (!std::ranges::includes(places_of(record.chain()), places_of(chain))) record.clear_as_of();
+    change_chain(edit, std::move(record), std::move(chain));
+    edit.result.set_changed(edit.result.changed() + 1);
+  }
+  if (edit.state.chain(id)->has_next()) edit.result.add_waiting(id);
+}
+
 void add_chain(Edit edit, pb::Chain chain) {
   pb::ChainRecord record;
   chain.set_id(edit.state.chains().size() + 1);
@@ -160,32 +172,26 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
     add_chain(edit, std::move(chain));
     return edit.result.set_added(edit.result.added() + 1);
   }
-  const ChainId id = old->chain().id();
-  if (describe_change(wanted_settings(*old), chain).empty()) {
-    edit.result.set_unchanged(edit.result.unchanged() + 1);
-  } else {
-    pb::ChainRecord record = *old;
-    record.clear_ran_version();
-    if (!std::ranges::includes(places_of(old->chain()), places_of(chain))) record.clear_as_of();
-    change_chain(edit, std::move(record), std::move(chain));
-    edit.result.set_changed(edit.result.changed() + 1);
-  }
-  if (edit.state.chain(id)->has_next()) edit.result.add_waiting(id);
+  pb::ChainRecord record = *old;
+  record.clear_ran();
+  save_version(edit, std::move(record), std::move(chain));
 }
 
 // A path from before a restore may have taps that have yet to register again.
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
   const pb::ChainRecord old = *edit.state.chain(id);
-  if (auto chain = resolve(spec_of(old.chain()), find_node)) save_chain(edit, edit.state.chain(id), *chain);
-  if (old.has_next()) save_chain(edit, edit.state.chain(id), *resolve(spec_of(old.next()), find_node));
+  if (auto chain = resolve(spec_of(old.chain()), find_node))
+    save_version(edit, *edit.state.chain(id), *chain);
+  if (old.has_next()) save_version(edit, *edit.state.chain(id), *resolve(spec_of(old.next()), find_node));
 }
 
 // A change of VNI takes effect at once, so the old one, which another chain may have, is never put back.
-void roll_out_from(Edit edit, pb::Chain running, std::string why) {
-  pb::ChainRecord record = *edit.state.chain(running.id());
+void roll_out_from(Edit edit, pb::ChainRecord record, pb::Chain running, std::string why) {
   pb::Chain wanted = wanted_settings(record);
-  record.set_ran_version(running.version());
   if (describe_change(running, record.chain()).empty()) return edit.state.put(std::move(record));
+  running.set_id(record.chain().id());
+  running.set_name(record.chain().name());
+  running.set_added_at(record.chain().added_at());
   running.set_version(new_version(record));
   running.set_key(record.chain().key());
   for (auto* former : {record.mutable_leaving(), record.mutable_departed()}) {

@@ -20,10 +20,10 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs);
 // Saves `chain` as a new chain, or as the next version of `old` unless nothing differs. A version that adds
 // taps waits for them.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain);
-// Gives the chain its taps' present addresses.
+// Gives the chain its taps' present addresses. That is not the operator's change, so it ends no restore.
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
 // Its taps run these settings, which a restore has lost. They get to the restored ones as to any others.
-void roll_out_from(Edit edit, pb::Chain running, std::string why);
+void roll_out_from(Edit edit, pb::ChainRecord record, pb::Chain running, std::string why);
 // Takes the step that waited for the chain's taps, unless the chain has changed since.
 void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);

@@ -48,8 +48,8 @@ pb::Tenure vni_tenure(const ClusterState& state, const pb::NodeSpec& node, const
     tenure.set_forwards(has_inline_tap(chain));
     return tenure;
   }
-  if (chain.removed() || !has_inline_tap(chain)) return tenure;
-  tenure.set_forwards(std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
+  if (!has_inline_tap(chain)) return tenure;
+  tenure.set_forwards(!chain.removed() && std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
     return tap->node() == node.name() && tap->points().empty();
   }));
   *tenure.mutable_path() = state.chain(chain.id())->chain();
@@ -70,14 +70,24 @@ void add_place_tenures(const ClusterState& state, const pb::NodeSpec& node, cons
   }
 }
 
-Due due_for_live_chain(const ClusterState& state, const pb::ChainRecord& own, const pb::Tenure& tenure) {
-  if (tenure.version() >= own.chain().version()) return Due::kRenumber;
-  if (tenure.let_go()) return Due::kNothing;
-  // A path that is like the restored one counts too, since it outdates those that other taps remember.
-  if (own.ran_version() != 0 && tenure.path().version() > own.ran_version()) return Due::kRollOut;
+// A path that is like the restored one counts too, and so does a removal, since they outdate the paths that
+// other taps remember.
+bool has_later_path(const pb::Tenure& tenure, const pb::ChainRecord& record) {
+  const pb::Chain& path = tenure.path();
+  const pb::ChainRecord::Ran& ran = record.ran();
+  if (!tenure.has_path() || (tenure.let_go() && !path.removed())) return false;
+  if (!record.has_ran() || record.chain().removed() || record.chain().tenant() != tenure.tenant())
+    return false;
+  if (tenure.chain() == ran.chain())
+    return std::pair(path.version(), path.removed()) > std::pair(ran.version(), ran.removed());
+  return path.vni() == record.chain().vni() &&
+         std::pair(tenure.restored_at(), tenure.as_of()) > std::pair(ran.restored_at(), ran.as_of());
+}
+
+bool must_hold(const ClusterState& state, const pb::ChainRecord& own, const pb::Tenure& tenure) {
   const bool is_held = state.chain_with_vni(tenure.vni()) != nullptr ||
                        std::ranges::count(own.given_up(), tenure.vni(), &pb::ChainRecord::GivenUp::vni) > 0;
-  return tenure.forwards() && !is_held ? Due::kHold : Due::kNothing;
+  return tenure.forwards() && !tenure.let_go() && !is_held;
 }
 
 }  // namespace
@@ -114,13 +124,23 @@ const pb::ChainRecord* usurper_of(const ClusterState& state, const pb::Tenure& t
   return is_stale(holder) ? holder : nullptr;
 }
 
+const pb::ChainRecord* behind(const ClusterState& state, const pb::Tenure& tenure) {
+  for (const pb::ChainRecord* record : {state.chain(tenure.chain()), state.chain_with_vni(tenure.vni())}) {
+    if (record != nullptr && has_later_path(tenure, *record)) return record;
+  }
+  return nullptr;
+}
+
 // What was given out since the last restore is no memory. A tap could repeat it for ever.
 Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
   if (tenure.restored_at() == state.settings().restored_at()) return Due::kNothing;
   if (usurper_of(state, tenure) != nullptr) return Due::kEvict;
   if (tenure.vni() == 0) return Due::kNothing;
   const pb::ChainRecord* own = state.chain(tenure.chain());
-  if (own != nullptr && !own->chain().removed()) return due_for_live_chain(state, *own, tenure);
+  const bool lives = own != nullptr && !own->chain().removed();
+  if (lives && tenure.version() >= own->chain().version()) return Due::kRenumber;
+  if (behind(state, tenure) != nullptr) return Due::kRollOut;
+  if (lives) return must_hold(state, *own, tenure) ? Due::kHold : Due::kNothing;
   if (state.chain_with_vni(tenure.vni()) != nullptr) return Due::kNothing;
   const bool unnoted = own == nullptr || (own->lost() && own->chain().tenant().empty());
   // A tap also remembers the VNIs that the lost chain had before its last.

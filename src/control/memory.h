@@ -34,13 +34,17 @@ enum class Due : uint8_t {
   kEvict,     // An earlier chain of another tenant has it back, and would get this tenant's packets.
   kRenumber,  // Its chain has had this version, or a later one, since an earlier restore by a faster clock.
   kForward,   // The restore has lost its chain, whose taps are to carry on until the operator adds it again.
-  kRollOut,   // Its chain's taps run a later path than the restored one.
+  kRollOut,   // Taps run a later path than a restored chain's: its own, or that of one which took over its
+              // VNI.
   kHold,      // Its chain has another VNI now, and some of its taps may not hear so.
 };
 Due due_for(const ClusterState& state, const pb::Tenure& tenure);
 
 // The chain that kEvict is for, or null.
 const pb::ChainRecord* usurper_of(const ClusterState& state, const pb::Tenure& tenure);
+
+// The chain that kRollOut is for, or null.
+const pb::ChainRecord* behind(const ClusterState& state, const pb::Tenure& tenure);
 
 // The part of a memory that may be believed from a node of that role.
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory);

@@ -35,6 +35,7 @@ void restore(Edit edit, uint64_t highest_seen) {
   const uint64_t stamp = stamp_past(edit, highest);
   state.leap_to(stamp);
   pb::ClusterSettings settings = state.settings();
+  const Nanos restored_before = settings.restored_at();
   settings.set_restored_at(time_of_stamp(stamp));
   settings.set_pulse(stamp);
   settings.clear_went_back();
@@ -50,7 +51,13 @@ void restore(Edit edit, uint64_t highest_seen) {
   }
   for (pb::ChainRecord record : state.chains()) {
     if (record.retired()) continue;
-    if (asks_survivors) record.set_ran_version(record.chain().version());
+    if (asks_survivors) {
+      pb::ChainRecord::Ran& ran = *record.mutable_ran() = {};
+      ran.set_chain(record.chain().id());
+      ran.set_version(record.chain().version());
+      ran.set_restored_at(restored_before);
+      ran.set_as_of(as_of(record));
+    }
     restore_chain(edit, std::move(record), stamp);
   }
 }
@@ -66,6 +73,20 @@ void reserve_ids(ClusterState& state, ChainId through) {
   }
 }
 
+void take_in_path(Edit edit, pb::ChainRecord record, const pb::Tenure& tenure) {
+  const pb::Chain& path = tenure.path();
+  pb::ChainRecord::Ran& ran = *record.mutable_ran();
+  ran.set_chain(tenure.chain());
+  ran.set_version(path.version());
+  ran.set_removed(path.removed());
+  if (path.vni() == record.chain().vni()) {
+    ran.set_restored_at(tenure.restored_at());
+    ran.set_as_of(tenure.as_of());
+  }
+  if (path.removed()) return edit.state.put(std::move(record));
+  roll_out_from(edit, std::move(record), path, kRestoreNote);
+}
+
 void take_in(Edit edit, const pb::Tenure& tenure) {
   ClusterState& state = edit.state;
   const Due due = due_for(state, tenure);
@@ -76,7 +97,7 @@ void take_in(Edit edit, const pb::Tenure& tenure) {
   } else if (due == Due::kEvict) {
     evict_chain(edit, *usurper_of(state, tenure));
   } else if (due == Due::kRollOut) {
-    roll_out_from(edit, tenure.path(), kRestoreNote);
+    take_in_path(edit, *behind(state, tenure), tenure);
   } else if (due == Due::kHold) {
     pb::ChainRecord record = *state.chain(tenure.chain());
     hold_vni(record, tenure.vni());

@@ -439,6 +439,19 @@ class Paths : public Recovery {
     fleet_.world().after(kMillisecond, [this] { follow_packets(); });
   }
 
+  // Removes chain 0, and gives its VNI to a new chain of its tenant.
+  void add_again(std::initializer_list<const char*> witnesses) {
+    const pb::ChainRecord& old = *fleet_.state()->chain_with_vni(chain_spec(0, 0).vni());
+    remove_chain(chain_spec(0, 0).name(), old.chain().id());
+    settle_on(witnesses);
+  }
+
+  std::vector<std::string> changes() {
+    std::vector<std::string> all;
+    for (const pb::SettingsChange& change : fleet_.state()->chain(1)->history()) all.push_back(change.what());
+    return all;
+  }
+
   bool lost_ = false;
   bool was_open_ = false;
 };
@@ -491,6 +504,49 @@ TEST_F(Paths, ATapThatComesLateUndoesNoChangeSinceTheRestore) {
   fleet_.process("witness-1").resume();
   fleet_.world().run_for(10 * kSecond);
   EXPECT_EQ(fleet_.state()->chain(1)->chain().version(), version);
+}
+
+TEST_F(Paths, ARolloutStartsFromTheChainThatTookOverTheVni) {
+  add_again({"witness-0", "witness-1"});
+  restore();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_THAT(changes(), testing::Contains(HasSubstr("'witness-1' removed")));
+  EXPECT_EQ(fleet_.route(), "witness-0 exit-0 ");
+  EXPECT_TRUE(fleet_.state()->awaiting().empty());
+}
+
+// The chain that the late tap remembers was changed, removed, or lost in an earlier restore.
+TEST_F(Paths, ATapThatComesLateBringsBackNoChainThatIsOver) {
+  const auto change = [&] { settle_on({"witness-0"}); };
+  const auto remove = [&] { begin_removal(chain_spec(0, 0).name()); };
+  const auto lose = [&] {
+    restore();
+    copy_again();
+  };
+  for (const auto& end : std::vector<std::function<void()>>{change, remove, lose}) {
+    add_again({"witness-0", "witness-1"});
+    fleet_.process("witness-1").kill();
+    end();
+    restore();
+    const std::vector<std::string> before = changes();
+    fleet_.process("witness-1").start();
+    fleet_.world().run_for(20 * kSecond);
+    EXPECT_EQ(changes(), before);
+    copy_again();
+  }
+}
+
+TEST_F(Paths, ATapThatHasMovedCancelsNoRollout) {
+  settle_on({"witness-0", "witness-1"});
+  const pb::NodeSpec exit = move("exit-0", "fresh", "fresh:7300");
+  const std::vector<std::string> others{"tagger-0", "witness-0", "witness-1"};
+  for (const std::string& tap : others) fleet_.process(tap).pause();
+  restore();
+  for (const std::string& tap : others) fleet_.process(tap).resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_THAT(changes(), testing::Contains(HasSubstr("'witness-1' removed")));
+  EXPECT_EQ(fleet_.held_by("witness-0")->exit().rpc_address(), exit.rpc_address());
+  EXPECT_EQ(fleet_.route(), "witness-0 exit-0 ");
 }
 
 TEST_F(Paths, WhatATapWasToldSinceTheRestoreCallsForNothing) {

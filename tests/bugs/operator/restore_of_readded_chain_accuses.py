@@ -2,7 +2,7 @@
 """As N294, but the slow function (1.5 s) was inserted after the backup by removing the chain and adding it again.
 The backup is restored under traffic. Nobody tampers. With --control the chain was changed in place.
 """
-# Open: N343
+# Fixed: N343
 
 import collections
 import queue
