@@ -19,8 +19,8 @@ A tap is not trusted, and could repeat its memory to bring back old settings. So
 to the chain, and only if it dates from before the restore. The second rule also ends a tap's power to force new keys with a
 current tenure, which we found by reading.
 
-Two cases still switch at once: a tap that is first heard after such a change, and a VNI that goes back to an earlier chain of the
-same tenant.
+A tap that is first heard after such a change still switches at once. [N343](N343-restore-of-a-readded-chain.md) and
+[N355](N355-move-cancels-rollout.md) mended two other cases.
 
 **Test.** `Paths.*` in `tests/control/recovery_test.cc`, and `Fixed_N294_restore_skips_rollout`, with and without `--reorder`.
 

@@ -186,8 +186,13 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
 
   std::map<std::string_view, const pb::NodeSpec*> listed_nodes;
   for (const pb::NodeSpec& node : specs.nodes()) listed_nodes[node.name()] = &node;
+  // After a restore, the records of the others may be older than their chains' settings.
+  const FindNode find_listed = [&](const std::string& name) {
+    const auto listed = listed_nodes.find(name);
+    return listed == listed_nodes.end() ? nullptr : listed->second;
+  };
   const FindNode find_node = [&](const std::string& name) -> const pb::NodeSpec* {
-    if (const auto listed = listed_nodes.find(name); listed != listed_nodes.end()) return listed->second;
+    if (const pb::NodeSpec* listed = find_listed(name)) return listed;
     const pb::NodeRecord* known = edit.state.node(name);
     return known == nullptr ? nullptr : &known->spec();
   };
@@ -207,7 +212,7 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   }
 
   // Nothing fails from here on.
-  for (const pb::NodeSpec& node : specs.nodes()) save_node(edit, node, find_node);
+  for (const pb::NodeSpec& node : specs.nodes()) save_node(edit, node, find_listed);
   for (const pb::TenantSpec& tenant : specs.tenants()) save_tenant(edit, tenant);
   for (pb::Chain& chain : chains) {
     end_orphan(edit.state, chain.vni());

@@ -46,11 +46,15 @@ uint32_t new_version(pb::ChainRecord& record) {
 void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain, bool keep_next = false) {
   if (is_current(edit) && chain.vni() != record.chain().vni()) hold_vni(record, record.chain().vni());
   NodeNames leaving = (is_current(edit) ? taps_only_in : receivers_only_in)(record.chain(), chain);
+  if (is_current(edit)) leaving.merge(moved_taps(record.chain(), chain));
   leaving.insert(record.leaving().begin(), record.leaving().end());
   NodeNames departed(record.departed().begin(), record.departed().end());
-  if (!leaving.contains(record.chain().tagger().node())) departed.insert(record.chain().tagger().node());
+  const std::string& tagger = record.chain().tagger().node();
+  if (tagger != chain.tagger().node() && !leaving.contains(tagger)) departed.insert(tagger);
+  NodeNames joined = receivers_only_in(chain, record.chain());
+  if (tagger != chain.tagger().node()) joined.insert(chain.tagger().node());
   for (NodeNames* former : {&leaving, &departed}) {
-    for (const pb::Tap* tap : taps_of(chain)) former->erase(tap->node());
+    for (const std::string& tap : joined) former->erase(tap);
     if (chain.vni() != record.chain().vni()) former->clear();  // The path takes none of theirs.
   }
   record.mutable_leaving()->Assign(leaving.begin(), leaving.end());
@@ -83,9 +87,11 @@ void make_way(Edit edit, pb::ChainRecord record) {
   take_effect(edit, std::move(record), std::move(shorter), true);
 }
 
+// A tap's new address must not queue behind settings that wait for another tap.
 bool must_wait(Edit edit, const pb::ChainRecord& record, const pb::Chain& chain) {
   if (!is_current(edit)) return !receivers_only_in(chain, record.chain()).empty();
-  return !taps_only_in(chain, record.chain()).empty() || must_leave_first(record, chain);
+  return !taps_only_in(chain, record.chain()).empty() || must_leave_first(record, chain) ||
+         (!record.has_next() && !moved_taps(chain, record.chain()).empty());
 }
 
 // A new VNI breaks off the traffic anyway, and is not reserved while it waits, so it takes effect at once.
@@ -177,12 +183,10 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
   save_version(edit, std::move(record), std::move(chain));
 }
 
-// A path from before a restore may have taps that have yet to register again.
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
   const pb::ChainRecord old = *edit.state.chain(id);
-  if (auto chain = resolve(spec_of(old.chain()), find_node))
-    save_version(edit, *edit.state.chain(id), *chain);
-  if (old.has_next()) save_version(edit, *edit.state.chain(id), *resolve(spec_of(old.next()), find_node));
+  save_version(edit, old, readdressed(old.chain(), find_node));
+  if (old.has_next()) save_version(edit, *edit.state.chain(id), readdressed(old.next(), find_node));
 }
 
 // A change of VNI takes effect at once, so the old one, which another chain may have, is never put back.

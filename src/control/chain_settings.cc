@@ -116,6 +116,20 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   return chain;
 }
 
+pb::Chain readdressed(pb::Chain chain, const FindNode& find_node) {
+  const auto readdress = [&](pb::Tap& tap) {
+    const pb::NodeSpec* node = find_node(tap.node());
+    if (node == nullptr) return;
+    tap.set_rpc_address(node->rpc_address());
+    if (!tap.indirect()) tap.set_packet_address(node->packet_address());
+  };
+  readdress(*chain.mutable_tagger());
+  for (pb::Function& function : *chain.mutable_functions()) readdress(*function.mutable_witness());
+  readdress(*chain.mutable_exit());
+  chain.clear_key();
+  return chain;
+}
+
 pb::ChainSpec spec_of(const pb::Chain& chain) {
   pb::ChainSpec spec;
   spec.set_tenant(chain.tenant());

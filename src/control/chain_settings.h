@@ -16,6 +16,9 @@ using FindNode = std::function<const pb::NodeSpec*(const std::string& name)>;
 // Fills in defaults and the taps' addresses, but no id, version or key. `spec` must have passed check_chain.
 Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node);
 
+// The chain without its key, and with the present addresses of the taps that are found.
+pb::Chain readdressed(pb::Chain chain, const FindNode& find_node);
+
 pb::ChainSpec spec_of(const pb::Chain& chain);
 
 // What differs, in words for the chain's tenant, or "" if nothing does. Ids, versions and keys are ignored.

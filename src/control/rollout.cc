@@ -45,6 +45,20 @@ NodeNames taps_only_in(const pb::Chain& chain, const pb::Chain& other) {
   return names;
 }
 
+NodeNames moved_taps(const pb::Chain& chain, const pb::Chain& other) {
+  NodeNames names;
+  const std::vector<const pb::Tap*> others = taps_of(other);
+  for (const pb::Tap* tap : taps_of(chain)) {
+    const auto same = std::ranges::find(others, tap->node(), &pb::Tap::node);
+    if (same == others.end() || !forwards(*tap) || !forwards(**same)) continue;
+    const bool direct = !tap->indirect() && !(*same)->indirect();
+    if (tap->rpc_address() != (*same)->rpc_address() ||
+        (direct && tap->packet_address() != (*same)->packet_address()))
+      names.insert(tap->node());
+  }
+  return names;
+}
+
 pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next) {
   const auto witness = [](const pb::Function& function) { return function.witness().node(); };
   auto& functions = *chain.mutable_functions();
@@ -64,7 +78,8 @@ pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next) {
 bool must_leave_first(const pb::ChainRecord& record, const pb::Chain& next) {
   const pb::Chain& chain = record.chain();
   const auto is_leaving = [&](const pb::Function& function) {
-    return std::ranges::count(record.leaving(), function.witness().node()) > 0;
+    const std::string& witness = function.witness().node();
+    return std::ranges::count(record.leaving(), witness) > 0 && !names_of_taps(chain).contains(witness);
   };
   return steers(next) && (std::ranges::any_of(next.functions(), is_leaving) ||
                           without_those_that_move(chain, next).functions_size() < chain.functions_size());
@@ -72,7 +87,9 @@ bool must_leave_first(const pb::ChainRecord& record, const pb::Chain& next) {
 
 NodeNames joining_taps(const pb::ChainRecord& record) {
   if (!record.has_next() || must_leave_first(record, record.next())) return {};
-  return taps_only_in(record.next(), record.chain());
+  NodeNames joining = taps_only_in(record.next(), record.chain());
+  joining.merge(moved_taps(record.next(), record.chain()));
+  return joining;
 }
 
 NodeNames awaited_taps(const pb::ChainRecord& record) {

@@ -29,6 +29,9 @@ NodeNames receivers_only_in(const pb::Chain& chain, const pb::Chain& other);
 // The same with its tagger, if that forwards packets.
 NodeNames taps_only_in(const pb::Chain& chain, const pb::Chain& other);
 
+// The inline taps that both have, at different addresses. Such a tap joins at one and leaves at the other.
+NodeNames moved_taps(const pb::Chain& chain, const pb::Chain& other);
+
 // `chain` without the functions whose witnesses must leave before it can become `next`.
 pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next);
 

@@ -188,7 +188,11 @@ TEST(Agent, TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns) {
   fleet.world().run_for(30 * kSecond);
   const pb::Chain& chain = fleet.agent("tagger-0").directory().find_chain(1)->chain();
   EXPECT_EQ(chain.functions(0).witness().packet_address(), "elsewhere:4789");
-  EXPECT_EQ(chain.version(), 2);
+  const auto& history = fleet.state()->chain(1)->history();
+  ASSERT_EQ(history.size(), 3);
+  EXPECT_EQ(history[1].what(), "key rotated");
+  EXPECT_THAT(history[2].what(), testing::EndsWith("moved"));
+  EXPECT_EQ(chain.version(), history[2].version());
 }
 
 TEST(Status, ShowsWhoIsDown) {

@@ -549,6 +549,35 @@ TEST_F(Paths, ATapThatHasMovedCancelsNoRollout) {
   EXPECT_EQ(fleet_.route(), "witness-0 exit-0 ");
 }
 
+TEST_F(Paths, NoTapIsSentToTheAddressThatAnotherHadInTheBackup) {
+  const pb::NodeSpec exit = move("exit-0", "fresh", "fresh:7300");
+  move("witness-0", "other", "other:7200");
+  fleet_.process("exit-0").pause();
+  restore();
+  EXPECT_EQ(fleet_.held_by("witness-0")->exit().rpc_address(), exit.rpc_address());
+  fleet_.process("exit-0").resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_EQ(fleet_.held_by("witness-0")->exit().rpc_address(), exit.rpc_address());
+  EXPECT_TRUE(fleet_.in_step());
+}
+
+TEST_F(Paths, TheAddressThatATapLeavesIsAnOldPathForAWhile) {
+  move("witness-0", "fresh", "fresh:7200");
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().rpc_address(), "fresh:7200");
+  EXPECT_TRUE(control::old_path_open(*fleet_.state()->chain(1)));
+  fleet_.world().run_for(2 * kSecond);
+  EXPECT_TRUE(fleet_.in_step());
+}
+
+TEST_F(Paths, NoDeadTapHoldsUpTheMovesOfOthers) {
+  settle_on({"witness-0", "witness-1"});
+  fleet_.process("exit-0").kill();
+  move("witness-0", "fresh", "fresh:7200");
+  move("witness-1", "other", "other:7200");
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().rpc_address(), "fresh:7200");
+  EXPECT_EQ(fleet_.held_by("witness-0")->functions(1).witness().rpc_address(), "other:7200");
+}
+
 TEST_F(Paths, WhatATapWasToldSinceTheRestoreCallsForNothing) {
   restore();
   const pb::Memory memory = parse_message<pb::SyncUpdate>(fleet_.cache("tagger-0"))->memory();
