@@ -23,6 +23,19 @@ The argument that no rule at A, B or C can tell the two histories apart is sound
 that an empty disk needs no operator, and the two promises cannot both hold in this schedule. I looked at two more ways. Having A ask a gateway before it offers its vote fails if a stale gateway is cut off with them.
 Marking A's certificate when it leaves the group fails, since the emptied machine is given its old bundle or a new one that `init` made with no knowledge of the move.
 
+**No protocol can do it.** The argument above holds the move's steps fixed. It holds for any steps, given three promises that count only ledger nodes:
+
+1. A member that stays silent is replaced, and the group then takes writes (S10).
+2. If every member runs and a minority's disks are empty, the group serves, with no other node and no operator (S2, S3).
+3. No acknowledged write is lost while a minority of the group's disks is damaged (S1).
+
+Stop A, B and C in any state, and call the disks b and c. By 2, an empty A with b and c serves when they hear nobody else. Now start from the same state, but with C off. Drain A to D. By 1, C is
+replaced by E, and B, D and E acknowledge a write. Whatever the protocol wrote or sent meanwhile, none of it reached c. Put b back and empty A, which damages one member of three. Cut off with C, they have
+the same disks and hear the same as before, so they serve, and without the write. That breaks 3. Clocks do not help, since the power may have been off as long in the first history.
+
+So a fix must give up 1 or 2. The cheapest is to let a blank vote count only with the word of most of the other servers, and to end a move only once most have saved it. Ledger nodes could then not
+recover while the edge is down. We did not build it, as it would trade this schedule for a broken promise in a likelier one.
+
 **Test.** `Members.Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList`, expected to fail.
 
 **Cost.** The manual tells the operator to empty the disk of a member that was replaced while it was away.

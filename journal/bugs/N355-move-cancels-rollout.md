@@ -11,6 +11,6 @@ remembers, and its new address was taken for such a change.
 
 **Fix.** Only the operator's own change ends that time.
 
-**Test.** `Paths.ATapThatHasMovedCancelsNoRollout`, and `tests/bugs/operator/restore_after_move_skips_rollout.py` with and without `--dead`.
+**Test.** `Paths.ATapThatHasMovedCancelsNoRollout`, and `tests/bugs/operator/restore_after_move_skips_rollout.py` also with `--alive --race`.
 
 **Cost.** None.

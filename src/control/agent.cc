@@ -49,6 +49,7 @@ pb::SyncRequest Agent::request() const {
   recollection_.add_to(request);
   if (saved_) request.mutable_report()->set_saved(*saved_);
   request.mutable_report()->set_disk_full(!disk_);
+  request.mutable_report()->set_has_chains(is_tap(self_.role()) && !directory_.chains().empty());
   if (hooks_.report) hooks_.report(*request.mutable_report());
   return request;
 }

@@ -141,6 +141,8 @@ void retire_chain(Edit edit, ChainId id) {
   if (!state.closing().contains(id)) return;
   pb::ChainRecord record = *state.chain(id);
   record.set_retired(true);
+  if (const auto& ends = edit.command.decisions().list_ends(); ends.contains(id))
+    record.set_list_end(ends.at(id));
   if (edit.command.edition() >= 1) {
     hold_vni(record, record.chain().vni());
     hold_places(*state.chain(id), record);

@@ -141,7 +141,9 @@ void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Deci
     const Nanos waited = now - closing_since_.emplace(id, now).first->second;
     if (waited < kClosingTime) continue;
     const Roster::Entry* owner = roster_.find(state.chain(id)->verifier());
-    if (owner != nullptr && std::ranges::binary_search(owner->finished, id)) decisions.add_retired(id);
+    if (owner == nullptr || !owner->finished.contains(id)) continue;
+    decisions.add_retired(id);
+    (*decisions.mutable_list_ends())[id] = owner->finished.at(id);
     if (decisions.retired_size() == kMostChainSteps) return;
   }
 }

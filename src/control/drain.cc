@@ -11,13 +11,16 @@ namespace {
 
 constexpr size_t kChainsNamed = 10;
 
-DrainProgress drain_tap(const ClusterState& state, const std::string& name) {
+DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name) {
   const std::set<ChainId>& chains = state.work(name).chains;
   const auto has_just_left = [&](ChainId id) {
     return std::ranges::count(state.chain(id)->departed(), name) > 0;
   };
   if (chains.empty() && std::ranges::any_of(state.awaiting(), has_just_left))
     return {false, "it still forwards what was on its way when it left a chain"};
+  const Roster::Entry* heard = roster.find(name);
+  if (chains.empty() && !state.orphans().empty() && heard != nullptr && heard->has_chains)
+    return {false, "it carries a chain that a restore has lost; add that again, and move or remove it"};
   if (chains.empty()) return {true};
   std::vector<std::string> names;
   for (const ChainId id : chains) {
@@ -102,7 +105,7 @@ DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, cons
 
 DrainProgress drain_progress(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
                              Nanos now) {
-  if (is_tap(node.role())) return drain_tap(state, node.name());
+  if (is_tap(node.role())) return drain_tap(state, roster, node.name());
   if (node.role() == pb::NodeSpec::VERIFIER) return drain_verifier(state, roster, node.name(), now);
   if (node.role() == pb::NodeSpec::LEDGER) return drain_ledger(state, roster, node, now);
   return {true, "its readers will resume on another gateway, if they were given one"};

@@ -141,7 +141,10 @@ Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
   if (lives && tenure.version() >= own->chain().version()) return Due::kRenumber;
   if (behind(state, tenure) != nullptr) return Due::kRollOut;
   if (lives) return must_hold(state, *own, tenure) ? Due::kHold : Due::kNothing;
-  if (state.chain_with_vni(tenure.vni()) != nullptr) return Due::kNothing;
+  if (const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni());
+      holder != nullptr && !(holder->chain().removed() && holder->chain().tenant() == tenure.tenant() &&
+                             as_of(*holder) < tenure.as_of()))
+    return Due::kNothing;
   const bool unnoted = own == nullptr || (own->lost() && own->chain().tenant().empty());
   // A tap also remembers the VNIs that the lost chain had before its last.
   const bool outdated =

@@ -41,7 +41,10 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.disk_full = report.disk_full();
   if (entry.disk_full) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
-  entry.finished.assign(report.finished().begin(), report.finished().end());
+  entry.has_chains = report.has_chains();
+  entry.finished.clear();
+  for (int i = 0; i < report.finished_size(); ++i)
+    entry.finished[report.finished(i)] = i < report.list_ends_size() ? report.list_ends(i) : 0;
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());
   entry.gone_back.assign(report.gone_back().begin(), report.gone_back().end());
   const size_t reporter = std::hash<std::string>()(node);

@@ -37,10 +37,11 @@ class Roster {
     Nanos disk_full_at = kLongAgo;  // When it last said so.
     std::string version;
     bool unwatched = false;
+    bool has_chains = false;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
-    std::vector<ChainId> finished;  // These two are as in NodeReport, and sorted.
-    std::vector<ChainId> unreached;
+    std::map<ChainId, uint64_t> finished;  // With the ends of their lists.
+    std::vector<ChainId> unreached;        // As in NodeReport, and sorted.
     std::vector<ChainId> gone_back;
   };
 

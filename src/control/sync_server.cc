@@ -31,6 +31,7 @@ void trim_report(const ClusterState& state, pb::SyncRequest& request) {
       node.role() == pb::NodeSpec::VERIFIER ? state.work(node.name()).chains.size() + kLatelyMoved : 0;
   for (auto* chains : {report.mutable_finished(), report.mutable_unreached(), report.mutable_gone_back()})
     chains->Truncate(std::min(chains->size(), most));
+  report.mutable_list_ends()->Resize(report.finished_size(), 0);
   if (report.loads_size() > most) report.mutable_loads()->DeleteSubrange(most, report.loads_size() - most);
 }
 

@@ -68,6 +68,7 @@ class OwnedChain final : private TapLink::Reader {
 
   // The chain is removed, and every block has a saved verdict or a record that stands for it.
   bool finished() const;
+  uint64_t list_end() const { return list_->outbox().next_sequence(); }  // Only once it has.
 
   // Its taps have been silent for so long that another verifier might do better.
   bool unreached() const { return !closed() && feeds_.unreached(host_.runtime.now()); }

@@ -136,7 +136,10 @@ VerifierStats VerifierService::stats() const {
     stats.max_lag = std::max(stats.max_lag, lag);
     stats.chains_behind += lag > kBehind ? 1 : 0;
     stats.open_blocks += chain.open_blocks();
-    if (chain.finished()) stats.finished.push_back(id);
+    if (chain.finished()) {
+      stats.finished.push_back(id);
+      stats.list_ends.push_back(chain.list_end());
+    }
     if (lag > kBehind && chain.unreached()) stats.unreached.push_back(id);
     if (chain.packets() > 0) stats.chain_packets.emplace_back(id, chain.packets());
   });

@@ -18,6 +18,7 @@ struct VerifierStats : Counters {
   std::vector<std::pair<ChainId, uint64_t>> chain_packets;  // Since each was assigned; idle ones left out.
   std::vector<ChainId> finished;                            // These two are as in OwnedChain, and sorted.
   std::vector<ChainId> unreached;
+  std::vector<uint64_t> list_ends;  // For each of `finished`.
 };
 
 // A verifier: reads the taps of the chains that it is given, and sends their verdicts to the ledger.

@@ -3,6 +3,7 @@
 #include "control/edit.h"
 #include "control/machine.h"
 #include "control/protocol.h"
+#include "io/clock.h"
 #include "node/access/identity.h"
 #include "raft/framing.h"
 
@@ -98,8 +99,10 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
     const pb::NodeRecord* known = state->node(node.name());
     if (known == nullptr || known->spec().host() == caller.server()) *holder.add_nodes() = node;
   }
-  holder.set_issued(state->trust().time());
-  if (holder.issued() == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
+  const Nanos time = state->trust().time();
+  if (time == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
+  // A restore may have taken that clock back, and the next may bring it forward again.
+  holder.set_issued(std::max(time, std::min(caller.issued(), io::wall_now())));
   handler(renewal->SerializeAsString(), std::move(reply));
 }
 

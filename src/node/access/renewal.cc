@@ -45,10 +45,12 @@ void Renewer::renew() {
 }
 
 // The certificate clock stands still while the cluster is down, and the clocks of a gateway's clients do not.
+// A restore takes it back, so a certificate is from the future only if the wall clock says so too.
 bool Renewer::is_due() const {
   const pb::Identity& own = runtime_.identity();
-  if (std::abs(agent_.directory().trust().time() - own.issued()) >= own.life() / kRenewalsInALife)
-    return true;
+  const Nanos time = agent_.directory().trust().time();
+  const Nanos period = own.life() / kRenewalsInALife;
+  if (time - own.issued() >= period || own.issued() - std::max(time, runtime_.wall()) >= period) return true;
   if (agent_.self().role() != pb::NodeSpec::GATEWAY) return false;
   const auto saved = io::read_certificate(file_);
   return !saved || saved->not_after - runtime_.wall() < own.life() / 2;

@@ -50,6 +50,7 @@ void VerifierNode::report_load(pb::NodeReport& report) const {
   const verify::VerifierStats stats = verifier_.stats();
   report.set_max_lag_ms(stats.max_lag / kMillisecond);
   report.mutable_finished()->Assign(stats.finished.begin(), stats.finished.end());
+  report.mutable_list_ends()->Assign(stats.list_ends.begin(), stats.list_ends.end());
   std::set<ChainId> unreached(stats.unreached.begin(), stats.unreached.end());
   for (const auto& [group, members] : agent_.directory().groups()) {
     if (groups_.failing_for(group) < kGroupPatience) continue;

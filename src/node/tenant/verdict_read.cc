@@ -22,6 +22,8 @@ class Search : public std::enable_shared_from_this<Search> {
         deadline_(ledger.runtime().now() + kLongestSearch) {}
 
   void next() {
+    if (const pb::ChainRecord* record = ledger_.directory().find_chain(query_.chain()))
+      list_end_ = record->list_end();
     query_.set_wall(ledger_.runtime().wall());
     ledger_.read<pb::VerdictSlice>(share_, group_, ledger::kReadVerdicts, query_,
                                    [self = shared_from_this()](const auto& slice, Nanos asked_at) {
@@ -48,8 +50,10 @@ class Search : public std::enable_shared_from_this<Search> {
       *query_.mutable_filter() = ledger::on_taggers_clock(query_.filter(), slice.skew());
     }
     range_.expired |= slice.expired();
-    range_.lost |= slice.lost();
-    range_.lost_within |= slice.lost_within();
+    // No verifier is left to put the record of a loss into a retired chain's list.
+    const bool cut_short = list_end_ > slice.next_sequence();
+    range_.lost |= slice.lost() || cut_short;
+    range_.lost_within |= slice.lost_within() || cut_short;
     range_.stepped |= slice.stepped();
     bytes_ += slice.page().size();
     advance(slice);
@@ -75,6 +79,7 @@ class Search : public std::enable_shared_from_this<Search> {
   pb::VerdictQuery query_;
   const VerdictsDone done_;
   const Nanos deadline_;
+  uint64_t list_end_ = 0;  // As it was known before the read, which is therefore not too early for it.
   bool first_ = true;
   size_t bytes_ = 0;
   VerdictRange range_;

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""After a backup, witness w2 moves to another machine, and function f1 is replaced by f3, which takes 0.9 s. The backup is
-restored under traffic. Nobody tampers. f1's witness has been switched off, and the other taps reach the ledgers 3 s after w2.
-With --race nothing is cut off. With --alive too, f1's witness is still up, and most runs accuse honest packets.
-With --control w2 does not move.
+"""After a backup, witness w2 moves to another machine, and function f1 is replaced by f3, which takes 0.9 s. The
+backup is restored under traffic. Nobody tampers. f1's witness has been switched off, and the other taps reach the
+ledgers 3 s after w2. With --race nothing is cut off. With --alive too, f1's witness is still up, and most runs accuse
+honest packets. With --control w2 does not move.
 """
 # Fixed: N355
 
@@ -19,7 +19,10 @@ from fleet import CONTROL, LEDGERS, chain, main
 
 FUNCTION = '[[chain.function]]\nname = "f{0}"\nwitness = "w{0}"\naddress = "127.0.0.1:910{0}"\n'
 GROUP = 4242
-CUT = f"table ip cut {{ chain out {{ type filter hook output priority 0; meta skgid {GROUP} tcp dport 7500 reject with tcp reset; }}; }}"
+CUT = (
+    "table ip cut { chain out { type filter hook output priority 0; "
+    f"meta skgid {GROUP} tcp dport 7500 reject with tcp reset; }}; }}"
+)
 
 
 def path(*numbers):
