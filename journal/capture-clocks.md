@@ -29,6 +29,10 @@ A jump forward is put to a vote of the next eight packets that match anything. O
 sender repeats later would pull the timeline ahead, and every packet between would be dropped. When nothing matches, the
 search widens fourfold on both sides, up to 2^20 packets, so memory follows the longest difference and not the file.
 
+Without `--entry`, a marker does not say which copy of a repeated packet ends its run. So the first capture is cut into runs by the
+manifest's counts and times together (N345). A copy that is not on time goes by the clock of the next packet that has no copies, or else is the
+first that the earlier captures have too (N267).
+
 ## What the checks found
 
 `tests/verify/captures/random_test.cc` sends random traffic with repeats and silences through two functions, with stalls of up

@@ -17,6 +17,8 @@ constexpr int kVoters = 8;
 constexpr int kMaxAgainst = 2;
 constexpr int kMaxAgainstNew = 6;  // If it cannot be a replay. Those against it are then being held.
 
+constexpr size_t kMaxCopiesInARow = 256;  // That a search looks past.
+
 // Among this many pairs of a packet and a marker, one matches by chance with odds of 2^-12.
 constexpr size_t kFewPairs = 1 << 12;
 
@@ -29,45 +31,58 @@ std::optional<Nanos> near(std::span<const Nanos> times, Nanos expected) {
 
 }  // namespace
 
-Aligner::Aligner(PacketSource source, std::function<Nanos()> extend)
-    : source_(std::move(source)), extend_(std::move(extend)) {}
+Aligner::Aligner(PacketSource source, std::function<Nanos()> extend, bool by_markers)
+    : source_(std::move(source)), extend_(std::move(extend)) {
+  if (by_markers) run_ends_.emplace(waiting_, kTolerance);
+}
 
 void Aligner::add(Landmark landmark) {
   landmarks_.add(landmark);
   if (landmark.run_count == 0) return;
   while (!markers_.empty() && markers_.front().time < landmarks_.frontier()) markers_.pop_front();
   markers_.push_back(landmark);
+  if (run_ends_) run_ends_->add(landmark);
 }
 
 bool Aligner::have_packet(size_t index) {
   while (waiting_.size() <= index && !source_ended_) {
     const std::optional<CapturedPacket> packet = source_();
     if (packet) waiting_.push_back(*packet);
+    if (packet && run_ends_) run_ends_->note_read(*packet);
     source_ended_ = !packet;
   }
   return index < waiting_.size();
 }
 
 void Aligner::cover(Nanos until, size_t most_landmarks) {
-  while (covered_ < std::min(until, kForever) && landmarks_.ahead() < most_landmarks) covered_ = extend_();
+  const auto ahead = [&] { return run_ends_ ? landmarks_.markers_ahead() : landmarks_.digests_ahead(); };
+  while (covered_ < std::min(until, kForever) && ahead() < most_landmarks) covered_ = extend_();
 }
 
 Aligner::Choices Aligner::choices_for(const CapturedPacket& packet) const {
   const auto [key, times] = landmarks_.find(packet.digested.digest);
   Choices choices{.key = key};
+  if (run_ends_ && !times.empty() && (times.size() > 1 || run_ends_->is_repeated(packet))) return choices;
   const auto ahead = std::ranges::lower_bound(times, landmarks_.frontier());
   if (ahead != times.end()) choices.ahead = *ahead;
+  const auto end = ahead + std::min<ptrdiff_t>(times.end() - ahead, kMaxCopiesInARow);
+  const auto shown =
+      std::find_if(ahead, end, [&](Nanos time) { return !landmarks_.was_skipped({choices.key, time}); });
+  if (shown != end) choices.shown = *shown;
   if (ahead != times.begin()) choices.behind = *(ahead - 1);
   if (offset_) choices.on_time = near(times, packet.clock + *offset_);
   return choices;
 }
 
-// A match that needs no vote: on time and skipping no copy of itself, or only just overtaken.
+// A match that needs no vote: on time and skipping no copy that earlier captures have, or only just
+// overtaken.
 std::optional<Landmark> Aligner::plain_match(const Choices& choices) const {
   if (choices.on_time) {
-    if (*choices.on_time <= choices.ahead.value_or(kForever)) return Landmark{choices.key, *choices.on_time};
+    if (*choices.on_time <= choices.shown.value_or(choices.ahead.value_or(kForever)))
+      return Landmark{choices.key, *choices.on_time};
   } else if (choices.behind && *choices.behind >= landmarks_.frontier() - kOvertakenLimit) {
-    return Landmark{choices.key, *choices.behind};
+    if (!choices.ahead || !landmarks_.was_skipped({choices.key, *choices.behind}))
+      return Landmark{choices.key, *choices.behind};
   }
   return std::nullopt;
 }
@@ -81,7 +96,10 @@ Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
     const Choices choices = choices_for(waiting_[next]);
     if (!choices.ahead) continue;
     ++voters;
-    if (choices.on_time.value_or(*choices.ahead) < time - kOvertakenLimit) ++against;
+    const Nanos due = choices.on_time.value_or(*choices.ahead);
+    if (due < time - kOvertakenLimit &&
+        (choices.on_time || on_time_after_a_step(next).value_or(due) < time - kOvertakenLimit))
+      ++against;
   }
   const Digest digest = waiting_[index].digested.digest;
   const Landmarks::Copies copies = landmarks_.find(digest);
@@ -93,7 +111,8 @@ Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
 // A marker is so short that a long search finds false ones. Such a match counts only if one of the next is
 // as far from it on the timeline as on the clock.
 bool Aligner::beyond_chance(size_t index, Landmark landmark, size_t reach) {
-  if (!Landmark::is_marker(landmark.key) || landmarks_.among_next(kFewPairs / (index + 1), landmark.time))
+  if (!Landmark::is_marker(landmark.key) ||
+      landmarks_.among_next_markers(kFewPairs / (index + 1), landmark.time))
     return true;
   const Nanos offset = landmark.time - waiting_[index].clock;
   int voters = 0;
@@ -131,6 +150,52 @@ bool Aligner::too_many_copies_follow(size_t index, Nanos time) {
                           sent.end() - std::ranges::lower_bound(sent, time));
 }
 
+// Which copy it is by the clock of the next packet that is like no other, if that fits all those between.
+std::optional<Nanos> Aligner::on_time_after_a_step(size_t index) {
+  const auto sent_as = [&](size_t each) { return landmarks_.find(waiting_[each].digested.digest); };
+  if (sent_as(index).times.size() < 2) return std::nullopt;
+  size_t single = index + 1;
+  for (;; ++single) {
+    if (single > index + kMaxCopiesInARow || !have_packet(single)) return std::nullopt;
+    const auto [key, times] = sent_as(single);
+    if (times.size() == 1 && times[0] >= landmarks_.frontier() && !landmarks_.may_have_taken(key)) break;
+  }
+  const Nanos until = sent_as(single).times[0];
+  const Nanos offset = until - waiting_[single].clock;
+  boost::unordered_flat_map<uint64_t, Nanos> taken;
+  std::optional<Nanos> own;
+  for (size_t each = index; each < single; ++each) {
+    const auto [key, times] = sent_as(each);
+    if (times.empty()) continue;
+    Nanos& last = taken.try_emplace(key, landmarks_.frontier() - 1).first->second;
+    const std::optional<Nanos> time =
+        near({std::ranges::upper_bound(times, last), times.end()}, waiting_[each].clock + offset);
+    if (!time || *time > until) return std::nullopt;
+    last = *time;
+    if (!own) own = time;
+  }
+  return own;
+}
+
+// A copy that is not on time is the first ahead, unless there is reason to think that this capture lacks that
+// one. Captures that each took the first would disagree on which copy a function blocked.
+std::optional<Nanos> Aligner::later_copy(size_t index, const Choices& choices) {
+  if (choices.on_time || !choices.ahead) return std::nullopt;
+  const std::optional<Nanos> stepped = on_time_after_a_step(index);
+  if (stepped && !landmarks_.was_skipped({choices.key, *stepped})) return stepped;
+  if (choices.shown <= choices.ahead) return std::nullopt;
+  // It may be the skipped one after all, which went round the earlier capture.
+  const bool is_early = offset_ && waiting_[index].clock + *offset_ < choices.shown;
+  if (is_early && have_packet(index + 1) && choices_for(waiting_[index + 1]).on_time) return std::nullopt;
+  for (size_t next = index + 1; next <= index + kVoters && have_packet(next); ++next) {
+    const std::span<const Nanos> sent = landmarks_.find(waiting_[next].digested.digest).times;
+    if (!sent.empty() && sent.back() >= landmarks_.frontier() && sent.back() < choices.shown)
+      return std::nullopt;
+  }
+  return only_copies_follow(index) && too_many_copies_follow(index, *choices.shown) ? std::nullopt
+                                                                                    : choices.shown;
+}
+
 std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try) {
   Choices choices = choices_for(waiting_[index]);
   if (const std::optional<Landmark> plain = plain_match(choices)) return plain;
@@ -138,6 +203,7 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
       too_many_copies_follow(index, *choices.on_time))
     choices.on_time.reset();
   if (choices.ahead && !beyond_chance(index, {choices.key, *choices.ahead}, reach)) choices.ahead.reset();
+  if (const std::optional<Nanos> time = later_copy(index, choices)) return Landmark{choices.key, *time};
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
     const Vote outcome = time ? vote(index, *time, reach) : Vote::kAgainst;
     if (outcome == Vote::kTooFew && !last_try) return std::nullopt;
@@ -145,6 +211,20 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
   }
   if (choices.behind) return Landmark{choices.key, *choices.behind};
   return std::nullopt;
+}
+
+// A packet that is like no other says more than the manifest's counts and times do, so it goes first.
+std::optional<Aligner::Anchor> Aligner::next_run_end() {
+  cover(kForever, kMinReach);
+  landmarks_.index_all();
+  have_packet(RunEnds::kReach);
+  const std::optional<RunEnds::End> end = run_ends_->next(landmarks_.frontier(), offset_);
+  if (!end) return std::nullopt;
+  for (size_t index = 0; index < end->index; ++index) {
+    if (const std::optional<Landmark> landmark = match(index, RunEnds::kReach, true))
+      return Anchor{index, landmark};
+  }
+  return Anchor{end->index, end->marker};
 }
 
 // Looks further on both sides until a packet matches, so that memory follows the longest difference.
@@ -163,13 +243,16 @@ std::optional<Aligner::Anchor> Aligner::search() {
 }
 
 Aligner::Anchor Aligner::find_anchor() {
+  if (const std::optional<Anchor> end = run_ends_ ? next_run_end() : std::nullopt) return *end;
   const Nanos clock = waiting_.front().clock;
   if (offset_) {
     const Nanos latest = clock + *offset_ + kTolerance;
     cover(latest, kMaxCover);
     landmarks_.index_as_far_as(waiting_.front().digested.digest, latest);
     const Choices choices = choices_for(waiting_.front());
-    if (const auto plain = plain_match(choices); plain && choices.on_time) return {0, plain};
+    // A marker stands in for a digest, which may only be waiting to be indexed.
+    if (const auto plain = plain_match(choices); plain && choices.on_time && !Landmark::is_marker(plain->key))
+      return {0, plain};
     cover(clock + *offset_ + kOvertakenLimit, kMaxCover);
   }
   while (true) {
@@ -182,7 +265,7 @@ Aligner::Anchor Aligner::find_anchor() {
   }
   if (!offset_) {
     unrelated_ = !source_ended_ || covered_ != kForever;
-    offset_ = landmarks_.ahead() == 0 ? 0 : landmarks_.next_time() - clock;
+    offset_ = landmarks_.next_time().value_or(clock) - clock;
   }
   return {source_ended_ ? waiting_.size() : kMaxReach / 2, std::nullopt};
 }
@@ -200,9 +283,29 @@ Nanos Aligner::time_by_clock(Nanos clock) const {
   return std::min(clock + *offset_, anchor_time);
 }
 
+// Without an entry, a packet is an injection if it came when nothing was sent. The clock may have stepped on
+// either side of it, so that takes a known packet on both sides, and both must say so.
+Nanos Aligner::time_among_runs(Nanos clock) const {
+  const Nanos likeliest = time_by_clock(clock);
+  const std::optional<Landmark>& next = anchor_->landmark;
+  const auto first = std::ranges::upper_bound(markers_, landmarks_.frontier(), {}, &Landmark::time);
+  const auto last = std::ranges::upper_bound(markers_, next ? next->time : kForever, {}, &Landmark::time);
+  if (first >= last) return likeliest;
+  const auto in_a_run = [&](Nanos time) {
+    const auto run = std::ranges::lower_bound(first, last - 1, time - kTolerance, {}, &Landmark::time);
+    return time >= run->run_first - kTolerance && time <= run->time + kTolerance ? time : run->run_first;
+  };
+  if (!offset_ || !next) return in_a_run(likeliest);
+  for (const Nanos time :
+       {likeliest, clock + *offset_, clock + next->time - waiting_[anchor_->index].clock}) {
+    if (in_a_run(time) == time) return std::min(time, next->time);
+  }
+  return likeliest;
+}
+
 // Whatever the clock says, as many packets as a run has, up to its marker, may be that run's.
 Nanos Aligner::time_of_unknown(Nanos clock) const {
-  const Nanos time = time_by_clock(clock);
+  const Nanos time = run_ends_ ? time_among_runs(clock) : time_by_clock(clock);
   if (!anchor_->landmark) return time;
   const auto marker = std::ranges::lower_bound(markers_, anchor_->landmark->time, {}, &Landmark::time);
   const bool in_run =
@@ -256,6 +359,13 @@ void Aligner::note_if_held(Placed& placed, Landmark landmark) {
   placed.packet.doubtful = true;
 }
 
+void Aligner::note_skips(Placed& placed, Landmark landmark) const {
+  for (const Nanos time : landmarks_.skipped_by(landmark, 2 * kTolerance))
+    placed.skips.push_back({.key = landmark.key, .time = time, .skipped = true});
+  if (landmark.time < landmarks_.frontier())
+    placed.skips.push_back({.key = landmark.key, .time = landmark.time, .skipped = false});
+}
+
 std::optional<Aligner::Placed> Aligner::next() {
   if (!have_packet(0)) return std::nullopt;
   if (!anchor_) anchor_ = find_anchor();
@@ -271,10 +381,12 @@ std::optional<Aligner::Placed> Aligner::next() {
                      : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
     placed.by_marker = Landmark::is_marker(anchor_->landmark->key);
     note_if_held(placed, *anchor_->landmark);
+    if (!placed.by_marker) note_skips(placed, *anchor_->landmark);
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
   placed.time = last_time_ = std::max(last_time_, placed.held ? clock + *offset_ : time);
   if (const auto count = counts_.find(placed.packet.digested.digest); count != counts_.end()) --count->second;
+  if (run_ends_) run_ends_->note_placed(placed.packet, known ? anchor_->landmark : std::nullopt);
   waiting_.pop_front();
   if (known || (--anchor_->index == 0 && !anchor_->landmark)) anchor_.reset();
   return placed;

@@ -4,34 +4,11 @@
 #include <functional>
 #include <optional>
 
-#include "base/permissions.h"
-#include "packet/digester.h"
-#include "packet/tie.h"
+#include "verify/captures/captured_packet.h"
 #include "verify/captures/landmarks.h"
+#include "verify/captures/run_ends.h"
 
 namespace cw::verify {
-
-struct CapturedPacket {
-  packet::Digested digested;
-  Nanos clock = 0;           // The capture's own time.
-  uint64_t lost_before = 0;  // The most packets that the capture says it missed since the last.
-  bool doubtful = false;     // The captures cannot show that all of it is unchanged.
-  bool of_entry = false;     // It stands for a packet of the entry capture.
-  bool killed = false;       // Set only in the first capture, without an entry: it could not be delivered.
-  uint32_t most_merged = 1;  // The most packets that a frame has held so far.
-
-  Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
-  bool only_doubt = false;  // It is not to be logged.
-
-  // What a witness would have said of it, just after a function.
-  packet::TieKind tie = packet::TieKind::kSame;
-  Permissions lacks = 0;
-  std::vector<Digest> unfinished;  // The packets that it holds a part of, and that have yet to leave whole.
-  uint32_t untied = 0;             // So many that entered will seem lost in its place, and may not be.
-};
-
-// Gives a capture's packets in order, then nothing.
-using PacketSource = std::function<std::optional<CapturedPacket>()>;
 
 // Puts one capture on the tagger's timeline, by which packets it holds and not by what its clock says.
 //
@@ -54,11 +31,13 @@ class Aligner {
     std::optional<Nanos> due;
     bool by_marker = false;  // That landmark gives only a few bits of its digest.
     bool held = false;  // Others overtook it, and it came long after them on a clock that had not stepped.
+    std::vector<Landmark> skips;  // The copies of it that this capture lacks, or has after all.
   };
 
   // The times from `source` must not fall. `extend` makes the earlier points go on, which calls add(),
-  // and returns how far on the timeline they all are: kForever at their end.
-  Aligner(PacketSource source, std::function<Nanos()> extend);
+  // and returns how far on the timeline they all are: kForever at their end. With `by_markers`, the
+  // manifest is all that lies before this capture.
+  Aligner(PacketSource source, std::function<Nanos()> extend, bool by_markers);
 
   void add(Landmark landmark);
 
@@ -80,6 +59,7 @@ class Aligner {
     uint64_t key = 0;
     std::optional<Nanos> on_time;  // Where the clock says.
     std::optional<Nanos> ahead;    // The first at or after the frontier.
+    std::optional<Nanos> shown;    // The first of those that no earlier capture skipped.
     std::optional<Nanos> behind;   // The last before it.
   };
 
@@ -99,15 +79,20 @@ class Aligner {
   std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
   bool only_copies_follow(size_t index);
   bool too_many_copies_follow(size_t index, Nanos time);
+  std::optional<Nanos> on_time_after_a_step(size_t index);
+  std::optional<Nanos> later_copy(size_t index, const Choices& choices);
   bool beyond_chance(size_t index, Landmark landmark, size_t reach);
   Vote vote(size_t index, Nanos time, size_t reach);
+  std::optional<Anchor> next_run_end();
   std::optional<Anchor> search();
   Anchor find_anchor();
   bool on_time(Nanos clock, Nanos time) const;
   Nanos time_by_clock(Nanos clock) const;
+  Nanos time_among_runs(Nanos clock) const;
   Nanos time_of_unknown(Nanos clock) const;
   Nanos time_of_known(Nanos clock, Landmark landmark);
   void note_in_order(Nanos clock, Nanos time);
+  void note_skips(Placed& placed, Landmark landmark) const;
   void note_if_held(Placed& placed, Landmark landmark);
 
   PacketSource source_;
@@ -117,7 +102,8 @@ class Aligner {
   boost::unordered_flat_map<Digest, size_t> counts_;  // Of `waiting_`, for those asked about since its end.
   Landmarks landmarks_;
   std::deque<Landmark> markers_;  // Those that have not been passed.
-  Nanos covered_ = kLongAgo;      // All landmarks before this time have been added.
+  std::optional<RunEnds> run_ends_;
+  Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.
 
   std::optional<Anchor> anchor_;
   std::optional<Nanos> offset_;   // Added to the clock, gives the timeline.

@@ -16,11 +16,11 @@ constexpr size_t kMaxHeldRuns = 1024;
 
 CaptureStage::CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role,
                            const Capture& file, PacketSource capture, std::function<Nanos()> extend,
-                           Announce announce)
+                           bool by_markers, Announce announce)
     : Stage(verifier, doubts, point, role, std::move(announce)),
       name_(file.name),
       gaps_(file.gaps),
-      aligner_(std::move(capture), std::move(extend)) {
+      aligner_(std::move(capture), std::move(extend), by_markers) {
   verifier_.start(point_, log_.start_at(0), 0);
   excuse_missed(0, SteadyClock::kLatest, file.gaps.lost);
 }
@@ -80,6 +80,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
 
   if (placed.due) excuse_if_just_overtaken(placed);
   if (!placed.due || placed.by_marker) announce_({digested.digest, placed.time});
+  for (const Landmark& skip : placed.skips) announce_(skip);
 }
 
 void CaptureStage::log_ties(const CapturedPacket& packet) {

@@ -11,9 +11,10 @@ namespace cw::verify {
 // read; each run has an offset to the timeline, and a run ends where that offset must change.
 class CaptureStage : public Stage {
  public:
-  // `extend` is as for Aligner. `capture` gives the packets of `file`, on a clock that never falls.
+  // `extend` and `by_markers` are as for Aligner. `capture` gives the packets of `file`, on a clock that
+  // never falls.
   CaptureStage(ChainVerifier& verifier, Doubts& doubts, size_t point, tap::Role role, const Capture& file,
-               PacketSource capture, std::function<Nanos()> extend, Announce announce);
+               PacketSource capture, std::function<Nanos()> extend, bool by_markers, Announce announce);
 
   void add(Landmark landmark);
 

@@ -57,7 +57,7 @@ Driver::Driver(const Recording& recording)
     const tap::Role role = point == recording.captures.size() ? tap::Role::kExit : tap::Role::kWitness;
     captures_.push_back(std::make_unique<CaptureStage>(
         verifier_, doubts_, point, role, capture, steady(capture.packets),
-        [this, point] { return extend(point); }, announce_after(point)));
+        [this, point] { return extend(point); }, point == 1 && !recording.entry, announce_after(point)));
     stages_.push_back(captures_.back().get());
   }
   add_watches(recording);

@@ -3,6 +3,8 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -20,6 +22,9 @@ struct Landmark {
   // Of a marker: when its run began, and how many packets that has.
   Nanos run_first = 0;
   uint32_t run_count = 0;
+
+  // If set, it adds none. It says whether an earlier capture went on to a later copy without this one.
+  std::optional<bool> skipped;
 
   static constexpr bool is_marker(uint64_t key) { return key > kDigestMask; }
 };
@@ -40,6 +45,11 @@ class Landmarks {
   void index_all();
   Copies find(Digest digest) const;
 
+  // The copies between the last that was taken and this one. None if another is within `blur` of it, since
+  // the choice was then by chance.
+  std::span<const Nanos> skipped_by(Landmark landmark, Nanos blur) const;
+  bool was_skipped(Landmark landmark) const { return skipped_.contains({landmark.time, landmark.key}); }
+
   // Removes a landmark that find() gave, and moves the frontier up to it.
   void take(Landmark landmark);
 
@@ -50,9 +60,14 @@ class Landmarks {
   void pass(Nanos time);
 
   Nanos frontier() const { return frontier_; }
-  size_t ahead() const { return ahead_.size(); }
-  Nanos next_time() const { return ahead_.empty() ? frontier_ : ahead_.front(); }
-  bool among_next(size_t count, Nanos time) const { return count >= ahead_.size() || time < ahead_[count]; }
+
+  // Markers are counted apart, since the manifest is read far ahead of the captures.
+  size_t digests_ahead() const { return digests_ahead_.size(); }
+  size_t markers_ahead() const { return markers_ahead_.size(); }
+  std::optional<Nanos> next_time() const;
+  bool among_next_markers(size_t count, Nanos time) const {
+    return count >= markers_ahead_.size() || time < markers_ahead_[count];
+  }
 
  private:
   static constexpr Nanos kKeptBehind = 10 * kSecond;
@@ -64,6 +79,7 @@ class Landmarks {
   struct Times {
     boost::container::small_vector<Nanos, 1> all;
     size_t gone = 0;  // From the front.
+    Nanos last_taken = kLongAgo;
 
     std::span<Nanos> kept() { return std::span(all.data(), all.size()).subspan(gone); }
     std::span<const Nanos> kept() const { return std::span(all.data(), all.size()).subspan(gone); }
@@ -74,7 +90,9 @@ class Landmarks {
 
   boost::unordered_flat_map<uint64_t, Times> times_;
   std::deque<Landmark> unindexed_;
-  std::deque<Nanos> ahead_;
+  std::deque<Nanos> digests_ahead_;
+  std::deque<Nanos> markers_ahead_;
+  std::set<std::pair<Nanos, uint64_t>> skipped_;  // By an earlier capture.
   std::vector<bool> taken_ = std::vector<bool>(1 << 24);
   Nanos frontier_ = kLongAgo;
   size_t adds_until_sweep_ = kMinSweepPeriod;

@@ -92,8 +92,12 @@ Likeness Offloads::of_still_unfinished(const Dissected& frame, const Vitals& our
   if (!(ours.source == theirs.source && finished(before, now, 1)) &&
       !finished(earlier.offloads.whole_[field], whole_[field], least_habit(frames_)))
     return Likeness::kSame;
+  // What the first link did must be judged alike at every point, or the function would seem to undo it.
+  const Count next =
+      earlier.next != nullptr ? value_of(earlier.next->by_address_, address_of(theirs, field)) : Count();
+  const bool by_a_card = !earlier.past_a_function || (next.all != 0 && nearly_all(next.right, next.all));
   const bool all_finished =
-      !earlier.past_a_function && nearly_all(before.unfinished, before.all) && nearly_all(now.right, now.all);
+      by_a_card && nearly_all(before.unfinished, before.all) && nearly_all(now.right, now.all);
   return std::min(of_unfinished(frame, ours, field), all_finished ? Likeness::kChanged : Likeness::kDoubtful);
 }
 

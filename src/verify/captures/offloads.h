@@ -24,7 +24,8 @@ class Offloads {
   // The capture that holds an original.
   struct Earlier {
     const Offloads& offloads;
-    bool past_a_function = false;  // Which may finish some checksums and not others.
+    bool past_a_function = false;    // Which may finish some checksums and not others.
+    const Offloads* next = nullptr;  // The capture after it, if only a link lies between those two.
   };
 
   void note(const Dissected& frame);

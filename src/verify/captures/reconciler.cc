@@ -304,8 +304,10 @@ Original* Reconciler::find_same(const Dissected& frame) const {
 void Reconciler::note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,
                              Original::Cover& seen) const {
   const Dissected& first = original.packet;
-  const Offloads::Earlier earlier{pairs_[original.point].earlier.offloads,
-                                  place_.after_function || original.point + 1 < place_.point};
+  const Reconciler* next = original.point < place_.earlier.size() ? place_.earlier[original.point] : nullptr;
+  const Offloads::Earlier earlier{
+      pairs_[original.point].earlier.offloads, place_.after_function || original.point + 1 < place_.point,
+      next != nullptr && !next->place_.after_function ? &next->survey_.offloads : nullptr};
   auto [fit, health] = survey_.offloads.compare(frame, first, earlier, cut);
   // As live, a function may take a checksum away, and a link may not.
   if (!place_.after_function && frame.vitals.omitted && !first.vitals.omitted &&

@@ -4,7 +4,8 @@
 The files on both sides of the function are `tag`'s output, byte for byte. Nine packets in ten are one keepalive, 30 ms
 apart on average. With --half it is one in two. Control: each keepalive has its own IP id.
 """
-# Open: N345
+# Fixed: N345
+# Fixed: N345 --half
 import random
 import shutil
 import sys

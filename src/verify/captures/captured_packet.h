@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/permissions.h"
+#include "packet/digester.h"
+#include "packet/tie.h"
+
+namespace cw::verify {
+
+struct CapturedPacket {
+  packet::Digested digested;
+  Nanos clock = 0;           // The capture's own time.
+  uint64_t lost_before = 0;  // The most packets that the capture says it missed since the last.
+  bool doubtful = false;     // The captures cannot show that all of it is unchanged.
+  bool of_entry = false;     // It stands for a packet of the entry capture.
+  bool killed = false;       // Set only in the first capture, without an entry: it could not be delivered.
+  uint32_t most_merged = 1;  // The most packets that a frame has held so far.
+
+  Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
+  bool only_doubt = false;  // It is not to be logged.
+
+  // What a witness would have said of it, just after a function.
+  packet::TieKind tie = packet::TieKind::kSame;
+  Permissions lacks = 0;
+  std::vector<Digest> unfinished;  // The packets that it holds a part of, and that have yet to leave whole.
+  uint32_t untied = 0;             // So many that entered will seem lost in its place, and may not be.
+};
+
+// Gives a capture's packets in order, then nothing.
+using PacketSource = std::function<std::optional<CapturedPacket>()>;
+
+}  // namespace cw::verify
