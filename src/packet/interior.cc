@@ -154,8 +154,8 @@ Interior::Tie Interior::untied(const Leaving& left, uint32_t stands_for) const {
 // Each excuse is spent on the packet that uses it.
 std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   const Forgotten::Match match = forgotten_.take(left, left.way);
-  if (match == Forgotten::Match::kUnchanged) {  // Its digest says all, unless it had to be shifted.
-    const bool skips = !left.follows && translations_.skips_offsets(left, left.time - Forgotten::kMemory);
+  if (match == Forgotten::Match::kUnchanged) {  // Its digest says all, unless it had to be changed.
+    const bool skips = !left.follows && translations_.must_change(left, left.time - Forgotten::kMemory);
     return Tie{.kind = skips ? TieKind::kRefused : TieKind::kUnknown};
   }
   if (match != Forgotten::Match::kNone) return untied(left);

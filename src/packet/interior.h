@@ -12,8 +12,7 @@ namespace cw::packet {
 //
 // A tie needs the same connection, under its translation so far, and equal bytes wherever no permission
 // applies. Each byte that entered can leave once. A packet that leaves as it entered needs no permission,
-// whatever was done to the others of its connection, unless its receiver would join it to some that were
-// changed: in a stream that was shifted, or in a datagram.
+// unless Translations::must_change() says so, or its receiver would join it to fragments that were changed.
 //
 // A packet is kUnknown only if no tie exists. If the state or the budget to tell is lacking, it is
 // kForgotten.

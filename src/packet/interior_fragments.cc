@@ -148,7 +148,7 @@ bool Interior::fit_header(Recut& recut, const Leaving& left, bool exact) const {
   entered.flags |= head.shape.flags;
   const Fit fit = translations_.fit(entered, left, head.time);
   const bool is_changed = is_shifted || entered.ends != left.ends;
-  if (fit == Fit::kBreaks && (is_changed || translations_.skips_offsets(entered, head.time))) {
+  if (fit == Fit::kBreaks && (is_changed || translations_.must_change(entered, head.time))) {
     share.differs = true;
     return !exact && (entered.ends == left.ends || head.shape.connection == left.source);
   }

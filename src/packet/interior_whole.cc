@@ -40,7 +40,7 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
   const Fit together = left.fragment ? fit_datagram(packet, left) : Fit::kKnown;
   if (left.follows || together <= Fit::kUnsure) fit = std::min(fit, together);
   const bool may_stay =
-      together > Fit::kUnsure && (fit != Fit::kBreaks || !translations_.skips_offsets(shape, packet.time));
+      together > Fit::kUnsure && (fit != Fit::kBreaks || !translations_.must_change(shape, packet.time));
   Choice choice{.packet = &packet,
                 .needs = *needs,
                 .fit = fit,

@@ -90,12 +90,13 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
                                                                                                : Fit::kBreaks;
 }
 
-// A reset may have numbers that belong to no connection.
-bool Translations::skips_offsets(const Header& packet, Nanos time) const {
-  if (packet.ends.proto != kTcp || (packet.flags & (kTcpSyn | kTcpRst)) != 0) return false;
+// Linux's NAT passes the TCP segments that it finds invalid untranslated, and a reset may have any numbers.
+bool Translations::must_change(const Header& packet, Nanos time) const {
   const Way* way = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
-  return way != nullptr && with_vlans(way->left, {}) == packet.ends &&
-         fit(packet, packet, time) == Fit::kBreaks;
+  if (way == nullptr) return false;
+  const bool joins_stream = packet.ends.proto == kTcp && (packet.flags & (kTcpSyn | kTcpRst)) == 0 &&
+                            with_vlans(way->left, {}) == packet.ends;
+  return (joins_stream || packet.ends.proto == kUdp) && fit(packet, packet, time) == Fit::kBreaks;
 }
 
 // A function could pass off a forgery as the translation of some lookalike that it has blocked.

@@ -53,9 +53,9 @@ class Translations {
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
   Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
 
-  // Whether a segment that leaves with the ends and the numbers that it had lands in another place of a
-  // stream that has been shifted so far.
-  bool skips_offsets(const Header& packet, Nanos time) const;
+  // Whether a packet may not keep its ends and numbers: its TCP stream has been shifted so far, or its UDP
+  // connection translated.
+  bool must_change(const Header& packet, Nanos time) const;
 
   bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
 

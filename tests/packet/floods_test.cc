@@ -213,6 +213,19 @@ TEST(Translations, APingAndTheAnswerToAnotherWithItsIdAreTwoConnections) {
   EXPECT_TRUE(is_allowed(function.pass(echo(kInner, 8), echo(kOuter, 8))));
 }
 
+// A NAT translates one packet of the connection, and lets the next out as it came.
+Interior::Tie leak(const Connection& inner, const Connection& outer) {
+  Function function(kNat);
+  function.pass(segment(inner, 0, 10), segment(outer, 0, 10));
+  return function.pass(segment(inner, 10, 10), segment(inner, 10, 10));
+}
+
+TEST(Translations, ANatMayNotStopTranslatingUdp) { EXPECT_EQ(leak(udp(kInner), udp(kOuter)).kind, kRefused); }
+
+TEST(Translations, Open_N396_ANatMayNotStopTranslatingTcp) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(leak(kInner, kOuter).kind, kRefused), "");
+}
+
 TEST(Misses, ASynAmongThemMayHaveChangedOneConnectionsOffsets) {
   Function function(kNormalize);
   const auto pass = [&](uint16_t port, uint32_t from, uint32_t offset) {
