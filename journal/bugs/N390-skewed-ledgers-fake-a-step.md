@@ -1,0 +1,18 @@
+# N390: if the ledger machines' clocks differ, a change of leader makes exports say that the tagger's clock stepped
+
+Status: open
+
+**Found by.** A tester (a model), by reading. A developer (a model) showed it on the real programs.
+
+**How it showed.** The ledgers' clocks were 20 s apart, and a leader was stopped. In 3 of 3 runs, exports that ended in a span of 30 to 70 s said `clock_stepped`, though
+no clock had stepped. No verdict is lost or wrong, and a wider period gives a whole export.
+
+**Cause.** [N184](N184-clock-step-hides-blocks-from-export.md)'s fix compares the tagger's clock with the leader's. The saved skew is against the last leader's clock, so a
+difference of 5 s between two leaders looks like a step.
+
+**Fix.** None was built. Ignoring a new leader's first comparison would hide a real step during an election, which is the worse error. The next thing to try is to have the verifier
+report steps, since it can compare the tagger's clock with a steady one across the election.
+
+**Test.** `tests/bugs/operator/skewed_ledgers_fake_a_step.py`.
+
+**Cost.** None.
