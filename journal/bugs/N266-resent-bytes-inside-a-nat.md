@@ -1,4 +1,4 @@
-# N266: in capture files, a NAT can be accused if its two sides merge TCP differently, and resent bytes are inside it twice
+# N266: in capture files, a NAT or the link after it can be accused if its two sides merge TCP differently, and resent bytes without IPv4 ids are inside it twice
 
 Status: open
 
@@ -8,8 +8,17 @@ Status: open
 
 **Cause.** A tie takes the share that begins nearest, which may be the resent segment's.
 
-**Fix.** In part. A share under another acknowledgement, and one that would be a whole packet with another header, are now passed over first. That left 1 run of 173. What is left is a piece that is taken for the start of a longer, resent frame, which then leaves whole. The first guess, that the function seemed to hold too much future traffic, changed nothing.
+**Fix.** In part. A share under another acknowledgement, and one that would be a whole packet with another header, are passed over first. A piece then goes to the frame that its IPv4 id fits,
+or else to one whose pieces have left as far as this. The first guess, that the function seemed to hold too much future traffic, changed nothing.
 
-**Test.** `BeforeANat.BytesAreInsideTwiceUnderOtherAcknowledgements` and `APieceIsLikeASegmentThatWasSentAgain` failed before. `Open_N266_APieceIsLikeTheStartOfAFrameThatWasSentAgain` shows what is left.
+| 80 runs in which a fifth of the frames are sent again | Accused before | Now |
+|---|---|---|
+| With IPv4 ids | 38 | 0 |
+| Without ids, as in IPv6 | 64 | 25 |
 
-**Cost.** A second search for a piece whose header was edited.
+What is left has no ids, and is mostly a `drop` and an `inject` on the link after the NAT. It was not traced. Such pieces are identical, though they were cut from different frames.
+
+**Test.** In `BeforeANat`: `BytesAreInsideTwiceUnderOtherAcknowledgements`, `APieceIsLikeASegmentThatWasSentAgain`, and `APieceIsLikeTheStartOfAFrameThatWasSentAgain` with and without ids.
+`Open_N266_WithoutIdsManyFramesAreSentAgain` shows what is left.
+
+**Cost.** Up to three more searches for a piece, in capture files only.

@@ -10,6 +10,15 @@ namespace {
 constexpr uint32_t kJoinedBytes = 65'535;
 constexpr size_t kMostFollowers = 48;
 constexpr size_t kMostOthers = 32;  // In each direction, for a piece of an unknown connection.
+constexpr uint32_t kLeastSegment = 536;
+
+// Whether a piece has the IPv4 id that an offload gives it: the whole's, plus one for each segment before it.
+bool is_numbered_from(const Shape& whole, const Shape& piece) {
+  const uint32_t before = piece.seq - whole.seq;
+  const auto segments = static_cast<uint16_t>(piece.id - whole.id);
+  return segments == 0 ? before == 0 && whole.id != 0
+                       : before % segments == 0 && before / segments >= kLeastSegment;
+}
 
 }  // namespace
 
@@ -85,11 +94,22 @@ std::optional<Interior::Recut> Interior::cut_stream(const Held& first, uint32_t 
     const bool is_uncut = shape.seq == start && shape.size == left.size;  // So it differs in its header.
     return is_edited || is_uncut ? std::nullopt : share_at(packet, done);
   };
-  const bool is_free = settings_.segments_free && !allows(kNormalize) && start == left.seq &&
-                       tile(recut, By::kStream, first.shape.connection, start, left.size, unedited_share_at);
-  if (!is_free) recut.shares.clear();
-  if (!is_free && !tile(recut, By::kStream, first.shape.connection, start, left.size, share_at))
-    return std::nullopt;
+  const auto numbered_share_at = [&](Held& packet, uint32_t done) {
+    return done != 0 || is_numbered_from(packet.shape, left) ? unedited_share_at(packet, done) : std::nullopt;
+  };
+  // Without ids, it goes on with a packet whose pieces have left as far as this.
+  const auto next_share_at = [&](Held& packet, uint32_t done) {
+    const bool goes_on = !packet.is_whole() && packet.shape.seq + packet.gone_bytes == start;
+    return done != 0 || goes_on ? unedited_share_at(packet, done) : std::nullopt;
+  };
+  const auto tile_with = [&](const auto& share) {
+    recut.shares.clear();
+    return tile(recut, By::kStream, first.shape.connection, start, left.size, share);
+  };
+  const bool is_free =
+      settings_.segments_free && !allows(kNormalize) && start == left.seq &&
+      (tile_with(numbered_share_at) || tile_with(next_share_at) || tile_with(unedited_share_at));
+  if (!is_free && !tile_with(share_at)) return std::nullopt;
   find_header(recut, start, left);
   if (recut.fit == Fit::kBreaks) return std::nullopt;
 

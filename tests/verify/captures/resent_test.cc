@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "lab/traffic/random.h"
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/captures/changes.h"
 
@@ -157,9 +158,28 @@ TEST_F(BeforeANat, APieceIsLikeASegmentThatWasSentAgain) {
   EXPECT_THAT(through_nat(sent, split(kMss)).findings(), IsEmpty());
 }
 
-TEST_F(BeforeANat, Open_N266_APieceIsLikeTheStartOfAFrameThatWasSentAgain) {
+TEST_F(BeforeANat, APieceIsLikeTheStartOfAFrameThatWasSentAgain) {
   const Trace sent = tag_sends(v4(kTcp), {{0, 0, 10, 100}, {0, 9, 3, 110}});
-  const Verified verified = through_nat(sent, split(3 * kMss));
+  EXPECT_THAT(through_nat(sent, split(3 * kMss)).findings(), IsEmpty());
+}
+
+TEST_F(BeforeANat, WithoutIdsAPieceIsLikeTheStartOfAFrameThatWasSentAgain) {
+  const Trace sent = tag_sends(v6(kTcp), {{0, 0, 10}, {0, 9, 3}});
+  EXPECT_THAT(through_nat(sent, split(3 * kMss)).findings(), IsEmpty());
+}
+
+TEST_F(BeforeANat, Open_N266_WithoutIdsManyFramesAreSentAgain) {
+  lab::Random random(1);
+  std::vector<Send> sends;
+  for (uint32_t next = 10; sends.size() < 400;) {
+    const uint32_t first = random.bits() % 5 == 0 ? next - 1 - random.bits() % 7 : next;
+    const uint32_t count = 1 + random.bits() % 7;
+    sends.push_back({static_cast<Nanos>(sends.size()) * 300 * kMillisecond, first, count});
+    next = std::max(next, first + count);
+  }
+  const Trace sent = tag_sends(v6(kTcp), sends);
+  EXPECT_THAT(through_nat(sent).findings(), IsEmpty());
+  const Verified verified = through_nat(sent, split(kMss));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
 }
 
