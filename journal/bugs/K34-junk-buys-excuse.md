@@ -21,6 +21,15 @@ have put the chain's own packets into those very messages. So the tenant loses t
 A second reader (a model) did not agree, so it stays open. The bound is proven, but a link can buy it whenever it likes, and the same promise says that flooding a
 tap hides nothing. The reviewer's argument stands as the proof that an unprivileged inline tap can do no better.
 
+**Why no tap can name the drop.** Take two runs with the same flood, in which the tap has no room for one message. In the first, that message is the tenant's packet. In the second, the link has dropped
+the packet and sent junk of the same length and VXLAN header in its place. Every log and count is the same in both, also eBPF's counts by chain. The first must not read as tampering, so the second
+cannot. Only a tap that never overflows escapes this.
+
+What could still be gained is to make the link flood with the chain's own VNI, so that whatever is logged of it reads `inject`. An unprivileged classic program can steer unknown VNIs to a second
+socket. But it sees only a train's first datagram, so that socket too must be read and merged in order, and its overflow may hide any chain's packets. With `UDP_GRO` off there and a filter of
+known VNIs, junk would take no room. Linux counts a filter's drops with the overflows, so the link would have to fill that socket with some real chain's datagrams, and a tenant in league with it has those.
+This too is reasoned, and was not built.
+
 **Test.** `TapPumpTest.Open_K34_JunkThatFillsTheSocketExcusesNothing`, which also checks the bound.
 
 **Cost.** None.

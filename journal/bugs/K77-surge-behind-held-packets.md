@@ -7,13 +7,17 @@ Status: open
 **How it showed.** 16 TCP streams at full speed, or one flood. Packets behind held ones were dropped after 20 ms, or at 16,384.
 
 **Cause.** Once one packet is held, all later ones of its connection must follow it through the process. If they come faster than it writes, the line grows
-without end. The tagger cannot slow the sender, cannot let a later packet pass, and has finite memory.
+without end. The tagger cannot slow a sender on another host, cannot let a later packet pass, and has finite memory.
 
 **Fix.** Mended: no packet is dropped for time, the room is 24,576, and a spell begins only if the chain's rate is under 2/3 of the process's measured pace. My
 first version assumed a fixed 4 µs a frame. This machine needed about 8, so a steady 155,000 packets/s lost 98,000 in 12 s, against 22,000 before. With the
 measured pace, 132,000 a second lost none. Left: a surge that begins inside a spell cannot be foreseen. Holding frames in a qdisc would end it, and
 [holding-without-harm.md](../holding-without-harm.md) says why that failed here. Keeping order by connection rather than by chain would let many streams go free
 one by one, but not one flood. Nothing can without such a queue: a packet behind a held one must wait, pass it or be dropped, and a program can make it wait only in the process.
+
+A local socket can be slowed after all, and now is: see [N351](N351-local-surge-loses-packets.md). That does nothing for frames from a card, since a program that waits there only moves the loss
+into the card's ring, which all tenants share. For those the bound is plain: if a surge is faster than the process by *r* packets a second for *t* seconds, *rt* packets must be kept. One way is not ruled out:
+to keep the bytes in a map, and have each arriving frame send two old ones on. It would lose their offloads and put one frame's bytes into another, as in [F114](F114-payload-crosses-tenants.md), and was not built.
 
 **Test.** `GatesTest.ABacklogLosesNothing` fails on `9bb1a7a`; `PaceTest` checks the measure. `FloodedGatesTest.Open_K77_AFloodBehindHeldPacketsLosesNone` shows
 what is left.
