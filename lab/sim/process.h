@@ -59,6 +59,10 @@ class Process final : public GatedRuntime {
   void resume();
   void set_drift(double parts_per_million);
   void step_wall(Nanos step) { wall_steps_ += step; }
+  void lose_time(Nanos time) {  // At the end of a pause: its monotonic clock stood still for so long.
+    clock_base_ -= time;
+    wall_offset_ += time;
+  }
   void set_disk_time(Nanos time) { disk_time_ = time; }
 
   // For the program itself: kills the process once the current callback has returned.

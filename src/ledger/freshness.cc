@@ -10,6 +10,9 @@ constexpr Nanos kLongestUnasked = 500 * kMillisecond;
 // Two monotonic clocks differ in rate by less than one part in this many.
 constexpr Nanos kDriftDivisor = 500;
 
+// A leader's clock that gains this much more shows that the verifier's has stood still.
+constexpr Nanos kLeastSleep = 10 * kMillisecond;
+
 // Times that a verifier gives are held to this, so that sums of a few cannot overflow.
 constexpr Nanos kFarthest = kForever / 2;
 
@@ -100,7 +103,7 @@ bool Reporter::could_renew(ChainId chain, Nanos age, Nanos now) const {
   const auto found = held_.find(chain);
   if (found == held_.end() || found->second.known > now - age) return false;
   const Nanos complete_at = found->second.complete_at();
-  return complete_at > found->second.known && !is_behind(complete_at, now);
+  return complete_at > std::max(found->second.known, woke_) && !is_behind(complete_at, now);
 }
 
 bool Reporter::could_renew_any(Nanos age, Nanos now) const {
@@ -115,6 +118,7 @@ Nanos Reporter::leader_time(Nanos now) const {
 
 pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
   pb::FreshnessReport report;
+  reported_at_ = now;
   report.set_owner(owner_);
   report.set_serial(++serial_);
   report.set_commands(commands_);
@@ -134,6 +138,7 @@ pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
       if (const auto offset = held.wall_offset ? held.wall_offset() : std::nullopt)
         held.skew = now + *offset - wall;
     }
+    if (held.known <= woke_) held.known = kLongAgo;
     if (std::abs(held.skew) > kSameClock) (*report.mutable_skews())[chain] = held.skew;
     const Nanos complete_at = held.known;
     if (complete_at < now - kBehindAfter / 2) late_.push_back(chain);
@@ -154,6 +159,8 @@ pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
 
 bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
   const bool new_leader = reply.clock() != leader_.clock();
+  const Nanos passed = now - std::exchange(asked_at_, reported_at_);
+  if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastSleep) woke_ = now;
   leader_ = reply;
   replied_at_ = now;
   return new_leader;

@@ -84,7 +84,7 @@ class Reporter {
   // What the leader asks for between two reports.
   Nanos least_gap() const { return leader_.least_gap_ms() * kMillisecond; }
 
-  // Returns whether the leader is new, and so could make no use of the report.
+  // Takes the reply to the last report. Returns whether the leader is new, and so could make no use of that.
   bool take(const pb::FreshnessReply& reply, Nanos now);
 
  private:
@@ -105,7 +105,10 @@ class Reporter {
   uint64_t commands_ = 0;
   uint64_t roster_version_ = 1;
   pb::FreshnessReply leader_;  // Its last reply,
-  Nanos replied_at_ = 0;       // and when that arrived.
+  Nanos replied_at_ = 0;       // when that arrived,
+  Nanos asked_at_ = 0;         // and when its report was made.
+  Nanos reported_at_ = 0;
+  Nanos woke_ = kLongAgo;  // Our clock last stood still before this. Earlier times are older than they look.
 };
 
 }  // namespace cw::ledger

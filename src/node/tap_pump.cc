@@ -40,6 +40,7 @@ TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sock
                                             [this, side](Bytes datagram) { note_unsent(side, datagram); }));
   }
   for (size_t i = 0; i < sockets_.size(); ++i) ports_[i].socket = &sockets_[i];
+  sleeps_.look();
 }
 
 void TapPump::set_endpoint(const std::string& address, const io::Endpoint& endpoint) {
@@ -268,7 +269,9 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   Nanos through = watcher_ != nullptr ? watcher_->through() : kForever;
   for (const io::UdpSocket& socket : sockets_) through = std::min(through, socket.through());
   Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_if_due);
-  if (answer) answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
+  if (!answer) return answer;
+  answer->woke = sleeps_.look();
+  answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
   return answer;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "io/sleep_watch.h"
 #include "io/udp_sender.h"
 #include "kernel/watcher.h"
 #include "node/flood_guard.h"
@@ -109,6 +110,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::vector<tap::Arrival> arrivals_;
   FloodGuard guard_;
   Unmerger unmerger_;
+  io::SleepWatch sleeps_;
   ChainId changing_ = 0;  // Its settings are being changed, so its VNI may no longer name it.
 
   LinkedFunction* linked_;

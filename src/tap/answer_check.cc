@@ -75,6 +75,7 @@ bool could_be_logged(const News& news, Role role, Nanos now) {
 bool could_answer(const PullAnswer& answer, const Pull& pull) {
   if (!within(answer.now, -kLatestClock, kLatestClock)) return false;
   if (answer.wall_offset && !within(*answer.wall_offset, -answer.now, kForever - answer.now)) return false;
+  if (answer.woke && !within(*answer.woke, -kLatestClock, answer.now)) return false;
   return std::ranges::equal(
       answer.evidence, pull.questions,
       [&](const Evidence& given, const Question& asked) { return answers(given, asked, answer.now); });

@@ -117,6 +117,9 @@ struct PullAnswer {
 
   std::optional<Nanos> wall_offset;  // A tagger's. Added to `now`, gives its wall clock.
 
+  // Its clock last stood still before this, so earlier times are older than they look.
+  std::optional<Nanos> woke;
+
   bool more = false;  // The answer was full: pull again at once.
 
   // Those new to this session, of no chain or of one that it subscribes to. Each is sent once, and never

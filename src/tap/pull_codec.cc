@@ -10,7 +10,7 @@ namespace {
 constexpr uint8_t kVersion = 3;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
-enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1 };
+enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2 };
 
 // News begins with one byte of these.
 enum NewsFlag : uint8_t {
@@ -289,8 +289,10 @@ std::string encode(const PullAnswer& answer) {
   out.fixed(answer.boot, sizeof(answer.boot));
   out.zigzag(answer.now);
   write_time(out, answer.through, answer.now);
-  out.fixed((answer.more ? kMore : 0) | (answer.wall_offset ? kHasWall : 0), 1);
+  out.fixed((answer.more ? kMore : 0) | (answer.wall_offset ? kHasWall : 0) | (answer.woke ? kHasWoken : 0),
+            1);
   if (answer.wall_offset) out.zigzag(*answer.wall_offset);
+  if (answer.woke) write_time(out, *answer.woke, answer.now);
   write_list(out, answer.lapses, [&](const Lapse& lapse) { write_lapse(out, lapse, answer.now); });
   const News none;
   const News* before = &none;
@@ -315,6 +317,7 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
   const uint64_t flags = in.fixed(1);
   answer.more = (flags & kMore) != 0;
   if (flags & kHasWall) answer.wall_offset = in.zigzag();
+  if (flags & kHasWoken) answer.woke = read_time(in, answer.now);
   answer.lapses = read_list(in, room, [&] { return read_lapse(in, answer.now); });
   RunCodec codec(answer.now);
   const News none;

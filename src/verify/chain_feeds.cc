@@ -90,6 +90,12 @@ Nanos ChainFeeds::clock_error() const {
   return most;
 }
 
+Nanos ChainFeeds::doubt_until() const {
+  Nanos last = kLongAgo;
+  for (const TapLink* link : links_) last = std::max(last, link->doubt_until());
+  return last;
+}
+
 bool ChainFeeds::have_read_to_end() const {
   return std::ranges::all_of(points_,
                              [](const Point& point) { return point.link->has_read_to_end(point.feed); });

@@ -53,6 +53,7 @@ class ChainFeeds {
   bool keep_up() const;
   Nanos links_through() const;
   Nanos clock_error() const;
+  Nanos doubt_until() const;  // Earlier times may be older than they look.
 
   bool have_read_to_end() const;
   bool all_answer(Nanos now) const;

@@ -160,7 +160,7 @@ void OwnedChain::resume() {
                                         .wall_offset = host_.runtime.wall() - now,
                                         .began = now,
                                         .called_complete = std::max(list_->claimed_at(), decided_),
-                                        .doubt_until = doubt_until_,
+                                        .doubt_until = feeds_.doubt_until(),
                                         .folds = &host_.folds,
                                         .mark = list_->mark(),
                                         .checkpoint = list_->checkpoint()});
@@ -267,7 +267,6 @@ void OwnedChain::set_reading(bool reading) {
 void OwnedChain::on_clock_jump() {
   stir();
   clock_jumped_ = true;
-  doubt_until_ = host_.runtime.now();
 }
 
 void OwnedChain::expect_runs(size_t point) const {
@@ -478,7 +477,7 @@ Nanos OwnedChain::complete_through() const {
   if (!resting_ && !list_) return kLongAgo;
   const Nanos through =
       resting_ ? feeds_.links_through() : std::min(decided_through(), list_->outbox().complete_through());
-  return std::max(kLongAgo, through - feeds_.clock_error());
+  return through > feeds_.doubt_until() ? std::max(kLongAgo, through - feeds_.clock_error()) : kLongAgo;
 }
 
 }  // namespace cw::verify

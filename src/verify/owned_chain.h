@@ -174,7 +174,6 @@ class OwnedChain final : private TapLink::Reader {
   bool clock_jumped_ = false;
   bool reading_ = true;
   bool backed_up_ = false;
-  Nanos doubt_until_ = kLongAgo;
   Nanos eager_until_ = kLongAgo;
   Nanos old_packets_until_ = kLongAgo;
   Nanos started_at_ = kLongAgo;  // Of any log.

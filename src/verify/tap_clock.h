@@ -18,7 +18,9 @@ class TapClock {
     const Nanos low = asked - theirs - kMicrosecond;
     const Nanos high = answered - theirs + kMicrosecond;
     const bool overlaps = known_ && low <= high_ + drift && high >= low_ - drift;
-    const bool jumped = known_ && (low > high_ + drift + kSmallJump || high < low_ - drift - kSmallJump);
+    // A wide sample may hide a great jump, which no later one would show once it has replaced the bounds.
+    const bool is_near = low >= low_ - drift - kSmallJump && high <= high_ + drift + kSmallJump;
+    const bool jumped = known_ && !overlaps && !is_near;
     low_ = overlaps ? std::max(low, low_ - drift) : low;
     high_ = overlaps ? std::min(high, high_ + drift) : high;
     sampled_ = answered;

@@ -160,7 +160,7 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAns
     clock_ = {};
     lapses_.begin_boot();
   }
-  if (!clock_.observe(asked_at, answer->now, last_heard_)) {
+  if (!take_time(asked_at, *answer)) {
     lose_session();
     for (const auto& [key, feed] : feeds_) feed->reader->on_clock_jump();
     return;
@@ -182,6 +182,19 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAns
 
   busy_ = poll_due_ || !questions_.empty() || !being_asked_.empty();
   if (busy_) send();
+}
+
+// Returns false at news that a clock has stood still. Only the tap can tell of a sleep before we knew it.
+bool TapLink::take_time(Nanos asked_at, const tap::PullAnswer& answer) {
+  const bool has_slept = std::exchange(woke_, answer.woke) != answer.woke && answer.woke;
+  if (!clock_.observe(asked_at, answer.now, last_heard_)) {
+    doubt_until_ = last_heard_;
+    return false;
+  }
+  if (!has_slept) return true;
+  const Nanos awake_for = answer.now - *answer.woke;
+  doubt_until_ = std::max(doubt_until_, last_heard_ - awake_for + awake_for / TapClock::kDriftDivisor);
+  return false;
 }
 
 void TapLink::take_lapse(const tap::Lapse& lapse) {

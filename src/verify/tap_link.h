@@ -96,6 +96,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos clock_error() const { return clock_error_; }      // Of the times that it has lately placed.
   Nanos placing_error() const { return clock_.error(); }  // Of those that it places now.
   Nanos worst_error() const { return std::max(clock_error(), placing_error()); }
+  Nanos doubt_until() const { return doubt_until_; }  // The tap's clock or ours last stood still before this.
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {
     return wall_offset_;
@@ -115,6 +116,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void choose_news(tap::Pull& pull);
   bool could_be_true(const tap::PullAnswer& answer, const tap::Pull& pull) const;
   void receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAnswer> answer);
+  bool take_time(Nanos asked_at, const tap::PullAnswer& answer);
   void take_lapse(const tap::Lapse& lapse);
   void pace_questions(Nanos took);
   void take_progress(tap::PullAnswer& answer, bool swept);
@@ -148,6 +150,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   uint64_t boot_ = 0;
   TapClock clock_;
   Nanos clock_error_ = 0;
+  Nanos doubt_until_ = kLongAgo;
+  std::optional<Nanos> woke_;  // As the tap last said.
   std::optional<Nanos> wall_offset_;
   LapseHistory lapses_;
   Nanos through_ = kLongAgo;

@@ -47,6 +47,19 @@ TEST_F(FreshnessTest, AgesWhileNothingIsHeard) {
   EXPECT_THAT(age(), about(3100));
 }
 
+TEST_F(FreshnessTest, WhatWasKnownBeforeTheVerifiersClockStoodStillDoesNotLookFresh) {
+  settle();
+  const Nanos ahead = kLeaderAhead + 4 * kSecond;
+  const auto age_after_a_report = [&] {
+    reporter_.take(leader_.take(reporter_.report(now_), 0, now_ + ahead), now_);
+    return age_of(leader_.complete_at(kChain, kOwner, 1), now_ + ahead);
+  };
+  EXPECT_GE(age_after_a_report(), 4100);
+  EXPECT_EQ(age_after_a_report(), kUnknownAge);
+  now_ += 200 * kMillisecond;
+  EXPECT_THAT(age_after_a_report(), about(100));
+}
+
 TEST_F(FreshnessTest, AReportThatWasHeldUpDoesNotLookFresh) {
   settle();
   const pb::FreshnessReport held_up = reporter_.report(now_);

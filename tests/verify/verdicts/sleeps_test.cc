@@ -1,0 +1,61 @@
+// Clocks that stand still, as they do while a machine is suspended.
+#include "io/sleep_watch.h"
+#include "tests/verify/verdicts/expect.h"
+#include "verify/tap_clock.h"
+
+namespace cw::lab {
+namespace {
+
+void suspend(Rig& rig, sim::Process& process, Nanos time) {
+  process.pause();
+  rig.run_traffic(time);
+  process.lose_time(time);
+  process.resume();
+}
+
+TEST(Sleeps, ATapTellsASleepFromASlowReadingOfItsClocks) {
+  io::SleepWatch watch;
+  EXPECT_EQ(watch.take(10 * kSecond, 71 * kSecond, 12 * kSecond), std::nullopt);
+  EXPECT_EQ(watch.take(20 * kSecond, 80 * kSecond, 20 * kSecond), std::nullopt);
+  EXPECT_EQ(watch.take(30 * kSecond, 95 * kSecond, 35 * kSecond), std::nullopt);
+  EXPECT_EQ(watch.take(40 * kSecond, 100 * kSecond + 50 * kMillisecond, 40 * kSecond), 40 * kSecond);
+  EXPECT_EQ(watch.take(50 * kSecond, 110 * kSecond + 50 * kMillisecond, 50 * kSecond), 40 * kSecond);
+}
+
+TEST(Sleeps, OneIsNoticedWheneverAPullIsSent) {
+  constexpr Nanos kSleep = 700 * kMillisecond;
+  for (Nanos after = 0; after < 30 * kMillisecond; after += kMillisecond) {
+    verify::TapClock clock;
+    ASSERT_TRUE(clock.observe(kSecond, kSecond, kSecond));
+    const bool across = clock.observe(2 * kSecond + after, 2 * kSecond, 2 * kSecond + kSleep);
+    const bool next = clock.observe(3 * kSecond, 3 * kSecond - kSleep, 3 * kSecond);
+    EXPECT_FALSE(across && next) << after;
+  }
+}
+
+TEST(Sleeps, AVerifierThatWakesDoesNotCountFromWhatItHadDecided) {
+  Rig rig({.rate = 500});
+  rig.run_traffic(5 * kSecond);
+  suspend(rig, rig.verifier(), 4 * kSecond);
+  rig.tap(2).pause();
+  rig.run_traffic(700 * kMillisecond);
+  EXPECT_GT(rig.lag(), 4 * kSecond);
+  rig.tap(2).resume();
+  rig.run_traffic(8 * kSecond);
+  EXPECT_LT(rig.lag(), 2 * kSecond);
+}
+
+TEST(Sleeps, AnIdleChainIsCurrentAgainAfterOne) {
+  Rig rig({.rate = 500});
+  rig.run_traffic(2 * kSecond);
+  rig.silence(0);
+  rig.run_traffic(10 * kSecond);
+  for (sim::Process* process : {&rig.verifier(), &rig.tap(0)}) {
+    suspend(rig, *process, 4 * kSecond);
+    rig.run_traffic(3 * kSecond);
+    EXPECT_LT(rig.lag(), 2 * kSecond);
+  }
+}
+
+}  // namespace
+}  // namespace cw::lab
