@@ -84,6 +84,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     std::vector<Outlet::Route> former;
     if (chain != nullptr && now < chain->former_until) former = chain->former_instances;
     if (chain != nullptr) former.insert(former.end(), chain->instances.begin(), chain->instances.end());
+    if (chain != nullptr) hand_over(*chain, loggable(now));
     end_chain(settings.id(), now);
     chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
     std::erase_if(former,

@@ -180,6 +180,9 @@ class Tap {
   virtual std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                        Nanos now) = 0;
 
+  // The chain is about to be destroyed, and begin() then called for its new settings.
+  virtual void hand_over(Chain& /*chain*/, Nanos /*now*/) {}
+
   // The chain is about to be destroyed, or has been removed and only waits for its last verdicts.
   // Returns whether it still takes packets. May be called again.
   virtual bool wind_down(Chain& /*chain*/, Nanos /*now*/) { return true; }

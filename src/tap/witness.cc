@@ -8,6 +8,9 @@ namespace {
 // How many packets in a row may be dropped before a match needs the index.
 constexpr uint64_t kLookAhead = 8;
 
+// For so long after a log begins, a verifier itself allows for packets from before it.
+constexpr Nanos kExcusedAtFirst = 3 * kSecond;
+
 constexpr size_t kMaxEarly = 4096;
 constexpr size_t kLeastRoom = 4;
 constexpr size_t kKeptRoom = 256;
@@ -21,13 +24,14 @@ void prefetch_after(const T& packet) {
 
 }  // namespace
 
-Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
+Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Holdovers holdovers)
     : logs_(logs),
       in_(logs.begin({settings.chain, settings.function, Side::kIn}, settings.version, since,
                      settings.follows)),
       out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since,
                       settings.follows)),
       may_drop_(settings.may_drop),
+      holdovers_(may_drop_ ? std::move(holdovers) : Holdovers()),
       settings_(settings),
       since_(since) {
   if (settings.allowed != 0)
@@ -39,6 +43,14 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since)
 Witness::~Witness() {
   logs_.end(in_.key());
   logs_.end(out_.key());
+}
+
+Holdovers Witness::hand_over(bool restated, Nanos now) {
+  for (const Waiting& each : waiting_) {
+    if (!each.left) absent_.add(each.sighting.digest, each.sighting.time, /*overtaken=*/false);
+  }
+  holdovers_.add(std::move(absent_), settings_.key, restated, now);
+  return std::move(holdovers_);
 }
 
 void Witness::prefetch_state(Side side) const {
@@ -100,7 +112,7 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   out_.add(packet.at(time), packet.connection);
   const bool is_tied = ties_ && leave_tied(frame, packet, time);
   if (!is_tied) {
-    if (!tick_off(packet.digest, time)) note_forged(packet.tag);
+    if (!tick_off(frame, packet.digest, time)) note_forged(packet.tag);
     if (packet.chatter != packet::Chatter::kNone) [[unlikely]]
       out_.tie({packet::TieKind::kChatter});
   }
@@ -123,7 +135,7 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   // It may have entered as it is, before the ties began.
   if (tied.forged && may_drop_ && settings_.allowed == 0 && find_first(packet.digest)) return false;
   bool has_entered = false;
-  for (const Digest digest : tied.entered) has_entered |= tick_off(digest, time);
+  for (const Digest digest : tied.entered) has_entered |= tick_off(frame, digest, time);
   // Or it may be about to be seen entering, and is then not the packet that it was likened to.
   if (may_drop_ && tied.forged && !tied.entered.empty() && tied.entered.front() != packet.digest)
     note_early(packet.digest, time);
@@ -156,7 +168,7 @@ bool Witness::may_be_altered(const Waiting& oldest) const {
 }
 
 // Returns false for a packet that was not seen to enter.
-bool Witness::tick_off(Digest entered, Nanos time) {
+bool Witness::tick_off(Bytes frame, Digest entered, Nanos time) {
   if (!may_drop_) {
     inside_sum_ -= entered;
     if (--inside_ <= 0 && inside_sum_ != 0) [[unlikely]] {
@@ -165,7 +177,8 @@ bool Witness::tick_off(Digest entered, Nanos time) {
     }
   } else if (const std::optional<uint64_t> number = find_waiting(entered, time)) {
     mark_left(*number, time);
-  } else if (take_absent(entered, time)) {
+  } else if (take_absent(entered, time) ||
+             (holdovers_.take(frame, time) && time >= since_ + kExcusedAtFirst)) {
     out_.mark_returned(entered);
   } else {
     // It may have been inside since before the logs began.
@@ -280,23 +293,9 @@ void Witness::mark_left(uint64_t number, Nanos time) {
 }
 
 bool Witness::take_absent(Digest digest, Nanos time) {
-  forget_absent(time);
-  const auto found = absent_.find(digest);
-  if (found == absent_.end() || found->second.returned == found->second.remembered) return false;
-  ++found->second.returned;
-  if (const Nanos entered = found->second.overtaken_entered; entered != kForever)
-    slow_lane_.saw(std::min(time - entered, kSilenceLimit), time);
-  return true;
-}
-
-void Witness::forget_absent(Nanos time) {
-  while (!absent_order_.empty() &&
-         (absent_order_.size() > kMaxRemembered || absent_order_.front().time + kAbsentMemory < time)) {
-    const auto oldest = absent_.find(absent_order_.front().digest);
-    oldest->second.returned -= oldest->second.returned > 0;
-    if (--oldest->second.remembered == 0) absent_.erase(oldest);
-    absent_order_.pop_front();
-  }
+  const std::optional<Nanos> entered = absent_.take(digest, time);
+  if (entered && *entered != kForever) slow_lane_.saw(std::min(time - *entered, kSilenceLimit), time);
+  return entered.has_value();
 }
 
 // Only after unseen packets can one have been taken for a later copy, however long the function keeps it.
@@ -345,11 +344,7 @@ void Witness::log_oldest(Nanos time) {
     const Absent::Doubt doubt = doubt_about_oldest(time);
     if (doubt != Absent::Doubt::kNone || !may_be_altered(oldest)) in_.mark_absent(oldest.sighting, doubt);
     unindex(first_waiting_);
-    Copies& copies = absent_[oldest.sighting.digest];
-    ++copies.remembered;
-    copies.overtaken_entered = oldest.overtaken_at == kForever ? kForever : oldest.sighting.time;
-    absent_order_.push_back({oldest.sighting.digest, oldest.sighting.time});
-    forget_absent(oldest.sighting.time);
+    absent_.add(oldest.sighting.digest, oldest.sighting.time, oldest.overtaken_at != kForever);
   }
   prefetch_after(oldest);
   waiting_.pop_front();
@@ -358,6 +353,7 @@ void Witness::log_oldest(Nanos time) {
 
 Nanos Witness::settle(Nanos through) {
   log_decided(through, /*by_silence=*/true);
+  holdovers_.forget(through);
   if (waiting_.capacity() > kKeptRoom && waiting_.size() < waiting_.capacity() / 8)
     waiting_.set_capacity(waiting_.capacity() / 2);
   if (waiting_.empty()) return kForever;

@@ -2,9 +2,9 @@
 
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <set>
 
+#include "tap/holdovers.h"
 #include "tap/logs.h"
 #include "tap/patience.h"
 #include "tap/slow_lane.h"
@@ -17,7 +17,7 @@ namespace cw::tap {
 // If the function may drop, a packet joins the kIn log only once it is known whether it left. It is
 // absent when a later packet left kOvertakenLimit ago, or when it entered kSilenceLimit ago and nothing
 // later has left. It has longer while the function has a SlowLane. If it leaves within
-// kAbsentMemory after that, it is marked as returned.
+// kAbsentMemory after that, it is marked as returned, even if the settings have changed since.
 //
 // It is not listed as absent if a new packet of its connection left meanwhile, which may be its altered form.
 // Nor is it if a function that rewrites packets let out a new one that may be of any connection.
@@ -32,12 +32,11 @@ class Witness {
   static constexpr Nanos kOvertakenLimit = 50 * kMillisecond;
   static constexpr Nanos kSlowLaneLimit = 600 * kMillisecond;  // Longer would make verdicts late.
   static constexpr Nanos kSilenceLimit = 1200 * kMillisecond;
-  static constexpr Nanos kAbsentMemory = 30 * kSecond;
+  static constexpr Nanos kAbsentMemory = Absentees::kMemory;
   static constexpr Nanos kSidesApart = kMillisecond;  // By which a packet may seem to leave before it enters.
   static constexpr Nanos kSuspicion = 60 * kSecond;
   static constexpr uint64_t kSilentPackets = 4;   // So many in a row that vanish are a silence.
   static constexpr size_t kMaxWaiting = 1 << 18;  // Past this, the oldest is taken as absent at once.
-  static constexpr size_t kMaxRemembered = 1 << 18;
 
   struct Settings {
     ChainId chain = 0;
@@ -52,7 +51,7 @@ class Witness {
   };
 
   // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it.
-  Witness(Logs& logs, const Settings& settings, Nanos since);
+  Witness(Logs& logs, const Settings& settings, Nanos since, Holdovers holdovers = {});
   ~Witness();
   Witness(const Witness&) = delete;
   Witness& operator=(const Witness&) = delete;
@@ -62,6 +61,10 @@ class Witness {
   // at which it hands the packet to the function, too.
   void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo);
   void leave(Bytes frame, const packet::Digested& packet, Nanos time);
+
+  // Gives up what the function may still hold, for the witness of the next settings. Only destruction may
+  // follow. `restated` is as in Holdovers.
+  Holdovers hand_over(bool restated, Nanos now);
 
   // As for a Log, before a packet enters or leaves.
   void prefetch_state(Side side) const;
@@ -80,13 +83,6 @@ class Witness {
 
   using Numbered = std::pair<Digest, uint64_t>;
 
-  // Identical packets return, and are forgotten, oldest first.
-  struct Copies {
-    uint32_t remembered = 0;
-    uint32_t returned = 0;
-    Nanos overtaken_entered = kForever;  // When the last one entered, if it was overtaken.
-  };
-
   struct Remembered {
     Digest digest = 0;
     Nanos time = 0;
@@ -97,7 +93,7 @@ class Witness {
 
   void tell_ties_of_lapses();
   bool leave_tied(Bytes frame, const packet::Digested& packet, Nanos time);
-  bool tick_off(Digest entered, Nanos time);
+  bool tick_off(Bytes frame, Digest entered, Nanos time);
   void note_forged(Tag tag);
   bool may_be_altered(const Waiting& oldest) const;
   void mark_rejected(Digest entered, bool surely, Nanos time);
@@ -116,7 +112,6 @@ class Witness {
   void unindex(uint64_t number);
   void mark_left(uint64_t number, Nanos time);
   bool take_absent(Digest digest, Nanos time);
-  void forget_absent(Nanos time);
   bool may_be_slow(const Waiting& packet, Nanos time) const;
   void log_decided(Nanos time, bool by_silence);
   void log_oldest(Nanos time);
@@ -147,8 +142,8 @@ class Witness {
   std::set<Numbered> index_;
   uint64_t indexed_end_ = 0;
 
-  boost::unordered_flat_map<Digest, Copies> absent_;
-  std::deque<Remembered> absent_order_;       // With the times that they entered.
+  Absentees absent_;
+  Holdovers holdovers_;
   boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
 
   // The packets below these numbers were inside when a new one left on their connection, or on any.

@@ -5,13 +5,14 @@
 namespace cw::tap {
 
 struct WitnessTap::WitnessChain : Chain {
-  WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now)
+  WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now,
+               Holdovers holdovers)
       : Chain(settings, key),
         witness(
             logs,
             {id, version, place, settings.functions(place).may_drop(), settings.functions(place).may_send(),
              permissions_of(settings.functions(place)), key, had_a_log(settings) || watches, watches},
-            now) {}
+            now, std::move(holdovers)) {}
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
@@ -29,11 +30,15 @@ struct WitnessTap::WitnessChain : Chain {
 
 std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const Key& key, const Place& place,
                                               Nanos now) {
-  auto chain =
-      std::make_unique<WitnessChain>(settings, key, place.function, !place.points[0].empty(), logs(), now);
+  auto chain = std::make_unique<WitnessChain>(settings, key, place.function, !place.points[0].empty(), logs(),
+                                              now, std::exchange(handed_over_, {}));
   for (const std::string& address : place.instances)
     chain->instances.push_back(outlet().route(Side::kIn, address));
   return chain;
+}
+
+void WitnessTap::hand_over(Chain& chain, Nanos now) {
+  handed_over_ = static_cast<WitnessChain&>(chain).witness.hand_over(chain.field_code != nullptr, now);
 }
 
 void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tap/holdovers.h"
 #include "tap/tap.h"
 
 namespace cw::tap {
@@ -17,6 +18,9 @@ class WitnessTap : public Tap {
 
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                Nanos now) override;
+  void hand_over(Chain& chain, Nanos now) override;
+
+  Holdovers handed_over_;  // Until the begin() that follows.
 };
 
 }  // namespace cw::tap

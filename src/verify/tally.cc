@@ -5,7 +5,8 @@
 namespace cw::verify {
 namespace {
 
-constexpr size_t kMostRemembered = 65'536;  // Lost packets, for each hop.
+constexpr size_t kMostRemembered = 65'536;     // Lost packets, for each hop.
+constexpr size_t kMostKeptForARestart = 1024;  // Blocked ones that their witness still remembers.
 constexpr Nanos kSpansApart = 100 * kMillisecond;
 
 Nanos first_open(const MissingList& list) { return list.open < list.end() ? list[list.open].sent : kForever; }
@@ -120,11 +121,14 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
 
 void Tally::forget_missing(uint8_t hop, bool blocked, Nanos resolved) {
   MissingList& list = evidence_.hops[hop].list(blocked);
-  const Nanos expired = evidence_.logs[hop].trouble.stalled_from(resolved - kStallLimit, resolved) +
-                        kStallLimit - (blocked ? 2 * kStallLimit : kLateLimit + 2 * kStallLimit);
+  const PointLog& log = evidence_.logs[hop];
+  const Nanos expired = log.trouble.stalled_from(resolved - kStallLimit, resolved) - kStallLimit;
   while (list.begin() < list.told) {
     const Missing& oldest = list[list.begin()];
-    if (oldest.sent_by >= expired) {
+    // A witness says which blocked packets have come out after all, unless it has restarted since.
+    const bool make_room =
+        blocked && oldest.run >= log.life_began() && list.told - list.begin() > kMostKeptForARestart;
+    if (oldest.sent_by >= expired - (make_room ? 0 : kLateLimit)) {
       if (list.told - list.begin() <= kMostRemembered) break;
       if (oldest.fate != Missing::Fate::kArrived && !oldest.came_late_in) {
         list.forgotten_at = std::max(list.forgotten_at, oldest.sent_by);

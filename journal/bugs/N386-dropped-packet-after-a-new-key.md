@@ -1,0 +1,18 @@
+# N386: a packet that is held for over 3 s past a change of settings can read `inject`
+
+Status: open
+
+**Found by.** The tester (a model) who found [N385](N385-late-packet-after-a-new-key.md). A developer (a model) found the translated case, in the simulator.
+
+**How it showed.** A link, or a function without `may_drop`, holds a packet for 8 s, and the key changes meanwhile. It is told as a `drop`, and again as an `inject`, against V11. A NAT with `may_drop`
+that translates such a packet gets an `inject`, where it would have had no finding. A hop that keeps to the limit of 3 s is not affected.
+
+**Cause.** The verifier knows the dropped packet by a digest under the old key, and the tap below logs it under the new one. That tap never saw it, so it has nothing to look for.
+A NAT's witness did see it, but its translations end with the log.
+
+**Fix.** None. N385's fix was tried on both, and does not reach them. Two more were weighed, and not built. The verifier could carry over the number of drops, as `ForgottenDrops` does, but on a lossy link
+that would leave as many injections untold after each change. Each tap could log every packet under both keys for 30 s. That is exact, and changes the taps' protocol.
+
+**Test.** `HeldPackets.Open_N386_*`, expected to fail.
+
+**Cost.** None.

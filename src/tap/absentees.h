@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <optional>
+
+#include "tap/records.h"
+
+namespace cw::tap {
+
+// The packets that a witness has given up on, and that its function may yet let out.
+class Absentees {
+ public:
+  static constexpr Nanos kMemory = 30 * kSecond;
+  static constexpr size_t kMost = 1 << 18;
+
+  // In the order in which they entered.
+  void add(Digest digest, Nanos entered, bool overtaken) {
+    Copies& copies = copies_[digest];
+    ++copies.remembered;
+    copies.overtaken_entered = overtaken ? entered : kForever;
+    order_.push_back({digest, entered});
+    forget(entered);
+  }
+
+  // Nothing unless such a packet is awaited. Otherwise when its last copy entered, if that was overtaken, or
+  // else kForever.
+  std::optional<Nanos> take(Digest digest, Nanos time) {
+    forget(time);
+    const auto found = copies_.find(digest);
+    if (found == copies_.end() || found->second.returned == found->second.remembered) return std::nullopt;
+    ++found->second.returned;
+    return found->second.overtaken_entered;
+  }
+
+  bool all_expired(Nanos time) const { return order_.empty() || order_.back().entered + kMemory < time; }
+
+ private:
+  // Identical packets return, and are forgotten, oldest first.
+  struct Copies {
+    uint32_t remembered = 0;
+    uint32_t returned = 0;
+    Nanos overtaken_entered = kForever;
+  };
+
+  struct Entry {
+    Digest digest = 0;
+    Nanos entered = 0;
+  };
+
+  void forget(Nanos time) {
+    while (!order_.empty() && (order_.size() > kMost || order_.front().entered + kMemory < time)) {
+      const auto oldest = copies_.find(order_.front().digest);
+      oldest->second.returned -= oldest->second.returned > 0;
+      if (--oldest->second.remembered == 0) copies_.erase(oldest);
+      order_.pop_front();
+    }
+  }
+
+  boost::unordered_flat_map<Digest, Copies> copies_;
+  std::deque<Entry> order_;
+};
+
+}  // namespace cw::tap

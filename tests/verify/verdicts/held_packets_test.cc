@@ -1,0 +1,101 @@
+// A hop holds a packet for many seconds, and a tap begins a new log meanwhile.
+#include <gtest/gtest-spi.h>
+
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr uint16_t kHeldPort = 5000;
+
+// Times are in seconds after the packet was sent.
+struct Hold {
+  size_t hop = PlayedChain::kFirewall;
+  std::vector<std::string> allowed;
+  std::vector<double> new_keys;
+  std::vector<double> restarts;  // Of the firewall's witness.
+  std::vector<double> leaves;    // Once each.
+  std::vector<double> forgeries;
+  uint16_t leaves_to = kHeldPort;
+  bool blocks_all = false;  // Or only this packet.
+};
+
+PlayedChain::Counts findings_of(const Hold& hold) {
+  PlayedChain chain(1, hold.allowed, [](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(true); });
+  Random random(1);
+  const PlayedChain::Datagram held = PlayedChain::packet(1'000'000, kHeldPort);
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    return hop == hold.hop && (datagram == held || hold.blocks_all);
+  };
+  const auto at = [&](const std::vector<double>& times, const std::function<void()>& task) {
+    for (const double time : times) chain.world.after(static_cast<Nanos>((2 + time) * kSecond), task);
+  };
+  at({0}, [&] { chain.send(held); });
+  at(hold.new_keys, [&] { chain.rotate_key(random); });
+  at(hold.restarts, [&] { chain.tap(1).restart(); });
+  at(hold.leaves, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'000, hold.leaves_to)); });
+  at(hold.forgeries, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'001, kHeldPort)); });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 200, 40 * kSecond);
+  return chain.findings();
+}
+
+auto one_injection() { return ElementsAre(Pair("inject firewall", 1)); }
+
+TEST(HeldPackets, OneThatWasBlockedIsNoInjectionAfterNewKeys) {
+  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {8}}), IsEmpty());
+  EXPECT_THAT(findings_of({.new_keys = {3, 10, 20}, .leaves = {29}}), IsEmpty());
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3}, .leaves = {8}}), IsEmpty());
+}
+
+TEST(HeldPackets, OneIsNoInjectionWheneverTheKeyComes) {
+  for (int step = -10; step <= 10; ++step)
+    EXPECT_THAT(findings_of({.new_keys = {step * 0.015}, .leaves = {8}}), IsEmpty()) << step;
+  for (int step = 0; step <= 10; ++step)
+    EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {5.5 + step * 0.1}}), IsEmpty()) << step;
+}
+
+TEST(HeldPackets, ANewKeyExcusesNoOtherPacket) {
+  EXPECT_THAT(findings_of({.new_keys = {3}, .forgeries = {8}}), one_injection());
+  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {8, 10}}), one_injection());
+  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {4, 10}}), one_injection());
+  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {2, 10}}), one_injection());
+  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {32}}), one_injection());
+}
+
+TEST(HeldPackets, OneThatWasBlockedIsNoInjectionAfterARestart) {
+  EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {8}}), IsEmpty());
+  EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {29}, .blocks_all = true}), IsEmpty());
+  EXPECT_THAT(findings_of({.restarts = {20}, .leaves = {29}}), IsEmpty());
+}
+
+TEST(HeldPackets, ARestartExcusesNoOtherPacket) {
+  EXPECT_THAT(findings_of({.restarts = {3}, .forgeries = {8}}), one_injection());
+  EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {8, 10}}), one_injection());
+  EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {32}}), one_injection());
+}
+
+TEST(HeldPackets, Open_N386_OneThatWasToldAsDroppedIsNoInjectionAfterANewKey) {
+  const auto only_dropped = ElementsAre(Pair("drop firewall>ids", 1));
+  EXPECT_THAT(findings_of({.hop = 2, .leaves = {8}}), only_dropped);
+  const PlayedChain::Counts findings = findings_of({.hop = 2, .new_keys = {3}, .leaves = {8}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, only_dropped), "inject firewall>ids");
+}
+
+TEST(HeldPackets, Open_N386_OneThatIsTranslatedIsNoInjectionAfterANewKey) {
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .leaves = {8}, .leaves_to = 81}), IsEmpty());
+  const PlayedChain::Counts findings =
+      findings_of({.allowed = {"nat"}, .new_keys = {3}, .leaves = {8}, .leaves_to = 81});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
+}
+
+TEST(HeldPackets, Open_N387_OneOfManyBlockedLongBeforeARestartIsNoInjection) {
+  const PlayedChain::Counts findings = findings_of({.restarts = {12}, .leaves = {20}, .blocks_all = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
+}
+
+}  // namespace
+}  // namespace cw::lab
