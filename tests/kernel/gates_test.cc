@@ -152,9 +152,8 @@ TEST_P(GatesTest, NoPacketPassesTheHeldOnesOfAChainThatIsTakenAway) {
   expect_all_in_order();
 }
 
-// As while a chain moves from one node to another of the same server. A capture runs meanwhile.
+// As while a chain moves from one node to another of the same server. A capture begins halfway.
 TEST_P(GatesTest, TwoTaggersAtOnePointKeepTheOrderAndLogEachPacketOnce) {
-  const Wire capture("b");
   start(kPatient, {{1, kShut}});
   timing::Schedule other = kShut;
   other.key0 = 7;
@@ -162,6 +161,8 @@ TEST_P(GatesTest, TwoTaggersAtOnePointKeepTheOrderAndLogEachPacketOnce) {
   SettledSink heirs;
   heirs.gates = heir->gates();
   heirs.gates->hold_until(kForever);
+  send_slowly(200);
+  const Wire capture("b");
   send_slowly(200);
   wait_until(
       [&] { return read_at.size() == sent || watcher->stats().holder.lost + heir->stats().holder.lost > 0; });

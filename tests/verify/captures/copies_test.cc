@@ -90,6 +90,15 @@ TEST_F(Keepalives, AClockStepsBesideABlockedOne) {
   }
 }
 
+TEST_F(Keepalives, AClockStepsBesideTheBlockedFirstOfThree) {
+  Trace input;
+  for (int i = 0; i < 40; ++i) input.push_back(made_up(kStart + i * kPeriod, i == 21 || i == 22 ? 20 : i));
+  const Trace sent = tag(input);
+  const Trace out = without(sent, 20);
+  verify_options_.may_drop = {"firewall"};
+  EXPECT_THAT(verify(out, {{"firewall", sent, stepped(out, 20, 2 * kSecond)}}).findings(), IsEmpty());
+}
+
 TEST_F(Keepalives, TheLastLinkStallsBesideABlockedOne) {
   verify_options_.may_drop = {"firewall"};
   const Trace sent = tag_four_copies();
