@@ -98,3 +98,33 @@ with Linux's own, byte for byte, which is stricter than the rules for ids and CW
 | A NAT's witness that overflows gives `tap_overflow`, with a bound | Stricter. |
 
 K12, K97, K98, K100 and K101 each have a second opinion, and this reviewer agrees with them. K12's removed test needed most of a group's disks rolled back, which the promises exclude.
+
+# From `2bc3a64` on
+
+A third reviewer, also a model, read every hunk that removes or alters a line under tests/ and lab/, up to `91efb3f`. No checker changed. New tests were not all read.
+Its own `HeldPackets` need another reader.
+
+## Made strict again
+
+**`TwoTaggersAtOnePointKeepTheOrderAndLogEachPacketOnce`** gained a capture, and so no longer ran without one. It now sends 200 packets without, and 200 with.
+
+**N267's test** of three copies gave way to one of four. The first case is back, as `AClockStepsBesideTheBlockedFirstOfThree`, and passes.
+
+## Weaker, and left
+
+**`ABlackoutNamesTheFunctionThatStoppedWhatHadPassed`** has a longer blackout, since a short one may now go untold. That is N281, which is open and has its own test. The naming is tried as hard as before.
+
+**`SlowIds`** passes on seeds 1 to 100 at 950 ms, and N360's open test has the next 500. The first shows only that the fault is rarer.
+
+**The scripts of N344 and N347** do not run in CI. Each has a GoogleTest that does.
+
+## Rightly changed, and as strict
+
+| Change | Judgement |
+|---|---|
+| `heap_bytes()` is 0 under AddressSanitizer | Nothing changes in the ordinary build. Under the sanitizer, `LonePackets.HaveNoGroups` checks no size. |
+| `TapAtANewAddressChangesItsChainsOnce...` counts the history, not the version | A move is now a rollout. The history's length is exact and the version must be its last, so a second move still fails. |
+| `LossOnTheWay...` sets `silenced` | The fixture follows a new field. The assertions are the same. |
+| `SlowFirewall`'s story is shared with `SlowIds` | The firewall's draws, seeds and holds are the same. |
+| `SlowCpuGatesTest`'s set-up, and the path of `NamesAMissingTrace` | Moved, and made independent of the machine. |
+| The tests of N229, N266, N330, N331, N343, N345 and N346 no longer expect to fail | Same seeds and inputs. N266's open test has a harder case. |
