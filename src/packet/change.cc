@@ -20,6 +20,7 @@ constexpr size_t kTcpWindowAt = 14;
 constexpr size_t kSctpChecksumAt = 8;
 constexpr size_t kSctpSize = 12;
 constexpr size_t kFragmentIdSize = 4;
+constexpr size_t kNextHeaderAt = 6;
 
 bool is_icmp(const Connection& ends) { return ends.proto == (ends.family == 4 ? kIcmp : kIcmp6); }
 bool is_udp(const Connection& ends) { return ends.proto == kUdp || ends.proto == kUdpLite; }
@@ -64,12 +65,6 @@ void zero_ip_fields(std::span<uint8_t> header, uint8_t family, bool is_quote) {
   }
 }
 
-bool quotes_data(const Shape& error, const Shape& packet) {
-  const size_t both = std::min(error.data.size(), packet.data.size());
-  return std::ranges::equal(error.data.first(both), packet.data.first(both)) &&
-         std::ranges::all_of(error.data.subspan(both), [](uint8_t byte) { return byte == 0; });
-}
-
 }  // namespace
 
 Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment_of(packet).offset != 0) {
@@ -98,6 +93,8 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
   const std::span<uint8_t> ip = append(rest, packet.body.first(packet.transport));
   zero_ip_fields(ip, found.family, is_quote);
   if (found.family == 6 && packet.fragment) zero(ip, ip.size() - kFragmentIdSize, kFragmentIdSize);
+  if (found.family == 6 && !packet.fragment && !is_quote) split_atomic(packet);
+  extras = std::max<uint32_t>(extras, packet.transport - (found.family == 4 ? kIpv4Size : kIpv6Size));
 
   size_t header_size = 0;
   if (place.offset == 0 && has_ports(found) && segment.size() >= kUdpSize) {
@@ -127,6 +124,20 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
       found.family == 4 ? load_be16(&packet.body[2]) : kIpv6Size + load_be16(&packet.body[4]);
   size = packet.cut ? stated - packet.transport - header_size : data.size();
   return found;
+}
+
+// `rest` holds the IP header and its extensions, and no more.
+void Shape::split_atomic(const Parsed& packet) {
+  const Bytes body = packet.body;
+  for (size_t type_at = kNextHeaderAt, at = kIpv6Size; at < packet.transport;
+       type_at = std::exchange(at, at + 8 + size_t{8} * body[at + 1])) {
+    if (body[type_at] != kFragmentHeader) continue;
+    if (body[at + 1] != 0 || load_be16(&body[at + 2]) != 0) return;
+    atomic_id = load_be32(&body[at + 4]);
+    rest[type_at] = body[at];
+    rest.erase(rest.begin() + at, rest.begin() + at + kFragmentHeaderSize);
+    return;
+  }
 }
 
 // A quote may end anywhere after the sequence number.
@@ -183,8 +194,8 @@ std::optional<Permissions> needed_for(const Shape& entered, const Shape& left) {
     return std::nullopt;
   }
   const bool translated = entered.ends != left.ends || entered.quoted != left.quoted;
-  const bool normalized = entered.id != left.id || !entered.same_numbers(left) ||
-                          !std::ranges::equal(entered.options, left.options);
+  const bool normalized = entered.id != left.id || entered.atomic_id != left.atomic_id ||
+                          !entered.same_numbers(left) || !std::ranges::equal(entered.options, left.options);
   return (translated ? kNat : 0) | (normalized ? kNormalize : 0);
 }
 
@@ -194,7 +205,8 @@ bool is_stream_data(const Shape& shape) {
 }
 
 bool cut_alike(const Shape& entered, const Shape& left) {
-  return entered.rest == left.rest && ((entered.flags ^ left.flags) & (kTcpAck | kTcpUrg)) == 0;
+  return entered.rest == left.rest && entered.atomic_id == left.atomic_id &&
+         ((entered.flags ^ left.flags) & (kTcpAck | kTcpUrg)) == 0;
 }
 
 uint32_t signals_of(const Shape& segment) {
@@ -242,14 +254,10 @@ Ports::Head Ports::kept_of(Bytes start) const {
   return head;
 }
 
-// No error answers an error.
-Answer answer_to(const Shape& dropped, const Shape& left) {
-  const Answer answer = dropped.quoted ? Answer::kNone : answer_to_header(dropped, left);
-  return answer != Answer::kNone && left.quoted && !quotes_data(left, dropped) ? Answer::kNone : answer;
-}
-
-// RFC 9293 says which numbers a reset has. No reset answers a reset.
+// RFC 9293 says which numbers a reset has. No reset answers a reset. Linux echoes some IP options, with
+// new contents.
 Answer answer_to_header(const Header& dropped, const Shape& left) {
+  if (left.extras > dropped.extras) return Answer::kNone;
   if (left.quoted) {
     const bool quotes = left.quoted == dropped.ends && left.ends.dest == dropped.ends.src &&
                         left.id == dropped.id && left.seq == dropped.seq;

@@ -20,6 +20,9 @@ inline constexpr uint8_t kTcpRst = 0x04;
 inline constexpr uint8_t kTcpAck = 0x10;
 inline constexpr uint8_t kTcpUrg = 0x20;
 
+inline constexpr uint8_t kFragmentHeader = 44;
+inline constexpr size_t kFragmentHeaderSize = 8;
+
 // What a function must change in one way for a whole connection, and what says where that begins.
 struct Header {
   // Without VLANs. A first fragment has its ports, and an ICMP echo has its id as the port of who asks.
@@ -28,8 +31,9 @@ struct Header {
 
   uint32_t id = 0;
   uint32_t seq = 0;
-  uint32_t ack = 0;   // 0 unless the flags say that it counts.
-  uint32_t size = 0;  // Of the data, as the IP header states it.
+  uint32_t ack = 0;     // 0 unless the flags say that it counts.
+  uint32_t size = 0;    // Of the data, as the IP header states it.
+  uint32_t extras = 0;  // Bytes of IP options or extension headers. An error has its quote's, if more.
   uint8_t flags = 0;
 
   bool opens() const { return (flags & kTcpSyn) != 0; }
@@ -51,6 +55,7 @@ struct Shape : Header {
   bool follows = false;  // It is a fragment, and not the first.
   uint16_t window = 0;
   Bytes options;
+  std::optional<uint32_t> atomic_id;  // Of an IPv6 fragment header on a whole packet. `rest` is without that.
 
   // The headers with zeros for all other members, the checksums, and the fields that any hop may change.
   boost::container::small_vector<uint8_t, 64> rest;
@@ -58,6 +63,7 @@ struct Shape : Header {
 
  private:
   Connection split(const Parsed& packet, bool is_quote);
+  void split_atomic(const Parsed& packet);
   void split_tcp(Bytes segment, size_t header_size);
   void split_sctp(Bytes segment, bool is_quote);
 };
@@ -101,10 +107,8 @@ struct Ports {
 
 enum class Answer : uint8_t { kNone = 0, kToSender = 1, kToReceiver = 2 };
 
-// Whether `left` is a reset or an ICMP error that says that `dropped` was refused.
-Answer answer_to(const Shape& dropped, const Shape& left);
-
-// The same as far as a header shows, for a packet that is no ICMP error.
+// Whether `left` is a reset or an ICMP error that says that `dropped` was refused, as far as a header shows.
+// `dropped` must be no ICMP error.
 Answer answer_to_header(const Header& dropped, const Shape& left);
 
 }  // namespace cw::packet

@@ -9,9 +9,7 @@ namespace {
 
 constexpr uint8_t kNoOperation = 1;
 constexpr uint8_t kCopiedOption = 0x80;
-constexpr uint8_t kFragmentHeader = 44;
 constexpr uint8_t kDestinationOptions = 60;
-constexpr size_t kFragmentHeaderSize = 8;
 
 void append(auto& to, Bytes bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
 

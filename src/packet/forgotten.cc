@@ -6,6 +6,10 @@ namespace {
 constexpr int kMostTries = 32;
 constexpr int kMostAnswered = 1024;  // Of one connection.
 
+// How much of a packet Linux quotes.
+constexpr size_t kQuotedOfIpv4 = 548;
+constexpr size_t kQuotedOfIpv6 = 1232;
+
 constexpr uint64_t kNumbersMask = 0xffff'ffff'0000'0000;
 constexpr uint64_t kOptionsMask = 0xffff'ffff'ffff'0000;
 
@@ -19,9 +23,47 @@ uint64_t place_of(uint32_t seq, uint32_t ack, uint64_t edits, uint32_t id) {
 
 void Forgotten::add(const Held& packet) {
   const Keyed& shape = packet.shape;
+  const bool is_first_fragment = shape.fragment && !shape.follows;
+  if (is_first_fragment && (allowed_ & kReject) != 0) add_unjoined(packet);
   traces_.push_back({shape, shape.contents, shape.connection, shape.edits,
-                     shape.quoted ? hash_(*shape.quoted) : 0, packet.time, !shape.quoted && !shape.follows});
+                     shape.quoted ? hash_(*shape.quoted) : 0, packet.time, !shape.quoted && !shape.follows,
+                     is_first_fragment});
   for (const Entry& entry : entries_of(first_ + traces_.size() - 1)) index_.insert(entry);
+}
+
+void Forgotten::add_unjoined(const Held& packet) {
+  const Keyed& shape = packet.shape;
+  const Bytes body = packet.parsed.body;
+  const size_t quoted = std::min(body.size(), shape.ends.family == 4 ? kQuotedOfIpv4 : kQuotedOfIpv6);
+  const Bytes quote = shape.data.first(quoted - std::min(quoted, body.size() - shape.data.size()));
+  Unjoined added{shape, packet.time, hash_(quote), static_cast<uint32_t>(quote.size())};
+  const uint64_t key = combined(shape.connection, shape.id, shape.seq);
+  if (const Unjoined* old = find_unjoined(key, packet.time)) {
+    added.header.extras = std::max(shape.extras, old->header.extras);
+    added.unanswered += old->unanswered;
+    added.differ = old->differ || old->quote != added.quote;
+  }
+  unjoined_.put(key, added, packet.time);
+}
+
+const Forgotten::Unjoined* Forgotten::find_unjoined(uint64_t key, Nanos time) const {
+  const Unjoined* found = unjoined_.find(key);
+  return found != nullptr && found->unanswered != 0 && time <= found->time + kJoinLimit ? found : nullptr;
+}
+
+void Forgotten::spend_unjoined(uint64_t key, Nanos time) {
+  if (const Unjoined* found = find_unjoined(key, time)) --unjoined_.put(key, *found, found->time).unanswered;
+}
+
+// A quote of another length than Linux's cannot be compared.
+Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
+  const uint64_t key = combined(hash_(*error.quoted), error.id, error.seq);
+  const Unjoined* first = find_unjoined(key, time);
+  if (first == nullptr || answer_to_header(first->header, error) == Answer::kNone) return Answers::kNo;
+  const bool is_equal = error.data.empty() || hash_(error.data) == first->quote;
+  if (!is_equal && error.data.size() == first->quote_size && !first->differ) return Answers::kNo;
+  spend_unjoined(key, time);
+  return is_equal ? Answers::kSurely : Answers::kMaybe;
 }
 
 void Forgotten::expire(Nanos now) {
@@ -98,13 +140,22 @@ std::pair<Forgotten::Match, uint64_t> Forgotten::search(const Keyed& left,
 
 Forgotten::Match Forgotten::take(const Keyed& left, const Translations::Way* way) {
   const auto [found, number] = search(left, way);
-  if (found != Match::kNone) remove(number);
-  if (found != Match::kNone) return found;
+  if (found != Match::kNone) {
+    remove(number);
+    if (const Trace& trace = traces_[number - first_]; trace.is_first_fragment)
+      spend_unjoined(combined(trace.connection, trace.header.id, trace.header.seq), trace.time);
+    return found;
+  }
   return untraced_.take(mark_of(left, left.contents, left.connection, left.edits)) ? Match::kLookalike
                                                                                    : found;
 }
 
-bool Forgotten::take_answered(const Keyed& left, const Translations::Way* way) {
+Forgotten::Answers Forgotten::take_answered(const Keyed& left, const Translations::Way* way, Nanos time) {
+  const Answers answers = left.quoted ? take_unjoined(left, time) : Answers::kNo;
+  return answers == Answers::kNo && take_traced(left, way) ? Answers::kMaybe : answers;
+}
+
+bool Forgotten::take_traced(const Keyed& left, const Translations::Way* way) {
   if (left.fragment || (!left.quoted && (left.flags & kTcpRst) == 0)) return false;
   Shape answer = left;
   const auto take_among = [&](const Connection& ends) {
@@ -115,7 +166,7 @@ bool Forgotten::take_answered(const Keyed& left, const Translations::Way* way) {
       if ((*entry)[0] != key) break;
       Trace& trace = traces_[(*entry)[2] - first_];
       const auto kind = static_cast<uint8_t>(answer_to_header(trace.header, answer));
-      if ((kind & ~trace.answers) == 0) continue;
+      if ((kind & ~trace.answers) == 0 || (left.quoted && trace.is_first_fragment)) continue;
       trace.answers |= kind;
       return true;
     }

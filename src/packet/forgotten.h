@@ -13,6 +13,7 @@ namespace cw::packet {
 class Forgotten {
  public:
   static constexpr Nanos kMemory = 30 * kSecond;
+  static constexpr Nanos kJoinLimit = 90 * kSecond;  // Linux waits about 60 s for an IPv6 datagram's rest.
   static constexpr size_t kMostTraces = 1 << 17;
 
   // A function holds no packet for longer than `longest_stay`, unless it has stalled.
@@ -30,8 +31,9 @@ class Forgotten {
   Match find(const Keyed& left, const Translations::Way* way) { return search(left, way).first; }
   Match take(const Keyed& left, const Translations::Way* way);
 
-  // Whether the packet may reject one that has no such answer yet.
-  bool take_answered(const Keyed& left, const Translations::Way* way);
+  // Whether the packet rejects one that has no such answer yet.
+  enum class Answers : uint8_t { kNo, kMaybe, kSurely };
+  Answers take_answered(const Keyed& left, const Translations::Way* way, Nanos time);
 
  private:
   struct Trace {
@@ -42,12 +44,28 @@ class Forgotten {
     uint64_t quoted;
     Nanos time;
     bool has_way;  // It is no ICMP error, and no fragment without ports.
+    bool is_first_fragment;
     bool taken = false;
     uint8_t answers = 0;  // A bit for each kind of Answer.
   };
 
+  // First fragments with one connection and id. A function may say much later that the rest never came.
+  struct Unjoined {
+    Header header;
+    Nanos time;
+    uint64_t quote;  // The hash of as much of the last one's data as Linux quotes.
+    uint32_t quote_size;
+    uint32_t unanswered = 1;
+    bool differ = false;
+  };
+
   using Entry = std::array<uint64_t, 3>;  // A key, what may have been normalized, and the trace's own number.
 
+  void add_unjoined(const Held& packet);
+  const Unjoined* find_unjoined(uint64_t key, Nanos time) const;
+  void spend_unjoined(uint64_t key, Nanos time);
+  Answers take_unjoined(const Keyed& error, Nanos time);
+  bool take_traced(const Keyed& left, const Translations::Way* way);
   std::pair<Match, uint64_t> search(const Keyed& left, const Translations::Way* way) const;
   Match match(const Trace& trace, const Keyed& left) const;
   boost::container::static_vector<Entry, 3> entries_of(uint64_t number) const;
@@ -61,6 +79,7 @@ class Forgotten {
   std::deque<Trace> traces_;  // In the order that they entered.
   uint64_t first_ = 0;
   std::set<Entry> index_;
+  RecentTable<Unjoined> unjoined_{kJoinLimit};
   Marks untraced_{longest_stay_};  // Those whose traces were given up too, while they may well be inside.
 };
 

@@ -15,7 +15,9 @@ Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
       contents(combined(hash(Bytes(rest.data(), rest.size())), hash(data), size, flags, window)),
       connection(hash(ends)),
       edits(options.empty() ? 0 : hash(options)),
-      opening(follows ? 0 : opening_of(packet)) {}
+      opening(follows ? 0 : opening_of(packet)) {
+  if (atomic_id) edits = combined(edits, *atomic_id);
+}
 
 Refusal::Refusal(const Parsed& packet)
     : bytes(packet.body.begin(), packet.body.end()), shape(parse_body(bytes, packet.ether_type)) {}
@@ -75,6 +77,16 @@ Held* HeldPackets::next() {
   return place < held_.size() && is_inside(held_[place]) ? &held_[place] : nullptr;
 }
 
+Held* HeldPackets::after(const Held& packet) {
+  const std::set<Entry>& entries = index_of(By::kConnection).entries;
+  const uint64_t key = packet.shape.connection;
+  for (auto entry = entries.upper_bound({key, 0, packet.number});
+       entry != entries.end() && entry->key == key && spend(1); ++entry) {
+    if (Held& other = held_[entry->number - first_]; is_inside(other)) return &other;
+  }
+  return nullptr;
+}
+
 uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const {
   const auto hosts = [&] {
     return Connection{.src = shape.ends.src, .dest = shape.ends.dest, .family = shape.ends.family};
@@ -98,6 +110,8 @@ uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const 
       return combined(key_of(By::kNumbers, shape), shape.edits);
     case By::kBoth:
       return key_of_both(shape, shape.connection, shape.seq, shape.ack);
+    case By::kSender:
+      return sender_of(shape.ends);
     case By::kHead:
       return hash_(shape.data.first(std::min(kHeadSize, shape.data.size())));
     case By::kDatagram:
@@ -116,6 +130,13 @@ uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const 
 
 uint64_t HeldPackets::key_of_both(const Keyed& shape, uint64_t connection, uint32_t seq, uint32_t ack) const {
   return combined(shape.contents, connection, seq, ack, (allowed_ & kNormalize) == 0 ? shape.id : 0);
+}
+
+uint64_t HeldPackets::sender_of(const Connection& ends) const {
+  Connection sender = ends;
+  sender.dest = {};
+  sender.dest_port = 0;
+  return hash_(sender);
 }
 
 // Whole packets often share an id.

@@ -28,7 +28,7 @@ struct Keyed : Shape {
 
   uint64_t contents;    // Of what no permission lets change.
   uint64_t connection;  // Of `ends`.
-  uint64_t edits;       // Of the options.
+  uint64_t edits;       // Of the options and `atomic_id`.
   uint64_t opening;     // Not a hash: see opening_of().
 };
 
@@ -79,6 +79,7 @@ class HeldPackets {
     kNumbers,  // And the contents.
     kOptions,  // And the contents and the numbers.
     kBoth,     // The connection, the contents and the numbers.
+    kSender,   // What sender_of() gives.
 
     // Of TCP data.
     kStream,  // The connection. They have their sequence numbers as places.
@@ -109,7 +110,8 @@ class HeldPackets {
   void pop_oldest();
 
   bool is_inside(Held& packet);
-  Held* next();  // The likely next to leave.
+  Held* next();                     // The likely next to leave.
+  Held* after(const Held& packet);  // The next of its connection that is inside.
   bool overtakes(const Held& packet) const { return packet.number > std::max(next_, first_); }
 
   // Higher for the likelier to leave: those that nothing has overtaken, from the oldest, and then the others,
@@ -123,6 +125,7 @@ class HeldPackets {
   uint64_t key_of(By by, const Keyed& shape) const { return key_of(by, shape, shape.fragment); }
   static uint64_t key_of_opening(uint64_t opening, bool of_fragment) { return opening << 1 | of_fragment; }
   uint64_t key_of_both(const Keyed& shape, uint64_t connection, uint32_t seq, uint32_t ack) const;
+  uint64_t sender_of(const Connection& ends) const;
   uint64_t datagram_of(const Held& packet) const;
 
   // These offer packets until `visit` returns true, and must not be used to let any out. The first works

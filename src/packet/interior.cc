@@ -161,7 +161,10 @@ std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   if (match != Forgotten::Match::kNone) return untied(left);
   // Its digest would pass for the packet's, and nothing would tell of the pieces or the answer.
   if (spent_.take(left.digest)) return Tie{.kind = TieKind::kRefused};
-  if (allows(kReject) && forgotten_.take_answered(left, left.way)) return untied(left, 0);
+  using enum Forgotten::Answers;
+  if (const auto answers = allows(kReject) ? forgotten_.take_answered(left, left.way, left.time) : kNo;
+      answers != kNo)
+    return answers == kSurely ? Tie{.kind = TieKind::kAnswer} : untied(left, 0);
   if (may_be_unseen(left)) {
     translations_.spend_unseen(*left.way, 1 + left.size);
     return Tie{.kind = TieKind::kForgotten};

@@ -8,10 +8,23 @@ namespace {
 // A capture does not say what had entered when an answer left.
 constexpr Nanos kLeastReach = 400 * kMillisecond;
 
-// Where the packet keeps an answer like this one, if it fits.
-std::unique_ptr<Refusal>* place_for(const Shape& answer, Held& packet) {
-  const Answer kind = answer_to(packet.shape, answer);
+// An error about a merged frame quotes on into its next segments. Zeros may pad it.
+bool quotes_data(HeldPackets& held, Bytes quote, const Held& first) {
+  for (const Held* packet = &first; packet != nullptr; packet = held.after(*packet)) {
+    const size_t both = std::min(quote.size(), packet->shape.data.size());
+    if (!std::ranges::equal(quote.first(both), packet->shape.data.first(both))) return false;
+    quote = quote.subspan(both);
+    if (std::ranges::all_of(quote, [](uint8_t byte) { return byte == 0; })) return true;
+    if (both == 0) return false;
+  }
+  return false;
+}
+
+// Where the packet keeps an answer like this one, if it fits. No error answers an error.
+std::unique_ptr<Refusal>* place_for(HeldPackets& held, const Shape& answer, Held& packet) {
+  const Answer kind = packet.shape.quoted ? Answer::kNone : answer_to_header(packet.shape, answer);
   if (kind == Answer::kNone || !packet.is_whole()) return nullptr;
+  if (answer.quoted && !quotes_data(held, answer.data, packet)) return nullptr;
   return &packet.answers[kind == Answer::kToSender ? 0 : 1];
 }
 
@@ -26,17 +39,25 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   auto refusal = std::make_unique<Refusal>(left.parsed);
   Shape& answer = refusal->shape;
   Held* best = nullptr;
+  std::unique_ptr<Refusal>* best_place = nullptr;
   size_t fitting = 0;
-  const auto search = [&](const Connection& ends) {
+  const auto search_by = [&](By by, uint64_t key, const auto& may_fit) {
     size_t more = 3 * kGlance;
-    held_.each(By::kConnection, hash_(ends), [&](Held& packet) {
-      if (const auto* place = place_for(answer, packet); place != nullptr && !*place) {
+    held_.each(by, key, [&](Held& packet) {
+      if (auto* place = may_fit(packet) ? place_for(held_, answer, packet) : nullptr;
+          place != nullptr && !*place) {
         ++fitting;
-        if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) best = &packet;
+        if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) {
+          best = &packet;
+          best_place = place;
+        }
       }
       return best != nullptr && more-- == 0;
     });
     return best != nullptr;
+  };
+  const auto search = [&](const Connection& ends) {
+    return search_by(By::kConnection, hash_(ends), [](const Held&) { return true; });
   };
   if (!search(left.quoted.value_or(reversed(left.ends))) && !search(left.ends) && left.way != nullptr) {
     // One to the receiver is translated like the connection's other packets.
@@ -44,14 +65,23 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
     answer.seq -= left.way->seq_offset.value_or(0);
     search(answer.ends);
   }
+  if (best == nullptr && left.quoted && allows(kNat)) {
+    // A NAT without state quotes the packet with the receiver that it had given it.
+    const auto may_be_quoted = [&](const Held& packet) {
+      Header translated = packet.shape;
+      answer.quoted = std::exchange(translated.ends, *left.quoted);
+      return translations_.fit(packet.shape, translated, packet.time) > Fit::kUnsure;
+    };
+    if (search_by(By::kSender, held_.sender_of(*left.quoted), may_be_quoted))
+      answer.quoted = best->shape.ends;
+  }
   if (best == nullptr) return std::nullopt;
   if (!allows(kReject)) return Tie{.lacks = kReject};
 
   refusal->until = std::max(left.time, best->time + kLeastReach);
   refusal->entered = held_.end();
   held_.count(*best, bytes_of(*refusal));
-  std::unique_ptr<Refusal>* place = place_for(answer, *best);
-  *place = std::move(refusal);
+  *best_place = std::move(refusal);
   best->surely_answered |= fitting == 1;
   held_.overtake(*best);
   return Tie{.kind = TieKind::kAnswer, .rejected = best, .surely_rejected = fitting == 1};
@@ -65,19 +95,21 @@ bool Interior::pass_answers_on(Held& packet) {
     // It may take the place of a later answer, which has more packets to choose from.
     while (refusal) {
       Held* best = nullptr;
+      std::unique_ptr<Refusal>* best_place = nullptr;
       uint64_t latest = refusal->entered;
       held_.each(By::kConnection, packet.shape.connection, [&](Held& other) {
         const bool was_inside =
             &other != &packet && other.number < refusal->entered && other.time <= refusal->until;
-        const std::unique_ptr<Refusal>* place = was_inside ? place_for(refusal->shape, other) : nullptr;
+        std::unique_ptr<Refusal>* place = was_inside ? place_for(held_, refusal->shape, other) : nullptr;
         if (place == nullptr || (*place && (*place)->entered <= latest)) return false;
         best = &other;
+        best_place = place;
         if (*place) latest = (*place)->entered;
         return !*place;
       });
       if (best == nullptr) break;
       held_.count(*best, bytes_of(*refusal));
-      place_for(refusal->shape, *best)->swap(refusal);
+      best_place->swap(refusal);
     }
   }
   if (packet.answered() && held_.take_shortfall()) {

@@ -119,13 +119,17 @@ Fit Translations::fit(const Shape& entered, const Shape& left, Nanos time) const
   if (entered.quoted.has_value() != left.quoted.has_value()) return Fit::kBreaks;
   if (!entered.quoted) return fit(static_cast<const Header&>(entered), left, time);
   const bool to_sender = entered.ends.dest == entered.quoted->src;
-  if (left.ends.dest != (to_sender ? left.quoted->src : entered.ends.dest)) return Fit::kBreaks;
-  if (left.ends.src != entered.ends.src && left.ends.src != left.quoted->dest) return Fit::kBreaks;
   const Way* way = opposite_of(*entered.quoted, entered.vlans, time);
+  Connection sent = *left.quoted;
+  // A NAT without state leaves the quote, and gives the error the addresses of the connection's answers.
+  if (left.quoted == entered.quoted && left.ends != entered.ends) {
+    sent = way != nullptr ? way->source() : reversed(left.ends);
+    if (way == nullptr && entered.ends.src != entered.quoted->dest) sent.dest = entered.quoted->dest;
+  }
+  if (left.ends.dest != (to_sender ? sent.src : entered.ends.dest)) return Fit::kBreaks;
+  if (left.ends.src != entered.ends.src && left.ends.src != sent.dest) return Fit::kBreaks;
   if (way == nullptr) return Fit::kNew;
-  return way->source() == left.quoted       ? Fit::kKnown
-         : way->left.vlans == entered.vlans ? Fit::kBreaks
-                                            : Fit::kUnsure;
+  return way->source() == sent ? Fit::kKnown : way->left.vlans == entered.vlans ? Fit::kBreaks : Fit::kUnsure;
 }
 
 Translations::Way* Translations::learn(const Header& entered, const Digested& packet, const Header& left,

@@ -1,0 +1,20 @@
+# N380: one fragment lost before the chain got a stock firewall accused
+
+Status: fixed
+
+**Found by.** A tester (a model).
+
+**How it showed.** Conntrack held the first fragment, and sent "reassembly time exceeded" after 30 s (IPv4) or 60 s (IPv6). That read `inject`.
+
+**Cause.** The witness kept a trace of a dropped packet for only 30 s.
+
+**Fix.** Of a first fragment that has not left, it keeps the header and a hash of what Linux would quote, for 90 s. One error with that quote is a
+permitted answer. One with other bytes is `inject`. A quote of another length cannot be compared, and is `unverifiable`.
+
+An earlier try kept only the header. With that, each lost fragment would have made a block `unverifiable` and raised an incident.
+
+**Test.** `Errors.AFirstFragmentMayBeAnsweredOnceWhenTheRestNeverCame` and `Errors.ALateErrorAboutAFragmentHasItsLimits`.
+`tests/bugs/kernel/lost_fragment_accuses_firewall.py` passes with and without `--six`. It waits for Linux's timers, so CI does not run it.
+
+**Cost.** A table of up to 131,072 first fragments for a function with `reject`. A function that waits over 90 s, or drops over 65,536 other first
+fragments meanwhile, may still be accused.

@@ -1,0 +1,164 @@
+#include "tests/packet/frames.h"
+#include "tests/packet/played_function.h"
+
+// ICMP errors and other doings of a stock Linux router, and what must not pass for them.
+namespace cw::packet::played {
+namespace {
+
+constexpr std::string_view kRouter = "192.0.2.1";
+const Connection kSix = make_connection(kUdp, "fd00::5", 5353, "2001:db8::9", 53);
+
+// As much as Linux quotes, by default.
+Frame error_about(const Frame& frame, size_t less = 0) {
+  const Parsed packet = parse(frame);
+  if (packet.connection.family == 4) return icmp_error(frame, kRouter, 548 - less);
+  Connection ends = make_connection(kIcmp6, "fd00::1", 0, "fd00::1", 0);
+  ends.dest = packet.connection.src;
+  const Bytes quote = packet.body.first(std::min(1232 - less, packet.body.size()));
+  return lab::rewritten(lab::build_frame({ends, quote}),
+                        [](Frame& bytes) { store_be32(&bytes[kIpAt + kIpv6Size], 0x03010000); });
+}
+
+Frame between(const Frame& error, const Connection& hosts) {
+  Connection ends = parse(error).connection;
+  ends.src = hosts.src;
+  ends.dest = hosts.dest;
+  return with_ends(error, ends);
+}
+
+Frame atomic(const Frame& frame, uint8_t id) {
+  return test::with_extension(frame, kFragmentHeader, {0, 0, 0, 0, 0, 0, 0, id});
+}
+
+Frame with_padding_header(const Frame& frame) {
+  return test::with_extension(frame, 60, {0, 0, 1, 4, 'h', 'i', 'd', 'e'});
+}
+
+TEST(Errors, AFirstFragmentMayBeAnsweredOnceWhenTheRestNeverCame) {
+  for (const auto& [ends, wait] : {std::pair(udp(kInner), 29), {udp(kInner), 32}, {kSix, 64}}) {
+    Function function(kReject);
+    const Frame first = fragments(ends, 1480)[0];
+    function.enter(first);
+    function.now += wait * kSecond;
+    EXPECT_EQ(function.leave(with_last_byte_flipped(error_about(first))).kind, kUnknown);
+    EXPECT_EQ(function.leave(error_about(fragments(ends, 1480, 10)[0])).kind, kUnknown);
+    EXPECT_EQ(function.leave(error_about(first)).kind, kAnswer);
+    EXPECT_EQ(function.leave(error_about(first)).kind, kUnknown);
+  }
+}
+
+TEST(Errors, ALateErrorAboutAFragmentHasItsLimits) {
+  const Frame first = fragments(udp(kInner), 1480)[0];
+  const auto after = [&](Permissions allowed, Nanos wait, const std::vector<Frame>& out) {
+    Function function(allowed);
+    function.enter(first);
+    function.now += wait;
+    TieKind last = kSame;
+    for (const Frame& frame : out) last = function.leave(frame).kind;
+    return last;
+  };
+  EXPECT_EQ(after(kReject, 60 * kSecond, {error_about(first, 100)}), kForgotten);
+  EXPECT_EQ(after(kReject, Forgotten::kJoinLimit + kSecond, {error_about(first)}), kUnknown);
+  EXPECT_EQ(after(kNat | kNormalize, 60 * kSecond, {error_about(first)}), kUnknown);
+  EXPECT_EQ(after(kReject, 10 * kSecond, {first, error_about(first)}), kUnknown);
+}
+
+TEST(Errors, AQuoteOfAMergedFrameRunsIntoItsNextSegments) {
+  for (const Connection& ends : {kInner, udp(kInner), kSix}) {
+    Function function(kReject);
+    for (uint32_t from = 0; from < 1400; from += 200) {
+      function.enter(segment(ends, from, 200));
+      function.enter(segment(from_port(ends, 1), from + 1400, 200));
+    }
+    const Frame error = error_about(segment(ends, 0, 1400));
+    EXPECT_EQ(function.leave(with_last_byte_flipped(error)).kind, kUnknown);
+    EXPECT_EQ(function.leave(error).kind, kAnswer);
+    EXPECT_EQ(function.leave(error).kind, kUnknown);
+  }
+}
+
+TEST(Errors, AQuoteHoldsNoOtherConnectionsBytes) {
+  Function function(kAllPermissions);
+  function.enter(segment(kInner, 0, 200));
+  function.enter(segment(from_port(kInner, 1), 200, 400));
+  EXPECT_EQ(function.leave(error_about(segment(kInner, 0, 600))).kind, kUnknown);
+}
+
+const Connection kPublic = make_connection(kUdp, "10.0.0.5", 40000, "203.0.113.9", 443);
+const Connection kElsewhere = make_connection(kUdp, "10.0.0.66", 40000, "203.0.113.66", 443);
+
+TEST(Errors, AStatelessNatTranslatesOnlyTheOuterAddresses) {
+  const Connection masked = from_port(udp(kOuter), kInner.src_port);
+  for (const auto& [in, out] : {std::pair(kPublic, udp(kInner)), {udp(kInner), masked}}) {
+    for (const bool is_known : {true, false}) {
+      Function function(kNat);
+      if (is_known) function.pass(segment(in, 0, 32), segment(out, 0, 32));
+      const Frame error = between(error_about(segment(out, 0, 32)), reversed(out));
+      function.enter(error);
+      if (is_known) {
+        Connection diverted = reversed(in);
+        diverted.dest = kElsewhere.src;
+        EXPECT_EQ(function.leave(between(error, diverted)).kind, kUnknown);
+        Connection disguised = reversed(in);
+        disguised.src = kElsewhere.dest;
+        EXPECT_EQ(function.leave(between(error, disguised)).kind, kUnknown);
+      }
+      EXPECT_TRUE(is_allowed(function.leave(between(error, reversed(in)))));
+    }
+  }
+}
+
+TEST(Errors, AStatelessNatQuotesWhatItHasTranslated) {
+  const Frame probe = segment(kPublic, 0, 32);
+  const Frame error = error_about(with_ends(probe, udp(kInner)));
+  EXPECT_EQ(Function(kReject).pass(probe, error).kind, kUnknown);
+  for (const bool is_known : {true, false}) {
+    Function function(kNat | kReject);
+    if (is_known) function.pass(segment(kPublic, 50, 32), segment(udp(kInner), 50, 32));
+    function.enter(probe);
+    Connection other = kPublic;
+    other.dest = kElsewhere.dest;
+    if (is_known) {
+      EXPECT_EQ(function.leave(error_about(with_ends(probe, other))).kind, kUnknown);
+    }
+    EXPECT_EQ(function.leave(error_about(with_ends(probe, kElsewhere))).kind, kUnknown);
+    EXPECT_EQ(function.leave(between(error, reversed(kElsewhere))).kind, kUnknown);
+    EXPECT_EQ(function.leave(with_last_byte_flipped(error)).kind, kUnknown);
+    EXPECT_EQ(function.leave(error).kind, kAnswer);
+    EXPECT_EQ(function.leave(error).kind, kUnknown);
+    EXPECT_EQ(function.leave(with_ends(probe, udp(kInner))).kind, kRefused);
+  }
+}
+
+TEST(Errors, AnAnswerHasNoMoreExtensionHeadersThanThePacket) {
+  Connection tcp = kSix;
+  tcp.proto = kTcp;
+  const Frame data = segment(tcp, 0, 40);
+  const Frame extended = with_padding_header(data);
+  for (const Frame& answer :
+       {with_padding_header(error_about(data)), error_about(extended),
+        with_padding_header(reset(reversed(tcp), 77)), with_padding_header(reset(tcp, 1000))}) {
+    EXPECT_EQ(Function(kReject).pass(data, answer).kind, kUnknown);
+  }
+  EXPECT_EQ(Function(kReject).pass(extended, error_about(extended)).kind, kAnswer);
+  EXPECT_EQ(Function(kReject).pass(extended, reset(reversed(tcp), 77)).kind, kAnswer);
+}
+
+TEST(AtomicFragments, NormalizeMayTakeTheirHeaderOff) {
+  const Frame query = segment(kSix, 0, 40);
+  for (const uint8_t id : {0, 7}) {
+    EXPECT_TRUE(is_allowed(Function(kNormalize).pass(atomic(query, id), query)));
+    EXPECT_EQ(Function(kNat).pass(atomic(query, id), query).lacks, kNormalize);
+    EXPECT_EQ(Function(kReject).pass(atomic(query, id), error_about(query)).kind, kAnswer);
+  }
+  EXPECT_TRUE(is_allowed(
+      Function(kNormalize).pass(with_padding_header(atomic(query, 7)), with_padding_header(query))));
+  const Frame translated = with_ends(query, from_port(kSix, 9));
+  EXPECT_EQ(Function(kNat).pass(atomic(query, 7), atomic(translated, 8)).kind, kUnknown);
+  EXPECT_EQ(Function(kNormalize).pass(atomic(query, 7), with_last_byte_flipped(query)).kind, kUnknown);
+  const Frame reserved = test::with_extension(query, kFragmentHeader, {0, 0, 0, 2, 0, 0, 0, 7});
+  EXPECT_EQ(Function(kNormalize).pass(query, reserved).kind, kUnknown);
+}
+
+}  // namespace
+}  // namespace cw::packet::played
