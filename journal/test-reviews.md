@@ -101,7 +101,7 @@ K12, K97, K98, K100 and K101 each have a second opinion, and this reviewer agree
 
 # From `2bc3a64` on
 
-A third reviewer, also a model, read every hunk that removes or alters a line under tests/ and lab/, up to `91efb3f`. No checker changed. New tests were not all read.
+A third reviewer, also a model, read every hunk that removes or alters a line under tests/ and lab/, up to `9765af5`. No checker changed. New tests were not all read.
 Its own `HeldPackets` need another reader.
 
 ## Made strict again
