@@ -1,4 +1,4 @@
-# N396: a NAT can stop translating a live TCP connection, and the blocks are clean
+# N396: a NAT can stop translating a live TCP connection's bare segments, and the blocks are clean
 
 Status: open
 
@@ -6,11 +6,12 @@ Status: open
 
 **How it showed.** In a unit test, a segment that leaves untranslated after a translated one is allowed.
 
-**Cause.** Linux's NAT passes the segments that it finds invalid untranslated, so the witness allows any segment to leave as it entered.
+**Cause.** Linux's NAT passes the segments that it finds invalid untranslated, so the witness allowed any segment to leave as it entered.
 
-**Fix.** None tried. N395's rule would accuse stock firewalls. The witness would have to follow each connection's window and state, to tell which segments
-are surely valid.
+**Fix.** In part: since [N400](N400-restart-makes-idle-nat-accused.md), a segment with data has unknown contents. Resets and segments without data
+still pass, since doubting Linux's late ones would cost honest traffic its clean blocks. The witness would have to follow each connection's window and
+state, to tell which are surely valid.
 
-**Test.** `Translations.Open_N396_ANatMayNotStopTranslatingTcp`.
+**Test.** `Translations.Open_N396_ANatMayNotStopTranslatingBareSegments`.
 
-**Cost.** None yet.
+**Cost.** Data that Linux finds invalid and passes untranslated leaves its block `unverifiable`.

@@ -155,8 +155,11 @@ Interior::Tie Interior::untied(const Leaving& left, uint32_t stands_for) const {
 std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   const Forgotten::Match match = forgotten_.take(left, left.way);
   if (match == Forgotten::Match::kUnchanged) {  // Its digest says all, unless it had to be changed.
-    const bool skips = !left.follows && translations_.must_change(left, left.time - Forgotten::kMemory);
-    return Tie{.kind = skips ? TieKind::kRefused : TieKind::kUnknown};
+    const Fit stays =
+        left.follows ? Fit::kNew : translations_.fit_unchanged(left, left.time - Forgotten::kMemory);
+    if (stays == Fit::kUnsure)
+      return Tie{.kind = TieKind::kForgotten, .stands_for = 1, .stays_in_doubt = true};
+    return Tie{.kind = stays == Fit::kBreaks ? TieKind::kRefused : TieKind::kUnknown};
   }
   if (match != Forgotten::Match::kNone) return untied(left);
   // Its digest would pass for the packet's, and nothing would tell of the pieces or the answer.

@@ -12,7 +12,8 @@ namespace cw::packet {
 //
 // A tie needs the same connection, under its translation so far, and equal bytes wherever no permission
 // applies. Each byte that entered can leave once. A packet that leaves as it entered needs no permission,
-// unless Translations::must_change() says so, or its receiver would join it to fragments that were changed.
+// unless its receiver would join it to some that were changed: in a stream that was shifted, or in a
+// datagram. Where a translation was expected it is doubtful.
 //
 // A packet is kUnknown only if no tie exists. If the state or the budget to tell is lacking, it is
 // kForgotten.
@@ -45,6 +46,7 @@ class Interior {
     const Packet* rejected = nullptr;
     bool surely_rejected = false;  // The answer fits no other.
     uint32_t stands_for = 0;       // If kForgotten: how many that entered may seem lost in its place.
+    bool stays_in_doubt = false;   // Its digest is that of a packet that entered, and must not vouch for it.
   };
 
   Interior(const Digester& digester, Settings settings);
@@ -86,7 +88,8 @@ class Interior {
     Permissions needs = 0;
     Fit fit = Fit::kBreaks;
     bool allowed = false;
-    bool own = false;  // Of the connection that the leaving one is known to come from.
+    bool stays_in_doubt = false;  // It leaves as it entered, which may or may not be allowed.
+    bool own = false;             // Of the connection that the leaving one is known to come from.
     int likeness = 0;
 
     // Another fits as well.

@@ -148,11 +148,12 @@ bool Interior::fit_header(Recut& recut, const Leaving& left, bool exact) const {
   entered.flags |= head.shape.flags;
   const Fit fit = translations_.fit(entered, left, head.time);
   const bool is_changed = is_shifted || entered.ends != left.ends;
-  if (fit == Fit::kBreaks && (is_changed || translations_.must_change(entered, head.time))) {
+  const Fit leaves = is_changed ? fit : translations_.fit_unchanged(entered, head.time);
+  if (leaves == Fit::kBreaks) {
     share.differs = true;
     return !exact && (entered.ends == left.ends || head.shape.connection == left.source);
   }
-  if (is_changed && recut.fit != Fit::kUnsure) recut.fit = fit;
+  if ((is_changed || leaves == Fit::kUnsure) && recut.fit != Fit::kUnsure) recut.fit = leaves;
   if (is_changed || fit > Fit::kUnsure) recut.entered = entered;
   recut.rivalled = is_shifted;
   return true;
@@ -176,6 +177,8 @@ std::optional<Interior::Recut> Interior::cut_datagram(Held& first, const Datagra
   };
   Recut recut;
   if (!share_at(first, 0)) return std::nullopt;
+  // It may be of a datagram that was never seen. If it used up another, that one's would take the next.
+  if (!exact && left.fragment && first.shape.id != left.id && is_young(left.time)) return std::nullopt;
   if (left.fragment) recut.fit = fit_datagram(first, left);
   if (recut.fit == Fit::kBreaks ||
       !tile(recut, By::kDatagram, held_.datagram_of(first), piece.offset, piece.bytes.size(), share_at))

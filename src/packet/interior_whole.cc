@@ -39,12 +39,13 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
   Fit fit = left.follows ? Fit::kKnown : translations_.fit(shape, left, packet.time);
   const Fit together = left.fragment ? fit_datagram(packet, left) : Fit::kKnown;
   if (left.follows || together <= Fit::kUnsure) fit = std::min(fit, together);
-  const bool may_stay =
-      together > Fit::kUnsure && (fit != Fit::kBreaks || !translations_.must_change(shape, packet.time));
+  const bool has_way = *needs == 0 && fit <= Fit::kUnsure && !left.follows && !left.quoted;
+  const Fit stays = std::min(together, has_way ? translations_.fit_unchanged(shape, packet.time) : Fit::kNew);
   Choice choice{.packet = &packet,
                 .needs = *needs,
                 .fit = fit,
-                .allowed = *needs == 0 ? may_stay : fit != Fit::kBreaks && allows(*needs),
+                .allowed = *needs == 0 ? stays != Fit::kBreaks : fit != Fit::kBreaks && allows(*needs),
+                .stays_in_doubt = *needs == 0 && stays == Fit::kUnsure,
                 .own = shape.connection == left.source,
                 .likeness = likeness(shape, left)};
 
@@ -133,9 +134,10 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
     forgotten_.add(packet);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
-  packet.doubtful |= is_unsure && choice.needs != 0;
+  packet.doubtful |= choice.stays_in_doubt || (is_unsure && choice.needs != 0);
   return {.kind = choice.needs == 0 && !packet.doubtful ? TieKind::kSame : TieKind::kChanged,
-          .entered = {&packet}};
+          .entered = {&packet},
+          .stays_in_doubt = choice.stays_in_doubt};
 }
 
 bool Interior::has_inside(uint64_t connection) {

@@ -90,13 +90,18 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
                                                                                                : Fit::kBreaks;
 }
 
-// Linux's NAT passes the TCP segments that it finds invalid untranslated, and a reset may have any numbers.
-bool Translations::must_change(const Header& packet, Nanos time) const {
+// Linux's NAT passes the packets that it finds invalid untranslated, and a way may have been learned from a
+// lookalike. Late FINs and resets are such packets every day, and a reset may have any numbers.
+Fit Translations::fit_unchanged(const Header& packet, Nanos time) const {
+  const bool is_tcp = packet.ends.proto == kTcp;
+  if (is_tcp && (packet.flags & (kTcpSyn | kTcpRst)) != 0) return Fit::kNew;
   const Way* way = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
-  if (way == nullptr) return false;
-  const bool joins_stream = packet.ends.proto == kTcp && (packet.flags & (kTcpSyn | kTcpRst)) == 0 &&
-                            with_vlans(way->left, {}) == packet.ends;
-  return (joins_stream || packet.ends.proto == kUdp) && fit(packet, packet, time) == Fit::kBreaks;
+  if (way != nullptr && with_vlans(way->left, {}) == packet.ends)
+    return fit(packet, packet, time) == Fit::kBreaks ? Fit::kBreaks : Fit::kNew;
+  if (is_tcp && packet.size == 0) return Fit::kNew;
+  if (way == nullptr) way = opposite_of(reversed(packet.ends), packet.vlans, time);
+  const bool translates = way != nullptr && !way->guessed_ends && way->source() != with_vlans(way->left, {});
+  return translates ? Fit::kUnsure : Fit::kNew;
 }
 
 // A function could pass off a forgery as the translation of some lookalike that it has blocked.

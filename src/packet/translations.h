@@ -53,9 +53,9 @@ class Translations {
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
   Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
 
-  // Whether a packet may not keep its ends and numbers: its TCP stream has been shifted so far, or its UDP
-  // connection translated.
-  bool must_change(const Header& packet, Nanos time) const;
+  // For a packet that keeps its ends and numbers: kBreaks if its TCP stream has been shifted so far, kUnsure
+  // if its connection has been translated, and else kNew.
+  Fit fit_unchanged(const Header& packet, Nanos time) const;
 
   bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
 

@@ -54,6 +54,7 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
     edit.difference = packet::fields_of(like->connection) - packet::fields_of(packet.connection);
     edit.rest.tag = code_.rest_of(packet, *like, edit.difference).tag;
   }
+  if (tie.stays_in_doubt) edit.rest.digest = 1;
   const bool is_piece = tie.kind == TieKind::kPiece && !tie.unfinished.empty();
   if (tied.edits.empty() && !is_piece && edit != Edit()) tied.edits.push_back(edit);
   edit.kind = TieKind::kPiece;

@@ -58,7 +58,9 @@ void Untier::untie(const Segment& run, size_t count, TraceStream& stream) {
       trace.flags |= Trace::kChanged;
       pieces_.pass_on(trace);
     } else {
-      if (edit.kind == TieKind::kRefused) trace.digest = FieldCode::shifted_digest(trace.digest, 1);
+      // These left as they entered, and must not be paired by their digests.
+      if (edit.kind == TieKind::kRefused || (edit.kind == TieKind::kForgotten && edit.rest.digest != 0))
+        trace.digest = FieldCode::shifted_digest(trace.digest, 1);
       if (edit.kind == TieKind::kAnswer || edit.kind == TieKind::kPiece) trace.flags |= Trace::kNothing;
       untied.remarks.emplace_back(trace.digest, tie);
     }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/packet/frames.h"
 #include "tests/packet/played_function.h"
 
@@ -142,6 +144,36 @@ TEST(Errors, AnAnswerHasNoMoreExtensionHeadersThanThePacket) {
   }
   EXPECT_EQ(Function(kReject).pass(extended, error_about(extended)).kind, kAnswer);
   EXPECT_EQ(Function(kReject).pass(extended, reset(reversed(tcp), 77)).kind, kAnswer);
+}
+
+TEST(Errors, Open_N406_OneMayComeAfterAFloodOfFirstFragments) {
+  Function function(kReject);
+  const Frame first = fragments(udp(kInner), 1480)[0];
+  function.enter(first);
+  const Frame other = fragments(udp(kOuter), 8)[0];
+  for (uint32_t nth = 0; nth < 3 * RecentTable<int>::kGeneration; ++nth) {
+    function.interior.forget(function.now += 100'000);
+    function.enter(with_ip_id(with_ends(other, from_port(udp(kOuter), 1 + (nth >> 16))), nth));
+  }
+  function.now = 61 * kSecond;
+  const TieKind kind = function.leave(error_about(first)).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kind, kUnknown), "");
+}
+
+TEST(Errors, Open_N407_AStatelessNatMayTranslateAThirdHostsError) {
+  Function function(kNat);
+  function.pass(segment(kPublic, 0, 32), segment(udp(kInner), 0, 32));
+  const Frame error = error_about(segment(udp(kInner), 0, 32));
+  const TieKind kind =
+      function.pass(error, between(error, {.src = kElsewhere.dest, .dest = kInner.src})).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kind, kUnknown), "");
+}
+
+TEST(Errors, Open_N408_AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader) {
+  const Frame plain = segment(kSix, 0, 40);
+  const Frame padded = test::with_extension(plain, 60, {0, 0, 1, 4, 0, 0, 0, 0});
+  const TieKind kind = Function(kReject).pass(padded, with_padding_header(error_about(padded))).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kind, kAnswer), "");
 }
 
 TEST(AtomicFragments, NormalizeMayTakeTheirHeaderOff) {

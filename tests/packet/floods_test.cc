@@ -213,17 +213,47 @@ TEST(Translations, APingAndTheAnswerToAnotherWithItsIdAreTwoConnections) {
   EXPECT_TRUE(is_allowed(function.pass(echo(kInner, 8), echo(kOuter, 8))));
 }
 
-// A NAT translates one packet of the connection, and lets the next out as it came.
-Interior::Tie leak(const Connection& inner, const Connection& outer) {
+// A NAT translates one packet of the connection, and after a silence lets this one out as it came.
+Interior::Tie leak(const Connection& inner, const Connection& outer, const Frame& frame, Nanos silence = 0) {
   Function function(kNat);
   function.pass(segment(inner, 0, 10), segment(outer, 0, 10));
-  return function.pass(segment(inner, 10, 10), segment(inner, 10, 10));
+  function.now += silence;
+  return function.pass(frame, frame);
 }
 
-TEST(Translations, ANatMayNotStopTranslatingUdp) { EXPECT_EQ(leak(udp(kInner), udp(kOuter)).kind, kRefused); }
+TEST(Translations, APacketThatANatLeavesUntranslatedIsInDoubt) {
+  for (const auto& [inner, outer] : {std::pair(kInner, kOuter), {udp(kInner), udp(kOuter)}}) {
+    for (const Nanos silence : {Nanos{0}, 3 * kSecond}) {
+      for (const Connection& ends : {inner, reversed(outer)}) {
+        const Interior::Tie tie = leak(inner, outer, segment(ends, 10, 10), silence);
+        EXPECT_TRUE(tie.stays_in_doubt);
+        EXPECT_NE(tie.kind, kRefused);
+      }
+    }
+    EXPECT_TRUE(is_allowed(leak(inner, outer, segment(from_port(inner, 7), 10, 10))));
+  }
+  EXPECT_TRUE(is_allowed(leak(kInner, kOuter, reset(kInner, 1010))));
+}
 
-TEST(Translations, Open_N396_ANatMayNotStopTranslatingTcp) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(leak(kInner, kOuter).kind, kRefused), "");
+TEST(Translations, SoIsOneThatWasGivenUp) {
+  Function function(kNat);
+  function.pass(segment(udp(kInner), 0, 10), segment(udp(kOuter), 0, 10));
+  function.enter(segment(udp(kInner), 10, 10));
+  function.now += Interior::kMemory + kSecond;
+  EXPECT_TRUE(function.leave(segment(udp(kInner), 10, 10)).stays_in_doubt);
+}
+
+TEST(Translations, Open_N396_ANatMayNotStopTranslatingBareSegments) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_allowed(leak(kInner, kOuter, segment(kInner, 10, 0)))), "");
+}
+
+TEST(Misses, AnUnseenFragmentUsesUpNoOtherDatagram) {
+  Function function({.allowed = kNormalize, .began = kSecond});
+  const std::vector<Frame> seen = datagram(kInner, 200, 800);
+  for (const Frame& fragment : seen) function.enter(fragment);
+  for (const Frame& fragment : datagram(kInner, 100, 800))
+    EXPECT_TRUE(function.leave(fragment).entered.empty());
+  for (const Frame& fragment : seen) EXPECT_TRUE(is_allowed(function.leave(fragment)));
 }
 
 TEST(Misses, ASynAmongThemMayHaveChangedOneConnectionsOffsets) {
