@@ -17,4 +17,5 @@ seen in step has all its streams loose for a new owner, which is [K31](K31-deed-
 **Test.** `Keepalives.AReplayIsToldByANewOwnerLongAfterANewKey`, and the seed in `Simulations.TellAReplayInAKeepaliveUnderANewOwner`. Several earlier scripts
 passed without the fix: either the old owner told the replay first, or other packets showed the order at once.
 
-**Cost.** A flag in the checkpoint, which is a byte for some cursors.
+**Cost.** A flag in the checkpoint, which is a byte for some cursors. It shifts the other flags of format 4, which no release has written, and we kept the number. A tester (a model)
+restarted verifiers from `e7eabf8` into this build and got false findings on 8 of 12 chains. So a cluster that ran a commit between the releases cannot be upgraded; one that ran a release can.
