@@ -16,7 +16,7 @@ said nothing, and `check-export` said `VALID` with no note.
 | Give retired chains a verifier again | Their names and VNIs may be taken, and every chain ever removed would get a false record of loss. |
 | Look for the list's closing record | Only a chain whose taps did not answer has one. |
 
-Such a list has no `verdicts_lost` record and no incident, and the lists of flows and incidents do not say `lost`. A chain that an earlier release retired has no noted end.
+Such a list has no `verdicts_lost` record and no incident, and the list of flows does not say `lost`. Streams and incidents did not either (N412). A chain that an earlier release retired has no noted end.
 
 **Test.** `tests/bugs/operator/restore_hides_loss_of_removed_chain.py`, with and without `--snapshots`.
 

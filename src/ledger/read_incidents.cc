@@ -173,6 +173,7 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     const pb::ChainHead& head = chain.head();
     const Age age = machine.age(chain, now);
     list.add_ages(age);
+    list.add_next_sequences(chain.next_sequence());
     const Nanos skew = skew_of(machine.taggers_clock(chain, now), query.wall());
     std::optional<pb::IncidentFilter> skewed;
     if (skew != 0) {

@@ -208,7 +208,7 @@ Status TenantApi::list_incidents(Call& call) {
                     {"freshness", freshness_json(page->complete_at, runtime_.now())}};
         for (const FeedItem& item : page->items)
           answer["incidents"].push_back(incidents_.json_of(item, share));
-        if (page->lost) answer["lost"] = true;
+        if (page->lost || !page->cut_short.empty()) answer["lost"] = true;
         if (page->earlier) answer["earlier"] = page->earlier->format(key);
         respond(*responder, answer);
       });

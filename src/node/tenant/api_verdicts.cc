@@ -172,8 +172,7 @@ void TenantApi::follow_from_last(const std::shared_ptr<VerdictStream>& stream, p
                   VerdictStream::Place& place = stream->places[0];
                   if (!query.has_to()) place.next = last->to;
                   if (!last->verdicts.empty()) place.next = last->verdicts.front().sequence;
-                  place.expired |= last->expired;
-                  place.lost |= last->lost;
+                  place.note_gaps(*last);
                   query.set_limit(query.limit() - last->verdicts.size());
                   query.set_to(last->from);
                   const bool found = query.limit() == 0 || !last->more || stream->closed();

@@ -92,8 +92,7 @@ void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place
   }
   stream.write(lines);
   place.advance_to(range.to);
-  place.expired |= range.expired;
-  place.lost |= range.lost;
+  place.note_gaps(range);
   if (!range.more) place.complete_at = std::max(place.complete_at, range.complete_at);
 }
 
@@ -113,6 +112,14 @@ void VerdictStream::Place::advance_to(uint64_t sequence) {
     if (passed(end)) complete_at = std::max(complete_at, end.second);
   }
   std::erase_if(ahead, passed);
+}
+
+void VerdictStream::Place::note_cut_short() { lost |= !std::exchange(cut_short, true); }
+
+void VerdictStream::Place::note_gaps(const VerdictRange& range) {
+  expired |= range.expired;
+  if (range.cut_short) return note_cut_short();
+  lost |= range.lost;
 }
 
 Nanos VerdictStream::complete_at() const {
@@ -210,6 +217,8 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
   for (; entry != group.feeds.end() && part.feeds.size() < size; ++entry) {
     auto& [id, feed] = *entry;
     part.feeds.emplace_back(id, &feed);
+    const pb::ChainRecord* record = group.confirming ? ledger_.directory().find_chain(id) : nullptr;
+    feed.list_end = record == nullptr ? 0 : record->list_end();
     const auto counts_back = [](const Follower& follower) { return follower.stream->filter.has_durations(); };
     if (std::ranges::any_of(feed.followers, counts_back)) query.set_wall(ledger_.runtime().wall());
     if (std::exchange(feed.session, group.session) == group.session) continue;
@@ -257,6 +266,7 @@ void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos as
     for (const Follower& follower : feed->followers) {
       // One that is ahead has just read for itself, or has a cursor that the read refuses.
       if (follower.place->next != feed->watch.next) catch_up(follower);
+      if (feed->list_end > feed->watch.next) follower.place->note_cut_short();
       follower.place->note_end(feed->watch.next, complete_at);
     }
   }

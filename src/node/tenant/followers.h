@@ -18,12 +18,15 @@ class VerdictStream final : public Stream {
     bool reading = false;  // For itself, or waiting to.
     bool expired = false;  // Both since the last status.
     bool lost = false;
+    bool cut_short = false;  // As in VerdictRange. It is told of once.
     std::vector<std::pair<uint64_t, Nanos>>
         ahead;  // Ends that polls have found beyond `next`, with their times.
 
     // The chain's list was complete up to `moment` when it ended at `end`.
     void note_end(uint64_t end, Nanos moment);
     void advance_to(uint64_t sequence);
+    void note_cut_short();
+    void note_gaps(const VerdictRange& range);
   };
 
   using Stream::Stream;
@@ -63,6 +66,7 @@ class Followers {
     ledger::Watch watch;
     uint64_t session = 0;  // In which the leader watches it.
     std::vector<Follower> followers;
+    uint64_t list_end = 0;  // A retired chain's, as known before this poll, if that is a confirmed one.
   };
   struct Group {
     std::map<ChainId, Feed> feeds;  // One is erased only between rounds.

@@ -44,6 +44,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
     for (const pb::ChainRecord* record : chains) {
       if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
+      if (record->list_end() != 0) list_ends_[record->chain().id()] = record->list_end();
       if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
     }
     if (!unplaced.empty()) page_.complete_at = kLongAgo;
@@ -124,6 +125,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     page_.answered = true;
     page_.expired |= list.expired();
     page_.lost |= list.lost();
+    for (int i = 0; i < std::min(asked.chains_size(), list.next_sequences_size()); ++i) {
+      const auto end = list_ends_.find(asked.chains(i));
+      if (end != list_ends_.end() && end->second > list.next_sequences(i)) page_.cut_short.insert(end->first);
+    }
     asked.set_limit(asked.limit() - std::min<uint32_t>(asked.limit(), list.incidents_size()));
     query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
     for (pb::Incident& incident : *list.mutable_incidents()) {
@@ -203,6 +208,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   const Nanos deadline_;
   const IncidentFeed::Done done_;
   std::map<Source, Offer> offers_;
+  std::map<ChainId, uint64_t> list_ends_;  // As they were known before the read.
   size_t waiting_ = 0;
   Status status_;
   FeedPage page_;

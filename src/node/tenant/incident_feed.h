@@ -26,8 +26,9 @@ struct FeedPage {
   std::optional<FeedCursor> earlier;  // In a read of the newest: older matches may lie before this.
   bool expired = false;
   bool lost = false;
-  std::set<Source> silent;  // The groups that did not answer.
-  bool answered = false;    // By any group.
+  std::set<ChainId> cut_short;  // Retired chains whose lists have lost their ends, whatever the cursor.
+  std::set<Source> silent;      // The groups that did not answer.
+  bool answered = false;        // By any group.
 
   // Of the least current source, and of each chain whose group answered. Unknown is kLongAgo.
   Nanos complete_at = kLongAgo;

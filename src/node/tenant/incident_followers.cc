@@ -132,6 +132,9 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   query.cursor.news_since = page.cursor.news_since;
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;
+  for (const ChainId id : page.cut_short) {
+    if (!query.chain || own.contains(id)) stream.lost_ |= stream.cut_short_.insert(id).second;
+  }
   if (page.more) return;
   Nanos complete_at = own.empty() ? page.complete_at : kForever;
   for (const ChainId id : own) {

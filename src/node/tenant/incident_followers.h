@@ -31,6 +31,7 @@ class IncidentStream final : public Stream {
   bool reading_ = false;  // For itself.
   bool expired_ = false;
   bool lost_ = false;
+  std::set<ChainId> cut_short_;        // Each is told of once.
   std::optional<FeedPage> last_ones_;  // What the search for those that it begins with has found so far.
   Nanos complete_at_ = kLongAgo;
 };

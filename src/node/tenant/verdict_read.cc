@@ -51,9 +51,9 @@ class Search : public std::enable_shared_from_this<Search> {
     }
     range_.expired |= slice.expired();
     // No verifier is left to put the record of a loss into a retired chain's list.
-    const bool cut_short = list_end_ > slice.next_sequence();
-    range_.lost |= slice.lost() || cut_short;
-    range_.lost_within |= slice.lost_within() || cut_short;
+    range_.cut_short |= list_end_ > slice.next_sequence();
+    range_.lost |= slice.lost() || range_.cut_short;
+    range_.lost_within |= slice.lost_within() || range_.cut_short;
     range_.stepped |= slice.stepped();
     bytes_ += slice.page().size();
     advance(slice);

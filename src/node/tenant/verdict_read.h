@@ -13,7 +13,8 @@ struct VerdictRange {
   bool expired = false;  // The search ran into verdicts that retention has erased.
   bool lost = false;     // A restore has lost some of that time.
   bool lost_within = false;
-  bool stepped = false;  // As in pb::VerdictSlice.
+  bool cut_short = false;  // The chain is retired, and its list has lost its end.
+  bool stepped = false;    // As in pb::VerdictSlice.
   Nanos complete_at = kLongAgo;
   Nanos skew = 0;                     // Of the tagger's clock.
   std::optional<Nanos> taggers_time;  // What that showed at `complete_at`.
