@@ -17,8 +17,7 @@ set-up folder, only keeps it. One without it moves a node only for a running pro
 | Let the later `issued` win | It trusts two clocks (N182). |
 | Refuse a machine whose cache shows that it has served | It takes the node's own word, and misses a machine whose cache is gone. |
 
-**Test.** `Access.AMachineThatATapLeftUnderAnEarlierReleaseCannotTakeItBack` and `SetupTest.OnlyInitOrAMoveLetsAnEarlierReleasesCertificateMoveANode`.
+**Test.** `EarlierCertificates.AMachineThatATapLeftCannotTakeItBack` and `SetupTest.OnlyInitOrAMoveLetsAnEarlierReleasesCertificateMoveANode`.
 `tests/bugs/operator/old_machine_takes_tap_after_upgrade.py` passes too. It needs a build of 0.3.0, so CI does not run it.
 
-**Cost.** A new field in certificates, so earlier releases cannot read a new bundle. A tap that moved under 0.3.0 needs a new bundle if a backup from before
-that move is restored, and the tap restarts before it is heard.
+**Cost.** A new field in certificates, so earlier releases cannot read a new bundle. It also caused N410.

@@ -21,14 +21,16 @@ Status check_admitted(const raft::Host& host, const pb::NodeSpec& node, uint64_t
 }
 
 // An earlier release's certificate cannot show that its machine is the later of two. So it moves a node only
-// for a process that the cluster served until a restore took the record back.
+// for a machine that the cluster served until a restore took the record back. One that the node left under
+// that release has no mark, since only later ones give any.
 Status check_may_move(const ClusterState* state, const pb::Identity& caller, const pb::SyncRequest& sync) {
   if (caller.may_move() || state == nullptr || state->revision() < sync.revision()) return {};
   const pb::NodeRecord* known = state->node(sync.node().name());
   if (known == nullptr) return {};
   const pb::NodeSpec& spec = known->spec();
   if (spec.host() == caller.server() && is_at(caller, spec.rpc_address())) return {};
-  if (!sync.first() && sync.restored_at() != state->settings().restored_at()) return {};
+  const bool was_served = !sync.first() || sync.mark().revision() != 0;
+  if (was_served && sync.restored_at() != state->settings().restored_at()) return {};
   return fail(Code::kDenied, "node '{}' is at {}; to move it here, make this server a new bundle",
               spec.name(), spec.rpc_address());
 }
