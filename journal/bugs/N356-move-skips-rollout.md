@@ -16,6 +16,7 @@ We weighed having the restored chain adopt the remembered addresses. A tap that 
 
 Three cases still switch at once: a move while other settings wait, which must not queue behind a dead tap; a restore that also changes the VNI; and the operator's own change
 before the moved tap is heard. An old tagger cannot be told to stop, so what it lets in after 3 s reads `inject`. These were reasoned, and not run.
+A tester then ran two of them (N413 to N415), and found that this fix caused N411.
 
 **Test.** `Paths.NoTapIsSentToTheAddressThatAnotherHadInTheBackup` and the two tests after it. In `tests/bugs/operator`, `moving_tap_loses_packets.py` and `restore_sends_to_old_address.py`.
 

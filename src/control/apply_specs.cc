@@ -147,6 +147,7 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const uint64_t began = edit.state.revision();
   const bool has_moved = old != nullptr && edit.command.edition() >= 1 && note_move(edit, spec, record);
   if (edit.command.enrolment() != 0) record.set_enrolment(edit.command.enrolment());
+  if (edit.command.edition() >= 1) record.set_restored_at(edit.state.settings().restored_at());
   *record.mutable_spec() = spec;
   edit.state.put(std::move(record));
 

@@ -87,35 +87,48 @@ void make_way(Edit edit, pb::ChainRecord record) {
   take_effect(edit, std::move(record), std::move(shorter), true);
 }
 
-// A tap's new address must not queue behind settings that wait for another tap.
-bool must_wait(Edit edit, const pb::ChainRecord& record, const pb::Chain& chain) {
+// Whether the chain waits only for taps that have just registered at new addresses, and so are about to
+// answer. An address from a backup is not such a one.
+bool awaits_only_arrivals(const ClusterState& state, const pb::ChainRecord& record) {
+  const NodeNames joining = joining_taps(record);
+  const auto has_registered = [&](const std::string& tap) {
+    const pb::NodeRecord* node = state.node(tap);
+    return node != nullptr && node->restored_at() == state.settings().restored_at();
+  };
+  return !joining.empty() && joining == moved_taps(record.next(), record.chain()) &&
+         std::ranges::all_of(joining, has_registered);
+}
+
+enum class Moves : uint8_t { kWait, kAtOnce };
+
+bool must_wait(Edit edit, const pb::ChainRecord& record, const pb::Chain& chain, Moves moves) {
   if (!is_current(edit)) return !receivers_only_in(chain, record.chain()).empty();
   return !taps_only_in(chain, record.chain()).empty() || must_leave_first(record, chain) ||
-         (!record.has_next() && !moved_taps(chain, record.chain()).empty());
+         (moves == Moves::kWait && !moved_taps(chain, record.chain()).empty());
 }
 
 // A new VNI breaks off the traffic anyway, and is not reserved while it waits, so it takes effect at once.
-void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
+void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain, Moves moves = Moves::kWait) {
   if (describe_change(record.chain(), chain).empty()) {
     record.clear_next();
     return put_changed(edit, std::move(record));
   }
   chain.set_id(record.chain().id());
   chain.set_version(new_version(record));
-  if (chain.vni() != record.chain().vni() || !must_wait(edit, record, chain)) {
+  if (chain.vni() != record.chain().vni() || !must_wait(edit, record, chain, moves)) {
     return take_effect(edit, std::move(record), std::move(chain));
   }
   *record.mutable_next() = std::move(chain);
   put_changed(edit, std::move(record));
 }
 
-void save_version(Edit edit, pb::ChainRecord record, pb::Chain chain) {
+void save_version(Edit edit, pb::ChainRecord record, pb::Chain chain, Moves moves = Moves::kWait) {
   const ChainId id = record.chain().id();
   if (describe_change(wanted_settings(record), chain).empty()) {
     edit.result.set_unchanged(edit.result.unchanged() + 1);
   } else {
     if (!std::ranges::includes(places_of(record.chain()), places_of(chain))) record.clear_as_of();
-    change_chain(edit, std::move(record), std::move(chain));
+    change_chain(edit, std::move(record), std::move(chain), moves);
     edit.result.set_changed(edit.result.changed() + 1);
   }
   if (edit.state.chain(id)->has_next()) edit.result.add_waiting(id);
@@ -185,8 +198,11 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
 
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
   const pb::ChainRecord old = *edit.state.chain(id);
-  save_version(edit, old, readdressed(old.chain(), find_node));
-  if (old.has_next()) save_version(edit, *edit.state.chain(id), readdressed(old.next(), find_node));
+  if (!old.has_next() || (is_current(edit) && awaits_only_arrivals(edit.state, old)))
+    return save_version(edit, old, readdressed(wanted_settings(old), find_node));
+  // A tap's new address must not queue behind settings that may wait for a dead tap.
+  save_version(edit, old, readdressed(old.chain(), find_node), Moves::kAtOnce);
+  save_version(edit, *edit.state.chain(id), readdressed(old.next(), find_node));
 }
 
 // A change of VNI takes effect at once, so the old one, which another chain may have, is never put back.

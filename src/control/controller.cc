@@ -89,6 +89,14 @@ bool Controller::knows(const std::string& tap, const pb::ChainRecord& record) co
   return heard != nullptr && heard->revision >= record.revision();
 }
 
+// A tap's former address may be dead, so traffic follows it as soon as it runs the chain. The step after
+// that waits for it to save.
+bool Controller::has_arrived(const std::string& tap, const pb::ChainRecord& record) const {
+  const Roster::Entry* heard = roster_.find(tap);
+  return heard != nullptr && heard->running >= record.revision() && joining_taps(record).contains(tap) &&
+         moved_taps(record.next(), record.chain()).contains(tap);
+}
+
 // Whether this has been asked of the record for as long as packets may stay inside its old path.
 bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now) {
   return now >=
@@ -105,7 +113,8 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
   for (const ChainId id : state.awaiting()) {
     const pb::ChainRecord& record = *state.chain(id);
     const auto has_heard = [&](const std::string& tap) {
-      return knows(tap, record) || (awaits_departed(record) && !may_send_on(state, tap));
+      return knows(tap, record) || has_arrived(tap, record) ||
+             (awaits_departed(record) && !may_send_on(state, tap));
     };
     if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;
     if (awaits_departed(record) && !has_lingered(record, now)) continue;

@@ -20,6 +20,7 @@ class Controller {
 
   void tick();
   Decisions decide(const ClusterState& state, Nanos now);
+  bool has_arrived(const std::string& tap, const pb::ChainRecord& record) const;
   bool knows(const std::string& tap, const pb::ChainRecord& record) const;
   bool has_lingered(const pb::ChainRecord& record, Nanos now);
   void release(const ClusterState& state, Nanos now, Decisions& decisions);

@@ -32,6 +32,7 @@ class Roster {
     Nanos up_since = 0;
     Nanos first_heard_at = 0;
     uint64_t revision = 0;  // That the node knows. A tap would know it after a restart too.
+    uint64_t running = 0;   // The revision that its present process follows, saved or not.
     uint32_t max_lag_ms = 0;
     bool disk_full = false;
     Nanos disk_full_at = kLongAgo;  // When it last said so.

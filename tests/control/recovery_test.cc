@@ -578,6 +578,22 @@ TEST_F(Paths, NoDeadTapHoldsUpTheMovesOfOthers) {
   EXPECT_EQ(fleet_.held_by("witness-0")->functions(1).witness().rpc_address(), "other:7200");
 }
 
+TEST_F(Paths, AChangeAfterARestoreWaitsForATapThatHasMovedButAMoveDoesNot) {
+  const pb::NodeSpec exit = move("exit-0", "fresh", "fresh:7300");
+  fleet_.process("exit-0").pause();
+  restore();
+  fleet_.set_path({});
+  fleet_.world().run_for(3 * kSecond);
+  EXPECT_EQ(fleet_.held_by("tagger-0")->exit().rpc_address(), exit.rpc_address());
+  move("witness-0", "other", "other:7200");
+  ASSERT_EQ(fleet_.held_by("tagger-0")->functions_size(), 1);
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().rpc_address(), "other:7200");
+  fleet_.process("exit-0").resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_EQ(fleet_.route(), "exit-0 ");
+  EXPECT_EQ(fleet_.held_by("tagger-0")->exit().rpc_address(), exit.rpc_address());
+}
+
 TEST_F(Paths, WhatATapWasToldSinceTheRestoreCallsForNothing) {
   restore();
   const pb::Memory memory = parse_message<pb::SyncUpdate>(fleet_.cache("tagger-0"))->memory();
