@@ -16,7 +16,7 @@ Three first tries failed. Copies after the step still voted by the first copy ah
 function, and came early, was not taken for the skipped one.
 Running old and new on the same random chains showed two more. Among dense copies a skip is by chance, and following it gave 667 false drops for 3, so it is not passed on. And a skip must be taken back if that capture takes the copy after all.
 
-What is left is N371. The lead of five packets on a bond was not tried.
+This fix caused N420 and made N421 worse. What is left is N371. The lead of five packets on a bond was not tried.
 
 **Test.** `Keepalives.AClockStepsBesideABlockedOne`, `TheLastLinkStallsBesideABlockedOne` and `ADropBesideAStepIsToldOfItsOwnBlock`.
 

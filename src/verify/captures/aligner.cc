@@ -70,6 +70,10 @@ Aligner::Choices Aligner::choices_for(const CapturedPacket& packet) const {
       std::find_if(ahead, end, [&](Nanos time) { return !landmarks_.was_skipped({choices.key, time}); });
   if (shown != end) choices.shown = *shown;
   if (ahead != times.begin()) choices.behind = *(ahead - 1);
+  for (auto time = ahead; !choices.overtaken && time != times.begin();) {
+    if (*--time < landmarks_.frontier() - kOvertakenLimit) break;
+    if (!choices.ahead || !landmarks_.was_skipped({key, *time})) choices.overtaken = *time;
+  }
   if (offset_) choices.on_time = near(times, packet.clock + *offset_);
   return choices;
 }
@@ -80,9 +84,8 @@ std::optional<Landmark> Aligner::plain_match(const Choices& choices) const {
   if (choices.on_time) {
     if (*choices.on_time <= choices.shown.value_or(choices.ahead.value_or(kForever)))
       return Landmark{choices.key, *choices.on_time};
-  } else if (choices.behind && *choices.behind >= landmarks_.frontier() - kOvertakenLimit) {
-    if (!choices.ahead || !landmarks_.was_skipped({choices.key, *choices.behind}))
-      return Landmark{choices.key, *choices.behind};
+  } else if (choices.overtaken) {
+    return Landmark{choices.key, *choices.overtaken};
   }
   return std::nullopt;
 }
@@ -90,6 +93,10 @@ std::optional<Landmark> Aligner::plain_match(const Choices& choices) const {
 // Whether the packets after `index` agree that the capture has come as far as `time`. They do not after
 // a replayed packet that its sender happens to repeat later.
 Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
+  const Digest digest = waiting_[index].digested.digest;
+  const Landmarks::Copies copies = landmarks_.find(digest);
+  // A step of the clock may explain the voters, but not in favour of a copy that is only a guess.
+  const bool is_guess = copies.times.size() > 1 && !on_time(waiting_[index].clock, time);
   int voters = 0;
   int against = 0;
   for (size_t next = index + 1; voters < kVoters && next < reach && have_packet(next); ++next) {
@@ -98,11 +105,9 @@ Aligner::Vote Aligner::vote(size_t index, Nanos time, size_t reach) {
     ++voters;
     const Nanos due = choices.on_time.value_or(*choices.ahead);
     if (due < time - kOvertakenLimit &&
-        (choices.on_time || on_time_after_a_step(next).value_or(due) < time - kOvertakenLimit))
+        (is_guess || choices.on_time || on_time_after_a_step(next).value_or(due) < time - kOvertakenLimit))
       ++against;
   }
-  const Digest digest = waiting_[index].digested.digest;
-  const Landmarks::Copies copies = landmarks_.find(digest);
   const bool is_new = copies.key == digest && copies.times.size() == 1 && !landmarks_.may_have_taken(digest);
   if (against > (is_new ? kMaxAgainstNew : kMaxAgainst)) return Vote::kAgainst;
   return voters == kVoters ? Vote::kFor : Vote::kTooFew;
@@ -148,6 +153,20 @@ bool Aligner::too_many_copies_follow(size_t index, Nanos time) {
   const std::span<const Nanos> sent = landmarks_.find(digest).times;
   return std::cmp_greater(count->second - std::count_if(waiting_.begin(), waiting_.begin() + index, is_copy),
                           sent.end() - std::ranges::lower_bound(sent, time));
+}
+
+// Whether it is one copy too many. A later packet is then on time for the first copy ahead, on a clock that
+// fits all those between and a few more, and the count agrees.
+bool Aligner::is_extra(size_t index, const Choices& choices) {
+  if (choices.on_time || !choices.ahead || choices.shown != choices.ahead) return false;
+  bool claimed = false;
+  for (size_t next = index + 1; next <= index + (claimed ? kVoters : kMaxCopiesInARow) && have_packet(next);
+       ++next) {
+    const Choices later = choices_for(waiting_[next]);
+    if (!later.on_time || (!claimed && *later.on_time > *choices.ahead + 2 * kTolerance)) return false;
+    claimed = claimed || (later.key == choices.key && later.on_time == choices.ahead);
+  }
+  return claimed && too_many_copies_follow(index, *choices.ahead);
 }
 
 // Which copy it is by the clock of the next packet that is like no other, if that fits all those between.
@@ -203,6 +222,7 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
       too_many_copies_follow(index, *choices.on_time))
     choices.on_time.reset();
   if (choices.ahead && !beyond_chance(index, {choices.key, *choices.ahead}, reach)) choices.ahead.reset();
+  if (is_extra(index, choices)) choices.ahead.reset();
   if (const std::optional<Nanos> time = later_copy(index, choices)) return Landmark{choices.key, *time};
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
     const Vote outcome = time ? vote(index, *time, reach) : Vote::kAgainst;

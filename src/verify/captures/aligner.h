@@ -61,6 +61,9 @@ class Aligner {
     std::optional<Nanos> ahead;    // The first at or after the frontier.
     std::optional<Nanos> shown;    // The first of those that no earlier capture skipped.
     std::optional<Nanos> behind;   // The last before it.
+
+    // The last within kOvertakenLimit before it. One that was skipped counts only if none is ahead.
+    std::optional<Nanos> overtaken;
   };
 
   // A packet that nothing had overtaken.
@@ -79,6 +82,7 @@ class Aligner {
   std::optional<Landmark> match(size_t index, size_t reach, bool last_try);
   bool only_copies_follow(size_t index);
   bool too_many_copies_follow(size_t index, Nanos time);
+  bool is_extra(size_t index, const Choices& choices);
   std::optional<Nanos> on_time_after_a_step(size_t index);
   std::optional<Nanos> later_copy(size_t index, const Choices& choices);
   bool beyond_chance(size_t index, Landmark landmark, size_t reach);
