@@ -243,7 +243,7 @@ uint16_t Ports::kept_sum(Bytes start) const {
 }
 
 Ports::Head Ports::kept_of(Bytes start) const {
-  start = start.first(std::min(start.size(), Head::static_capacity));
+  start = start.first(std::min(start.size(), Head::capacity()));
   Head head(start.begin(), start.end());
   const std::span<uint8_t> bytes(head.data(), head.size());
   zero(bytes, at, size);
