@@ -16,7 +16,7 @@ That would be best. A timer would release it whatever became of the process, and
 | A size table on a child qdisc | Linux now takes one only at the root. |
 | Plugs from the process | They come after the spell's first frame, which on a quiet chain is its only one. |
 
-So the process still holds frames, and a surge from a card during a spell [remains a way to lose them](bugs/K77-surge-behind-held-packets.md).
+So the process still holds frames, and a surge during a spell [remains a way to lose them](bugs/K77-surge-behind-held-packets.md).
 
 ## Late or paused?
 

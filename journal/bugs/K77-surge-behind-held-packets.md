@@ -15,7 +15,7 @@ measured pace, 132,000 a second lost none. Left: a surge that begins inside a sp
 [holding-without-harm.md](../holding-without-harm.md) says why that failed here. Keeping order by connection rather than by chain would let many streams go free
 one by one, but not one flood. Nothing can without such a queue: a packet behind a held one must wait, pass it or be dropped, and a program can make it wait only in the process.
 
-A local socket can be slowed after all, and now is: see [N351](N351-local-surge-loses-packets.md). That does nothing for frames from a card, since a program that waits there only moves the loss
+A local socket can be slowed after all, but our way of doing so held up other tenants: see [N351](N351-local-surge-loses-packets.md). It would do nothing for frames from a card, since a program that waits there only moves the loss
 into the card's ring, which all tenants share. For those the bound is plain: if a surge is faster than the process by *r* packets a second for *t* seconds, *rt* packets must be kept. One way is not ruled out:
 to keep the bytes in a map, and have each arriving frame send two old ones on. It would lose their offloads and put one frame's bytes into another, as in [F114](F114-payload-crosses-tenants.md), and was not built.
 

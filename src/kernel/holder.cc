@@ -239,9 +239,7 @@ void Holder::write(HeldFrame frame, uint64_t label) {
 void Holder::flush() {
   batch_.push_back(HeldFrame::fence(++fence_));
   for (const uint64_t label : labels_) __atomic_store_n(&ticket(label).fence, fence_, __ATOMIC_RELAXED);
-  __atomic_store_n(&maps_.state->writing_on, sched_getcpu(), __ATOMIC_RELAXED);
   const std::bitset written = device_->write(batch_);
-  __atomic_store_n(&maps_.state->writing_on, kNoCpu, __ATOMIC_RELAXED);
   fenced_at_ = io::monotonic_now();
   for (size_t i = 0; i < labels_.size(); ++i) {
     if (written[i]) continue;

@@ -23,17 +23,12 @@ constexpr __u32 kBytesPerTicket = 2048;
 
 constexpr __s64 kRest = 1'000'000;
 
-// A longer line is a surge, which slows its senders until it is gone.
-constexpr __u64 kSurge = 4096;
-constexpr __u64 kLongestBrake = 200'000;  // For one frame, in nanoseconds.
-
 // One frame's way through the program. The first pass over its matches decides, and the second acts.
 struct Passage {
   __u64 time;  // In nanoseconds, for the log. 0 while the frame concerns no gate.
   __s64 now;   // The same for the gates.
   __u64 first;
   __s64 soonest;
-  __u64 busy_until;  // The latest of its gates' that have a surge, if it is held.
   __u32 sent;
   __u32 packets;
   __u32 filled;
@@ -75,20 +70,8 @@ static CW_INLINE __u64 work_for(__sk_buff* frame, const Piece& piece, const Hold
   return (uncut ? each * piece.size / frame->len : each * piece.packets) + piece.size / kBytesPerNanosecond;
 }
 
-// TCP's window limits it already.
-static CW_INLINE bool has_unpaced_socket(__sk_buff* frame) {
-  constexpr __u32 kTcp = 6;
-  const bpf_sock* socket = frame->sk;
-  if (socket != nullptr) socket = call<const bpf_sock*>(BPF_FUNC_sk_fullsock, socket);
-  return socket != nullptr && socket->protocol != kTcp;
-}
-
-// A surge's length shows how far the process is short of its pace, as when several chains need it.
-static CW_INLINE void count_work(__sk_buff* frame, SlotGate& gate, __u64 time, __u64 more) {
+static CW_INLINE void count_work(SlotGate& gate, __u64 time, __u64 more) {
   const __u64 busy = gate.busy_until;
-  const __u64 held = current(gate.held);
-  if (held == 0 || (held > kSurge && has_unpaced_socket(frame))) gate.surge = held != 0;
-  if (gate.surge != 0) more *= 1 + held / kShortLine;
   const __u64 work = (busy > time ? busy - time : 0) + more;
   gate.busy_until = time + (work < kWorkRemembered ? work : kWorkRemembered);
 }
@@ -135,7 +118,7 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
     passage->now = passage->time / 1000;
   }
   pass_gate(piece->slot, passage->now);
-  count_work(frame, *gate, passage->time, work_for(frame, *piece, *state));
+  count_work(*gate, passage->time, work_for(frame, *piece, *state));
   if (must_follow(*passage, *gate, *state)) passage->behind = 1;
   if (is_closed(*passage, *gate, *state)) passage->closed = 1;
   return 1;
@@ -194,7 +177,6 @@ extern "C" __attribute__((noinline)) int act(Passage* passage, const Piece* piec
   ticket->slot = piece->slot;
   ticket->packets = piece->packets;
   if (ticket->leaves < passage->soonest) passage->soonest = ticket->leaves;
-  if (gate->surge != 0 && gate->busy_until > passage->busy_until) passage->busy_until = gate->busy_until;
   __sync_fetch_and_add(&gate->held, piece->packets);
   return 1;
 }
@@ -247,24 +229,6 @@ extern "C" __attribute__((noinline)) int divert(__sk_buff* frame, const Passage*
   return diverted ? sweep(frame, label.place) : TC_ACT_UNSPEC;
 }
 
-static long has_come([[maybe_unused]] __u32 index, const __u64* time) {
-  return read_clock() >= *time ? 1 : 0;
-}
-
-// A surge behind held packets would outrun the process. But a socket's frame comes on its sender's CPU, so
-// waiting here slows that sender until the line is gone. For a frame from a card, it would only make the card
-// drop everybody's. Nor must the process wait, whose writes may bring answers at once.
-extern "C" __attribute__((noinline)) int brake(__sk_buff* frame, const Passage* passage) {
-  const HoldState* state = hold_state();
-  if (passage == nullptr || state == nullptr || passage->busy_until <= passage->time + kLongestWork) return 0;
-  if (!has_unpaced_socket(frame) || call<__u32>(BPF_FUNC_get_smp_processor_id) == current(state->writing_on))
-    return 0;
-  const __u64 ahead = passage->busy_until - passage->time - kLongestWork;
-  const __u64 until = passage->time + (ahead < kLongestBrake ? ahead : kLongestBrake);
-  call(BPF_FUNC_loop, kLongestBrake, has_come, &until, 0);
-  return 1;
-}
-
 struct Tour {
   Walk walk;
   Passage passage;
@@ -311,9 +275,7 @@ static CW_INLINE int tag(__sk_buff* frame, bool sent) {
   tour.walk = start;
   act_on(tour, whole);
   if (start.step != 0) call(BPF_FUNC_loop, kMostInTrain, act_on_datagram, &tour, 0);
-  const int verdict = divert(frame, &passage);
-  brake(frame, &passage);
-  return verdict;
+  return divert(frame, &passage);
 }
 
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) { return tag(frame, false); }

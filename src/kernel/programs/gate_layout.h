@@ -9,7 +9,6 @@ namespace cw::kernel {
 inline constexpr __u32 kMaxHeld = 1 << 15;   // Tickets, of all chains together.
 inline constexpr __u32 kNoSlot = kMaxSlots;  // Its gate keeps the order of datagrams that are no chain's.
 inline constexpr __u32 kGates = kMaxSlots + 1;
-inline constexpr __u64 kNoCpu = UINT64_MAX;
 inline constexpr __s64 kNever = INT64_MAX;
 inline constexpr __s64 kLateForAlarm = 700;
 inline constexpr __s64 kLongestStall = 1'000'000;  // Past `max_delay`. A later process counts as paused.
@@ -27,7 +26,6 @@ struct SlotGate {
   __u64 busy_until = 0;   // In nanoseconds: when the process would be done, had it had every frame so far.
   __s64 rests_until = 0;  // No spell holds a packet before this.
   __u32 overrun = 0;      // More is held than there is room for, so packets pass until none is.
-  __u32 surge = 0;        // So much is held that senders are slowed until none is.
 
   __u32 max_delay = 0;
   __u32 current = 0;  // The process writes the other schedule, and then changes this.
@@ -110,7 +108,6 @@ struct HoldState {
   __u64 socket = 0;       // The cookie of the hold device's, which owns what is written to it.
   __u32 uncut = 0;        // The Record flags of the merged frames that it takes whole.
   __u32 pace = 0;         // The nanoseconds that the process needs for a small frame.
-  __u64 writing_on = kNoCpu;  // The CPU on which it is writing frames back.
   PauseFlag process;
 };
 

@@ -3,8 +3,6 @@
 With --control each surge is too short to fill the tagger's room.
 """
 
-# Fixed: N351
-
 import os
 import socket
 import time

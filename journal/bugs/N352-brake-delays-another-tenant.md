@@ -1,0 +1,15 @@
+# N352: the brake on one tenant's surge delayed another tenant's packets by up to 28 ms
+
+Status: fixed
+
+**Found by.** A tester (a model), on [N351](N351-local-surge-loses-packets.md)'s fix. No release had it.
+
+**How it showed.** The other tenant's packets came in on the surge's CPU. About 45 of 7,500 took over 10 ms, against none without the brake.
+
+**Cause.** The brake spun in a soft interrupt, for up to 0.2 ms a frame. One send was 120 frames in a row, so all else on that CPU waited 24 ms.
+
+**Fix.** The brake is gone, and N351 is open again. A tenant that loses its own surge is the lesser harm than one that can hold up others at will.
+
+**Test.** `tests/bugs/kernel/brake_delays_another_tenant.py`. It measures delays and needs four CPUs, so CI does not run it.
+
+**Cost.** N351.
