@@ -128,3 +128,22 @@ Its own `HeldPackets` need another reader.
 | `SlowFirewall`'s story is shared with `SlowIds` | The firewall's draws, seeds and holds are the same. |
 | `SlowCpuGatesTest`'s set-up, and the path of `NamesAMissingTrace` | Moved, and made independent of the machine. |
 | The tests of N229, N266, N330, N331, N343, N345 and N346 no longer expect to fail | Same seeds and inputs. N266's open test has a harder case. |
+
+# From `93641d5` on
+
+A fourth reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `ca5ac94`. No checker changed.
+
+## Weaker, and left
+
+**`ANatMayNotStopTranslatingUdp`** demanded a finding. `APacketThatANatLeavesUntranslatedIsInDoubt` demands doubt, and forbids a finding. It tries more cases, and none may be clean.
+But T20 permits one translation for a whole connection, so a NAT that stops translating now breaks T20 with no finding. N400 records that as a cost. No test is expected to fail for it.
+
+**N396's open test** demanded a finding for a TCP segment with data. It now asks only that a bare segment is not clean, so doubt would close it.
+
+## Rightly changed, and as strict
+
+| Change | Judgement |
+|---|---|
+| `AMachineThatATapLeft...CannotTakeItBack` moved to the fixture `EarlierCertificates` | The request and both assertions are the same. Only the server's name differs. |
+| `recovery_test.cc` and `errors_test.cc` | They only gained tests. |
+| `restart_with_many_points.py` | Only its file mode changed. |

@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Neither packet was a fragment, so no join was looked for. As whole packets their headers differed.
 
-**Fix.** Such a header is set apart from the others, if its reserved bits are zero. Taking it off, adding it or changing its id needs `normalize`.
+**Fix.** Such a header is set apart from the others, if its reserved bits are zero. Taking it off or changing its id needs `normalize`. Adding it was allowed too, until
+[N444](N444-normalizer-adds-fragment-header.md).
 
 **Test.** `tests/bugs/kernel/atomic_fragment_accused.py` and `AtomicFragments.NormalizeMayTakeTheirHeaderOff`.
 

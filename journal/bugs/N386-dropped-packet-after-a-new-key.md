@@ -2,7 +2,8 @@
 
 Status: open
 
-**Found by.** The tester (a model) who found [N385](N385-late-packet-after-a-new-key.md). A developer (a model) found the translated case, in the simulator.
+**Found by.** The tester (a model) who found [N385](N385-late-packet-after-a-new-key.md). A developer (a model) found the translated case, in the simulator,
+and a later tester on the real programs (`tests/bugs/verdicts/held_packet_still_reads_inject.py --nat`).
 
 **How it showed.** A link, or a function without `may_drop`, holds a packet for 8 s, and the key changes meanwhile. It is told as a `drop`, and again as an `inject`, against V11. A NAT with `may_drop`
 that translates such a packet gets an `inject`, where it would have had no finding. A hop that keeps to the limit of 3 s is not affected.

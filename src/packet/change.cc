@@ -193,6 +193,7 @@ std::optional<Permissions> needed_for(const Shape& entered, const Shape& left) {
       !std::ranges::equal(entered.data, left.data)) {
     return std::nullopt;
   }
+  if (left.atomic_id && !entered.atomic_id) return std::nullopt;
   const bool translated = entered.ends != left.ends || entered.quoted != left.quoted;
   const bool normalized = entered.id != left.id || entered.atomic_id != left.atomic_id ||
                           !entered.same_numbers(left) || !std::ranges::equal(entered.options, left.options);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMostRemembered = 65'536;     // Lost packets, for each hop.
 constexpr size_t kMostKeptForARestart = 1024;  // Blocked ones that their witness still remembers.
+constexpr size_t kMostKeptAfterARestart =
+    8192;  // Those that it has forgotten, and all that queue behind them.
 constexpr Nanos kSpansApart = 100 * kMillisecond;
 
 Nanos first_open(const MissingList& list) { return list.open < list.end() ? list[list.open].sent : kForever; }
@@ -126,8 +128,8 @@ void Tally::forget_missing(uint8_t hop, bool blocked, Nanos resolved) {
   while (list.begin() < list.told) {
     const Missing& oldest = list[list.begin()];
     // A witness says which blocked packets have come out after all, unless it has restarted since.
-    const bool make_room =
-        blocked && oldest.run >= log.life_began() && list.told - list.begin() > kMostKeptForARestart;
+    const size_t most = oldest.run >= log.life_began() ? kMostKeptForARestart : kMostKeptAfterARestart;
+    const bool make_room = blocked && list.told - list.begin() > most;
     if (oldest.sent_by >= expired - (make_room ? 0 : kLateLimit)) {
       if (list.told - list.begin() <= kMostRemembered) break;
       if (oldest.fate != Missing::Fate::kArrived && !oldest.came_late_in) {

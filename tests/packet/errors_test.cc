@@ -192,5 +192,16 @@ TEST(AtomicFragments, NormalizeMayTakeTheirHeaderOff) {
   EXPECT_EQ(Function(kNormalize).pass(query, reserved).kind, kUnknown);
 }
 
+TEST(AtomicFragments, NoFunctionMayPutTheirHeaderOn) {
+  Connection tcp = kSix;
+  tcp.proto = kTcp;
+  for (const Connection& ends : {kSix, tcp}) {
+    const Frame plain = segment(ends, 0, 40);
+    for (const uint8_t id : {0, 7})
+      EXPECT_EQ(Function(kAllPermissions).pass(plain, atomic(plain, id)).kind, kUnknown);
+    EXPECT_TRUE(is_allowed(Function(kNormalize).pass(atomic(plain, 7), atomic(plain, 8))));
+  }
+}
+
 }  // namespace
 }  // namespace cw::packet::played

@@ -18,7 +18,8 @@ struct Hold {
   std::vector<std::string> allowed;
   std::vector<double> new_keys;
   std::vector<double> restarts;  // Of the firewall's witness.
-  std::vector<double> leaves;    // Once each.
+  std::vector<double> verifier_restarts;
+  std::vector<double> leaves;  // Once each.
   std::vector<double> forgeries;
   uint16_t leaves_to = kHeldPort;
   bool blocks_all = false;  // Or only this packet.
@@ -37,6 +38,7 @@ PlayedChain::Counts findings_of(const Hold& hold) {
   at({0}, [&] { chain.send(held); });
   at(hold.new_keys, [&] { chain.rotate_key(random); });
   at(hold.restarts, [&] { chain.tap(1).restart(); });
+  at(hold.verifier_restarts, [&] { chain.verifier->restart(); });
   at(hold.leaves, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'000, hold.leaves_to)); });
   at(hold.forgeries, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'001, kHeldPort)); });
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 200, 40 * kSecond);
@@ -95,6 +97,36 @@ TEST(HeldPackets, Open_N386_OneThatIsTranslatedIsNoInjectionAfterANewKey) {
 TEST(HeldPackets, Open_N387_OneOfManyBlockedLongBeforeARestartIsNoInjection) {
   const PlayedChain::Counts findings = findings_of({.restarts = {12}, .leaves = {20}, .blocks_all = true});
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
+}
+
+TEST(HeldPackets, Open_N387_OneIsNoInjectionAfterARestartAndANewKeyOrVerifier) {
+  const PlayedChain::Counts new_key = findings_of({.new_keys = {3.5}, .restarts = {2}, .leaves = {8}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(new_key, IsEmpty()), "inject firewall");
+  const PlayedChain::Counts new_verifier =
+      findings_of({.restarts = {2}, .verifier_restarts = {10}, .leaves = {16}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(new_verifier, IsEmpty()), "inject firewall");
+}
+
+// The firewall blocks a tenth of a connection's packets, and holds another tenth for 4 s.
+PlayedChain::Counts findings_beside_blocking(const std::function<void(PlayedChain&)>& event) {
+  PlayedChain chain(1, {}, [](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(true); });
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    const uint32_t digit = PlayedChain::serial(datagram) % 10;
+    if (hop == PlayedChain::kFirewall && digit == 3) chain.deliver(hop, datagram, 4 * kSecond);
+    return hop == PlayedChain::kFirewall && (digit == 3 || digit == 7);
+  };
+  chain.world.after(6 * kSecond, [&] { event(chain); });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 100, 13 * kSecond);
+  return chain.findings();
+}
+
+TEST(HeldPackets, Open_N441_NoneIsTakenForABlockedOneThatWasAltered) {
+  Random random(1);
+  EXPECT_THAT(findings_beside_blocking([](PlayedChain&) {}), IsEmpty());
+  const auto new_key = findings_beside_blocking([&](PlayedChain& chain) { chain.rotate_key(random); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(new_key, IsEmpty()), "modify firewall");
+  const auto restart = findings_beside_blocking([](PlayedChain& chain) { chain.tap(1).restart(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(restart, IsEmpty()), "modify firewall");
 }
 
 }  // namespace
