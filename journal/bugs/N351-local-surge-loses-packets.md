@@ -9,7 +9,7 @@ Status: open
 **Cause.** As K77. We had assumed that a tagger cannot slow a sender, but a socket's frame reaches the program on its sender's CPU.
 
 **Fix.** One was built (`91efb3f`) and undone. Once 4,096 of a chain's packets waited, the program kept that CPU for up to 0.2 ms after each held frame, until the line was gone. The surges
-then lost nothing, but other tenants paid for it ([N352](N352-brake-delays-another-tenant.md)).
+then lost nothing, but other tenants paid for it ([N352](N352-brake-delays-another-tenant.md)), and so did a steered chain ([N353](N353-brake-drops-a-steered-chain.md)).
 
 Its first forms braked short lines and TCP too, and 16 streams once fell to 346 Mbit/s. The next still counted TCP's lines as surges, and one stream read `tap_overflow` in three runs of four, against
 none of three before. The machine was shared and noisy, so neither cause is proven. The last spared TCP. One run of that gave 1,616 and 996 Mbit/s for 1 and 16 streams;
