@@ -21,6 +21,8 @@ class TapClock {
     // A wide sample may hide a great jump, which no later one would show once it has replaced the bounds.
     const bool is_near = low >= low_ - drift - kSmallJump && high <= high_ + drift + kSmallJump;
     const bool jumped = known_ && !overlaps && !is_near;
+    // Other taps' times were placed before a small jump, and ours must still compare with them.
+    blur_ = known_ && !overlaps && is_near ? 2 * kSmallJump : std::max<Nanos>(blur_ - drift, 0);
     low_ = overlaps ? std::max(low, low_ - drift) : low;
     high_ = overlaps ? std::min(high, high_ + drift) : high;
     sampled_ = answered;
@@ -30,20 +32,23 @@ class TapClock {
   }
 
   // Two taps whose clocks are both this good are within kClockError of each other.
-  bool good() const { return known_ && 2 * error() <= kClockError; }
+  bool good() const { return known_ && 2 * half_width() <= kClockError; }
 
   // It has not been good for many samples in a row, so the round trip is long and waiting will not help.
   bool rough() const { return rough_samples_ == kTries; }
 
-  Nanos offset() const { return low_ + error(); }
-  Nanos error() const { return (high_ - low_) / 2; }
+  Nanos offset() const { return low_ + half_width(); }
+  Nanos error() const { return half_width() + blur_; }
 
  private:
   static constexpr Nanos kSmallJump = 10 * kMillisecond;
   static constexpr int kTries = 24;
 
+  Nanos half_width() const { return (high_ - low_) / 2; }
+
   Nanos low_ = 0;
   Nanos high_ = 0;
+  Nanos blur_ = 0;
   Nanos sampled_ = 0;
   int rough_samples_ = 0;
   bool known_ = false;

@@ -33,6 +33,18 @@ TEST(Sleeps, OneIsNoticedWheneverAPullIsSent) {
   }
 }
 
+TEST(Sleeps, AVeryShortOneStaysInTheErrorForAWhile) {
+  constexpr Nanos kSleep = 9 * kMillisecond;
+  verify::TapClock clock;
+  ASSERT_TRUE(clock.observe(kSecond, kSecond, kSecond));
+  for (Nanos now = kSecond + 100 * kMillisecond; now < 30 * kSecond; now += 100 * kMillisecond) {
+    ASSERT_TRUE(clock.observe(now, now + kSleep, now));
+    EXPECT_EQ(clock.offset(), -kSleep);
+    EXPECT_GE(clock.error(), now < 10 * kSecond ? kSleep : 0) << now;
+  }
+  EXPECT_LT(clock.error(), kMillisecond);
+}
+
 TEST(Sleeps, AVerifierThatWakesDoesNotCountFromWhatItHadDecided) {
   Rig rig({.rate = 500});
   rig.run_traffic(5 * kSecond);
