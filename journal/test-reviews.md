@@ -131,7 +131,7 @@ Its own `HeldPackets` need another reader.
 
 # From `93641d5` on
 
-A fourth reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `ca5ac94`. No checker changed.
+A fourth reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `dbe344d`. No checker changed.
 
 ## Weaker, and left
 
@@ -139,6 +139,8 @@ A fourth reviewer, also a model, who wrote none of them, read every hunk that re
 But T20 permits one translation for a whole connection, so a NAT that stops translating now breaks T20 with no finding. N400 records that as a cost. No test is expected to fail for it.
 
 **N396's open test** demanded a finding for a TCP segment with data. It now asks only that a bare segment is not clean, so doubt would close it.
+
+**N351's two tests** left CI with its fix, which was undone. The bug is open again, and shares K77's test, which is expected to fail.
 
 ## Rightly changed, and as strict
 
