@@ -45,7 +45,7 @@ sanitize: promtool
 	@tools/install-packages test
 	cmake --preset sanitize
 	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 600 \
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 1500 \
 	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -E '^RestartModel\.'
 
 fuzz:

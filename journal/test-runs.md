@@ -13,3 +13,6 @@ ends that need. Four at a time, the 256 tests that use real sockets took 130 to 
 - **clang-tidy needs about 10,000 core-seconds** when nothing is remembered. A file takes 5 to 7 s to parse and 6 to 15 s more to match, with no
   check over a tenth of that, so no check was dropped. Running it beside the tests would save two minutes at most, and disturb their timing.
 - **A minimal Debian, made by `debootstrap`,** found one missing package: `xz-utils`.
+
+The sanitizers' run gives up on a test after 1,500 s, and no longer 600. Its slowest test takes 200 s on a quiet machine and took 386 s on a busy one, and two passed 600 s
+at idle priority beside other builds. That limit only ends a hang: no test checks speed.

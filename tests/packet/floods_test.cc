@@ -213,9 +213,10 @@ TEST(Translations, APingAndTheAnswerToAnotherWithItsIdAreTwoConnections) {
   EXPECT_TRUE(is_allowed(function.pass(echo(kInner, 8), echo(kOuter, 8))));
 }
 
-// A NAT translates one packet of the connection, and after a silence lets this one out as it came.
-Interior::Tie leak(const Connection& inner, const Connection& outer, const Frame& frame, Nanos silence = 0) {
-  Function function(kNat);
+// A NAT translates one packet of the connection, and after a silence lets this one out as it came. The tie
+// points into the function, which lasts to the end of the caller's statement.
+Interior::Tie leak(const Connection& inner, const Connection& outer, const Frame& frame, Nanos silence = 0,
+                   Function&& function = Function(kNat)) {
   function.pass(segment(inner, 0, 10), segment(outer, 0, 10));
   function.now += silence;
   return function.pass(frame, frame);
@@ -245,6 +246,11 @@ TEST(Translations, SoIsOneThatWasGivenUp) {
 
 TEST(Translations, Open_N396_ANatMayNotStopTranslatingBareSegments) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_allowed(leak(kInner, kOuter, segment(kInner, 10, 0)))), "");
+}
+
+TEST(Translations, Open_N409_ANatThatStopsTranslatingIsTold) {
+  const TieKind kind = leak(udp(kInner), udp(kOuter), segment(udp(kInner), 10, 10)).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kind, kRefused), "");
 }
 
 TEST(Misses, AnUnseenFragmentUsesUpNoOtherDatagram) {
