@@ -14,5 +14,7 @@ ends that need. Four at a time, the 256 tests that use real sockets took 130 to 
   check over a tenth of that, so no check was dropped. Running it beside the tests would save two minutes at most, and disturb their timing.
 - **A minimal Debian, made by `debootstrap`,** found one missing package: `xz-utils`.
 
+On two cores, `make test` passed at `e7eabf8`, in 48 minutes after its build.
+
 The sanitizers' run gives up on a test after 1,500 s, and no longer 600. Its slowest test takes 200 s on a quiet machine and took 386 s on a busy one, and two passed 600 s
 at idle priority beside other builds. That limit only ends a hang: no test checks speed.

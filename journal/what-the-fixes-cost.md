@@ -20,7 +20,10 @@ No run had a wrong verdict or lost a packet. That seed is the one which had fail
 cloned at each point, and all of the lab's frames do. Its developer measured 0.07 more cores for a typical server, of the 0.11 here. The rest was not traced. The fix is kept, as the round's
 rules say. Frames that arrive from a cable with finished checksums should not pay it, which was not measured.
 
-The runs in the kernel were repeated at `efbc50a`, after the last change to the product: 17,000 covered packets/s a core (16,100 to 17,100), against 30,600 (29,700 to 31,000).
+The runs in the kernel were repeated at `efbc50a`: 17,000 covered packets/s a core (16,100 to 17,100), against 30,600 (29,700 to 31,000).
 Timely coverage was 99.89% or more, and 99.70% by chain, against 100% for both.
 
-On the same kind of machine all 212 tests of the kernel programs passed at `efbc50a`. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
+At `8b5b23c` they gave 14,800 (14,600 to 16,700), against 29,300 (26,900 to 30,800). Timely coverage was 99.67% or more against 99.82%, and by chain 99.49% against 99.28%. The host
+made the last two runs of each wait for their CPUs. The quiet pair gave 16,700 and 30,800, the same ratio as before. No run had a wrong verdict or lost a packet.
+
+On the same kind of machine, 207 of the kernel programs' 220 tests passed at `8b5b23c`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
