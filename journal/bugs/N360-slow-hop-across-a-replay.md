@@ -1,6 +1,6 @@
 # N360: after a change of verifier, a function that holds every packet for about a keepalive's period can be accused
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in the played stories of [N313](N313-keepalive-accused-after-two-restarts.md).
 
@@ -10,9 +10,24 @@ of up to 59 packets, or a false `inject`.
 **Cause.** A run does not wait that long for its packets, so their arrivals are paired later. The checkpoint did not call those old. In a replay the keepalives took
 them, and so seemed to overtake the other packets, which were then past their limit.
 
-**Fix.** In part. The seam now reaches over such arrivals, as far as they follow one another. That and the fix of N313 leave 5 stories of 600. In seed 192 an old arrival lay in the
-seam's last run, where it must still be offered to a missing packet, and the clocks could not show that it came before the next copy was sent. The other four are not traced.
+A first fix made the seam reach over such arrivals as far as they followed one another. It left 14 stories of 1,200, with four causes.
 
-**Test.** `SlowIds.NorDoesThePacketThatAKeepaliveSeemsToOvertake` for what is mended, and `SlowIds.Open_N360_NorWhereverTheReplayBegins`.
+1. One arrival that had been paired otherwise ended the seam, and left the rest free.
+2. An old arrival in the seam's last run went to a copy that was sent a second later, while the hop still held all that came before that copy.
+3. An old arrival was taken for a new copy that had been led round the hop.
+4. A replay lists no packet that is surely old. So its own checkpoint forgot that those were still in the chain, and the next owner told them as injected.
 
-**Cost.** One more pass over a hop's missing packets for each checkpoint.
+**Fix.** The seam reaches to the last slow arrival, and lists what lies between as free. An old packet is no half of a reroute, nor the arrival of a packet
+that is queued behind others. A checkpoint calls all runs old until the unlisted packets have left.
+
+| Stories with a finding, on fresh seeds | Before | After |
+|---|---|---|
+| 3,000, each packet held 950 ms | 28 | 0 |
+| 2,000, held 990 ms | 24 | 0 |
+
+Those figures are with another fix for cause 4, which trusted the seam past the old runs. It was dropped, since a run that is passed over shifts the places.
+With the final one, 1 of 4,000 further seeds has a finding, of another kind: [N471](N471-keepalive-rerouted-after-long-blindness.md).
+
+**Test.** `SlowIds.NorDoesThePacketThatAKeepaliveSeemsToOvertake`, `SlowIds.NorWhereverTheReplayBegins` and `SlowIds.NorIfOldPacketsMeetAWitnessesRestart`.
+
+**Cost.** One more pass over a hop's missing packets for each checkpoint. A checkpoint may list up to 256 more free places for a hop that was holding packets.

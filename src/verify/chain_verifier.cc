@@ -186,8 +186,10 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
   Parts& parts = *parts_;
   if (point == parts.layout.exit()) return parts.add_exit_run(run, offset, error);
   for (const Digest digest : point > 0 ? std::span(run.returned) : std::span<Digest>()) {
-    parts.evidence.hops[point - 1].returned.remember(
-        {.digest = digest, .sent = run.first + offset - error, .sent_by = run.last + offset + error});
+    parts.evidence.hops[point - 1].returned.remember({.digest = digest,
+                                                      .run = parts.logs[point].next_id(),
+                                                      .sent = run.first + offset - error,
+                                                      .sent_by = run.last + offset + error});
   }
   if (!run.ties.empty() && point > 0) {
     PointLog& log = parts.logs[point];

@@ -170,8 +170,9 @@ struct Extra {
   bool chatter() const { return tie == packet::TieKind::kChatter; }
   bool may_be_altered() const { return !chatter() && tie != packet::TieKind::kForgotten; }
 
-  bool repeats = false;  // The same packet had crossed the hop just before it.
-  bool spare = false;    // Its stream may have been out of step since a tap was blind. See LooseStreams.
+  bool repeats = false;   // The same packet had crossed the hop just before it.
+  bool spare = false;     // Its stream may have been out of step since a tap was blind. See LooseStreams.
+  bool returned = false;  // Its witness had given it up, so it is no packet that entered just now.
   bool paired = false;
   bool was_led = false;   // As the packet that it is paired with.
   bool expected = false;  // Its witness had given it up, or it stands for a packet from before the replay.
@@ -297,6 +298,7 @@ struct Differences {
   Mended mended;
   Shed shed;
   std::vector<Spells::Spell> in_step;  // When it had no LooseStreams.
+  Nanos unlisted_until = kLongAgo;     // The old packets that are not in `extra` had left the chain by then.
 
   MissingList& list(bool of_blocked) { return of_blocked ? blocked : missing; }
   bool settled() const {

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kExtrasAtOnce = 65'536;
 constexpr size_t kRunsAtOnce = 64;
-constexpr size_t kMostFreeAtSeam = 256;
 static_assert(HopEnds::kReach <= UINT16_MAX);
 
 // A stray copy of a repeated packet looks like an overtaker. It must not turn a whole stall into drops.
@@ -50,7 +49,7 @@ void Hop::begin() {
   first_seam_ = ends_.up.seam_before({});
   if (first_seam_.in_step) loose_.resume_in_step();
   const std::vector<uint16_t>& free = first_seam_.free;
-  if (free.size() < kMostFreeAtSeam)
+  if (free.size() < PointLog::Seam::kMostFree)
     leftovers_.trust_old_before(first_seam_.below -
                                 std::min<uint64_t>(first_seam_.below, free.empty() ? 0 : free.back()));
 }
@@ -59,6 +58,7 @@ bool Hop::advance() {
   size_t room = kExtrasAtOnce;
   size_t runs = 0;
   set_old_aside();
+  set_returned_aside();
   find_spares();
   for (; leftovers_.list(room) && runs < kRunsAtOnce && !ends_.up.runs().empty() && match_run(); ++runs)
     find_spares();
@@ -78,13 +78,36 @@ void Hop::set_old_aside() {
   }
 }
 
+// The witness counted these as packets that it had listed as blocked. If a later copy took one, the hop would
+// be a copy ahead of its witness for as long as they come, and the last would have nothing to explain it.
+void Hop::set_returned_aside() {
+  TraceStream& below = ends_.below;
+  const MissingList& list = differences_.returned;
+  returned_ = std::max(returned_, list.begin());
+  while (returned_ < list.end() && !below.segments().empty() &&
+         list[returned_].run <= below.segments().back().run) {
+    const RunId run = list[returned_].run;
+    boost::unordered_flat_map<Digest, size_t> left;
+    for (; returned_ < list.end() && list[returned_].run == run; ++returned_) ++left[list[returned_].digest];
+    const Segment* segment = std::ranges::lower_bound(below.segments(), run, {}, &Segment::run);
+    const uint64_t begin = segment == below.segments().begin() ? below.head() : std::prev(segment)->end;
+    for (uint64_t place = begin; segment->run == run && place < segment->end; ++place) {
+      const auto found = left.find(below[place].digest);
+      if (found == left.end() || found->second == 0 || below[place].is(Trace::kTaken)) continue;
+      --found->second;
+      below[place].flags |= Trace::kOwed;
+      leftovers_.note_returned(place);
+    }
+  }
+}
+
 PointLog::Seam Hop::seam() const {
   const TraceStream& below = ends_.below;
   PointLog::Seam seam{
       .place = ends_.above.end(), .below = std::max(after_taken_, below.head()), .in_step = loose_.in_step()};
   const uint64_t reach =
       std::min(HopEnds::kReach, seam.below - std::clamp(first_free_, below.head(), seam.below));
-  for (uint64_t back = 1; back <= reach && seam.free.size() < kMostFreeAtSeam; ++back) {
+  for (uint64_t back = 1; back <= reach && seam.free.size() < PointLog::Seam::kMostFree; ++back) {
     if (!below[seam.below - back].is(Trace::kSpokenFor)) seam.free.push_back(back);
   }
   return seam;

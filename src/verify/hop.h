@@ -37,6 +37,7 @@ class Hop {
 
  private:
   void set_old_aside();
+  void set_returned_aside();
   PointLog::Seam seam() const;
   void find_spares();
   bool match_run();
@@ -70,6 +71,7 @@ class Hop {
 
   PointLog::Seam first_seam_;  // In a replay, what the runs before it took is not its own runs' to take.
   uint64_t set_aside_ = 0;
+  uint64_t returned_ = 0;  // The next one for set_returned_aside().
 
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t first_free_ = 0;              // No trace before it can be in that run.

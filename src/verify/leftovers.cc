@@ -7,6 +7,12 @@ namespace {
 
 constexpr Nanos kCrossingsApart = 50 * kMillisecond;
 
+bool take_place(Fifo<uint64_t>& places, uint64_t place) {
+  const bool is_next = !places.empty() && places.front() == place;
+  if (is_next) places.pop();
+  return is_next;
+}
+
 }  // namespace
 
 Nanos Leftovers::listed_through() const {
@@ -72,12 +78,15 @@ void Leftovers::list_head(const Segment& segment, const std::vector<tap::Detail>
               .seen_by = segment.seen_by(trace),
               .last_seen = trace.last_seen(segment.last),
               .position = passed_};
-  extra.spare = !spare_.empty() && spare_.front() == ends_.below.head();
-  if (extra.spare) spare_.pop();
   extra.place = ends_.below.head();
+  extra.spare = take_place(spare_, extra.place);
+  extra.returned = take_place(returned_, extra.place);
   extra.old = trace.is(Trace::kOld);
   // The clocks may not show that it came before a new copy was sent, so none is offered it.
-  if (extra.old && trace.delivered() && segment.end <= surely_old_before_) return;
+  if (extra.old && trace.delivered() && segment.end <= surely_old_before_) {
+    differences_.unlisted_until = std::max(differences_.unlisted_until, extra.last_seen);
+    return;
+  }
   extra.repeats = std::ranges::any_of(last_passed_, [&](const Passed& each) {
     return each.digest == extra.digest && each.seen + kOvertakenLimit >= extra.last_seen;
   });

@@ -17,6 +17,7 @@ class Leftovers {
   void pass_taken(uint64_t end);
   void trust_old_before(uint64_t place) { surely_old_before_ = place; }  // See Hop::begin().
   void note_spare(uint64_t place) { spare_.push(place); }                // Rising. See Extra::spare.
+  void note_returned(uint64_t place) { returned_.push(place); }          // Likewise.
 
   // No run that is still to be matched has an earlier packet, and no extra one to come an earlier `seen`.
   Nanos listed_through() const;
@@ -47,6 +48,7 @@ class Leftovers {
   std::array<Passed, 8> last_passed_{};  // By their place among those.
   Fifo<Crossing> crossings_;
   Fifo<uint64_t> spare_;
+  Fifo<uint64_t> returned_;
   uint64_t surely_old_before_ = 0;
 
   // The packets of the last run that had extra ones.

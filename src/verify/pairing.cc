@@ -275,6 +275,16 @@ std::optional<Ref> Pairing::find_open(uint8_t left, const Extra& extra, Nanos se
   return std::nullopt;
 }
 
+// Whether its hop still held a packet from well before it when the extra one came, and had let none pass
+// that.
+bool Pairing::is_queued(const Missing& missing, const Extra& extra) const {
+  const MissingList& list = evidence_.hops[missing.hop].missing;
+  if (list.open == list.end()) return false;
+  const Missing& first = list[list.open];
+  return first.fate == Missing::Fate::kOpen && first.digest != missing.digest &&
+         first.overtaken > extra.seen && first.sent_by + tap::kMaxRunTime < missing.sent;
+}
+
 bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   // If a dead copy took a live one's arrival, its own is left for that one.
   Mended& mended = evidence_.hops[hop].mended;
@@ -282,7 +292,9 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   const Sighting arrived{.digest = extra.digest,
                          .health = swapped ? Health::kHealthy : extra.health,
                          .envelope = extra.envelope};
-  const auto unharmed = [&](const Missing& missing, bool /*blocked*/) {
+  const auto unharmed = [&](const Missing& missing, bool blocked) {
+    if (extra.returned && !blocked && missing.sent_by >= extra.arrived) return false;
+    if (extra.old && is_queued(missing, extra)) return false;
     return same_packet(missing, arrived, !Layout::is_function(hop)) &&
            missing.earliest_arrival <= extra.seen_by;
   };
@@ -331,9 +343,10 @@ bool Pairing::pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_t
   return true;
 }
 
-// Looks for the same packet at the nearest hop above.
+// Looks for the same packet at the nearest hop above. An old one came by the ordinary way.
 bool Pairing::hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choice last) {
   Extra& extra = evidence_.hops[hop].extra[number];
+  if (extra.old) return false;
   const bool may_send = evidence_.layout.may_send(hop);
   const std::optional<Ref> lost = find_lost(hop, hop, extra);
   const bool may_be_late = lost.has_value();

@@ -52,6 +52,7 @@ class Pairing {
   void retry_extra(uint8_t hop);
   std::optional<Ref> find_open(uint8_t left, const Extra& extra, Nanos sent_by, const auto& fits,
                                bool free_only = false);
+  bool is_queued(const Missing& missing, const Extra& extra) const;
   bool pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by);
   bool pair_changed(uint8_t hop, Extra& extra, Nanos sent_by, bool last_try);
   bool hold_as_rerouted(uint8_t hop, uint64_t number, Nanos sent_by, Choice last);

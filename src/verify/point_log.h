@@ -38,6 +38,8 @@ class PointLog {
 
   // Where the runs before one end: in this point's stream, and in the one below.
   struct Seam {
+    static constexpr size_t kMostFree = 256;  // With so many, there may be more.
+
     uint64_t place = 0;
     uint64_t below = 0;
     std::vector<uint16_t> free;  // How far before `below` the traces are that they did not take, rising.

@@ -130,6 +130,7 @@ bool ReplayPoint::move_to(const Cut& cut, Nanos time, Nanos undecided) {
   if (cut.reach + kMargin >= undecided) return false;
   // A replay knows the clocks less well, so to it later packets seem to be of the same time.
   Nanos old_until = std::max(cut.reach + kClockError, tally_.last_seen_of(std::max(cut.reach, time)));
+  for (const Differences& hop : evidence_.hops) old_until = std::max(old_until, hop.unlisted_until);
   // A replay would not know which extra packets a lapse's budget has been spent on.
   for (const PointLog& log : evidence_.logs)
     old_until =
@@ -215,22 +216,27 @@ void ReplayPoint::save_debts(size_t point, Cursor& cursor) const {
   }
 }
 
-// A run does not wait for a slow hop, so its packets' arrivals may have been paired later. Those that come
-// next are as old as the ones that it took.
+// A run does not wait for a slow hop, so its packets' arrivals may have been paired later. Those are as old
+// as the ones that it took, so the seam reaches over them, and lists what lies between as free.
 PointLog::Seam ReplayPoint::seam_of(size_t hop) const {
   PointLog::Seam seam = evidence_.logs[hop].seam_before(cursors_[hop].id);
   const MissingList& list = evidence_.hops[hop].missing;
-  boost::unordered_flat_set<uint64_t> slow;
+  std::set<uint64_t> slow;
   for (uint64_t number = list.end(); number-- > list.begin();) {
     const Missing& missing = list[number];
     if (missing.sent_by + kLateLimit < earliest_) break;
     if (came_slowly(missing) && missing.found_place >= seam.below) slow.insert(missing.found_place);
   }
-  const uint64_t most = seam.free.empty() ? UINT64_MAX : UINT16_MAX - seam.free.back();
-  uint64_t more = 0;
-  while (more < most && slow.contains(seam.below + more)) ++more;
-  seam.below += more;
-  for (uint16_t& back : seam.free) back += more;
+  std::vector<uint64_t> free;  // Their places, rising.
+  for (const uint16_t back : seam.free | std::views::reverse) free.push_back(seam.below - back);
+  for (const uint64_t place : slow) {
+    if (place > seam.below && free.size() + (place - seam.below) >= PointLog::Seam::kMostFree) break;
+    if (place - (free.empty() ? seam.below : free.front()) >= UINT16_MAX) break;
+    while (seam.below < place) free.push_back(seam.below++);
+    ++seam.below;
+  }
+  seam.free.clear();
+  for (const uint64_t place : free | std::views::reverse) seam.free.push_back(seam.below - place);
   return seam;
 }
 

@@ -123,9 +123,8 @@ TEST(SlowFirewall, NorIfEachLeavesAsTheNextEnters) {
   EXPECT_EQ(first_accusing_seed(PlayedChain::kFirewall, 985, 1, 300), 0);
 }
 
-TEST(SlowFirewall, Open_N361_NorIfItsWitnessTookOneForBlocked) {
-  const uint64_t seed = first_accusing_seed(PlayedChain::kFirewall, 999, 1, 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, 0), "");
+TEST(SlowFirewall, NorIfItsWitnessTookOneForBlocked) {
+  EXPECT_EQ(first_accusing_seed(PlayedChain::kFirewall, 999, 1, 300), 0);
 }
 
 TEST(SlowIds, ItsKeepalivesGetNoFindingIfAWitnessRestartsWithTheVerifier) {
@@ -136,9 +135,17 @@ TEST(SlowIds, NorDoesThePacketThatAKeepaliveSeemsToOvertake) {
   EXPECT_EQ(first_accusing_seed(kIds, 950, 1, 100), 0);
 }
 
-TEST(SlowIds, Open_N360_NorWhereverTheReplayBegins) {
-  const uint64_t seed = first_accusing_seed(kIds, 950, 101, 600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, 0), "");
+TEST(SlowIds, NorWhereverTheReplayBegins) { EXPECT_EQ(first_accusing_seed(kIds, 950, 101, 600), 0); }
+
+// In the first an old copy is taken for a rerouted one. In the second a replay begins as a witness's
+// blindness ends, and the next one just after.
+TEST(SlowIds, NorIfOldPacketsMeetAWitnessesRestart) {
+  for (const uint64_t seed : {785, 881}) EXPECT_FALSE(accuses_slow(kIds, 950 * kMillisecond, seed)) << seed;
+}
+
+TEST(SlowIds, Open_N471_NorIfTheLastOwnerPairedACopyWrongly) {
+  const bool accused = accuses_slow(kIds, 950 * kMillisecond, 20371);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accused), "");
 }
 
 TEST(OldPath, ThatClosedLongAgoOnAnIdleChainExcusesNothingUnderANewOwner) {

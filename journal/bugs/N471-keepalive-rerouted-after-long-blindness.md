@@ -1,0 +1,16 @@
+# N471: after several changes of verifier and a witness's restart, a keepalive in a slow function can still read `reroute`
+
+Status: open
+
+**Found by.** A developer (a model), in the played stories of [N360](N360-slow-hop-across-a-replay.md), once that was mended.
+
+**How it showed.** An IDS held every packet 950 ms, and keepalives came each second. 1 of 5,200 stories ended in a false `reroute` of one packet.
+
+**Cause.** The checkpoint listed one old arrival as free, probably because its owner had paired it with a later copy. In the replay each copy took the arrival of
+the one before. The last was left over, and was taken for a copy that had been lost while the firewall's witness was blind.
+
+**Fix.** None tried beyond N360's. An owner could refuse any arrival to a copy that is queued behind others, but then a quick lane for keepalives would read as drops.
+
+**Test.** `SlowIds.Open_N471_NorIfTheLastOwnerPairedACopyWrongly`.
+
+**Cost.** None.
