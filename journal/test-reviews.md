@@ -137,6 +137,7 @@ A fourth reviewer, also a model, who wrote none of them, read every hunk that re
 
 **`ANatMayNotStopTranslatingUdp`** demanded a finding. `APacketThatANatLeavesUntranslatedIsInDoubt` demands doubt, and forbids a finding. It tries more cases, and none may be clean.
 But T20 permits one translation for a whole connection, so a NAT that stops translating now breaks T20 with no finding. N400 records that as a cost. No test is expected to fail for it.
+The test has since been restored with [N409](bugs/N409-untranslated-gets-no-finding.md), which keeps an open test for TCP.
 
 **N396's open test** demanded a finding for a TCP segment with data. It now asks only that a bare segment is not clean, so doubt would close it.
 

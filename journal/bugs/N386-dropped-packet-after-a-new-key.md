@@ -11,9 +11,11 @@ that translates such a packet gets an `inject`, where it would have had no findi
 **Cause.** The verifier knows the dropped packet by a digest under the old key, and the tap below logs it under the new one. That tap never saw it, so it has nothing to look for.
 A NAT's witness did see it, but its translations end with the log.
 
-**Fix.** None. N385's fix was tried on both, and does not reach them. Two more were weighed, and not built. The verifier could carry over the number of drops, as `ForgottenDrops` does, but on a lossy link
+**Fix.** In part. A NAT with `may_drop` is mended: its witness keeps its ties through a change of settings ([N442](N442-late-error-after-a-new-key.md)), and they excuse each packet once.
+
+For a link, or a function without `may_drop`, two fixes were weighed, and not built. The verifier could carry over the number of drops, as `ForgottenDrops` does, but on a lossy link
 that would leave as many injections untold after each change. Each tap could log every packet under both keys for 30 s. That is exact, and changes the taps' protocol.
 
-**Test.** `HeldPackets.Open_N386_*`, expected to fail.
+**Test.** `HeldPackets.OneThatIsTranslatedIsNoInjectionAfterANewKey` and `tests/bugs/verdicts/held_packet_still_reads_inject.py --nat`. `HeldPackets.Open_N386_*` shows what is left.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # N396: a NAT can stop translating a live TCP connection's bare segments, and the blocks are clean
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), by the code, with [N395](N395-nat-stops-translating-udp.md).
 
@@ -8,10 +8,11 @@ Status: open
 
 **Cause.** Linux's NAT passes the segments that it finds invalid untranslated, so the witness allowed any segment to leave as it entered.
 
-**Fix.** In part: since [N400](N400-restart-makes-idle-nat-accused.md), a segment with data has unknown contents. Resets and segments without data
-still pass, since doubting Linux's late ones would cost honest traffic its clean blocks. The witness would have to follow each connection's window and
-state, to tell which are surely valid.
+**Fix.** A bare segment that leaves untranslated has unknown contents, as one with data has since [N400](N400-restart-makes-idle-nat-accused.md). So has a SYN-ACK.
+Only those pass that may have come after their connection's end: any after a reset, a reset after a FIN, and after 2 s of silence a reset, a FIN or any after a FIN.
+The witness reads those flags from packets that entered, so the function cannot end a connection to free itself. That it gets no finding is [N409](N409-untranslated-gets-no-finding.md).
 
-**Test.** `Translations.Open_N396_ANatMayNotStopTranslatingBareSegments`.
+**Test.** `Translations.ANatMayNotStopTranslatingBareSegments` and `BareSegmentsMayPassUntranslatedAfterTheirConnectionsEnd`.
+An older test asked that a live connection's untranslated reset be clean. It is now in doubt.
 
-**Cost.** Data that Linux finds invalid and passes untranslated leaves its block `unverifiable`.
+**Cost.** A segment of a live connection that Linux finds invalid and passes untranslated leaves its block `unverifiable`.

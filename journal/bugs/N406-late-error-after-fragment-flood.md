@@ -1,6 +1,6 @@
 # N406: after a flood of first fragments, a firewall's "reassembly time exceeded" is accused
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), as a limit of the fix of N380.
 
@@ -9,8 +9,9 @@ gets none either.
 
 **Cause.** The table of dropped first fragments is bounded, and nothing records that it has pushed one out.
 
-**Fix.** None tried.
+**Fix.** A fragment that is pushed out leaves a hash of its connection and id, which puts one error about it in doubt. Past about a million hashes they are only counted, and each puts one
+"reassembly time exceeded" in doubt. The limit of 90 s stays: Linux waits 30 or 60.
 
-**Test.** `Errors.Open_N406_OneMayComeAfterAFloodOfFirstFragments`.
+**Test.** `Errors.OneMayComeAfterAFloodOfFirstFragments`. Its error is now a "reassembly time exceeded", as in the bug.
 
-**Cost.** None yet.
+**Cost.** Up to about 40 MB for a chain under such a flood, by estimate.

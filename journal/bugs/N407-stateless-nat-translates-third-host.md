@@ -1,6 +1,6 @@
 # N407: a stateless NAT is accused if it translates a third host's address in that host's error
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), as a limit of the fix of N382.
 
@@ -9,8 +9,9 @@ sender's outer address.
 
 **Cause.** No connection shows how the router's address should be translated.
 
-**Fix.** None tried. Allowing any source would let a function disguise who sent an error.
+**Fix.** A router's error that leaves with another source address, and with its quote as it was, is in doubt. An error from the connection's own peer still has to have that peer's address.
+The NAT's own error may quote, and go to, the sender as that connection is being translated.
 
-**Test.** `Errors.Open_N407_AStatelessNatMayTranslateAThirdHostsError`, for the first case.
+**Test.** `Errors.AStatelessNatMayTranslateAThirdHostsError` and `AStatelessNatMayAnswerTheSenderThatItHasTranslated`.
 
-**Cost.** None yet.
+**Cost.** A function with `nat` that disguises which router sent an error gets doubt, and no finding.

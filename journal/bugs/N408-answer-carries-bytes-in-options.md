@@ -1,6 +1,6 @@
 # N408: a function can still send a few bytes of its own in an answer's options
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), as a limit of the fix of N384.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** Only the length of IP options and extension headers is compared. TCP options in a reset or a quote are not compared at all.
 
-**Fix.** None tried. Linux echoes a recorded route and a timestamp with new entries, so each option needs a rule of its own.
+**Fix.** Each option of an answer and of its quote must be one that the dropped packet had, with the same bytes (`src/packet/echoed_options.h`). Whoever answers writes into a few:
+recorded and source routes, timestamps, and a reset's signature or multipath option. Those may have other contents, if the packet had one as long. A function with `normalize` may
+choose TCP options anyway. A late error about a fragment is in doubt unless its options are the same.
 
-**Test.** `Errors.Open_N408_AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader`, for extension headers.
+**Test.** `Errors.AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader`, `NorInTcpOptions` and `NorInIpOptionsThatAreNotItsToFillIn`.
 
-**Cost.** None yet.
+**Cost.** 32 bytes more for each packet that a witness holds.

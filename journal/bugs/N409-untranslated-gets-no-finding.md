@@ -1,4 +1,4 @@
-# N409: a NAT that stops translating a live connection gets blocks of unknown contents, and no finding
+# N409: a NAT that stops translating a live TCP connection gets blocks of unknown contents, and no finding
 
 Status: open
 
@@ -8,8 +8,14 @@ Status: open
 
 **Cause.** Linux's NAT passes the packets that it finds invalid untranslated, and after a restart the witness may have learned a translation from a lookalike. It cannot tell either from a deed.
 
-**Fix.** N395's first fix gave the finding, and accused honest functions in both of those ways. A finding would need the witness to know which packets are surely valid, and which translations are sure. That was not tried.
+**Fix.** In part. A UDP datagram or a ping that leaves untranslated now reads `modify`, if three things hold. It is sound: whole, without options, and with the right length and checksums, so no NAT finds it invalid.
+Its connection was translated in the last 2 s. And that translation is proved: before this packet entered, one left translated that no lookalike, held, forgotten or unseen, can have been.
+N395's first fix lacked the first and the last, and accused honest functions.
 
-**Test.** `Translations.Open_N409_ANatThatStopsTranslatingIsTold`.
+TCP, UDP-Lite and fragments stay in doubt. A rule for TCP was worked out and not built: a segment at its receiver's last acknowledgement is inside any window. But Linux also translates segments that it ignores,
+without learning from them, and judges SACK blocks. So a tenant with both ends could lead the witness's window away from the NAT's, and have it accused.
 
-**Cost.** None.
+**Test.** `Translations.ANatMayNotStopTranslatingUdp` is back, and asks for the finding in both directions. `OneThatALookalikeMayHaveTaughtAccusesNobody` and `APacketFromBeforeTheFirstTranslationAccusesNobody` guard it.
+`Open_N409_ANatThatStopsTranslatingTcpIsTold` shows what is left.
+
+**Cost.** One more search for the first packet of each translated connection that is not TCP. Taking a NAT's rules away under UDP traffic reads `modify`.

@@ -1,6 +1,6 @@
 # N443: an IPv6 datagram that loses a fragment and is sent again gets a stock firewall accused
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs. It is older than the fix of [N380](N380-lost-fragment-accuses-firewall.md), which did not reach it.
 
@@ -9,9 +9,8 @@ Status: open
 **Cause.** By reading: Linux cuts the joined datagram anew, with a new id. The first fragment that leaves fits both that entered, and the witness takes the older, which is the one that stayed inside.
 It then remembers the second try's id, and the error quotes the first's.
 
-**Fix.** None, and none was tried: no tester was left to check one. The witness could remember both ids when it has to choose.
-It would have to allow only one error between them, or T21 would break.
+**Fix.** Of two first fragments that fit as well, the witness takes the one whose datagram has more fragments inside. The other stays, and the error is checked against it.
 
-**Test.** `tests/bugs/kernel/resent_datagram_accuses_firewall.py`, expected to fail.
+**Test.** `tests/bugs/kernel/resent_datagram_accuses_firewall.py` and `Errors.OneIsAboutTheTryThatLostAFragment`.
 
 **Cost.** None.

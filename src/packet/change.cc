@@ -70,6 +70,7 @@ void zero_ip_fields(std::span<uint8_t> header, uint8_t family, bool is_quote) {
 Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment_of(packet).offset != 0) {
   ends = split(packet, false);
   vlans = packet.connection.vlans;
+  own_ip_options = ip_options;
   const Bytes segment = packet.body.subspan(packet.transport);
   // No tap checks such a checksum, so it must stay as right or wrong as it was.
   if (const std::optional<Ports> ports =
@@ -81,6 +82,8 @@ Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment
   if (quote.connection.family != ends.family) return;
   const Bytes whole = data;
   quoted = split(quote, true);
+  says_unjoined = segment[0] == (ends.family == 4 ? 11 : 3) && segment[1] == 1 && quote.fragment &&
+                  fragment_of(quote).offset == 0;
   data = whole.subspan(data.data() - whole.data());  // With any padding and extensions after the quote.
 }
 
@@ -94,7 +97,8 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
   zero_ip_fields(ip, found.family, is_quote);
   if (found.family == 6 && packet.fragment) zero(ip, ip.size() - kFragmentIdSize, kFragmentIdSize);
   if (found.family == 6 && !packet.fragment && !is_quote) split_atomic(packet);
-  extras = std::max<uint32_t>(extras, packet.transport - (found.family == 4 ? kIpv4Size : kIpv6Size));
+  ip_options = packet.body.first(packet.transport).subspan(found.family == 4 ? kIpv4Size : kIpv6Size);
+  extras = std::max<uint32_t>(extras, ip_options.size());
 
   size_t header_size = 0;
   if (place.offset == 0 && has_ports(found) && segment.size() >= kUdpSize) {

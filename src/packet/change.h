@@ -51,10 +51,13 @@ struct Shape : Header {
   // By an ICMP error. All members but `ends` and `vlans` are then of the quoted packet.
   std::optional<Connection> quoted;
 
+  bool says_unjoined = false;  // It is a "reassembly time exceeded", and quotes a first fragment.
   bool fragment = false;
   bool follows = false;  // It is a fragment, and not the first.
   uint16_t window = 0;
   Bytes options;
+  Bytes ip_options;                   // Or extension headers.
+  Bytes own_ip_options;               // The same, but of an error itself and not of its quote.
   std::optional<uint32_t> atomic_id;  // Of an IPv6 fragment header on a whole packet. `rest` is without that.
 
   // The headers with zeros for all other members, the checksums, and the fields that any hop may change.

@@ -36,14 +36,43 @@ void Forgotten::add_unjoined(const Held& packet) {
   const Bytes body = packet.parsed.body;
   const size_t quoted = std::min(body.size(), shape.ends.family == 4 ? kQuotedOfIpv4 : kQuotedOfIpv6);
   const Bytes quote = shape.data.first(quoted - std::min(quoted, body.size() - shape.data.size()));
-  Unjoined added{shape, packet.time, hash_(quote), static_cast<uint32_t>(quote.size())};
   const uint64_t key = combined(shape.connection, shape.id, shape.seq);
+  Unjoined added{key,
+                 shape,
+                 packet.time,
+                 hash_(quote),
+                 hash_(shape.ip_options),
+                 shape.edits,
+                 static_cast<uint32_t>(quote.size())};
   if (const Unjoined* old = find_unjoined(key, packet.time)) {
     added.header.extras = std::max(shape.extras, old->header.extras);
     added.unanswered += old->unanswered;
     added.differ = old->differ || old->quote != added.quote;
   }
-  unjoined_.put(key, added, packet.time);
+  put_unjoined(added);
+}
+
+void Forgotten::put_unjoined(Unjoined first) {
+  unjoined_.put(first.key, first, first.time, [&](const Unjoined& old) {
+    if (old.unanswered == 0 || old.time + kJoinLimit < first.time) return;
+    const bool has_room = pushed_out_.size() < kMostUnjoinedMarks;
+    if (has_room) pushed_out_.add(old.key, old.time);
+    if (old.unanswered > 1 || !has_room) lose_fragments(old.unanswered - (has_room ? 1 : 0), old.time);
+  });
+}
+
+void Forgotten::lose_fragments(uint64_t count, Nanos time) {
+  if (time > lost_until_) lost_fragments_ = 0;
+  lost_fragments_ += count;
+  lost_until_ = std::max(lost_until_, time + kJoinLimit);
+}
+
+bool Forgotten::take_lost_fragment(const Keyed& error, Nanos time) {
+  if (!error.says_unjoined || error.ends.dest != error.quoted->src) return false;
+  if (pushed_out_.take(combined(hash_(*error.quoted), error.id, error.seq))) return true;
+  if (lost_fragments_ == 0 || time > lost_until_) return false;
+  --lost_fragments_;
+  return true;
 }
 
 const Forgotten::Unjoined* Forgotten::find_unjoined(uint64_t key, Nanos time) const {
@@ -52,22 +81,33 @@ const Forgotten::Unjoined* Forgotten::find_unjoined(uint64_t key, Nanos time) co
 }
 
 void Forgotten::spend_unjoined(uint64_t key, Nanos time) {
-  if (const Unjoined* found = find_unjoined(key, time)) --unjoined_.put(key, *found, found->time).unanswered;
+  const Unjoined* found = find_unjoined(key, time);
+  if (found == nullptr) return;
+  Unjoined spent = *found;
+  --spent.unanswered;
+  put_unjoined(spent);
 }
 
 // A quote of another length than Linux's cannot be compared.
 Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
   const uint64_t key = combined(hash_(*error.quoted), error.id, error.seq);
   const Unjoined* first = find_unjoined(key, time);
-  if (first == nullptr || answer_to_header(first->header, error) == Answer::kNone) return Answers::kNo;
+  if (first == nullptr) {
+    const bool is_spent = unjoined_.find(key) != nullptr && time <= unjoined_.find(key)->time + kJoinLimit;
+    return !is_spent && take_lost_fragment(error, time) ? Answers::kMaybe : Answers::kNo;
+  }
+  if (answer_to_header(first->header, error) == Answer::kNone) return Answers::kNo;
   const bool is_equal = error.data.empty() || hash_(error.data) == first->quote;
   if (!is_equal && error.data.size() == first->quote_size && !first->differ) return Answers::kNo;
+  const bool echoes = error.own_ip_options.empty() && hash_(error.ip_options) == first->ip_options &&
+                      (error.options.empty() || error.edits == first->edits);
   spend_unjoined(key, time);
-  return is_equal ? Answers::kSurely : Answers::kMaybe;
+  return is_equal && echoes ? Answers::kSurely : Answers::kMaybe;
 }
 
 void Forgotten::expire(Nanos now) {
   untraced_.expire(now);
+  pushed_out_.expire(now);
   for (; !traces_.empty(); traces_.pop_front(), ++first_) {
     const Trace& oldest = traces_.front();
     if (traces_.size() <= kMostTraces && oldest.time + kMemory >= now) break;

@@ -15,6 +15,7 @@ class Forgotten {
   static constexpr Nanos kMemory = 30 * kSecond;
   static constexpr Nanos kJoinLimit = 90 * kSecond;  // Linux waits about 60 s for an IPv6 datagram's rest.
   static constexpr size_t kMostTraces = 1 << 17;
+  static constexpr size_t kMostUnjoinedMarks = 1 << 20;
 
   // A function holds no packet for longer than `longest_stay`, unless it has stalled.
   Forgotten(Permissions allowed, Nanos longest_stay, const Translations& translations, const KeyedHash& hash)
@@ -22,6 +23,9 @@ class Forgotten {
 
   void add(const Held& packet);
   void expire(Nanos now);
+
+  // So many first fragments may have entered by this time, of which nothing is known.
+  void lose_fragments(uint64_t count, Nanos time);
 
   // How much a packet has kept of what `normalize` may change.
   enum class Match : uint8_t { kNone, kLookalike, kSameNumbers, kSameOptions, kTranslated, kUnchanged };
@@ -51,9 +55,12 @@ class Forgotten {
 
   // First fragments with one connection and id. A function may say much later that the rest never came.
   struct Unjoined {
+    uint64_t key;
     Header header;
     Nanos time;
-    uint64_t quote;  // The hash of as much of the last one's data as Linux quotes.
+    uint64_t quote;       // The hash of as much of the last one's data as Linux quotes.
+    uint64_t ip_options;  // Their hash.
+    uint64_t edits;
     uint32_t quote_size;
     uint32_t unanswered = 1;
     bool differ = false;
@@ -62,8 +69,10 @@ class Forgotten {
   using Entry = std::array<uint64_t, 3>;  // A key, what may have been normalized, and the trace's own number.
 
   void add_unjoined(const Held& packet);
+  void put_unjoined(Unjoined first);
   const Unjoined* find_unjoined(uint64_t key, Nanos time) const;
   void spend_unjoined(uint64_t key, Nanos time);
+  bool take_lost_fragment(const Keyed& error, Nanos time);
   Answers take_unjoined(const Keyed& error, Nanos time);
   bool take_traced(const Keyed& left, const Translations::Way* way);
   std::pair<Match, uint64_t> search(const Keyed& left, const Translations::Way* way) const;
@@ -80,6 +89,9 @@ class Forgotten {
   uint64_t first_ = 0;
   std::set<Entry> index_;
   RecentTable<Unjoined> unjoined_{kJoinLimit};
+  Marks pushed_out_{kJoinLimit};  // The keys of those for which it had no room.
+  uint64_t lost_fragments_ = 0;
+  Nanos lost_until_ = kLongAgo;
   Marks untraced_{longest_stay_};  // Those whose traces were given up too, while they may well be inside.
 };
 

@@ -23,7 +23,9 @@ Interior::Interior(const Digester& digester, Settings settings)
       young_until_(settings_.began + kMemory),
       held_(hash_, settings_.allowed, settings_.is_gone),
       forgotten_(settings_.allowed, kMemory, translations_, hash_),
-      given_up_(settings_.allowed, kMemory, held_, hash_) {}
+      given_up_(settings_.allowed, kMemory, held_, hash_) {
+  if (settings_.lacks_past) forgotten_.lose_fragments(UINT32_MAX, settings_.began);
+}
 
 void Interior::enter(Packet packet) {
   if (packet.parsed.connection.family != 0) held_.add(std::move(packet));
@@ -50,6 +52,7 @@ void Interior::forget(Nanos time) {
   }
   given_up_.expire(time);
   spent_.expire(time);
+  mistaken_.expire(time);
   forgotten_.expire(time);
 }
 
@@ -66,6 +69,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   left.source = hash_(left.way != nullptr ? left.way->source() : translations_.likely_source(left, time));
 
   const std::optional<Choice> whole = choose_whole(left);
+  if ((!whole || whole->needs != 0) && mistaken_.take(digest)) return take_mistaken(left);
   const bool is_allowed = whole && whole->allowed;
   if (is_allowed && (whole->needs & kNormalize) != 0 && is_anothers(*whole, left))
     return excuse(left).value_or(untied(left));
@@ -124,8 +128,13 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
   const bool keeps_offsets = before != nullptr && before->seq_offset == left.seq - entered.seq &&
                              (!entered.acks() || before->ack_offset == left.ack - entered.ack);
 
+  const bool proves = entered.ends != left.ends && left.ends.proto != kTcp && !left.fragment &&
+                      (before == nullptr || before->proved == kForever || before->source() != entered.ends) &&
+                      is_sole_source(packet, left);
+
   Way* way = translations_.learn(entered, packet.identity, left, packet.time);
   if (way == nullptr) return;
+  if (proves) way->proved = left.time;
   if (is_sure || (is_novel && keeps_offsets) ||
       (is_mirrored && (left.size == 0 || entered.seq == left.seq))) {
     way->guessed = false;

@@ -13,7 +13,7 @@ namespace cw::packet {
 // A tie needs the same connection, under its translation so far, and equal bytes wherever no permission
 // applies. Each byte that entered can leave once. A packet that leaves as it entered needs no permission,
 // unless its receiver would join it to some that were changed: in a stream that was shifted, or in a
-// datagram. Where a translation was expected it is doubtful.
+// datagram. Where a translation was expected it is doubtful, or refused if any NAT would have made that.
 //
 // A packet is kUnknown only if no tie exists. If the state or the budget to tell is lacking, it is
 // kForgotten.
@@ -29,6 +29,9 @@ class Interior {
 
     // The function may hold packets that entered before this, and were not given to enter().
     Nanos began = kLongAgo;
+
+    // Nobody can say which first fragments it was given before `began`.
+    bool lacks_past = false;
 
     // Cutting TCP in other places may be an offload's doing. If that is all, the caller ties the pieces.
     bool segments_free = false;
@@ -125,6 +128,7 @@ class Interior {
     uint32_t gone = 0;
     uint32_t size = 0;                // Once its last bytes have left.
     std::optional<uint64_t> opening;  // Once its first bytes have left.
+    bool guessed = false;             // What left first may have been an unseen lookalike's.
   };
 
   // How many packets a search looks at in each direction, if what it misses only costs a name or a hint.
@@ -132,6 +136,7 @@ class Interior {
 
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
   bool is_young(Nanos time) const { return time < young_until_; }
+  bool may_hold_unseen(Nanos time) const { return time < settings_.began + kMemory; }
   void learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact, bool rivalled);
   bool is_anothers(const Choice& choice, const Leaving& left);
   bool may_be_unseen(const Leaving& left) const;
@@ -142,6 +147,9 @@ class Interior {
   std::optional<Choice> choose_whole(const Leaving& left);
   bool weigh(Held& packet, const Leaving& left, std::optional<Choice>& best);
   Tie take_whole(const Choice& choice, const Leaving& left);
+  void weigh_unseen(const Choice& choice, const Leaving& left);
+  Tie take_mistaken(const Leaving& left);
+  bool is_sole_source(const Held& packet, const Leaving& left);
   std::optional<Tie> blame_lookalike(const Choice& choice, const Leaving& left);
   const Digested* find_like(const Leaving& left);
   bool has_inside(uint64_t connection);
@@ -169,6 +177,7 @@ class Interior {
   std::optional<Recut> cut_datagram(Held& first, const DatagramPart& piece, const Leaving& left, bool exact);
   bool fit_header(Recut& recut, const Leaving& left, bool exact) const;
   const Datagram* open_datagram(const Held& packet, const Leaving& left) const;
+  size_t count_fragments(const Held& packet);
   const uint64_t* begun_as(const Leaving& left) const;
   bool may_hold_given_up(const Leaving& left);
   Fit fit_datagram(const Held& packet, const Leaving& left) const;
@@ -176,7 +185,8 @@ class Interior {
 
   KeyedHash hash_;
   Settings settings_;
-  Nanos young_until_;  // Packets from before `began` may leave until then.
+  Nanos young_until_;             // Packets from before `began` may leave until then.
+  Nanos surely_left_ = kLongAgo;  // When the latest packet entered that no lookalike can have left for.
   Nanos stalled_until_ = kLongAgo;
   Translations translations_{hash_};
   HeldPackets held_;
@@ -184,6 +194,8 @@ class Interior {
   GivenUp given_up_;
   // The digests of packets that may not leave as they entered: pieces of them have, or an answer to them.
   Marks spent_{Forgotten::kMemory};
+  // Those of packets that seemed to leave normalized, while an unseen one may have done so.
+  Marks mistaken_{kMemory};
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.
   RecentTable<uint64_t> begun_{kMemory};      // Their keys, by the one that leaves.
 };

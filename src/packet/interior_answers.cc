@@ -1,3 +1,4 @@
+#include "packet/echoed_options.h"
 #include "packet/interior.h"
 
 // Resets and ICMP errors. One seldom says which of its connection's packets it is about, so it is put down to
@@ -21,9 +22,11 @@ bool quotes_data(HeldPackets& held, Bytes quote, const Held& first) {
 }
 
 // Where the packet keeps an answer like this one, if it fits. No error answers an error.
-std::unique_ptr<Refusal>* place_for(HeldPackets& held, const Shape& answer, Held& packet) {
+std::unique_ptr<Refusal>* place_for(HeldPackets& held, const Shape& answer, Held& packet,
+                                    Permissions allowed) {
   const Answer kind = packet.shape.quoted ? Answer::kNone : answer_to_header(packet.shape, answer);
-  if (kind == Answer::kNone || !packet.is_whole()) return nullptr;
+  if (kind == Answer::kNone || !packet.is_whole() || !echoes_options(packet.shape, answer, allowed))
+    return nullptr;
   if (answer.quoted && !quotes_data(held, answer.data, packet)) return nullptr;
   return &packet.answers[kind == Answer::kToSender ? 0 : 1];
 }
@@ -44,7 +47,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   const auto search_by = [&](By by, uint64_t key, const auto& may_fit) {
     size_t more = 3 * kGlance;
     held_.each(by, key, [&](Held& packet) {
-      if (auto* place = may_fit(packet) ? place_for(held_, answer, packet) : nullptr;
+      if (auto* place = may_fit(packet) ? place_for(held_, answer, packet, settings_.allowed) : nullptr;
           place != nullptr && !*place) {
         ++fitting;
         if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) {
@@ -75,6 +78,14 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
     if (search_by(By::kSender, held_.sender_of(*left.quoted), may_be_quoted))
       answer.quoted = best->shape.ends;
   }
+  // Or with the sender that it had given it, to whom the error then goes.
+  if (const Way* way = best == nullptr && left.quoted && left.ends.dest == left.quoted->src
+                           ? translations_.way_to(*left.quoted, left.vlans, left.time)
+                           : nullptr) {
+    answer.quoted = way->source();
+    answer.ends.dest = way->entered.src;
+    search(*answer.quoted);
+  }
   if (best == nullptr) return std::nullopt;
   if (!allows(kReject)) return Tie{.lacks = kReject};
 
@@ -100,7 +111,8 @@ bool Interior::pass_answers_on(Held& packet) {
       held_.each(By::kConnection, packet.shape.connection, [&](Held& other) {
         const bool was_inside =
             &other != &packet && other.number < refusal->entered && other.time <= refusal->until;
-        std::unique_ptr<Refusal>* place = was_inside ? place_for(held_, refusal->shape, other) : nullptr;
+        std::unique_ptr<Refusal>* place =
+            was_inside ? place_for(held_, refusal->shape, other, settings_.allowed) : nullptr;
         if (place == nullptr || (*place && (*place)->entered <= latest)) return false;
         best = &other;
         best_place = place;

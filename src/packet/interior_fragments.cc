@@ -8,6 +8,7 @@ namespace cw::packet {
 namespace {
 
 constexpr uint32_t kSampleBytes = 128;
+constexpr size_t kMostCounted = 64;
 
 bool same_hosts(const Connection& a, const Connection& b) { return a.src == b.src && a.dest == b.dest; }
 
@@ -27,7 +28,8 @@ const Interior::Datagram* Interior::open_datagram(const Held& packet, const Leav
 Fit Interior::fit_datagram(const Held& packet, const Leaving& left) const {
   const Datagram* datagram = open_datagram(packet, left);
   const uint64_t leaves_as = held_.key_of(By::kDatagram, left);
-  if (datagram != nullptr) return datagram->leaves_as == leaves_as ? Fit::kKnown : Fit::kBreaks;
+  if (datagram != nullptr)
+    return datagram->leaves_as == leaves_as ? Fit::kKnown : datagram->guessed ? Fit::kUnsure : Fit::kBreaks;
   const uint64_t* key = begun_.find(leaves_as);
   const Datagram* other =
       key != nullptr && *key != held_.datagram_of(packet) ? datagrams_.find(*key) : nullptr;
@@ -45,6 +47,7 @@ void Interior::learn_datagram(const Held& packet, const Leaving& left) {
   const uint32_t size = left.parsed.body.size() - left.parsed.transport;
   datagram.used = std::max(left.time, packet.time);
   datagram.gone += size;
+  if (open == nullptr) datagram.guessed = packet.shape.id != left.id && may_hold_unseen(left.time);
   if (!left.follows) datagram.opening = packet.shape.opening;
   if (!place.more) datagram.size = place.offset + size;
 
@@ -56,6 +59,12 @@ void Interior::learn_datagram(const Held& packet, const Leaving& left) {
   }
   datagrams_.put(key, datagram, datagram.used);
   begun_.put(datagram.leaves_as, key, datagram.used);
+}
+
+size_t Interior::count_fragments(const Held& packet) {
+  size_t count = 0;
+  held_.each(By::kDatagram, held_.datagram_of(packet), [&](const Held&) { return ++count == kMostCounted; });
+  return count;
 }
 
 // For a later fragment: the key of the datagram whose first bytes have left with its hosts and id.

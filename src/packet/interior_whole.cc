@@ -40,7 +40,8 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
   const Fit together = left.fragment ? fit_datagram(packet, left) : Fit::kKnown;
   if (left.follows || together <= Fit::kUnsure) fit = std::min(fit, together);
   const bool has_way = *needs == 0 && fit <= Fit::kUnsure && !left.follows && !left.quoted;
-  const Fit stays = std::min(together, has_way ? translations_.fit_unchanged(shape, packet.time) : Fit::kNew);
+  const Fit stays =
+      std::min(together, has_way ? translations_.fit_unchanged(shape, packet.time, &left.parsed) : Fit::kNew);
   Choice choice{.packet = &packet,
                 .needs = *needs,
                 .fit = fit,
@@ -57,7 +58,12 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
     choice.other_ends = best->other_ends |=
         shape.ends != other.ends || shape.vlans != other.vlans || (left.fragment && shape.id != other.id);
     choice.other_numbers = best->other_numbers |= !shape.same_numbers(other);
-    if (held_.turn_of(packet) < held_.turn_of(*best->packet)) return false;
+    // Of a datagram that was sent twice, a function that joins fragments lets out the try that is complete.
+    const bool are_tries = left.fragment && !left.follows && shape.id != other.id;
+    const auto order = [&](const Held& each) {
+      return std::pair(are_tries ? count_fragments(each) : 0, held_.turn_of(each));
+    };
+    if (order(packet) < order(*best->packet)) return false;
   }
   if (best && rank(choice) < rank(*best)) return false;
   best = choice;
@@ -132,12 +138,48 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   // If the choice is wrong, the packet itself has yet to leave.
   if ((choice.other_ends || choice.other_numbers) && packet.shape.is_mere_lookalike(left))
     forgotten_.add(packet);
+  if (may_hold_unseen(left.time)) weigh_unseen(choice, left);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
   packet.doubtful |= choice.stays_in_doubt || (is_unsure && choice.needs != 0);
   return {.kind = choice.needs == 0 && !packet.doubtful ? TieKind::kSame : TieKind::kChanged,
           .entered = {&packet},
           .stays_in_doubt = choice.stays_in_doubt};
+}
+
+// What leaves may be an unseen lookalike of the packet that was chosen. That one is then still to leave, and
+// has overtaken nothing. Unseen packets are unlikely once one that entered after them has surely left.
+void Interior::weigh_unseen(const Choice& choice, const Leaving& left) {
+  Held& packet = *choice.packet;
+  const Keyed& shape = packet.shape;
+  if (choice.needs == kNormalize) mistaken_.add(packet.digest, packet.time);
+  const bool has_own_numbers = left.ends.proto == kTcp && !left.follows && shape.same_numbers(left);
+  if ((choice.needs & kNormalize) == 0 || has_own_numbers || (shape.id == left.id && left.id != 0)) {
+    surely_left_ = std::max(surely_left_, packet.time);
+  } else if (surely_left_ < settings_.began && held_.oldest() != &packet) {
+    packet.doubtful = true;
+  }
+}
+
+// An unseen lookalike has left in this packet's place, and what that taught was wrong.
+Interior::Tie Interior::take_mistaken(const Leaving& left) {
+  if (left.way != nullptr && left.ends.proto == kTcp && left.source == left.connection) {
+    const Digested name = left.way->packet;
+    if (Way* way = translations_.learn(left, name, left, left.time)) way->guessed = true;
+  }
+  return {.kind = TieKind::kForgotten, .stays_in_doubt = true};
+}
+
+// Whether a packet that left translated can have been no other connection's.
+bool Interior::is_sole_source(const Held& packet, const Leaving& left) {
+  if (may_hold_unseen(left.time) || forgotten_.find(left, nullptr) != Forgotten::Match::kNone) return false;
+  const By by = allows(kNormalize) ? By::kContents : By::kOptions;
+  size_t looks = 0;
+  bool is_rivalled = false;
+  held_.each(by, held_.key_of(by, left), [&](const Held& other) {
+    return is_rivalled = other.shape.connection != packet.shape.connection || ++looks > kMostRivals;
+  });
+  return !is_rivalled && !held_.take_shortfall();
 }
 
 bool Interior::has_inside(uint64_t connection) {

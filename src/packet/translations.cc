@@ -1,5 +1,7 @@
 #include "packet/translations.h"
 
+#include "packet/checksum.h"
+
 namespace cw::packet {
 namespace {
 
@@ -14,6 +16,30 @@ bool same_dest(const Connection& a, const Connection& b) {
 bool may_be_picked_anew(const Connection& entered, const Connection& before, const Connection& now) {
   return (!same_source(entered, before) || same_source(entered, now)) &&
          (!same_dest(entered, before) || same_dest(entered, now));
+}
+
+// Whether no NAT has a reason to find it invalid, whatever it knows of the connection. That holds for sound
+// UDP and pings. A TCP segment must also fit the NAT's own idea of the window.
+bool is_surely_valid(const Header& header, const Parsed& packet) {
+  if (packet.fragment || packet.cut || packet.checksum == 0 || header.extras != 0 ||
+      !has_right_ip_checksum(packet))
+    return false;
+  const Bytes segment = packet.body.subspan(packet.transport);
+  if (header.ends.proto == kUdp) {
+    return load_be16(&segment[4]) == segment.size() &&
+           (lacks_checksum(packet) ? header.ends.family == 4 : has_right_transport_checksum(packet));
+  }
+  const bool is_ping =
+      (header.ends.proto == kIcmp || header.ends.proto == kIcmp6) && header.ends.src_port != 0;
+  return is_ping && has_right_transport_checksum(packet);
+}
+
+// Whether a segment without data may have come after its connection's end, as some do every day.
+bool may_be_late(const Header& segment, uint8_t endings, bool after_silence) {
+  if ((endings & kTcpRst) != 0) return true;
+  const bool was_closing = (endings & kTcpFin) != 0;
+  if ((segment.flags & kTcpRst) != 0) return was_closing || after_silence;
+  return after_silence && (was_closing || (segment.flags & kTcpFin) != 0);
 }
 
 }  // namespace
@@ -91,17 +117,26 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
 }
 
 // Linux's NAT passes the packets that it finds invalid untranslated, and a way may have been learned from a
-// lookalike. Late FINs and resets are such packets every day, and a reset may have any numbers.
-Fit Translations::fit_unchanged(const Header& packet, Nanos time) const {
-  const bool is_tcp = packet.ends.proto == kTcp;
-  if (is_tcp && (packet.flags & (kTcpSyn | kTcpRst)) != 0) return Fit::kNew;
-  const Way* way = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
-  if (way != nullptr && with_vlans(way->left, {}) == packet.ends)
-    return fit(packet, packet, time) == Fit::kBreaks ? Fit::kBreaks : Fit::kNew;
-  if (is_tcp && packet.size == 0) return Fit::kNew;
-  if (way == nullptr) way = opposite_of(reversed(packet.ends), packet.vlans, time);
-  const bool translates = way != nullptr && !way->guessed_ends && way->source() != with_vlans(way->left, {});
-  return translates ? Fit::kUnsure : Fit::kNew;
+// lookalike. A reset may have any numbers.
+Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes) const {
+  if (packet.opens() && !packet.acks()) return Fit::kNew;
+  const Way* own = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
+  if (own != nullptr && with_vlans(own->left, {}) == packet.ends) {
+    const bool is_numbered = (packet.flags & (kTcpSyn | kTcpRst)) == 0;
+    return is_numbered && fit(packet, packet, time) == Fit::kBreaks ? Fit::kBreaks : Fit::kNew;
+  }
+  const Way* opposite = opposite_of(reversed(packet.ends), packet.vlans, time);
+  const Way* way = own != nullptr ? own : opposite;
+  if (way == nullptr || way->guessed_ends || way->source() == with_vlans(way->left, {})) return Fit::kNew;
+
+  const Way& other = opposite != nullptr ? *opposite : *way;
+  const bool after_silence = time >= std::max(way->used, other.used) + kShortestMemory;
+  if (packet.ends.proto == kTcp && packet.size == 0 &&
+      may_be_late(packet, way->endings | other.endings, after_silence))
+    return Fit::kNew;
+  const bool is_sure =
+      !after_silence && way->proved <= time && bytes != nullptr && is_surely_valid(packet, *bytes);
+  return is_sure ? Fit::kBreaks : Fit::kUnsure;
 }
 
 // A function could pass off a forgery as the translation of some lookalike that it has blocked.
@@ -132,7 +167,11 @@ Fit Translations::fit(const Shape& entered, const Shape& left, Nanos time) const
     if (way == nullptr && entered.ends.src != entered.quoted->dest) sent.dest = entered.quoted->dest;
   }
   if (left.ends.dest != (to_sender ? sent.src : entered.ends.dest)) return Fit::kBreaks;
-  if (left.ends.src != entered.ends.src && left.ends.src != sent.dest) return Fit::kBreaks;
+  if (left.ends.src != entered.ends.src && left.ends.src != sent.dest) {
+    // Such a NAT translates a router's address too, and no connection shows to what.
+    const bool is_routers = left.quoted == entered.quoted && entered.ends.src != entered.quoted->dest;
+    return is_routers ? Fit::kUnsure : Fit::kBreaks;
+  }
   if (way == nullptr) return Fit::kNew;
   return way->source() == sent ? Fit::kKnown : way->left.vlans == entered.vlans ? Fit::kBreaks : Fit::kUnsure;
 }
@@ -165,6 +204,7 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
     if (answers != nullptr && with_vlans(answers->left, {}) == reversed(entered.ends)) ways_.erase(back);
     way.ack_offset.reset();
   }
+  way.endings = (entered.opens() ? 0 : way.endings) | (left.flags & (kTcpFin | kTcpRst));
   // A reset ends its connection, and may have numbers that belong to none.
   if ((entered.flags & kTcpRst) == 0) {
     way.seq_offset = seq_offset;

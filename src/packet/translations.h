@@ -36,11 +36,13 @@ class Translations {
     Nanos used = 0;
     bool is_stream = false;     // It has had several packets.
     bool guessed_ends = false;  // They were all mere lookalikes.
+    uint8_t endings = 0;        // kTcpFin and kTcpRst, if any had them.
 
     // The rest is for the caller.
-    bool guessed = false;  // The offsets may be those between two lookalikes.
-    uint32_t unseen = 0;   // So many bytes may be inside still, since unseen lookalikes left in their place.
-    uint64_t look = 0;     // Of the last packet that left.
+    Nanos proved = kForever;  // When one left translated that can have been no other connection's.
+    bool guessed = false;     // The offsets may be those between two lookalikes.
+    uint32_t unseen = 0;  // So many bytes may be inside still, since unseen lookalikes left in their place.
+    uint64_t look = 0;    // Of the last packet that left.
     uint64_t last_told = 0;  // Its acknowledgement and signals.
 
     Connection source() const { return with_vlans(entered, {}); }
@@ -53,9 +55,10 @@ class Translations {
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
   Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
 
-  // For a packet that keeps its ends and numbers: kBreaks if its TCP stream has been shifted so far, kUnsure
-  // if its connection has been translated, and else kNew.
-  Fit fit_unchanged(const Header& packet, Nanos time) const;
+  // For a packet that keeps its ends and numbers: kBreaks if its TCP stream has been shifted so far, or if
+  // any NAT would have translated it. kUnsure if only some would, and else kNew. `bytes` is the packet, if it
+  // is whole.
+  Fit fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes = nullptr) const;
 
   bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
 

@@ -4,6 +4,7 @@
 
 #include "packet/field_code.h"
 #include "tap/absentees.h"
+#include "tap/witness_ties.h"
 
 namespace cw::tap {
 
@@ -13,11 +14,18 @@ class Holdovers {
  public:
   static constexpr size_t kMostSettings = 8;  // Each costs a digest for every packet that is new.
 
-  // `restated`: the digests are those of a packet::FieldCode.
-  void add(Absentees packets, const Key& key, bool restated, Nanos now);
+  // `restated`: the digests are those of a packet::FieldCode. `ties` is null for a function without
+  // permissions.
+  void add(Absentees packets, std::unique_ptr<WitnessTies> ties, const Key& key, bool restated, Nanos now);
 
   // Whether this Ethernet frame is one of them. Each answers once.
   bool take(Bytes frame, Nanos time);
+
+  // Whether it is one of them with a permitted change (kForgotten) or an answer to one (kAnswer).
+  std::optional<packet::TieKind> tie(Bytes frame, Nanos time);
+
+  // Whether the last settings left their ties.
+  bool has_ties() const { return !batches_.empty() && batches_.back().ties; }
 
   void forget(Nanos time);
 
@@ -26,6 +34,10 @@ class Holdovers {
     Absentees packets;
     packet::Digester digester;
     std::unique_ptr<packet::FieldCode> field_code;
+    std::unique_ptr<WitnessTies> ties;
+    Nanos ended;
+
+    std::pair<packet::Parsed, Digest> digest(Bytes frame) const;
   };
 
   std::list<Batch> batches_;  // Oldest first.

@@ -35,8 +35,8 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Holdovers ho
       settings_(settings),
       since_(since) {
   if (settings.allowed != 0)
-    ties_ =
-        std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo);
+    ties_ = std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo,
+                                          settings.follows && !holdovers_.has_ties());
   if (may_drop_) in_.on_pull([this](Nanos through) { return settle(through); });
 }
 
@@ -49,7 +49,8 @@ Holdovers Witness::hand_over(bool restated, Nanos now) {
   for (const Waiting& each : waiting_) {
     if (!each.left) absent_.add(each.sighting.digest, each.sighting.time, /*overtaken=*/false);
   }
-  holdovers_.add(std::move(absent_), settings_.key, restated, now);
+  holdovers_.add(std::move(absent_), settings_.allowed != 0 ? std::move(ties_) : nullptr, settings_.key,
+                 restated, now);
   return std::move(holdovers_);
 }
 
@@ -132,6 +133,11 @@ void Witness::tell_ties_of_lapses() {
 bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time) {
   tell_ties_of_lapses();
   const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
+  if (const auto kind = tied.is_unknown ? holdovers_.tie(frame, time) : std::nullopt;
+      kind && time >= since_ + kExcusedAtFirst) {
+    out_.tie({*kind});
+    return true;
+  }
   // It may have entered as it is, before the ties began.
   if (tied.forged && may_drop_ && settings_.allowed == 0 && find_first(packet.digest)) return false;
   bool has_entered = false;

@@ -22,7 +22,9 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
   using packet::operator-;
   const packet::Parsed parsed = packet::parse(frame);
   const packet::Interior::Tie tie = interior_.leave(parsed, packet.digest, time);
-  Tied tied{.surely_rejected = tie.surely_rejected, .untied = tie.stands_for};
+  Tied tied{.is_unknown = tie.kind == TieKind::kUnknown && tie.entered.empty(),
+            .surely_rejected = tie.surely_rejected,
+            .untied = tie.stands_for};
   if (tie.rejected != nullptr) tied.rejected = tie.rejected->digest;
   if (tie.entered.empty() && (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kForgotten))
     tied.entered = {packet.digest};
@@ -63,6 +65,15 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
     tied.edits.push_back(edit);
   }
   return tied;
+}
+
+// No log that is still kept has the packet that entered, so a change can be excused and not undone.
+TieKind WitnessTies::leave_late(const packet::Parsed& parsed, Digest digest, Nanos time) {
+  const packet::Interior::Tie tie = interior_.leave(parsed, digest, time);
+  if (tie.kind == TieKind::kSame || tie.kind == TieKind::kAnswer) return tie.kind;
+  const bool is_forged = tie.kind == TieKind::kUnknown || tie.kind == TieKind::kRefused ||
+                         std::ranges::any_of(tie.entered, &packet::Interior::Packet::altered);
+  return is_forged ? TieKind::kUnknown : TieKind::kForgotten;
 }
 
 }  // namespace cw::tap

@@ -16,22 +16,27 @@ class WitnessTies {
     std::optional<Digest> rejected;
     std::optional<Tag> forged;     // The connection that it is named after, if nothing allows it.
     bool may_be_anybodys = false;  // That name may be a translated one, or a fragment's.
+    bool is_unknown = false;       // It has nothing to do with any that entered.
     bool surely_rejected = false;
     uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
   };
 
-  // The function may hold packets that entered before `began`.
-  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began)
+  // The function may hold packets that entered before `began`. `lacks_past` is as for an Interior.
+  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began, bool lacks_past = false)
       : may_rewrite_((allowed & (kNat | kNormalize)) != 0),
         code_(chain_key),
         interior_(packet::Digester(chain_key),
-                  {.allowed = allowed, .most_bytes = kMostBytes, .began = began}) {}
+                  {.allowed = allowed, .most_bytes = kMostBytes, .began = began, .lacks_past = lacks_past}) {}
 
   void enter(Bytes frame, const packet::Digested& packet, Nanos time);
   void missed_until(Nanos time) { interior_.missed_until(time); }
   void missed(uint64_t packets, Nanos time) { interior_.missed(packets, time); }
   void stalled_until(Nanos time) { interior_.stalled_until(time); }
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
+
+  // For ties that no packet enters any more: what this one is to those that did.
+  packet::TieKind leave_late(const packet::Parsed& parsed, Digest digest, Nanos time);
+  void forget(Nanos time) { interior_.forget(time); }
 
  private:
   bool may_rewrite_;

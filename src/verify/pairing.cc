@@ -524,6 +524,9 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     if (const auto late = find_lost(hop, hop, extra);
         late && evidence_.find(*late)->fate == Missing::Fate::kLost)
       continue;
+    // It may have entered the function before its witness's log began.
+    if (evidence_.layout.may_drop(hop) && (proof_.may_be_forgotten(hop, extra) || entered_unseen(hop, extra)))
+      continue;
     // A packet that left a tagger or a rewriting function unlogged cannot be told from an altered one, but
     // the missing one is a finding either way.
     const bool either_way = (hop == 0 || evidence_.layout.may_rewrite(hop - 1)) &&
@@ -534,6 +537,12 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     best = std::min(best.value_or(rank), rank);
   }
   return best ? std::optional(best->second) : std::nullopt;
+}
+
+// Whether it is a packet that was lost on the link before this function, while the witness was blind.
+bool Pairing::entered_unseen(uint8_t hop, const Extra& extra) {
+  const std::optional<Ref> lost = find_lost(hop - 1, hop, extra);
+  return lost && proof_.is_blind_to(hop - 1, *evidence_.find(*lost), false);
 }
 
 void Pairing::pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra) {

@@ -54,6 +54,9 @@ class Proof {
                                           extra.seen);
   }
 
+  // Whether it may be a late one that the tap below has forgotten.
+  bool may_be_forgotten(uint8_t hop, const Extra& extra) const;
+
  private:
   using Claim = Trouble::Claim;
 
@@ -74,7 +77,6 @@ class Proof {
   std::optional<uint8_t> missed_a_part(uint8_t hop, Nanos from, Nanos to) const;
   std::optional<Ruling> excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame);
   std::optional<Ruling> excuse_for_altering(uint8_t hop, const Missing& missing, Nanos limit) const;
-  bool may_be_forgotten(uint8_t hop, const Extra& extra) const;
   Nanos earliest_copy(const Missing& missing) const;
   Nanos earliest_copy(uint8_t hop, const Extra& extra) const;
   Nanos earliest_sent(uint8_t hop, const Extra& extra) const;

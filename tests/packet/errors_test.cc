@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/packet/frames.h"
 #include "tests/packet/played_function.h"
 
@@ -19,6 +17,14 @@ Frame error_about(const Frame& frame, size_t less = 0) {
   const Bytes quote = packet.body.first(std::min(1232 - less, packet.body.size()));
   return lab::rewritten(lab::build_frame({ends, quote}),
                         [](Frame& bytes) { store_be32(&bytes[kIpAt + kIpv6Size], 0x03010000); });
+}
+
+// "Reassembly time exceeded".
+Frame unjoined(const Frame& frame) {
+  const bool is_six = parse(frame).connection.family == 6;
+  return lab::rewritten(error_about(frame), [&](Frame& bytes) {
+    store_be16(&bytes[kIpAt + (is_six ? kIpv6Size : kIpv4Size)], is_six ? 0x0301 : 0x0b01);
+  });
 }
 
 Frame between(const Frame& error, const Connection& hosts) {
@@ -146,7 +152,7 @@ TEST(Errors, AnAnswerHasNoMoreExtensionHeadersThanThePacket) {
   EXPECT_EQ(Function(kReject).pass(extended, reset(reversed(tcp), 77)).kind, kAnswer);
 }
 
-TEST(Errors, Open_N406_OneMayComeAfterAFloodOfFirstFragments) {
+TEST(Errors, OneMayComeAfterAFloodOfFirstFragments) {
   Function function(kReject);
   const Frame first = fragments(udp(kInner), 1480)[0];
   function.enter(first);
@@ -156,24 +162,90 @@ TEST(Errors, Open_N406_OneMayComeAfterAFloodOfFirstFragments) {
     function.enter(with_ip_id(with_ends(other, from_port(udp(kOuter), 1 + (nth >> 16))), nth));
   }
   function.now = 61 * kSecond;
-  const TieKind kind = function.leave(error_about(first)).kind;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kind, kUnknown), "");
+  EXPECT_EQ(function.leave(unjoined(fragments(udp(kInner), 1480, 10)[0])).kind, kUnknown);
+  EXPECT_EQ(function.leave(unjoined(first)).kind, kForgotten);
+  EXPECT_EQ(function.leave(unjoined(first)).kind, kUnknown);
 }
 
-TEST(Errors, Open_N407_AStatelessNatMayTranslateAThirdHostsError) {
+TEST(Errors, OneMayBeAboutAFragmentFromBeforeARestart) {
+  Function function({.allowed = kReject, .began = 0, .lacks_past = true});
+  const Frame first = fragments(kSix, 1480)[0];
+  function.now = 60 * kSecond;
+  EXPECT_EQ(function.leave(unjoined(first)).kind, kForgotten);
+  EXPECT_EQ(function.leave(unjoined(segment(kSix, 0, 40))).kind, kUnknown);
+  EXPECT_EQ(function.leave(between(unjoined(first), kSix)).kind, kUnknown);
+  function.now = Forgotten::kJoinLimit + kSecond;
+  EXPECT_EQ(function.leave(unjoined(first)).kind, kUnknown);
+}
+
+TEST(Errors, OneIsAboutTheTryThatLostAFragment) {
+  Function function(kNormalize | kReject);
+  const Frame first = fragments(kSix, 1480, 1)[0];
+  function.enter(first);
+  EXPECT_EQ(function.recut(fragments(kSix, 1480, 2), fragments(kSix, 1480, 77)), Counts(3, 0));
+  function.now += 60 * kSecond;
+  EXPECT_EQ(function.leave(unjoined(first)).kind, kAnswer);
+  EXPECT_EQ(function.leave(unjoined(fragments(kSix, 1480, 2)[0])).kind, kUnknown);
+}
+
+TEST(Errors, AStatelessNatMayTranslateAThirdHostsError) {
   Function function(kNat);
   function.pass(segment(kPublic, 0, 32), segment(udp(kInner), 0, 32));
   const Frame error = error_about(segment(udp(kInner), 0, 32));
-  const TieKind kind =
-      function.pass(error, between(error, {.src = kElsewhere.dest, .dest = kInner.src})).kind;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kind, kUnknown), "");
+  EXPECT_EQ(function.pass(error, between(error, reversed(kElsewhere))).kind, kUnknown);
+  EXPECT_TRUE(is_in_doubt(function.leave(between(error, {.src = kElsewhere.dest, .dest = kInner.src}))));
 }
 
-TEST(Errors, Open_N408_AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader) {
+TEST(Errors, AStatelessNatMayAnswerTheSenderThatItHasTranslated) {
+  Function function(kNat | kReject);
+  function.pass(segment(udp(kInner), 50, 32), segment(udp(kOuter), 50, 32));
+  function.enter(segment(udp(kInner), 0, 32));
+  const Frame error = error_about(segment(udp(kOuter), 0, 32));
+  EXPECT_EQ(function.leave(between(error, reversed(kElsewhere))).kind, kUnknown);
+  EXPECT_EQ(function.leave(with_last_byte_flipped(error)).kind, kUnknown);
+  EXPECT_EQ(function.leave(error).kind, kAnswer);
+  EXPECT_EQ(function.leave(error).kind, kUnknown);
+}
+
+TEST(Errors, AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader) {
   const Frame plain = segment(kSix, 0, 40);
   const Frame padded = test::with_extension(plain, 60, {0, 0, 1, 4, 0, 0, 0, 0});
-  const TieKind kind = Function(kReject).pass(padded, with_padding_header(error_about(padded))).kind;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kind, kAnswer), "");
+  for (const Frame& answer :
+       {with_padding_header(error_about(padded)), error_about(with_padding_header(plain))})
+    EXPECT_EQ(Function(kReject).pass(padded, answer).kind, kUnknown);
+}
+
+TEST(Errors, NorInTcpOptions) {
+  const Frame syn = segment(kInner, 0, 0, 0, kTcpSyn);
+  const Frame offer = with_mss(syn, 1460);
+  EXPECT_EQ(Function(kReject).pass(offer, error_about(offer)).kind, kAnswer);
+  EXPECT_EQ(Function(kReject).pass(offer, reset(reversed(kInner), 0, 1001)).kind, kAnswer);
+  for (const Frame& answer : {error_about(with_mss(syn, 7)), with_mss(reset(reversed(kInner), 0, 1001), 7)}) {
+    EXPECT_EQ(Function(kReject).pass(offer, answer).kind, kUnknown);
+    EXPECT_EQ(Function(kReject | kNormalize).pass(offer, answer).kind, kAnswer);
+  }
+}
+
+TEST(Errors, NorInIpOptionsThatAreNotItsToFillIn) {
+  const auto with_option = [](const Frame& frame, uint8_t kind, uint8_t byte) {
+    return lab::rewritten(frame, [&](Frame& bytes) {
+      bytes.insert(bytes.begin() + kIpAt + kIpv4Size, {kind, 7, 4, byte, byte, byte, byte, 0});
+      bytes[kIpAt] += 2;
+      store_be16(&bytes[kIpAt + 2], bytes.size() - kIpAt);
+    });
+  };
+  constexpr uint8_t kRecordedRoute = 7;
+  const Frame plain = segment(udp(kInner), 0, 40);
+  for (const uint8_t kind : {+kRecordedRoute, 130}) {
+    const Frame sent = with_option(plain, kind, 0);
+    const auto is_answer = [&](const Frame& frame) {
+      return Function(kReject).pass(sent, frame).kind == kAnswer;
+    };
+    EXPECT_TRUE(is_answer(with_option(error_about(sent), kind, 0)));
+    EXPECT_EQ(is_answer(with_option(error_about(sent), kind, 9)), kind == kRecordedRoute);
+    EXPECT_EQ(is_answer(error_about(with_option(plain, kind, 9))), kind == kRecordedRoute);
+    EXPECT_FALSE(is_answer(with_option(error_about(sent), 68, 0)));
+  }
 }
 
 TEST(AtomicFragments, NormalizeMayTakeTheirHeaderOff) {

@@ -226,14 +226,15 @@ TEST(Translations, APacketThatANatLeavesUntranslatedIsInDoubt) {
   for (const auto& [inner, outer] : {std::pair(kInner, kOuter), {udp(kInner), udp(kOuter)}}) {
     for (const Nanos silence : {Nanos{0}, 3 * kSecond}) {
       for (const Connection& ends : {inner, reversed(outer)}) {
-        const Interior::Tie tie = leak(inner, outer, segment(ends, 10, 10), silence);
+        Frame frame = segment(ends, 10, 10);
+        if (inner.proto == kUdp && silence == 0) frame.back() ^= 1;  // Its checksum is wrong.
+        const Interior::Tie tie = leak(inner, outer, frame, silence);
         EXPECT_TRUE(tie.stays_in_doubt);
         EXPECT_NE(tie.kind, kRefused);
       }
     }
     EXPECT_TRUE(is_allowed(leak(inner, outer, segment(from_port(inner, 7), 10, 10))));
   }
-  EXPECT_TRUE(is_allowed(leak(kInner, kOuter, reset(kInner, 1010))));
 }
 
 TEST(Translations, SoIsOneThatWasGivenUp) {
@@ -244,13 +245,87 @@ TEST(Translations, SoIsOneThatWasGivenUp) {
   EXPECT_TRUE(function.leave(segment(udp(kInner), 10, 10)).stays_in_doubt);
 }
 
-TEST(Translations, Open_N396_ANatMayNotStopTranslatingBareSegments) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_allowed(leak(kInner, kOuter, segment(kInner, 10, 0)))), "");
+TEST(Translations, ANatMayNotStopTranslatingBareSegments) {
+  for (const Connection& ends : {kInner, reversed(kOuter)}) {
+    for (const uint8_t flags : {0, +kTcpFin, +kTcpRst})
+      EXPECT_TRUE(leak(kInner, kOuter, segment(ends, 10, 0, 0, kTcpAck | flags)).stays_in_doubt);
+    EXPECT_TRUE(leak(kInner, kOuter, segment(ends, 10, 0), 60 * kSecond).stays_in_doubt);
+  }
+  EXPECT_TRUE(leak(kInner, kOuter, segment(reversed(kOuter), 10, 0, 0, kTcpAck | kTcpSyn)).stays_in_doubt);
 }
 
-TEST(Translations, Open_N409_ANatThatStopsTranslatingIsTold) {
-  const TieKind kind = leak(udp(kInner), udp(kOuter), segment(udp(kInner), 10, 10)).kind;
+TEST(Translations, BareSegmentsMayPassUntranslatedAfterTheirConnectionsEnd) {
+  const auto passes = [](uint8_t answer, Nanos silence, uint8_t late) {
+    Function function(kNat);
+    function.pass(segment(kInner, 0, 10), segment(kOuter, 0, 10));
+    function.pass(segment(reversed(kOuter), 0, 0, 0, kTcpAck | answer),
+                  segment(reversed(kInner), 0, 0, 0, kTcpAck | answer));
+    function.now += silence;
+    const Frame frame = segment(kInner, 10, 0, 0, kTcpAck | late);
+    return is_allowed(function.pass(frame, frame));
+  };
+  for (const uint8_t late : {0, +kTcpFin, +kTcpRst}) {
+    EXPECT_TRUE(passes(kTcpRst, 0, late));
+    EXPECT_TRUE(passes(kTcpFin, 61 * kSecond, late));
+    EXPECT_EQ(passes(kTcpFin, 0, late), late == kTcpRst);
+    EXPECT_EQ(passes(0, 61 * kSecond, late), late != 0);
+  }
+}
+
+TEST(Translations, ANatMayNotStopTranslatingUdp) {
+  for (const Connection& ends : {udp(kInner), reversed(udp(kOuter))})
+    EXPECT_EQ(leak(udp(kInner), udp(kOuter), segment(ends, 10, 10)).kind, kRefused);
+}
+
+TEST(Translations, OneThatALookalikeMayHaveTaughtAccusesNobody) {
+  const Frame next = segment(udp(kInner), 10, 10);
+  EXPECT_TRUE(
+      leak(udp(kInner), udp(kOuter), next, 0, Function({.allowed = kNat, .began = 0})).stays_in_doubt);
+  Function given_up({.allowed = kNat});
+  given_up.enter(segment(udp(kOuter), 0, 10));
+  given_up.now += Interior::kMemory + kSecond;
+  EXPECT_TRUE(leak(udp(kInner), udp(kOuter), next, 0, std::move(given_up)).stays_in_doubt);
+}
+
+TEST(Translations, APacketFromBeforeTheFirstTranslationAccusesNobody) {
+  Function function(kNat);
+  const Frame early = segment(reversed(udp(kOuter)), 10, 10);
+  function.enter(early);
+  function.now += kMillisecond;
+  function.pass(segment(udp(kInner), 0, 10), segment(udp(kOuter), 0, 10));
+  EXPECT_NE(function.leave(early).kind, kRefused);
+}
+
+TEST(Translations, Open_N409_ANatThatStopsTranslatingTcpIsTold) {
+  const TieKind kind = leak(kInner, kOuter, segment(kInner, 10, 10)).kind;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kind, kRefused), "");
+}
+
+// Three segments were inside at the restart, and each looks like the one that enters as it leaves.
+TEST(Misses, APacketThatAnUnseenOneWasTakenForIsNotAccused) {
+  const auto nth = [](uint32_t number) {
+    return lab::build_frame(
+        {.connection = kInner, .payload = stream(100 * (number % 3), 100), .tcp_seq = 100 * number});
+  };
+  Function function({.allowed = kNormalize, .began = kSecond});
+  for (uint32_t number = 0; number < 100; ++number) {
+    if (number < 97) function.enter(nth(number + 3));
+    const Interior::Tie tie = function.leave(nth(number));
+    EXPECT_TRUE(number < 6 ? !is_accused(tie) : tie.kind == kSame) << number;
+    function.now += kSecond / 10;
+  }
+  EXPECT_TRUE(is_accused(function.leave(nth(99))));
+  EXPECT_TRUE(is_accused(function.pass(segment(kInner, 0, 50), segment(kInner, 0, 50, 300))));
+}
+
+TEST(Misses, OneThatMayBeUnseenOvertakesNothing) {
+  Function function({.allowed = kNormalize, .began = kSecond});
+  const Frame other = segment(kFlooder, 0, 10);
+  function.enter(other);
+  function.enter(segment(kFlooder, 10, 10));
+  EXPECT_TRUE(is_in_doubt(function.pass(segment(kInner, 0, 50), segment(kInner, 0, 50, 700))));
+  EXPECT_TRUE(is_allowed(function.leave(other)));
+  EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 50, 50), segment(kInner, 50, 50, 700))));
 }
 
 TEST(Misses, AnUnseenFragmentUsesUpNoOtherDatagram) {

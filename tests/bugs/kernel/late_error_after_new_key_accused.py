@@ -3,7 +3,8 @@
 With --restart the witness is restarted instead. With --control neither happens. The firewall waits 12 s for a
 datagram's rest, to keep this short. Harness: kernel/net.py and routed.py.
 """
-# Open: N442
+# Fixed: N442
+# Fixed: N442 --restart
 
 import os
 import socket

@@ -3,7 +3,7 @@
 With --control the second datagram has other bytes. The firewall waits 12 s for a datagram's rest, to keep this
 short, or Linux's 60 s with --stock. Harness: kernel/net.py and routed.py.
 """
-# Open: N443
+# Fixed: N443
 
 import os
 import socket

@@ -4,7 +4,8 @@
 After a new key, those that come out in the next 3 s read `modify`. With --control the key stays, and there is no
 finding. With --witness the witness restarts instead.
 """
-# Open: N441
+# Fixed: N441
+# Fixed: N441 --witness
 
 import os
 import sys

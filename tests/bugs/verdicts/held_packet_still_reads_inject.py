@@ -5,6 +5,7 @@ the verifiers do. The packet reads `inject`.
 With --key the witness restarts and the key is then rotated. With --nat the function translates too, and the key is
 rotated, with no fault at all. With --control the last of these events is left out.
 """
+# Fixed: N386 --nat
 # Open: N387 --key
 
 import sys

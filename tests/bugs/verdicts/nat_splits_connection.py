@@ -1,4 +1,5 @@
-"""A function with only `nat` changes a live UDP connection's translation in three ways. None may pass unnoticed.
+"""A function with only `nat` changes a live UDP connection's translation in three ways. None may pass unnoticed,
+and the first must be a finding.
 
     leak:        it stops translating halfway.
     fragment:    it sends a datagram's later fragment to a stranger, and then the first one as it came.
@@ -57,7 +58,7 @@ def job():
             need(rows, "no verdicts")
             print(f"{chain.name}: blocks {outcomes(rows)}; findings {findings(rows)}")
             doubted = any(row["packets"] and row.get("contents") == "unknown" for row in rows)
-            untold = not findings(rows) and not doubted
+            untold = not findings(rows) and (not doubted or chain.name == "leak")
             stolen = any(each[30:34] == THIEF for each in chain.delivered)
             sources = {each[26:30] for each in chain.delivered if port_of(each) == 5000}
             stands |= untold and (stolen or len(sources) > 1)

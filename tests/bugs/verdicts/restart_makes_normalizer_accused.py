@@ -3,7 +3,7 @@ identical, but their payloads repeat. Nobody tampered, so there must be no findi
 
 With --control the witness is not restarted. With --distinct the payloads do not repeat, and the segments pass.
 """
-# Open: N405
+# Fixed: N405
 
 import os
 import sys

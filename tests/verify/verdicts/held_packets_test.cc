@@ -87,11 +87,14 @@ TEST(HeldPackets, Open_N386_OneThatWasToldAsDroppedIsNoInjectionAfterANewKey) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, only_dropped), "inject firewall>ids");
 }
 
-TEST(HeldPackets, Open_N386_OneThatIsTranslatedIsNoInjectionAfterANewKey) {
+TEST(HeldPackets, OneThatIsTranslatedIsNoInjectionAfterANewKey) {
   EXPECT_THAT(findings_of({.allowed = {"nat"}, .leaves = {8}, .leaves_to = 81}), IsEmpty());
-  const PlayedChain::Counts findings =
-      findings_of({.allowed = {"nat"}, .new_keys = {3}, .leaves = {8}, .leaves_to = 81});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3}, .leaves = {8}, .leaves_to = 81}), IsEmpty());
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3, 10}, .leaves = {20}, .leaves_to = 81}),
+              IsEmpty());
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3}, .leaves = {8, 10}, .leaves_to = 81}),
+              one_injection());
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3}, .forgeries = {8}}), one_injection());
 }
 
 TEST(HeldPackets, Open_N387_OneOfManyBlockedLongBeforeARestartIsNoInjection) {
@@ -120,13 +123,11 @@ PlayedChain::Counts findings_beside_blocking(const std::function<void(PlayedChai
   return chain.findings();
 }
 
-TEST(HeldPackets, Open_N441_NoneIsTakenForABlockedOneThatWasAltered) {
+TEST(HeldPackets, NoneIsTakenForABlockedOneThatWasAltered) {
   Random random(1);
   EXPECT_THAT(findings_beside_blocking([](PlayedChain&) {}), IsEmpty());
-  const auto new_key = findings_beside_blocking([&](PlayedChain& chain) { chain.rotate_key(random); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(new_key, IsEmpty()), "modify firewall");
-  const auto restart = findings_beside_blocking([](PlayedChain& chain) { chain.tap(1).restart(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(restart, IsEmpty()), "modify firewall");
+  EXPECT_THAT(findings_beside_blocking([&](PlayedChain& chain) { chain.rotate_key(random); }), IsEmpty());
+  EXPECT_THAT(findings_beside_blocking([](PlayedChain& chain) { chain.tap(1).restart(); }), IsEmpty());
 }
 
 }  // namespace
