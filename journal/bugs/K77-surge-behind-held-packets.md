@@ -15,8 +15,13 @@ measured pace, 132,000 a second lost none. Left: a surge that begins inside a sp
 [holding-without-harm.md](../holding-without-harm.md) says why that failed here. Keeping order by connection rather than by chain would let many streams go free
 one by one, but not one flood. Nothing can without such a queue: a packet behind a held one must wait, pass it or be dropped, and a program can make it wait only in the process.
 
-A local socket can be slowed after all, but our way of doing so held up other tenants: see [N351](N351-local-surge-loses-packets.md). It would do nothing for frames from a card, since a program that waits there only moves the loss
-into the card's ring, which all tenants share. For those the bound is plain: if a surge is faster than the process by *r* packets a second for *t* seconds, *rt* packets must be kept. One way is not ruled out:
+A datagram socket on the tagger's host is now put to sleep ([N351](N351-local-surge-loses-packets.md)). That leaves cards, virtual machines, TCP, `tx` and VXLAN points, and many sockets at once.
+A program that waits for a card only moves the loss into its ring, which all tenants share. For those the bound is plain: if a surge is faster than the process by *r* packets a second for *t* seconds, *rt* packets must be kept.
+
+When the room is full, three things can be done. To drop the newcomers loses *r* a second for as long as the surge lasts, and keeps the rest 0.1 s late. To let them pass and send the held ones later loses nothing, but
+delivers those up to 0.2 s out of order, while the process is too busy for other chains' spells. To drop the held ones loses 24,576 once, and the chain then flows at its own speed. That is the only one whose harm has a bound and keeps the order, so it stays.
+
+One way is not ruled out:
 to keep the bytes in a map, and have each arriving frame send two old ones on. It would lose their offloads and put one frame's bytes into another, as in [F114](F114-payload-crosses-tenants.md), and was not built.
 
 **Test.** `GatesTest.ABacklogLosesNothing` fails on `9bb1a7a`; `PaceTest` checks the measure. `FloodedGatesTest.Open_K77_AFloodBehindHeldPacketsLosesNone` shows

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The brake spun in a soft interrupt, for up to 0.2 ms a frame. One send was 120 frames in a row, so all else on that CPU waited 24 ms.
 
-**Fix.** The brake is gone, and N351 is open again. A tenant that loses its own surge is the lesser harm than one that can hold up others at will.
+**Fix.** That brake is gone, and N351 now has one that keeps no CPU. A tenant that loses its own surge is the lesser harm than one that can hold up others at will.
 
 **Test.** `tests/bugs/kernel/brake_delays_another_tenant.py`. It measures delays and needs four CPUs, so CI does not run it.
 
-**Cost.** N351.
+**Cost.** None.

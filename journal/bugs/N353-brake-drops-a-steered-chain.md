@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The brake spun on the steering CPU and not the sender's. The frames that the tagger wrote back waited in that CPU's backlog too.
 
-**Fix.** The brake is gone, as [N352](N352-brake-delays-another-tenant.md) says. The script then delivered all 207,762.
+**Fix.** That brake is gone, as [N352](N352-brake-delays-another-tenant.md) says. The script then delivered all 207,762.
 
 **Test.** `tests/bugs/kernel/brake_drops_a_steered_chain.py`. It needs cores of its own to keep its rate, so CI does not run it.
 
-**Cost.** N351.
+**Cost.** None.

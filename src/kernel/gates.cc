@@ -48,6 +48,7 @@ Gates::Gates(const Program& program, const GateMaps& maps, std::shared_ptr<HoldD
     : program_(program),
       maps_(maps),
       device_(std::move(device)),
+      brake_(program),
       sentinel_(maps.state->process, std::move(nudge)),
       holder_(maps, device_, sentinel_, {std::move(bell), program.map("bell")},
               {std::move(alarm), program.map("alarm")}, std::move(stop)) {}
@@ -56,6 +57,7 @@ void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
   slots_[chain] = slot;
   chains_.resize(std::max<size_t>(chains_.size(), slot + 1));
   chains_[slot] = chain;
+  brake_.add_slot(slot);
   __atomic_store_n(&maps_.gates[slot].max_delay, max_delay_us, __ATOMIC_RELAXED);
 }
 
@@ -94,6 +96,7 @@ void Gates::hold_until(Nanos time) {
 
 // Whatever took the last device away may take each new one, so it tries only now and then.
 void Gates::mend(bool interfaces_changed) {
+  brake_.mend(interfaces_changed);
   if (interfaces_changed && status_ && !device_->works()) {
     status_ = fail(Code::kIo, "the tagger's hold device was removed or changed");
     spdlog::warn("{}; making another", status_.error().message);

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "kernel/brake.h"
 #include "kernel/holder.h"
 
 namespace cw::kernel {
@@ -29,7 +30,7 @@ class Gates {
   // Spells hold packets only until then. After a pause, they do again once this has been called.
   void hold_until(Nanos time);
 
-  // Replaces a hold device that no longer works. Call it often.
+  // Replaces a hold device or brake that no longer works. Call it often.
   void mend(bool interfaces_changed);
   const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.
 
@@ -49,6 +50,7 @@ class Gates {
   std::shared_ptr<HoldDevice> device_;
   Status status_;
   Nanos next_mending_ = kLongAgo;
+  Brake brake_;
   Sentinel sentinel_;
   Holder holder_;
 };

@@ -11,6 +11,8 @@ namespace cw::kernel {
 // the kernel then does with the frame, so it differs from host to host.
 class Pace {
  public:
+  static constexpr Nanos kSlowest = 20 * kMicrosecond;
+
   Nanos per_frame() const { return per_frame_; }
 
   // A stall makes a turn look slow, and nothing makes one look fast. So the figure falls sooner than it
@@ -24,7 +26,6 @@ class Pace {
  private:
   static constexpr size_t kFewestFrames = 16;
   static constexpr size_t kSmallFrame = 2048;
-  static constexpr Nanos kSlowest = 20 * kMicrosecond;
 
   Nanos per_frame_ = 5 * kMicrosecond;
 };

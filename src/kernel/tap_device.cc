@@ -9,6 +9,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <cassert>
 #include <system_error>
 
 #include "kernel/held_frame.h"
@@ -33,30 +34,6 @@ constexpr std::array kOffers = {Offer{kMergedTcp | kTrains | kMergedTunnels,
                                       Record::kMergedTcp | Record::kMergedUdp | Record::kMergedInTunnel},
                                 Offer{kMergedTcp | kTrains, Record::kMergedTcp | Record::kMergedUdp},
                                 Offer{kMergedTcp, Record::kMergedTcp}};
-
-// Under any other queueing discipline, a frame may reach the device after the program that sent it has gone
-// on.
-bool send_unqueued(int netlink, int index) {
-  struct {
-    nlmsghdr header;
-    tcmsg place;
-    rtattr kind_header;
-    std::array<char, 8> kind;
-  } request{{.nlmsg_len = sizeof request,
-             .nlmsg_type = RTM_NEWQDISC,
-             .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE},
-            {.tcm_ifindex = index, .tcm_parent = TC_H_ROOT},
-            {.rta_len = RTA_LENGTH(sizeof request.kind), .rta_type = TCA_KIND},
-            {"noqueue"}};
-  struct {
-    nlmsghdr header;
-    nlmsgerr outcome;
-  } answer{};
-  if (send(netlink, &request, sizeof request, 0) < 0 || recv(netlink, &answer, sizeof answer, 0) < 0)
-    return false;
-  errno = -answer.outcome.error;
-  return errno == 0;
-}
 
 }  // namespace
 
@@ -83,9 +60,42 @@ Result<TapDevice> TapDevice::make(const char* prefix, std::string title, int que
   if (netlink < 0) return device.failed_to("open a netlink socket for");
   device.index_ = if_nametoindex(request.ifr_name);
   request.ifr_qlen = queue_length;
-  if (ioctl(netlink, SIOCSIFTXQLEN, &request) < 0 || !send_unqueued(netlink, device.index_))
+  // Under any other queueing discipline, a frame may reach the device after the program that sent it has gone
+  // on.
+  if (ioctl(netlink, SIOCSIFTXQLEN, &request) < 0 ||
+      !device.set_queueing(RTM_NEWQDISC, TC_H_ROOT, 0, "noqueue"))
     return device.failed_to("set the queue of");
   return device;
+}
+
+bool TapDevice::set_queueing(uint16_t type, uint32_t parent, uint32_t handle, std::string_view kind,
+                             Bytes options) const {
+  struct {
+    nlmsghdr header;
+    tcmsg place;
+    rtattr kind_header;
+    std::array<char, 8> kind;
+    rtattr options_header;
+    std::array<uint8_t, 64> options;
+  } request{{.nlmsg_type = type, .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE},
+            {.tcm_ifindex = index_, .tcm_handle = handle, .tcm_parent = parent},
+            {.rta_len = RTA_LENGTH(sizeof request.kind), .rta_type = TCA_KIND},
+            {},
+            {.rta_len = static_cast<uint16_t>(RTA_LENGTH(options.size())), .rta_type = TCA_OPTIONS}};
+  assert(kind.size() < request.kind.size() && options.size() <= request.options.size());
+  std::ranges::copy(kind, request.kind.begin());
+  std::ranges::copy(options, request.options.begin());
+  request.header.nlmsg_len =
+      offsetof(decltype(request), options_header) + (options.empty() ? 0 : request.options_header.rta_len);
+  struct {
+    nlmsghdr header;
+    nlmsgerr outcome;
+  } answer{};
+  if (send(control_.get(), &request, request.header.nlmsg_len, 0) < 0 ||
+      recv(control_.get(), &answer, sizeof answer, 0) < 0)
+    return false;
+  errno = -answer.outcome.error;
+  return errno == 0;
 }
 
 // A queue that has been detached still takes frames, and marks them with its old number. Linux steers no

@@ -7,13 +7,17 @@
 
 namespace cw::kernel {
 
-// A tap device of this process's own, with no queueing discipline. It goes when this does.
+// A tap device of this process's own, at first with no queueing discipline. It goes when this does.
 class TapDevice {
  public:
   // It is named `prefix` and a number, and errors call it `title`. It is down at first. It has all the
   // offloads that Linux has for one, or none.
   static Result<TapDevice> make(const char* prefix, std::string title, int queue_length, bool offloads);
   Status bring_up() const;
+
+  // Adds or replaces a qdisc or a class, as `type` says. It sets errno if it fails.
+  bool set_queueing(uint16_t type, uint32_t parent, uint32_t handle, std::string_view kind,
+                    Bytes options = {}) const;
 
   // Has the program send its copies of that kind here. It sets errno if it fails, as when the device has
   // gone.

@@ -356,6 +356,63 @@ TEST_P(FloodedGatesTest, Open_K77_AFloodBehindHeldPacketsLosesNone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered[1].size(), offered[1].size()), "");
 }
 
+class SurgingGatesTest : public GatesTest {
+ protected:
+  // Sends 10,000 packets behind a held one, from a socket with little room. Returns how long that took.
+  Nanos surge() {
+    OwnNetwork::run("ethtool -K a tx-udp-segmentation off >/dev/null");
+    const int least = 0;
+    setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUF, &least, sizeof least);
+    const Stall stall;
+    send_until_one_waits();
+    const Nanos begin = io::monotonic_now();
+    for (int i = 0; i < 200; ++i) send(std::vector<ChainId>(50, 1));
+    return io::monotonic_now() - begin;
+  }
+
+  // With the few frames that the host sends on a new interface.
+  static uint64_t braked() {
+    std::ifstream devices("/proc/thread-self/net/dev");
+    for (std::string word; devices >> word && word != "cwbrake0:";) {
+    }
+    std::array<uint64_t, 12> columns{};
+    for (uint64_t& column : columns) devices >> column;
+    return columns.back();
+  }
+
+  void expect_a_surge_to_be_slowed() {
+    EXPECT_GT(surge(), 5000 * Pace::kSlowest);
+    expect_all_in_order();
+    EXPECT_THAT(braked(), testing::AllOf(testing::Gt(5000), testing::Lt(7000)));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Points, SurgingGatesTest, testing::Values("b:rx"));
+
+TEST_P(SurgingGatesTest, ALongLinePutsItsSenderToSleep) {
+  start(kPatient, {{1, kShut}});
+  expect_a_surge_to_be_slowed();
+}
+
+TEST_P(SurgingGatesTest, ABrakeThatIsDeletedCostsNoPacketAndIsReplaced) {
+  start(kPatient, {{1, kShut}});
+  OwnNetwork::run("ip link delete dev cwbrake0");
+  surge();
+  expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && if_nametoindex("cwbrake0") != 0; });
+  expect_a_surge_to_be_slowed();
+}
+
+class SharedSenderGatesTest : public SurgingGatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, SharedSenderGatesTest, testing::Values("b:rx:4789", "a:tx"));
+
+TEST_P(SharedSenderGatesTest, ASocketThatMayServeOtherTenantsIsNotBraked) {
+  start(kPatient, {{1, kShut}});
+  surge();
+  expect_all_in_order();
+  EXPECT_LT(braked(), 100);
+}
+
 TEST_P(GatesTest, TheStandbyTakesOverFromAThreadThatDoesNotWake) {
   start(kPatient, {{1, kShut}});
   wait_until([] { return sleeping_thread("cw-hold-1") != 0; });

@@ -10,7 +10,6 @@ using namespace cw::kernel;
 
 // A spell is begun only if the process could catch up with the chain afterwards at 2/3 of its pace. These are
 // in nanoseconds.
-constexpr __u64 kBytesPerNanosecond = 2;
 constexpr __u64 kLongestWork = 2'000'000;
 constexpr __u64 kWorkRemembered = 20'000'000;
 
@@ -19,6 +18,7 @@ constexpr __u64 kRoomForSpells = kMaxHeld / 2;
 constexpr __u64 kRoomForLongLines = kMaxHeld / 4 * 3;
 constexpr __u64 kRoom = kMaxHeld - 256;  // The host sends a few frames of its own on a new interface.
 constexpr __u64 kShortLine = 1024;
+constexpr __u64 kSurge = 4096;
 constexpr __u32 kBytesPerTicket = 2048;
 
 constexpr __s64 kRest = 1'000'000;
@@ -36,7 +36,7 @@ struct Passage {
   __u32 behind;   // It must wait behind a held frame.
   __u32 awkward;  // Holding it could do harm, so it waits for no spell.
   __u32 held;
-  __u32 unused;
+  __u32 brakes;
 };
 
 // A match, for a global function.
@@ -89,9 +89,10 @@ static CW_INLINE bool is_closed(const Passage& passage, const SlotGate& gate, co
 static CW_INLINE bool must_follow(const Passage& passage, SlotGate& gate, const HoldState& state) {
   const __u64 held = current(gate.held);
   if (held == 0) {
-    gate.overrun = 0;
+    gate.overrun = gate.surging = 0;
     return false;
   }
+  if (held > kSurge) gate.surging = 1;
   if (held > kShortLine && state.out > kRoomForLongLines) {
     gate.overrun = 1;
     gate.rests_until = passage.now + kRest;
@@ -121,6 +122,8 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
   count_work(*gate, passage->time, work_for(frame, *piece, *state));
   if (must_follow(*passage, *gate, *state)) passage->behind = 1;
   if (is_closed(*passage, *gate, *state)) passage->closed = 1;
+  // Anywhere else, one socket may send for several tenants.
+  if (gate->surging != 0 && piece->form == Record::kPlain && passage->sent == 0) passage->brakes = 1;
   return 1;
 }
 
@@ -221,6 +224,7 @@ extern "C" __attribute__((noinline)) int divert(__sk_buff* frame, const Passage*
   ticket->filled = passage->filled;
   ticket->diverted = diverted;
   ticket->cleared = 0;
+  ticket->brakes = passage->brakes;
   __atomic_exchange_n(&ticket->issued, first + 1, __ATOMIC_SEQ_CST);
   if (passage->soonest < current(state->due)) {
     state->due = passage->soonest;

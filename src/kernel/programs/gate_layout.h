@@ -13,6 +13,8 @@ inline constexpr __s64 kNever = INT64_MAX;
 inline constexpr __s64 kLateForAlarm = 700;
 inline constexpr __s64 kLongestStall = 1'000'000;  // Past `max_delay`. A later process counts as paused.
 inline constexpr __u32 kBellBytes = 1 << 12;
+inline constexpr __u64 kBytesPerNanosecond = 2;  // What a frame's size adds to the process's work.
+inline constexpr __u32 kBrakeQueues = 1 << 16;   // With a slot, the class of its queue at the brake.
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
 struct SlotGate {
@@ -26,6 +28,7 @@ struct SlotGate {
   __u64 busy_until = 0;   // In nanoseconds: when the process would be done, had it had every frame so far.
   __s64 rests_until = 0;  // No spell holds a packet before this.
   __u32 overrun = 0;      // More is held than there is room for, so packets pass until none is.
+  __u32 surging = 0;      // The line has been long since it was last empty.
 
   __u32 max_delay = 0;
   __u32 current = 0;  // The process writes the other schedule, and then changes this.
@@ -68,6 +71,7 @@ struct Ticket {
   __u32 filled = 0;
   __u32 diverted = 0;  // If 0, that device would not have the frame, so it has passed.
   __u32 cleared = 0;   // What had passed before it on its CPU is out of that CPU's backlog.
+  __u32 brakes = 0;    // The frame then goes to the brake.
   Origin origin;       // The process copies it to each label.
 
   // In a label: the first of the tickets whose parts the process writes back as one.

@@ -19,6 +19,7 @@ enum OwnDevice : __u32 {
   kCuttingDevice,  // It has a card's ordinary offloads.
   kBareDevice,     // It has none.
   kHoldDevice,
+  kBrakeDevice,
   kOwnDevices,
 };
 

@@ -126,11 +126,29 @@ CW_INLINE int sweep(__sk_buff* frame, __u32 place) {
   return call(BPF_FUNC_redirect, index_of(kHoldDevice), BPF_F_INGRESS);
 }
 
+// A virtual machine's frames have a socket of no family, whose buffer has no end. TCP has its window.
+CW_INLINE bool has_sender_to_brake(__sk_buff* frame) {
+  constexpr __u32 kStream = 1;
+  const bpf_sock* socket = frame->sk;
+  if (socket != nullptr) socket = call<const bpf_sock*>(BPF_FUNC_sk_fullsock, socket);
+  return socket != nullptr && current(socket->family) != 0 && current(socket->type) != kStream;
+}
+
+// The frame has done its work, but its sender's socket is charged for it as long as it lasts.
+CW_INLINE int end_sweep(__sk_buff* frame, Ticket& ticket) {
+  const __u32 slot = current(ticket.slot);
+  const __u32 brakes = current(ticket.brakes);
+  ticket.cleared = 1;
+  if (brakes == 0 || !has_sender_to_brake(frame)) return TC_ACT_STOLEN;
+  frame->priority = kBrakeQueues | slot;
+  return call(BPF_FUNC_redirect, index_of(kBrakeDevice), 0);
+}
+
 CW_INLINE int pass_fence(__sk_buff* frame, HoldState& state, const TicketLabel& label) {
   if (++frame->tc_index <= kFenceLaps) return call(BPF_FUNC_redirect, frame->ifindex, BPF_F_INGRESS);
   if (label.kind == TicketLabel::kSweep) {
-    if (Ticket* ticket = ticket_at(label.place)) ticket->cleared = 1;
-    return TC_ACT_STOLEN;
+    Ticket* ticket = ticket_at(label.place);
+    return ticket != nullptr ? end_sweep(frame, *ticket) : TC_ACT_STOLEN;
   }
   __u64 number = 0;
   if (label.kind == TicketLabel::kFence && load(frame, TicketLabel::kAt + sizeof(TicketLabel) + 2, number) &&

@@ -3,6 +3,8 @@
 With --control each surge is too short to fill the tagger's room.
 """
 
+# Fixed: N351
+
 import os
 import socket
 import time
