@@ -1,6 +1,6 @@
 # N370: in capture files, the loss of one of several identical packets in a stall can be told of another copy's block, and its own be called intact
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), with random traffic on the real programs, while fixing N267. It is older than that fix.
 
@@ -9,8 +9,15 @@ A copy that goes round a function, and so comes early, does the same in 2 of 100
 
 **Cause.** The aligner must give each copy one place. Where the clock cannot choose, it guesses, and the verifier takes the guess for a time.
 
-**Fix.** None; there was no time to try. Each block that holds a copy between the two nearest packets that have none should be of unknown contents, if the clock moved there and a copy is missing.
+**Fix.** The guess is no longer trusted. `Census` counts each packet's copies at every point, in batches. Only a packet that is like no other, and that reached the exit while all
+captures kept time, parts two batches. `CopyGate` holds each verdict until its batches are counted. If one is short, long or spoilt, no block with a copy of it within 0.4 s of the batch is vouched for,
+and the finding's range has them all.
 
-**Test.** `Keepalives.Open_N370_ADropInAStallLeavesItsBlockUnvouched`.
+The first form doubted all of a stream that nothing parts, and failed `Tampered.ADroppedIdenticalPacketIsToldOnceAndItsBlockIsInTheRange`. A sparse stream that kept time, and goes on past its gap, is now whole up to that gap.
 
-**Cost.** None.
+In 1,200 random chains the earlier program vouched for 20 of 666 harmed blocks. This one vouched for none of 2,279 in 4,000 others.
+
+**Test.** `Keepalives.ADropInAStallLeavesItsBlockUnvouched`, and `tests/bugs/captures/random_copies.py`.
+
+**Cost.** Verdicts are printed at least 8,192 packets later, and those of an unbroken stream of copies only when it ends. After an error, none is printed from the first uncounted copy on.
+More blocks around a harmed copy are unknown.

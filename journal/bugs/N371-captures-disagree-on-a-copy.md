@@ -1,6 +1,6 @@
 # N371: `verify` can accuse honest captures if a clock step, a stall or jitter puts one identical packet just on another's time
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), with random traffic on the real programs. It is what is left of N267.
 
@@ -12,8 +12,14 @@ These were not traced. N423 may have the same cause.
 
 **Cause.** The wrong copy is on time, so nothing in that capture speaks against it.
 
-**Fix.** None. A capture would have to be lined up with the later ones too, or its guess be passed on to the verifier as one.
+**Fix.** N370's census. Where a capture was off time among copies, or a function blocked some, a finding stands only if the counts at the two ends of its hop differ. A block that loses all its findings is
+unknown, as `identical_copies`.
 
-**Test.** `Keepalives.Open_N371_AClockStepsByTheirPeriodBesideABlockedOne`.
+One more cause showed. A late copy that was given the one copy that all the others had passed over was taken for a held packet, and left out. It is now only doubted.
 
-**Cost.** None.
+In 1,200 random chains the earlier program accused 7 of 534 honest ones. This one accused none of 1,721 in 4,000 others.
+
+**Test.** `Keepalives.AClockStepsByTheirPeriodBesideABlockedOne`, and `tests/bugs/captures/random_copies.py`.
+
+**Cost.** The alignment is still wrong in these cases, so some honest blocks are unknown. A hop that drops one copy and adds another, with no packet between that parts them,
+gives unknown blocks and no finding. Where one copy was really harmed, that hop can still be told of too many.

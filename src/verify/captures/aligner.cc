@@ -399,12 +399,21 @@ std::optional<Aligner::Placed> Aligner::next() {
     placed.due = on_time(clock, matched)
                      ? matched
                      : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
+    placed.off_time = offset_ && !on_time(clock, matched);
+    placed.astray = matched < landmarks_.frontier() - kOvertakenLimit;
     placed.by_marker = Landmark::is_marker(anchor_->landmark->key);
     note_if_held(placed, *anchor_->landmark);
+    // It may only have been given the copy that all the others passed over.
+    if (placed.held && landmarks_.is_last_copy(anchor_->landmark->key)) {
+      placed.held = false;
+      placed.packet.doubtful = true;
+    }
     if (!placed.by_marker) note_skips(placed, *anchor_->landmark);
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);
   placed.time = last_time_ = std::max(last_time_, placed.held ? clock + *offset_ : time);
+  const Nanos next_known = anchor_->landmark ? anchor_->landmark->time : source_ended_ ? kForever : time;
+  placed.sent = {landmarks_.frontier() - kOvertakenLimit, std::max(placed.time, next_known)};
   if (const auto count = counts_.find(placed.packet.digested.digest); count != counts_.end()) --count->second;
   if (run_ends_) run_ends_->note_placed(placed.packet, known ? anchor_->landmark : std::nullopt);
   waiting_.pop_front();

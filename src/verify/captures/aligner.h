@@ -7,6 +7,7 @@
 #include "verify/captures/captured_packet.h"
 #include "verify/captures/landmarks.h"
 #include "verify/captures/run_ends.h"
+#include "verify/spells.h"
 
 namespace cw::verify {
 
@@ -30,7 +31,12 @@ class Aligner {
     // Set if it matched a landmark: its time, or that of an earlier copy which it might be instead.
     std::optional<Nanos> due;
     bool by_marker = false;  // That landmark gives only a few bits of its digest.
+    bool off_time = false;   // Its clock did not fit that landmark.
+    bool astray = true;      // It matched none, or one that had long been passed.
     bool held = false;  // Others overtook it, and it came long after them on a clock that had not stepped.
+
+    // If it matched none and is an altered packet: when that was sent, whatever the clock says.
+    Spells::Spell sent{};
     std::vector<Landmark> skips;  // The copies of it that this capture lacks, or has after all.
   };
 

@@ -23,8 +23,9 @@ class BlockMap {
 
   Block block_of(Tag tag) const {
     const auto own = own_.find(tag);
-    return own == own_.end() ? Block(kPoolFlow, pool_block_) : own->second;
+    return own == own_.end() ? pool() : own->second;
   }
+  Block pool() const { return {kPoolFlow, pool_block_}; }
 
  private:
   boost::unordered_flat_map<Tag, Block> own_;

@@ -127,7 +127,10 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   const Survey& own = surveys_.at(input.name);
   // Where the reference has second sightings too, they are packets of the manifest.
   const bool may_fold = reference.depths.least_frames() == 1;
-  const bool unnamed = may_fold && own.depths.least_frames() > own.depths.usual();
+  // A stream of copies that pauses now and then has runs of equal frames too, but so has the reference.
+  const bool has_more =
+      2 * own.frames >= 3 * reference.frames || 2 * reference.depths.lone_frames() >= own.depths.runs();
+  const bool unnamed = may_fold && has_more && own.depths.least_frames() > own.depths.usual();
   if (unnamed) {
     warnings_.push_back(fmt::format(
         "{} holds each packet several times and does not say from which interface, so no block can be clean; "

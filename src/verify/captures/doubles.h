@@ -56,6 +56,10 @@ class Depths {
   uint32_t usual() const { return vantages_.quantile(0.5); }  // The same for all vantages together.
   bool any_doubled() const;
 
+  // Of the runs of equal frames: all, and those of one frame.
+  uint64_t runs() const { return frames_.total(); }
+  uint64_t lone_frames() const { return frames_.counts[1]; }
+
   // The number of frames that nine in ten of many packets have at least, or at most; else 1 or kMost.
   uint32_t least_frames() const { return frames_.total() < kMany ? 1 : frames_.quantile(0.1); }
   uint32_t most_frames() const { return frames_.total() < kMany ? kMost : frames_.quantile(0.9); }

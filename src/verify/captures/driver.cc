@@ -25,11 +25,12 @@ class Driver {
   Stage& slowest(size_t points) const;
   Nanos extend(size_t points);
   void add_watches(const Recording& recording);
-  void decide(const std::function<void(const Verdict&)>& emit);
+  void decide();
 
   ChainVerifier verifier_;
   Doubts doubts_;
-  FirstLinkWatch first_link_{doubts_};
+  CopyGate gate_;
+  FirstLinkWatch first_link_{doubts_, gate_.census()};
   std::deque<FunctionWatch> functions_;
   std::unique_ptr<TaggerStage> tagger_;
   std::vector<std::unique_ptr<CaptureStage>> captures_;
@@ -42,9 +43,10 @@ Driver::Driver(const Recording& recording)
     : verifier_(recording.chain,
                 {.eager = true,
                  .spare_error = kClockError - Aligner::kTolerance,
-                 .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
+                 .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}),
+      gate_(recording.chain, recording.entry != nullptr) {
   tagger_ = std::make_unique<TaggerStage>(
-      verifier_, doubts_, recording.log,
+      verifier_, doubts_, gate_, recording.log,
       [this, &recording] {
         std::optional<tap::Run> run = read(recording.manifest);
         if (run && !recording.entry) first_link_.sent(*run);
@@ -58,6 +60,9 @@ Driver::Driver(const Recording& recording)
     captures_.push_back(std::make_unique<CaptureStage>(
         verifier_, doubts_, point, role, capture, steady(capture.packets),
         [this, point] { return extend(point); }, point == 1 && !recording.entry, announce_after(point)));
+    captures_.back()->watch([this, point](const Aligner::Placed* placed) {
+      if (placed != nullptr) gate_.census().arrived(point, *placed);
+    });
     stages_.push_back(captures_.back().get());
   }
   add_watches(recording);
@@ -72,8 +77,7 @@ void Driver::add_watches(const Recording& recording) {
   size_t in = 0;
   for (const pb::Function& function : recording.chain.functions()) {
     if (function.may_drop()) {
-      FunctionWatch& watch =
-          functions_.emplace_back(doubts_, function.name(), recording.captures[in].missed_some);
+      FunctionWatch& watch = functions_.emplace_back(doubts_, function, recording.captures[in].missed_some);
       captures_[in]->watch(std::bind_front(&FunctionWatch::entered, &watch));
       captures_[in + 1]->watch(std::bind_front(&FunctionWatch::left, &watch));
     }
@@ -117,12 +121,12 @@ Nanos Driver::extend(size_t points) {
   return status_ ? slowest(points).covered() : kForever;
 }
 
-void Driver::decide(const std::function<void(const Verdict&)>& emit) {
+void Driver::decide() {
   std::vector<ChainVerifier::Question> questions;
   do {
     for (Verdict& verdict : verifier_.advance()) {
       doubts_.apply(verdict);
-      emit(verdict);
+      gate_.hold(std::move(verdict));
     }
     questions = verifier_.take_questions();
     for (const auto& [point, question] : questions) stages_[point]->answer(question);
@@ -133,8 +137,12 @@ void Driver::decide(const std::function<void(const Verdict&)>& emit) {
 Status Driver::run(const std::function<void(const Verdict&)>& emit) {
   for (Nanos covered = kLongAgo; covered != kForever;) {
     covered = extend(stages_.size());
-    if (status_) decide(emit);
+    if (!status_) break;
+    decide();
+    gate_.census().advance(covered);
+    gate_.release(emit);
   }
+  if (!status_) gate_.release_those_without_copies(emit);
   return status_;
 }
 

@@ -17,9 +17,10 @@ bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
 
 }  // namespace
 
-TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest,
-                         PacketSource entry, Announce announce)
+TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, LogId log,
+                         RunSource manifest, PacketSource entry, Announce announce)
     : Stage(verifier, doubts, 0, tap::Role::kTagger, std::move(announce)),
+      gate_(gate),
       manifest_(std::move(manifest)),
       entry_(std::move(entry)) {
   verifier_.start(point_, {.log = log, .settings_version = kSettingsVersion, .since = kLongAgo}, 0);
@@ -36,12 +37,14 @@ Status TaggerStage::step() {
     return fail(Code::kInvalid, "the manifest is damaged: it has a run that no tagger could have written");
   }
   doubts_.begin_run(run->manifest);
+  gate_.begin_run(*run);
   if (entry_) {
     if (Status read = read_entry(*run); !read) return read;
   } else if (run->count != 0) {
     announce_({Landmark::marker_key(run->manifest.marker), run->last, run->first, run->count});
   }
   doubts_.end_run(run->manifest);
+  gate_.end_run(*run);
   covered_ = run->last;
   verifier_.add(point_, std::move(*run), 0);
   verifier_.progress(point_, covered_ - 1);
@@ -62,6 +65,7 @@ Status TaggerStage::read_entry(const tap::Run& run) {
     log_.add(digested.at(time), digested.connection);
     announce_({digested.digest, time});
     doubts_.sent(*packet);
+    gate_.sent(digested, time);
   }
   if (run.count == 0) log_.append(run, {});  // Else the log would not number this run.
   log_.close();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "verify/captures/copy_gate.h"
 #include "verify/captures/stage.h"
 
 namespace cw::verify {
@@ -12,14 +13,15 @@ using RunSource = std::function<std::optional<tap::Run>()>;
 class TaggerStage : public Stage {
  public:
   // `entry` may be empty. step() fails if it is not the capture that the manifest describes.
-  TaggerStage(ChainVerifier& verifier, Doubts& doubts, LogId log, RunSource manifest, PacketSource entry,
-              Announce announce);
+  TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, LogId log, RunSource manifest,
+              PacketSource entry, Announce announce);
 
   Status step() override;
 
  private:
   Status read_entry(const tap::Run& run);
 
+  CopyGate& gate_;
   RunSource manifest_;
   PacketSource entry_;
   uint64_t packets_ = 0;

@@ -26,7 +26,11 @@ void FunctionWatch::left(const Aligner::Placed* placed) {
   }
   // The function's own packets do not show that it forwards.
   using enum packet::TieKind;
-  if (!placed->due && (placed->packet.tie == kSame || placed->packet.tie == kUnknown)) return;
+  if (!placed->due && (placed->packet.tie == kSame || placed->packet.tie == kUnknown)) {
+    // The verifier looks for its original only near the time that the clock gave it.
+    if (!may_send_) doubts_.add({.of_policy_drops = true}, placed->sent.from, placed->sent.to);
+    return;
+  }
   note_silence(time);
   last_left_ = time + Aligner::kTolerance;
   while (!inside_.empty() && inside_.front() <= last_left_) inside_.pop_front();
@@ -42,14 +46,18 @@ void FunctionWatch::note_silence(Nanos until) {
 }
 
 void FirstLinkWatch::sent(const tap::Run& run) {
-  if (run.count != 0) runs_.push_back({run.first, run.last, run.unhealthy, run.unhealthy_sum});
+  if (run.count != 0) runs_.push_back({run.first, run.last, run.unhealthy, run.unhealthy_sum, run.count});
 }
 
 void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
   if (placed != nullptr) {
     const CapturedPacket& packet = placed->packet;
-    if (packet.killed)
-      seen_ = {std::min(seen_.first, placed->time), placed->time, seen_.unhealthy, seen_.unhealthy_sum};
+    ++seen_.packets;
+    last_arrived_ = placed->time;
+    if (packet.killed) {
+      seen_.first = std::min(seen_.first, placed->time);
+      seen_.last = placed->time;
+    }
     // The count does not say how a packet was unhealthy, and it may only have had a low TTL.
     spoilt_ |= packet.killed && packet.digested.health == Health::kSpoilt;
     // One that is only left to an offload is not counted. If the manifest counts it, the sums differ.
@@ -60,10 +68,14 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
     if (!placed->due) return;  // Only a run's last packet is a landmark.
   }
   Stretch sent = seen_;
+  const size_t runs = runs_.size();
   for (; !runs_.empty() && (placed == nullptr || runs_.front().last <= *placed->due); runs_.pop_front()) {
     const Stretch& run = runs_.front();
     sent = {std::min(sent.first, run.first), std::max(sent.last, run.last), sent.unhealthy - run.unhealthy,
-            sent.unhealthy_sum - run.unhealthy_sum};
+            sent.unhealthy_sum - run.unhealthy_sum, sent.packets - run.packets};
+  }
+  if (sent.packets != 0 || runs - runs_.size() > 1) {
+    census_.miscounted(std::min(sent.first, last_arrived_), std::max(sent.last, last_arrived_));
   }
   if (seen_.first != kForever && (spoilt_ || sent.unhealthy != 0 || sent.unhealthy_sum != 0))
     doubts_.add({Reason::kNoEvidence}, sent.first, sent.last);

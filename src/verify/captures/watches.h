@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "verify/captures/census.h"
 #include "verify/captures/doubts.h"
 
 // What a live tap or verifier knows and a capture does not say. Each of these follows the packets of a point
@@ -12,8 +13,8 @@ namespace cw::verify {
 class FunctionWatch {
  public:
   // With `missed_some`, the capture of its input says that it lacks packets.
-  FunctionWatch(Doubts& doubts, std::string name, bool missed_some)
-      : doubts_(doubts), name_(std::move(name)), missed_some_(missed_some) {}
+  FunctionWatch(Doubts& doubts, const pb::Function& function, bool missed_some)
+      : doubts_(doubts), name_(function.name()), may_send_(function.may_send()), missed_some_(missed_some) {}
 
   // Each is called with null at its capture's end.
   void entered(const Aligner::Placed* placed);
@@ -24,6 +25,7 @@ class FunctionWatch {
 
   Doubts& doubts_;
   std::string name_;
+  bool may_send_;
   bool missed_some_;
   std::deque<Nanos> inside_;  // Those that entered after the last one left.
   Nanos last_left_ = kLongAgo;
@@ -32,9 +34,10 @@ class FunctionWatch {
 
 // Without an entry capture, only the manifest's count of unhealthy packets can show that a packet was
 // undeliverable from the start. No MAC does. This doubts the runs whose killed packets it does not explain.
+// It also tells the census of the runs that arrived with more or fewer packets, or without their last.
 class FirstLinkWatch {
  public:
-  explicit FirstLinkWatch(Doubts& doubts) : doubts_(doubts) {}
+  FirstLinkWatch(Doubts& doubts, Census& census) : doubts_(doubts), census_(census) {}
 
   void sent(const tap::Run& run);
   void arrived(const Aligner::Placed* placed);  // At the first capture; null at its end.
@@ -45,12 +48,15 @@ class FirstLinkWatch {
     Nanos last = kLongAgo;
     uint32_t unhealthy = 0;
     uint32_t unhealthy_sum = 0;
+    uint32_t packets = 0;
   };
 
   Doubts& doubts_;
+  Census& census_;
   std::deque<Stretch> runs_;
   Stretch seen_;  // Since the last run ended. Its times are those of its killed packets.
   bool spoilt_ = false;
+  Nanos last_arrived_ = 0;
 };
 
 }  // namespace cw::verify

@@ -3,7 +3,7 @@
 
 The packets are 5 ms apart on average, and each link has 0.2 ms of jitter. Control: each packet has its own IP id.
 """
-# Open: N424
+# Fixed: N424
 import collections
 import csv
 import random

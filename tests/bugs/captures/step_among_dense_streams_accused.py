@@ -3,7 +3,7 @@
 
 Control: each packet has its own IP id.
 """
-# Open: N423
+# Fixed: N423
 import random
 
 from files import CONTROL, SECOND, START, US, main, read_pcap, tag, udp, verify, write_pcap

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "lab/traffic/random.h"
 #include "tests/verify/captures/fixture.h"
 
@@ -126,22 +124,26 @@ TEST_F(Keepalives, OneThatGoesRoundAFunctionAndComesEarlyIsRerouted) {
   EXPECT_THAT(verify(exit, {{"firewall", in, in}}).findings(), ElementsAre(Pair("reroute at firewall", 1)));
 }
 
-TEST_F(Keepalives, Open_N370_ADropInAStallLeavesItsBlockUnvouched) {
+TEST_F(Keepalives, ADropInAStallLeavesItsBlockUnvouched) {
   const Trace sent = tag_four_copies();
   const Verified verified = verify(stalled(without(sent, 20), 20, 3 * kSecond));
   EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.of(sent[20].block), AnyOf("tampered", "unknown")), "");
+  EXPECT_THAT(verified.of(sent[20].block), AnyOf("tampered", "unknown"));
+  const Verdict& told = *std::ranges::find(verified.verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_LE(told.block - told.blocks_before,
+            std::stoull(sent[20].block.substr(sent[20].block.find(',') + 1)));
+  EXPECT_THAT(verified.of(sent[10].block), AnyOf("clean", "intact"));
 }
 
-TEST_F(Keepalives, Open_N371_AClockStepsByTheirPeriodBesideABlockedOne) {
+TEST_F(Keepalives, AClockStepsByTheirPeriodBesideABlockedOne) {
   verify_options_.may_drop = {"firewall"};
   const Trace sent = tag_four_copies();
   const Trace out = without(sent, 23);
   const Verified verified = verify(out, {{"firewall", sent, stepped(out, 20, kPeriod)}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+  EXPECT_THAT(verified.findings(), IsEmpty());
 }
 
-TEST_F(Keepalives, Open_N372_OneOfTenASecondIsBlockedAndTheExitsClockIsALittleOff) {
+TEST_F(Keepalives, OneOfTenASecondIsBlockedAndTheExitsClockIsALittleOff) {
   constexpr std::string_view kPattern = ".k.k..k.k....k.....k...k.k.k.kkkkk..k..kkkk..k.k.kkkkk..kk..";
   Trace input;
   for (size_t i = 0; i < kPattern.size(); ++i)
@@ -151,7 +153,7 @@ TEST_F(Keepalives, Open_N372_OneOfTenASecondIsBlockedAndTheExitsClockIsALittleOf
   const Trace out = without(sent, 29);
   verify_options_.may_drop = {"firewall"};
   const Verified verified = verify(stepped(out, 20, -5 * kMillisecond), {{"firewall", sent, out}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+  EXPECT_THAT(verified.findings(), IsEmpty());
 }
 
 }  // namespace
