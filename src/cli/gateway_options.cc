@@ -55,13 +55,14 @@ std::optional<node::DataFolder> GatewayOptions::own_folder() const {
   return gateways.empty() || (used && own && *used == *own) ? std::optional(data) : std::nullopt;
 }
 
-Result<std::unique_ptr<http::Client>> GatewayOptions::connect() const {
+Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe) const {
   const node::DataFolder data = node::data_folder(data_dir);
   auto urls = gateways.empty() ? local_gateways(data) : gateways;
   if (!urls) return urls.error();
   auto token = find_token(*this, data);
   if (!token) return token.error();
   http::Client::Options options{std::move(*urls), std::move(*token), authority};
+  options.probe = std::move(probe);
   if (authority.empty() && (gateways.empty() || !data_dir.empty())) options.authority = data.authority();
   return http::Client::open(std::move(options));
 }

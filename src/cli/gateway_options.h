@@ -19,7 +19,7 @@ struct GatewayOptions {
   // Adds --gateway, --token-file, --ca and --data-dir. This object must outlive the parsing.
   void add_to(CLI::App& command);
 
-  Result<std::unique_ptr<http::Client>> connect() const;
+  Result<std::unique_ptr<http::Client>> connect(std::string probe = {}) const;  // As in the client's options.
 
   // The data folder, if it is that of the cluster which these options reach.
   std::optional<node::DataFolder> own_folder() const;

@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kMaxBodyBytes = 1 << 30;  // Or of one streamed line.
 constexpr Nanos kConnectLimit = 2 * kSecond;
+constexpr Nanos kProbeAfter = kSecond;
+constexpr Nanos kProbeLimit = 3 * kSecond;
 constexpr long kReuseSeconds = 10;  // Well before a server closes an idle connection.
 
 template <typename Handle, auto kFree>
@@ -140,24 +142,38 @@ class CurlClient final : public Client {
     }
   }
 
+  bool fails_probe() const {
+    if (options_.probe.empty() || servers() == 1) return false;
+    Options alone = options_;
+    alone.urls = {options_.urls[current_]};
+    return !CurlClient(std::move(alone)).stream(options_.probe, kProbeLimit, {}, {});
+  }
+
   // The library's own limit on silence counts whole seconds, which is too coarse for a reader's freshness.
   Status perform(Transfer& transfer, Nanos silence) {
     curl_multi_add_handle(multi_.get(), transfer.easy);
     curl_off_t uploaded = 0;
     int running = 0;
+    Nanos probed_at = kLongAgo;
     while (curl_multi_perform(multi_.get(), &running) == CURLM_OK && running > 0) {
       const curl_off_t before = uploaded;
       curl_easy_getinfo(transfer.easy, CURLINFO_SIZE_UPLOAD_T, &uploaded);
       if (uploaded != before) transfer.last_progress = io::monotonic_now();
       const Nanos left = transfer.last_progress + silence - io::monotonic_now();
       if (left <= 0) break;
+      const bool quiet = io::monotonic_now() > std::max(transfer.last_progress, probed_at) + kProbeAfter;
+      if (quiet && left > kProbeLimit) {
+        if (fails_probe()) break;
+        probed_at = io::monotonic_now();
+      }
       curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(std::min(left, kSecond) / kMillisecond) + 1,
                       nullptr);
     }
     const CURLMsg* end = curl_multi_info_read(multi_.get(), &running);
     Status status;
     if (end == nullptr) {
-      status = fail(Code::kUnavailable, "nothing came for {} ms", silence / kMillisecond);
+      status = fail(Code::kUnavailable, "nothing came for {} ms",
+                    std::min(silence, io::monotonic_now() - transfer.last_progress) / kMillisecond);
     } else if (end->data.result != CURLE_OK && !transfer.stopped) {
       long os_error = 0;
       curl_easy_getinfo(transfer.easy, CURLINFO_OS_ERRNO, &os_error);

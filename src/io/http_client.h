@@ -20,6 +20,10 @@ class Client {
     std::string token;                // Sent as a bearer token, and so never over plain HTTP off loopback.
     std::filesystem::path authority;  // Empty: the system's certificate authorities.
     Nanos timeout = 10 * kSecond;     // The longest wait for the next bytes.
+
+    // If set, and there are several servers, one that is silent is asked for this on another connection.
+    // Unless it answers within 3 s, with any status, the request fails however long it might have waited.
+    std::string probe;
   };
 
   // Gets each line without its newline. Returns whether to go on.

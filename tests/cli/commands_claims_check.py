@@ -3,9 +3,11 @@
 import itertools
 import json
 import os
+import select
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -66,9 +68,82 @@ class Claims(unittest.TestCase):
         lines = [incident(1), incident(1, summary="grown"), status(cursor="9")]
         place = Path(self.enterContext(tempfile.TemporaryDirectory()), "place")
         follower = self.start(lambda *_: lines, "incidents", "--follow", f"--cursor-file={place}")
-        wait_for("a saved place", place.exists)
+        read = bytearray()
+        os.set_blocking(follower.stdout.fileno(), False)
+        wait_for("a saved place", lambda: read.extend(follower.stdout.buffer.read() or b"") or place.exists())
         follower.kill()
-        self.assertIn("grown", follower.stdout.read())
+        self.assertIn(b"grown", read)
+
+    def test_a_cursor_is_not_saved_past_what_a_crashed_pager_left_in_its_pipe(self) -> None:
+        place = Path(self.enterContext(tempfile.TemporaryDirectory()), "place")
+        follower = self.start(lambda *_: [incident(1), status()], "incidents", "--follow", f"--cursor-file={place}")
+        self.assertTrue(select.select([follower.stdout], [], [], PATIENCE_S)[0])
+        follower.stdout.close()
+        wait_for("its end, or a saved place", lambda: follower.poll() is not None or place.exists())
+        self.assertFalse(place.exists())
+
+    def test_a_follower_that_never_had_a_place_leaves_its_start_to_the_next(self) -> None:
+        folder, asked = Path(self.enterContext(tempfile.TemporaryDirectory())), []
+        words = ["incidents", "--follow", f"--cursor-file={folder}/place"]
+        first = self.start(lambda _, query, __: asked.append(query) or (503, "later"), *words)
+        wait_for("some tries", lambda: len(asked) > 6)
+        first.kill()
+        waited = [int(asked[6]["waited"].removesuffix("us"))]
+        self.start(lambda _, query, __: waited.append(int(query.get("waited", "0us")[:-2])) or [status()], *words)
+        wait_for("only a place", lambda: os.listdir(folder) == ["place"])
+        self.assertTrue(1e6 < waited[0] < waited[1] + 1e5, waited)
+
+    def test_a_follower_of_verdicts_that_starts_late_counts_back_from_when_it_was_run(self) -> None:
+        turns = itertools.count()
+
+        def answer(_: str, query: Any, __: str) -> Any:
+            if next(turns) < 4:
+                return 503, "later"
+            if "follow" in query:
+                return [verdict(int(query["cursor"][2:]))]
+            first = 3 if "since" in query else int(query.get("before", "1.9")[2:]) - 1
+            return page(verdicts=[verdict(first)], start=f"1.{first}", cursor=f"1.{first + 1}")
+
+        follower = self.start(answer, "observe", "web", "--follow", "--last=1", "--json")
+        self.assertEqual(json.loads(follower.stdout.readline())["sequence"], 2)
+
+    def test_a_look_up_shows_each_pages_findings_once(self) -> None:
+        def found(*sequences: int) -> Any:
+            drop = {"kind": "drop", "packets": 1, "where": "fw>ids"}
+            return [verdict(sequence, "tampered", findings=[drop]) for sequence in sequences]
+
+        pages = {
+            None: page(verdicts=[verdict(0), *found(2)], findings=found(1), more_findings=False, more=True, cursor="a"),
+            "a": page(verdicts=[verdict(4)], findings=found(1, 2, 3, 5), more_findings=False),
+        }
+        connection = ["--src-ip=192.0.2.1", "--src-port=1", "--dest-ip=192.0.2.2", "--dest-port=2", "--proto=UDP"]
+        words = ["observe", "web", "--all", "--json", *connection]
+        _, out, _ = self.finish(lambda _, query, __: pages[query.get("cursor")], *words)
+        self.assertEqual([json.loads(line)["sequence"] for line in out.splitlines()], list(range(6)))
+
+    def test_a_list_of_chains_is_as_current_as_its_least_current_page(self) -> None:
+        pages = {None: page(chains=[], freshness=BEHIND, more=True, cursor="a"), "a": page(chains=[])}
+        self.assertIn("BEHIND", self.finish(lambda _, query, __: pages[query.get("cursor")], "chains")[2])
+
+    def test_an_export_leaves_a_silent_gateway_only_if_that_answers_nothing_else(self) -> None:
+        for paused in [True, False]:
+            with self.subTest(paused=paused):
+                self.assertEqual(self.export_through_a_silent_gateway(paused), "second" if paused else "first")
+
+    def export_through_a_silent_gateway(self, paused: bool) -> str:
+        exporting, released = threading.Event(), threading.Event()
+        self.addCleanup(released.set)
+
+        def silent(path: str, *_: Any) -> Any:
+            if path == "signer" and not (paused and exporting.is_set()):
+                return {}
+            exporting.set()
+            released.wait(None if paused else 6)
+            return 400, "first"
+
+        out = Path(self.enterContext(tempfile.TemporaryDirectory()), "out")
+        first = Gateway(self, silent).url + ","
+        return self.finish(lambda *_: (400, "second"), "export", "web", f"--out={out}", first=first)[2].split()[-1]
 
     def test_a_stream_that_is_cut_off_repeats_no_incident(self) -> None:
         first, turns = incident(1), itertools.count()

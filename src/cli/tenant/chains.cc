@@ -29,14 +29,19 @@ Result<int> list_chains(const Options& options) {
   http::Fields query = options.flags.fields();
   query["replaced"] = "true";
   std::vector<std::vector<std::string>> rows{{"ID", "TENANT", "CHAIN", "STATE", "VERDICTS", "LAST PACKET"}};
+  std::optional<Json> least_current;  // Each page speaks only of its own chains.
+  size_t count = 0;
   const auto last = api->get_all("/v1/chains", query, [&](const Json& page) {
     for (const Json& chain : page.at("chains")) {
       options.json ? fmt::print("{}\n", chain.dump()) : rows.push_back(row_of(chain));
     }
+    count += page.at("chains").size();
+    if (!least_current || ApiReader::is_less_current(page, *least_current)) least_current = page;
     return Status();
   });
   if (!last) return last.error();
   if (!options.json) fmt::print("{}", format_table(rows));
+  api->conclude(least_current.value_or(*last), count, "chains");
   return 0;
 }
 

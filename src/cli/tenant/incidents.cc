@@ -1,10 +1,17 @@
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <deque>
 #include <set>
 #include <unordered_set>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
+#include "io/clock.h"
 #include "io/files.h"
 #include "ledger/protocol.h"
 
@@ -16,6 +23,7 @@ using Json = ApiReader::Json;
 constexpr const char* kDefaultLast = "20";
 constexpr Nanos kRepeatAfter = 30 * kSecond;  // A line for an incident that only grows.
 constexpr size_t kMaxRemembered = 10'000;
+constexpr int kLookAtPipeMs = 10;
 
 struct Options {
   GatewayOptions gateway;
@@ -110,6 +118,18 @@ class IncidentPrinter {
   std::deque<const std::string*> oldest_first_;
 };
 
+// What sits in a pipe is lost with its reader. Returns false if that has gone and left some.
+bool wait_until_output_is_taken() {
+  struct stat file{};
+  if (fstat(STDOUT_FILENO, &file) != 0 || !S_ISFIFO(file.st_mode)) return true;
+  pollfd pipe{.fd = STDOUT_FILENO};
+  for (int unread = 0; ioctl(STDOUT_FILENO, FIONREAD, &unread) == 0 && unread > 0;
+       poll(&pipe, 1, kLookAtPipeMs)) {
+    if ((pipe.revents & POLLERR) != 0) return false;
+  }
+  return true;
+}
+
 // Keeps a reader's place between runs. With no path it keeps nothing.
 class CursorFile {
  public:
@@ -125,16 +145,36 @@ class CursorFile {
     return {};
   }
 
+  // Until there is a place, a file beside it says when the first follower started. So if that one is ended
+  // before a gateway has answered, the next run still reaches back that far.
+  Status keep_start(http::Fields& query, bool follow) const {
+    if (path_.empty() || !query.contains("last")) return {};
+    const auto text = io::read_trimmed(start_path());
+    if (!text && text.error().code != Code::kNotFound) return text.error();
+    if (!text) return follow ? io::write_file(start_path(), format_time(io::wall_now()) + '\n') : Status();
+    const auto start = parse_time(*text);
+    if (!start) return fail(Code::kInvalid, "{}: {}", start_path(), start.error().message);
+    const Nanos waited = std::max<Nanos>(io::wall_now() - *start, 0) + (follow ? 0 : ledger::kBehindAfter);
+    query.try_emplace(follow ? "waited" : "since", fmt::format("{}ms", waited / kMillisecond));
+    if (!follow) query.erase("last");
+    return {};
+  }
+
   // The output goes first, so that a crash may repeat an incident but never loses one.
   Status save(const std::string& cursor, IncidentPrinter& printer) {
     if (path_.empty() || cursor == saved_) return {};
     printer.show_all();
-    if (!flush_output()) return fail(Code::kIo, "cannot write the output, so {} stays as it was", path_);
-    saved_ = cursor;
-    return io::write_file(path_, cursor + '\n');
+    if (!flush_output() || !wait_until_output_is_taken())
+      return fail(Code::kIo, "cannot write the output, so {} stays as it was", path_);
+    Status written = io::write_file(path_, cursor + '\n');
+    std::error_code ignored;
+    if (written && std::exchange(saved_, cursor).empty()) std::filesystem::remove(start_path(), ignored);
+    return written;
   }
 
  private:
+  std::string start_path() const { return path_ + ".start"; }
+
   std::string path_;
   std::string saved_;
 };
@@ -200,6 +240,7 @@ Result<int> list_incidents(const Options& options) {
   if (Status resumed = place.resume(query); !resumed) return resumed.error();
   if (!options.all && !query.contains("since") && !query.contains("cursor"))
     query.try_emplace("last", kDefaultLast);
+  if (Status kept = place.keep_start(query, options.follow); !kept) return kept.error();
   query["limit"] = std::to_string(ledger::kMaxReadIncidents);
   IncidentPrinter printer(options.json);
   const Status done = (options.follow ? follow : list)(*api, query, printer, place);

@@ -1,9 +1,12 @@
+#include <set>
+
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
 #include "cli/tenant/verdict_printer.h"
 #include "io/clock.h"
 #include "ledger/protocol.h"
+#include "node/tenant/limits.h"
 
 namespace cw::cli {
 namespace {
@@ -48,15 +51,25 @@ class Observer {
           "give both addresses, both ports and --proto, without --follow\n");
     }
     if (options_.last || !(options_.all || given("since") || given("cursor"))) {
-      if (Status found = start_at_last(options_.last.value_or(kDefaultLast)); !found) return found;
+      if (Status found = find_start(options_.last.value_or(kDefaultLast)); !found) return found;
     }
     return options_.follow ? follow() : list();
   }
 
  private:
-  // Pages backward to where the last `count` matches begin, so that they can be read forward and in order.
-  Status start_at_last(uint64_t count) {
+  // A follower that is answered late counts again, back from when it was run.
+  Status find_start(uint64_t count) {
     http::Fields query = query_;
+    Status found = start_at_last(query, count);
+    if (!found || !options_.follow || api_.age() <= node::tenant::kPromptStart) return found;
+    const auto place = place_when_run(query);
+    if (!place) return place.error();
+    query_["cursor"] = query["before"] = *place;
+    return start_at_last(query, count);
+  }
+
+  // Pages backward to where the last `count` matches begin, so that they can be read forward and in order.
+  Status start_at_last(http::Fields query, uint64_t count) {
     for (;;) {
       query["last"] = std::to_string(std::min<uint64_t>(count, ledger::kMaxReadVerdicts));
       const auto page = api_.get(path_, query);
@@ -74,6 +87,19 @@ class Observer {
     }
   }
 
+  // The place before the first match since the command was run, or the end of the list.
+  Result<std::string> place_when_run(http::Fields query) {
+    query["since"] = fmt::format("{}ms", ledger::kBehindAfter / kMillisecond);
+    query.erase("until");
+    query["limit"] = "1";
+    for (;;) {
+      const auto page = api_.get(path_, query);
+      if (!page) return page.error();
+      query["cursor"] = page->value("start", page->value("cursor", ""));
+      if (page->contains("start") || !page->value("more", false)) return query["cursor"];
+    }
+  }
+
   Status list() {
     query_["limit"] = std::to_string(ledger::kMaxReadVerdicts);
     const auto last = api_.get_all(path_, query_, [&](const Json& page) { return show_page(page); });
@@ -84,23 +110,34 @@ class Observer {
     return {};
   }
 
-  // A look-up's findings may lie outside its verdicts, and are shown among them in order.
+  // A look-up's findings may lie outside its verdicts, and are shown among them in order. Each page has the
+  // newest.
   Status show_page(const Json& page) {
-    if (page.contains("findings") && !std::exchange(looked_up_, true)) {
-      if (page.contains("note")) fmt::print(stderr, "note: {}\n", page.at("note").get<std::string>());
-      if (page.at("more_findings"))
+    if (page.contains("findings")) {
+      if (page.contains("note") && !std::exchange(looked_up_, true))
+        fmt::print(stderr, "note: {}\n", page.at("note").get<std::string>());
+      if (page.at("more_findings") && !std::exchange(told_of_more_, true))
         fmt::print(stderr, "note: it has earlier findings too; see them with --until\n");
-      for (const Json& verdict : page.at("findings")) findings_[verdict.at("sequence")] = verdict;
+      for (const Json& verdict : page.at("findings")) {
+        if (is_new(verdict)) findings_[verdict.at("sequence")] = verdict;
+      }
     }
     for (const Json& verdict : page.at("verdicts")) {
       const uint64_t sequence = verdict.at("sequence");
-      findings_.erase(sequence);
+      const bool repeats = findings_.erase(sequence) == 0 && page.contains("findings") && !is_new(verdict);
       for (; !findings_.empty() && findings_.begin()->first < sequence; findings_.erase(findings_.begin())) {
         if (Status shown = show(findings_.begin()->second); !shown) return shown;
       }
+      if (repeats) continue;
       if (Status shown = show(verdict); !shown) return shown;
     }
     return {};
+  }
+
+  // A tampered verdict may come in several pages of a look-up.
+  bool is_new(const Json& verdict) {
+    return verdict.value("verdict", "") != "tampered" ||
+           taken_.insert(verdict.at("sequence").get<uint64_t>()).second;
   }
 
   Status follow() {
@@ -135,6 +172,8 @@ class Observer {
   std::optional<Json> newest_page_;  // That fixed where a listing of the last verdicts ends.
   uint64_t shown_ = 0;
   bool looked_up_ = false;
+  bool told_of_more_ = false;
+  std::set<uint64_t> taken_;
   std::map<uint64_t, Json> findings_;  // By sequence number. Not yet shown.
 };
 

@@ -16,7 +16,8 @@ namespace {
 
 using Json = ApiReader::Json;
 
-constexpr const char* kReadAt = "read_at";  // Added to each page.
+constexpr const char* kReadAt = "read_at";           // Added to each page.
+constexpr const char* kQuickRequest = "/v1/signer";  // It needs no ledger.
 constexpr Nanos kLongestSearch = 120 * kSecond;
 constexpr Nanos kRetryFor = 5 * kSecond;
 constexpr Nanos kHastyWait = 3 * kSecond;
@@ -85,7 +86,7 @@ http::Fields QueryFlags::fields() const {
 }
 
 Result<ApiReader> ApiReader::open(const GatewayOptions& options) {
-  auto client = options.connect();
+  auto client = options.connect(kQuickRequest);
   if (!client) return client.error();
   return ApiReader(std::move(*client));
 }
@@ -95,9 +96,10 @@ ApiReader::ApiReader(std::unique_ptr<http::Client> client)
 
 std::string ApiReader::target_of(std::string_view path, const http::Fields& query) const {
   std::string target(path);
-  const Nanos waited = io::monotonic_now() - opened_at_;
+  const Nanos waited = age();
   for (auto [name, value] : query) {
-    if (const auto ago = parse_duration(value); ago && (name == "since" || name == "until"))
+    if (const auto ago = parse_duration(value);
+        ago && (name == "since" || name == "until" || name == "waited"))
       value = fmt::format("{}us", (*ago + waited) / kMicrosecond);
     target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', name, http::escape(value));
   }
@@ -161,7 +163,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       const Json& place = line.contains("status") ? line.at("status") : line;
       if (place.contains("cursor")) {
         query["cursor"] = place.at("cursor");
-        query.erase("last");
+        for (const char* name : {"last", "waited"}) query.erase(name);
       }
       if (line.contains("status")) {
         const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
@@ -185,12 +187,13 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
     if (ended) error = why_refused(path, query);
     if (error.code != Code::kUnavailable) return error;
     notice.cut_off(error.message);
+    if (query.contains("last")) query.try_emplace("waited", "0s");
   }
 }
 
 // A stream's last line does not say whether its cause will pass. A plain read's status does.
 Error ApiReader::why_refused(std::string_view path, http::Fields query) {
-  for (const char* name : {"follow", "last"}) query.erase(name);
+  for (const char* name : {"follow", "last", "waited"}) query.erase(name);
   query["limit"] = "1";
   const auto response = client_->stream(target_of(path, query), kLongestSilence, {});
   if (response && response->status != 200) return refusal_of(*response);
@@ -203,7 +206,7 @@ Status ApiReader::download(std::string_view path, const http::Fields& query,
   const Nanos began = io::monotonic_now();
   for (size_t tries = 1;; ++tries, std::this_thread::sleep_for(kRetryPause)) {
     // An export may be long in beginning, so a quick request finds a gateway that answers.
-    if (const auto found = fetch("/v1/signer"); !found) return found.error();
+    if (const auto found = fetch(kQuickRequest); !found) return found.error();
     Status got = on_start();
     if (!got) return got;
     const auto response = client_->stream(target_of(path, query), kLongestSearch, [&](std::string_view line) {
@@ -233,6 +236,12 @@ Result<std::string> ApiReader::chain_path(std::string& name, const http::Fields&
     name = names.front();
   }
   return "/v1/chains/" + http::escape(name);
+}
+
+Nanos ApiReader::age() const { return io::monotonic_now() - opened_at_; }
+
+bool ApiReader::is_less_current(const Json& page, const Json& other) {
+  return complete_at(page, page.at(kReadAt)) < complete_at(other, other.at(kReadAt));
 }
 
 // "None" needs the whole period to have been read, up to a moment ago.

@@ -25,8 +25,8 @@ class QueryFlags {
 // was read is all there is: it may be behind, have expired, have been lost or be of a chain that has been
 // replaced.
 //
-// A duration in `since` or `until` counts back from when the reader was opened, in every request. It is sent
-// as a duration, since this machine's clock may be wrong.
+// A duration in `since`, `until` or `waited` counts back from when the reader was opened, in every request.
+// It is sent as a duration, since this machine's clock may be wrong.
 class ApiReader {
  public:
   using Json = nlohmann::json;
@@ -52,6 +52,10 @@ class ApiReader {
 
   // The path of the named chain, or of the only one if `name` is empty, which it then fills in.
   Result<std::string> chain_path(std::string& name, const http::Fields& query);
+
+  Nanos age() const;  // Since it was opened.
+
+  static bool is_less_current(const Json& page, const Json& other);
 
   // Ends a listing of so many `things`. `page` is the one that reached the newest of them.
   void conclude(const Json& page, size_t count, std::string_view things) const;

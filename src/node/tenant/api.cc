@@ -1,5 +1,6 @@
 #include "node/tenant/api.h"
 
+#include "base/text.h"
 #include "node/tenant/limits.h"
 #include "node/tenant/overview.h"
 #include "node/tenant/web_page.h"
@@ -171,6 +172,8 @@ Status TenantApi::list_incidents(Call& call) {
   const auto id = call.params.count("chain_id", 1, UINT32_MAX);
   if (id && !name) return fail(Code::kInvalid, "chain_id needs the chain's name too");
   const bool follow = call.params.flag("follow");
+  const auto waited = call.params.get("waited", parse_duration);
+  if (waited && !(follow && query.newest)) return fail(Code::kInvalid, "waited goes with follow and last");
   if (Status valid = call.params.status(); !valid) return valid;
   if (name) {
     // A reader that began by name stays with the name, and so misses nothing of the old chain or the new.
@@ -190,7 +193,8 @@ Status TenantApi::list_incidents(Call& call) {
     if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
     const size_t chains = std::ranges::count(read, false, &pb::ChainRecord::retired);
     const auto stream =
-        std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains, key);
+        std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains, key,
+                                         runtime_.now() - std::min(waited.value_or(0), runtime_.wall()));
     if (Status admitted = streams_.admit(stream); !admitted) return admitted;
     incident_followers_.add(stream);
     return {};

@@ -34,7 +34,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
         began_(ledger.runtime().wall()),
         deadline_(ledger.runtime().now() + kLongestSearch),
         done_(std::move(done)),
-        page_{.cursor = query_.cursor, .complete_at = synced_at} {}
+        page_{.cursor = query_.cursor, .ends_read_at = ledger.runtime().now(), .complete_at = synced_at} {}
 
   void start() {
     const control::Directory& directory = ledger_.directory();
@@ -98,6 +98,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                        Result<pb::IncidentList> list, Nanos asked_at) {
                                      if (!list) return give_up(group, list.error());
                                      take(group, *asked, *list, first);
+                                     if (first) page_.ends_read_at = std::max(page_.ends_read_at, asked_at);
                                      const bool again = list->more() && asked->limit() > 0 &&
                                                         ledger_.runtime().now() < deadline_;
                                      if (query_.newest ? first : !again)
@@ -109,6 +110,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void give_up(Source group, const Error& error) {
     page_.complete_at = kLongAgo;
     page_.silent.insert(group);
+    page_.ends_read_at = ledger_.runtime().now();
     if (query_.newest && query_.limit == 0) page_.cursor.news_since.try_emplace(group, began_);
     if (error.code != Code::kUnavailable) status_ = error;
     finish_one();

@@ -1,12 +1,29 @@
 #include "node/tenant/incident_followers.h"
 
+#include <ranges>
+
+#include "node/tenant/limits.h"
+
 namespace cw::node::tenant {
 namespace {
 
 constexpr Nanos kPollPause = 200 * kMillisecond;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match an incident against a filter.
 
+void move_before(const std::vector<FeedItem>& items, FeedCursor& cursor) {
+  for (const FeedItem& item : items) {
+    if (item.position <= cursor.at(item.source)) cursor.positions[item.source] = item.position - 1;
+  }
+}
+
 }  // namespace
+
+void IncidentStream::end_search() {
+  last_ones_.reset();
+  query_.newest = false;
+  query_.before.reset();
+  query_.limit = ledger::kMaxReadIncidents;
+}
 
 std::string IncidentStream::status(Nanos /*now*/) {
   const std::string cursor =
@@ -70,11 +87,13 @@ void IncidentFollowers::catch_up(const std::shared_ptr<IncidentStream>& stream, 
   if (stream->reading_ || stream->closed() || stream->blocked()) return;
   stream->reading_ = true;
   stream->query_.reached = reached;
-  feed_.read(stream->share(), stream->query_, [this, stream](const Result<FeedPage>& page) {
+  const FeedQuery& query = stream->reaches_.empty() ? stream->query_ : stream->reaches_.back().query;
+  feed_.read(stream->share(), query, [this, stream](const Result<FeedPage>& page) {
     stream->reading_ = false;
     if (!page && page.error().code == Code::kInvalid) return stream->end(page.error());
     stream->begin();
     if (!page) return;
+    if (!stream->reaches_.empty()) return reach_back(stream, *page);
     if (stream->query_.newest) return take_last_ones(stream, *page);
     Lines lines(page->items.size());
     give(*page, lines, *stream);
@@ -98,14 +117,57 @@ void IncidentFollowers::take_last_ones(const std::shared_ptr<IncidentStream>& st
   if (found) found->items.insert(found->items.begin(), page.items.begin(), page.items.end());
   if (!found) found = std::move(page);
   if (query.limit > 0 && query.before) return catch_up(stream, query.reached);
+  if (found->ends_read_at > stream->asked_at_ + kPromptStart) return begin_reaching_back(stream);
 
   Lines lines(found->items.size());
   give(*found, lines, *stream);
-  found.reset();
   stream->started_ = true;
-  query.newest = false;
-  query.before.reset();
-  query.limit = ledger::kMaxReadIncidents;
+  stream->end_search();
+}
+
+// The last ones were counted late, and any number may have come since the reader asked. So the stream finds a
+// place before all of those, and before the last ones of that time, and reads forward from there.
+void IncidentFollowers::begin_reaching_back(const std::shared_ptr<IncidentStream>& stream) {
+  const Nanos asked = ledger_.runtime().wall() - (ledger_.runtime().now() - stream->asked_at_);
+  FeedPage& found = *stream->last_ones_;
+  move_before(found.items, found.cursor);
+  for (auto& [group, since] : found.cursor.news_since) since = std::clamp<Nanos>(asked, 0, since);
+
+  FeedQuery older = stream->query_;
+  older.before.reset();
+  FeedQuery newer = older;
+  newer.limit = ledger::kMaxReadIncidents;
+  newer.filter.set_since(asked - ledger::kBehindAfter);
+  newer.filter.mutable_durations()->set_since(true);
+  if (!found.items.empty() && !older.filter.has_until()) {
+    older.limit = found.items.size();
+    older.filter.set_until(newer.filter.since());
+    older.filter.mutable_durations()->set_until(true);
+    stream->reaches_.push_back({older, true});
+  }
+  stream->reaches_.push_back({newer, false});
+  catch_up(stream, newer.reached);
+}
+
+// A group that the place names in `news_since` is read from its start, so nothing waits for it.
+void IncidentFollowers::reach_back(const std::shared_ptr<IncidentStream>& stream, const FeedPage& page) {
+  FeedPage& found = *stream->last_ones_;
+  const auto is_settled = [&](Source source) { return found.cursor.news_since.contains(source); };
+  if (!std::ranges::all_of(page.silent, is_settled)) return;
+  move_before(page.items, found.cursor);
+  auto& [reach, counts] = stream->reaches_.back();
+  reach.before = page.earlier;
+  if (counts) reach.limit -= page.items.size();
+  if (reach.limit == 0 || !page.earlier ||
+      std::ranges::all_of(page.earlier->positions | std::views::keys, is_settled))
+    stream->reaches_.pop_back();
+  if (stream->reaches_.empty()) {
+    stream->query_.cursor = found.cursor;
+    stream->expired_ |= found.expired;
+    stream->lost_ |= found.lost;
+    stream->end_search();
+  }
+  catch_up(stream, stream->query_.reached);
 }
 
 void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream& stream) const {

@@ -8,31 +8,41 @@ namespace cw::node::tenant {
 class IncidentStream final : public Stream {
  public:
   IncidentStream(Share share, std::string token, std::shared_ptr<http::Responder> responder, FeedQuery query,
-                 size_t chains, const Key& cursor_key)
+                 size_t chains, const Key& cursor_key, Nanos asked_at)
       : Stream(std::move(share), std::move(token), std::move(responder)),
         query_(std::move(query)),
         chains_(chains),
-        cursor_key_(cursor_key) {}
+        cursor_key_(cursor_key),
+        asked_at_(asked_at) {}
 
   size_t chains() const override { return chains_; }
 
  private:
   friend class IncidentFollowers;
 
+  struct Reach {
+    FeedQuery query;
+    bool counts = false;  // It ends once it has found the query's limit.
+  };
+
   Nanos complete_at() const override { return complete_at_; }
   std::string status(Nanos now) override;
 
   bool begins_unanswered() const override { return true; }
 
+  void end_search();  // For where it begins. From now on it reads forward.
+
   FeedQuery query_;  // Its cursor moves on as incidents are written.
   const size_t chains_;
   const Key cursor_key_;
+  const Nanos asked_at_;  // When its reader first tried, here or elsewhere.
   bool started_ = false;  // Its first read has been answered.
   bool reading_ = false;  // For itself.
   bool expired_ = false;
   bool lost_ = false;
   std::set<ChainId> cut_short_;        // Each is told of once.
   std::optional<FeedPage> last_ones_;  // What the search for those that it begins with has found so far.
+  std::vector<Reach> reaches_;         // The searches left if those were found late. The last is under way.
   Nanos complete_at_ = kLongAgo;
 };
 
@@ -59,6 +69,8 @@ class IncidentFollowers {
   bool concerns(const IncidentStream& stream, Source source) const;
   void catch_up(const std::shared_ptr<IncidentStream>& stream, const FeedCursor& reached);
   void take_last_ones(const std::shared_ptr<IncidentStream>& stream, FeedPage page);
+  void begin_reaching_back(const std::shared_ptr<IncidentStream>& stream);
+  void reach_back(const std::shared_ptr<IncidentStream>& stream, const FeedPage& page);
   void give(const FeedPage& page, Lines& lines, IncidentStream& stream) const;
 
   LedgerAccess& ledger_;

@@ -15,6 +15,9 @@ inline constexpr Nanos kTokenTrust = 30 * kSecond;
 inline constexpr uint32_t kDefaultLimit = 100;
 inline constexpr Nanos kLongestSearch = kSecond;
 
+// A follower whose last N are counted later than this after it asked also gets all that has happened since.
+inline constexpr Nanos kPromptStart = 500 * kMillisecond;
+
 inline constexpr uint32_t kMaxListedChains = 1'000;
 inline constexpr size_t kMaxFollowBodyBytes = 4 << 20;
 

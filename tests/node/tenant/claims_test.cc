@@ -162,7 +162,34 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(none->lines_with("id"), "id"), ElementsAre("1.2"));
-  EXPECT_THAT(column(two->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
+  EXPECT_THAT(column(two->lines_with("id"), "id"), ElementsAre("1.0", "1.1", "1.2"));
+}
+
+TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
+  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  cut_ledgers_off(true);
+  const auto stream = send("/v1/incidents?follow=true&last=1");
+  world.run_for(4 * kSecond);
+  save(kWeb, {at(wall(), tampered(3, 0)), at(wall(), tampered(4, 0))});
+  save(kWeb, {at(wall() - 50 * kSecond, tampered(5, 0))});  // An older one that is saved late hides none.
+  cut_ledgers_off(false);
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(column(stream->lines_with("id"), "id"), testing::UnorderedElementsAre("1.1", "1.2", "1.3"));
+}
+
+TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
+  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  std::vector<Verdict> news(2'500);
+  for (uint64_t i = 0; i < news.size(); ++i) news[i] = at(wall(), tampered(3, 2 * i));
+  save(kWeb, news);
+  save(kVoice, {at(wall(), tampered(2, 0))});
+  world.run_for(10 * kSecond);
+  for (const std::string last : {"0", "2"}) {
+    const auto stream = send("/v1/incidents?follow=true&waited=20s&last=" + last);
+    world.run_for(5 * kSecond);
+    EXPECT_EQ(stream->lines_with("id").size(), news.size() + (last == "0" ? 1 : 2)) << last;
+  }
+  EXPECT_EQ(get("/v1/incidents?waited=20s")->status, 400);
 }
 
 TEST_F(Claims, ACursorFromAnOutageGivesNewsAndNoHistory) {
