@@ -85,6 +85,22 @@ TEST_F(EntryTapTest, LeavesRoomForSlowTurns) {
   EXPECT_LT(late, spells / 5);
 }
 
+// Its packets are too few for short holds. It has seen such a turn before it plans those that count.
+TEST_F(EntryTapTest, LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate) {
+  Nanos longest = 0;
+  for (int packets = 0, wakes = 0; packets < 5000; ++packets) {
+    outlet.logged.clear();
+    turn(5 * kMillisecond);
+    while (outlet.sent < offered) {
+      now = tap->next_deadline() + (++wakes % 20 == 0 ? 900 * kMicrosecond : 0);
+      tap->handle(Side::kIn, {}, now);
+    }
+    if (packets > 1000) longest = std::max(longest, now - outlet.logged.front());
+  }
+  EXPECT_GT(longest, 2 * kMillisecond);
+  EXPECT_LE(longest, chain.max_delay_us() * kMicrosecond);
+}
+
 TEST_F(EntryTapTest, Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow) {
   Nanos longest = 0;
   for (int turns = 1; turns < 100'000; ++turns) {
