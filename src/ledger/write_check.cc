@@ -14,9 +14,12 @@ bool has_known_family(const std::optional<Connection>& connection) {
 
 // Readers' programs refuse a verdict that is not.
 bool is_sound(const Verdict& verdict) {
-  return is_known(verdict.reason) && verdict.blocks_before <= verdict.block &&
-         verdict.blocks_after <= UINT64_MAX - verdict.block && has_known_family(verdict.connection) &&
+  return is_known(verdict.reason) && has_known_family(verdict.connection) &&
          std::ranges::all_of(verdict.findings, has_known_family, &Finding::connection);
+}
+
+bool has_possible_range(const Verdict& verdict) {
+  return verdict.blocks_before <= verdict.block && verdict.blocks_after <= UINT64_MAX - verdict.block;
 }
 
 }  // namespace
@@ -35,17 +38,19 @@ Status WriteCheck::check(const pb::LedgerCommand::Write& write) {
     return fail(Code::kLimit, "a mark may have {} bytes, and a checkpoint {}", kMaxMarkBytes,
                 kMaxCheckpointBytes);
   }
-  return check_page(append.page());
+  return check_page(append.page(), append.relative());
 }
 
-Status WriteCheck::check_page(std::string_view page) {
+// A relative page's block numbers count from the chain's last, which is known only when it is applied.
+Status WriteCheck::check_page(std::string_view page, bool relative) {
   PageReader reader(page);
   for (Verdict verdict; reader.next(verdict);) {
     weight_ += bytes_at_most(verdict);
     if (weight_ > kMaxCommandWeight)
       return fail(Code::kLimit, "a command's verdicts may take {} bytes when unpacked", kMaxCommandWeight);
     if (reader.cut_down()) return fail(Code::kLimit, "a verdict has too many findings, or too long a name");
-    if (!is_sound(verdict)) return fail(Code::kInvalid, "a verdict has an unknown reason, range or address");
+    if (!is_sound(verdict) || (!relative && !has_possible_range(verdict)))
+      return fail(Code::kInvalid, "a verdict has an unknown reason, range or address");
   }
   if (!reader.ok()) return fail(Code::kInvalid, "a page of verdicts is malformed");
   return {};

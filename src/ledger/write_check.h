@@ -23,7 +23,7 @@ class WriteCheck {
   size_t weight() const { return weight_; }
 
  private:
-  Status check_page(std::string_view page);
+  Status check_page(std::string_view page, bool relative);
 
   std::set<ChainId> chains_;
   size_t weight_ = 0;

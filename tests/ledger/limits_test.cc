@@ -106,6 +106,20 @@ TEST_F(Limits, AVerdictThatReadersCouldNotTakeIsRefused) {
   }
 }
 
+TEST_F(Limits, ARangeIsNotJudgedByTheBlockNumbersOfARelativePage) {
+  for (const uint64_t last_saved : {7, 8}) {
+    Verdict verdict = tampered(kPoolFlow, 7);
+    verdict.blocks_before = verdict.blocks_after = 1;
+    PageContext context{.block = last_saved};
+    pb::LedgerCommand command = append_command({});
+    pb::LedgerCommand::Append& write = *command.mutable_writes(0)->mutable_append();
+    write.set_relative(true);
+    write.set_mark(make_patch("", "mark"));
+    write.set_page(encode_page({&verdict, 1}, context));
+    EXPECT_EQ(refusal_of(command), "") << last_saved;
+  }
+}
+
 // A page has the name once, and every verdict that is read from it has a copy.
 TEST_F(Limits, VerdictsAreWeighedAsTheyAreWhenUnpacked) {
   Verdict verdict = clean(kPoolFlow, 0);
