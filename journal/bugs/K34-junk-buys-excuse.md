@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** The kernel counts a socket's drops, but not whose they were, nor how many datagrams each held.
 
-**Fix.** None; these were reasoned through and not built. A classic filter could drop malformed datagrams before they take room, but the link would then send
+**Fix.** None. The last part of this entry has what was tried. A classic filter could drop malformed datagrams before they take room, but the link would then send
 well-formed ones of another chain. A filter for unknown VNIs sees only a train's first datagram, and would drop honest ones behind it. An eBPF filter could
 count each chain's arrivals exactly, but needs the privilege that inline taps exist to do without. Taps in the kernel have such counts. The blocks are never
 clean, and raise an incident.
@@ -25,11 +25,23 @@ tap hides nothing. The reviewer's argument stands as the proof that an unprivile
 the packet and sent junk of the same length and VXLAN header in its place. Every log and count is the same in both, also eBPF's counts by chain. The first must not read as tampering, so the second
 cannot. Only a tap that never overflows escapes this.
 
-What could still be gained is to make the link flood with the chain's own VNI, so that whatever is logged of it reads `inject`. An unprivileged classic program can steer unknown VNIs to a second
-socket. But it sees only a train's first datagram, so that socket too must be read and merged in order, and its overflow may hide any chain's packets. With `UDP_GRO` off there and a filter of
-known VNIs, junk would take no room. Linux counts a filter's drops with the overflows, so the link would have to fill that socket with some real chain's datagrams, and a tenant in league with it has those.
-This too is reasoned, and was not built.
+**What was tried.** A link could be made to flood with the chain's own VNI, so that whatever is logged of it reads `inject`. A developer (a model) built four ways to that on real sockets, apart from the tap,
+with unprivileged classic programs that steer and filter by VNI. Each got 1,000 trains of 40 datagrams while nobody read, and then chain A's packets. The table says whether those still had room.
 
-**Test.** `TapPumpTest.Open_K34_JunkThatFillsTheSocketExcusesNothing`, which also checks the bound.
+| Design | Trains of junk | Junk behind one packet of A | Chain B's datagrams |
+|---|---|---|---|
+| One socket, as today | No | No | No |
+| Trains that begin with no known VNI go to a second socket, with a filter and no `UDP_GRO` | Yes | No | No |
+| One socket with a filter, and no `UDP_GRO` | Yes | Yes | No |
+| A socket for each chain, and that second one | Yes | No | Not in a train that begins with B |
+| The same with filters, and no `UDP_GRO` | Yes | Yes | Not in a train that begins with B |
+
+The second row was this entry's design, and gains nothing. A link puts its junk behind the tenants' own packets, each of which still comes once. It needs a few hundred, and nothing is told as `inject`.
+So junk takes no room only if Linux cuts every train before the filter. Even then the link floods with a neighbour's VNI, and A's drop reads `tap_overflow` as before.
+
+That leaves one whole fix: a socket for each chain, no `UDP_GRO`, and no tap that sends a mixed train. It would mend K81 too. It gives up the trains on which an inline tap's speed rests, changes what a
+tap may be sent, and needs a steering program as long as the list of chains. It was not built. A run without `UDP_GRO`, to learn its cost, met an overloaded machine and showed nothing.
+
+**Test.** `TapPumpTest.Open_K34_JunkThatFillsTheSocketExcusesNothing`, which also checks the bound, and `Open_K34_NorDoesJunkBehindHonestPackets`.
 
 **Cost.** None.

@@ -239,6 +239,20 @@ TEST_F(TapPumpTest, Open_K34_JunkThatFillsTheSocketExcusesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lapses[Lapse::Kind::kOverflow][0].packets, 0), "");
 }
 
+// A socket's filter sees only a train's first datagram, and no packet of the chain comes twice.
+TEST_F(TapPumpTest, Open_K34_NorDoesJunkBehindHonestPackets) {
+  start(tap::Role::kExit);
+  for (uint16_t number = 0; number < 1000; ++number) {
+    const Packet honest = make_packet(number, 1350);
+    std::vector<Packet> train(40, Packet(honest.size()));
+    train.front() = honest;
+    send(train);
+  }
+  catch_up();
+  ASSERT_GT(pump->tap_stats().malformed, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lapses[Lapse::Kind::kOverflow], testing::IsEmpty()), "");
+}
+
 TEST_F(TapPumpTest, ATaggerKeepsATunnelsFragmentsInOrderWithItsWholePackets) {
   start(tap::Role::kTagger);
   const Connection ends = lab::make_connection(packet::kUdp, "203.0.113.7", 40000, "203.0.113.8", 4789);
