@@ -10,8 +10,12 @@ connection, and with `nat` for a segment of a connection that has never left the
 
 **Cause.** The witness has given up the flood's bytes. A piece's headers alone then fit an honest cut of one of those packets.
 
-**Fix.** None. No witness with bounded memory can check one piece against bytes that it no longer has. A hash that adds up over pieces could check a
-whole packet once its last piece has left. The verifier would then have to wait for that, which we did not build.
+**Fix.** None. No witness with bounded memory can check one piece against bytes that it no longer has. `normalize` lets the function choose the piece's id, so the same bytes are an honest cut
+of a flood packet that the witness gave up, had that packet held them.
+
+A later check was designed, and not built: keep a hash of the excused piece, and compare it when a first fragment with its id is tied. But a function escapes that by the id of a flood's fragment. And an honest one is
+accused whenever a flood's first fragment was blocked or missed and its id comes round again, which takes seconds with 16 bits. A hash that adds up over pieces could check a whole packet once its last piece has left.
+The verifier would then have to wait for that.
 
 **Test.** `Floods.Open_N159_OneExcusesNoAlteredFragmentThatLeavesBeforeTheFirst`.
 

@@ -10,7 +10,7 @@ sender's outer address.
 **Cause.** No connection shows how the router's address should be translated.
 
 **Fix.** A router's error that leaves with another source address, and with its quote as it was, is in doubt. An error from the connection's own peer still has to have that peer's address.
-The NAT's own error may quote, and go to, the sender as that connection is being translated.
+The NAT's own error may quote, and go to, the sender as that connection is being translated, or in any way if it is new.
 
 **Test.** `Errors.AStatelessNatMayTranslateAThirdHostsError` and `AStatelessNatMayAnswerTheSenderThatItHasTranslated`.
 

@@ -69,7 +69,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   left.source = hash_(left.way != nullptr ? left.way->source() : translations_.likely_source(left, time));
 
   const std::optional<Choice> whole = choose_whole(left);
-  if ((!whole || whole->needs != 0) && mistaken_.take(digest)) return take_mistaken(left);
+  if (std::optional<Tie> tie = take_mistaken(whole, left)) return std::move(*tie);
   const bool is_allowed = whole && whole->allowed;
   if (is_allowed && (whole->needs & kNormalize) != 0 && is_anothers(*whole, left))
     return excuse(left).value_or(untied(left));

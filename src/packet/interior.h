@@ -148,7 +148,7 @@ class Interior {
   bool weigh(Held& packet, const Leaving& left, std::optional<Choice>& best);
   Tie take_whole(const Choice& choice, const Leaving& left);
   void weigh_unseen(const Choice& choice, const Leaving& left);
-  Tie take_mistaken(const Leaving& left);
+  std::optional<Tie> take_mistaken(const std::optional<Choice>& choice, const Leaving& left);
   bool is_sole_source(const Held& packet, const Leaving& left);
   std::optional<Tie> blame_lookalike(const Choice& choice, const Leaving& left);
   const Digested* find_like(const Leaving& left);

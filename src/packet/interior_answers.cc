@@ -9,6 +9,9 @@ namespace {
 // A capture does not say what had entered when an answer left.
 constexpr Nanos kLeastReach = 400 * kMillisecond;
 
+// How many packets in each direction an error is compared with, if its quote is of no known connection.
+constexpr size_t kMostSenders = 32;
+
 // An error about a merged frame quotes on into its next segments. Zeros may pad it.
 bool quotes_data(HeldPackets& held, Bytes quote, const Held& first) {
   for (const Held* packet = &first; packet != nullptr; packet = held.after(*packet)) {
@@ -44,19 +47,22 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   Held* best = nullptr;
   std::unique_ptr<Refusal>* best_place = nullptr;
   size_t fitting = 0;
-  const auto search_by = [&](By by, uint64_t key, const auto& may_fit) {
+  const auto search_by = [&](By by, uint64_t key, const auto& may_fit, size_t most = SIZE_MAX) {
     size_t more = 3 * kGlance;
-    held_.each(by, key, [&](Held& packet) {
-      if (auto* place = may_fit(packet) ? place_for(held_, answer, packet, settings_.allowed) : nullptr;
-          place != nullptr && !*place) {
-        ++fitting;
-        if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) {
-          best = &packet;
-          best_place = place;
-        }
-      }
-      return best != nullptr && more-- == 0;
-    });
+    held_.each(
+        by, key,
+        [&](Held& packet) {
+          if (auto* place = may_fit(packet) ? place_for(held_, answer, packet, settings_.allowed) : nullptr;
+              place != nullptr && !*place) {
+            ++fitting;
+            if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) {
+              best = &packet;
+              best_place = place;
+            }
+          }
+          return best != nullptr && more-- == 0;
+        },
+        most);
     return best != nullptr;
   };
   const auto search = [&](const Connection& ends) {
@@ -78,13 +84,23 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
     if (search_by(By::kSender, held_.sender_of(*left.quoted), may_be_quoted))
       answer.quoted = best->shape.ends;
   }
-  // Or with the sender that it had given it, to whom the error then goes.
-  if (const Way* way = best == nullptr && left.quoted && left.ends.dest == left.quoted->src
-                           ? translations_.way_to(*left.quoted, left.vlans, left.time)
-                           : nullptr) {
-    answer.quoted = way->source();
-    answer.ends.dest = way->entered.src;
-    search(*answer.quoted);
+  if (best == nullptr && left.quoted && allows(kNat) && left.ends.dest == left.quoted->src) {
+    // Or with the sender that it had given it, to whom the error then goes.
+    const auto may_have_sent = [&](const Held& packet) {
+      Header translated = packet.shape;
+      const Connection sent = std::exchange(translated.ends, *left.quoted);
+      answer.quoted = sent;
+      answer.ends.dest = sent.src;
+      return sent.dest == left.quoted->dest && sent.dest_port == left.quoted->dest_port &&
+             sent.proto == left.quoted->proto &&
+             translations_.fit(packet.shape, translated, packet.time) > Fit::kUnsure;
+    };
+    const Way* way = translations_.way_to(*left.quoted, left.vlans, left.time);
+    if (way != nullptr ? search_by(By::kConnection, hash_(way->source()), may_have_sent)
+                       : search_by(By::kAll, 0, may_have_sent, kMostSenders)) {
+      answer.quoted = best->shape.ends;
+      answer.ends.dest = best->shape.ends.src;
+    }
   }
   if (best == nullptr) return std::nullopt;
   if (!allows(kReject)) return Tie{.lacks = kReject};

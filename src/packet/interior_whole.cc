@@ -153,6 +153,9 @@ void Interior::weigh_unseen(const Choice& choice, const Leaving& left) {
   Held& packet = *choice.packet;
   const Keyed& shape = packet.shape;
   if (choice.needs == kNormalize) mistaken_.add(packet.digest, packet.time);
+  // One that is shifted may still be known by its id.
+  if (!shape.same_numbers(left) && shape.id != left.id && shape.id != 0 && left.id != 0)
+    mistaken_.add(combined(shape.contents, shape.connection, shape.id), packet.time);
   const bool has_own_numbers = left.ends.proto == kTcp && !left.follows && shape.same_numbers(left);
   if ((choice.needs & kNormalize) == 0 || has_own_numbers || (shape.id == left.id && left.id != 0)) {
     surely_left_ = std::max(surely_left_, packet.time);
@@ -162,12 +165,15 @@ void Interior::weigh_unseen(const Choice& choice, const Leaving& left) {
 }
 
 // An unseen lookalike has left in this packet's place, and what that taught was wrong.
-Interior::Tie Interior::take_mistaken(const Leaving& left) {
-  if (left.way != nullptr && left.ends.proto == kTcp && left.source == left.connection) {
-    const Digested name = left.way->packet;
-    if (Way* way = translations_.learn(left, name, left, left.time)) way->guessed = true;
-  }
-  return {.kind = TieKind::kForgotten, .stays_in_doubt = true};
+std::optional<Interior::Tie> Interior::take_mistaken(const std::optional<Choice>& choice,
+                                                     const Leaving& left) {
+  if (choice && choice->needs == 0) return std::nullopt;
+  const bool is_unchanged = mistaken_.take(left.digest);
+  const bool has_id = choice && choice->packet->shape.id == left.id;
+  if (!is_unchanged && (has_id || !mistaken_.take(combined(left.contents, left.source, left.id))))
+    return std::nullopt;
+  if (left.way != nullptr && left.ends.proto == kTcp) translations_.forget_offsets(*left.way);
+  return Tie{.kind = TieKind::kForgotten, .stays_in_doubt = is_unchanged};
 }
 
 // Whether a packet that left translated can have been no other connection's.

@@ -229,6 +229,12 @@ Translations::Way& Translations::put(const Way& way, Nanos time) {
 
 void Translations::spend_unseen(const Way& way, uint32_t bytes) { put(way, way.used).unseen -= bytes; }
 
+void Translations::forget_offsets(const Way& way) {
+  Way& kept = put(way, way.used);
+  kept.seq_offset = kept.ack_offset = std::nullopt;
+  kept.guessed = true;
+}
+
 void Translations::missed(uint64_t packets, Nanos time) {
   if (time > missed_at_ + kTcpMemory) unseen_starts_ = 0;
   unseen_starts_ += 2 * packets;

@@ -70,6 +70,7 @@ class Translations {
   Way* learn(const Header& entered, const Digested& packet, const Header& left, Nanos time);
   const Way* way_to(const Connection& left, Vlans vlans, Nanos time) const;
   void spend_unseen(const Way& way, uint32_t bytes);
+  void forget_offsets(const Way& way);
 
   // So many packets have passed unseen by this time, and each may have been a SYN.
   void missed(uint64_t packets, Nanos time);

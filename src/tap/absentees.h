@@ -17,7 +17,7 @@ class Absentees {
   // In the order in which they entered.
   void add(Digest digest, Nanos entered, bool overtaken) {
     Copies& copies = copies_[digest];
-    ++copies.remembered;
+    if (copies.remembered++ == 0) copies.first_entered = entered;
     copies.overtaken_entered = overtaken ? entered : kForever;
     order_.push_back({digest, entered});
     forget(entered);
@@ -33,6 +33,12 @@ class Absentees {
     return found->second.overtaken_entered;
   }
 
+  // Whether such a packet had entered by then, even if it has returned.
+  bool had_by(Digest digest, Nanos time) const {
+    const auto found = copies_.find(digest);
+    return found != copies_.end() && found->second.first_entered <= time;
+  }
+
   bool all_expired(Nanos time) const { return order_.empty() || order_.back().entered + kMemory < time; }
 
  private:
@@ -41,6 +47,7 @@ class Absentees {
     uint32_t remembered = 0;
     uint32_t returned = 0;
     Nanos overtaken_entered = kForever;
+    Nanos first_entered = 0;
   };
 
   struct Entry {

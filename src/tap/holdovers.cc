@@ -15,6 +15,7 @@ void Holdovers::add(Absentees packets, std::unique_ptr<WitnessTies> ties, const 
                     Nanos now) {
   batches_.emplace_back(std::move(packets), packet::Digester(key),
                         restated ? std::make_unique<packet::FieldCode>(key) : nullptr, std::move(ties), now);
+  is_handed_over_ = true;
   forget(now);
   if (batches_.size() > kMostSettings) batches_.pop_front();
 }

@@ -24,6 +24,12 @@ class Holdovers {
   // Whether it is one of them with a permitted change (kForgotten) or an answer to one (kAnswer).
   std::optional<packet::TieKind> tie(Bytes frame, Nanos time);
 
+  // The function may hold any packet from before this time, unless earlier settings have left theirs.
+  void note_restart(Nanos time) {
+    if (!is_handed_over_) restarted_at_ = time;
+  }
+  Nanos restarted_at() const { return restarted_at_; }
+
   // Whether the last settings left their ties.
   bool has_ties() const { return !batches_.empty() && batches_.back().ties; }
 
@@ -41,6 +47,8 @@ class Holdovers {
   };
 
   std::list<Batch> batches_;  // Oldest first.
+  bool is_handed_over_ = false;
+  Nanos restarted_at_ = kLongAgo;
 };
 
 }  // namespace cw::tap

@@ -15,6 +15,9 @@ struct Edit {
   packet::Fields difference{};    // Entered less left. Unless kChanged, it moves the tag and not the digest.
   packet::FieldCode::Shift rest;  // For a kPiece, its digest is instead that of the packet that entered.
 
+  // As a kUnknown's digest rest: the function may have held it since before its witness restarted.
+  static constexpr Digest kAfterRestart = 1;
+
   bool operator==(const Edit&) const = default;
 };
 

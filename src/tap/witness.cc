@@ -11,6 +11,9 @@ constexpr uint64_t kLookAhead = 8;
 // For so long after a log begins, a verifier itself allows for packets from before it.
 constexpr Nanos kExcusedAtFirst = 3 * kSecond;
 
+// Identical packets that enter further apart than this are not taken for one another.
+constexpr Nanos kCopiesApart = kSecond;
+
 constexpr size_t kMaxEarly = 4096;
 constexpr size_t kLeastRoom = 4;
 constexpr size_t kKeptRoom = 256;
@@ -37,6 +40,7 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Holdovers ho
   if (settings.allowed != 0)
     ties_ = std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo,
                                           settings.follows && !holdovers_.has_ties());
+  if (may_drop_ && settings.restarted) holdovers_.note_restart(since);
   if (may_drop_) in_.on_pull([this](Nanos through) { return settle(through); });
 }
 
@@ -113,11 +117,29 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   out_.add(packet.at(time), packet.connection);
   const bool is_tied = ties_ && leave_tied(frame, packet, time);
   if (!is_tied) {
-    if (!tick_off(frame, packet.digest, time)) note_forged(packet.tag);
+    if (!tick_off(frame, packet.digest, time)) {
+      note_forged(packet.tag);
+      if (const std::optional<Edit> edit = doubt_since_restart({}, packet, time)) out_.tie(*edit);
+    }
     if (packet.chatter != packet::Chatter::kNone) [[unlikely]]
       out_.tie({packet::TieKind::kChatter});
   }
   if (may_drop_) log_decided(time, /*by_silence=*/false);
+}
+
+// For a packet that was not seen to enter. The verifier may know whether it did before the restart, unless
+// its copies were entering then: any of those may have been counted in its place.
+std::optional<Edit> Witness::doubt_since_restart(Edit edit, const packet::Digested& packet,
+                                                 Nanos time) const {
+  const Nanos restart = holdovers_.restarted_at();
+  if (time > restart + kAbsentMemory || settings_.may_send || packet.chatter != packet::Chatter::kNone)
+    return std::nullopt;
+  if (absent_.had_by(packet.digest, restart + kCopiesApart)) {
+    edit.kind = packet::TieKind::kForgotten;
+  } else {
+    edit.rest.digest = Edit::kAfterRestart;
+  }
+  return edit;
 }
 
 void Witness::tell_ties_of_lapses() {
@@ -132,7 +154,7 @@ void Witness::tell_ties_of_lapses() {
 // Returns false if there is nothing to say of it.
 bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time) {
   tell_ties_of_lapses();
-  const WitnessTies::Tied tied = ties_->leave(frame, packet, time);
+  WitnessTies::Tied tied = ties_->leave(frame, packet, time);
   if (const auto kind = tied.is_unknown ? holdovers_.tie(frame, time) : std::nullopt;
       kind && time >= since_ + kExcusedAtFirst) {
     out_.tie({*kind});
@@ -148,6 +170,10 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   if (tied.forged) note_forged(*tied.forged);
   if (tied.may_be_anybodys && !has_entered) any_forged_ = end_waiting();
   if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
+  if (tied.is_unknown && !has_entered) {
+    const Edit told = tied.edits.empty() ? Edit() : tied.edits.front();
+    if (const std::optional<Edit> edit = doubt_since_restart(told, packet, time)) tied.edits = {*edit};
+  }
   for (const Edit& edit : tied.edits) out_.tie(edit);
   if (packet.chatter != packet::Chatter::kNone && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
   if (tied.untied > 0)

@@ -45,9 +45,10 @@ class Witness {
     bool may_drop = false;
     bool may_send = false;
     Permissions allowed = 0;
-    Key key;               // The chain's.
-    bool follows = false;  // The function may hold packets from before these logs.
-    bool watches = false;  // What the tap misses reaches the function all the same.
+    Key key;                 // The chain's.
+    bool follows = false;    // The function may hold packets from before these logs.
+    bool watches = false;    // What the tap misses reaches the function all the same.
+    bool restarted = false;  // An earlier process of this tap may have had the chain.
   };
 
   // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it.
@@ -93,6 +94,7 @@ class Witness {
 
   void tell_ties_of_lapses();
   bool leave_tied(Bytes frame, const packet::Digested& packet, Nanos time);
+  std::optional<Edit> doubt_since_restart(Edit edit, const packet::Digested& packet, Nanos time) const;
   bool tick_off(Bytes frame, Digest entered, Nanos time);
   void note_forged(Tag tag);
   bool may_be_altered(const Waiting& oldest) const;

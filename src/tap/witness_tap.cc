@@ -8,11 +8,11 @@ struct WitnessTap::WitnessChain : Chain {
   WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now,
                Holdovers holdovers)
       : Chain(settings, key),
-        witness(
-            logs,
-            {id, version, place, settings.functions(place).may_drop(), settings.functions(place).may_send(),
-             permissions_of(settings.functions(place)), key, had_a_log(settings) || watches, watches},
-            now, std::move(holdovers)) {}
+        witness(logs,
+                {id, version, place, settings.functions(place).may_drop(),
+                 settings.functions(place).may_send(), permissions_of(settings.functions(place)), key,
+                 had_a_log(settings) || watches, watches, settings.remembered()},
+                now, std::move(holdovers)) {}
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }

@@ -76,6 +76,7 @@ class Proof {
   std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
   std::optional<uint8_t> missed_a_part(uint8_t hop, Nanos from, Nanos to) const;
   std::optional<Ruling> excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame);
+  bool knows_blocked_since(uint8_t hop, Nanos time) const;
   std::optional<Ruling> excuse_for_altering(uint8_t hop, const Missing& missing, Nanos limit) const;
   Nanos earliest_copy(const Missing& missing) const;
   Nanos earliest_copy(uint8_t hop, const Extra& extra) const;

@@ -197,14 +197,19 @@ TEST(Errors, AStatelessNatMayTranslateAThirdHostsError) {
 }
 
 TEST(Errors, AStatelessNatMayAnswerTheSenderThatItHasTranslated) {
-  Function function(kNat | kReject);
-  function.pass(segment(udp(kInner), 50, 32), segment(udp(kOuter), 50, 32));
-  function.enter(segment(udp(kInner), 0, 32));
-  const Frame error = error_about(segment(udp(kOuter), 0, 32));
-  EXPECT_EQ(function.leave(between(error, reversed(kElsewhere))).kind, kUnknown);
-  EXPECT_EQ(function.leave(with_last_byte_flipped(error)).kind, kUnknown);
-  EXPECT_EQ(function.leave(error).kind, kAnswer);
-  EXPECT_EQ(function.leave(error).kind, kUnknown);
+  for (const bool is_known : {true, false}) {
+    Function function(kNat | kReject);
+    if (is_known) function.pass(segment(udp(kInner), 50, 32), segment(udp(kOuter), 50, 32));
+    function.enter(segment(udp(kInner), 0, 32));
+    const Frame error = error_about(segment(udp(kOuter), 0, 32));
+    if (is_known) {
+      EXPECT_EQ(function.leave(error_about(segment(from_port(udp(kOuter), 9), 0, 32))).kind, kUnknown);
+    }
+    EXPECT_EQ(function.leave(between(error, reversed(kElsewhere))).kind, kUnknown);
+    EXPECT_EQ(function.leave(with_last_byte_flipped(error)).kind, kUnknown);
+    EXPECT_EQ(function.leave(error).kind, kAnswer);
+    EXPECT_EQ(function.leave(error).kind, kUnknown);
+  }
 }
 
 TEST(Errors, AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader) {

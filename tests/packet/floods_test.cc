@@ -318,6 +318,31 @@ TEST(Misses, APacketThatAnUnseenOneWasTakenForIsNotAccused) {
   EXPECT_TRUE(is_accused(function.pass(segment(kInner, 0, 50), segment(kInner, 0, 50, 300))));
 }
 
+// The same through a function that shifts the stream.
+int accused_among_shifted_lookalikes(bool has_ids) {
+  const auto nth = [&](uint32_t number, uint32_t offset) {
+    return lab::build_frame({.connection = kInner,
+                             .payload = stream(100 * (number % 3), 100),
+                             .ip_id = static_cast<uint16_t>(has_ids ? number + 1 : 0),
+                             .tcp_seq = 100 * number + offset});
+  };
+  Function function({.allowed = kNormalize, .began = kSecond});
+  int accused = 0;
+  for (uint32_t number = 0; number < 100; ++number) {
+    if (number < 97) function.enter(nth(number + 3, 0));
+    accused += is_accused(function.leave(nth(number, 50'000))) ? 1 : 0;
+    function.now += kSecond / 10;
+  }
+  return accused;
+}
+
+TEST(Misses, NorIsOneThatIsShifted) { EXPECT_EQ(accused_among_shifted_lookalikes(true), 0); }
+
+TEST(Misses, Open_N450_NorIsOneThatIsShiftedAndHasNoId) {
+  const int accused = accused_among_shifted_lookalikes(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "");
+}
+
 TEST(Misses, OneThatMayBeUnseenOvertakesNothing) {
   Function function({.allowed = kNormalize, .began = kSecond});
   const Frame other = segment(kFlooder, 0, 10);

@@ -97,17 +97,24 @@ TEST(HeldPackets, OneThatIsTranslatedIsNoInjectionAfterANewKey) {
   EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3}, .forgeries = {8}}), one_injection());
 }
 
-TEST(HeldPackets, Open_N387_OneOfManyBlockedLongBeforeARestartIsNoInjection) {
-  const PlayedChain::Counts findings = findings_of({.restarts = {12}, .leaves = {20}, .blocks_all = true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
+TEST(HeldPackets, OneOfManyBlockedLongBeforeARestartIsNoInjection) {
+  EXPECT_THAT(findings_of({.restarts = {12}, .leaves = {20}, .blocks_all = true}), IsEmpty());
 }
 
-TEST(HeldPackets, Open_N387_OneIsNoInjectionAfterARestartAndANewKeyOrVerifier) {
-  const PlayedChain::Counts new_key = findings_of({.new_keys = {3.5}, .restarts = {2}, .leaves = {8}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(new_key, IsEmpty()), "inject firewall");
-  const PlayedChain::Counts new_verifier =
-      findings_of({.restarts = {2}, .verifier_restarts = {10}, .leaves = {16}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(new_verifier, IsEmpty()), "inject firewall");
+TEST(HeldPackets, OneIsNoInjectionAfterARestartAndANewKeyOrVerifier) {
+  EXPECT_THAT(findings_of({.new_keys = {3.5}, .restarts = {2}, .leaves = {8}}), IsEmpty());
+  EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3.5}, .restarts = {2}, .leaves = {8}}),
+              IsEmpty());
+  EXPECT_THAT(findings_of({.restarts = {2}, .verifier_restarts = {10}, .leaves = {16}}), IsEmpty());
+  EXPECT_THAT(findings_of({.restarts = {10}, .verifier_restarts = {8}, .leaves = {16}}), IsEmpty());
+}
+
+TEST(HeldPackets, OnlyARecentRestartLeavesAnInjectionInDoubt) {
+  EXPECT_THAT(findings_of({.new_keys = {3}, .forgeries = {20}, .blocks_all = true}), one_injection());
+  EXPECT_THAT(findings_of({.verifier_restarts = {3}, .forgeries = {20}, .blocks_all = true}),
+              one_injection());
+  EXPECT_THAT(findings_of({.new_keys = {10}, .restarts = {2}, .forgeries = {33}, .blocks_all = true}),
+              one_injection());
 }
 
 // The firewall blocks a tenth of a connection's packets, and holds another tenth for 4 s.
