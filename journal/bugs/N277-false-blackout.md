@@ -26,6 +26,6 @@ counted one that lay beside a block that passed. A first rewrite of it let the r
 reviewer (a model) found and undid. The silent block of `Incidents.LossOnTheWayAndAFunctionsOwnPacketsHideNoBlackout` now says how
 many packets were kept; its assertions are the same.
 
-**Cost.** A blackout is told up to 1.5 s later. Only whole blocks count, so one of under 5 s may be missed
-([N281](N281-short-blackout-untold.md), open). A function that is silent for 1.2 s still raises `coverage_lost`.
+**Cost.** A blackout is told up to 1.5 s later. Only whole blocks counted, so one of under 5 s could be missed, until
+[N281](N281-short-blackout-untold.md) was fixed. A function that is silent for 1.2 s still raises `coverage_lost`.
 A page has one more rare part.

@@ -1,6 +1,6 @@
 # N281: A function that lets nothing through for 2 to 5 s may get no `blackout` incident
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), on the real programs, while checking the fix of [N277](N277-false-blackout.md).
 
@@ -19,9 +19,11 @@ another model's run.
 and loses up to 1.5 s at each end. N277's fix made this worse: the older rule found more short blackouts, but also false ones,
 and began true ones up to 0.9 s early. The fix was kept, since a false blackout blames a function for what it did not do.
 
-**Fix.** None yet. The verifier could put the times of a block's first and last passing packets in its verdict. That was not tried.
+**Fix.** A verdict says how many packets were kept before its first that passed, and for how long, and the same after its last (`DarkEnds`). The ledger takes such a block
+as up to three, under N277's rule. A witness gives no time for a blocked packet, so the ends come from the packets that passed: their times at the exit, less the transit
+of their run's first or last packet. If both of those were blocked, the whole run counts as passing. The exit's times alone would lengthen a slow chain's blackouts by its transit.
 
-**Test.** `tests/bugs/clients/short_blackout_untold.py`, expected to fail. In two runs none of its eight blackouts was told;
-with `--control`, all were.
+**Test.** `tests/bugs/clients/short_blackout_untold.py`, `Blackouts.ReachIntoTheBlocksAtTheirEnds` and `DarkEnds.*`. `Incidents.ABlackoutNamesTheFunctionThatStoppedWhatHadPassed`
+has its first six verdicts again, and a blackout of 2.1 s.
 
-**Cost.** None.
+**Cost.** About 5 bytes in a verdict whose first or last packet was blocked, and 32 bytes of memory for each open block.

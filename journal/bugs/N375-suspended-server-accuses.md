@@ -12,6 +12,8 @@ it kept that doubt with the chain. The next owner placed the runs from before th
 **Fix.** A tap notices that CLOCK_BOOTTIME has gained on CLOCK_MONOTONIC (`io::SleepWatch`), and every later answer says when it woke. The doubt is now kept
 by the `TapLink`, so it also reaches chains that come to the verifier afterwards. A machine that does not know that it slept is [N379](N379-unaware-suspend-accuses.md).
 
+[N430](N430-blink-erases-backlogs-findings.md)'s fix has since replaced that doubt.
+
 **Test.** `tests/bugs/verdicts/suspended_server_accuses.py`, also with `--witness`, and `Sleeps.ATapTellsASleepFromASlowReadingOfItsClocks`.
 
 **Cost.** One more optional field in a tap's answer. What had no saved verdict at the tap's first pull after the sleep may read `tap_blind`, even if it was tampered with.

@@ -1,6 +1,6 @@
 # N432: if the ledger sleeps with the verifier, stale verdicts are called current
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model). The fix of [N377](N377-suspended-verifier-says-current.md) did not cause it, but does not reach it.
 
@@ -9,8 +9,9 @@ had yet to come. If the taps do not answer at once, it lasts over a second.
 
 **Cause.** `Reporter` notices a sleep only against the leader's clock, which stood still too, and `Freshness` ages reports by that clock. Only taps have an `io::SleepWatch`.
 
-**Fix.** None tried, for lack of time. `Runtime` could say when its machine last woke, and the leader, the verifier and the gateway would each vouch for nothing from before.
+**Fix.** That of [N430](N430-blink-erases-backlogs-findings.md): every node's clock counts a sleep, so old reports are as old as they look. The gateway and the CLI gain the same.
+Where Linux measures the sleep in whole seconds, an age may be up to 1 s short until the next report. A whole machine that does not know of its sleep cannot tell until a tap answers.
 
 **Test.** `tests/bugs/verdicts/suspended_control_machine_says_current.py`. It pauses the taps as the machine wakes, so that it does not depend on a race.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -61,6 +61,14 @@ struct Finding {
 
 inline constexpr size_t kMaxFindings = 256;
 
+// The packets at one end of a block that functions kept, while none of its others passed.
+struct DarkEnd {
+  uint32_t packets = 0;
+  uint32_t microseconds = 0;
+
+  bool operator==(const DarkEnd&) const = default;
+};
+
 struct Verdict {
   LogId log = 0;  // The tagger's log. With `flow` it makes the flow's public name.
   uint64_t flow = 0;
@@ -73,6 +81,8 @@ struct Verdict {
   uint32_t policy_sends = 0;
   uint32_t policy_changes = 0;  // Packets that a function changed as it is allowed to.
   uint32_t silenced = 0;  // Packets that a silent function kept. Not shown; the ledger finds blackouts by it.
+  DarkEnd dark_head;      // These serve the same end, if some packet passed.
+  DarkEnd dark_tail;
   Outcome outcome = Outcome::kUnverifiable;
   Reason reason = Reason::kNone;
   bool intact = false;  // Unverifiable only: the evidence showed no difference.

@@ -30,7 +30,7 @@ void PendingCalls::fail_all(Link& link, const Error& error) {
 void PendingCalls::wake_by(Nanos deadline) {
   if (deadline >= wakes_at_) return;
   wakes_at_ = deadline;
-  timer_.expires_at(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(deadline)));
+  timer_.expires_after(std::chrono::nanoseconds(deadline - monotonic_now()));
   timer_.async_wait([this](boost::system::error_code moved) {
     if (!moved) expire();
   });

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <ctime>
 #include <optional>
+#include <utility>
 
 #include "io/clock.h"
 
@@ -11,27 +11,36 @@ namespace cw::io {
 // Notices that the machine has been suspended. CLOCK_BOOTTIME counts that time, and CLOCK_MONOTONIC does not.
 class SleepWatch {
  public:
-  // A time on the monotonic clock after the last sleep, if there has been one since the first look.
-  std::optional<Nanos> look() {
+  // Times of monotonic_now(), before it and after it.
+  struct Sleep {
+    Nanos from;
+    Nanos to;
+
+    bool operator==(const Sleep&) const = default;
+  };
+
+  // Set if the machine has slept since the last look.
+  std::optional<Sleep> look() {
     const Nanos before = monotonic_now();
-    timespec boot{};
-    clock_gettime(CLOCK_BOOTTIME, &boot);
-    return take(before, boot.tv_sec * kSecond + boot.tv_nsec, monotonic_now());
+    const Nanos awake = read_clock(CLOCK_MONOTONIC);
+    return take(before, awake, monotonic_now());
   }
 
-  // The same for a given reading of CLOCK_BOOTTIME, between two of the monotonic clock.
-  std::optional<Nanos> take(Nanos before, Nanos boot, Nanos after) {
-    const bool slept = boot - after - kLeastSleep > most_asleep_;
-    most_asleep_ = slept ? boot - before : std::min(most_asleep_, boot - before);
-    if (slept) woke_ = after;
-    return woke_;
+  // The same for a given reading of CLOCK_MONOTONIC, between two of CLOCK_BOOTTIME.
+  std::optional<Sleep> take(Nanos before, Nanos awake, Nanos after) {
+    const bool slept = before - awake - kLeastSleep > most_asleep_;
+    most_asleep_ = slept ? after - awake : std::min(most_asleep_, after - awake);
+    const Nanos from = std::exchange(looked_at_, before);
+    return slept ? std::optional(Sleep{from, after}) : std::nullopt;
   }
+
+  Nanos looked_at() const { return looked_at_; }
 
  private:
   static constexpr Nanos kLeastSleep = kMillisecond;
 
   Nanos most_asleep_ = kForever;  // In all, since the machine started.
-  std::optional<Nanos> woke_;
+  Nanos looked_at_ = 0;
 };
 
 }  // namespace cw::io

@@ -13,7 +13,7 @@ Nanos clock_offset() {
   std::ifstream offsets("/proc/self/timens_offsets");
   std::string clock;
   for (Nanos seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
-    if (clock == "monotonic") return seconds * kSecond + nanoseconds;
+    if (clock == "boottime") return seconds * kSecond + nanoseconds;
   }
   return 0;
 }

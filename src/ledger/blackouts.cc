@@ -4,7 +4,7 @@
 // Blocks are listed as they close, and those of different flows overlap. So a packet that passed is heard of
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
 // the times of the blocks that passed, and is told only once the list has got so far that no such block can
-// still spoil it.
+// still spoil it. A block of which some packets passed counts as up to three: its dark ends, and the rest.
 
 #include "ledger/incident_writer.h"
 
@@ -45,6 +45,12 @@ const std::string& blocker_of(const Verdict& blocked) {
   return blocked.reason == Reason::kFunctionSilent ? blocked.where : blocked.dropped_by;
 }
 
+bool has_dark_ends(const Verdict& verdict) {
+  const uint64_t length =
+      (uint64_t{verdict.dark_head.microseconds} + verdict.dark_tail.microseconds) * kMicrosecond;
+  return length > 0 && is_gap(verdict.first_time, verdict.last_time, length - 1);
+}
+
 bool was_passing(const pb::ChainHead& head, Nanos time) {
   return head.last_passed_time() != 0 && !is_gap(head.last_passed_time(), time);
 }
@@ -78,8 +84,13 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
     head_.clear_last_blocked_time();
   }
 
-  passage == Passage::kBlocked ? note_blocked(verdict, sequence)
-                               : note_passage(verdict, passage == Passage::kProven);
+  if (passage == Passage::kBlocked) {
+    note_blocked(verdict, sequence);
+  } else if (passage == Passage::kProven && has_dark_ends(verdict)) {
+    note_parts(verdict, sequence);
+  } else {
+    note_passage(verdict, passage == Passage::kProven);
+  }
 
   if (head_.has_blackout()) tell_if_proven(*head_.mutable_blackout(), verdict.last_time);
   if (!head_.has_ended_blackout()) return;
@@ -90,6 +101,23 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   }
   tell_if_proven(ended, verdict.last_time);
   if (is_gap(head_.blackout_ended_by(), verdict.last_time, kLongestBlock)) close_ended_blackout();
+}
+
+void IncidentWriter::note_parts(const Verdict& verdict, uint64_t sequence) {
+  const Nanos passing_from = verdict.first_time + verdict.dark_head.microseconds * kMicrosecond;
+  const Nanos passing_until = verdict.last_time - verdict.dark_tail.microseconds * kMicrosecond;
+  Verdict part = verdict;
+  const auto cut = [&](Nanos first, Nanos last, uint32_t packets) -> const Verdict& {
+    part.first_time = first;
+    part.last_time = last;
+    part.packets = packets;
+    return part;
+  };
+  if (const uint32_t packets = verdict.dark_head.packets; packets > 0)
+    note_blocked(cut(verdict.first_time, passing_from, packets), sequence);
+  note_passage(cut(passing_from, passing_until, 0), /*proven=*/true);
+  if (const uint32_t packets = verdict.dark_tail.packets; packets > 0)
+    note_blocked(cut(passing_until, verdict.last_time, packets), sequence);
 }
 
 void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {

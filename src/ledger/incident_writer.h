@@ -57,6 +57,7 @@ class IncidentWriter {
 
   // In blackouts.cc.
   void watch_for_blackout(const Verdict& verdict, uint64_t sequence);
+  void note_parts(const Verdict& verdict, uint64_t sequence);
   void note_passage(const Verdict& verdict, bool proven);
   void note_blocked(const Verdict& verdict, uint64_t sequence);
   void end_blackout(Nanos by);

@@ -20,6 +20,9 @@ constexpr uint8_t kHasDropper = 0x02;
 constexpr uint8_t kHasChanges = 0x04;
 constexpr uint8_t kCarriedByNeighbour = 0x08;  // Nothing follows for it.
 constexpr uint8_t kHasSilenced = 0x10;
+constexpr uint8_t kHasDarkHead = 0x20;
+constexpr uint8_t kHasDarkTail = 0x40;
+constexpr uint8_t kAllRareParts = 0x7f;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -42,7 +45,18 @@ uint8_t rare_parts_of(const Verdict& verdict, const PageContext& context) {
   return (verdict.blocks_before != 0 || verdict.blocks_after != 0 ? kHasRange : 0) |
          (verdict.policy_changes != 0 ? kHasChanges : 0) | (verdict.silenced != 0 ? kHasSilenced : 0) |
          (verdict.carried_by_neighbour ? kCarriedByNeighbour : 0) |
+         (verdict.dark_head != DarkEnd() ? kHasDarkHead : 0) |
+         (verdict.dark_tail != DarkEnd() ? kHasDarkTail : 0) |
          (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0);
+}
+
+void write_dark_end(Writer& out, DarkEnd end) {
+  out.varint(end.packets);
+  out.varint(end.microseconds);
+}
+
+DarkEnd read_dark_end(Reader& in) {
+  return {static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint())};
 }
 
 void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context) {
@@ -55,6 +69,8 @@ void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context)
   if ((parts & kHasDropper) != 0) out.text(context.dropped_by = verdict.dropped_by);
   if ((parts & kHasChanges) != 0) out.varint(verdict.policy_changes);
   if ((parts & kHasSilenced) != 0) out.varint(verdict.silenced);
+  if ((parts & kHasDarkHead) != 0) write_dark_end(out, verdict.dark_head);
+  if ((parts & kHasDarkTail) != 0) write_dark_end(out, verdict.dark_tail);
 }
 
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
@@ -198,8 +214,7 @@ void PageReader::read_findings(std::vector<Finding>& findings) {
 
 void PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
-  if (version_ == 1 || parts > (kHasRange | kHasDropper | kHasChanges | kCarriedByNeighbour | kHasSilenced))
-    return in_.fail();
+  if (version_ == 1 || parts > kAllRareParts) return in_.fail();
   verdict.carried_by_neighbour = (parts & kCarriedByNeighbour) != 0;
   if ((parts & kHasRange) != 0) {
     verdict.blocks_before = in_.varint();
@@ -208,6 +223,8 @@ void PageReader::read_rare_parts(Verdict& verdict) {
   if ((parts & kHasDropper) != 0) context_.dropped_by = read_place();
   if ((parts & kHasChanges) != 0) verdict.policy_changes = in_.varint();
   if ((parts & kHasSilenced) != 0) verdict.silenced = in_.varint();
+  if ((parts & kHasDarkHead) != 0) verdict.dark_head = read_dark_end(in_);
+  if ((parts & kHasDarkTail) != 0) verdict.dark_tail = read_dark_end(in_);
 }
 
 bool PageReader::next(Verdict& verdict) {
@@ -230,6 +247,7 @@ bool PageReader::next(Verdict& verdict) {
   verdict.first_time = to_nanos(context_.first_time_us += in_.zigzag());
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
   verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = verdict.silenced = 0;
+  verdict.dark_head = verdict.dark_tail = {};
   verdict.carried_by_neighbour = false;
   if ((flags & kHasRareParts) != 0) read_rare_parts(verdict);
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;

@@ -72,6 +72,7 @@ void TapPump::send_dated(Route route, Bytes datagram, Nanos logged) {
 
 TapPump::Turn TapPump::turn() {
   ++stats_.turns;
+  watch_for_sleep();
   Port& in = port(Side::kIn);
   Port& out = port(Side::kOut);
   const size_t entered = receive(in);
@@ -87,6 +88,16 @@ TapPump::Turn TapPump::turn() {
   } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
   ring_drained_ = watcher_ == nullptr || drain_ring();
   return {entered + returned, ring_drained_ && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+}
+
+// A machine that sleeps cannot count what it misses.
+void TapPump::watch_for_sleep() {
+  const std::optional<io::SleepWatch::Sleep> sleep = sleeps_.look();
+  if (!sleep) return;
+  woke_ = sleep->to;
+  tap_->add_lapse({Lapse::Kind::kUnwatched, Side::kIn, sleep->from, sleep->to});
+  if (role_ == tap::Role::kWitness)
+    tap_->add_lapse({Lapse::Kind::kUnwatched, Side::kOut, sleep->from, sleep->to});
 }
 
 bool TapPump::drain_ring() {
@@ -268,9 +279,10 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   }
   Nanos through = watcher_ != nullptr ? watcher_->through() : kForever;
   for (const io::UdpSocket& socket : sockets_) through = std::min(through, socket.through());
+  watch_for_sleep();
   Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_if_due);
   if (!answer) return answer;
-  answer->woke = sleeps_.look();
+  answer->woke = woke_;
   answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
   return answer;
 }

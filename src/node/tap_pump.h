@@ -48,7 +48,8 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   // It has passed if a pull has left the ring half read, since the kernel may not wake anyone for the rest.
   Nanos next_deadline() const {
     const Nanos next_drain = watcher_ != nullptr ? watcher_->next_drain() : kForever;
-    return ring_drained_ ? std::min({tap_->next_deadline(), linked_deadline_, next_drain}) : 0;
+    const Nanos next_look = sleeps_.looked_at() + kSecond;  // A sleep is excused from the last look on.
+    return ring_drained_ ? std::min({tap_->next_deadline(), linked_deadline_, next_drain, next_look}) : 0;
   }
 
   // Until an address is given here, sending to it fails.
@@ -88,6 +89,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void add_lapse(const tap::Lapse& lapse) override { tap_->add_lapse(lapse); }
   bool may_take(uint32_t note) override;
 
+  void watch_for_sleep();
   bool drain_ring();
   void catch_up_with_ring();
   size_t receive(Port& port);
@@ -111,6 +113,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   FloodGuard guard_;
   Unmerger unmerger_;
   io::SleepWatch sleeps_;
+  std::optional<Nanos> woke_;
   ChainId changing_ = 0;  // Its settings are being changed, so its VNI may no longer name it.
 
   LinkedFunction* linked_;

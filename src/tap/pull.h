@@ -117,7 +117,7 @@ struct PullAnswer {
 
   std::optional<Nanos> wall_offset;  // A tagger's. Added to `now`, gives its wall clock.
 
-  // Its clock last stood still before this, so earlier times are older than they look.
+  // Its machine last slept before this. The clock counts a sleep, but only roughly.
   std::optional<Nanos> woke;
 
   bool more = false;  // The answer was full: pull again at once.

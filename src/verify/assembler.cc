@@ -146,6 +146,7 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
   macs_.read(entry.manifest, entry.count, entry.first, entry.last, traces);
   const bool guessed = segment.certainty == Certainty::kGuessed;
 
+  const SendingTimes times(entry.first, entry.last, traces);
   uint64_t sum = 0;
   for (const Trace& trace : traces) {
     Open& block = block_of(trace.tag);
@@ -159,6 +160,9 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
     if (trace.delivered()) {
       block.leaving_from = std::min(block.leaving_from, trace.exit_time);
       block.left_at = std::max(block.left_at, trace.exit_time);
+      block.dark.pass(times, trace);
+    } else if (std::bit_cast<Ref>(trace.exit_time).blocked) {
+      block.dark.keep(times);
     }
     const uint64_t term = tap::mac_term(trace);
     sum += term;
@@ -285,7 +289,8 @@ ClosedBlock Assembler::close(Open&& block, const tap::Closed& closed, Nanos leav
           {block.leaving_from, std::min(leaving_until, block.left_at + tap::kMaxBlockTime), block.start},
           std::move(block.connection),
           block.guessed,
-          block.packets != closed.packets};
+          block.packets != closed.packets,
+          block.dark};
 }
 
 std::optional<Home> Assembler::find(std::optional<Tag> tag, Passing packet) {

@@ -99,6 +99,7 @@ class Assembler {
     uint32_t packets = 0;
     bool flooded = false;
     bool guessed = false;
+    DarkEnds dark;
     Home home;
     Nanos start = kForever;
     Nanos began = kForever;  // The same on the tagger's clock.

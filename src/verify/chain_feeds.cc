@@ -64,8 +64,8 @@ void ChainFeeds::release(const Checkpoint& saved) {
     link(point).release({points_[point].key, saved.cursors[point].log, saved.cursors[point].run});
 }
 
-Nanos ChainFeeds::excess_error(size_t point) const {
-  return std::max<Nanos>(link(point).worst_error() - kClockError / 2, 0);
+Nanos ChainFeeds::excess_error(size_t point, Nanos time) const {
+  return std::max<Nanos>(link(point).worst_error() + link(point).sleep_error(time) - kClockError / 2, 0);
 }
 
 Nanos ChainFeeds::through() const {

@@ -34,8 +34,8 @@ class ChainFeeds {
   TapLink& link(size_t point) const { return *points_[point].link; }
   TapLink& exit() const { return *points_.back().link; }
 
-  // By how much its clock may be further out than the half of kClockError that a verifier allows for.
-  Nanos excess_error(size_t point) const;
+  // By how much one of its times may be further out than the half of kClockError that a verifier allows for.
+  Nanos excess_error(size_t point, Nanos time) const;
 
   // Visits the point's lapses that are new since subscribe() or the last call, and their offsets.
   void read_lapses(size_t point, const auto& visit) {

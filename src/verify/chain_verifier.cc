@@ -204,8 +204,9 @@ void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error)
 }
 
 void ChainVerifier::add(size_t point, tap::Lapse lapse, Nanos offset, Nanos excess_error) {
-  // One that names no chain is about the tap's sockets.
-  if (lapse.chain == 0 ? (parts_->in_kernel >> point & 1) != 0 : lapse.chain != parts_->chain_id) return;
+  // One that names no chain is about the tap's sockets, unless its whole machine slept.
+  const bool spared = (parts_->in_kernel >> point & 1) != 0 && !tap::is_boundless(lapse);
+  if (lapse.chain == 0 ? spared : lapse.chain != parts_->chain_id) return;
   const bool uncut = lapse.kind == tap::Lapse::Kind::kUncut;
   if (uncut) lapse.kind = tap::Lapse::Kind::kUnlogged;
   parts_->unlogged.add(point, lapse, offset);

@@ -357,6 +357,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
                   .settings_version = options_.settings_version,
                   .connection = block.connection ? std::optional(*block.connection) : std::nullopt};
   if (notes != nullptr) notes->count_policy(layout_, verdict);
+  if (!block.guessed && !block.miscounted) block.dark.tell(block.closed, verdict);
   // Neither the MAC nor the sums cover the envelopes, and the MAC covers no later copy.
   const bool unchecked = (block.guessed && live()) || copies == SumCheck::Result::kUnavailable;
   if (differs && !unplaced) {

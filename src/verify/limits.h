@@ -8,6 +8,9 @@ namespace cw::verify {
 // The most that two taps' times may be apart on the shared timeline. Each is within half of it.
 inline constexpr Nanos kClockError = 100 * kMillisecond;
 
+// Linux may measure a sleep by a clock that counts whole seconds, so earlier times may be this far out.
+inline constexpr Nanos kSleepError = kSecond;
+
 // A hop has dropped a packet once it has held it this long while a later one passed...
 inline constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
 // ...or this long in any case.

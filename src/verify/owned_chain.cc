@@ -219,7 +219,7 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
   if (saved_check_) saved_check_->start(point, start, host_.runtime.now() - offset);
   feed_progress(point);
   tap::LogStart placed = start;
-  if (start.since > kLongAgo) placed.since += feeds_.excess_error(point);
+  if (start.since > kLongAgo) placed.since += feeds_.excess_error(point, start.since + offset);
   give([=](ChainVerifier& verifier) { verifier.start(point, placed, offset); });
   started_at_ = host_.runtime.now();
 }
@@ -227,20 +227,21 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
 void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) {
   stir();
   const Nanos now = host_.runtime.now();
-  const Nanos error = feeds_.link(point).placing_error();
+  const TapLink& link = feeds_.link(point);
   if (saved_check_) saved_check_->add(point, runs);
+  std::vector<Nanos> errors;
+  errors.reserve(runs.size());
   for (const tap::Run& run : runs) {
+    // The clocks may have drifted since an old run was written.
+    const Nanos drift = std::max<Nanos>(now - (run.first + offset), 0) / TapClock::kDriftDivisor;
+    errors.push_back(link.placing_error() + link.sleep_error(run.first + offset) + drift);
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
     unworked_packets_ += run.count;
     if (heavy_) heavy_->waiting += run.sightings.size();
   }
-  give([=, runs = std::move(runs)](ChainVerifier& verifier) mutable {
-    for (tap::Run& run : runs) {
-      // The clocks may have drifted since an old run was written.
-      const Nanos drift = std::max<Nanos>(now - (run.first + offset), 0) / TapClock::kDriftDivisor;
-      verifier.add(point, std::move(run), offset, error + drift);
-    }
+  give([=, runs = std::move(runs), errors = std::move(errors)](ChainVerifier& verifier) mutable {
+    for (size_t i = 0; i < runs.size(); ++i) verifier.add(point, std::move(runs[i]), offset, errors[i]);
   });
 }
 
@@ -296,7 +297,7 @@ void OwnedChain::stir() {
 
 void OwnedChain::feed_progress(size_t point) {
   feeds_.read_lapses(point, [&](const tap::Lapse& lapse, Nanos offset) {
-    give([=, excess = feeds_.excess_error(point)](ChainVerifier& verifier) {
+    give([=, excess = feeds_.excess_error(point, lapse.from + offset)](ChainVerifier& verifier) {
       verifier.add(point, lapse, offset, excess);
     });
   });

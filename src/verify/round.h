@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "verify/carry.h"
+#include "verify/dark_ends.h"
 #include "verify/differences.h"
 
 namespace cw::verify {
@@ -32,6 +33,7 @@ struct ClosedBlock {
   std::unique_ptr<Connection> connection;
   bool guessed = false;     // Some of its packets were matched to the tagger's runs without evidence.
   bool miscounted = false;  // The packets that were found for it are not as many as the tagger says.
+  DarkEnds dark;
 };
 
 // Blocks that are judged together, in the order of the tagger's log.

@@ -184,17 +184,20 @@ void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAns
   if (busy_) send();
 }
 
-// Returns false at news that a clock has stood still. Only the tap can tell of a sleep before we knew it.
+// Returns false at news that a clock has stood still, or that the tap has slept. What was placed before
+// then must be placed again.
 bool TapLink::take_time(Nanos asked_at, const tap::PullAnswer& answer) {
-  const bool has_slept = std::exchange(woke_, answer.woke) != answer.woke && answer.woke;
-  if (!clock_.observe(asked_at, answer.now, last_heard_)) {
-    doubt_until_ = last_heard_;
-    return false;
-  }
-  if (!has_slept) return true;
-  const Nanos awake_for = answer.now - *answer.woke;
-  doubt_until_ = std::max(doubt_until_, last_heard_ - awake_for + awake_for / TapClock::kDriftDivisor);
+  const bool has_slept = answer.woke && (!woke_ || *answer.woke > *woke_);
+  woke_ = answer.woke;
+  const Nanos offset_was = clock_.offset();
+  if (clock_.observe(asked_at, answer.now, last_heard_)) return !has_slept;
+  if (!has_slept || std::abs(clock_.offset() - offset_was) > kSleepError) doubt_until_ = last_heard_;
   return false;
+}
+
+// No packet was earlier than this, on the timeline, that the tap dates after `time`.
+Nanos TapLink::place_through(Nanos time) const {
+  return time <= kLongAgo ? kLongAgo : time + clock_.offset() - sleep_error(time + clock_.offset());
 }
 
 void TapLink::take_lapse(const tap::Lapse& lapse) {
@@ -214,7 +217,7 @@ void TapLink::pace_questions(Nanos took) {
 // News may start a feed afresh, which keeps how far it had come. So progress counts only after it.
 void TapLink::take_progress(tap::PullAnswer& answer, bool swept) {
   take_news(answer.news);
-  const Nanos through = answer.through + clock_.offset();
+  const Nanos through = place_through(answer.through);
   if (swept) {
     ++sweeps_;
     through_ = through;
@@ -229,7 +232,7 @@ void TapLink::take_progress(tap::PullAnswer& answer, bool swept) {
   for (const tap::News& news : answer.news) {
     Feed* feed = news.through ? find(news.key) : nullptr;
     if (feed == nullptr || feed->state != Feed::State::kLive) continue;
-    feed->own_through = *news.through <= kLongAgo ? kLongAgo : *news.through + clock_.offset();
+    feed->own_through = place_through(*news.through);
     feed->held_in_sweep = sweeps_;
     feed->reader->on_held();
   }

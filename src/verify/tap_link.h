@@ -96,6 +96,10 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos clock_error() const { return clock_error_; }      // Of the times that it has lately placed.
   Nanos placing_error() const { return clock_.error(); }  // Of those that it places now.
   Nanos worst_error() const { return std::max(clock_error(), placing_error()); }
+
+  // How much further out a time may be that it has placed here.
+  Nanos sleep_error(Nanos time) const { return woke_ && time < *woke_ + clock_.offset() ? kSleepError : 0; }
+
   Nanos doubt_until() const { return doubt_until_; }  // The tap's clock or ours last stood still before this.
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {
@@ -117,6 +121,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   bool could_be_true(const tap::PullAnswer& answer, const tap::Pull& pull) const;
   void receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAnswer> answer);
   bool take_time(Nanos asked_at, const tap::PullAnswer& answer);
+  Nanos place_through(Nanos time) const;
   void take_lapse(const tap::Lapse& lapse);
   void pace_questions(Nanos took);
   void take_progress(tap::PullAnswer& answer, bool swept);

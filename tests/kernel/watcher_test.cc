@@ -35,7 +35,7 @@ TEST_F(WatcherTest, CopiesFramesOfEverySizeAndSaysWhen) {
 TEST_F(WatcherTest, GivesTimesOnItsOwnClockInATimeNamespace) {
   if (getenv("CW_IN_TIME_NAMESPACE") == nullptr) {
     return OwnNetwork::run(
-        fmt::format("CW_IN_TIME_NAMESPACE=1 unshare --time --fork --monotonic 500 /proc/{}/exe "
+        fmt::format("CW_IN_TIME_NAMESPACE=1 unshare --time --fork --boottime 500 /proc/{}/exe "
                     "--gtest_filter='*InATimeNamespace'",
                     getpid()));
   }

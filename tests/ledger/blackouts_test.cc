@@ -72,6 +72,21 @@ TEST_F(Blackouts, AShortOneIsToldOnceNoBlockCanSpoilIt) {
   EXPECT_THAT(told(), ElementsAre(Span(100, 2200)));
 }
 
+TEST_F(Blackouts, ReachIntoTheBlocksAtTheirEnds) {
+  const auto partly = [&](Nanos first, uint32_t head, uint32_t tail) {
+    Verdict verdict = passed(first, first + 1500);
+    verdict.dark_head = {head / 100, head * 1000};
+    verdict.dark_tail = {tail / 100, tail * 1000};
+    verdict.policy_drops = verdict.dark_head.packets + verdict.dark_tail.packets;
+    verdict.dropped_by = "firewall";
+    return verdict;
+  };
+  append({partly(0, 0, 1000), partly(1500, 1100, 300)});
+  append({blocked(3000, 4500), partly(4500, 100, 0)});  // This one lasts 1.9 s.
+  append({partly(6000, 0, 1400), passed(6900, 6900, 4), partly(7500, 1300, 0), passed(9000, 10'500)});
+  EXPECT_THAT(told(), ElementsAre(Span(500, 2600)));
+}
+
 TEST_F(Blackouts, OnlyABlockOfKnownContentsShowsThatTrafficWasPassing) {
   Verdict blind = passed(0, 100);
   blind.outcome = Outcome::kUnverifiable;

@@ -229,9 +229,15 @@ TEST_F(Incidents, ABlackoutNamesTheFunctionThatStoppedWhatHadPassed) {
     verdict.dropped_by = "ips";
     return verdict;
   };
-  append({clean(2, 0), blocked(1), by_ips(1), blocked(2), by_ips(2), by_ips(3), blocked(3), by_ips(4),
-          blocked(4)});  // The other function is both the first to block and the last.
-  EXPECT_EQ(read().incidents(0).where(), "ips");
+  append({clean(2, 0), blocked(0), by_ips(1), blocked(1), by_ips(2), blocked(2)});
+  Verdict recovering = blocked(3);  // The other function is both the first to block and the last.
+  recovering.policy_drops = 3;
+  recovering.dark_head = {3, 100'000};
+  append({recovering, clean(2, 4)});
+  const pb::IncidentList list = read();
+  ASSERT_EQ(list.incidents_size(), 1);
+  EXPECT_EQ(list.incidents(0).where(), "ips");
+  EXPECT_EQ(list.incidents(0).last_time() - list.incidents(0).first_time(), 2100 * kMillisecond);
 }
 
 TEST_F(Incidents, PagesOfVersion2MakeTheBlackoutsThatTheyDid) {

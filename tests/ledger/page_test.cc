@@ -15,6 +15,8 @@ std::vector<Verdict> one_of_each() {
   first.policy_sends = 1;
   first.policy_changes = 40;
   first.silenced = 9;
+  first.dark_head = {2, 70'000};
+  first.dark_tail = {10, 1'200'000};
   first.carried_by_neighbour = true;
   first.dropped_by = "firewall";
   Verdict ranged = tampered(3, 7, Kind::kDrop);

@@ -177,6 +177,7 @@ class Cluster:
                         "unshare",
                         "--time",
                         f"--monotonic={uptime}",
+                        f"--boottime={uptime}",
                         str(self.product),
                         "run",
                         node,

@@ -36,7 +36,7 @@ namespace cw::kernel {
 // On the process's clock.
 CW_INLINE __u64 read_clock() {
   const Shared* state = look_up<Shared>(&shared, __u32{0});
-  return call<__u64>(BPF_FUNC_ktime_get_ns) + (state != nullptr ? state->clock_offset : 0);
+  return call<__u64>(BPF_FUNC_ktime_get_boot_ns) + (state != nullptr ? state->clock_offset : 0);
 }
 
 // A frame from a virtual machine may not have been counted yet.
@@ -90,7 +90,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
     if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
     record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
     if (record == nullptr) return;
-    record->time = call<__u64>(BPF_FUNC_ktime_get_ns) + state->clock_offset;
+    record->time = call<__u64>(BPF_FUNC_ktime_get_boot_ns) + state->clock_offset;
     whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
     end = reinterpret_cast<__u8*>(record + 1) + kRoom;
   });

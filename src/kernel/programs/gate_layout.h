@@ -3,7 +3,7 @@
 #include "../../timing/gate.h"
 #include "layout.h"
 
-// What a tagger's kernel program and its process agree on. Times are CLOCK_MONOTONIC, in microseconds.
+// What a tagger's kernel program and its process agree on. Times are CLOCK_BOOTTIME, in microseconds.
 namespace cw::kernel {
 
 inline constexpr __u32 kMaxHeld = 1 << 15;   // Tickets, of all chains together.

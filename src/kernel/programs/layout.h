@@ -84,7 +84,7 @@ struct Record {
         128,  // Nothing came of its copy: Linux refused to finish or cut it, or had no device for it.
   };
 
-  __u64 time;  // The process's CLOCK_MONOTONIC, read after the record had its place in the ring.
+  __u64 time;  // The process's CLOCK_BOOTTIME, read after the record had its place in the ring.
   __u64 lost;  // The slot's count, read after that.
   __u32 slot;
   __u32 size;

@@ -3,7 +3,7 @@
 Control: it is dark for 6 s.
 """
 
-# Open: N281
+# Fixed: N281
 
 import time
 

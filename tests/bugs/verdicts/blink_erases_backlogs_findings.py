@@ -1,11 +1,13 @@
 """The verifiers are down for 8 s, in which the link f1>f2 drops 70 packets. Then the exit's machine is suspended for
 20 ms. None of the drops is told, though the exit is at neither end of that link, and slept after all of them.
-`--control` pauses the exit for as long, with its clock running on.
+`--control` pauses the exit for as long, with its clock running on. With `--tagger` that sleeps instead.
 """
 
-# Open: N430
+# Fixed: N430
+# Fixed: N430 --tagger
 
 import os
+import sys
 import time
 
 from rig import Chain, findings, main, need, outcomes, udp
@@ -22,14 +24,14 @@ def job():
         for node in ("verifier-1", "verifier-2"):
             rig.later(DOWN, rig.kill, node)
             rig.later(UP, rig.start, node)
-        rig.suspend(["exit"], UP - 0.1, UP - 0.08)
+        rig.suspend(["tagger" if "--tagger" in sys.argv else "exit"], UP - 0.1, UP - 0.08)
         rig.later(UP - 0.1, time.sleep, 0.02)  # So that it is no shorter if the rig runs late.
         rig.run(END + 7)
         rows = rig.verdicts(chain)
     need(len(chain.delivered) == 100 * END - 70, f"{len(chain.delivered)} packets were delivered")
     need(max(row["last"] for row in rows) > END - 1, "the verifiers did not catch up")
     print(f"70 packets were dropped at f1>f2: {outcomes(rows)}, findings {findings(rows)}")
-    return findings(rows).get("drop at f1>f2", 0) < 35
+    return findings(rows).keys() != {"drop at f1>f2"} or not 35 <= findings(rows)["drop at f1>f2"] <= 70
 
 
 main(job)

@@ -1,7 +1,8 @@
 """A rig whose nodes can be suspended as a machine is: CLOCK_MONOTONIC stands still, and the wall clock goes on.
 
 A preloaded library takes the lost time off the clock, and can step a node's wall clock. The program is unchanged.
-With `--unaware` CLOCK_BOOTTIME stands still too, as in a virtual machine that is not told of its pause.
+With `--unaware` CLOCK_BOOTTIME stands still too, as in a virtual machine that is not told of its pause. With `--coarse`
+it misses 0.9 s of a long sleep, as where Linux measures that by a clock of whole seconds.
 """
 
 import os
@@ -12,7 +13,7 @@ from pathlib import Path
 
 from rig import CONTROL, Rig
 
-UNAWARE = "--unaware" in sys.argv
+UNCOUNTED = 2**62 if "--unaware" in sys.argv else 900_000_000 if "--coarse" in sys.argv else 0
 LIBRARY = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -38,7 +39,8 @@ int clock_gettime(clockid_t id, struct timespec *t) {
   if (!lost) return syscall(SYS_clock_gettime, id, t);
   long was, result;
   do { was = *lost; result = real(id, t); } while (was != *lost);
-  if (id == CLOCK_MONOTONIC || (UNAWARE && id == CLOCK_BOOTTIME)) shift(t, -was);
+  if (id == CLOCK_MONOTONIC) shift(t, -was);
+  if (id == CLOCK_BOOTTIME) shift(t, was < UNCOUNTED ? -was : -UNCOUNTED);
   if (id == CLOCK_REALTIME) shift(t, lost[1]);
   return result;
 }
@@ -61,7 +63,7 @@ class StillRig(Rig):
     def start(self, node):
         library, clock = Path(self.folder, "still.so"), Path(self.folder, node + ".still")
         if not library.exists():
-            command = ["clang-19", "-shared", "-fPIC", f"-DUNAWARE={UNAWARE:d}", "-xc", "-o", library, "-"]
+            command = ["clang-19", "-shared", "-fPIC", f"-DUNCOUNTED={UNCOUNTED}L", "-xc", "-o", library, "-"]
             subprocess.run(command, input=LIBRARY, text=True, check=True)
         if not clock.exists():
             clock.write_bytes(bytes(16))

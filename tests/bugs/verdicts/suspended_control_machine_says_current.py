@@ -5,7 +5,7 @@ The taps are paused from just before it wakes, so that no answer of theirs ends 
 `--control` pauses the same processes with their clock running on.
 """
 
-# Open: N432
+# Fixed: N432
 
 import http.client
 import json

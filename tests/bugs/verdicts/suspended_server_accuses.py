@@ -6,6 +6,7 @@ long, and their monotonic clock runs on. With `--witness` the witness sleeps ins
 
 # Fixed: N375
 # Fixed: N375 --witness
+# Fixed: N375 --coarse
 # Open: N379 --unaware
 
 import os

@@ -15,11 +15,13 @@ void suspend(Rig& rig, sim::Process& process, Nanos time) {
 
 TEST(Sleeps, ATapTellsASleepFromASlowReadingOfItsClocks) {
   io::SleepWatch watch;
-  EXPECT_EQ(watch.take(10 * kSecond, 71 * kSecond, 12 * kSecond), std::nullopt);
-  EXPECT_EQ(watch.take(20 * kSecond, 80 * kSecond, 20 * kSecond), std::nullopt);
-  EXPECT_EQ(watch.take(30 * kSecond, 95 * kSecond, 35 * kSecond), std::nullopt);
-  EXPECT_EQ(watch.take(40 * kSecond, 100 * kSecond + 50 * kMillisecond, 40 * kSecond), 40 * kSecond);
-  EXPECT_EQ(watch.take(50 * kSecond, 110 * kSecond + 50 * kMillisecond, 50 * kSecond), 40 * kSecond);
+  constexpr Nanos kSleep = 50 * kMillisecond;
+  EXPECT_EQ(watch.take(70 * kSecond, 11 * kSecond, 72 * kSecond), std::nullopt);
+  EXPECT_EQ(watch.take(80 * kSecond, 20 * kSecond, 80 * kSecond), std::nullopt);
+  EXPECT_EQ(watch.take(90 * kSecond, 35 * kSecond, 95 * kSecond), std::nullopt);
+  EXPECT_EQ(watch.take(100 * kSecond, 40 * kSecond - kSleep, 100 * kSecond),
+            (io::SleepWatch::Sleep{90 * kSecond, 100 * kSecond}));
+  EXPECT_EQ(watch.take(110 * kSecond, 50 * kSecond - kSleep, 110 * kSecond), std::nullopt);
 }
 
 TEST(Sleeps, OneIsNoticedWheneverAPullIsSent) {

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <span>
+
+#include "base/verdict.h"
+#include "tap/records.h"
+#include "verify/trace_stream.h"
+
+namespace cw::verify {
+
+// When the delivered packets of a tagger's run were sent, on its clock. Only the times of the run's first and
+// last packets are known. If either was delivered, the exit's times give the others'.
+class SendingTimes {
+ public:
+  SendingTimes(Nanos first, Nanos last, std::span<const Trace> traces) : first(first), last(last) {
+    if (traces.empty()) return;
+    add(traces.front(), first);
+    add(traces.back(), last);
+  }
+
+  Nanos earliest(const Trace& trace) const { return known() ? within(trace.exit_time - slowest_) : first; }
+  Nanos latest(const Trace& trace) const { return known() ? within(trace.exit_time - fastest_) : last; }
+
+  const Nanos first;
+  const Nanos last;
+
+ private:
+  void add(const Trace& trace, Nanos sent) {
+    if (trace.is(Trace::kMissing | Trace::kNothing)) return;
+    fastest_ = std::min(fastest_, trace.exit_time - sent);
+    slowest_ = std::max(slowest_, trace.exit_time - sent);
+  }
+
+  bool known() const { return fastest_ <= slowest_; }
+  Nanos within(Nanos time) const { return std::max(first, std::min(time, last)); }
+
+  Nanos fastest_ = kForever;  // From the tagger's clock to the exit's.
+  Nanos slowest_ = kLongAgo;
+};
+
+// What functions kept of a block before its first packet that passed, and after its last. It is given the
+// packets in the order that they were sent.
+class DarkEnds {
+ public:
+  void keep(const SendingTimes& run) {
+    ++kept_;
+    if (!passed_) {
+      ++head_;
+      head_until_ = run.last;
+    } else if (tail_++ == 0) {
+      tail_from_ = std::max(tail_from_, run.first);
+    }
+  }
+
+  void pass(const SendingTimes& run, const Trace& trace) {
+    if (!std::exchange(passed_, true)) head_until_ = std::min(head_until_, run.earliest(trace));
+    tail_ = 0;
+    tail_from_ = run.latest(trace);
+  }
+
+  // Says nothing if a packet that seemed kept has turned up, and so is not among those that the verdict
+  // counts.
+  void tell(const tap::Closed& block, Verdict& verdict) const {
+    if (!passed_ || kept_ != verdict.policy_drops + verdict.silenced) return;
+    if (head_ > 0) verdict.dark_head = {head_, microseconds(head_until_ - block.first)};
+    if (tail_ > 0) verdict.dark_tail = {tail_, microseconds(block.last - tail_from_)};
+  }
+
+ private:
+  static uint32_t microseconds(Nanos time) {
+    return static_cast<uint32_t>(std::clamp<Nanos>(time / kMicrosecond, 0, UINT32_MAX));
+  }
+
+  Nanos head_until_ = 0;
+  Nanos tail_from_ = 0;
+  uint32_t kept_ = 0;
+  uint32_t head_ = 0;
+  uint32_t tail_ = 0;
+  bool passed_ = false;
+};
+
+}  // namespace cw::verify
