@@ -14,4 +14,4 @@ skipped or showed twice. If an end of the period lies in those, the header says 
 
 **Test.** `Claims.AnExportTellsOfAStepOfTheClockOverItsEnd` and `ClockSteps.OnlyTimesAtWhichTheClockWasWrongAreInDoubt`.
 
-**Cost.** One more write of each chain's head, and one for each change of a second in its skew. A new leader whose own clock is wrong looks like a step of every tagger's.
+**Cost.** One more write of each chain's head, and one for each change of a second in its skew. A new leader whose own clock is wrong looked like a step of every tagger's ([N390](N390-skewed-ledgers-fake-a-step.md)).

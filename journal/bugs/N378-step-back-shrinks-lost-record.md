@@ -1,6 +1,6 @@
 # N378: after the tagger's clock goes back, the record of a lost log covers none of its blocks
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model). Release 9bb1a7a has it too.
 
@@ -9,9 +9,10 @@ so a read of that period gave nothing. No block read clean, and the record is in
 
 **Cause.** `Judge::tell_lost_blocks` lets the record run from the mark's time, on the old clock, to the new log's start, on the new one.
 
-**Fix.** None tried. The record must also reach as far past the mark as time has really passed, and a new owner has no clock for that. The verifier's wall clock steps with the tagger's
-if they share a machine, and the tagger's monotonic clock does not outlast a reboot or a move. The ledger would have to give the mark's age with each claim.
+**Fix.** The judge keeps the offset of the wall clock that dated its mark. If today's is behind that, the record is longer by the step at both ends, so that it covers
+the lost time by either clock. A new owner gets the offset from the checkpoint's note of the clocks ([N379](N379-unaware-suspend-accuses.md)), by way of any tap that has not restarted.
+If all have, the record is as short as before. The mark's age from the ledger would mend that too, but its clock counts in steps of 5 s and stops during an outage.
 
-**Test.** `tests/bugs/verdicts/step_back_shrinks_lost_record.py`.
+**Test.** `tests/bugs/verdicts/step_back_shrinks_lost_record.py` and `ClockNote.GivesTheOldWallClockByAnyTapThatHasNotRestarted`.
 
-**Cost.** None yet.
+**Cost.** Such a record ends in the future of the new clock, as the verdicts from before the step do.

@@ -1,6 +1,6 @@
 # N390: if the ledger machines' clocks differ, a change of leader makes exports say that the tagger's clock stepped
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), by reading. A developer (a model) showed it on the real programs.
 
@@ -10,9 +10,11 @@ no clock had stepped. No verdict is lost or wrong, and a wider period gives a wh
 **Cause.** [N184](N184-clock-step-hides-blocks-from-export.md)'s fix compares the tagger's clock with the leader's. The saved skew is against the last leader's clock, so a
 difference of 5 s between two leaders looks like a step.
 
-**Fix.** None was built. Ignoring a new leader's first comparison would hide a real step during an election, which is the worse error. The next thing to try is to have the verifier
-report steps, since it can compare the tagger's clock with a steady one across the election.
+**Fix.** A verifier's steady clock spans the election. So it tells the new leader how far that one's wall clock is from the last one's, and the leader takes that off each skew
+that it has inherited. A real step during the election is still told. Ignoring a new leader's first comparison would have hidden it.
 
-**Test.** `tests/bugs/operator/skewed_ledgers_fake_a_step.py`.
+If the chain's verifier changes along with the leader, or a leader lasts less than a tick, the difference still looks like a step.
 
-**Cost.** None.
+**Test.** `tests/bugs/operator/skewed_ledgers_fake_a_step.py` and `ClockSteps.AStepDuringAnElectionIsToldFromTheNewLeadersOwnError`.
+
+**Cost.** One more field in a freshness report, and one in its reply.

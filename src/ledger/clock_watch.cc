@@ -37,12 +37,13 @@ void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<Span>&
   spans.erase(spans.begin());
 }
 
-std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall) {
+std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall, Nanos shift) {
   const Nanos skew = clock - wall;
-  const Nanos change = std::abs(skew - head.clock().skew());
-  if (head.has_clock() && change < kLeastSkew) return std::nullopt;
+  const Nanos was = std::clamp(head.clock().skew() - shift, kLongAgo / 2, kForever / 2);
+  const Nanos change = std::abs(skew - was);
+  if (head.has_clock() && change < kLeastSkew && std::abs(shift) < kLeastSkew) return std::nullopt;
   pb::TaggersClock news = head.clock();
-  if (head.has_clock() && change >= kLeastStep) note_step(news.skew(), skew, wall, news);
+  if (head.has_clock() && change >= kLeastStep) note_step(was, skew, wall, news);
   news.set_skew(skew_of(clock, wall));
   return news;
 }

@@ -12,8 +12,9 @@ namespace cw::ledger {
 inline constexpr Nanos kLeastStep = 5 * kSecond;
 
 // What a chain's head should say, now that its tagger's clock shows `clock` and the leader's `wall`. Nothing
-// if it does.
-std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall);
+// if it does. The leader's is `shift` ahead of the one by which the head's skew was taken.
+std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall,
+                                           Nanos shift = 0);
 
 // Keeps the list short by joining its oldest.
 void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<pb::TaggersClock::Span>& spans);

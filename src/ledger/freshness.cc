@@ -44,6 +44,7 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
     if (made_at != kLongAgo && report.wall() > 0)
       owner.wall_offset = std::min(report.wall(), kFarthest) - made_at;
     owner.skews = {report.skews().begin(), report.skews().end()};
+    owner.leader_shift = std::clamp(report.leader_shift(), -kFarthest / 2, kFarthest / 2);
   }
 
   pb::FreshnessReply reply;
@@ -81,6 +82,11 @@ Nanos Freshness::taggers_clock(ChainId chain, uint64_t owner, Nanos now) const {
   const auto skew = said->skews.find(chain);
   const Nanos ahead = skew == said->skews.end() ? 0 : std::clamp(skew->second, -kFarthest, kFarthest);
   return std::clamp<Nanos>(std::clamp<Nanos>(now + *said->wall_offset, 0, kFarthest) + ahead, 1, kFarthest);
+}
+
+Nanos Freshness::leader_shift(uint64_t owner) const {
+  const Owner* said = owners_.find(owner);
+  return said == nullptr ? 0 : said->leader_shift;
 }
 
 void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at) {
@@ -126,6 +132,7 @@ pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
   report.set_clock(leader_.clock());
   report.set_made_at(leader_time(now));
   report.set_wall(wall);
+  report.set_leader_shift(leader_shift_);
   pb::FreshnessReport::Roster* roster =
       leader_.roster_version() == roster_version_ ? nullptr : report.mutable_roster();
 
@@ -161,6 +168,10 @@ bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
   const bool new_leader = reply.clock() != leader_.clock();
   const Nanos passed = now - std::exchange(asked_at_, reported_at_);
   if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastSleep) woke_ = now;
+  if (new_leader) {
+    const bool both_known = leader_.wall() > 0 && reply.wall() > 0;
+    leader_shift_ = both_known ? reply.wall() - leader_.wall() - (now - replied_at_) : 0;
+  }
   leader_ = reply;
   replied_at_ = now;
   return new_leader;

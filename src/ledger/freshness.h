@@ -28,6 +28,9 @@ class Freshness {
   // What the wall clock of the chain's tagger shows, by that owner's word. It is 0 if unknown.
   Nanos taggers_clock(ChainId chain, uint64_t owner, Nanos now) const;
 
+  // How far this leader's wall clock is ahead of the last one's, by that owner's word. It is 0 if unknown.
+  Nanos leader_shift(uint64_t owner) const;
+
   void forget_silent_owners(Nanos now) { owners_.forget_unused(now); }
 
  private:
@@ -43,6 +46,7 @@ class Freshness {
     boost::unordered_flat_map<ChainId, Nanos> late;
     std::optional<Nanos> wall_offset;  // From the leader's clock.
     boost::unordered_flat_map<ChainId, Nanos> skews;
+    Nanos leader_shift = 0;
   };
 
   uint64_t clock_;
@@ -108,6 +112,7 @@ class Reporter {
   Nanos replied_at_ = 0;       // when that arrived,
   Nanos asked_at_ = 0;         // and when its report was made.
   Nanos reported_at_ = 0;
+  Nanos leader_shift_ = 0;
   Nanos woke_ = kLongAgo;  // Our clock last stood still before this. Earlier times are older than they look.
 };
 

@@ -163,7 +163,9 @@ Nanos Machine::taggers_clock(const ChainList& chain, Nanos now) const {
 std::optional<pb::TaggersClock> Machine::unsaved_clock(const ChainList& chain, Nanos now) const {
   const Nanos reported = reported_clock(chain, now);
   if (reported == 0 || !leadership_.wall_offset) return std::nullopt;
-  return clock_news(chain.head(), reported, now + *leadership_.wall_offset);
+  const bool inherited = !leadership_.own_skews.contains(chain.id());
+  return clock_news(chain.head(), reported, now + *leadership_.wall_offset,
+                    inherited ? leadership_.freshness->leader_shift(chain.head().owner()) : 0);
 }
 
 Nanos Machine::reported_clock(const ChainList& chain, Nanos now) const {
@@ -209,6 +211,7 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
     const auto chain = chains_.find(id);
     if (chain == chains_.end()) continue;
     *chain->second.head().mutable_clock() = clock;
+    if (leadership_.ticked_at) leadership_.own_skews.insert(id);
     chain->second.save(transaction.changes);
   }
   return tick.retention() > 0 && expire(chains_, tick.retention(), transaction);

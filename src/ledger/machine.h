@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "ledger/connection_cache.h"
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
@@ -33,8 +35,8 @@ class Machine final : public raft::StateMachine {
   struct Leadership {
     std::optional<Freshness> freshness;
     std::optional<Nanos> ticked_at;
-    std::optional<Nanos>
-        wall_offset;  // Fixed at its first tick, so that its own clock's steps are no tagger's.
+    std::optional<Nanos> wall_offset;  // Fixed at first use, so that its own clock's steps are no tagger's.
+    std::set<ChainId> own_skews;       // The others' saved skews are from an earlier leader's clock.
     bool ticking = false;
   };
   Leadership& leadership() { return leadership_; }

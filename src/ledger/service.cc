@@ -16,6 +16,11 @@ Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
 }
 
+Nanos fix_wall_offset(Machine::Leadership& leadership, const Runtime& runtime) {
+  if (!leadership.wall_offset) leadership.wall_offset = runtime.wall() - runtime.now();
+  return *leadership.wall_offset;
+}
+
 void add_clocks(const Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
   for (const auto& [id, chain] : machine.chains()) {
     if (auto news = machine.unsaved_clock(chain, now)) (*tick.mutable_clocks())[id] = std::move(*news);
@@ -145,6 +150,7 @@ Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::F
   const auto epoch_of = [&](ChainId chain) { return found->chain(chain).head().epoch(); };
   for (const ChainId chain : freshness->displaced(report.owner(), epoch_of, runtime_.now()))
     reply.add_displaced(chain);
+  reply.set_wall(reply.now() + fix_wall_offset(found->leadership(), runtime_));
   reply.set_least_gap_ms(pressure_.report_gap() / kMillisecond);
   return reply;
 }
@@ -168,7 +174,7 @@ void Service::tick(raft::GroupId group, bool routine) {
   command.mutable_tick()->set_elapsed(now - leadership.ticked_at.value_or(now));
   command.mutable_tick()->set_retention(retention_());
   command.mutable_tick()->set_seals_cursors(true);
-  if (!leadership.wall_offset) leadership.wall_offset = runtime_.wall() - now;
+  fix_wall_offset(leadership, runtime_);
   if (routine) add_clocks(*machine(group), now, *command.mutable_tick());
   leadership.ticked_at = now;
   host_.propose(group, command.SerializeAsString(), [this, group](const Result<std::string>& bytes) {

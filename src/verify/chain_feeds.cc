@@ -91,9 +91,19 @@ Nanos ChainFeeds::clock_error() const {
 }
 
 Nanos ChainFeeds::doubt_until() const {
-  Nanos last = kLongAgo;
+  Nanos last = doubt_until_;
   for (const TapLink* link : links_) last = std::max(last, link->doubt_until());
   return last;
+}
+
+boost::container::small_vector<PlacedClock, 5> ChainFeeds::clocks() const {
+  boost::container::small_vector<PlacedClock, 5> clocks;
+  for (const TapLink* link : links_) clocks.push_back(link->placed_clock());
+  return clocks;
+}
+
+bool ChainFeeds::have_started() const {
+  return std::ranges::all_of(points_, [](const Point& point) { return point.feed.started; });
 }
 
 bool ChainFeeds::have_read_to_end() const {

@@ -55,6 +55,12 @@ class ChainFeeds {
   Nanos clock_error() const;
   Nanos doubt_until() const;  // Earlier times may be older than they look.
 
+  void doubt(Nanos until) { doubt_until_ = until; }  // Beside what the links have seen.
+
+  // Call it once every feed has started.
+  boost::container::small_vector<PlacedClock, 5> clocks() const;
+
+  bool have_started() const;
   bool have_read_to_end() const;
   bool all_answer(Nanos now) const;
   bool all_give(Nanos now) const;   // They answer, and have the chain's logs.
@@ -80,6 +86,7 @@ class ChainFeeds {
   }
 
   boost::container::small_vector<const TapLink*, 5> links_;  // One for each tap.
+  Nanos doubt_until_ = kLongAgo;
   std::vector<Point> points_;
   uint32_t settings_version_ = 0;
   Nanos linked_at_ = 0;

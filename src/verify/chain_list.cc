@@ -37,6 +37,7 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
     list->mark_.next_stray_block = saved.next_sequence;
   }
   if (mark && checkpoint) list->checkpoint_ = *checkpoint;
+  list->clocks_ = list->checkpoint_.clocks;
   if (!checkpoint) list->forget_checkpoint();
   return list;
 }
@@ -66,6 +67,7 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
   if (new_log || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
+    item.checkpoint->clocks = clocks_;
     last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), checkpoint_.past_old_packets};
   }
   outbox_.add(std::move(item));

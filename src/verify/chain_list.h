@@ -45,6 +45,10 @@ class ChainList {
   bool skipping() const { return skipping_; }
   void skip() { skipping_ = true; }
 
+  // They are saved with each checkpoint.
+  const ClockNote& clocks() const { return clocks_; }
+  void set_clocks(ClockNote clocks) { clocks_ = std::move(clocks); }
+
   // What was saved cannot be true. The chain goes on from the present without it.
   void forget_mark(const pb::Chain& settings);
   void forget_checkpoint();
@@ -65,6 +69,7 @@ class ChainList {
   Nanos claimed_at_ = runtime_.now();
   Mark mark_;
   Checkpoint checkpoint_;
+  ClockNote clocks_;
   bool skipping_ = false;
 
   // When a checkpoint was last saved.

@@ -370,9 +370,13 @@ bool ChainVerifier::must_rewind() const { return parts_->sums.differs(); }
 void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) {
   parts_->assembler.set_wall_offset(offset, error);
 }
-void ChainVerifier::note_idle(Nanos until) {
-  if (until > kLongAgo)
-    parts_->judge.note_idle(until - kClockError + parts_->assembler.progress().wall_offset);
+void ChainVerifier::note_idle(Nanos until, std::optional<Nanos> wall_offset) {
+  const Nanos offset = std::min(parts_->assembler.progress().wall_offset, wall_offset.value_or(kForever));
+  if (until > kLongAgo) parts_->judge.note_idle(until - kClockError, offset);
+}
+std::optional<Nanos> ChainVerifier::mark_wall_offset() const { return parts_->judge.mark_wall_offset; }
+void ChainVerifier::set_mark_wall_offset(std::optional<Nanos> offset) {
+  parts_->judge.mark_wall_offset = offset;
 }
 void ChainVerifier::stop_being_eager() { parts_->options.eager = false; }
 const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }

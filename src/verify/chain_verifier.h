@@ -66,7 +66,12 @@ class ChainVerifier {
   void expect_old_packets(Nanos until);
 
   // It was idle() until this time on the timeline, so a record of lost blocks need reach no further back.
-  void note_idle(Nanos until);
+  // The tagger's wall clock may have been set back meanwhile.
+  void note_idle(Nanos until, std::optional<Nanos> wall_offset);
+
+  // From the timeline to the wall clock by which the mark is dated, if that is known.
+  std::optional<Nanos> mark_wall_offset() const;
+  void set_mark_wall_offset(std::optional<Nanos> offset);
 
   // Dates what no manifest does, such as an idle chain's strays. It is as in Options, to within `error`.
   void set_wall_offset(Nanos offset, Nanos error);

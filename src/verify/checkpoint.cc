@@ -1,5 +1,6 @@
 #include "verify/checkpoint.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/wire.h"
@@ -87,6 +88,29 @@ Debt read_debt(Reader& in) {
   return debt;
 }
 
+void write_clocks(Writer& out, const ClockNote& note) {
+  out.varint(note.taps.size());
+  if (note.taps.empty()) return;
+  out.zigzag(note.wall);
+  out.zigzag(note.error);
+  for (const ClockNote::Reading& reading : note.taps) {
+    out.fixed(reading.boot, sizeof(reading.boot));
+    out.zigzag(reading.behind);
+  }
+}
+
+ClockNote read_clocks(Reader& in) {
+  const auto number = [&] { return std::clamp(in.zigzag(), -ClockNote::kLargest, ClockNote::kLargest); };
+  ClockNote note;
+  note.taps.resize(in.count());
+  if (note.taps.empty()) return note;
+  note.wall = number();
+  note.error = number();
+  for (ClockNote::Reading& reading : note.taps)
+    reading = {static_cast<uint32_t>(in.fixed(sizeof(reading.boot))), number()};
+  return note;
+}
+
 // Of these formats only the cursors' places still mean anything.
 void read_vague(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   checkpoint.vague = true;
@@ -109,6 +133,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   if (format < 3) return read_vague(in, format, checkpoint);
   checkpoint.past_old_packets = in.fixed(1) != 0;
   checkpoint.settings_version = in.varint();
+  if (format > 3) checkpoint.clocks = read_clocks(in);
   checkpoint.cursors.resize(in.count());
   LogId previous = 0;
   for (Cursor& cursor : checkpoint.cursors) {
@@ -192,6 +217,7 @@ std::string encode(const Checkpoint& checkpoint) {
   out.fixed(kCheckpointFormat, 1);
   out.fixed(checkpoint.past_old_packets ? 1 : 0, 1);
   out.varint(checkpoint.settings_version);
+  write_clocks(out, checkpoint.clocks);
   out.varint(checkpoint.cursors.size());
   LogId previous = 0;
   for (const Cursor& cursor : checkpoint.cursors) {

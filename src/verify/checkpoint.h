@@ -7,6 +7,7 @@
 #include "base/verdict.h"
 #include "packet/sighting.h"
 #include "tap/records.h"
+#include "verify/clock_note.h"
 
 // What a chain's next owner needs, as the ledger stores it. docs/deciding.md has the formats.
 namespace cw::verify {
@@ -121,6 +122,8 @@ struct Checkpoint {
 
   // Read from format 1 or 2, which does not say which packets after the cursors are old.
   bool vague = false;
+
+  ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 
   bool operator==(const Checkpoint&) const = default;
 };

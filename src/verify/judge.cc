@@ -60,7 +60,24 @@ void Judge::note_gap(size_t point, Nanos from, Nanos until, bool since_verdict) 
   gap = {std::min(gap.from, from), std::max(gap.until, until), gap.since_verdict || since_verdict};
 }
 
-void Judge::note_idle(Nanos until) { mark_.last_time = whole(until, kMillisecond); }
+void Judge::note_idle(Nanos until, Nanos wall_offset) {
+  mark_.last_time = whole(until + wall_offset, kMillisecond);
+  mark_wall_offset = wall_offset;
+}
+
+// The time is on the round's clock.
+void Judge::date_mark(Nanos time, const Round& round) {
+  note_idle(time + round.offset, round.wall_offset - round.offset);
+}
+
+// A record runs from the mark to a time on today's wall clock. If that has been set back, what was lost may
+// be looked for by either.
+void Judge::span_both_clocks(Verdict& record, Nanos wall_offset) const {
+  const Nanos step = mark_wall_offset ? whole(*mark_wall_offset - wall_offset, kMillisecond) : 0;
+  if (step <= kClockError || mark_.last_time < step) return;
+  record.first_time = std::min(record.first_time, mark_.last_time - step);
+  record.last_time += step;
+}
 
 void Judge::decide(const Progress& progress, size_t& room, std::vector<Verdict>& verdicts) {
   Sitting sitting{progress, room, verdicts};
@@ -137,6 +154,7 @@ void Judge::tell_gaps(Sitting& sitting) {
     Verdict record =
         stray(std::min({from, until, gap.since_verdict ? mark_.last_time : until}), until, Reason::kTapBlind);
     record.where = tap;
+    if (gap.since_verdict) span_both_clocks(record, wall_offset);
     tell(std::move(record), sitting);
   }
 }
@@ -230,9 +248,8 @@ void Judge::close_log(const Round& next, Sitting& sitting) {
     tell_lost_blocks(next, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, sitting);
   }
   // If the new log's start is gone too, nothing says when its first blocks began.
-  mark_ = {.log = next.log,
-           .settings_version = options_.settings_version,
-           .last_time = next.whole ? whole(next.last + next.wall_offset, kMillisecond) : mark_.last_time};
+  mark_ = {.log = next.log, .settings_version = options_.settings_version, .last_time = mark_.last_time};
+  if (next.whole) date_mark(next.last, next);
 }
 
 // The record takes the pool's next number. If the tagger has yet to use that, later verdicts number on from
@@ -241,16 +258,18 @@ void Judge::tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting)
   // The old log's last packets may have been held, and left after the new one began.
   const Nanos until = whole(next.last + next.wall_offset + kClockError / 2, kMicrosecond);
   const Nanos from = std::min(next.last, next.open_from) + next.wall_offset;
-  tell({.log = mark_.log,
-        .flow = kPoolFlow,
-        .block = mark_.next_pool_block++,
-        .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, whole(from, kMicrosecond)),
-        .last_time = until,
-        .settings_version = mark_.settings_version,
-        .reason = reason,
-        .open_ended = true,
-        .where = reason == Reason::kSettingsChanged ? "" : layout_.tap_name(0)},
-       sitting);
+  Verdict record{
+      .log = mark_.log,
+      .flow = kPoolFlow,
+      .block = mark_.next_pool_block++,
+      .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, whole(from, kMicrosecond)),
+      .last_time = until,
+      .settings_version = mark_.settings_version,
+      .reason = reason,
+      .open_ended = true,
+      .where = reason == Reason::kSettingsChanged ? "" : layout_.tap_name(0)};
+  span_both_clocks(record, next.wall_offset - next.offset);
+  tell(std::move(record), sitting);
 }
 
 // Some of the log was overrun, so a record must stand for the blocks that began there.
@@ -381,8 +400,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
     mark_.next_pool_block = verdict.block + 1;
   }
   const bool ends_round = round.decided + 1 == round.blocks.size();
-  mark_.last_time =
-      whole((ends_round ? round.left_open_from : round.open_from) + round.wall_offset, kMillisecond);
+  date_mark(ends_round ? round.left_open_from : round.open_from, round);
   const auto [first, last] = std::pair(verdict.first_time, verdict.last_time);
   if (sitting.verdicts.empty())
     sitting.verdicts.reserve(

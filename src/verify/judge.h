@@ -63,8 +63,8 @@ class Judge {
   void note_gap(size_t point, Nanos from, Nanos until, bool since_verdict = false);
   bool has_gaps() const { return !gaps_.empty(); }
 
-  // No block that has no verdict began before this time on the wall clock.
-  void note_idle(Nanos until);
+  // No block that has no verdict began before this time on the timeline.
+  void note_idle(Nanos until, Nanos wall_offset);
 
   void prefetch() const { rounds_.prefetch(2); }
 
@@ -77,6 +77,8 @@ class Judge {
   Nanos oldest_undecided() const;
 
   std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }
+
+  std::optional<Nanos> mark_wall_offset;  // As in ChainVerifier.
 
  private:
   struct Gap {
@@ -93,6 +95,8 @@ class Judge {
   };
 
   bool live() const { return options_.began > kLongAgo; }  // Capture files may never have had the sums.
+  void date_mark(Nanos time, const Round& round);
+  void span_both_clocks(Verdict& record, Nanos wall_offset) const;
   Nanos next_log_from() const;
   bool settled(Nanos reach, const Sitting& sitting) const;
   std::optional<Nanos> settle_notes(const Round& round, const ClosedBlock& block, const Sitting& sitting);

@@ -48,6 +48,9 @@ constexpr uint64_t kHeavyPacketsWhenBehind = 500;  // Fewer take less time than 
 constexpr size_t kHeavyBytes = 4 << 20;
 constexpr Nanos kHeavyFor = kTroubleLingers;
 
+// A replay begins less than this before what has been decided.
+constexpr Nanos kReplayReach = 2 * kTroubleLingers;
+
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
 // How long a removed chain's last logs are waited for.
@@ -111,6 +114,8 @@ void OwnedChain::take_saved(const SavedChain& saved) {
   list_ = ChainList::open(
       host_.runtime, host_.sink, settings_, saved,
       {.saved = [this](const Checkpoint& stored) { feeds_.release(stored); }, .refused = refused});
+  clocks_recalled_ = false;
+  mark_wall_offset_.reset();
   catch_up_ = CatchUp(list_->mark().wasted_seconds * kSecond);
   patient_since_ = host_.runtime.now();
   resume();
@@ -164,6 +169,7 @@ void OwnedChain::resume() {
                                         .folds = &host_.folds,
                                         .mark = list_->mark(),
                                         .checkpoint = list_->checkpoint()});
+  verifier_->set_mark_wall_offset(mark_wall_offset_);
   // A tap that has stopped watching a removed chain says so for a long time ahead.
   saved_check_ = settings_.removed() ? nullptr : std::make_unique<SavedCheck>(feeds_.size());
   first_sequence_ = list_->outbox().next_sequence();
@@ -188,8 +194,34 @@ bool OwnedChain::rejects_saved() {
 // A record of lost blocks then says how long nobody was watching, not how long ago the last packet was.
 void OwnedChain::note_idle() {
   if (!idle_) return;
-  verifier_->note_idle(feeds_.through());
+  verifier_->note_idle(feeds_.through(), feeds_.link(0).wall_offset());
   list_->set_last_time(verifier_->mark().last_time);
+  mark_wall_offset_ = verifier_->mark_wall_offset();
+}
+
+// Nothing is decided before every feed has started.
+void OwnedChain::recall_clocks() {
+  if (!feeds_.have_started() || std::exchange(clocks_recalled_, true)) return;
+  const Nanos now = host_.runtime.now();
+  const auto clocks = feeds_.clocks();
+  const ClockNote::Recollection past = list_->clocks().recall({clocks.data(), clocks.size()}, now);
+  give([offset = mark_wall_offset_ = past.wall_offset](ChainVerifier& verifier) {
+    verifier.set_mark_wall_offset(offset);
+  });
+  if (!past.stood_still) return;
+  feeds_.doubt(now);
+  on_clock_jump();
+}
+
+// While a replay may reach back to a clock's standstill, the next owner needs the note from before that.
+void OwnedChain::note_clocks() {
+  if (!feeds_.have_started()) return;
+  if (const std::optional<Nanos> offset = verifier_->mark_wall_offset()) mark_wall_offset_ = offset;
+  const std::optional<Nanos> offset = mark_wall_offset_ ? mark_wall_offset_ : feeds_.link(0).wall_offset();
+  const Nanos doubt = feeds_.doubt_until();
+  if (!offset || (doubt > kLongAgo && decided_ < doubt + kReplayReach)) return;
+  const auto clocks = feeds_.clocks();
+  list_->set_clocks(ClockNote::take({clocks.data(), clocks.size()}, host_.runtime.now(), *offset));
 }
 
 void OwnedChain::set_aside() {
@@ -222,6 +254,7 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
   if (start.since > kLongAgo) placed.since += feeds_.excess_error(point, start.since + offset);
   give([=](ChainVerifier& verifier) { verifier.start(point, placed, offset); });
   started_at_ = host_.runtime.now();
+  recall_clocks();
 }
 
 void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) {
@@ -435,6 +468,7 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
     explanation.first_verdict += first_sequence_;
     host_.explanations.add(settings_.id(), std::move(explanation));
   }
+  note_clocks();
   if (list_->add(std::move(verdicts), *verifier_, {decided_, packets_, old_packets_until_}))
     catch_up_.note_block();
   decided_ = std::max(decided_, verifier_->complete_through());

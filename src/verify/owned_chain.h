@@ -132,6 +132,8 @@ class OwnedChain final : private TapLink::Reader {
   void skip_backlog(std::string_view why);
   void set_aside();
   void note_idle();
+  void recall_clocks();
+  void note_clocks();
   void stir();
   void plan_poll();
   void watch_removal(Nanos now);
@@ -172,6 +174,8 @@ class OwnedChain final : private TapLink::Reader {
   bool idle_ = false;
   bool awake_ = false;  // The exit's next sweep will bring a call of work().
   bool clock_jumped_ = false;
+  bool clocks_recalled_ = false;           // Since the claim.
+  std::optional<Nanos> mark_wall_offset_;  // For the next verifier.
   bool reading_ = true;
   bool backed_up_ = false;
   Nanos eager_until_ = kLongAgo;

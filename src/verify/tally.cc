@@ -289,7 +289,9 @@ void Tally::tell_extra(uint8_t hop, const Extra& extra) {
   }
   const Home strays = notebook_.stray_home(point, extra);
   note(strays, ruling, connection, kLongAgo);
-  const bool may_be_counted = excused && ruling.reason == Reason::kTapBlind && extra.arrived < judged_until_;
+  // One that was missing has its block, which counts it.
+  const bool may_be_counted =
+      excused && ruling.reason == Reason::kTapBlind && (lost || extra.arrived < judged_until_);
   if (strays.serial != Home::kNobody && !may_be_counted) ++notebook_.of(strays).extras;
   // Unless a lapse accounts for it, it may be a packet that has its verdict.
   lead(excused && ruling.reason != Reason::kTapOverflow && extra.arrived < began_ ? Home() : strays);

@@ -200,6 +200,11 @@ Nanos TapLink::place_through(Nanos time) const {
   return time <= kLongAgo ? kLongAgo : time + clock_.offset() - sleep_error(time + clock_.offset());
 }
 
+PlacedClock TapLink::placed_clock() const {
+  const Nanos drift = (runtime_.now() - last_heard_) / TapClock::kDriftDivisor;
+  return {static_cast<uint32_t>(boot_), clock_.offset(), clock_.error() + drift, woke_ ? kSleepError : 0};
+}
+
 void TapLink::take_lapse(const tap::Lapse& lapse) {
   constexpr uint8_t kMostFunctions = 4 * sizeof(Points);
   lapses_.add(lapse, clock_.offset());
@@ -274,12 +279,11 @@ void TapLink::take_news(Feed& feed, tap::News& news) {
 void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
   freeze(feed, Feed::State::kSent);
   if (start.settings_version != feed.settings_version) return;
-  if (!feed.started || start.log != feed.next.log || start.run != feed.next.run) {
+  if (!std::exchange(feed.started, true) || start.log != feed.next.log || start.run != feed.next.run) {
     feed.reader->on_start(feed.point, start, clock_.offset());
   }
   feed.next.log = start.log;
   feed.next.run = start.run;
-  feed.started = true;
   feed.state = Feed::State::kLive;
   feed.started_in_sweep = sweeps_;
   feed.held_in_sweep = sweeps_;  // The last sweep spoke of none of the runs that follow.

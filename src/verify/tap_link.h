@@ -8,6 +8,7 @@
 #include "base/backoff.h"
 #include "base/fair_queue.h"
 #include "tap/answer_check.h"
+#include "verify/clock_note.h"
 #include "verify/lapse_history.h"
 #include "verify/tap_clock.h"
 
@@ -91,6 +92,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   bool has_read_to_end(const Feed& feed) const {
     return feed.state == Feed::State::kLive && feed.started_in_sweep < last_whole_sweep_;
   }
+
+  PlacedClock placed_clock() const;  // Once it has been heard.
 
   const LapseHistory& lapses() const { return lapses_; }
   Nanos clock_error() const { return clock_error_; }      // Of the times that it has lately placed.

@@ -48,5 +48,18 @@ TEST(ClockSteps, OnlyTimesAtWhichTheClockWasWrongAreInDoubt) {
   EXPECT_THAT(doubtful_half_hours(2 * kSecond), testing::IsEmpty());
 }
 
+TEST(ClockSteps, AStepDuringAnElectionIsToldFromTheNewLeadersOwnError) {
+  pb::ChainHead head;
+  *head.mutable_clock() = *clock_news(head, kStart, kStart);
+  const Nanos shift = -20 * kSecond;
+  const auto steady = clock_news(head, kStart, kStart + shift, shift);
+  ASSERT_TRUE(steady);
+  EXPECT_EQ(steady->skew(), -shift);
+  EXPECT_EQ(steady->stepped_size(), 0);
+  const auto stepped = clock_news(head, kStart + shift, kStart + shift, shift);
+  ASSERT_TRUE(stepped);
+  EXPECT_EQ(stepped->stepped_size(), 1);
+}
+
 }  // namespace
 }  // namespace cw::ledger::test

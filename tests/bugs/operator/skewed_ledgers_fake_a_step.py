@@ -2,7 +2,7 @@
 """The ledger machines' clocks are 20 s apart, and a verdict group's leader fails. No clock steps, so an export that
 ends at that time must not say `clock_stepped`. With --control the clocks agree.
 """
-# Open: N390
+# Fixed: N390
 
 import json
 import os

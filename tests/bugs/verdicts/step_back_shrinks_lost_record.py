@@ -4,7 +4,7 @@ The record of the lost log is 0.05 s long, so the 700 packets of that time, 7 of
 either clock. `--control` leaves the clock alone.
 """
 
-# Open: N378
+# Fixed: N378
 
 import json
 import os

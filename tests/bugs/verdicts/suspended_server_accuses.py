@@ -7,7 +7,8 @@ long, and their monotonic clock runs on. With `--witness` the witness sleeps ins
 # Fixed: N375
 # Fixed: N375 --witness
 # Fixed: N375 --coarse
-# Open: N379 --unaware
+# Fixed: N379 --unaware
+# Fixed: N379 --unaware --witness
 
 import os
 import sys

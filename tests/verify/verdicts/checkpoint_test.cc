@@ -28,7 +28,8 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .recorded_until = 9003}},
       .copies = {0xdeadbeefdeadbe, 5},
       .copies_in_step = 1,
-      .past_old_packets = true};
+      .past_old_packets = true,
+      .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}}};
   const Result<Checkpoint> read = decode_checkpoint(encode(saved));
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, saved);

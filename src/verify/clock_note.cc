@@ -1,0 +1,41 @@
+#include "verify/clock_note.h"
+
+#include "verify/tap_clock.h"
+
+namespace cw::verify {
+namespace {
+
+constexpr int64_t kRounding = 2;
+
+int64_t milliseconds(Nanos time) { return time / kMillisecond; }
+
+}  // namespace
+
+ClockNote ClockNote::take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset) {
+  ClockNote note{.wall = milliseconds(now) + milliseconds(wall_offset)};
+  for (const PlacedClock& clock : clocks) {
+    note.taps.push_back({clock.boot, milliseconds(wall_offset) + milliseconds(clock.offset)});
+    note.error = std::max(note.error, milliseconds(clock.error));
+  }
+  return note;
+}
+
+// Each clock says when the note was taken. One that has stood still puts that later than the others do.
+ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, Nanos now) const {
+  std::optional<int64_t> no_later;
+  int64_t no_earlier = INT64_MIN;
+  for (const PlacedClock& clock : clocks) {
+    const auto reading = std::ranges::find(taps, clock.boot, &Reading::boot);
+    if (reading == taps.end()) continue;
+    const int64_t moment = wall - reading->behind + milliseconds(clock.offset);
+    const int64_t drift = std::abs(milliseconds(now) - moment) / TapClock::kDriftDivisor;
+    const int64_t doubt = error + milliseconds(clock.error + clock.sleep_error) + drift + kRounding;
+    no_later = std::min(no_later.value_or(INT64_MAX), moment + doubt);
+    no_earlier = std::max(no_earlier, moment - doubt);
+  }
+  if (!no_later) return {};
+  constexpr int64_t kFarthest = kForever / 2 / kMillisecond;
+  return {no_earlier > *no_later, std::clamp(wall - *no_later, -kFarthest, kFarthest) * kMillisecond};
+}
+
+}  // namespace cw::verify

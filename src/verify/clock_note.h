@@ -1,0 +1,48 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <span>
+
+#include "base/time.h"
+
+namespace cw::verify {
+
+// How a verifier has placed one tap's clock on its timeline.
+struct PlacedClock {
+  uint32_t boot = 0;  // Names the clock.
+  Nanos offset = 0;
+  Nanos error = 0;
+  Nanos sleep_error = 0;  // For times from before the tap's last sleep.
+};
+
+// What a chain's clocks showed at one moment. The next owner learns from it what only the last one could have
+// seen. Times are in milliseconds.
+struct ClockNote {
+  static constexpr int64_t kLargest = int64_t{1} << 44;
+
+  struct Reading {
+    uint32_t boot = 0;
+    int64_t behind = 0;  // How far the tap's clock was behind `wall`.
+
+    bool operator==(const Reading&) const = default;
+  };
+
+  struct Recollection {
+    bool stood_still = false;          // One of the clocks has since.
+    std::optional<Nanos> wall_offset;  // From the reader's timeline to that wall clock. It errs early.
+  };
+
+  static ClockNote take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset);
+
+  // It can tell nothing by the taps that have restarted.
+  Recollection recall(std::span<const PlacedClock> clocks, Nanos now) const;
+
+  int64_t wall = 0;  // On the clock by which the mark is dated.
+  int64_t error = 0;
+  boost::container::small_vector<Reading, 5> taps;
+
+  bool operator==(const ClockNote&) const = default;
+};
+
+}  // namespace cw::verify

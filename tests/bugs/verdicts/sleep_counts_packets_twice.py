@@ -1,0 +1,36 @@
+"""The exit's machine is suspended for 20 ms while the verifiers are down. Packets from just before are counted in their
+blocks, and again as strays.
+
+`--control` pauses the exit for as long, with its clock running on.
+"""
+
+# Fixed: N480
+
+import os
+import time
+
+from rig import Chain, findings, main, need, outcomes, udp
+from still import StillRig
+
+RATE, END = 100, 9
+
+
+def job():
+    chain = Chain("web", [""])
+    with StillRig(chain) as rig:
+        rig.stream(chain, RATE, 0, END - 0.001, lambda n: udp(3000, os.urandom(24)))
+        for node in ("verifier-1", "verifier-2"):
+            rig.later(2, rig.kill, node)
+            rig.later(6, rig.start, node)
+        rig.suspend(["exit"], 5, 5.02)
+        rig.later(5, time.sleep, 0.02)  # So that it is no shorter if the rig runs late.
+        rig.run(END + 7)
+        rows = rig.verdicts(chain)
+    need(len(chain.delivered) == RATE * END, f"{len(chain.delivered)} packets were delivered")
+    need(max(row["last"] for row in rows) > END - 1, "the verifiers did not catch up")
+    counted = sum(row["packets"] for row in rows)
+    print(f"{counted} packets are counted of {RATE * END}: {outcomes(rows)}, findings {findings(rows)}")
+    return counted > RATE * END or findings(rows)
+
+
+main(job)

@@ -1,0 +1,39 @@
+#include "verify/clock_note.h"
+
+#include <gmock/gmock.h>
+
+namespace cw::verify {
+namespace {
+
+constexpr Nanos kWall = 1'800'000'000 * kSecond;
+constexpr Nanos kAhead = 700 * kSecond;  // The next owner's timeline, of the last one's.
+
+// The note is taken at 100 s. Since then the second clock has lost so much.
+ClockNote::Recollection after(Nanos age, Nanos lost, PlacedClock second = {.boot = 2}) {
+  const std::array<PlacedClock, 2> then{{{1, 40 * kSecond}, {2, -9000 * kSecond}}};
+  second.offset = then[1].offset + kAhead + lost;
+  const std::array<PlacedClock, 2> now{{{1, then[0].offset + kAhead}, second}};
+  return ClockNote::take(then, 100 * kSecond, kWall).recall(now, 100 * kSecond + kAhead + age);
+}
+
+TEST(ClockNote, ShowsAShortStandstill) {
+  EXPECT_FALSE(after(3 * kSecond, 0).stood_still);
+  EXPECT_TRUE(after(3 * kSecond, 20 * kMillisecond).stood_still);
+}
+
+TEST(ClockNote, AllowsForDriftErrorAndASleepThatIsKnown) {
+  EXPECT_FALSE(after(86'400 * kSecond, 80 * kSecond).stood_still);
+  EXPECT_FALSE(after(kSecond, 40 * kMillisecond, {.boot = 2, .error = 40 * kMillisecond}).stood_still);
+  EXPECT_FALSE(after(kSecond, kSecond, {.boot = 2, .sleep_error = kSecond}).stood_still);
+}
+
+TEST(ClockNote, GivesTheOldWallClockByAnyTapThatHasNotRestarted) {
+  const ClockNote::Recollection past = after(3 * kSecond, -500 * kSecond, {.boot = 3});
+  EXPECT_FALSE(past.stood_still);
+  EXPECT_THAT(past.wall_offset,
+              testing::Optional(testing::AllOf(testing::Le(kWall - kAhead),
+                                               testing::Ge(kWall - kAhead - 10 * kMillisecond))));
+}
+
+}  // namespace
+}  // namespace cw::verify
