@@ -1,5 +1,5 @@
-// A blackout is a time in which packets were blocked and none passed, on a chain that was lately passing
-// some.
+// A blackout is a time in which packets were blocked and none passed, on a chain that has passed some
+// since its last blackout.
 //
 // Blocks are listed as they close, and those of different flows overlap. So a packet that passed is heard of
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
@@ -51,10 +51,6 @@ bool has_dark_ends(const Verdict& verdict) {
   return length > 0 && is_gap(verdict.first_time, verdict.last_time, length - 1);
 }
 
-bool was_passing(const pb::ChainHead& head, Nanos time) {
-  return head.last_passed_time() != 0 && !is_gap(head.last_passed_time(), time);
-}
-
 bool is_long_enough(const pb::Incident& blackout) {
   return blackout.packets() >= kLeastBlackoutPackets &&
          is_gap(blackout.first_time(), blackout.last_time(), kShortestBlackout - 1);
@@ -75,8 +71,10 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
   const bool clock_went_back =
       is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
-  if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time)))
+  if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time))) {
+    if (is_long_enough(head_.blackout())) head_.clear_last_passed_time();
     end_blackout(head_.blackout().last_time());
+  }
   if (clock_went_back) {
     close_ended_blackout();
     head_.clear_dark_from();
@@ -145,10 +143,11 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence) {
     grow(ended, verdict, sequence);
     ended.set_first_time(began);
   }
-  const bool was_dark = head_.last_blocked_time() > head_.dark_from();
+  const bool was_dark =
+      head_.last_blocked_time() > head_.dark_from() && !is_gap(head_.last_blocked_time(), verdict.first_time);
   head_.set_last_blocked_time(std::max(head_.last_blocked_time(), verdict.last_time));
   const bool begins = !head_.has_blackout();
-  if (verdict.last_time <= head_.dark_from() || (begins && !was_passing(head_, verdict.first_time))) return;
+  if (verdict.last_time <= head_.dark_from() || (begins && head_.last_passed_time() == 0)) return;
 
   pb::Incident& blackout = *head_.mutable_blackout();
   if (begins) {
@@ -190,7 +189,7 @@ void IncidentWriter::watch_in_list_order(const Verdict& verdict, uint64_t sequen
   }
   if (!blocked) return head_.set_last_passed_time(verdict.last_time);
   if (!head_.has_blackout()) {
-    if (!was_passing(head_, verdict.first_time)) return;
+    if (head_.last_passed_time() == 0 || is_gap(head_.last_passed_time(), verdict.first_time)) return;
     begin(*head_.mutable_blackout(), pb::Incident::BLACKOUT, verdict, sequence);
     head_.mutable_blackout()->set_where(blocker_of(verdict));
   }

@@ -209,6 +209,7 @@ void OwnedChain::recall_clocks() {
     verifier.set_mark_wall_offset(offset);
   });
   if (!past.stood_still) return;
+  spdlog::warn("a clock of chain {} has stood still, so its backlog proves nothing", settings_.id());
   feeds_.doubt(now);
   on_clock_jump();
 }
