@@ -112,7 +112,7 @@ Its own `HeldPackets` need another reader.
 
 ## Weaker, and left
 
-**`ABlackoutNamesTheFunctionThatStoppedWhatHadPassed`** has a longer blackout, since a short one may now go untold. That is N281, which is open and has its own test. The naming is tried as hard as before.
+**`ABlackoutNamesTheFunctionThatStoppedWhatHadPassed`** had a longer blackout while a short one could go untold. Since N281's fix it has its first six verdicts again, and two more that end the blackout at 2.1 s and prove it.
 
 **`SlowIds`** passes on seeds 1 to 100 at 950 ms, and N360's open test has the next 500. The first shows only that the fault is rarer.
 
