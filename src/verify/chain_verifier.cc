@@ -94,12 +94,14 @@ struct ChainVerifier::Parts {
       if (!is_new || since > tagger_start + kClockError) judge.note_gap(point, tagger_start, since, !is_new);
     }
     for (PointLog& log : logs) log.trouble.add_blind(kLongAgo, options.doubt_until);
+    Nanos judged_until = options.doubt_until;  // A misplaced run's packets are in their blocks all the same.
     // A block with no verdict began at the mark's time, and those that have one ended before it did.
     if (logs[0].has_gap && options.mark.next_block > 0) {
       const Nanos marked = options.mark.last_time - assembler.progress().wall_offset;
-      tally.set_judged_until(
-          std::min({marked + tap::kMaxBlockTime + kClockError, tagger_start, options.began}));
+      judged_until = std::max(
+          judged_until, std::min({marked + tap::kMaxBlockTime + kClockError, tagger_start, options.began}));
     }
+    tally.set_judged_until(judged_until);
     replay.begin(options.began);
     for (const std::unique_ptr<Hop>& hop : hops) hop->begin();
     begun = true;

@@ -1,18 +1,21 @@
 """The exit's machine is suspended for 20 ms while the verifiers are down. Packets from just before are counted in their
 blocks, and again as strays.
 
-`--control` pauses the exit for as long, with its clock running on.
+`--control` pauses the exit for as long, with its clock running on. With `--unaware` the tagger sleeps for 0.7 s.
 """
 
 # Fixed: N480
+# Fixed: N480 --unaware
 
 import os
+import sys
 import time
 
 from rig import Chain, findings, main, need, outcomes, udp
 from still import StillRig
 
 RATE, END = 100, 9
+SLEEPER, NAP = ("tagger", 0.7) if "--unaware" in sys.argv else ("exit", 0.02)
 
 
 def job():
@@ -22,7 +25,7 @@ def job():
         for node in ("verifier-1", "verifier-2"):
             rig.later(2, rig.kill, node)
             rig.later(6, rig.start, node)
-        rig.suspend(["exit"], 5, 5.02)
+        rig.suspend([SLEEPER], 5, 5 + NAP)
         rig.later(5, time.sleep, 0.02)  # So that it is no shorter if the rig runs late.
         rig.run(END + 7)
         rows = rig.verdicts(chain)
