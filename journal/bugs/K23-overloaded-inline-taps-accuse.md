@@ -12,6 +12,15 @@ Status: open
 tap lost a packet. So the taps alone were overloaded: `lab/overload.py pause 's1-(tagger|firewall|ids|dpi|exit)' --attach inline --rate 100000 --servers 1 --tamper 0.001`, on `b89934c`.
 They lost 111,850 packets, and of 1,039 deeds 1,002 were told rightly and 37 excused, with no violation. That is one run, and an overload of another shape.
 
-**Test.** None can be made to fail every time: the cause is unknown, and the run needs about 30 idle cores.
+**Tried a third time** by a developer (a model). Four busy cores do overload the taps: `bench cluster --attach inline --placement together --trains-from 0 --rate 300000 --chains 48 --servers 1 --seconds 8 --tamper 0.0002 --seed 4
+--data-dir DIR`. Of nine such runs, at 180,000 to 300,000 packets/s and several seeds, three had a `false_tampered` or `wrong_finding`. One run's three were traced in `deeds.log`, and are the checker's. Each was a stray
+for a packet that the lab had injected and never saw delivered, with a true `inject` and a `drop` on the next link, where the lab lost 561 packets at that time. The checker called that "nothing was done to it".
+Whether the first report was such a stray is not known, and the other two runs' alarms were not traced.
+
+Two guesses were wrong. Loopback dropped nothing. And where a lapse's count runs out, the verifier already gives the finding a range and no connection. The runs also found [N490](N490-ledger-refuses-a-range.md).
+
+One more run, before N490's fix, at 150,000 packets/s with the default tampering and `UDP_GRO` switched off by a preloaded library, counted one `false_clean`. It kept no record, and two repeats did not show it.
+
+**Test.** None can be made to fail every time, since no fault of the product's is known.
 
 **Cost.** None.

@@ -21,4 +21,4 @@ percentile. So those runs were too noisy to tell the two apart, and the requirem
 
 **Test.** `EntryTapTest.LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate` gave 3.8 ms before. What is left is in `EntryTapTest.Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow`.
 
-**Cost.** On a machine that is now and then late, spells last 2 ms and not 2.9. Simulated, that takes coverage at 25 packets/s from 99.92% to 99.85%. The live runs lost 0.1 and 0.2 points.
+**Cost.** On a machine that is now and then late, spells last 2 ms and not 2.9. Simulated, that takes coverage at 25 packets/s from 99.92% to 99.85%. The live runs lost 0.1 and 0.2 points. On an overloaded machine, runs in the kernel varied from 19 to 79% before and from 24 to 67% after.
