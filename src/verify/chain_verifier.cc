@@ -55,6 +55,7 @@ struct ChainVerifier::Parts {
         replay(evidence, notebook, copies, tally,
                for_settings(std::move(options.checkpoint), chain.version(), layout.points())) {
     evidence.spare_error = options.spare_error;
+    evidence.streams_counted = options.streams_counted;
     for (size_t point = 0; point < layout.exit(); ++point) {
       const HopEnds ends{static_cast<uint8_t>(point), logs[point], logs[point + 1], streams[point + 1],
                          streams[point]};

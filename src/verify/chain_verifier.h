@@ -39,6 +39,10 @@ class ChainVerifier {
     // does not make copies overlap.
     Nanos spare_error = 0;
 
+    // The caller counts each stream of copies to its end, and takes back the verdicts of one that was harmed.
+    // So a stream's length alone spoils no block.
+    bool streams_counted = false;
+
     FoldBoard* folds = nullptr;  // Shared with the verifier's other chains. It must outlast them.
 
     // What an earlier owner saved. The caller reads each log from its cursor.

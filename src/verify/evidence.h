@@ -70,6 +70,7 @@ struct Evidence {
   std::vector<Differences> hops;
   CopyNames names;
   Nanos spare_error = 0;               // See ChainVerifier::Options.
+  bool streams_counted = false;        // Likewise.
   Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
 };
 

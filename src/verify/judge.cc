@@ -120,7 +120,10 @@ std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& 
     if (!group->endless) reach = std::max(reach, copies_.end_of(*group));
   }
   if (!settled(reach, sitting)) return std::nullopt;
-  if (std::ranges::any_of(notes->groups, &CopyGroup::spoils))
+  const auto spoils = [&](const auto& group) {
+    return evidence_.streams_counted ? group->harmed : group->spoils();
+  };
+  if (std::ranges::any_of(notes->groups, spoils))
     notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
   if (!notes->has_findings() && !notes->has_excuse()) doubt_repeats(*notes);
   return reach;

@@ -10,6 +10,14 @@
 
 namespace cw::verify {
 
+// What a link did to a part of a packet that no digest covers. The keys are those of LinkHabits.
+struct LinkChange {
+  size_t link = 0;
+  Tag tag = 0;
+  uint64_t like = 0;  // The field, and what it held.
+  uint64_t how = 0;
+};
+
 struct CapturedPacket {
   packet::Digested digested;
   Nanos clock = 0;           // The capture's own time.
@@ -18,6 +26,8 @@ struct CapturedPacket {
   bool of_entry = false;     // It stands for a packet of the entry capture.
   bool killed = false;       // Set only in the first capture, without an entry: it could not be delivered.
   uint32_t most_merged = 1;  // The most packets that a frame has held so far.
+
+  std::vector<LinkChange> changes;  // Only until the Reconciler has judged them.
 
   Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
   bool only_doubt = false;  // It is not to be logged.

@@ -43,6 +43,7 @@ Driver::Driver(const Recording& recording)
     : verifier_(recording.chain,
                 {.eager = true,
                  .spare_error = kClockError - Aligner::kTolerance,
+                 .streams_counted = true,
                  .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}),
       gate_(recording.chain, recording.entry != nullptr) {
   tagger_ = std::make_unique<TaggerStage>(

@@ -5,7 +5,7 @@
 #include <memory>
 #include <span>
 
-#include "verify/captures/dissection.h"
+#include "verify/captures/uncovered.h"
 
 namespace cw::verify {
 
@@ -70,6 +70,10 @@ struct Original {
   };
   std::vector<Part> parts;
 
+  // As later points had it, for the other ends of their links; and what differed, until it is passed on.
+  std::vector<std::pair<size_t, Uncovered>> uncovered;
+  std::vector<LinkChange> changes;
+
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
   Cover* cover_at(size_t at) {
     const auto found = std::ranges::find(covers, at, &Cover::point);
@@ -106,6 +110,8 @@ class Originals {
 
   // Set by a point that could not match a frame which needs it, because this was full.
   bool overrun = false;
+
+  LinkHabits link_habits;
 
   void add(Original original);
 

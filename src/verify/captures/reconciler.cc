@@ -12,6 +12,7 @@ constexpr uint64_t kMaxByClock = 1 << 16;  // Originals read on the word of the 
 constexpr Nanos kKeptBehind = 10 * kSecond;
 constexpr size_t kMaxLooks = 4096;
 constexpr size_t kMaxHintsInVain = 4096;  // The function is then altering what no permission covers.
+constexpr size_t kHabitsAhead = 1024;     // Packets that are counted before a change is judged.
 constexpr size_t kMaxAliases = 1 << 16;
 
 Originals::Keys core_keys_of(const Dissected& frame) { return {Core(frame).key()}; }
@@ -57,7 +58,8 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
 
 std::optional<CapturedPacket> Reconciler::next() {
   while (true) {
-    const bool waits = ready_.empty() || (!begun_.empty() && begun_.front().place == given_);
+    const bool waits =
+        ready_.size() < (ended_ ? 1 : kHabitsAhead) || (!begun_.empty() && begun_.front().place == given_);
     if (waits && ended_) return std::nullopt;
     if (waits) {
       // Originals are kept for the slowest point. What it makes of them takes far less room.
@@ -71,6 +73,8 @@ std::optional<CapturedPacket> Reconciler::next() {
     CapturedPacket packet = std::move(ready_.front()).value_or(CapturedPacket());
     ready_.pop_front();
     ++given_;
+    for (const LinkChange& change : std::exchange(packet.changes, {}))
+      packet.doubtful |= !originals_.link_habits.is_habit(change);
     if (is_packet) return packet;
   }
 }
@@ -117,6 +121,7 @@ bool Reconciler::step() {
     Original::Cover seen{.doubtful = !compared || frame.snapped ||
                                      fit(frame, *original, true) == Likeness::kDoubtful};
     if (compared) note_health(frame, *original, Offloads::Cut::kAsItWas, seen);
+    note_uncovered(frame, *original, true);
     take(frame, *original, seen);
   } else if (!found.pieces.empty()) {
     take_pieces(std::move(frame), found.pieces);
@@ -319,6 +324,24 @@ void Reconciler::note_health(const Dissected& frame, const Original& original, O
   seen.doubtful |= fit == Likeness::kDoubtful;
 }
 
+// Either end of the link may be read first.
+void Reconciler::note_uncovered(const Dissected& frame, Original& original, bool whole) {
+  const size_t other = place_.after_function ? place_.point + 1 : place_.point - 1;
+  const Uncovered ours = Uncovered::of(frame, whole);
+  std::optional<Uncovered> theirs;
+  if (original.point == other) theirs = Uncovered::of(original.packet, whole);
+  for (const auto& [point, parts] : original.uncovered) {
+    if (point == other && (!theirs || parts == ours)) theirs = parts;
+  }
+  const std::pair seen(place_.point, ours);
+  if (original.point != other && std::ranges::count(original.uncovered, seen) == 0)
+    original.uncovered.push_back(seen);
+  if (!theirs) return;
+  const bool is_first = place_.point < other;
+  originals_.link_habits.note(std::min(place_.point, other), original.packet.identity.tag,
+                              is_first ? ours : *theirs, is_first ? *theirs : ours, original.changes);
+}
+
 // The other direction's packets have the lower TTL at the earlier point.
 void Reconciler::note_route(const Dissected& frame, const Dissected& original) {
   routed_ |= other_ttls_ && frame.chatter == Chatter::kNone && frame.inner.ttl != original.inner.ttl;
@@ -346,11 +369,14 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   packet.health = seen.health;
   if (seen.altered) packet.digest = other_than(packet.digest, 0);
   pass(packet, seen.doubtful || first.snapped, original.of_reference);
+  ready_.back()->changes = original.changes;
   for (packet::Digested other : original.merged) {
     other.health = seen.health;
     if (seen.altered) other.digest = other_than(other.digest, 0);
     pass(other, seen.doubtful || first.snapped, original.of_reference);
+    ready_.back()->changes = original.changes;
   }
+  original.changes.clear();
 }
 
 bool Reconciler::stays_on_its_link(Chatter chatter) const {

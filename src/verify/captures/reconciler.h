@@ -112,6 +112,8 @@ class Reconciler {
   void note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,
                    Original::Cover& seen) const;
 
+  void note_uncovered(const Dissected& frame, Original& original, bool whole);
+
   void take(const Dissected& frame, Original& original, const Original::Cover& seen);
   void note_route(const Dissected& frame, const Dissected& original);
   void pass_unknown(Dissected frame, packet::Interior::Tie tie);

@@ -88,6 +88,7 @@ void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) 
     cover.altered |= piece.altered;
     cover.doubtful |= piece.doubtful || frame.snapped;
     note_health(frame, original, merged ? Offloads::Cut::kMerged : Offloads::Cut::kOther, cover);
+    note_uncovered(frame, original, false);
     cover.last_clock = clock_;
     if (place_.before_change)
       parts.push_back({originals_.since(original.serial).front(), piece.from, piece.to, piece.size});

@@ -149,6 +149,7 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
     using enum Offloads::Cut;
     note_health(frame, given, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
     if (given.parts.empty()) {
+      note_uncovered(frame, given, same);
       left.emplace_back(&given, seen);
     } else {
       note_left(given, seen, left);

@@ -3,7 +3,7 @@
 
 The exit's file is `tag`'s output, and there is no `--entry`. Control: each packet has its own IP id.
 """
-# Open: N422
+# Fixed: N422
 import random
 
 from files import CONTROL, MS, START, main, read_pcap, tag, udp, verify, write_pcap

@@ -358,10 +358,65 @@ TEST_F(Accounting, AFunctionThatLetsNothingOutIsSilent) {
   }
 }
 
-TEST_F(Accounting, Open_K10_ALinkThatChangesOnePacketsDscpIsFound) {
+// Each changes something that no digest covers.
+std::vector<Change> uncovered_changes() {
+  const auto marked = [](uint8_t bits) {
+    return each([=](Frame frame) {
+      frame[kIp + 1] ^= bits;
+      return finished(std::move(frame));
+    });
+  };
+  const Change with_trailer = each([](Frame frame) {
+    frame.insert(frame.end(), 8, 0xee);
+    return frame;
+  });
+  return {marked(0xb8), marked(3), with_ttl(20), flipped(2), flipped(8), header(12, 0, "81000009"),
+          with_trailer};
+}
+
+TEST_F(Accounting, OnePacketsUncoveredChangeOnALinkIsNotVouchedFor) {
   const Trace sent = tag_and_cross();
-  const std::string verdict = of_victim(sent, with_one(sent, then(flipped(kIp + 1), each(finished))));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "tampered"), "");
+  for (size_t index = 0; const Change& change : uncovered_changes()) {
+    SCOPED_TRACE(index++);
+    const Trace odd = with_one(sent, change);
+    const Verified verified = verify(odd);
+    EXPECT_EQ(verified.of(sent[kVictim].block), "unknown");
+    EXPECT_EQ(verified.exit_code, 3);
+    EXPECT_GT(verified.clean_share(sent), 0.7);
+    EXPECT_EQ(of_victim(sent, odd, {{"ids", odd, odd}}), "unknown");
+    EXPECT_EQ(of_victim(sent, odd, {{"ids", sent, sent}}), "unknown");
+  }
+}
+
+TEST_F(Accounting, AFunctionOrALinksHabitMayChangeWhatIsUncovered) {
+  const Trace sent = tag_and_cross();
+  for (size_t index = 0; const Change& change : uncovered_changes()) {
+    SCOPED_TRACE(index++);
+    const Trace odd = with_one(sent, change);
+    EXPECT_EQ(verify(odd, {{"ids", sent, odd}}).exit_code, 0);
+    EXPECT_EQ(verify(change(sent)).exit_code, 0);
+    EXPECT_EQ(verify(change(sent), {{"ids", sent, sent}}).exit_code, 0);
+  }
+}
+
+TEST_F(Accounting, ALinksHabitExplainsNoOtherChange) {
+  const Trace sent = tag_and_cross();
+  EXPECT_EQ(of_victim(sent, with_one(with_ttl(60)(sent), with_ttl(20))), "unknown");
+  EXPECT_EQ(of_victim(sent, with_one(header(12, 0, "81000009")(sent), flipped(15))), "unknown");
+}
+
+TEST_F(Accounting, OnePiecesUncoveredChangeIsNotVouchedFor) {
+  const Trace sent = tag_and_cross(tcp());
+  const Trace cut = split(kMss / 2)(sent);
+  EXPECT_THAT(of_victim(sent, cut), AnyOf("clean", "intact"));
+  EXPECT_EQ(of_victim(sent, with_one(cut, with_ttl(20), 2 * kVictim + 1)), "unknown");
+}
+
+TEST_F(Accounting, Open_K10_WithoutAnEntryOnePacketsDscpOnTheFirstLinkIsNotVouchedFor) {
+  const Trace sent = tag_and_cross();
+  verify_options_.entry.clear();
+  const std::string verdict = of_victim(sent, with_one(sent, uncovered_changes().front()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "unknown"), "");
 }
 
 }  // namespace
