@@ -11,6 +11,7 @@ With `--entry` there are none either, before and after. At 2 and 5 ms that fix g
 
 **Fix.** N370's census counts such a stream to its end, so `verify` tells the verifier that length alone spoils nothing. If the count is off, or one copy may have made up for the loss of another,
 no block of the stream is vouched for. In 441 honest random chains, clean packets rose from 118,605 to 140,758.
+In 4,800 fresh chains, none of 2,663 harmed blocks was vouched for, and none of 2,137 honest chains was accused.
 
 **Test.** `tests/bugs/captures/dense_copies_never_clean.py`; and `random_copies.py` for harm in such streams.
 

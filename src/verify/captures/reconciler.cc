@@ -295,6 +295,18 @@ Original* Reconciler::find_same(const Dissected& frame) const {
   if (like.size() < 2) return first_that_fits(like.begin(), like.end());
   Original* found = nullptr;
   const Nanos due = offset_ ? frame.clock + *offset_ : like.front()->time;
+  // A function's output may have been tied to a segment that was sent again later, and have that one's time.
+  if (frame.inner.connection.proto == packet::kTcp && frame.inner.payload < frame.inner.body.size()) {
+    const auto begin = from(due - kStallLimit);
+    for (Original* original :
+         std::span(begin, std::min<size_t>(from(due + kStallLimit) - begin, kMaxLooks))) {
+      if (original->point == 0 || !original->awaited_at(place_.point)) continue;
+      const std::optional<Nanos> offset = pairs_[original->point].offset;
+      if (offset && std::abs(frame.clock + *offset - original->packet.clock) <= Aligner::kTolerance &&
+          fits(original))
+        return original;
+    }
+  }
   for (const bool any : {false, true}) {
     any_vlan = any;
     if (found == nullptr)
@@ -351,6 +363,7 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   original.taken |= uint32_t{1} << place_.point;
   const Dissected& first = original.packet;
   note_route(frame, first);
+  pairs_[original.point].offset = first.clock - frame.clock;
   reconciles_ |= frame.identity.digest != first.identity.digest;
   if (original.of_reference) {
     offset_ = original.time - frame.clock;

@@ -54,6 +54,7 @@ class Reconciler {
     OwnWraps ours;
     OwnWraps theirs;
     bool recuts_datagrams;
+    std::optional<Nanos> offset;  // From this capture's clock to that one's.
   };
 
   // What a frame is: one original, or pieces of some, or neither.

@@ -80,9 +80,10 @@ Interior::Tie Reconciler::tie(const Dissected& frame) {
 
 // A live witness has only what has entered so far. So more is put inside only as the frame needs it.
 Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
-  const auto due = [&] {
-    return std::max(reached_, offset_ ? frame.clock + *offset_ : originals_.read_time());
-  };
+  // Until the clock is known, the frame is likeliest to be of the first packets.
+  const auto outside = originals_.since(entered_);
+  const Nanos first = outside.empty() ? originals_.read_time() : outside.front()->time;
+  const auto due = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
   // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
   const bool takes_all = (place_.allowed & kNormalize) != 0;
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {

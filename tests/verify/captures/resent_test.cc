@@ -114,6 +114,28 @@ class BeforeANat : public Resent {
     return verify(of_tcp(out, after), {{"nat", in, out}});
   }
 
+  // A fifth of the frames go back over bytes that were sent.
+  Trace tag_many_resent(uint64_t seed) {
+    lab::Random random(seed);
+    std::vector<Send> sends;
+    for (uint32_t next = 10; sends.size() < 400;) {
+      const uint32_t first = random.bits() % 5 == 0 ? next - 1 - random.bits() % 7 : next;
+      const uint32_t count = 1 + random.bits() % 7;
+      sends.push_back({static_cast<Nanos>(sends.size()) * 300 * kMillisecond, first, count});
+      next = std::max(next, first + count);
+    }
+    return tag_sends(v6(kTcp), sends);
+  }
+
+  Verified after_a_packet_of_its_own(uint64_t seed) {
+    verify_options_.may_send = {"nat"};
+    const Change with_its_own = [](Trace tcp) {
+      tcp.push_back(made_up(kStart + kSecond, 1));
+      return tcp;
+    };
+    return through_nat(tag_many_resent(seed), then(split(kMss), with_its_own));
+  }
+
   static Change without_the(size_t index) {
     return [=](Trace tcp) {
       tcp.erase(tcp.begin() + static_cast<ptrdiff_t>(index));
@@ -168,19 +190,22 @@ TEST_F(BeforeANat, WithoutIdsAPieceIsLikeTheStartOfAFrameThatWasSentAgain) {
   EXPECT_THAT(through_nat(sent, split(3 * kMss)).findings(), IsEmpty());
 }
 
-TEST_F(BeforeANat, Open_N266_WithoutIdsManyFramesAreSentAgain) {
-  lab::Random random(1);
-  std::vector<Send> sends;
-  for (uint32_t next = 10; sends.size() < 400;) {
-    const uint32_t first = random.bits() % 5 == 0 ? next - 1 - random.bits() % 7 : next;
-    const uint32_t count = 1 + random.bits() % 7;
-    sends.push_back({static_cast<Nanos>(sends.size()) * 300 * kMillisecond, first, count});
-    next = std::max(next, first + count);
+TEST_F(BeforeANat, WithoutIdsManyFramesAreSentAgain) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const Trace sent = tag_many_resent(seed);
+    EXPECT_THAT(through_nat(sent).findings(), IsEmpty()) << seed;
+    EXPECT_THAT(through_nat(sent, split(kMss)).findings(), IsEmpty()) << seed;
   }
-  const Trace sent = tag_sends(v6(kTcp), sends);
-  EXPECT_THAT(through_nat(sent).findings(), IsEmpty());
-  const Verified verified = through_nat(sent, split(kMss));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verified.findings(), IsEmpty()), "");
+}
+
+TEST_F(BeforeANat, TheExitHoldsASegmentAsThePacketThatItLeftAs) {
+  EXPECT_THAT(after_a_packet_of_its_own(1).findings(), IsEmpty());
+}
+
+TEST_F(BeforeANat, Open_N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn) {
+  size_t accused = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) accused += after_a_packet_of_its_own(seed).exit_code == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "");
 }
 
 }  // namespace
