@@ -20,4 +20,4 @@ In 1,200 random chains the earlier program vouched for 20 of 666 harmed blocks. 
 **Test.** `Keepalives.ADropInAStallLeavesItsBlockUnvouched`, and `tests/bugs/captures/random_copies.py`.
 
 **Cost.** Verdicts are printed at least 8,192 packets later, and those of an unbroken stream of copies only when it ends. After an error, none is printed from the first uncounted copy on.
-More blocks around a harmed copy are unknown.
+More blocks around a harmed copy are unknown. With K10's mend, one run on a million packets at 200,000 a second, through one function, took 219 MB for 137, and 15.5 s of CPU for 12.8.

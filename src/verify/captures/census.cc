@@ -100,7 +100,7 @@ void Census::count(size_t point, const Sighting& sighting) {
   batch.is_reply |= sighting.is_reply;
   if (point == first_) {
     batch.health = std::min(batch.health, sighting.health);
-    batch.dense |= time - std::exchange(batch.last_sent, time) <= Aligner::kTolerance;
+    batch.dense |= std::exchange(batch.last_sent, time) >= time - Aligner::kTolerance;
   } else if (!batch.dense && !batch.spoilt &&
              std::cmp_equal(std::ranges::count(batch.counts, batch.counts[point]),
                             batch.counts.size() - first_)) {
