@@ -240,6 +240,30 @@ TEST(Flows, ThatShareRowsAreListedOnceEachFromAnyCursorAndExpire) {
   EXPECT_EQ(ledger.store().size(), 2);  // The head, and the group's own row.
 }
 
+TEST(Read, OfNewFlowsGoesOnPastItsShareOfWork) {
+  Ledger ledger;
+  std::vector<Verdict> firsts;
+  for (uint64_t bucket = 700; bucket > 0; --bucket) {
+    firsts.push_back(clean(bucket * kBucketFlows, 0));
+    firsts.back().connection = connection_of(bucket);
+  }
+  ledger.append(firsts);
+  pb::FlowQuery query;
+  query.set_chain(kChain);
+  query.set_limit(kMaxReadFlows);
+  query.set_sequence(0);
+  uint64_t bucket = firsts.size();
+  for (bool more = true; more;) {
+    const auto list = read_flows(ledger.machine(), query, 0);
+    EXPECT_LT(list->flows_size(), firsts.size());
+    for (const pb::FlowList::Flow& flow : list->flows())
+      EXPECT_EQ(flow.name().flow(), kBucketFlows * bucket--);
+    query.set_sequence(list->sequence());
+    more = list->more();
+  }
+  EXPECT_EQ(bucket, 0);
+}
+
 TEST(Read, OfALostPageFailsAndDoesNotSkipIt) {
   Ledger ledger;
   for (uint64_t block = 0; block < 10; ++block) ledger.append({clean(0, block)});

@@ -30,6 +30,29 @@ Result<pb::FlowName> parse_flow_name(std::string_view text) {
   return name;
 }
 
+// A cursor of verdicts, and then a flow's name while the listing goes by names.
+std::string format_flows_cursor(ChainId chain, const pb::FlowList& list) {
+  std::string text = format_cursor(chain, list.sequence());
+  if (list.has_last_seen()) text += '.' + format_flow({list.last_seen().log(), list.last_seen().flow()});
+  return text;
+}
+
+// Earlier releases gave a name alone, which is no place to go on from. That begins the listing again.
+Result<pb::FlowQuery> parse_flows_cursor(ChainId chain, std::string_view text) {
+  pb::FlowQuery query;
+  if (parse_flow(text)) return query;
+  if (std::ranges::count(text, '.') == 2) {
+    const auto name = parse_flow_name(text.substr(text.rfind('.') + 1));
+    if (!name) return name.error();
+    *query.mutable_after() = *name;
+    text = text.substr(0, text.rfind('.'));
+  }
+  const auto sequence = parse_cursor(chain, text);
+  if (!sequence) return sequence.error();
+  query.set_sequence(*sequence);
+  return query;
+}
+
 // `last=0` gives an empty range at the end of the list.
 pb::VerdictQuery range_query(Params& params, ChainId chain) {
   pb::VerdictQuery query;
@@ -77,23 +100,25 @@ Result<std::optional<ChainId>> id_member(const nlohmann::json& object) {
 Status TenantApi::list_flows(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
-  pb::FlowQuery query;
+  pb::FlowQuery query =
+      call.params.get("cursor", std::bind_front(parse_flows_cursor, chain->id)).value_or(pb::FlowQuery());
   query.set_chain(chain->id);
   query.set_limit(call.params.count("limit", 1, ledger::kMaxReadFlows).value_or(kDefaultLimit));
-  if (const auto after = call.params.get("cursor", parse_flow_name)) *query.mutable_after() = *after;
   if (const auto address = call.params.address()) *query.mutable_address() = *address;
   if (Status valid = call.params.status(); !valid) return valid;
 
+  const uint64_t list_end = directory_.find_chain(chain->id)->list_end();
   ledger_.read<pb::FlowList>(
       call.share(), chain->group, ledger::kReadFlows, query,
-      [this, id = chain->id, responder = call.responder](const auto& list, Nanos asked_at) {
+      [this, id = chain->id, list_end, responder = call.responder](const auto& list, Nanos asked_at) {
         if (!list) return respond(*responder, list.error());
         const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
-        Json json{{"cursor", format_flow({list->last_seen().log(), list->last_seen().flow()})},
+        Json json{{"cursor", format_flows_cursor(id, *list)},
                   {"more", list->more()},
                   {"freshness", freshness_json(complete_at, runtime_.now())}};
         if (list->expired()) json["expired"] = true;
-        if (list->lost()) json["lost"] = true;
+        if (list->lost() || list_end > list->next_sequence()) json["lost"] = true;
+        if (const auto newest = replacement_of(directory_, id)) json["replaced_by"] = *newest;
         std::string body = dump(json);
         add_flows(body, *list);
         responder->respond({.body = std::move(body)});

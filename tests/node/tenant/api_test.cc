@@ -74,6 +74,44 @@ TEST_F(Api, ListsFlowsInPages) {
   EXPECT_EQ(second["more"], false);
 }
 
+TEST_F(Api, AFlowsCursorGivesEachNewFlowOnceWhereverItsNameSorts) {
+  const auto begin = [&](LogId log, uint64_t flow) {
+    Verdict verdict = clean(flow, 0);
+    verdict.log = log;
+    verdict.connection = connection_of(flow);
+    save(kWeb, {verdict});
+  };
+  std::vector<Json> got;
+  std::string cursor;
+  const auto read_one = [&] {
+    const Json page = get("/v1/chains/web/flows?limit=1" + cursor)->body;
+    std::ranges::copy(column(page["flows"], "flow"), std::back_inserter(got));
+    cursor = "&cursor=" + page["cursor"].get<std::string>();
+    return page["more"].get<bool>();
+  };
+  ASSERT_TRUE(read_one());
+  for (const uint64_t flow : {300, 200}) {  // Within the listing, and after its end.
+    for (const LogId log : {kLog + 1, kLog - 1, kLog}) begin(log, flow);
+    while (read_one()) {
+    }
+  }
+  const auto all = column(get("/v1/chains/web/flows")->body["flows"], "flow");
+  EXPECT_EQ(all.size(), 8);
+  EXPECT_THAT(got, testing::UnorderedElementsAreArray(all));
+}
+
+TEST_F(Api, ARetiredChainsFlowsSayThatTheEndOfItsListIsLost) {
+  pb::SyncUpdate update;
+  pb::ChainRecord& record = *update.add_chains() = *directory.directory().find_chain(kWeb);
+  record.set_retired(true);
+  const uint64_t end = verdicts("")["verdicts"].size();
+  for (const uint64_t lost : {0, 1}) {
+    record.set_list_end(end + lost);
+    directory.apply(update);
+    EXPECT_EQ(get("/v1/chains/web/flows")->body.contains("lost"), lost > 0);
+  }
+}
+
 TEST_F(Api, AConnectionWithAFlowGetsItsOwnVerdicts) {
   const Json answer = get("/v1/chains/web/connection?" + connection_query(2))->body;
   EXPECT_EQ(answer["pooled"], false);
