@@ -13,6 +13,10 @@ namespace {
 // What a replay no longer needs is forgotten when its place moves, which is tried this often at the least.
 constexpr uint32_t kAdvancesBetweenMoves = 64;
 
+// A tagger may take this long to hear of a new chain and attach, or its clock be so far from the
+// controller's.
+constexpr Nanos kTimeToAttach = 5 * kSecond;
+
 Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
   if (saved.settings_version == version && saved.cursors.size() == points) return saved;
   return {.settings_version = version, .cursors = std::vector<Cursor>(points)};
@@ -88,7 +92,16 @@ struct ChainVerifier::Parts {
     logs.back().note_seam(past.id, {.place = stream.end()});
   }
 
+  // In the kernel, a chain's packets do not wait for its first log.
+  void note_late_start() {
+    const Mark& mark = options.mark;
+    if ((in_kernel & 1) == 0 || mark.log != 0 || mark.last_time <= 0 || mark.stands_in()) return;
+    const Nanos added = mark.last_time - assembler.progress().wall_offset;
+    if (added < tagger_start - kTimeToAttach) judge.note_gap(0, added, tagger_start);
+  }
+
   void begin() {
+    note_late_start();
     for (const auto& [point, since, is_new] : later_logs) {
       // The record of the tagger's lost log ends where its new one begins, and another tap may have changed
       // later. The last verdict's time alone would not do, since the wall clock may have stepped back.
