@@ -33,3 +33,16 @@ Each was tried on the first 3,000 stories, of which 129 went wrong.
 - Ending the excuse while a copy was still owed accused 11 more, since a shortfall can roll through runs that look right.
 - Excusing any packet that was repeated within 3 s of a replay's start hid 8 replays in 8,000 simulated seeds. A stream must now have run since then.
 - We did not remember each hop's delay. A new key makes a new verifier, and an honest hop may change its delay.
+
+## Reading mixed runs in full
+
+| Of 6,000 further stories | Accused | Not told | Told twice | As another deed | Vouched for |
+|---|---|---|---|---|---|
+| Before | 38 | 36 | 97 | 4 | 3 |
+| Exact order after blindness, and a new look after the tagger's restart ([K31](bugs/K31-deed-in-a-stream-untold.md)) | 37 | 29 | 101 | 3 | 3 |
+| And runs with copies among other packets are read in full ([N470](bugs/N470-sums-add-up-out-of-step.md)) | 28 | 30 | 76 | 2 | 2 |
+| The same without the exact order | 33 | 37 | 80 | 2 | 2 |
+| All, and N470's two smaller fixes | 26 | 29 | 71 | 2 | 2 |
+
+K31's rules were made on the first 6,000 stories. N470's was chosen on the failures of both sets, so its rows are not from fresh seeds. Each change also makes
+a few stories wrong that were right. The two that are still vouched for are [K3](bugs/K3-blocked-packet-turns-up-late.md)'s.

@@ -17,6 +17,11 @@ the packet turns up, so any rule that vouches for the one within 2 s vouches for
 `range` is in its own flow, so naming the block needs a new field in the saved verdict. The stray already names the connection. Saying less
 would help one case: a firewall that takes 1 s from its first packet has that second's packets counted as blocked (keepalive story 4984).
 
+A third developer (a model) traced that story and one like it, and built nothing. The witness takes the first 14 copies for blocked, and from then on each copy
+seems to pass at once. So a later deed is put in the block of a second later, and its own block reads clean. Until the stream ends, the logs are those of a quick firewall
+that blocked 14 copies. Holding blocks back for that would keep every lone keepalive that was once blocked from reading clean. Where a function has shown that it is slow, its witness
+already waits up to 600 ms, and a blocked packet with copies in flight is awaited 400 ms more. Left to try: calling a connection's blocked packets unknown once one of them has come out after all.
+
 **Test.** `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
 `Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.
 

@@ -14,11 +14,17 @@ quick hop seem slow for good, so that an honest keepalive stayed `identical_copi
 other packets have shown the stream in step. It stays where none do: with no other traffic, on a hop of over 400 ms, after a lapse, and for extra
 copies as the stream ends. In a lone dense stream no fix is possible, since one more copy may always have been lost in the blindness.
 
-The fix of N330 left the 6,000 stories as they were, with 36 deeds not told. Three were looked at, and no fix was tried. In 3789 and 5129, with a copy each millisecond,
-the runs' sums still add up when the stream is shifted, so the difference shows only as it ends, where it is excused. In 5293 the only trouble is a new verifier.
-A hop of 1 s makes arrivals count as extra until they are paired, which marks the stream as troubled, so the replay gives it excuses.
+All 36 stories that were left were then looked at, and three causes mended. The same page has the counts.
 
-**Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`; `Keepalives.AReplayLongAfterANewKeyIsTold` for what is mended, which fails on the old code.
+1. A dense stream could stay out of step by less than the 5 ms by which packets may be reordered. For 3 s after blindness the order is now taken as exact.
+2. A tagger's restart excused copies at every hop, but only the first hop looked at its order again. Now all do, and any later run that is read in full counts too.
+3. A replay was taken for a copy that had been lost in blindness many seconds before, though the stream had been seen in step since.
+
+Most of what is left is a lone stream, a hop of over 400 ms, or an extra copy as the stream ends. Ending that last excuse told 4 more deeds in 12,000 stories and
+accused one more honest hop, so it stays. In 5293 a hop of 1 s marks the stream as troubled for a replay, and no run there can show the order.
+
+**Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. For what is mended: `Keepalives.AReplayLongAfterANewKeyIsTold`,
+`Keepalives.ADenseStreamIsSetInStepAfterBlindness` and `Keepalives.ARestartFurtherUpExcusesNoLaterReplay`.
 
 **Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. It also caused
 [N330](N330-replay-excused-in-a-keepalive.md), now mended.

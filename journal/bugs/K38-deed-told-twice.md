@@ -13,6 +13,7 @@ is no longer taken for its other half, or an injection would excuse any later dr
 ([copies-in-step.md](../copies-in-step.md)).
 
 About a quarter of those were a stream that ended with copies to spare after blindness, and are mended ([loose-streams.md](../loose-streams.md)).
+About a quarter of the rest went with [N470](N470-sums-add-up-out-of-step.md).
 
 **Test.** `Keepalives.Open_K38_K43_ADeedInAStreamIsToldOnce`.
 

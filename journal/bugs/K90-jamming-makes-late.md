@@ -11,6 +11,7 @@ but nothing like that.
 
 **Fix.** Not tried.
 
-**Test.** `Jamming.Open_K90_WithDenseTamperingLeavesVerdictsOnTime`.
+**Test.** `Jamming.Open_K90_WithDenseTamperingLeavesVerdictsOnTime`. Its one seed came to pass, at 1.991 s, with no fix aimed at this.
+So it now takes the worst of six seeds, that one included. They give 1.97 to 2.06 s.
 
 **Cost.** None yet.

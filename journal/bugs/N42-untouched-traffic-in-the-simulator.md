@@ -23,6 +23,8 @@ go wrong for seconds after a fault ([loose-streams.md](../loose-streams.md)). Tw
 was seed 6006163 at `b89934c` (another developer's run), where a blocked retry was told as a `reroute`. Of 8,000 seeds from 4000001 at `2419331`,
 which had been used for tuning, none had a false clean or a finding on untouched traffic, and five failed otherwise.
 
+A fifth cause was [N470](N470-sums-add-up-out-of-step.md): a hop handed a wrong order to the one above.
+
 **Test.** `Vouching.AGroupStaysOpenForItsLongestWait` for the first cause, which fails on the old code. The second has none: it needs a hop to
 choose wrongly, and only the seed did that. `Keepalives.Open_N42_ADenseStreamIsNotAccusedAfterFaults` shows what is left.
 

@@ -139,6 +139,9 @@ struct Missing {
   std::vector<Home> other_homes;
   std::vector<Ref> siblings;
   bool is_sibling = false;  // Another record stands for all the packets that it is a piece of.
+
+  // It was taken for a copy that had been seen further down before it was sent. So it may still arrive.
+  bool stood_in() const { return fate == Fate::kBypassed && found_at < sent; }
 };
 
 // A packet that passed the lower end, and was not among those that had passed the upper.

@@ -26,6 +26,19 @@ bool is_packed(const PointLog::Entry& run) {
   return run.count >= kDenseCount && run.lasted_until - run.first <= run.count * kDenseGap;
 }
 
+// Whether there are copies among other packets. A sum would add up with those out of step, and hand that
+// order to the hop above. It may overlook a pair, if a packet in between has their slot.
+bool mixes_copies(std::span<const Trace> traces) {
+  thread_local std::array<uint16_t, 8 * tap::kMaxRunPackets> last_places{};  // Stale ones do no harm.
+  const auto is_another = [&](const Trace& trace) { return trace.digest != traces.front().digest; };
+  for (size_t place = 0; place < traces.size(); ++place) {
+    const Digest digest = traces[place].digest;
+    const size_t last = std::exchange(last_places.at(digest % last_places.size()), place);
+    if (last < place && traces[last].digest == digest) return std::ranges::any_of(traces, is_another);
+  }
+  return false;
+}
+
 Missing missing_of(const auto& packet, Nanos sent, Nanos sent_by) {
   return {.digest = packet.digest,
           .envelope = packet.envelope,
@@ -165,8 +178,9 @@ Fit Hop::fit(Guess& guess) {
   }
   if (fit != Fit::kWhole) return fit;
   const PointLog::Entry& run = ends_.run();
+  const std::span<const Trace> traces = ends_.below.between(guess.begin, guess.end);
   const bool loose = !is_packed(run) && (ends_.down.trouble.blind(run.first, run.last) ||
-                                         loose_.needs_order(ends_.below.between(guess.begin, guess.end)));
+                                         loose_.needs_order(traces) || mixes_copies(traces));
   return loose || ends_too_soon(guess) || takes_anothers_copy(guess) ? Fit::kDiffers : fit;
 }
 
@@ -216,10 +230,13 @@ bool Hop::match_in_full() {
   if (details->size() != ends_.run().count) return match_without_details();
 
   const uint64_t nearby = after_taken_ - std::min<uint64_t>(after_taken_, HopEnds::kReach);
+  // A dense stream could stay out of step within the tolerance. Now, while that is excused, it is set right.
+  const Nanos tolerance = loose_.lately_blind() ? 0 : kOrderTolerance;
   if (!matcher_)
     matcher_ = std::make_unique<RunMatcher>(
         ends_, arrears_, *details, std::max(first_free_, nearby),
-        RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_, last_run_.arrived}, recent_);
+        RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_, last_run_.arrived}, recent_,
+        tolerance);
   if (!matcher_->advance()) return false;
   // Whether it is part of a flood must not depend on how many lapses have been read.
   if (is_dense() && ends_.down.through() <= matcher_->searched_until() + kClockError) return false;

@@ -11,8 +11,8 @@ namespace cw::verify {
 
 // Rebuilds what passed one point from what passed the next, and lists the differences. It judges nothing.
 //
-// Nearly every run is simply the next packets below, and costs one sum. Only a run that is not is read in
-// full from its tap, so evidence follows the differences and not the traffic.
+// Nearly every run is simply the next packets below, and costs one sum. Only a run that is not, or that has
+// copies, is read in full from its tap, so evidence follows the differences and not the traffic.
 class Hop {
  public:
   Hop(const HopEnds& ends, Evidence& evidence)

@@ -19,7 +19,14 @@ void LooseStreams::begin_run(const PointLog::Entry& run) {
     if (resumed_in_step_ && log.trouble.unsure_until(until - kStallLimit, run.last)) resumed_in_step_ = false;
     until = std::max(until, log.trouble.unsure_until(until, run.last).value_or(until));
   }
-  if (blind_until_ != until) {
+  // A tagger with other settings may have sent copies straight to this hop's lower end.
+  const PointLog& tagger = evidence_.logs[0];
+  Nanos unsure = std::max(until, unsure_until_);
+  if (blind_until_ && tagger.restarted())
+    unsure = std::max(unsure, tagger.trouble.unsure_until(unsure, run.last).value_or(unsure));
+  if (blind_until_ != until || unsure_until_ != unsure) {
+    only_misled_ = blind_until_ == until && (in_step_ || only_misled_);
+    unsure_until_ = unsure;
     if (std::exchange(in_step_, false)) evidence_.hops[hop_].in_step.back().to = run.first;
     const auto restarted = [](const PointLog& log) { return log.restarted() || log.has_gap; };
     // A replay looks at their order anew, since the groups that it resumes keep their excuses until then.
@@ -27,7 +34,7 @@ void LooseStreams::begin_run(const PointLog::Entry& run) {
     blind_until_ = until;
     for (auto& [digest, stream] : streams_) stream.in_step_at = kForever;
   }
-  admits_ = was_blind_ && run.first <= until + kStallLimit;
+  admits_ = was_blind_ && run.first <= unsure + kStallLimit;
 }
 
 bool LooseStreams::needs_order(std::span<const Trace> traces) const {
@@ -49,7 +56,7 @@ void LooseStreams::end_run(const PointLog::Entry& run, std::span<const Trace> tr
     stream.last = &trace == &traces.back() ? run.last : run.first;
     if (!admits_) stream.spared = 0;
   }
-  if (in_order && admits_ && run.first > *blind_until_) note_order(run, traces);
+  if (in_order && run.first > unsure_until_) note_order(run, traces);
   if (run.last < next_sweep_) return;
   next_sweep_ = run.last + kOvertakenLimit;
   forget_ended(run.first);

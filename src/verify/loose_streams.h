@@ -18,7 +18,7 @@ class LooseStreams {
 
   // The last owner had no loose stream where this replay begins. So none has spares, until a tap is blind.
   void resume_in_step() { resumed_in_step_ = true; }
-  bool in_step() const { return in_step_ || resumed_in_step_; }
+  bool in_step() const { return in_step_ || resumed_in_step_ || only_misled_; }
 
   // Call it before each attempt to match a run.
   void begin_run(const PointLog::Entry& run);
@@ -32,7 +32,8 @@ class LooseStreams {
   // The run's packets. They are `in_order` if they were read in full, and came out as they went in.
   void end_run(const PointLog::Entry& run, std::span<const Trace> traces, bool in_order);
 
-  bool has_spares() const { return !streams_.empty() && !resumed_in_step_; }  // If not, none need be offered.
+  // If not, none need be offered.
+  bool has_spares() const { return !streams_.empty() && !resumed_in_step_ && !only_misled_; }
 
   // No run has taken this trace. Returns whether it may be a copy that a loose stream has to spare.
   bool take_spare(const Trace& trace, Nanos seen);
@@ -55,6 +56,8 @@ class LooseStreams {
   uint8_t hop_;
   boost::unordered_flat_map<Digest, Stream> streams_;
   std::optional<Nanos> blind_until_;  // Or since when the log has been read.
+  Nanos unsure_until_ = kLongAgo;     // The same, or until when a restarted tagger was blind.
+  bool only_misled_ = false;          // It was in step before that restart, so it holds no uncounted copies.
   bool was_blind_ = false;
   bool admits_ = false;  // A stream that shows in this run may have met that blindness.
   bool in_step_ = false;

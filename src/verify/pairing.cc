@@ -687,7 +687,9 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
       std::tie(missing.came_late_in, missing.found_place) = std::pair(extra.segment.run, extra.place);
     MissingList& list = evidence_.list_of(*ref);
     left == hop ? list.turned_up(ref->number) : list.set_aside(ref->number);
-    return Proof::Lost{left, missing.sent, missing.excused || ref->blocked};
+    const bool only_slow =
+        left == hop && missing.stood_in() && extra.arrived <= evidence_.limit(hop, missing, false);
+    return Proof::Lost{left, missing.sent, (missing.excused && !only_slow) || ref->blocked};
   }
   return std::nullopt;
 }

@@ -472,9 +472,14 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
   } else if (lost) {
     // If it may have passed every point in between, it is only late.
     const Nanos sent = std::max(lost->sent, from - kLateLimit);
+    // In a stream that has been seen in step, it stands for no copy that met a blind tap long ago.
+    const Nanos unseen_from = in_step(hop, copies_.window(hop, extra), extra.arrived, extra.seen)
+                                  ? earliest_sent(hop, extra)
+                                  : from;
     bool all_missed = true;
     for (size_t point = lost->hop + 1; point <= hop; ++point) {
-      if (trouble(point).blind(std::max(sent, from), extra.seen)) return unknown(Reason::kTapBlind, point);
+      if (trouble(point).blind(std::max(sent, unseen_from), extra.seen))
+        return unknown(Reason::kTapBlind, point);
       all_missed &= trouble(point).passed_unlogged(sent, extra.seen);
     }
     if (all_missed && (evidence_.layout.may_drop(hop) || trouble(hop).passed_unlogged(from, extra.seen)))

@@ -292,7 +292,8 @@ void ReplayPoint::save_losses(size_t hop, const PointLog::Seam& seam, Cursor& cu
       continue;
     }
     cursor.losses.push_back({missing.digest, on_own_clock(missing.sent_by, log),
-                             missing.seen_below || missing.fate != Missing::Fate::kLost, missing.excused});
+                             missing.seen_below || missing.fate != Missing::Fate::kLost,
+                             missing.excused && !missing.stood_in()});
   }
   std::ranges::reverse(cursor.losses);
   if (forgotten_at <= kLongAgo || forgotten_at + kLateLimit < earliest_) return;

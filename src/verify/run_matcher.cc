@@ -3,10 +3,11 @@
 namespace cw::verify {
 
 RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details,
-                       uint64_t from, const Before& before, const RecentDigests& recent)
+                       uint64_t from, const Before& before, const RecentDigests& recent, Nanos tolerance)
     : ends_(ends),
       arrears_(arrears),
       before_(before),
+      tolerance_(tolerance),
       details_(details),
       times_(details, ends.run().first, ends.run().last),
       places_(details.size(), kNowhere),
@@ -85,6 +86,7 @@ void RunMatcher::note_stranger(const Trace& trace, const Segment& segment) {
   for (uint32_t index = next_; index < std::min<size_t>(next_ + kMostMoved, details_.size()); ++index) {
     if (ends_.deadline(times_.earliest(details_[index]), 0) > seen) return;  // It is not due yet.
     if (details_[index].sighting.tag != trace.tag) continue;
+    if (same_packet(details_[index].sighting, trace, true)) return;  // It is only an earlier copy.
     replaced_.emplace(index, seen);
     next_ = index + 1;
     return;
@@ -142,8 +144,7 @@ bool RunMatcher::is_due(uint32_t index) const {
 void RunMatcher::give_back_early_copies(uint32_t anchor) {
   after_anchor_ = anchor + 1;
   const Nanos sent = details_[anchor].sighting.time;
-  while (next_ > after_anchor_ && details_[next_ - 1].sighting.time > sent + kOrderTolerance)
-    give_back(--next_);
+  while (next_ > after_anchor_ && details_[next_ - 1].sighting.time > sent + tolerance_) give_back(--next_);
 }
 
 void RunMatcher::give_back(uint32_t copy) {

@@ -27,9 +27,10 @@ class RunMatcher {
     bool arrived;  // Its last packet, unless that was blocked.
   };
 
-  // `details` outlives it. The search begins at the trace `from`.
+  // `details` outlives it. The search begins at the trace `from`. A copy may change places with a packet that
+  // was sent within `tolerance` of it.
   RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from,
-             const Before& before, const RecentDigests& recent);
+             const Before& before, const RecentDigests& recent, Nanos tolerance);
 
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
@@ -61,9 +62,7 @@ class RunMatcher {
   uint32_t* choose_copy(const Trace& trace, Nanos seen);
   void give_back_early_copies(uint32_t anchor);
   void give_back(uint32_t copy);
-  bool is_overtaken(uint32_t index) const {
-    return details_[index].sighting.time + kOrderTolerance < last_sent_;
-  }
+  bool is_overtaken(uint32_t index) const { return details_[index].sighting.time + tolerance_ < last_sent_; }
   bool was_unwatched(uint32_t index, Nanos seen) const;
   bool is_due(uint32_t index) const;
   bool knows_next_run(Nanos time) const { return ends_.up.runs().size() > 1 || ends_.up.through() > time; }
@@ -75,6 +74,7 @@ class RunMatcher {
   const HopEnds& ends_;
   Arrears& arrears_;
   Before before_;
+  Nanos tolerance_;
   const std::vector<tap::Detail>& details_;
   DetailTimes times_;
   std::vector<uint64_t> places_;

@@ -15,6 +15,7 @@ class KeepaliveStory {
   static constexpr const char* kAccused = "a finding on untouched traffic";
   static constexpr const char* kToldTwice = "told twice";
   static constexpr const char* kNotTold = "not told";
+  static constexpr const char* kVouchedFor = "vouched for";
 
   enum Trouble : uint8_t { kTapRestart, kVerifierRestart, kNewKey, kShed, kPause, kHolds, kTroubles };
 
@@ -50,8 +51,7 @@ class KeepaliveStory {
     if (found > 1) return kToldTwice;
     if (!done_ || near_trouble_) return "";
     const std::vector<Verdict>& verdicts = chain_.saved().verdicts;
-    if (deed_ != Kind::kInject && !troubled_ && vouches(chain_.block_of(kPort, harmed_)))
-      return "vouched for";
+    if (deed_ != Kind::kInject && !troubled_ && vouches(chain_.block_of(kPort, harmed_))) return kVouchedFor;
     if (found == 0) return kNotTold;
     const Finding& finding =
         std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome)->findings.front();

@@ -163,6 +163,26 @@ TEST(Keepalives, ANewVerifierHidesNoDeed) {
               IsEmpty());
 }
 
+// A copy comes each 1 or 5 ms, so the stream can be out of step by less than packets are reordered.
+TEST(Keepalives, ADenseStreamIsSetInStepAfterBlindness) {
+  EXPECT_THAT(wrong_stories({816, 1350, 4596, 4696, 5129, 5163, 5199}, KeepaliveStory::kNotTold), IsEmpty());
+}
+
+// The replay is at a hop whose own taps were never blind.
+TEST(Keepalives, ARestartFurtherUpExcusesNoLaterReplay) {
+  EXPECT_THAT(wrong_stories({2080, 2582, 3878}, KeepaliveStory::kNotTold), IsEmpty());
+}
+
+// For seconds, each run ends in a copy that closely follows another packet. So the sums add up out of step.
+TEST(Keepalives, ARerouteInADenseStreamSpoilsItsBlock) {
+  EXPECT_THAT(wrong_stories({104316}, KeepaliveStory::kVouchedFor), IsEmpty());
+}
+
+// The witness of a slow firewall lists the first copies as blocked, so the runs' sums fit in the wrong order.
+TEST(Keepalives, ASlowFirewallAccusesNoLinkAboveIt) {
+  EXPECT_THAT(wrong_stories({4431, 100741, 105872}, KeepaliveStory::kAccused), IsEmpty());
+}
+
 // The hop is slower than the keepalive's period from the first, and nothing else is sent that would show it.
 TEST(Keepalives, Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused) {
   EXPECT_NONFATAL_FAILURE(
@@ -182,7 +202,7 @@ TEST(Keepalives, Open_K18_CopiesThatAreHeldAgainAndAgainAreNoDrops) {
 
 TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({371, 816, 1177, 1311, 1350, 1468}, KeepaliveStory::kNotTold), IsEmpty()),
+      EXPECT_THAT(wrong_stories({371, 1177, 1311, 1468, 3789, 5293}, KeepaliveStory::kNotTold), IsEmpty()),
       "");
 }
 
