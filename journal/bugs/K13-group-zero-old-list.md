@@ -36,6 +36,23 @@ the same disks and hear the same as before, so they serve, and without the write
 So a fix must give up 1 or 2. The cheapest is to let a blank vote count only with the word of most of the other servers, and to end a move only once most have saved it. Ledger nodes could then not
 recover while the edge is down. We did not build it, as it would trade this schedule for a broken promise in a likelier one.
 
-**Test.** `Members.Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList`, expected to fail.
+**Review of the proof.** From a developer (a model) that wrote none of the above. The conclusion stands, and the bug is wider than its title.
+
+| Doubt | Answer |
+|---|---|
+| S3 asks for recovery only once all ledger nodes are started, and D and E are not. | They can be added after the disks are copied. And S2 counts only the group's members. |
+| S2 does not speak of empty disks. | It asks only that all are up. S4 adds that a minority's empty disks cost an election at worst. |
+| The others might wait for ever, and so not lose the write. | That breaks S2 in the first history, which they cannot tell from the second. |
+| S10 may not cover two moves with C away. | Each has a healthy majority and a spare, which is all that it asks. |
+| The write still exists on D and E. | But A, B and C answer without it, and one side's later writes are lost when they meet. |
+
+The proof does not need an empty disk. Give A its old disk a. Then a, b and c are just what a power cut with no damage leaves, so S3 alone makes them serve, and still only one member
+of the present group is damaged. The simulator shows it for a plain group, so a verdict group's Raft has it too; we did not try whether group 0's word would end such a leader before it answered.
+So refusing blank votes, or asking other servers about blank votes only, would not be a fix even at the price of promise 2. Every election after a power cut would need the word of
+most servers, or of the operator. Nor is emptying C's disk enough, since one blank vote of three counts. What is enough is never to put back a disk from before a move on a node that has left the group.
+
+I found no fix that keeps S1, S3 and S10.
+
+**Test.** `Members.Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList` and `Members.Open_K13_ARolledBackFormerMemberElectsNoLeaderByTheOldList`, expected to fail.
 
 **Cost.** The manual tells the operator to empty the disk of a member that was replaced while it was away.

@@ -12,7 +12,7 @@ Status: fixed
 would let one wrong wall clock expire every server.
 
 By reading, two things remain. After an old backup is restored, certificates that have expired since count again until the clock has caught up. And nodes do not renew
-meanwhile, so a second restore that comes more than `certificate_life` later finds them expired.
+meanwhile, so a second restore that comes more than `certificate_life` later finds them expired. [N506](N506-restore-revives-certificate.md) mends both.
 
 **Test.** `tests/bugs/operator/second_restore_expires_certificates.py`.
 

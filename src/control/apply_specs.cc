@@ -150,6 +150,7 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   if (edit.command.edition() >= 1) record.set_restored_at(edit.state.settings().restored_at());
   *record.mutable_spec() = spec;
   edit.state.put(std::move(record));
+  if (spec.role() == pb::NodeSpec::LEDGER) end_write_off(edit.state, spec.name());
 
   const std::set<ChainId> chains = edit.state.work(spec.name()).chains;
   for (const ChainId id : chains) {

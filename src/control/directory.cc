@@ -24,6 +24,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
       lose_chain(chain.id());
       continue;
     }
+    lost_.erase(chain.id());
     chains_[chain.id()] = record;
     ids_by_tenant_[chain.tenant()].insert(chain.id());
     ChainId& newest = newest_by_name_[{chain.tenant(), chain.name()}];

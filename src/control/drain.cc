@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/restore_stamp.h"
 #include "control/groups.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
@@ -11,16 +12,30 @@ namespace {
 
 constexpr size_t kChainsNamed = 10;
 
-DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name) {
+// Group 0 does not know a lost chain's taps, nor of the chain itself until a node has told what it remembers.
+bool may_carry_lost_chain(const ClusterState& state, const Roster& roster, const std::string& name,
+                          Nanos now) {
+  const Roster::Entry* heard = roster.find(name);
+  if (heard != nullptr && !heard->has_chains) return false;
+  if (!state.orphans().empty()) return true;
+  const Nanos restored_at = state.settings().restored_at();
+  if (restored_at == 0) return false;
+  return heard == nullptr ? roster.silence(name, now) < 2 * kTapSyncHold
+                          : heard->running < stamp_at(restored_at);
+}
+
+DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name, Nanos now) {
   const std::set<ChainId>& chains = state.work(name).chains;
   const auto has_just_left = [&](ChainId id) {
     return std::ranges::count(state.chain(id)->departed(), name) > 0;
   };
   if (chains.empty() && std::ranges::any_of(state.awaiting(), has_just_left))
     return {false, "it still forwards what was on its way when it left a chain"};
-  const Roster::Entry* heard = roster.find(name);
-  if (chains.empty() && !state.orphans().empty() && heard != nullptr && heard->has_chains)
-    return {false, "it carries a chain that a restore has lost; add that again, and move or remove it"};
+  if (chains.empty() && may_carry_lost_chain(state, roster, name, now)) {
+    return {false, roster.find(name) == nullptr || state.orphans().empty()
+                       ? "it has yet to say whether it carries a chain that a restore has lost"
+                       : "it carries a chain that a restore has lost; add that again, and move or remove it"};
+  }
   if (chains.empty()) return {true};
   std::vector<std::string> names;
   for (const ChainId id : chains) {
@@ -105,7 +120,7 @@ DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, cons
 
 DrainProgress drain_progress(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
                              Nanos now) {
-  if (is_tap(node.role())) return drain_tap(state, roster, node.name());
+  if (is_tap(node.role())) return drain_tap(state, roster, node.name(), now);
   if (node.role() == pb::NodeSpec::VERIFIER) return drain_verifier(state, roster, node.name(), now);
   if (node.role() == pb::NodeSpec::LEDGER) return drain_ledger(state, roster, node, now);
   return {true, "its readers will resume on another gateway, if they were given one"};

@@ -48,7 +48,7 @@ Status admit(Edit edit, const pb::Admission& admission);
 void rotate_owed_keys(Edit edit, const std::string& server);
 // Puts back an expulsion, or an admission, that a restore had lost.
 void repeat_expulsion(Edit edit, pb::Expulsion expulsion);
-// For a ledger node that the operator has rebuilt, since a restored group lists it.
+// For a ledger node that the cluster admits at an address that is written off: a new one, or one rebuilt.
 void end_write_off(ClusterState& state, const std::string& name);
 // `began` is the revision before this command, if it may have changed chains already.
 void rotate_keys_known_to(Edit edit, const NodeNames& nodes, uint64_t began = UINT64_MAX);

@@ -190,12 +190,9 @@ void repeat_expulsion(Edit edit, pb::Expulsion expulsion) {
 
 void end_write_off(ClusterState& state, const std::string& name) {
   if (state.node(name) == nullptr) return;
-  const pb::NodeSpec& node = state.node(name)->spec();
-  for (const Trust::Key& key : {Trust::Key{true, node.host()}, Trust::Key{false, name}}) {
-    const auto found = state.trust().expulsions().find(key);
-    if (found == state.trust().expulsions().end()) continue;
-    pb::Expulsion expulsion = found->second;
-    const auto address = std::ranges::find(expulsion.ledgers(), node.rpc_address());
+  const std::string& own = state.node(name)->spec().rpc_address();
+  for (auto [key, expulsion] : state.trust().expulsions()) {
+    const auto address = std::ranges::find(expulsion.ledgers(), own);
     if (address == expulsion.ledgers().end()) continue;
     expulsion.mutable_ledgers()->erase(address);
     state.put(std::move(expulsion));

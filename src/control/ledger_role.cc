@@ -89,10 +89,11 @@ void LedgerRole::take_command(std::string command, Runtime::Reply reply) {
 // Their disks are lost to the cluster, and after a restart the other replicas would wait for them.
 void LedgerRole::write_off_the_expelled() {
   const Trust& trust = agent_.directory().trust();
-  if (std::exchange(written_off_at_, trust.expulsions_revision()) == trust.expulsions_revision()) return;
-  for (const auto& [key, expulsion] : trust.expulsions()) {
-    for (const std::string& address : expulsion.ledgers()) host_.write_off(address);
-  }
+  const ClusterState* state = state_on(host_);
+  const std::pair revisions(trust.expulsions_revision(),
+                            state == nullptr ? 0 : state->trust().expulsions_revision());
+  if (std::exchange(written_off_at_, revisions) == revisions) return;
+  for (const raft::Address& address : expelled_ledgers(trust, state)) host_.write_off(address);
 }
 
 // Group 0 may need this node's vote before it can say who its members are, and an empty or old disk does not

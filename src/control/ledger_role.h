@@ -54,7 +54,8 @@ class LedgerRole {
   Controller controller_;
   CertificateClock certificate_clock_;
   Agent agent_;
-  uint64_t written_off_at_ = 0;  // The revision of the expulsions.
+  std::pair<uint64_t, uint64_t>
+      written_off_at_;  // The revisions of the agent's and the replica's expulsions.
 };
 
 }  // namespace cw::control

@@ -84,6 +84,11 @@ bool has_later_path(const pb::Tenure& tenure, const pb::ChainRecord& record) {
          std::pair(tenure.restored_at(), tenure.as_of()) > std::pair(ran.restored_at(), ran.as_of());
 }
 
+bool has_outlived(const pb::Tenure& tenure, const pb::ChainRecord& own) {
+  return own.retired() && !own.lost() && own.list_end() != kEndUnknown &&
+         tenure.version() > std::max(own.last_version(), own.chain().version());
+}
+
 bool must_hold(const ClusterState& state, const pb::ChainRecord& own, const pb::Tenure& tenure) {
   const bool is_held = state.chain_with_vni(tenure.vni()) != nullptr ||
                        std::ranges::count(own.given_up(), tenure.vni(), &pb::ChainRecord::GivenUp::vni) > 0;
@@ -139,6 +144,7 @@ Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
   const pb::ChainRecord* own = state.chain(tenure.chain());
   const bool lives = own != nullptr && !own->chain().removed();
   if (lives && tenure.version() >= own->chain().version()) return Due::kRenumber;
+  if (own != nullptr && has_outlived(tenure, *own)) return Due::kCutShort;
   if (behind(state, tenure) != nullptr) return Due::kRollOut;
   if (lives) return must_hold(state, *own, tenure) ? Due::kHold : Due::kNothing;
   if (const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni());
@@ -174,6 +180,7 @@ pb::Memory news_in(const ClusterState& state, const pb::Memory& memory) {
   pb::Memory news;
   if (memory.mark().revision() > state.revision() || memory.mark().last_chain() > state.chains().size())
     *news.mutable_mark() = memory.mark();
+  if (memory.certificate_time() > state.trust().time()) news.set_certificate_time(memory.certificate_time());
   const auto& expulsions = state.trust().expulsions();
   std::set<Trust::Key> taken;
   for (const pb::Expulsion& expulsion : memory.expulsions()) {

@@ -4,13 +4,15 @@
 
 // A restore takes group 0 back in time, and must not give back a power or a chain's id. So every node
 // remembers the expulsions and how far the cluster had got. Taps and gateways remember whose each VNI and
-// interface is, taps their chains' paths, and gateways the tokens. After a restore it tells the cluster all
-// that before it takes any news.
+// interface is, taps their chains' paths, and gateways the tokens and the certificate clock. After a restore
+// it tells the cluster all that before it takes any news.
 //
 // Taps and verifiers are not trusted. What they remember bears group 0's seal, so they can only repeat it.
 namespace cw::control {
 
 inline constexpr int kMemoryPage = 1000;  // Of each kind of record, in one request.
+
+inline constexpr uint64_t kEndUnknown = UINT64_MAX;  // The `list_end` of a list that has lost its tail.
 
 // Of two versions of a record, the one with the greater value is the later, across restores too.
 template <typename Record>
@@ -36,6 +38,7 @@ enum class Due : uint8_t {
   kForward,   // The restore has lost its chain, whose taps are to carry on until the operator adds it again.
   kRollOut,   // Taps run a later path than a restored chain's: its own, or that of one which took over its
               // VNI.
+  kCutShort,  // Its chain is retired here, but ran on in a history that the restore has lost.
   kHold,      // Its chain has another VNI now, and some of its taps may not hear so.
 };
 Due due_for(const ClusterState& state, const pb::Tenure& tenure);

@@ -99,6 +99,7 @@ bool Recollection::let_go(const pb::SyncUpdate& update) {
 
 pb::Memory Recollection::page(size_t number) const {
   pb::Memory memory = rest_;
+  memory.set_certificate_time(trust_.time());
   add_page(trust_.expulsions(), number, *memory.mutable_expulsions());
   add_page(tenants_, number, *memory.mutable_tenants());
   add_page(tenures_, number, *memory.mutable_tenures());

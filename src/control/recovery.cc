@@ -24,6 +24,14 @@ void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   give_new_key(edit, std::move(record), kRestoreNote);
 }
 
+// A node may hold a record from another history, as after the wrong backup was restored first. It is sent
+// this one only under a new revision.
+template <typename Record>
+void reissue(ClusterState& state, Record record) {
+  record.set_as_of(as_of(record));
+  state.put(std::move(record));
+}
+
 // Settings and tenants come first, so that a gateway gets them in the first page of its news.
 void restore(Edit edit, uint64_t highest_seen) {
   ClusterState& state = edit.state;
@@ -49,6 +57,9 @@ void restore(Edit edit, uint64_t highest_seen) {
     group.set_unheard(asks_survivors && id != kControlGroup);
     state.put(std::move(group));
   }
+  for (const auto& [key, expulsion] : state.trust().expulsions()) {
+    if (asks_survivors) reissue(state, expulsion);
+  }
   for (pb::ChainRecord record : state.chains()) {
     if (record.retired()) continue;
     if (asks_survivors) {
@@ -59,6 +70,9 @@ void restore(Edit edit, uint64_t highest_seen) {
       ran.set_as_of(as_of(record));
     }
     restore_chain(edit, std::move(record), stamp);
+  }
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (asks_survivors && record.retired()) reissue(state, record);
   }
 }
 
@@ -94,6 +108,10 @@ void take_in(Edit edit, const pb::Tenure& tenure) {
     pb::ChainRecord record = *state.chain(tenure.chain());
     record.set_last_version(std::max(record.last_version(), tenure.version()));
     give_new_key(edit, std::move(record), kRestoreNote);
+  } else if (due == Due::kCutShort) {
+    pb::ChainRecord record = *state.chain(tenure.chain());
+    record.set_list_end(kEndUnknown);
+    state.put(std::move(record));
   } else if (due == Due::kEvict) {
     evict_chain(edit, *usurper_of(state, tenure));
   } else if (due == Due::kRollOut) {
@@ -137,10 +155,13 @@ void take_in(Edit edit, const pb::Memory& memory) {
     tenant.set_as_of(as_of(later));
     state.put(std::move(tenant));
   }
-  if (news.operator_token_hash().empty()) return;
+  if (news.operator_token_hash().empty() && news.certificate_time() == 0) return;
   pb::ClusterSettings settings = state.settings();
-  settings.set_operator_token_hash(news.operator_token_hash());
-  settings.set_operator_token_as_of(news.operator_token_as_of());
+  if (news.certificate_time() != 0) settings.set_certificate_time(news.certificate_time());
+  if (!news.operator_token_hash().empty()) {
+    settings.set_operator_token_hash(news.operator_token_hash());
+    settings.set_operator_token_as_of(news.operator_token_as_of());
+  }
   state.put(std::move(settings));
 }
 

@@ -1,5 +1,6 @@
 #include "control/recovery_plan.h"
 
+#include "control/memory.h"
 #include "control/protocol.h"
 #include "control/recovery.h"
 #include "control/replica_plan.h"
@@ -93,6 +94,26 @@ void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
     const bool ahead = heard.holdings().last_chain() > state.chains().size() && !awaits_groups(state);
     if (ahead || group_once_heard(state, heard)) *decisions.add_heard() = std::move(heard);
   }
+}
+
+raft::Addresses expelled_ledgers(const Trust& heard, const ClusterState* state) {
+  std::map<Trust::Key, pb::Expulsion> latest = heard.expulsions();
+  raft::Addresses addresses;
+  if (state != nullptr) {
+    for (const auto& [key, expulsion] : state->trust().expulsions()) {
+      if (as_of(latest[key]) < as_of(expulsion)) latest[key] = expulsion;
+    }
+    // An earlier release's expulsion has no time, and names no addresses.
+    for (const std::string& name : state->ledgers()) {
+      const pb::NodeSpec& node = state->node(name)->spec();
+      const auto found = latest.find({true, node.host()});
+      if (found != latest.end() && found->second.time() == 0 && !found->second.has_admitted_from())
+        addresses.push_back(node.rpc_address());
+    }
+  }
+  for (const auto& [key, expulsion] : latest)
+    addresses.insert(addresses.end(), expulsion.ledgers().begin(), expulsion.ledgers().end());
+  return addresses;
 }
 
 NodeNames not_serving(const ClusterState& state, const Roster& roster, Nanos now) {

@@ -22,4 +22,8 @@ void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
 // The ledger nodes and gateways that are silent, or that a leader does not count.
 NodeNames not_serving(const ClusterState& state, const Roster& roster, Nanos now);
 
+// The addresses to write off, by what a ledger node has heard or its own replica holds, whichever is later.
+// `state` is null if it has no replica of group 0.
+raft::Addresses expelled_ledgers(const Trust& heard, const ClusterState* state);
+
 }  // namespace cw::control

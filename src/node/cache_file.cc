@@ -22,14 +22,14 @@ constexpr size_t kHeaderBytes = 8;
 
 }  // namespace
 
-std::string CacheFile::load() const {
-  auto saved = io::read_file(path_);
+std::string CacheFile::read(const std::filesystem::path& path) {
+  auto saved = io::read_file(path);
   if (!saved) return "";
   const std::string_view start = std::string_view(*saved).substr(0, 4);
   if (!start.starts_with('\0') && std::ranges::count(start, '\0') < 3) return std::move(*saved);
   std::string contents = saved->substr(std::min(kHeaderBytes, saved->size()));
   if (saved->starts_with(header_for(contents))) return contents;
-  spdlog::warn("{} is damaged, so what it held must come from the cluster", path_.string());
+  spdlog::warn("{} is damaged, so what it held must come from the cluster", path.string());
   return "";
 }
 

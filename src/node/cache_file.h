@@ -15,7 +15,8 @@ class CacheFile {
   CacheFile(Runtime& runtime, std::filesystem::path path) : runtime_(runtime), path_(std::move(path)) {}
 
   // Empty if there is none, or if it is damaged.
-  std::string load() const;
+  static std::string read(const std::filesystem::path& path);
+  std::string load() const { return read(path_); }
 
   // It keeps trying. `done` gets the outcome of each try, until later contents take the place of these.
   using Done = std::function<void(const Status&)>;

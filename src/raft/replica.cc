@@ -21,10 +21,23 @@ Status Replica::load() {
 void Replica::tick(bool heartbeat) {
   core_.log.tick();
   if (leader_) return leader_->tick(heartbeat);
+  if (heartbeat) look_for_written_off();
   // An election waits for the disk, so a slow one must not start the next election.
   if (!core_.log.term_is_durable()) return;
   if (loyal_ticks_ > 0) --loyal_ticks_;
   if (--ticks_to_poll_ <= 0) poll();
+}
+
+// A member that is back speaks only to its leader, and the others would go on counting it as an empty disk.
+// A poll for term 0 changes nothing, and every replica answers it.
+void Replica::look_for_written_off() {
+  if (core_.written_off.empty()) return;
+  for (const Address& member : all_members(core_.log.members())) {
+    if (!core_.written_off.contains(member)) continue;
+    pb::Message& message = core_.send(member);
+    message.set_term(0);
+    message.mutable_vote_request()->set_poll(true);
+  }
 }
 
 void Replica::receive(const Address& from, pb::Message& message) {

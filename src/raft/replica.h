@@ -51,6 +51,7 @@ class Replica {
   void wait_ticks(int least);
 
   bool may_stand() const;
+  void look_for_written_off();
   void poll();
   Tally ask_for_votes(bool poll);
   void on_vote_request(const Address& from, const pb::Message& message);

@@ -2,6 +2,7 @@
 #include "control/commands.h"
 #include "control/edit.h"
 #include "control/memory.h"
+#include "control/recovery_plan.h"
 #include "control/token.h"
 #include "tests/control/fixture.h"
 
@@ -28,7 +29,7 @@ class Recovery : public testing::Test {
     fleet_.world().run_for(kSecond);
   }
 
-  void put_back(bool marked) {
+  void put_back(bool marked, Nanos then = 10 * kSecond) {
     fleet_.world().run_for(kSecond);
     for (const auto& [name, image] : copies_) {
       sim::Process& process = fleet_.process(name);
@@ -37,7 +38,7 @@ class Recovery : public testing::Test {
       ASSERT_TRUE(!marked || raft::put_back(process.disk(), 0, stamp_at(process.wall()), std::nullopt));
     }
     for (const auto& [name, image] : copies_) fleet_.process(name).start();
-    fleet_.world().run_for(10 * kSecond);
+    fleet_.world().run_for(then);
   }
 
   void restore() {
@@ -703,6 +704,74 @@ TEST_F(Expulsions, AWriteOffEndsWhenTheRebuiltNodeIsBack) {
   restore();
   restart_all_but_the_last();
   EXPECT_FALSE(all_groups_have_leaders());
+}
+
+TEST_F(Expulsions, AnEarlierReleasesIsWrittenOffUntilItIsAdmitted) {
+  const pb::NodeSpec expelled = node_spec(Role::LEDGER, 4, "store-4");
+  control::ClusterState state;
+  pb::NodeRecord node;
+  *node.mutable_spec() = expelled;
+  state.put(node);
+  pb::Expulsion expulsion;
+  expulsion.set_name("store-4");
+  expulsion.set_whole_server(true);
+  state.put(expulsion);
+  control::Trust heard;
+  EXPECT_THAT(control::expelled_ledgers(heard, &state), testing::ElementsAre(expelled.rpc_address()));
+  expulsion.set_admitted_from(1);
+  expulsion.set_revision(state.revision() + 1);
+  heard.put(expulsion);
+  EXPECT_THAT(control::expelled_ledgers(heard, &state), testing::IsEmpty());
+}
+
+TEST_F(Recovery, ARemovedChainThatRanOnAfterTheWrongBackupHasLostItsTail) {
+  const auto monday = copies_;
+  remove_chain("chain-0", 1);
+  remove_chain("chain-1", 2);
+  copy_again();
+  const auto tuesday = copies_;
+  const auto at_gateway = [&] { return *fleet_.agent("gateway-0").directory().find_chain(1); };
+  restore();
+  EXPECT_NE(at_gateway().list_end(), control::kEndUnknown);
+  copies_ = monday;
+  restore();
+  EXPECT_FALSE(at_gateway().retired());
+  copies_ = tuesday;
+  restore();
+  EXPECT_TRUE(at_gateway().retired());
+  EXPECT_EQ(at_gateway().list_end(), control::kEndUnknown);
+}
+
+TEST_F(Recovery, NoNodeKeepsWhatTheWrongBackupMadeOfAnExpulsion) {
+  const auto monday = copies_;
+  ASSERT_TRUE(expel("store-4"));
+  copy_again();
+  const auto tuesday = copies_;
+  const auto is_listed = [&] {
+    return fleet_.agent("ledger-0").directory().trust().expulsions().at({true, "store-4"}).listed();
+  };
+  copies_ = monday;
+  restore();
+  EXPECT_TRUE(is_listed());
+  copies_ = tuesday;
+  restore();
+  EXPECT_EQ(is_listed(), fleet_.state()->trust().expulsions().at({true, "store-4"}).listed());
+}
+
+TEST_F(Recovery, ATapThatHasNotBeenHeardSinceItIsNotSafeToStop) {
+  fleet_.add(node_spec(Role::TAGGER, 9, "edge"));
+  fleet_.add(node_spec(Role::EXIT, 9, "edge"));
+  fleet_.world().run_for(kSecond);
+  fleet_.drain("exit-9");
+  copy_again();
+  pb::ControlCommand command;
+  pb::ChainSpec& later = *command.mutable_apply()->add_chains() = chain_spec(50, 9);
+  later.clear_functions();
+  fleet_.must(command);
+  fleet_.world().run_for(kSecond);
+  for (const char* node : {"gateway-0", "tagger-9", "exit-9"}) fleet_.process(node).pause();
+  put_back(true, 3 * kSecond);
+  EXPECT_FALSE(fleet_.status_of("exit-9").safe_to_stop());
 }
 
 TEST(Trust, ANewCertificateCountsAfterTheClocksAreSetBack) {

@@ -141,6 +141,22 @@ TEST_F(HostTest, AWriteOffOutlastsAFullDisk) {
   EXPECT_TRUE(cluster->write("room again"));
 }
 
+TEST_F(HostTest, AWriteOffEndsAtFollowersTooWhenTheMemberIsBack) {
+  start({.voters = 3});
+  const int returned = (leader + 2) % 3;
+  cluster->host(follower)->write_off(Cluster::address(returned));
+  cluster->world().run_for(kSecond);
+
+  cluster->node(follower).pause();
+  cluster->world().run_for(kSecond);
+  ASSERT_TRUE(cluster->write("on the leader and the member that is back"));
+  cluster->node(returned).kill();
+  restart_wiped(leader);
+  cluster->node(follower).resume();
+  cluster->world().run_for(5 * kSecond);
+  EXPECT_FALSE(cluster->host(follower)->leads(0));
+}
+
 TEST_F(HostTest, AMemberWhoseSyncHangsIsNotHealthy) {
   for (const bool leads : {false, true}) {
     start();
@@ -404,13 +420,16 @@ TEST_F(HostTest, MalformedMessagesAndOtherVersionsAreRefused) {
   EXPECT_TRUE(cluster->write("a"));
 }
 
-// Replica 2 misses a whole move from 0 to 3. Replica 0 is then wiped and joins again, and 1 gets an old disk.
+enum class Former : uint8_t { kWiped, kWipedAndToldOfTheMove, kRolledBack };
+
+// Replica 2 misses a whole move from 0 to 3. Replica 0 then returns as `former`, and 1 gets an old disk.
 // Those three are all of the old list, though only one of the group's disks is damaged. Says whether they
 // elect a leader, which would lack an acknowledged write.
-bool old_list_elects_a_leader(bool tell_of_the_move) {
+bool old_list_elects_a_leader(Former former) {
   Cluster cluster({.voters = 3, .spares = 1});
   EXPECT_GE(cluster.await_health(), 0);
   const sim::Disk::Image old_disk = cluster.node(1).disk().image();
+  const sim::Disk::Image formers_disk = cluster.node(0).disk().image();
   cluster.network().isolate(Cluster::address(2));
   EXPECT_TRUE(cluster.host(3)->join(0));
   const Addresses target = Cluster::addresses({1, 2, 3});
@@ -426,25 +445,33 @@ bool old_list_elects_a_leader(bool tell_of_the_move) {
   EXPECT_TRUE(cluster.write("after the move"));
 
   for (const int node : {0, 1}) cluster.node(node).kill();
-  cluster.node(0).disk().wipe();
+  former == Former::kRolledBack ? cluster.node(0).disk().restore(formers_disk)
+                                : cluster.node(0).disk().wipe();
   cluster.node(1).disk().restore(old_disk);
   cluster.network().heal();
   cluster.network().isolate(Cluster::address(3));
   for (const int node : {0, 1}) cluster.node(node).start();
   EXPECT_TRUE(cluster.host(0)->join_after(
-      0, tell_of_the_move ? Milestone{moved.term, moved.committed} : Milestone{}));
-  return cluster.world().run_until([&] { return cluster.status(1).leading || cluster.status(2).leading; },
-                                   10 * kSecond);
+      0, former == Former::kWipedAndToldOfTheMove ? Milestone{moved.term, moved.committed} : Milestone{}));
+  return cluster.world().run_until(
+      [&] { return cluster.status(0).leading || cluster.status(1).leading || cluster.status(2).leading; },
+      10 * kSecond);
 }
 
 TEST(Members, AWipedReplicaThatIsToldOfTheLastMoveElectsNoLeaderByTheOldList) {
-  EXPECT_TRUE(old_list_elects_a_leader(false));
-  EXPECT_FALSE(old_list_elects_a_leader(true));
+  EXPECT_TRUE(old_list_elects_a_leader(Former::kWiped));
+  EXPECT_FALSE(old_list_elects_a_leader(Former::kWipedAndToldOfTheMove));
 }
 
 // Nobody can tell a replica of group 0 of the last move before it offers its vote.
 TEST(Members, Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList) {
-  const bool elected = old_list_elects_a_leader(false);
+  const bool elected = old_list_elects_a_leader(Former::kWiped);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(elected), "");
+}
+
+// This one needs no blank vote, so it is not group 0's alone.
+TEST(Members, Open_K13_ARolledBackFormerMemberElectsNoLeaderByTheOldList) {
+  const bool elected = old_list_elects_a_leader(Former::kRolledBack);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(elected), "");
 }
 

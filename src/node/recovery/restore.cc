@@ -6,6 +6,7 @@
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/rocks_store.h"
+#include "node/cache_file.h"
 #include "node/recovery/backup_loader.h"
 #include "raft/layout.h"
 #include "raft/seed.h"
@@ -84,15 +85,27 @@ Result<std::set<raft::Address>> stage(BackupReader& backup, std::vector<Ledger>&
   return loaders.front().members();
 }
 
+// Those through which this machine finds group 0, and its members as this machine's ledger nodes last heard
+// of them.
+raft::Addresses known_members(const Settings& settings, const std::vector<Ledger>& ledgers) {
+  raft::Addresses known = settings.control;
+  if (const auto founders = io::read_words(settings.data.control()))
+    known.insert(known.end(), founders->begin(), founders->end());
+  for (const Ledger& ledger : ledgers) {
+    const auto cache = parse_message<pb::SyncUpdate>(CacheFile::read(settings.data.cache(ledger.node->name)));
+    if (!cache || cache->groups().empty()) continue;
+    for (const pb::GroupMember& member : cache->groups(0).members()) known.push_back(member.address());
+  }
+  return known;
+}
+
 // A machine that had no replica then must still give up its store, or its later copy would win an election.
 // But the backup must be its own cluster's.
 bool is_later_member(const Settings& settings, const std::vector<Ledger>& ledgers,
                      const std::set<raft::Address>& members) {
-  const auto founders = io::read_words(settings.data.control());
   return std::ranges::any_of(ledgers, [](const Ledger& ledger) { return exists(ledger.folder); }) &&
-         founders && std::ranges::any_of(*founders, [&](const std::string& founder) {
-           return members.contains(founder);
-         });
+         std::ranges::any_of(known_members(settings, ledgers),
+                             [&](const raft::Address& known) { return members.contains(known); });
 }
 
 Status restore_from(const Settings& settings, BackupReader& backup, std::vector<Ledger>& ledgers,
