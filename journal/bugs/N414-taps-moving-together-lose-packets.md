@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The first tap's move was waiting, so the second took effect at once, before its tap had the chain.
 
 **Fix.** A move joins the waiting settings if they wait only for taps that have registered at new addresses. A node's record now says after which restore it registered,
-since an address from a backup may never answer, and must hold up no move. N415 is what remains.
+since an address from a backup may never answer, and must hold up no move. N415 was what remained.
 
 **Test.** `tests/bugs/operator/taps_moving_together_lose_packets.py`.
 

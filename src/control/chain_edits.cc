@@ -99,36 +99,35 @@ bool awaits_only_arrivals(const ClusterState& state, const pb::ChainRecord& reco
          std::ranges::all_of(joining, has_registered);
 }
 
-enum class Moves : uint8_t { kWait, kAtOnce };
-
-bool must_wait(Edit edit, const pb::ChainRecord& record, const pb::Chain& chain, Moves moves) {
+bool must_wait(Edit edit, const pb::ChainRecord& record, const pb::Chain& chain) {
   if (!is_current(edit)) return !receivers_only_in(chain, record.chain()).empty();
   return !taps_only_in(chain, record.chain()).empty() || must_leave_first(record, chain) ||
-         (moves == Moves::kWait && !moved_taps(chain, record.chain()).empty());
+         !moved_taps(chain, record.chain()).empty();
 }
 
 // A new VNI breaks off the traffic anyway, and is not reserved while it waits, so it takes effect at once.
-void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain, Moves moves = Moves::kWait) {
+void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
+  record.clear_later();
   if (describe_change(record.chain(), chain).empty()) {
     record.clear_next();
     return put_changed(edit, std::move(record));
   }
   chain.set_id(record.chain().id());
   chain.set_version(new_version(record));
-  if (chain.vni() != record.chain().vni() || !must_wait(edit, record, chain, moves)) {
+  if (chain.vni() != record.chain().vni() || !must_wait(edit, record, chain)) {
     return take_effect(edit, std::move(record), std::move(chain));
   }
   *record.mutable_next() = std::move(chain);
   put_changed(edit, std::move(record));
 }
 
-void save_version(Edit edit, pb::ChainRecord record, pb::Chain chain, Moves moves = Moves::kWait) {
+void save_version(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   const ChainId id = record.chain().id();
   if (describe_change(wanted_settings(record), chain).empty()) {
     edit.result.set_unchanged(edit.result.unchanged() + 1);
   } else {
     if (!std::ranges::includes(places_of(record.chain()), places_of(chain))) record.clear_as_of();
-    change_chain(edit, std::move(record), std::move(chain), moves);
+    change_chain(edit, std::move(record), std::move(chain));
     edit.result.set_changed(edit.result.changed() + 1);
   }
   if (edit.state.chain(id)->has_next()) edit.result.add_waiting(id);
@@ -147,6 +146,7 @@ void add_chain(Edit edit, pb::Chain chain) {
 void begin_closing(Edit edit, pb::ChainRecord record) {
   record.mutable_chain()->set_removed(true);
   record.clear_next();
+  record.clear_later();
   put_with_history(edit, std::move(record), "chain removed");
 }
 
@@ -197,12 +197,17 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
 }
 
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
-  const pb::ChainRecord old = *edit.state.chain(id);
-  if (!old.has_next() || (is_current(edit) && awaits_only_arrivals(edit.state, old)))
-    return save_version(edit, old, readdressed(wanted_settings(old), find_node));
-  // A tap's new address must not queue behind settings that may wait for a dead tap.
-  save_version(edit, old, readdressed(old.chain(), find_node), Moves::kAtOnce);
-  save_version(edit, *edit.state.chain(id), readdressed(old.next(), find_node));
+  pb::ChainRecord record = *edit.state.chain(id);
+  pb::Chain wanted = readdressed(wanted_settings(record), find_node);
+  const bool joins = is_current(edit) && awaits_only_arrivals(edit.state, record);
+  if (!record.has_next() || (joins && !record.has_later())) return save_version(edit, record, wanted);
+  // A tap's new address must not queue behind settings that may wait for a dead tap, so it goes ahead.
+  record.clear_later();
+  save_version(edit, record, readdressed(joins ? record.next() : record.chain(), find_node));
+  record = *edit.state.chain(id);
+  if (!record.has_next() || !is_current(edit)) return save_version(edit, record, wanted);
+  *record.mutable_later() = std::move(wanted);
+  put_changed(edit, std::move(record));
 }
 
 // A change of VNI takes effect at once, so the old one, which another chain may have, is never put back.
@@ -220,6 +225,7 @@ void roll_out_from(Edit edit, pb::ChainRecord record, pb::Chain running, std::st
   }
   *record.mutable_chain() = std::move(running);
   record.clear_next();
+  record.clear_later();
   if (wanted.vni() == record.chain().vni()) {
     put_with_history(edit, std::move(record), std::move(why));
     record = *edit.state.chain(wanted.id());
@@ -233,7 +239,11 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
   if (record.changed_at() != confirmed.changed_at()) return;
   if (record.has_next() && is_current(edit) && must_leave_first(record, record.next()))
     return make_way(edit, std::move(record));
-  if (record.has_next()) return take_effect(edit, record, record.next());
+  if (record.has_next()) {
+    take_effect(edit, record, record.next());
+    if (record.has_later()) change_chain(edit, *edit.state.chain(confirmed.chain()), record.later());
+    return;
+  }
   if (!record.chain().removed() && !record.leaving().empty()) return let_leave(edit, std::move(record));
   record.chain().removed() ? record.set_tagger_stopped(true) : record.clear_departed();
   edit.state.put(std::move(record));

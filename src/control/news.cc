@@ -44,6 +44,7 @@ pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, Chain
   record.mutable_chain()->set_remembered(record.chain().id() <= chains_at_restart);
   record.clear_given_up();
   record.clear_next();
+  record.clear_later();
   record.clear_history();
   return record;
 }

@@ -31,6 +31,7 @@ Places plain_places_of(const pb::ChainRecord& record) {
   if (record.retired()) return places;
   add_places(record.chain(), true, places);
   add_places(record.next(), true, places);
+  add_places(record.later(), true, places);
   return places;
 }
 

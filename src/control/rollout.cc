@@ -117,6 +117,7 @@ void hold_vni(pb::ChainRecord& record, uint32_t vni) {
 NodeNames involved_taps(const pb::ChainRecord& record) {
   NodeNames names = names_of_taps(record.chain());
   if (record.has_next()) names.merge(names_of_taps(record.next()));
+  if (record.has_later()) names.merge(names_of_taps(record.later()));
   names.insert(record.leaving().begin(), record.leaving().end());
   return names;
 }

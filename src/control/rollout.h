@@ -40,6 +40,7 @@ bool must_leave_first(const pb::ChainRecord& record, const pb::Chain& next);
 
 // What the operator last asked for, in effect or not.
 inline const pb::Chain& wanted_settings(const pb::ChainRecord& record) {
+  if (record.has_later()) return record.later();
   return record.has_next() ? record.next() : record.chain();
 }
 

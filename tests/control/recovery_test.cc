@@ -579,6 +579,19 @@ TEST_F(Paths, NoDeadTapHoldsUpTheMovesOfOthers) {
   EXPECT_EQ(fleet_.held_by("witness-0")->functions(1).witness().rpc_address(), "other:7200");
 }
 
+TEST_F(Paths, AMoveGoesAheadOfAChangeThatWaitsWhichThenGoesOn) {
+  fleet_.process("witness-1").pause();
+  fleet_.set_path({"witness-0", "witness-1"});
+  move("witness-0", "fresh", "fresh:7200");
+  EXPECT_EQ(fleet_.route(), "witness-0 exit-0 ");
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().rpc_address(), "fresh:7200");
+  fleet_.process("witness-1").resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_EQ(fleet_.route(), "witness-0 witness-1 exit-0 ");
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().rpc_address(), "fresh:7200");
+  EXPECT_FALSE(fleet_.state()->chain(1)->has_later());
+}
+
 TEST_F(Paths, AChangeAfterARestoreWaitsForATapThatHasMovedButAMoveDoesNot) {
   const pb::NodeSpec exit = move("exit-0", "fresh", "fresh:7300");
   fleet_.process("exit-0").pause();

@@ -6,7 +6,7 @@ function waits for a witness that is down.
 """
 
 # Fixed: N414
-# Open: N415 --waiting
+# Fixed: N415 --waiting
 
 import socket
 import sys
