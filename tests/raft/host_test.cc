@@ -147,12 +147,14 @@ TEST_F(HostTest, AWriteOffEndsAtFollowersTooWhenTheMemberIsBack) {
   cluster->host(follower)->write_off(Cluster::address(returned));
   cluster->world().run_for(kSecond);
 
-  cluster->node(follower).pause();
-  cluster->world().run_for(kSecond);
+  const sim::Disk::Image old_disk = cluster->node(leader).disk().image();
+  cluster->network().isolate(Cluster::address(follower));
   ASSERT_TRUE(cluster->write("on the leader and the member that is back"));
-  cluster->node(returned).kill();
-  restart_wiped(leader);
-  cluster->node(follower).resume();
+  for (const int node : {leader, returned}) cluster->node(node).kill();
+  cluster->node(leader).disk().restore(old_disk);
+  cluster->world().run_for(10 * kSecond);
+  cluster->network().heal();
+  cluster->node(leader).start();
   cluster->world().run_for(5 * kSecond);
   EXPECT_FALSE(cluster->host(follower)->leads(0));
 }
