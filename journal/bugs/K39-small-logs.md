@@ -4,15 +4,14 @@ Status: open
 
 **Found by.** The project's own list of known wrong answers.
 
-**How it showed.** 14 of 4,000 with `simulate --small-logs` (the project's figure). At commit `b89934c` none of the 1,000 seeds from 6,200,001 fails, which is too few to close it. Shortly before,
-an ordinary seed with small logs gave false drops of retried queries, just after a witness's runs had been passed over.
+**How it showed.** 14 of 4,000 with `simulate --small-logs` (the project's figure). At `78572f1`, four of the 3,000 seeds from 7,000,001 failed. One had false drops (7001220), one an
+untold deed among 116 copies (7002967, of [K31](K31-deed-in-a-stream-untold.md)'s kind), one a wrong count of policy drops (7001424, not traced), and one readers behind ([K57](K57-unknown-or-behind-after-faults.md)).
 
-**Cause.** The kinds are those of the default simulator: see [K31](K31-deed-in-a-stream-untold.md), [K38](K38-deed-told-twice.md) and
-[N42](N42-untouched-traffic-in-the-simulator.md).
+**Cause.** The false drops are [N542](N542-seam-past-a-lost-run.md). A search of 1,500 played stories, each with small logs, a dense stream and a verifier's outage, gave them once.
+It twice gave a replay that was told twice, as it is with large logs too ([K38](K38-deed-told-twice.md)).
 
-**Fix.** None of its own.
+**Fix.** N542 is mended. The rest is not.
 
-**Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
-It needs a played story.
+**Test.** N542 has its own. What is left and traced has the open tests of K31 and K38.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -80,12 +80,14 @@ bool Hop::advance() {
 }
 
 // A copy that took an old one's arrival would leave its own to the next, and so on for as long as they come.
+// The seam counts the last owner's traces, so it says nothing of those that follow a run which now has none.
 void Hop::set_old_aside() {
   TraceStream& below = ends_.below;
   for (; set_aside_ < std::min(first_seam_.below, below.end()); ++set_aside_) {
     const bool free =
         std::ranges::binary_search(first_seam_.free, first_seam_.below - set_aside_, std::less());
-    if (free || below.segment_of(set_aside_).run >= ends_.down.first_new_run) continue;
+    const RunId run = below.segment_of(set_aside_).run;
+    if (free || run >= ends_.down.first_new_run || run > ends_.down.first_passed_over.value_or(run)) continue;
     below[set_aside_].flags |= Trace::kOld;
     after_taken_ = set_aside_ + 1;
   }

@@ -56,6 +56,7 @@ void PointLog::pass_over(Seam after) {
   const Entry& run = runs_.front();
   trouble.add_blind(run.first, run.last);
   passed_over = {passed_over ? passed_over->from : run.first, run.last};
+  if (!first_passed_over) first_passed_over = run.id;
   note_seam(run.id, std::move(after));
   runs_.pop();
 }

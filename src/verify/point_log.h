@@ -111,6 +111,7 @@ class PointLog {
   // Drops the first run, which cannot be matched and which its tap no longer has in full.
   void pass_over(Seam after);
   std::optional<Spells::Spell> passed_over;  // The time of those runs, until it has its record.
+  std::optional<RunId> first_passed_over;    // Its stream lacks their traces.
 
   Trouble trouble;
   RunId first_new_run;             // In a replay, the runs before it have packets that it does not see sent.

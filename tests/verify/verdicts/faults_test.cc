@@ -203,6 +203,27 @@ TEST(LostLogs, AnOpenEndedRecordCoversAFirstLogThatNoVerifierRead) {
   }
 }
 
+// The replay keeps the checkpoint back. In some of these the firewall's witness then has only the summary of
+// the first run that the next owner reads, and the IDS's has nothing of that time.
+TEST(LostLogs, ARunThatIsPassedOverInAReplayMakesNoLaterPacketADrop) {
+  for (size_t bytes = 29'000; bytes <= 35'000; bytes += 1000) {
+    for (Nanos down = 2400 * kMillisecond; down <= 3200 * kMillisecond; down += 200 * kMillisecond) {
+      Rig rig({.seed = 1307, .rate = 100});
+      rig.log_bytes = bytes;
+      for (size_t place = 0; place < 5; ++place) rig.tap(place).restart();
+      rig.run_traffic(6 * kSecond);
+      for (int copy = 0; copy < 303; ++copy) {
+        const auto tamper = copy == 84 ? std::optional(Tamper{Attack::kReplay, 1}) : std::nullopt;
+        rig.world().after(copy * 2 * kMillisecond, [&rig, tamper] { rig.send(kCall, 1'000'000, tamper); });
+      }
+      rig.world().after(1872 * kMillisecond, [&] { rig.verifier().kill(); });
+      rig.world().after(1872 * kMillisecond + down, [&] { rig.verifier().start(); });
+      rig.run_traffic(8 * kSecond);
+      EXPECT_THAT(rig.finish().wrong, testing::IsEmpty()) << bytes << " bytes, down for " << down;
+    }
+  }
+}
+
 TEST(LostLogs, TamperingWhoseEvidenceHasGoneDoesNotStopTheChain) {
   Rig rig({.rate = 2000, .flows = pb::FLOWS_CHAIN});
   rig.log_bytes = 80'000;
