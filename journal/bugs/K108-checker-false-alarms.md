@@ -1,6 +1,6 @@
 # K108: the lab's live checker can raise a false alarm when two connections share a tag across a new key
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own records, as a test in doubt. The judgement and the fix are a reviewer's (a model) that wrote none of the product.
 
@@ -16,8 +16,11 @@ stray with a later time.
 
 A third showed with every tap paused (K30): a block's nameless finding took the packet that a true stray named. A benchmark with `--data-dir` now keeps `deeds.log` too.
 
-**Left.** One run of K30's, at idle priority, gave a `packet_count` of 42 where 41 fitted, in a call's block just after the tagger's pause. That was not traced.
-Of two connections that share a tag, one gets another number at a new key. Packets over 10 s old were not tried.
+**The shared tag.** The checker finds packets by their connection's number, which held its tag under the newest key. So one of two connections that shared a tag changed its number
+in mid-block. A number now never changes. Once the key has changed, the checker knows which connections share a tag under any key, and takes their packets as possible members
+of each other's blocks. A block must still hold all of its own connection's packets, and a harmed packet must still be told.
 
-**Test.** `ConnectionIds.Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey`. For what is mended: `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`,
+**Left.** Alarms on a starved machine, where packets may be over 10 s old, were not traced. They are in [K20](K20-false-findings-when-starved.md).
+
+**Test.** `ConnectionIds.ConnectionsThatSharedATagKeepTheirNumbersOverANewKey` and `SharedTagTest`. For the earlier mends: `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`,
 `CheckerTest.ANamelessFindingLeavesAStrayThePacketThatItNames`, `UnloggedCheckerTest.AStrayMayTellOfAPacketThatPassedUnlogged` and `Planted.AFindingAtAnotherHopIsCaughtAndCanBeTraced`. The early retiring has no test of its own.

@@ -42,17 +42,25 @@ ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
   const bool pool = verdict.flow == kPoolFlow;
   members_.clear();
   sure_.clear();
-  if (pool) departures_.find(verdict.first_time, verdict.last_time, members_);
-  if (reading.connection != 0)
+  const std::vector<uint64_t> kin = ids_.kin(reading.connection);
+  if (pool || !kin.empty()) {
+    departures_.find(verdict.first_time, verdict.last_time, members_);
+  } else if (reading.connection != 0) {
     departures_.find(reading.connection, verdict.first_time, verdict.last_time, members_);
-  std::erase_if(members_, [](const Departure* packet) { return packet->owned; });
+  }
+  const auto maybe_apart = [&](const Departure* packet) {
+    return !kin.empty() && packet->connection != reading.connection;
+  };
+  std::erase_if(members_, [&](const Departure* packet) {
+    return packet->owned || (maybe_apart(packet) && !std::ranges::binary_search(kin, packet->connection));
+  });
 
   const uint64_t unseen = unseen_near(unseen_, verdict);
   Bounds bounds{.most_packets = members_.size() + unseen, .most_blocked = unseen};
   const bool holds_all = bounds.most_packets == verdict.packets;
   for (Departure* packet : members_) {
     const bool sure = holds_all || (packet->surely_in(verdict.first_time, verdict.last_time) &&
-                                    !(pool && packet->maybe_owned));
+                                    !(pool && packet->maybe_owned) && !maybe_apart(packet));
     bounds.least_packets += sure;
     if (sure) sure_.push_back(packet);
     // Which of several copies a function blocked cannot be known.

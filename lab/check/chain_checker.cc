@@ -37,7 +37,7 @@ ChainChecker::ChainChecker(std::string chain, const PathSettings& path, Measured
       tally_(tally),
       ids_(std::move(ids)),
       departures_(ids_.flow_mask()),
-      loose_ends_(path, ids_.flow_mask()) {}
+      loose_ends_(path, ids_) {}
 
 void ChainChecker::violation(const std::string& name, const Verdict& verdict, const std::string& why) {
   tally_.violation(name, fmt::format("{}: {}", why, format_line(chain_, verdict, false)));

@@ -50,10 +50,13 @@ bool LooseEnds::add(const Verdict& verdict, uint64_t connection) {
 
 // The blocks that may hold the packet, and are not vouched for.
 std::vector<const Verdict*> LooseEnds::homes_of(const Departure& packet) const {
+  const std::vector<uint64_t> kin = ids_.kin(packet.connection);
   std::vector<const Verdict*> homes;
   for (const Doubted& home : doubted_) {
-    const bool holds = home.connection == 0 ? home.verdict.flow != kStrayFlow
-                                            : ((home.connection ^ packet.connection) & flow_mask_) == 0;
+    const bool holds = home.connection == 0
+                           ? home.verdict.flow != kStrayFlow
+                           : ((home.connection ^ packet.connection) & ids_.flow_mask()) == 0 ||
+                                 std::ranges::binary_search(kin, home.connection);
     if (holds && packet.may_be_in(home.verdict.first_time, home.verdict.last_time))
       homes.push_back(&home.verdict);
   }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "lab/check/connection_ids.h"
 #include "lab/check/departures.h"
 #include "lab/path/path.h"
 
@@ -36,7 +37,7 @@ class LooseEnds {
     bool touched = false;     // Something was done there, if not this.
   };
 
-  LooseEnds(const PathSettings& path, uint64_t flow_mask) : path_(path), flow_mask_(flow_mask) {}
+  LooseEnds(const PathSettings& path, ConnectionIds ids) : path_(path), ids_(std::move(ids)) {}
 
   // Takes every verdict in order, with its flow's connection. Returns false if it is vouched for and ends a
   // finding's range, or such a block begins its own. A block in between need not be a candidate.
@@ -72,7 +73,7 @@ class LooseEnds {
   bool find_room(const Choices& choices, std::vector<Paired*>& searched);
 
   const PathSettings& path_;
-  uint64_t flow_mask_;
+  ConnectionIds ids_;
   std::deque<Doubted> doubted_;  // The blocks that are not vouched for.
   std::deque<Verdict> ranged_;   // Those whose ranges reach past them.
   std::deque<Paired> claims_;

@@ -718,29 +718,79 @@ std::pair<Connection, Connection> colliding(const cw::Key& key) {
 }
 
 // The checker finds a block's packets by these numbers.
-TEST(ConnectionIds, Open_K108_ConnectionsThatSharedATagKeepTheirNumbersOverANewKey) {
+TEST(ConnectionIds, ConnectionsThatSharedATagKeepTheirNumbersOverANewKey) {
   const cw::Key first = cw::Key{}.derive("first");
   const auto [one, other] = colliding(first);
   const ConnectionIds ids(first);
   const std::array before{ids.of(one), ids.of(other)};
+  EXPECT_EQ((before[0] ^ before[1]) & ids.flow_mask(), 0);
   ids.follow(cw::Key{}.derive("second"));
-  const std::array after{ids.of(one), ids.of(other)};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after, before), "");
+  EXPECT_EQ((std::array{ids.of(one), ids.of(other)}), before);
 }
 
-TEST(ConnectionIds, ShareAFlowOnlyIfTheirTagsCollideUnderTheNewestKey) {
-  const std::array keys{cw::Key{}.derive("first"), cw::Key{}.derive("second")};
-  const ConnectionIds ids(keys[0]);
-  const auto share = [&](const std::pair<Connection, Connection>& two) {
-    return ((ids.of(two.first) ^ ids.of(two.second)) & ids.flow_mask()) == 0;
-  };
-  const uint64_t bystander = ids.of(connection_of(0));
-  EXPECT_TRUE(share(colliding(keys[0])));
-  EXPECT_FALSE(share(colliding(keys[1])));
-  ids.follow(keys[1]);
-  EXPECT_FALSE(share(colliding(keys[0])));
-  EXPECT_TRUE(share(colliding(keys[1])));
-  EXPECT_EQ(ids.of(connection_of(0)), bystander);
+// Two calls take turns all along, and the key changes half way. The parameter is the half in which they share
+// a tag, and so a flow.
+class SharedTagTest : public CheckerTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  static constexpr uint32_t kHalf = kPackets / 2;
+  static constexpr uint32_t kShared = 0;
+  static constexpr uint32_t kApart = 1;
+
+  SharedTagTest() {
+    const std::array keys{cw::Key{}.derive("first"), cw::Key{}.derive("second")};
+    std::tie(calls_[0], calls_[1]) = colliding(keys.at(GetParam()));
+    ids_ = ConnectionIds(keys[0]);
+    for (uint32_t i = 0; i < kPackets; ++i) {
+      ids_.follow(keys.at(i / kHalf));
+      truth_.packets[i].connection = ids_.of(calls_.at(i % 2));
+      if (i % kRoundPackets > 1) continue;
+      Verdict& verdict = verdict_of(i);
+      verdict.log = 1 + i / kHalf;
+      verdict.flow = kFirstOwnFlow + i % 2;
+      verdict.block = i % kHalf / kRoundPackets;
+      verdict.connection = calls_.at(i % 2);
+      if (i / kHalf != GetParam() || i % 2 == 0) continue;
+      verdict_of(i - 1).packets += std::exchange(verdict.packets, 0);
+      verdict_of(i - 1).last_time = verdict.last_time;
+    }
+    std::erase_if(verdicts_, [](const Verdict& verdict) { return verdict.packets == 0; });
+  }
+
+  // A packet of the second call, and its block.
+  uint32_t packet_in(uint32_t half) const { return (GetParam() ^ half) * kHalf + 551; }
+  Verdict& block_in(uint32_t half) {
+    return *std::ranges::find_if(verdicts_, [&](const Verdict& verdict) {
+      return verdict.last_time >= kStart + packet_in(half) * kGap && verdict.flow == kFirstOwnFlow + half;
+    });
+  }
+
+  std::array<Connection, 2> calls_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Keys, SharedTagTest, testing::Values(0, 1));
+
+TEST_P(SharedTagTest, RightVerdictsPass) {
+  for (const uint32_t half : {kShared, kApart}) {
+    befall(packet_in(half), Fate::kDropped);
+    block_in(half).outcome = Outcome::kTampered;
+    block_in(half).findings = {{Kind::kDrop, 1, "tagger>firewall", calls_[1]}};
+  }
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.reported, (Counts{{"drop", 2}}));
+}
+
+TEST_P(SharedTagTest, AFalseCleanIsCaughtUnderEitherKey) {
+  for (const uint32_t half : {kShared, kApart}) befall(packet_in(half), Fate::kDropped);
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 2}}));
+}
+
+TEST_P(SharedTagTest, ABlockThatLacksAPacketIsCaught) {
+  for (const uint32_t half : {kShared, kApart}) {
+    --block_in(half).packets;
+    EXPECT_THAT(check().violations, Contains(Key("packet_count")));
+    ++block_in(half).packets;
+  }
 }
 
 TEST(Tally, KeepsEachSecondsSlowestVerdictAndAddsUpTheRest) {
