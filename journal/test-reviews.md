@@ -70,7 +70,7 @@ packets. But it brought two false alarms, which could have failed `Trial.Traffic
 ## Weaker, and left
 
 **The audit's blindness after a pause (`may_be_from_blindness`)** now covers a `modify` and a `reroute` too, and lets either go wholly untold. Only the extra half looks like a packet that waited.
-The missing half can still be proven, unless the packet has copies or the hop may drop. Its block may still not be vouched for. The author was asked to narrow it.
+The missing half can still be proven, unless the packet has copies or the hop may drop. Its block may still not be vouched for. It has since been narrowed, as told below.
 
 **`CuttingTest`'s tests of merged segments** do not assert that the receiver merged any, so on a kernel that does not they pass without showing anything. The others compare the tap's pieces
 with Linux's own, byte for byte, which is stricter than the rules for ids and CWR whose tests they replace.
@@ -150,3 +150,16 @@ The test has since been restored with [N409](bugs/N409-untranslated-gets-no-find
 | `AMachineThatATapLeft...CannotTakeItBack` moved to the fixture `EarlierCertificates` | The request and both assertions are the same. Only the server's name differs. |
 | `recovery_test.cc` and `errors_test.cc` | They only gained tests. |
 | `restart_with_many_points.py` | Only its file mode changed. |
+
+# `ea1a75a`, and the audit
+
+A fifth reviewer, also a model, who wrote neither of that commit's changes. Its own changes to the checkers need another reader: K108, and tests/live_check's rules for retention,
+a NAT's names and a slow firewall's copies. The last two accept more than before.
+
+| Change | Judgement |
+|---|---|
+| The sanitizers' limit of 1,500 s | As strict. No assertion, seed or workload changed. A hang still fails, and `make test` still gives the same tests 600 s. |
+| `leak` keeps its function alive | As strict. It passes the same packets to the same NAT. Before, `is_allowed` read freed memory. The one caller that keeps the tie past its statement reads only plain fields. |
+
+**The audit's blindness after a pause** is narrowed, as the second reviewer asked. It excuses a `modify` or a `reroute` only if the packet has copies. The simulator's deeds are all on links, so none is at a hop that
+may drop. `DroppedTwin` has a test. In 7,000 fresh seeds the narrower rule refused nothing.

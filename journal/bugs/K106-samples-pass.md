@@ -6,6 +6,18 @@ Status: open
 
 **How it showed.** CI plays seeds 1 to 300, and one pair of events in 200.
 
-**Judgement.** A fixed sample is right for CI, but is no evidence that the rest pass. The larger ones were not run for this review.
+**Judgement.** A fixed sample is right for CI, but is no evidence that the rest pass.
+
+**A larger sample,** at `78572f1` with the narrower audit: nine of the 7,000 seeds from 8,000,001 fail. None has a false clean.
+
+| Seeds | What |
+|---|---|
+| 8003844 | False drops after an overrun. It passes with the fix of [N542](N542-seam-past-a-lost-run.md). |
+| 8003234, 8004467 | A finding on untouched traffic, as in [N42](N42-untouched-traffic-in-the-simulator.md). Not traced. |
+| 8001977 | An injection is told in a block of 4 s before, while a later witness is paused and full. 72 played stories did not show it. |
+| 8005527, 8005884 | An injection is not told. Not traced. |
+| 8000974, 8003811, 8006164 | [K57](K57-unknown-or-behind-after-faults.md) |
+
+The histories were not run.
 
 **Test.** None of its own. `simulate --seeds 20000` and `CW_HISTORIES=10 build/verify_tests` show it, and take too long for CI.

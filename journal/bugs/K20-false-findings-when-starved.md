@@ -10,6 +10,14 @@ Status: open
 `drop` of one of the lab's own injected packets. The checker knew nothing of a link that holds such a packet for seconds, which is a true drop. That run kept no record of
 its holds, so this is the likely cause, not a proven one. With `--attach inline --rate 28000 --chains 45 --servers 7` there was no violation.
 
+**And again** at `78572f1`, twice, on three cores that another cluster shared. Verdicts took up to 20 s, and the lab lost 13,000 and 53,000 packets itself.
+
+- One run had a `false_tampered`: a stray with four of `drop at ids>dpi or modify at ids>dpi`. The lab held packets for seconds on that chain. It was not traced.
+- Both had about 200 `false_clean`. The examples shown were all of packets last seen on the last link. An exit in the kernel forwards nothing, so they were probably lost behind it, and the
+  lab blamed the tap because it had not yet seen its sink overflow. That is not proven.
+
+One run of K30's at idle priority gave a `packet_count` of 42 where 41 fitted, just after the tagger's pause. That was not traced either.
+
 **Fix.** The checker now takes such a drop, at the hop where the lab held the packet (K108). The plain `modify` of the first report did not show.
 
 **Test.** `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`. None can be expected to fail: no false finding of the product has been shown.

@@ -16,6 +16,8 @@ Status: open
 
 An earlier run, at 100,000 packets/s, showed only K6, which was mended meanwhile. No run showed a reroute told twice, which does not prove that it is gone.
 
+Three more runs, after `78572f1` and at 30,000 packets/s, had 233 reroutes and no violation. Nothing names a fix for it, so it stays open.
+
 **Test.** None: we know no way to make it show.
 
 **Cost.** None.

@@ -13,6 +13,13 @@ that the audit cannot justify, 15 of them `no_evidence` after the faults, and 9 
 **Fix.** Those are mended. Three of 21,000 seeds are left, where 40 of 100,000 were: 6014422, 6014828 and 6016110 at commit `b89934c`. They are not traced. The first is a
 `no_evidence` at the firewall, the second an `identical_copies`, and the third has readers behind. Forty stories of dense tampering among copies, with no fault, did not show the first.
 
+**Tried again** at `78572f1`: 7,000 seeds from 8,000,001, and 3,000 with small logs.
+
+| Seeds | What | Played |
+|---|---|---|
+| 8000974, and 7000167 with small logs | Readers behind. A tampered chain of 200 packets/s had logs of under 46 KB, and read `no_evidence` throughout. In the first it did so before the faults that mattered. | 90 stories with logs of 8 to 90 KB, with and without tampering or an outage, were never behind for long. |
+| 8003811, 8006164 | `no_evidence` at the firewall. In the first, a replay on the first link followed in the same connection, so a blocked packet probably had a rival (`Pairing::has_rival`). | 160 stories of dense replays, inline and passive, did not show it. |
+
 **Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
 It needs a played story.
 

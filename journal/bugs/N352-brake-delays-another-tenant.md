@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** That brake is gone, and N351 now has one that keeps no CPU. A tenant that loses its own surge is the lesser harm than one that can hold up others at will.
 
-**Test.** `tests/bugs/kernel/brake_delays_another_tenant.py`. It measures delays and needs four CPUs, so CI does not run it.
+**Test.** `tests/bugs/kernel/brake_delays_another_tenant.py`. It measures delays and needs four CPUs, so CI does not run it. The bug is a delay, so no form of it is free of speed.
+A test that counted the braked sender's sleeps failed three runs in five on a busy machine, and was dropped. In CI, `SurgingGatesTest` counts the frames that wait in the brake's queue.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** That brake is gone, as [N352](N352-brake-delays-another-tenant.md) says. The script then delivered all 207,762.
 
-**Test.** `tests/bugs/kernel/brake_drops_a_steered_chain.py`. It needs cores of its own to keep its rate, so CI does not run it.
+**Test.** `tests/bugs/kernel/brake_drops_a_steered_chain.py`. It needs cores of its own, so CI does not run it: on busy ones, at low priority, the starved tagger lost packets in one run of five.
+CI runs `SurgingGatesTest.ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender`, which counts frames. It sends from one small socket, so it shows that the brake works under steering, and not the script's overflow.
 
 **Cost.** None.

@@ -158,9 +158,11 @@ class Auditor {
     const auto pleads = [&](size_t block) {
       return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
     };
-    // Whatever leaves a packet extra looks like one that waited in a paused tap.
+    // An extra packet looks like one that waited in a paused tap. A modified or rerouted one is missing too,
+    // which only a copy can hide.
+    const bool only_extra = injected || (act.kind != Kind::kDrop && copies_.of(act.packet).packets > 1);
     const bool blind =
-        (act.kind != Kind::kDrop && may_be_from_blindness(act)) || (!injected && may_have_been_blind(began));
+        (only_extra && may_be_from_blindness(act)) || (!injected && may_have_been_blind(began));
     if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||

@@ -394,6 +394,22 @@ TEST_P(SurgingGatesTest, ALongLinePutsItsSenderToSleep) {
   expect_a_surge_to_be_slowed();
 }
 
+TEST_P(SurgingGatesTest, ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender) {
+  start(kPatient, {{1, kShut}});
+  send();  // It chooses the sender's CPU.
+  expect_all_in_order();
+  int other = sched_getcpu();
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &all_cpus) && cpu != sched_getcpu()) other = cpu;
+  }
+  std::string mask = fmt::format("{:x}", 1U << other % 32);
+  for (int word = 0; word < other / 32; ++word) mask += ",00000000";
+  OwnNetwork::run(fmt::format(
+      "unshare --mount sh -c 'mount -t sysfs none /sys && echo {} > /sys/class/net/b/queues/rx-0/rps_cpus'",
+      mask));
+  expect_a_surge_to_be_slowed();
+}
+
 TEST_P(SurgingGatesTest, ABrakeThatIsDeletedCostsNoPacketAndIsReplaced) {
   start(kPatient, {{1, kShut}});
   OwnNetwork::run("ip link delete dev cwbrake0");

@@ -175,6 +175,22 @@ TEST_F(WatcherTest, AFloodIsCountedExactlyAndCostsAnotherChainNothing) {
   EXPECT_EQ(sink.unlogged(2), 0);
 }
 
+// The process reads nothing meanwhile, as if it were still busy with the flood's records.
+TEST_F(WatcherTest, Open_N541_AFloodCostsABulkyChainNoRecords) {
+  start(1 << 18);
+  for (const ChainId id : {1, 2}) watcher->set_chain(chain(id, {"a:tx:4789"}, {"a:rx:4789"}));
+  const auto send_many = [&](ChainId id, int packets) {
+    for (int i = 0; i < packets; ++i) send(udp_frame(in_vxlan(numbered_frame(i, 500), id)));
+  };
+  send_many(2, 160);
+  drain();
+  ASSERT_EQ(sink.unlogged(2), 0);
+  send_many(1, 1000);
+  send_many(2, 160);
+  drain();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sink.unlogged(2), 0), "");
+}
+
 TEST_F(WatcherTest, SeesTwoInstancesAsOneFunction) {
   add_pair("c", "d");
   watcher->set_chain(chain(1, {"a:tx", "c:tx"}, {"b:rx", "d:rx"}));

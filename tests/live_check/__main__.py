@@ -45,6 +45,8 @@ def main() -> int:
         help="vxlan and plain are the two kinds of point in the kernel",
     )
     parser.add_argument("--certificate-life", default="7d", help="at 60s, every node renews several times in a run")
+    parser.add_argument("--retention", type=int, default=0, metavar="SECONDS", help="erase older verdicts; 30 or more")
+    parser.add_argument("--nat", action="store_true", help="the firewall has every permission, and translates")
     parser.add_argument("--serial", action="store_true", help="one fault at a time, so that each kind can be timed")
     parser.add_argument(
         "--lying-disks", action="store_true", help="a power cut loses synced writes too; the run must fail"
@@ -77,6 +79,8 @@ def main() -> int:
                     flags.certificate_life,
                     flags.density,
                     flags.jam,
+                    flags.retention,
+                    flags.nat,
                 ),
             )
         loaded = record.load(folder)

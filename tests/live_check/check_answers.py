@@ -94,7 +94,8 @@ def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Ta
 
 def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) -> None:
     asked, rows = record.run["asked"], record.run["before"][chain.name]
-    blocks = layout.blocks[: len(rows)]
+    erased = record.erased[chain.name]
+    blocks = layout.blocks[erased : len(rows)]
     for name, query, got in asked["filters"]:
         if name == chain.name:
             tally.counts["filtered_reads"] += 1
@@ -114,7 +115,7 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
                     f"{name} {query}: pooled {pooled}, verdicts {verdicts[:9]} for {own[:9]}, "
                     f"findings {findings} for {named}",
                 )
-    if asked["exports"][chain.name] != {"exit": 0, "rows": rows}:
+    if asked["exports"][chain.name] != {"exit": 0, "rows": rows[erased:]}:
         tally.broke("export_wrong", f"{chain.name}: exit {asked['exports'][chain.name]['exit']}")
     summary = next(each for each in asked["chains"] if each["name"] == chain.name)
     total = {
@@ -125,7 +126,8 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
         summary.get("total", {}).get(key, 0) != value for key, value in total.items()
     ):
         tally.broke("totals_wrong", f"{chain.name}: {summary.get('total')} for {total}")
-    check_incidents(record, chain, blocks, tally)
+    if not record.run["retention"]:
+        check_incidents(record, chain, blocks, tally)
     if Draft202012Validator:
         schema = Draft202012Validator(asked["schema"])
         for block in {

@@ -1,5 +1,6 @@
 """Holds a chain's final list against what was done to its packets."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -136,7 +137,7 @@ class Judge:
             Claim(
                 block,
                 [(each["kind"], each["where"]) for each in (finding, *finding.get("or", ()))],
-                connection_of(finding),
+                self.as_it_entered(block, connection_of(finding)),
             )
             for block in layout.blocks
             for finding in block.row["findings"]
@@ -147,6 +148,13 @@ class Judge:
         }
         self.proven: set[Block] = set()
         self.unreported = list(self.tampered)
+
+    def as_it_entered(self, block: Block, named: Connection | None) -> Connection | None:
+        """A NAT's witness that had trouble may not have seen the translation. See translate() in wire.cpp."""
+        if not named or not named[0].startswith(("199.", "2101:")) or not self.troubles.near(block.first, block.last):
+            return named
+        source, dest = (re.sub("^(2101|1f01):", "2001:", re.sub(r"^19[79]\.", "198.", named[at])) for at in (0, 2))
+        return source, named[1], dest, *named[3:]
 
     def match(self, agrees: Callable[[Claim, Packet], bool], count: str = "") -> list[tuple[Claim, Packet]]:
         pairs = []
@@ -357,9 +365,8 @@ class Judge:
             for copy in self.copies[packet.plan.copies]
             if copy.denied and copy in self.home
         }
-        homes = {
-            packet: set(self.twins(packet, max(SAME_COPY_S, 2 * (packet.left - packet.sent)))) for packet in rivals
-        }
+        together = SAME_COPY_S + self.chain.lags[1]  # Copies this close are in the firewall at once.
+        homes = {packet: set(self.twins(packet, max(together, 2 * (packet.left - packet.sent)))) for packet in rivals}
         doubt = Counter(
             self.home[packet] is block for packet in rivals if block in homes[packet] and len(homes[packet]) > 1
         )

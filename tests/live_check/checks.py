@@ -7,6 +7,7 @@ from blocks import lay_out
 from check_answers import check_answers
 from check_packets import check_packets
 from check_reads import PROMISED_S, Reads
+from check_retention import check_retention
 from check_verdicts import Judge, benign_delays, check_list
 from faults import Fault
 from readers import Json
@@ -33,6 +34,7 @@ def check_chain(record: Record, chain: Chain, tally: Tally) -> None:
     troubles.settled = reads.settled
     Judge(record, chain, layout, troubles, tally).run()
     check_answers(record, chain, layout, tally)
+    check_retention(record, chain, layout, tally)
     tally.counts["harmless_delays"] += benign_delays(record, chain)
 
 

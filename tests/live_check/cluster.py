@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -48,8 +49,8 @@ def wait_until(condition: Callable[[], bool], seconds: float) -> bool:
 
 
 class Cluster:
-    def __init__(self, product: Path, folder: Path, seed: int, lying_disks: bool, attach: str) -> None:
-        self.attach = attach
+    def __init__(self, product: Path, folder: Path, seed: int, lying_disks: bool, attach: str, nat: bool) -> None:
+        self.attach, self.nat = attach, nat
         self.product, self.folder, self.data, self.lying_disks = product, folder, folder / "data", lying_disks
         self.holders: dict[str, subprocess.Popen[bytes]] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -61,7 +62,9 @@ class Cluster:
 
     def open(self, certificate_life: str) -> None:
         (self.folder / "logs").mkdir()
-        (self.folder / "cluster.toml").write_text(settings(self.attach, certificate_life))
+        (self.folder / "cluster.toml").write_text(settings(self.attach, self.nat, certificate_life))
+        for node in NODES:
+            (self.folder / f"{node}.clock").write_bytes(bytes(8))
         shell(str(self.product), "init", str(self.folder / "cluster.toml"))
         for file in self.files(*named("ledger")):
             os.setxattr(file, SYNCED, str(file.stat().st_size).encode())
@@ -166,7 +169,10 @@ class Cluster:
                 self.note("boot", node)
             if node in TAPS and self.attach != "inline":
                 uptime = 0  # A kernel program reads the machine's own clock.
-            preload = {"LD_PRELOAD": str(self.folder / "disk.so")} if node.startswith("ledger") else {}
+            preload = {
+                "LD_PRELOAD": f"{self.folder}/clock.so" + f" {self.folder}/disk.so" * node.startswith("ledger"),
+                "CLOCK_STEP": str(self.folder / f"{node}.clock"),
+            }
             with (self.folder / "logs" / f"{node}.log").open("ab") as log:
                 self.processes[node] = subprocess.Popen(
                     [
@@ -239,6 +245,15 @@ class Cluster:
         yield
         shell("nft", "delete", "table", "ip", table)
         self.note("mend", " ".join(sorted(near)))
+
+    def set_clock(self, node: str, ahead: float) -> None:
+        self.note("clock", f"{node} {ahead}")
+        with (self.folder / f"{node}.clock").open("r+b") as file:
+            file.write(int(ahead * 1e9).to_bytes(8, sys.byteorder, signed=True))
+
+    def set_retention(self, time: str) -> None:
+        if not wait_until(lambda: self.command("retention", time, "--yes").wait() == 0, 30):
+            raise RuntimeError("the retention time could not be set")
 
     def files(self, *nodes: str) -> list[Path]:
         return [path for node in nodes for path in (self.data / "state" / node).rglob("*") if path.is_file()]

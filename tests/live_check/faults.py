@@ -1,4 +1,4 @@
-"""Faults in four lanes, which overlap unless the run is serial: ledgers; verifiers and gateways; taps; settings."""
+"""Faults in lanes, which overlap unless the run is serial: ledgers; verifiers and gateways; taps; settings; clocks."""
 
 import random
 import signal
@@ -333,18 +333,39 @@ class Settings(Lane):
     def do_apply_settings(self) -> None:
         chains, file = self.rng.sample(CHAINS, 4), self.cluster.folder / "change.toml"
         file.write_text(
-            "\n".join(chain_settings(chain, self.cluster.attach, self.rng.choice((32, 33, 34))) for chain in chains)
+            "\n".join(
+                chain_settings(chain, self.cluster.attach, self.cluster.nat, self.rng.choice((32, 33, 34)))
+                for chain in chains
+            )
         )
         self.change(chains, "apply", str(file))
 
 
-LANES = (Ledgers, Services, Taps, Settings)
+class Clocks(Lane):
+    """A tagger's clock stays right, since the checks find a block's packets by it."""
+
+    def step(self, nodes: list[str]) -> None:
+        for node in nodes:
+            self.cluster.set_clock(node, self.rng.choice((-60, -5, -0.2, 0.2, 5, 3600)))
+        self.hold(1, 8)
+        for node in nodes:
+            self.cluster.set_clock(node, 0)
+
+    def do_step_service_clocks(self) -> None:
+        self.step(self.rng.sample(LEDGERS + VERIFIERS + GATEWAYS, 5))
+
+    def do_step_tap_clock(self) -> None:
+        self.step([self.rng.choice(named("witness") + named("exit"))])
+
+
+LANES = (Ledgers, Services, Taps, Settings, Clocks)
 KINDS = [kind for lane in LANES for kind in lane.kinds()]
 GROUPS = {
     name: [kind for kind in kinds if not kind.startswith("long")]
     for name, kinds in {
         "none": [],
-        "all": KINDS,
+        "all": [kind for kind in KINDS if kind not in Clocks.kinds()],
+        "clocks": Clocks.kinds(),
         "taps": Taps.kinds(),
         "settings": Settings.kinds(),
         "services": Services.kinds(),

@@ -34,6 +34,8 @@ class Options:
     certificate_life: str
     density: float
     jam: bool
+    retention: int
+    nat: bool
 
 
 def listings(cluster: Cluster, gateway: str, what: str) -> dict[str, list[Json]]:
@@ -68,7 +70,8 @@ def trespass(cluster: Cluster) -> list[tuple[str, int, int]]:
 
 def run(product: Path, folder: Path, options: Options) -> None:
     seed, seconds = options.seed, options.seconds
-    shell("g++", "-std=c++20", "-O2", "-shared", "-fPIC", "-o", str(folder / "disk.so"), str(HERE / "disk.cpp"))
+    for name in ("clock", "disk"):
+        shell("g++", "-std=c++20", "-O2", "-shared", "-fPIC", "-o", f"{folder / name}.so", f"{HERE / name}.cpp")
     shell("g++", "-std=c++20", "-O2", "-o", str(folder / "wire"), str(HERE / "wire.cpp"))
     traffic.write(
         traffic.make(seed, seconds, options.repeats, options.load, options.density),
@@ -79,11 +82,13 @@ def run(product: Path, folder: Path, options: Options) -> None:
     *cores, wire_core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores or [wire_core])
     cluster, helpers = (
-        Cluster(product, folder, seed, options.lying_disks, options.attach),
+        Cluster(product, folder, seed, options.lying_disks, options.attach, options.nat),
         list[subprocess.Popen[bytes]](),
     )
     try:
         cluster.open(options.certificate_life)
+        if options.retention:
+            cluster.set_retention(f"{options.retention}s")
         helpers.append(
             readers := subprocess.Popen([sys.executable, str(HERE / "readers.py"), str(folder)], stdin=subprocess.PIPE)
         )
@@ -99,6 +104,7 @@ def run(product: Path, folder: Path, options: Options) -> None:
                     str(WIRE_PORT),
                     str(seed),
                     *times,
+                    str(int(options.nat)),
                 ],
                 stdout=subprocess.PIPE,
             )
@@ -110,6 +116,8 @@ def run(product: Path, folder: Path, options: Options) -> None:
         wire_figures = json.loads(wire.communicate()[0])
         time.sleep(max(0, start + seconds + DRAIN_S - time.time()))
         wait_until(lambda: not any(cluster.metric(node, "chains_behind") for node in faults.VERIFIERS), 30)
+        if options.retention:
+            cluster.set_retention("forever")  # The last listings must agree.
         time.sleep(1)
         end = time.time()
         readers.communicate()

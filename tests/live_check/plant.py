@@ -25,6 +25,7 @@ class Forgery:
             {name: [replace(packet) for packet in record.packets[name]]},
             deepcopy([answer for answer in record.answers if name in answer["chains"] or "incident" in answer]),
             record.faults,
+            record.erased,
         )
         self.rows: list[Json] = self.record.run["verdicts"][name]
         self.blocks = lay_out(self.record, self.chain, []).blocks

@@ -119,6 +119,18 @@ class Readers:
                 client.connection.close()
             time.sleep(0.05)
 
+    def watch_oldest(self, chains: list[Chain], gateway: str) -> None:
+        client = Client(self.data, gateway, chains[0].tenant)
+        for chain in cycle(chains):
+            try:
+                asked, page = time.time(), json.load(client.ask(f"/v1/chains/{chain.name}/verdicts?limit=1"))
+                for row in page.get("verdicts", []):
+                    expired = page.get("expired", False)
+                    self.note("oldest", [], asked, oldest_of=chain.name, oldest=row["sequence"], expired=expired)
+            except BROKEN:
+                client.connection.close()
+            time.sleep(0.1)
+
     def run(self) -> None:
         def spawn(job: Callable[..., None], *arguments: Any) -> None:
             threading.Thread(target=job, args=arguments, daemon=True).start()
@@ -128,6 +140,7 @@ class Readers:
             own = [chain for chain in CHAINS if chain.tenant == tenant]
             spawn(self.stream, f"roam {tenant}", own, gateways, 1.5)
             spawn(self.follow_incidents, tenant, gateways)
+            spawn(self.watch_oldest, own, gateways[TENANTS.index(tenant)])
             for gateway in gateways:
                 spawn(self.poll, f"poll {gateway} {tenant}", own, gateway)
                 for chain in own:

@@ -1,6 +1,7 @@
 """Loads what a run left: every packet and its fate, every verdict, and every answer that a tenant read."""
 
 import json
+import math
 import struct
 from dataclasses import dataclass
 from datetime import datetime
@@ -63,6 +64,7 @@ class Record:
     packets: dict[str, list[Packet]]
     answers: list[Json]
     faults: list[Fault]
+    erased: dict[str, int]  # How many verdicts at the start of each list are known only from what readers got.
 
     def events(self, what: str, nodes: tuple[str, ...]) -> list[float]:
         return [at for at, kind, node in self.run["events"] if kind == what and node in nodes]
@@ -95,6 +97,19 @@ def connection_of(row: Json) -> Connection | None:
     return (row["src_ip"], row["src_port"], row["dest_ip"], row["dest_port"], row["proto"]) if "src_ip" in row else None
 
 
+def restore_erased(run: Json, answers: list[Json], chain: str) -> int:
+    """Puts back what retention took from the last listings, so that every verdict is judged. Returns how many."""
+    read = {row["sequence"]: row for each in answers if each["chains"] == [chain] for row in each.get("verdicts", [])}
+    first = next((row["sequence"] for row in run["before"][chain]), math.inf)
+    rows = [row for sequence, row in sorted(read.items()) if sequence < first]
+    for listing in ("before", "verdicts"):
+        run[listing][chain][:0] = rows
+    shared = {"0": "pool", "1": "strays"}
+    types = {row["flow"]: shared.get(row["flow"].split("-")[1], "connection") for row in rows}
+    run["flows"][chain][:0] = [{"flow": flow, "type": kind} for flow, kind in types.items()]
+    return len(rows)
+
+
 def load(folder: Path) -> Record:
     run = json.loads((folder / "run.json").read_text())
     packets: dict[str, list[Packet]] = {chain.name: [] for chain in CHAINS}
@@ -110,4 +125,6 @@ def load(folder: Path) -> Record:
             Packet(number, plan, sent, came_by, trace[2], trace[3] / 1e9, trace[4], trace[5], times[:8], times[8:])
         )
     with (folder / "answers.jsonl").open() as lines:
-        return Record(run, packets, list(map(json.loads, lines)), [Fault(**fault) for fault in run["faults"]])
+        answers = list(map(json.loads, lines))
+    erased = {chain.name: restore_erased(run, answers, chain.name) if run["retention"] else 0 for chain in CHAINS}
+    return Record(run, packets, answers, [Fault(**fault) for fault in run["faults"]], erased)

@@ -10,6 +10,7 @@ NODE_PORT = 7000
 PORTS = {"inline": NODE_PORT, "vxlan": 4789, "plain": 4791}  # A witness hears its function one port higher.
 ATTACHMENTS = (*PORTS, "mixed")
 FUNCTIONS = ("firewall", "ids", "dpi")
+PERMISSIONS = ("nat", "normalize", "reject")
 STATIONS = ("tagger>firewall", "firewall", "firewall>ids", "ids", "ids>dpi", "dpi", "dpi>exit")
 COUNTS = {"ledger": 5, "verifier": 3, "gateway": 2, "tagger": 2, "witness": 3, "exit": 2}
 NODES = tuple(f"{role}-{n}" for role, count in COUNTS.items() for n in range(1, count + 1))
@@ -109,7 +110,7 @@ def points(chain: Chain, attach: str, tap: str, side: int, arrival: bool) -> str
     )
 
 
-def chain_settings(chain: Chain, attach: str, mac_bits: int = 32) -> str:
+def chain_settings(chain: Chain, attach: str, nat: bool, mac_bits: int = 32) -> str:
     def station(number: int) -> str:
         return f'"{HUB}:{(SINK_PORT if chain is FLOODED else WIRE_PORT) + number}"'
 
@@ -136,17 +137,18 @@ def chain_settings(chain: Chain, attach: str, mac_bits: int = 32) -> str:
             f"via = {station(2 * index)}",
             f"address = {station(2 * index + 1)}",
             f"may_drop = {str(index == 0).lower()}",
+            f"allow = {json.dumps(PERMISSIONS if nat and index == 0 else [])}",
             f"enters = {points(chain, attach, witness, 0, True)}",
             f"leaves = {points(chain, attach, witness, 1, False)}",
         ]
     return "\n".join(lines) + "\n"
 
 
-def settings(attach: str, certificate_life: str) -> str:
+def settings(attach: str, nat: bool, certificate_life: str) -> str:
     lines = ['data_dir = "data"', "groups = 2", "replicas = 5", f'certificate_life = "{certificate_life}"']
     for node in NODES:
         role = node.partition("-")[0]
         lines += ["[[node]]", f'name = "{node}"', f'role = "{role}"', f'host = "{host(node)}"', f"port = {NODE_PORT}"]
     for tenant in (*TENANTS, FLOODED.tenant):
         lines += ["[[tenant]]", f'name = "{tenant}"']
-    return "\n".join([*lines, *(chain_settings(chain, attach) for chain in (*CHAINS, FLOODED))])
+    return "\n".join([*lines, *(chain_settings(chain, attach, nat) for chain in (*CHAINS, FLOODED))])

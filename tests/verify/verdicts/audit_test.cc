@@ -113,6 +113,16 @@ TEST_F(DroppedTwin, IsExcusedByBlindnessOnlyIfATapWasBlind) {
   EXPECT_THAT(wrong(), IsEmpty());
 }
 
+TEST_F(DroppedTwin, IfModifiedInsteadIsExcusedByAPauseAfterBlindnessOnlyWhileItHasACopy) {
+  excuse_both(Reason::kTapBlind);
+  history_.acts[0].kind = Kind::kModify;
+  history_.last_blindness = kStart - 10 * kSecond;
+  history_.pauses = {{1, history_.last_blindness, kStart - kSecond}};
+  EXPECT_THAT(wrong(), IsEmpty());
+  ++history_.packets[1].serial;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
 TEST_F(DroppedTwin, MayBeCancelledByAReplay) {
   for (Verdict& verdict : verdicts_) set(verdict, Outcome::kClean);
   history_.acts.push_back({.kind = Kind::kInject,
