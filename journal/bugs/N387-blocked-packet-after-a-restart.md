@@ -1,6 +1,6 @@
 # N387: a blocked packet that comes out after its witness's restart can read `inject`
 
-Status: fixed
+Status: open
 
 **Found by.** A developer (a model), in the simulator, while fixing [N385](N385-late-packet-after-a-new-key.md). A tester (a model) showed the quiet cases on the real programs.
 
@@ -10,11 +10,10 @@ So does a quiet function's one held packet, if the restart is followed by a new 
 **Cause.** The witness's memory is gone, and of the packets blocked over 3 s before, the verifier keeps only the last 1,024, and those only until 8,192 more are blocked. It has none of those if the chain has changed its verifier or its key
 since, since a checkpoint lists no blocked packet.
 
-**Fix.** For 30 s after its restart, a witness marks each packet that it cannot place. The verifier accuses a marked packet only if it has a record of every packet blocked in the 30 s before.
-Otherwise it is `tap_blind`. So the witness says that there was a restart, which a new key or verifier would hide, and a verifier with all its records still finds an injection.
-Keeping all records for 30 s had been tried before. It stops at 65,536, counts against the tenant's memory, and does not help a new verifier.
+**Fix.** None. One was undone: for 30 s after a restart, the verifier excused any new packet if it lacked a record of some blocked one. That hid forgeries without limit ([N550](N550-restart-hides-forgeries.md)).
+A count of the lost records is no bound either, since a function can block as many as it likes. Only their digests would do.
+Keeping all records for 30 s had been tried before. It stops at 65,536, counts against the tenant's memory, and does not help a new verifier or key.
 
-**Test.** `HeldPackets.OneOfManyBlockedLongBeforeARestartIsNoInjection`, `OneIsNoInjectionAfterARestartAndANewKeyOrVerifier` and `tests/bugs/verdicts/held_packet_still_reads_inject.py`.
-`OnlyARecentRestartLeavesAnInjectionInDoubt` and `ARestartExcusesNoOtherPacket` guard it.
+**Test.** `HeldPackets.Open_N387_*` and `tests/bugs/verdicts/held_packet_still_reads_inject.py`.
 
-**Cost.** For 30 s after its witness's restart, what a function injects or alters is `unverifiable` and no finding, if it blocked over 1,024 packets in that time, or the chain's verifier or settings are new.
+**Cost.** None yet.

@@ -1,6 +1,6 @@
 # N405: after a witness's restart, a normalizer is accused if payloads repeat
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model).
 
@@ -10,11 +10,12 @@ get some tens of `inject` and `drop`.
 **Cause.** Packets that entered before the restart are tied to later lookalikes, as shifted or renumbered. Those then leave with no copy left. The wrong tie also seems to cross the
 function at once, so packets of other connections, which take 0.5 s, seem overtaken and are told as drops.
 
-**Fix.** While unseen packets may be inside, the witness remembers each packet that seemed to leave normalized. If it then leaves itself, it is in doubt, and the offset that the wrong tie taught is given up.
-That alone mended the segments, and left the drops of other connections. So such a tie is also in doubt if it overtakes a packet, until one has surely left that entered after the restart.
-A datagram whose id was only guessed no longer has its other fragments refused.
-A packet that the function really shifts is known by its IP id. Without one it is [N450](N450-shifted-lookalikes-after-a-restart.md).
+**Fix.** In part: segments are mended. While unseen packets may be inside, the witness remembers each segment that seemed to leave shifted. If it then leaves itself, it is in doubt, and the offset that the wrong tie taught is given up.
+That alone left the drops of other connections. So such a tie is also in doubt if it overtakes a packet while unseen ones are still coming out. A segment that the function really shifts is [N450](N450-shifted-lookalikes-after-a-restart.md).
 
-**Test.** `tests/bugs/verdicts/restart_makes_normalizer_accused.py`, `Misses.APacketThatAnUnseenOneWasTakenForIsNotAccused`, `NorIsOneThatIsShifted` and `OneThatMayBeUnseenOvertakesNothing`.
+The same rule for packets that differ only in their IP id mended the fragments, and was undone. It accused and blinded every function that renumbers packets ([N552](N552-new-key-accuses-renumberer.md), [N553](N553-new-key-blinds-renumberer.md)).
+An id has 16 bits, so a match is no proof.
 
-**Cost.** A function that gives every packet a new id, and blocks one in the first moment of a log, has up to 4 s `unverifiable`. In those 4 s, one that sends a packet both normalized and as it came gets doubt and no finding.
+**Test.** `tests/bugs/verdicts/restart_makes_normalizer_accused.py --segments`, `Misses.APacketThatAnUnseenOneWasTakenForIsNotAccused` and `OneThatMayBeUnseenOvertakesNothing`. With `--fragments` the script shows what is left.
+
+**Cost.** In a log's first 4 s, a function that sends a segment both shifted and as it came gets doubt and no finding.

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** By reading: Linux cuts the joined datagram anew, with a new id. The first fragment that leaves fits both that entered, and the witness takes the older, which is the one that stayed inside.
 It then remembers the second try's id, and the error quotes the first's.
 
-**Fix.** Of two first fragments that fit as well, the witness takes the one whose datagram has more fragments inside. The other stays, and the error is checked against it.
+**Fix.** If the try with more fragments is the one that stays inside, the witness remembers the other in its place, and checks the error against that. Tying the fuller try at once caused [N554](N554-lost-fragment-accuses-renumberer.md).
 
 **Test.** `tests/bugs/kernel/resent_datagram_accuses_firewall.py` and `Errors.OneIsAboutTheTryThatLostAFragment`.
 

@@ -1,4 +1,4 @@
-# N450: after a witness's restart, a function that shifts sequence numbers is accused if payloads repeat and packets have no IP id
+# N450: after a witness's restart, a function that shifts sequence numbers is accused if payloads repeat
 
 Status: open
 
@@ -8,9 +8,9 @@ Status: open
 
 **Cause.** Each segment is tied to the one a cycle later, with an offset that stays the same. Nothing shows that it is wrong until the stream ends or stops repeating.
 
-**Fix.** None. N405's fix knows the packet that was passed over by its digest or its id, and here it keeps neither. Excusing as many bytes as left in a log's first 4 s would
+**Fix.** None. N405's fix knows the packet that was passed over by its digest, which a shift changes. Knowing it by its IP id was undone ([N552](N552-new-key-accuses-renumberer.md)). Excusing as many bytes as left in a log's first 4 s would
 mend it, and would give every shifted connection of that time as many bytes to forge later.
 
-**Test.** `Misses.Open_N450_NorIsOneThatIsShiftedAndHasNoId`.
+**Test.** `Misses.Open_N450_NorIsOneThatIsShifted`.
 
 **Cost.** None yet.

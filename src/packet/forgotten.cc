@@ -24,7 +24,8 @@ uint64_t place_of(uint32_t seq, uint32_t ack, uint64_t edits, uint32_t id) {
 void Forgotten::add(const Held& packet) {
   const Keyed& shape = packet.shape;
   const bool is_first_fragment = shape.fragment && !shape.follows;
-  if (is_first_fragment && (allowed_ & kReject) != 0) add_unjoined(packet);
+  if (is_first_fragment && (allowed_ & kReject) != 0)
+    add_unjoined(Held(packet.other_try ? *packet.other_try : static_cast<const Entered&>(packet), hash_));
   traces_.push_back({shape, shape.contents, shape.connection, shape.edits,
                      shape.quoted ? hash_(*shape.quoted) : 0, packet.time, !shape.quoted && !shape.follows,
                      is_first_fragment});

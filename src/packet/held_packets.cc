@@ -57,6 +57,7 @@ void HeldPackets::tidy() {
     bytes_ -= std::exchange(packet.bytes, 0);
     packet.owner.reset();
     packet.answers = {};
+    packet.other_try.reset();
     packet.gone.clear();
     packet.shape.rest.clear();
     packet.shape.rest.shrink_to_fit();

@@ -58,6 +58,7 @@ struct Held : Entered {
   bool surely_answered = false;                     // One of those fitted no other packet.
   boost::icl::interval_set<uint32_t> gone;          // The parts that have left in pieces.
   uint32_t gone_bytes = 0;
+  std::unique_ptr<Entered> other_try;  // A first fragment that was taken to leave, perhaps in place of this.
 };
 
 // The packets that have entered a function, and the ways to search those that have not left.

@@ -3,9 +3,6 @@
 namespace cw::packet {
 namespace {
 
-// A packet that has been overtaken for this long is a dropped one.
-constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
-
 // What tells a packet from the others of its connection, if any numbers are known to count.
 uint64_t look_of(const Keyed& left, bool with_numbers) {
   if (left.ends.proto != kTcp) return left.contents;
@@ -101,6 +98,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   if (unallowed) return *unallowed;
   if (const auto pieces = recut ? recut : allows(kNormalize) ? find_recut(left, false) : std::nullopt)
     return take_recut(*pieces, left);
+  unknown_left_ = time;
   return {.like = find_like(left)};
 }
 

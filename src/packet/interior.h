@@ -128,11 +128,13 @@ class Interior {
     uint32_t gone = 0;
     uint32_t size = 0;                // Once its last bytes have left.
     std::optional<uint64_t> opening;  // Once its first bytes have left.
-    bool guessed = false;             // What left first may have been an unseen lookalike's.
   };
 
   // How many packets a search looks at in each direction, if what it misses only costs a name or a hint.
   static constexpr size_t kGlance = 8;
+
+  // A packet that has been overtaken for this long is a dropped one.
+  static constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
 
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
   bool is_young(Nanos time) const { return time < young_until_; }
@@ -178,6 +180,7 @@ class Interior {
   bool fit_header(Recut& recut, const Leaving& left, bool exact) const;
   const Datagram* open_datagram(const Held& packet, const Leaving& left) const;
   size_t count_fragments(const Held& packet);
+  void leave_in_place_of_try(const Held& first);
   const uint64_t* begun_as(const Leaving& left) const;
   bool may_hold_given_up(const Leaving& left);
   Fit fit_datagram(const Held& packet, const Leaving& left) const;
@@ -185,8 +188,9 @@ class Interior {
 
   KeyedHash hash_;
   Settings settings_;
-  Nanos young_until_;             // Packets from before `began` may leave until then.
-  Nanos surely_left_ = kLongAgo;  // When the latest packet entered that no lookalike can have left for.
+  Nanos young_until_;              // Packets from before `began` may leave until then.
+  Nanos surely_left_ = kLongAgo;   // When the latest packet entered that no lookalike can have left for.
+  Nanos unknown_left_ = kLongAgo;  // When the last one left that was like none inside.
   Nanos stalled_until_ = kLongAgo;
   Translations translations_{hash_};
   HeldPackets held_;
@@ -194,7 +198,7 @@ class Interior {
   GivenUp given_up_;
   // The digests of packets that may not leave as they entered: pieces of them have, or an answer to them.
   Marks spent_{Forgotten::kMemory};
-  // Those of packets that seemed to leave normalized, while an unseen one may have done so.
+  // Those of packets that seemed to leave shifted, while an unseen one may have done so.
   Marks mistaken_{kMemory};
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.
   RecentTable<uint64_t> begun_{kMemory};      // Their keys, by the one that leaves.

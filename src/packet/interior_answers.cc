@@ -9,9 +9,6 @@ namespace {
 // A capture does not say what had entered when an answer left.
 constexpr Nanos kLeastReach = 400 * kMillisecond;
 
-// How many packets in each direction an error is compared with, if its quote is of no known connection.
-constexpr size_t kMostSenders = 32;
-
 // An error about a merged frame quotes on into its next segments. Zeros may pad it.
 bool quotes_data(HeldPackets& held, Bytes quote, const Held& first) {
   for (const Held* packet = &first; packet != nullptr; packet = held.after(*packet)) {
@@ -47,22 +44,19 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   Held* best = nullptr;
   std::unique_ptr<Refusal>* best_place = nullptr;
   size_t fitting = 0;
-  const auto search_by = [&](By by, uint64_t key, const auto& may_fit, size_t most = SIZE_MAX) {
+  const auto search_by = [&](By by, uint64_t key, const auto& may_fit) {
     size_t more = 3 * kGlance;
-    held_.each(
-        by, key,
-        [&](Held& packet) {
-          if (auto* place = may_fit(packet) ? place_for(held_, answer, packet, settings_.allowed) : nullptr;
-              place != nullptr && !*place) {
-            ++fitting;
-            if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) {
-              best = &packet;
-              best_place = place;
-            }
-          }
-          return best != nullptr && more-- == 0;
-        },
-        most);
+    held_.each(by, key, [&](Held& packet) {
+      if (auto* place = may_fit(packet) ? place_for(held_, answer, packet, settings_.allowed) : nullptr;
+          place != nullptr && !*place) {
+        ++fitting;
+        if (best == nullptr || held_.turn_of(packet) > held_.turn_of(*best)) {
+          best = &packet;
+          best_place = place;
+        }
+      }
+      return best != nullptr && more-- == 0;
+    });
     return best != nullptr;
   };
   const auto search = [&](const Connection& ends) {
@@ -85,7 +79,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
       answer.quoted = best->shape.ends;
   }
   if (best == nullptr && left.quoted && allows(kNat) && left.ends.dest == left.quoted->src) {
-    // Or with the sender that it had given it, to whom the error then goes.
+    // Or with the sender that it gives that connection's packets, to whom the error then goes.
     const auto may_have_sent = [&](const Held& packet) {
       Header translated = packet.shape;
       const Connection sent = std::exchange(translated.ends, *left.quoted);
@@ -96,8 +90,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
              translations_.fit(packet.shape, translated, packet.time) > Fit::kUnsure;
     };
     const Way* way = translations_.way_to(*left.quoted, left.vlans, left.time);
-    if (way != nullptr ? search_by(By::kConnection, hash_(way->source()), may_have_sent)
-                       : search_by(By::kAll, 0, may_have_sent, kMostSenders)) {
+    if (way != nullptr && search_by(By::kConnection, hash_(way->source()), may_have_sent)) {
       answer.quoted = best->shape.ends;
       answer.ends.dest = best->shape.ends.src;
     }

@@ -28,8 +28,7 @@ const Interior::Datagram* Interior::open_datagram(const Held& packet, const Leav
 Fit Interior::fit_datagram(const Held& packet, const Leaving& left) const {
   const Datagram* datagram = open_datagram(packet, left);
   const uint64_t leaves_as = held_.key_of(By::kDatagram, left);
-  if (datagram != nullptr)
-    return datagram->leaves_as == leaves_as ? Fit::kKnown : datagram->guessed ? Fit::kUnsure : Fit::kBreaks;
+  if (datagram != nullptr) return datagram->leaves_as == leaves_as ? Fit::kKnown : Fit::kBreaks;
   const uint64_t* key = begun_.find(leaves_as);
   const Datagram* other =
       key != nullptr && *key != held_.datagram_of(packet) ? datagrams_.find(*key) : nullptr;
@@ -47,7 +46,6 @@ void Interior::learn_datagram(const Held& packet, const Leaving& left) {
   const uint32_t size = left.parsed.body.size() - left.parsed.transport;
   datagram.used = std::max(left.time, packet.time);
   datagram.gone += size;
-  if (open == nullptr) datagram.guessed = packet.shape.id != left.id && may_hold_unseen(left.time);
   if (!left.follows) datagram.opening = packet.shape.opening;
   if (!place.more) datagram.size = place.offset + size;
 
@@ -65,6 +63,29 @@ size_t Interior::count_fragments(const Held& packet) {
   size_t count = 0;
   held_.each(By::kDatagram, held_.datagram_of(packet), [&](const Held&) { return ++count == kMostCounted; });
   return count;
+}
+
+// Of a datagram that was sent twice, the first try is taken to leave first. But a function that joins
+// fragments lets out only the try that is complete. So if that one stays, it is the other that was not
+// joined.
+void Interior::leave_in_place_of_try(const Held& first) {
+  Held* fullest = nullptr;
+  size_t most = count_fragments(first);
+  held_.each(
+      By::kContents, first.shape.contents,
+      [&](Held& other) {
+        if (other.shape.connection != first.shape.connection || other.other_try) return false;
+        if (const size_t count = count_fragments(other); count > most) {
+          most = count;
+          fullest = &other;
+        }
+        return false;
+      },
+      kGlance);
+  if (fullest == nullptr) return;
+  fullest->other_try =
+      std::make_unique<Entered>(first.other_try ? *first.other_try : static_cast<const Entered&>(first));
+  held_.count(*fullest, sizeof(Entered) + first.parsed.body.size());
 }
 
 // For a later fragment: the key of the datagram whose first bytes have left with its hosts and id.

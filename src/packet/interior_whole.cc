@@ -58,12 +58,7 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
     choice.other_ends = best->other_ends |=
         shape.ends != other.ends || shape.vlans != other.vlans || (left.fragment && shape.id != other.id);
     choice.other_numbers = best->other_numbers |= !shape.same_numbers(other);
-    // Of a datagram that was sent twice, a function that joins fragments lets out the try that is complete.
-    const bool are_tries = left.fragment && !left.follows && shape.id != other.id;
-    const auto order = [&](const Held& each) {
-      return std::pair(are_tries ? count_fragments(each) : 0, held_.turn_of(each));
-    };
-    if (order(packet) < order(*best->packet)) return false;
+    if (held_.turn_of(packet) < held_.turn_of(*best->packet)) return false;
   }
   if (best && rank(choice) < rank(*best)) return false;
   best = choice;
@@ -138,6 +133,7 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   // If the choice is wrong, the packet itself has yet to leave.
   if ((choice.other_ends || choice.other_numbers) && packet.shape.is_mere_lookalike(left))
     forgotten_.add(packet);
+  if (choice.other_ends && left.fragment && !left.follows) leave_in_place_of_try(packet);
   if (may_hold_unseen(left.time)) weigh_unseen(choice, left);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
@@ -147,33 +143,28 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
           .stays_in_doubt = choice.stays_in_doubt};
 }
 
-// What leaves may be an unseen lookalike of the packet that was chosen. That one is then still to leave, and
-// has overtaken nothing. Unseen packets are unlikely once one that entered after them has surely left.
+// A segment that seems shifted may be an unseen lookalike of the one that was chosen. That one is then still
+// to leave, and has overtaken nothing. Unseen packets are unlikely once one that entered after them has
+// surely left, or none has come out for a while. An IP id is no sign of one: new ids meet old ones by chance.
 void Interior::weigh_unseen(const Choice& choice, const Leaving& left) {
   Held& packet = *choice.packet;
-  const Keyed& shape = packet.shape;
-  if (choice.needs == kNormalize) mistaken_.add(packet.digest, packet.time);
-  // One that is shifted may still be known by its id.
-  if (!shape.same_numbers(left) && shape.id != left.id && shape.id != 0 && left.id != 0)
-    mistaken_.add(combined(shape.contents, shape.connection, shape.id), packet.time);
-  const bool has_own_numbers = left.ends.proto == kTcp && !left.follows && shape.same_numbers(left);
-  if ((choice.needs & kNormalize) == 0 || has_own_numbers || (shape.id == left.id && left.id != 0)) {
+  const bool keeps_id = packet.shape.id == left.id && left.id != 0;
+  const bool is_shifted = !packet.shape.same_numbers(left);
+  if (is_shifted && choice.needs == kNormalize) mistaken_.add(packet.digest, packet.time);
+  if ((choice.needs & kNormalize) == 0 || keeps_id ||
+      (left.ends.proto == kTcp && !left.follows && !is_shifted)) {
     surely_left_ = std::max(surely_left_, packet.time);
-  } else if (surely_left_ < settings_.began && held_.oldest() != &packet) {
-    packet.doubtful = true;
+  } else if (is_shifted && surely_left_ < settings_.began && held_.oldest() != &packet) {
+    packet.doubtful |= left.time < std::max(settings_.began, unknown_left_) + kOvertakenLimit;
   }
 }
 
 // An unseen lookalike has left in this packet's place, and what that taught was wrong.
 std::optional<Interior::Tie> Interior::take_mistaken(const std::optional<Choice>& choice,
                                                      const Leaving& left) {
-  if (choice && choice->needs == 0) return std::nullopt;
-  const bool is_unchanged = mistaken_.take(left.digest);
-  const bool has_id = choice && choice->packet->shape.id == left.id;
-  if (!is_unchanged && (has_id || !mistaken_.take(combined(left.contents, left.source, left.id))))
-    return std::nullopt;
-  if (left.way != nullptr && left.ends.proto == kTcp) translations_.forget_offsets(*left.way);
-  return Tie{.kind = TieKind::kForgotten, .stays_in_doubt = is_unchanged};
+  if ((choice && choice->needs == 0) || !mistaken_.take(left.digest)) return std::nullopt;
+  if (left.way != nullptr) translations_.forget_offsets(*left.way);
+  return Tie{.kind = TieKind::kForgotten, .stays_in_doubt = true};
 }
 
 // Whether a packet that left translated can have been no other connection's.

@@ -14,10 +14,11 @@ class Absentees {
   static constexpr Nanos kMemory = 30 * kSecond;
   static constexpr size_t kMost = 1 << 18;
 
-  // In the order in which they entered.
-  void add(Digest digest, Nanos entered, bool overtaken) {
+  // In the order in which they entered. `after_gap`: it did so just after a time in which copies went unseen.
+  void add(Digest digest, Nanos entered, bool overtaken, bool after_gap = false) {
     Copies& copies = copies_[digest];
-    if (copies.remembered++ == 0) copies.first_entered = entered;
+    ++copies.remembered;
+    copies.after_gap += after_gap ? 1 : 0;
     copies.overtaken_entered = overtaken ? entered : kForever;
     order_.push_back({digest, entered});
     forget(entered);
@@ -33,10 +34,10 @@ class Absentees {
     return found->second.overtaken_entered;
   }
 
-  // Whether such a packet had entered by then, even if it has returned.
-  bool had_by(Digest digest, Nanos time) const {
+  // How often such a packet was repeated just after the gap.
+  uint32_t repeats_after_gap(Digest digest) const {
     const auto found = copies_.find(digest);
-    return found != copies_.end() && found->second.first_entered <= time;
+    return found == copies_.end() ? 0 : std::max(found->second.after_gap, 1U) - 1;
   }
 
   bool all_expired(Nanos time) const { return order_.empty() || order_.back().entered + kMemory < time; }
@@ -47,7 +48,7 @@ class Absentees {
     uint32_t remembered = 0;
     uint32_t returned = 0;
     Nanos overtaken_entered = kForever;
-    Nanos first_entered = 0;
+    uint32_t after_gap = 0;
   };
 
   struct Entry {

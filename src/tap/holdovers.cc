@@ -33,7 +33,8 @@ std::optional<packet::TieKind> Holdovers::tie(Bytes frame, Nanos time) {
     if (!batch.ties) continue;
     const auto [parsed, digest] = batch.digest(frame);
     const packet::TieKind kind = batch.ties->leave_late(parsed, digest, time);
-    if (kind == packet::TieKind::kSame) break;
+    if (kind == packet::TieKind::kRefused) batch.packets.take(digest, time);  // It may not return.
+    if (kind == packet::TieKind::kSame || kind == packet::TieKind::kRefused) break;
     if (kind != packet::TieKind::kUnknown) return kind;
   }
   return std::nullopt;

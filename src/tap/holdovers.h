@@ -21,7 +21,8 @@ class Holdovers {
   // Whether this Ethernet frame is one of them. Each answers once.
   bool take(Bytes frame, Nanos time);
 
-  // Whether it is one of them with a permitted change (kForgotten) or an answer to one (kAnswer).
+  // Whether it is one of them with a permitted change (kForgotten) or an answer to one (kAnswer). One that
+  // may no longer leave is given up, so ask this before take().
   std::optional<packet::TieKind> tie(Bytes frame, Nanos time);
 
   // The function may hold any packet from before this time, unless earlier settings have left theirs.

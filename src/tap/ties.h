@@ -12,11 +12,11 @@ namespace cw::tap {
 struct Edit {
   packet::TieKind kind = packet::TieKind::kUnknown;
   Permissions lacks = 0;
-  packet::Fields difference{};    // Entered less left. Unless kChanged, it moves the tag and not the digest.
-  packet::FieldCode::Shift rest;  // For a kPiece, its digest is instead that of the packet that entered.
+  packet::Fields difference{};  // Entered less left. Unless kChanged, it moves the tag and not the digest.
 
-  // As a kUnknown's digest rest: the function may have held it since before its witness restarted.
-  static constexpr Digest kAfterRestart = 1;
+  // For a kPiece, its digest is instead that of the packet that entered. For a kUnknown it is the most copies
+  // that may have entered unseen, as the witness restarted.
+  packet::FieldCode::Shift rest;
 
   bool operator==(const Edit&) const = default;
 };

@@ -11,9 +11,6 @@ constexpr uint64_t kLookAhead = 8;
 // For so long after a log begins, a verifier itself allows for packets from before it.
 constexpr Nanos kExcusedAtFirst = 3 * kSecond;
 
-// Identical packets that enter further apart than this are not taken for one another.
-constexpr Nanos kCopiesApart = kSecond;
-
 constexpr size_t kMaxEarly = 4096;
 constexpr size_t kLeastRoom = 4;
 constexpr size_t kKeptRoom = 256;
@@ -119,7 +116,7 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (!is_tied) {
     if (!tick_off(frame, packet.digest, time)) {
       note_forged(packet.tag);
-      if (const std::optional<Edit> edit = doubt_since_restart({}, packet, time)) out_.tie(*edit);
+      if (const uint32_t copies = most_unseen_copies(packet, time)) out_.tie({.rest = {.digest = copies}});
     }
     if (packet.chatter != packet::Chatter::kNone) [[unlikely]]
       out_.tie({packet::TieKind::kChatter});
@@ -127,19 +124,12 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   if (may_drop_) log_decided(time, /*by_silence=*/false);
 }
 
-// For a packet that was not seen to enter. The verifier may know whether it did before the restart, unless
-// its copies were entering then: any of those may have been counted in its place.
-std::optional<Edit> Witness::doubt_since_restart(Edit edit, const packet::Digested& packet,
-                                                 Nanos time) const {
-  const Nanos restart = holdovers_.restarted_at();
-  if (time > restart + kAbsentMemory || settings_.may_send || packet.chatter != packet::Chatter::kNone)
-    return std::nullopt;
-  if (absent_.had_by(packet.digest, restart + kCopiesApart)) {
-    edit.kind = packet::TieKind::kForgotten;
-  } else {
-    edit.rest.digest = Edit::kAfterRestart;
-  }
-  return edit;
+// For a packet that was not seen to enter. If its copies were entering at the restart, the verifier may have
+// counted later ones in their place. No more are allowed for than came in the next seconds.
+uint32_t Witness::most_unseen_copies(const packet::Digested& packet, Nanos time) const {
+  const bool is_recent = time <= holdovers_.restarted_at() + kAbsentMemory;
+  if (!is_recent || settings_.may_send || packet.chatter != packet::Chatter::kNone) return 0;
+  return absent_.repeats_after_gap(packet.digest);
 }
 
 void Witness::tell_ties_of_lapses() {
@@ -170,9 +160,9 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   if (tied.forged) note_forged(*tied.forged);
   if (tied.may_be_anybodys && !has_entered) any_forged_ = end_waiting();
   if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
-  if (tied.is_unknown && !has_entered) {
-    const Edit told = tied.edits.empty() ? Edit() : tied.edits.front();
-    if (const std::optional<Edit> edit = doubt_since_restart(told, packet, time)) tied.edits = {*edit};
+  if (const uint32_t copies = tied.is_unknown && !has_entered ? most_unseen_copies(packet, time) : 0) {
+    tied.edits.resize(1);
+    tied.edits.front().rest.digest = copies;
   }
   for (const Edit& edit : tied.edits) out_.tie(edit);
   if (packet.chatter != packet::Chatter::kNone && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
@@ -376,7 +366,8 @@ void Witness::log_oldest(Nanos time) {
     const Absent::Doubt doubt = doubt_about_oldest(time);
     if (doubt != Absent::Doubt::kNone || !may_be_altered(oldest)) in_.mark_absent(oldest.sighting, doubt);
     unindex(first_waiting_);
-    absent_.add(oldest.sighting.digest, oldest.sighting.time, oldest.overtaken_at != kForever);
+    absent_.add(oldest.sighting.digest, oldest.sighting.time, oldest.overtaken_at != kForever,
+                oldest.sighting.time <= holdovers_.restarted_at() + kExcusedAtFirst);
   }
   prefetch_after(oldest);
   waiting_.pop_front();

@@ -94,7 +94,7 @@ class Witness {
 
   void tell_ties_of_lapses();
   bool leave_tied(Bytes frame, const packet::Digested& packet, Nanos time);
-  std::optional<Edit> doubt_since_restart(Edit edit, const packet::Digested& packet, Nanos time) const;
+  uint32_t most_unseen_copies(const packet::Digested& packet, Nanos time) const;
   bool tick_off(Bytes frame, Digest entered, Nanos time);
   void note_forged(Tag tag);
   bool may_be_altered(const Waiting& oldest) const;

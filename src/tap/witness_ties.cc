@@ -70,9 +70,10 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
 // No log that is still kept has the packet that entered, so a change can be excused and not undone.
 TieKind WitnessTies::leave_late(const packet::Parsed& parsed, Digest digest, Nanos time) {
   const packet::Interior::Tie tie = interior_.leave(parsed, digest, time);
-  if (tie.kind == TieKind::kSame || tie.kind == TieKind::kAnswer) return tie.kind;
-  const bool is_forged = tie.kind == TieKind::kUnknown || tie.kind == TieKind::kRefused ||
-                         std::ranges::any_of(tie.entered, &packet::Interior::Packet::altered);
+  if (tie.kind == TieKind::kSame || tie.kind == TieKind::kAnswer || tie.kind == TieKind::kRefused)
+    return tie.kind;
+  const bool is_forged =
+      tie.kind == TieKind::kUnknown || std::ranges::any_of(tie.entered, &packet::Interior::Packet::altered);
   return is_forged ? TieKind::kUnknown : TieKind::kForgotten;
 }
 

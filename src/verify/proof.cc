@@ -7,8 +7,6 @@
 namespace cw::verify {
 namespace {
 
-constexpr size_t kFewestKept = 1024;  // With fewer blocked packets on record, none has had to make room.
-
 Ruling unknown(Reason reason, size_t where) {
   return {.reason = reason, .where = static_cast<uint8_t>(where)};
 }
@@ -409,16 +407,6 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   return excuse_part(hop, extra.tag, from, extra.seen, {});
 }
 
-// Whether it has a record of every packet that the function has blocked since then.
-bool Proof::knows_blocked_since(uint8_t hop, Nanos time) const {
-  const PointLog& log = evidence_.logs[hop];
-  const RunId first = log.first_life();
-  if (time < log.began_at(first) && (first.number > 0 || tap::follows_another(log.log_of(first))))
-    return false;
-  MissingList& blocked = evidence_.hops[hop].blocked;
-  return blocked.begin() == 0 || blocked.size() < kFewestKept || blocked[blocked.begin()].sent < time;
-}
-
 // After the lower tap's restart, a packet may be late with no record that it is awaited: the witness has
 // forgotten what its function holds, and a replay what was excused before it.
 bool Proof::may_be_forgotten(uint8_t hop, const Extra& extra) const {
@@ -426,12 +414,17 @@ bool Proof::may_be_forgotten(uint8_t hop, const Extra& extra) const {
   const PointLog& down = evidence_.logs[hop + 1];
   if (!down.restarted()) return false;
   if (evidence_.layout.may_drop(hop))
-    return down.trouble.blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen) ||
-           (extra.tie == packet::TieKind::kUnknown && extra.piece_of == tap::Edit::kAfterRestart &&
-            !knows_blocked_since(hop, extra.arrived - kLateLimit));
+    return down.trouble.blind(extra.arrived - kStallLimit - tap::kMaxRunTime, extra.seen);
   const Nanos from = earliest_sent(hop, extra);
   const Nanos read_from = up.began_at(up.first_life());
   return from < read_from && down.trouble.blind(from, read_from);
+}
+
+// The witness says how many copies its function may hold unseen. Only this side knows which ones those are.
+bool Proof::take_unseen_copy(uint8_t hop, const Extra& extra) {
+  if (extra.tie != packet::TieKind::kUnknown || extra.piece_of == 0) return false;
+  if (extra.arrived > std::exchange(last_unseen_copy_, extra.arrived) + kLateLimit) unseen_copies_.clear();
+  return ++unseen_copies_[{hop, extra.digest}] <= extra.piece_of;
 }
 
 Ruling Proof::of_extra(uint8_t hop, const Extra& extra, std::optional<Lost> lost) {
@@ -487,7 +480,7 @@ Ruling Proof::accuse_extra(uint8_t hop, const Extra& extra, std::optional<Lost> 
     ruling.harms = {bypass(lost->hop, hop), injected};
     if (all_missed) ruling.harms = {injected, harm(Kind::kDrop, hop), bypass(lost->hop, hop)};
     ruling.of_no_block = true;
-  } else if (may_be_forgotten(hop, extra)) {
+  } else if (may_be_forgotten(hop, extra) || take_unseen_copy(hop, extra)) {
     return unknown(Reason::kTapBlind, hop + 1);
   } else if (!extra.replaces && extra.segment.run >= evidence_.logs[hop + 1].first_new_run &&
              evidence_.hops[hop].missing.forgotten_drops.take(extra.arrived, extra.segment.run)) {

@@ -69,6 +69,7 @@ class Proof {
   Ruling of_lost(uint8_t hop, const Missing& missing, bool blocked);
   Ruling of_bypass(uint8_t hop, const Missing& missing, bool blocked);
   std::optional<Ruling> excuse_extra(uint8_t hop, const Extra& extra);
+  bool take_unseen_copy(uint8_t hop, const Extra& extra);
   Inheritance inheritance(uint8_t hop, const Missing& missing, size_t last_point) const;
   Inheritance inheritance(uint8_t hop, const Extra& extra) const;
   bool in_step(uint8_t hop, const Copies::Window& window, Nanos from, Nanos to) const;
@@ -76,7 +77,6 @@ class Proof {
   std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
   std::optional<uint8_t> missed_a_part(uint8_t hop, Nanos from, Nanos to) const;
   std::optional<Ruling> excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame);
-  bool knows_blocked_since(uint8_t hop, Nanos time) const;
   std::optional<Ruling> excuse_for_altering(uint8_t hop, const Missing& missing, Nanos limit) const;
   Nanos earliest_copy(const Missing& missing) const;
   Nanos earliest_copy(uint8_t hop, const Extra& extra) const;
@@ -87,7 +87,9 @@ class Proof {
   const Copies& copies_;
   Excuses excuses_{evidence_};
   EarlyFindings early_;
-  std::map<uint8_t, MissedParts> missed_parts_;  // By hop.
+  std::map<uint8_t, MissedParts> missed_parts_;                   // By hop.
+  std::map<std::pair<uint8_t, Digest>, uint64_t> unseen_copies_;  // How many have come, by hop and digest.
+  Nanos last_unseen_copy_ = kLongAgo;
 };
 
 }  // namespace cw::verify

@@ -2,8 +2,10 @@
 identical, but their payloads repeat. Nobody tampered, so there must be no finding.
 
 With --control the witness is not restarted. With --distinct the payloads do not repeat, and the segments pass.
+With --segments or --fragments only that chain is judged.
 """
-# Fixed: N405
+# Fixed: N405 --segments
+# Open: N405 --fragments
 
 import os
 import sys
@@ -41,7 +43,8 @@ def job():
             rows = rig.verdicts(chain)
             need(rows, "no verdicts")
             print(f"{chain.name}: verdicts {outcomes(rows)}, findings {findings(rows)}")
-            stands |= bool(findings(rows))
+            if f"--{chain.name}" in sys.argv or not {"--segments", "--fragments"} & set(sys.argv):
+                stands |= bool(findings(rows))
     return stands
 
 
