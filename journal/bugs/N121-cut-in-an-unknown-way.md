@@ -10,7 +10,7 @@ Status: fixed
 or the link could inject such frames and buy excuses (F68).
 
 **Fix.** The excuse comes from where no link can ask for it. A tagger, or a witness behind a function with `may_send`, reports such a frame as a new kind of lapse, *uncut*. The verifier gives each later point
-a budget of that many packets, for 400 ms. A link's own such frame is still an `inject`. What is left is [N242](N242-uncut-frame-past-a-blind-tagger.md).
+a budget of that many packets, for 400 ms. A link's own such frame is still an `inject`. What was left is [N242](N242-uncut-frame-past-a-blind-tagger.md).
 
 We did not have the tagger cut such frames through its hold device, since that changes them and fails in a pause. To leave a fragment's id out of the digest would let a link kill datagrams unseen.
 The build machine has no SCTP, so that part is from reading.

@@ -179,6 +179,7 @@ Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arr
   const bool unknown = fragments && !(segmenter && segmenter->cut_into_fragments());
   if (unknown || !segmenter || !states_its_length(segmenter->layers(), frame, taken)) {
     out.push_back(arrival);
+    out.back().uncut = unknown;
     return unknown ? Outcome::kUncut : Outcome::kRead;
   }
   if (!sample_.empty()) {

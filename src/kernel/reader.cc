@@ -33,7 +33,8 @@ std::optional<uint32_t> Reader::open_slot() {
   if (closed_.empty()) return std::nullopt;
   const uint32_t slot = closed_.front();
   closed_.pop_front();
-  slots_[slot] = {.lost = current(counts_[slot].lost)};
+  const uint64_t uncut = current(counts_[slot].lost_uncut);
+  slots_[slot] = {.lost = current(counts_[slot].lost) + uncut, .lost_uncut = uncut};
   return slot;
 }
 
@@ -90,7 +91,7 @@ void Reader::read(Bytes room, Sink& sink) {
   if ((slot.lapse.chain == 0 && record.slot != kFragmentsSlot) || record.point >= slot.points.size()) return;
   const auto stamp = static_cast<Nanos>(record.time);
   last_time_ = std::max(last_time_, stamp);
-  tell_count(slot, record.lost, last_time_, sink);
+  tell_count(record.slot, record.lost, last_time_, sink);
   slot.whole_at = std::max(slot.whole_at, stamp);
   if (record.form == Record::kFragment)
     return read_fragment(record, room.subspan(sizeof record, record.size), sink);
@@ -105,8 +106,7 @@ void Reader::read(Bytes room, Sink& sink) {
   }
   if (take(room, sink) != Frames::Outcome::kUncut || !slot.is_source) return;
   batch_.pop_back();
-  stats_.unlogged += record.packets;
-  tell(tap::Lapse::Kind::kUncut, slot, stamp, last_time_, record.packets, sink);
+  tell_uncut(slot, stamp, last_time_, record.packets, sink);
 }
 
 Frames::Outcome Reader::take(Bytes room, Sink& sink) {
@@ -174,19 +174,26 @@ void Reader::tell_losses(Sink& sink) {
   const Nanos start = io::monotonic_now();
   if (const uint64_t lost = current(shared_.lost); std::exchange(lost_, lost) != lost) {
     for (size_t index = 0; index < slots_.size(); ++index) {
-      const uint64_t count = current(counts_[index].lost);
-      if (count > slots_[index].lost) tell_count(slots_[index], count, io::monotonic_now(), sink);
+      const uint64_t uncut = current(counts_[index].lost_uncut);
+      const uint64_t count = current(counts_[index].lost) + uncut;
+      if (count > slots_[index].lost) tell_count(index, count, io::monotonic_now(), sink);
+      slots_[index].lost_uncut = uncut;
     }
   }
   counted_at_ = start;
 }
 
-void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
+// A record has only the sum. So until tell_losses(), each gap may hold all the packets that are newly uncut.
+void Reader::tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink) {
+  Slot& slot = slots_[index];
   if (lost <= slot.lost) return;
   const uint64_t packets = lost - std::exchange(slot.lost, lost);
-  const Nanos from = std::max(slot.whole_at, counted_at_);
-  tell_loss(slot, std::min(from, time), time, packets, sink);
-  if (&slot != &slots_[kFragmentsSlot]) return;
+  const Nanos from = std::min(std::max(slot.whole_at, counted_at_), time);
+  const uint64_t uncut =
+      slot.is_source ? std::min<uint64_t>(packets, current(counts_[index].lost_uncut) - slot.lost_uncut) : 0;
+  if (uncut > 0) tell_uncut(slot, from, time, uncut, sink);
+  if (uncut < packets) tell_loss(slot, from, time, packets - uncut, sink);
+  if (index != kFragmentsSlot) return;
   reassembler_.lose_until(time);
   tell_doubts(time, sink);
 }
@@ -194,6 +201,11 @@ void Reader::tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink) {
 void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
   if (slot.lapse.chain != 0) stats_.unlogged += packets;
   tell(slot.lapse.kind, slot, from, to, packets * slot.lapse.packets, sink);
+}
+
+void Reader::tell_uncut(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
+  if (slot.lapse.chain != 0) stats_.unlogged += packets;
+  tell(tap::Lapse::Kind::kUncut, slot, from, to, packets, sink);
 }
 
 void Reader::flush(Sink& sink) {

@@ -66,8 +66,9 @@ class Reader {
  private:
   struct Slot {
     tap::Lapse lapse;           // Of chain 0 while it is closed.
-    uint64_t lost = 0;          // What has been told of its count.
-    Nanos whole_at = kLongAgo;  // The count was no higher at this time.
+    uint64_t lost = 0;          // What has been told of the sum of its counts.
+    uint64_t lost_uncut = 0;    // At least this much of that was of the second.
+    Nanos whole_at = kLongAgo;  // The sum was no higher at this time.
     bool is_source = false;
     std::vector<Point> points{1};
   };
@@ -85,8 +86,9 @@ class Reader {
   void tell_doubt(const Slot& slot, Nanos from, Nanos to, Sink& sink);
   void tell(tap::Lapse::Kind kind, const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
   void tell_losses(Sink& sink);
-  void tell_count(Slot& slot, uint64_t lost, Nanos time, Sink& sink);
+  void tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink);
   void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
+  void tell_uncut(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
   void flush(Sink& sink);
 
   Ring ring_;

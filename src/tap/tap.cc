@@ -201,6 +201,7 @@ void Tap::digest(Admitted& admitted, Side side) {
   result.envelope = admitted.chain->enveloper.envelope(datagram, parsed, result.health);
   // No link knows a header whose keyed bits are these, so it reads as the link's change.
   if (admitted.arrival.astray) result.envelope ^= kHeaderMask;
+  if (admitted.arrival.uncut) result.envelope |= kUncut;
 }
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {

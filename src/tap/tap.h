@@ -20,6 +20,7 @@ struct Arrival {
   Bytes datagram;
   Nanos time = 0;
   bool astray = false;  // The headers that it came in may have kept it from its receiver.
+  bool uncut = false;   // See kUncut.
 };
 
 // Where a tap's datagrams go.

@@ -195,6 +195,10 @@ Ruling Proof::of_lost(uint8_t hop, const Missing& missing, bool blocked) {
     return unknown(Reason::kTapBlind, down);
   if (trouble(hop).guessed(missing.sent, missing.sent_by)) return unknown(Reason::kNoEvidence, hop);
   if (missing.doubt == tap::Absent::Doubt::kOverflow) return unknown(Reason::kTapOverflow, down);
+  // It may have gone on in pieces, which the tagger would have announced.
+  if (missing.foreign && is_uncut(missing.envelope) &&
+      trouble(0).blind(missing.sent - kOvertakenLimit, missing.sent_by))
+    return unknown(Reason::kTapBlind, 0);
   if (const auto point = missed_a_part(hop, missing.sent - kOvertakenLimit, claim.to);
       point && (evidence_.layout.may_drop(hop) || missing.replaced))
     return unknown(Reason::kTapOverflow, *point);

@@ -47,6 +47,12 @@ CW_INLINE __u32 wire_packets(__sk_buff* frame, const Match& match) {
   return counted ? frame->gso_segs : (match.size + step - 1) / step;
 }
 
+// Such as SCTP or UFO.
+CW_INLINE bool is_of_other_kind(__sk_buff* frame, const Match& match, __u32 flags) {
+  return frame->gso_size != 0 && (flags & (Record::kMergedTcp | Record::kMergedUdp)) == 0 &&
+         (match.form == Record::kPlain || match.form == Record::kTunnel) && has_account(frame);
+}
+
 // In the ring's second half, a slot may take only as much as it leaves free. So a flood of one chain costs
 // the others no record.
 CW_INLINE bool has_share(SlotCounts& counts, const Shared& state, __u64 used, __u64 room) {
@@ -96,7 +102,8 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   });
   if (record == nullptr || !whole) {
     if (record != nullptr) call(BPF_FUNC_ringbuf_discard, record, BPF_RB_NO_WAKEUP);
-    __sync_fetch_and_add(&counts->lost, packets);
+    __sync_fetch_and_add(is_of_other_kind(frame, match, flags) ? &counts->lost_uncut : &counts->lost,
+                         packets);
     __sync_fetch_and_add(&state->lost, packets);
     return false;
   }
@@ -109,7 +116,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   } else if (sampled) {
     reinterpret_cast<Sample*>(end)[-1] = answer->sample;
   }
-  record->lost = counts->lost;
+  record->lost = counts->lost + counts->lost_uncut;
   record->slot = slot;
   record->size = match.size;
   record->segment_size = frame->gso_size;

@@ -47,7 +47,10 @@ struct ShaperKey {
 
 // The counts of a slot are never reset.
 struct SlotCounts {
-  __u64 lost = 0;      // Wire packets that passed and are in no record.
+  // Wire packets that passed and are in no record. Each is in one of these.
+  __u64 lost = 0;
+  __u64 lost_uncut = 0;  // Of merged frames that are cut into neither TCP segments nor UDP datagrams.
+
   __u64 crowding = 0;  // The bytes that it has put into the ring since that was last under half full.
 };
 
@@ -85,7 +88,7 @@ struct Record {
   };
 
   __u64 time;  // The process's CLOCK_BOOTTIME, read after the record had its place in the ring.
-  __u64 lost;  // The slot's count, read after that.
+  __u64 lost;  // The sum of the slot's two counts, read after that.
   __u32 slot;
   __u32 size;
   __u16 segment_size;  // Not 0 if the frame stands for several packets,

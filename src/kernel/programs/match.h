@@ -130,8 +130,7 @@ CW_INLINE __u32 vni_at(__sk_buff* frame, __u32 at) {
 // The kernel checks a global function once.
 extern "C" __attribute__((noinline)) int is_train(__sk_buff* frame, __u32 datagrams_at) {
   if (frame->gso_size == 0) return 0;
-  const __u32 type = __builtin_bswap16(frame->protocol);
-  if (type == 0x0800 || type == 0x86dd) return merging_of(frame) == Record::kMergedUdp ? 1 : 0;
+  if (has_account(frame)) return merging_of(frame) == Record::kMergedUdp ? 1 : 0;
   ask_linux(frame);
   const Sampling* cut = last_sampling();
   return cut == nullptr || cut->first_size <= datagrams_at + frame->gso_size ? 1 : 0;

@@ -20,6 +20,12 @@ CW_INLINE __u8 checksum_flags(__sk_buff* frame) {
   return 0;
 }
 
+// Whether merging_of() can tell anything of the frame.
+CW_INLINE bool has_account(__sk_buff* frame) {
+  const __u32 type = __builtin_bswap16(frame->protocol);
+  return type == 0x0800 || type == 0x86dd;
+}
+
 // The Record flags that say how a frame is to be cut. None if it is not merged TCP or UDP, or if IP is not
 // next behind its first VLAN tag.
 //

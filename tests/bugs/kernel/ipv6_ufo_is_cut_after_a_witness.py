@@ -1,16 +1,23 @@
 """A guest leaves the fragmenting of long IPv6 datagrams to its host (UFO). They are cut only after a witness.
 
 That must be no finding. With --function the guest is an instance of the function, which may send. With --inject it is
-a link's, which must be a finding. With --dead-tagger the tagger is down meanwhile. With --control it sends nothing.
+a link's, which must be a finding. With --control it sends nothing.
+
+Meanwhile the tagger is down (--dead-tagger), or paused with more datagrams than its ring holds (--full-ring), or paused
+with its filter removed (--detached). With --drop the last link loses the ordinary packets, which must be a finding.
 """
 
 # Fixed: N121
 # Fixed: N121 --function
 # Fixed: N121 --inject
-# Open: N242 --dead-tagger
+# Fixed: N242 --full-ring
+# Fixed: N242 --dead-tagger
+# Fixed: N242 --dead-tagger --drop
+# Open: N491 --detached
 
 import fcntl
 import os
+import signal
 import socket
 import struct
 import sys
@@ -19,7 +26,9 @@ import time
 from net import CLIENT_MAC, CONTROL, SERVER_MAC, Cluster, Job, cable_and_card, chain, checksum, findings, main
 from net import network, sh, sink, tally, trickle
 
-DATAGRAMS, SIZE = 200, 4000
+FULL_RING = "--full-ring" in sys.argv
+PAUSED = FULL_RING or "--detached" in sys.argv
+DATAGRAMS, SIZE, GAP = (600, 33000, 0.003) if FULL_RING else (200, 4000, 0.01)
 
 
 def frame():
@@ -44,21 +53,36 @@ def test():
         cluster = Cluster(chain(tagger="in:rx" if "--inject" in sys.argv else ["in:rx", "guest:rx"]))
     if "--dead-tagger" in sys.argv:
         cluster.nodes["tagger"].kill()
+    if PAUSED:
+        cluster.nodes["tagger"].send_signal(signal.SIGSTOP)
+    if "--detached" in sys.argv:
+        sh("tc filter del dev guest ingress")
+    if "--drop" in sys.argv:
+        sh("tc qdisc add dev cable clsact; ip link add name void up type veth peer name void-end")
+        sh("tc filter add dev cable egress protocol ip u32 match u32 0 0 action mirred egress redirect dev void")
     receiver = Job("server", sink)
     honest = Job("client", trickle, 2)
     sent = 0 if CONTROL else DATAGRAMS
     for _ in range(sent):
         os.write(guest, frame())
-        time.sleep(0.01)
-    honest.result()
+        time.sleep(GAP)
+    ordinary = honest.result()
     if "--dead-tagger" in sys.argv:
         cluster.start("tagger")
+    if PAUSED:
+        cluster.nodes["tagger"].send_signal(signal.SIGCONT)
     receiver.result()
     verdicts = cluster.verdicts()
     found = findings(verdicts)
     print(cluster.counts())
-    assert cluster.metric("exit", "tap_packets_total") > 1000 + 2 * sent or CONTROL, "the exit saw no fragments"
-    stands = found.get("inject at tagger>fw", 0) != sent if "--inject" in sys.argv else bool(found)
+    lost = ordinary if "--drop" in sys.argv else 0
+    assert cluster.metric("exit", "tap_packets_total") > ordinary - lost + 2 * sent or CONTROL, "it saw no fragments"
+    if "--inject" in sys.argv:
+        stands = found.get("inject at tagger>fw", 0) != sent
+    elif lost:
+        stands = list(found) != ["drop at fw>exit"] or found["drop at fw>exit"] > lost
+    else:
+        stands = bool(found)
     return stands, f"verdicts {tally(verdicts)}, findings {found}"
 
 
