@@ -11,6 +11,10 @@ Status: open
 **Fix.** None. The same frame from the same link is honest or not by its motive alone. Counting them at the exit and showing the count would tell a tenant something, and is a new feature. What they can do is
 bounded: each must be for a group or a reserved address, or short, and a false ARP answer shows as a `modify` of the frames that it misleads.
 
+**Tried** by a developer (a model), with a build whose taps log these frames. The test's three forged reports then read `inject`. But so did an honest network: two Linux bridges with IGMP snooping and a querier,
+and a client that joined one group, gave 3 `inject` and 1 `drop` in 8 s. The unchanged build gave none. Such a bridge sends queries of its own and absorbs reports, so any rule that spares it lets a link
+do the same. The change was not kept.
+
 **Test.** `tests/bugs/kernel/link_talk_is_unseen.py`.
 
 **Cost.** None.
