@@ -21,6 +21,17 @@ Two guesses were wrong. Loopback dropped nothing. And where a lapse's count runs
 
 One more run, before N490's fix, at 150,000 packets/s with the default tampering and `UDP_GRO` switched off by a preloaded library, counted one `false_clean`. It kept no record, and two repeats did not show it.
 
+**Tried a fourth time** by a developer (a model), with that set-up, 48 chains and `--data-dir`, on three cores of a busy machine. There were 29 runs before N490's fix and 17 after it, each with its own seed.
+The lab lost more packets than the taps did. Three runs counted a violation:
+
+| Seed | The checker said | The record shows |
+|---|---|---|
+| 203 | `false_clean`: no verdict shows an injection | The ledgers, started again on that folder, hold a `tampered` stray that states it, with the right link, connection and time. It has `drop` and `modify` as other readings. So no verdict is wrong. Why the checker did not pair the two was not found. |
+| 25 | One `false_tampered` | A stray with a true `inject`, and a `drop` of that packet, which was never delivered. It is the checker's gap described above. |
+| 213 | Ten `false_tampered` | The four that were printed are each a `drop` on `firewall>ids`, with a range and no connection. The lab lost thousands of that chain's packets in those seconds. They were not traced to single packets. |
+
+The first `false_clean` may have been of the same kind as seed 203's, but that cannot be known.
+
 **Test.** None can be made to fail every time, since no fault of the product's is known.
 
 **Cost.** None.
