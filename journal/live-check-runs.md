@@ -45,7 +45,7 @@ These ran at `78572f1`, with `--load 0.5`, on four cores that another cluster sh
 | Seed | Flags | Result, besides K89 |
 |---|---|---|
 | 1 | `--attach mixed --faults all clocks --retention 30 --nat` | 55 faults and 3,209 erased verdicts. 1 `false_clean` ([N540](bugs/N540-unlogged-copy-hides-a-drop.md)). 1 `policy_count_wrong`, the checker's: two copies were in a slow firewall at once. |
-| 2 | The same with `--attach vxlan` | 54 faults. 149 violations from one flood ([N541](bugs/N541-flood-costs-a-bulky-chain.md)). 17 findings beside a restart or a change named the connection as the NAT had made it, which the checker now takes there. |
+| 2 | The same with `--attach vxlan` | 54 faults. 149 violations from one flood ([N541](bugs/N541-flood-costs-a-bulky-chain.md)). 17 findings beside a restart or a change named the connection as the NAT had made it, which is [N543](bugs/N543-finding-names-translated-connection.md). |
 | 2 | `--attach vxlan --faults flood_tap --nat` | N541 again |
 | 2 | The same without `--nat` | No N541. 9 blocks and 7 packets did not fit by their times, before any fault, while the harness's links ran up to 139 ms late. Not traced. |
 

@@ -163,3 +163,42 @@ a NAT's names and a slow firewall's copies. The last two accept more than before
 
 **The audit's blindness after a pause** is narrowed, as the second reviewer asked. It excuses a `modify` or a `reroute` only if the packet has copies. The simulator's deeds are all on links, so none is at a hop that
 may drop. `DroppedTwin` has a test. In 7,000 fresh seeds the narrower rule refused nothing.
+
+# From `c110a1d` on
+
+A sixth reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `de7e2fd`.
+
+## Made strict again
+
+**tests/live_check's rule for a NAT's names** accepted what T22 forbids, and so hid [N543](bugs/N543-finding-names-translated-connection.md). Such a name is a violation again.
+
+**`AStreamOpenedInAnOutageGivesNewsAndNoHistory`** rightly expects the last two from before the request, and the news. But that is all three incidents, so a stream that gave all history passed. It now asks for `last=1` too.
+
+**K10's test** asks for unknown contents, where it asked for `tampered`. That is right: honest links change those fields, so promise 4 forbids a finding, and the block is not vouched for.
+Nothing showed that a link cannot hide a deed behind that doubt. `AnUncoveredChangeHidesNoOtherDeed` now does.
+
+**`GivesTimesOnItsOwnClockInATimeNamespace`** moved its offset to the boot clock. It now offsets both clocks, by different amounts.
+
+## Rightly changed, and as strict
+
+| Change | Judgement |
+|---|---|
+| `APacketThatANatLeavesUntranslatedIsInDoubt` spoils its fresh datagram's checksum, and no longer lets a reset be clean | The sound datagram must now be a finding, and the reset in doubt, each in its own test. `Open_N409` keeps T20 for TCP. |
+| `nat_splits_connection.py`, `blink_erases_backlogs_findings.py` | Stricter. The leak must be a finding. The drops must be at their hop, and not too many. |
+| `restart_makes_normalizer_accused.py` judges one chain at a time | The same traffic. Each chain has a test, one of them open. |
+| N406's test sends a "reassembly time exceeded" | That is the bug's error. It also refuses a second one, and one about another fragment. |
+| N407's, N408's, N266's and N370's tests | The same inputs and more, with tighter assertions. |
+| `test_a_cursor_is_saved_only_past_what_was_printed` reads as it waits | Stricter: the line must have been read by the time that the place exists. |
+| `ABlackoutNamesTheFunctionThatStoppedWhatHadPassed` | Stricter: the short blackout is back, with its exact length. |
+| `ATapTellsASleepFromASlowReadingOfItsClocks` | The same five readings with the clocks' parts exchanged. It now asks for both ends of the sleep. |
+| `Open_K31` has two other seeds | The two that left must now pass in `ADenseStreamIsSetInStepAfterBlindness`. |
+| `Open_K90` takes the worst of six seeds | Promise 6 holds for each, and the limit is the same. It repeats exactly, but fails by only 3%, so an unrelated change may make it pass. |
+| `old_list_elects_a_leader` | Stricter: any of the three may be the leader. |
+| K108's checker | Looser only for connections that share a tag, once the key has changed. `SharedTagTest` shows that a false clean and a missing packet are still caught under either key. |
+| The audit's blindness after a pause | Stricter. |
+| tests/live_check and a slow firewall's copies | Nobody can tell which of two copies inside a firewall it blocked. Only such a copy's `policy_drops` may move, to its twin's block. Harmed packets are judged as before. |
+| tests/live_check with `--retention` | Runs without it are judged as before. With it no incident is checked, as its README says. |
+
+**N542's fix** sets fewer packets aside, and only after a run that was passed over, whose time is already blind. It adds no excuse.
+
+**A false alarm that is left.** If tests/live_check takes over 5 s from `init` to its kernel taggers' start, it reports N482's true record as `unknown_without_cause`.

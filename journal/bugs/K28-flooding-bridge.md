@@ -15,6 +15,9 @@ copy with the wrong Ethernet address would let a link leak packets to a receiver
 A flooded frame really reaches the exit without its function, and a receiver that listens to all gets it. Promise 4 forbids only that jitter, lost state and ChainWitness's own troubles read as tampering, and this is none
 of them. The same holds for wiring that differs from the settings: those packets did not pass the functions that the tenant was told they would.
 
+A third, a reviewer (a model), agrees too. The taps see the same packets whether a bridge floods by habit or by malice, so no rule can forgive one and tell the other. If the wiring differs from the settings only because
+ChainWitness is itself still applying a change, that is its own trouble, and such a finding would be a bug. The script does not show that.
+
 **Test.** `tests/bugs/kernel/flooding_bridge_reads_as_tampering.py`.
 
 **Cost.** None.

@@ -34,10 +34,10 @@ TEST_F(WatcherTest, CopiesFramesOfEverySizeAndSaysWhen) {
 
 TEST_F(WatcherTest, GivesTimesOnItsOwnClockInATimeNamespace) {
   if (getenv("CW_IN_TIME_NAMESPACE") == nullptr) {
-    return OwnNetwork::run(
-        fmt::format("CW_IN_TIME_NAMESPACE=1 unshare --time --fork --boottime 500 /proc/{}/exe "
-                    "--gtest_filter='*InATimeNamespace'",
-                    getpid()));
+    return OwnNetwork::run(fmt::format(
+        "CW_IN_TIME_NAMESPACE=1 unshare --time --fork --monotonic 900 --boottime 500 /proc/{}/exe "
+        "--gtest_filter='*InATimeNamespace'",
+        getpid()));
   }
   watcher->set_chain(chain(1));
   const Nanos start = io::monotonic_now();

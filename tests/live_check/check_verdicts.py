@@ -150,9 +150,10 @@ class Judge:
         self.unreported = list(self.tampered)
 
     def as_it_entered(self, block: Block, named: Connection | None) -> Connection | None:
-        """A NAT's witness that had trouble may not have seen the translation. See translate() in wire.cpp."""
-        if not named or not named[0].startswith(("199.", "2101:")) or not self.troubles.near(block.first, block.last):
+        """A name that the NAT made is wrong, but the rest of its finding is judged. See translate() in wire.cpp."""
+        if not named or not named[0].startswith(("199.", "2101:")):
             return named
+        self.broke("translated_name", block, str(named))
         source, dest = (re.sub("^(2101|1f01):", "2001:", re.sub(r"^19[79]\.", "198.", named[at])) for at in (0, 2))
         return source, named[1], dest, *named[3:]
 

@@ -154,6 +154,7 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
   save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0)), at(wall() - 50 * kSecond, tampered(3, 0))});
   cut_ledgers_off(true);
   const auto none = send("/v1/incidents?follow=true&last=0");
+  const auto one = send("/v1/incidents?follow=true&last=1");
   const auto two = send("/v1/incidents?follow=true&last=2");
   world.run_for(kSecond);
   EXPECT_THAT(none->lines_with("status"), testing::Not(IsEmpty()));
@@ -162,6 +163,7 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(none->lines_with("id"), "id"), ElementsAre("1.2"));
+  EXPECT_THAT(column(one->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
   EXPECT_THAT(column(two->lines_with("id"), "id"), ElementsAre("1.0", "1.1", "1.2"));
 }
 

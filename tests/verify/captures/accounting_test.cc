@@ -388,6 +388,18 @@ TEST_F(Accounting, OnePacketsUncoveredChangeOnALinkIsNotVouchedFor) {
   }
 }
 
+TEST_F(Accounting, AnUncoveredChangeHidesNoOtherDeed) {
+  const Trace sent = tag_and_cross();
+  for (size_t index = 0; const Change& change : uncovered_changes()) {
+    SCOPED_TRACE(index++);
+    const Trace odd = with_one(sent, change);
+    EXPECT_THAT(verify(with_one(odd, nothing, kVictim + 1)).findings(),
+                ElementsAre(Pair("drop at tagger>exit", 1)));
+    EXPECT_THAT(verify(with_one(sent, then(then(flipped(kIp + 30), each(finished)), change))).findings(),
+                ElementsAre(Pair("modify at tagger>exit", 1)));
+  }
+}
+
 TEST_F(Accounting, AFunctionOrALinksHabitMayChangeWhatIsUncovered) {
   const Trace sent = tag_and_cross();
   for (size_t index = 0; const Change& change : uncovered_changes()) {
