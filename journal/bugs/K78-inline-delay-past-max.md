@@ -6,19 +6,19 @@ Status: open
 
 **How it showed.** 3.3 to 5.4 ms at the 99th percentile against a limit of 3, with two sockets included, in the project's earlier figures.
 
-**Cause.** The tagger shortened its holds by the lateness that nine turns in ten stayed within. The tenth could pass the limit.
+**Cause.** The tagger shortens its holds by the lateness that nine turns in ten stay within. The tenth may pass the limit.
 
-**Fix.** Mended, also for the tagger in the kernel: holds now leave room for the worst of the last 2,048 to 4,096 wake-ups, up to a third of `max_delay` as before. In two pairs of
+**Fix.** One was built (`89c8cf2`) and undone, since honest traffic stopped reading clean ([N561](N561-one-stall-shortens-holds.md)). Holds left room for the worst of the last 2,048 to 4,096 wake-ups, up to a third of `max_delay` as before. In two pairs of
 `bench cluster --attach inline --rate 2000 --chains 20 --servers 1` on a busy machine, the 99th percentile of added delay fell from 3.5 and 3.2 ms to 2.4 and 2.8. The 99.9th was still 4.8 and 5.0.
 
-Left: a wake-up that is later than any recent one, or than that third. The first cannot be foreseen: whatever the hold, a thread that wakes late enough passes the limit. To lift the third was simulated
+Even that left a wake-up that is later than any recent one, or than that third. The first cannot be foreseen: whatever the hold, a thread that wakes late enough passes the limit. To lift the third was simulated
 with `bench channel --max-delay 600us`, which leaves the holds that the test's turn of 2.5 ms would. Coverage at 25 packets/s fell from 99.9% to 0.02%, and of the mix at 100 to 79%. One stall would do that to every slow chain.
 
 **Judgement,** by a reviewer (a model) that wrote none of the code. Promise 1 excuses a tagger that "stalls while holding" a packet, and the test's turn of
-2.5 ms may be called a stall. But the margin was built to be too small in one turn of ten, however even the machine, and ordinary lateness is no stall. In two runs of
+2.5 ms may be called a stall. But the margin is built to be too small in one turn of ten, however even the machine, and ordinary lateness is no stall. In two runs of
 tests/live_check with inline taps, 2.4% and 4.7% of packets took over 3 ms from socket to socket; the exit, which holds nothing, took 1.9 and 4.1 ms at the 99th
 percentile. So those runs were too noisy to tell the two apart, and the requirements do not clear it.
 
-**Test.** `EntryTapTest.LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate` gave 3.8 ms before. What is left is in `EntryTapTest.Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow`.
+**Test.** `SparseEntryTapTest.Open_K78_LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate`, which that fix passed, and `EntryTapTest.Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow`.
 
-**Cost.** On a machine that is now and then late, spells last 2 ms and not 2.9. Simulated, that takes coverage at 25 packets/s from 99.92% to 99.85%. The live runs lost 0.1 and 0.2 points. On an overloaded machine, runs in the kernel varied from 19 to 79% before and from 24 to 67% after.
+**Cost.** None.

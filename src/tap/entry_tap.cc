@@ -19,7 +19,8 @@ constexpr size_t kPrefetchLead = 16;  // Packets.
 // A gate in the kernel gets a new MAC, or stops on one that has been sent, up to this much late.
 constexpr Nanos kLookEvery = 20 * kMillisecond;
 
-constexpr uint32_t kWakesInStretch = 2048;
+constexpr Nanos kTickSteps = 128;
+constexpr Nanos kPromptPerLate = 9;  // Turns that are within the measured tick, for each that is not.
 
 // Packets between two addresses keep their order. That holds fragments, which have no ports, in place too.
 uint64_t order_of(ChainId chain, const Connection& connection) {
@@ -148,9 +149,9 @@ void EntryTap::set_wall_offset(Nanos offset) {
 
 // Under load, packets leave later than planned, so holds must be shorter.
 Nanos EntryTap::Tick::measure(Nanos lateness) {
-  if (++wakes % kWakesInStretch == 0) former_worst = std::exchange(worst, 0);
-  worst = std::max(worst, lateness);
-  return std::max({planned, worst, former_worst});
+  const Nanos step = std::max<Nanos>(measured / kTickSteps, 1);
+  measured = std::max(planned, lateness > measured ? measured + kPromptPerLate * step : measured - step);
+  return measured;
 }
 
 void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arrival& arrival, Nanos now) {

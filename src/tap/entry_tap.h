@@ -23,12 +23,10 @@ class EntryTap : public Tap, private RunSink {
  private:
   struct EntryChain;
 
-  // How late held packets may leave: as late as any has in this stretch of wake-ups, or in the last.
+  // How late held packets leave. It follows a high quantile, which one stall hardly moves.
   struct Tick {
     Nanos planned = 0;
-    Nanos worst = 0;
-    Nanos former_worst = 0;
-    uint32_t wakes = 0;
+    Nanos measured = planned;
 
     Nanos measure(Nanos lateness);
   };

@@ -85,20 +85,36 @@ TEST_F(EntryTapTest, LeavesRoomForSlowTurns) {
   EXPECT_LT(late, spells / 5);
 }
 
-// Its packets are too few for short holds. It has seen such a turn before it plans those that count.
-TEST_F(EntryTapTest, LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate) {
-  Nanos longest = 0;
-  for (int packets = 0, wakes = 0; packets < 5000; ++packets) {
-    outlet.logged.clear();
-    turn(5 * kMillisecond);
-    while (outlet.sent < offered) {
-      now = tap->next_deadline() + (++wakes % 20 == 0 ? 900 * kMicrosecond : 0);
-      tap->handle(Side::kIn, {}, now);
+class SparseEntryTapTest : public EntryTapTest {
+ protected:
+  // Its packets are too few for short holds. Each `nth` wake-up is `late`.
+  Nanos longest_wait(int packets, int nth = 1, Nanos late = 0) {
+    Nanos longest = 0;
+    for (int wakes = 0; packets > 0; --packets) {
+      outlet.logged.clear();
+      turn(5 * kMillisecond);
+      while (outlet.sent < offered) {
+        now = tap->next_deadline() + (++wakes % nth == 0 ? late : 0);
+        tap->handle(Side::kIn, {}, now);
+      }
+      longest = std::max(longest, now - outlet.logged.front());
     }
-    if (packets > 1000) longest = std::max(longest, now - outlet.logged.front());
+    return longest;
   }
-  EXPECT_GT(longest, 2 * kMillisecond);
-  EXPECT_LE(longest, chain.max_delay_us() * kMicrosecond);
+};
+
+TEST_F(SparseEntryTapTest, OneStallDoesNotShortenLaterHolds) {
+  const Nanos before = longest_wait(1000);
+  const uint64_t delayed = tap->stats().delayed;
+  while (tap->stats().delayed == delayed) longest_wait(1, 1, 10 * kMillisecond);
+  longest_wait(400);  // The MAC that was planned before the stall ends.
+  EXPECT_GT(longest_wait(1000), before * 9 / 10);
+}
+
+TEST_F(SparseEntryTapTest, Open_K78_LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate) {
+  longest_wait(1000, 20, 900 * kMicrosecond);
+  const Nanos longest = longest_wait(4000, 20, 900 * kMicrosecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest, chain.max_delay_us() * kMicrosecond), "");
 }
 
 TEST_F(EntryTapTest, Open_K78_NoPacketWaitsPastMaxDelayThoughATurnIsNowAndThenSlow) {
