@@ -90,11 +90,18 @@ void append_others(std::string& out, const std::vector<Alternative>& others) {
   out += ']';
 }
 
+// A ledger may hold a range that passes the ends of the block numbers.
+uint64_t first_in_range(const Verdict& verdict) {
+  return verdict.block - std::min<uint64_t>(verdict.blocks_before, verdict.block);
+}
+
+uint64_t last_in_range(const Verdict& verdict) {
+  return std::max(verdict.block, verdict.block + verdict.blocks_after);
+}
+
 void append_outcome(std::string& out, const Verdict& verdict) {
-  append(out, R"(,"verdict":")", name_of(verdict.outcome), R"(","range":[)",
-         verdict.block - std::min<uint64_t>(verdict.blocks_before, verdict.block));
-  const uint64_t last = std::max(verdict.block, verdict.block + verdict.blocks_after);
-  verdict.open_ended ? append(out, ",null]") : append(out, ",", last, "]");
+  append(out, R"(,"verdict":")", name_of(verdict.outcome), R"(","range":[)", first_in_range(verdict));
+  verdict.open_ended ? append(out, ",null]") : append(out, ",", last_in_range(verdict), "]");
   if (verdict.outcome == Outcome::kUnverifiable) {
     append(out, R"(,"reason":")", name_of(verdict.reason),
            verdict.intact ? R"(","contents":"intact")" : R"(","contents":"unknown")");
@@ -182,8 +189,7 @@ std::string describe(const Verdict& verdict) {
                        verdict.where, verdict.intact ? "intact" : "unknown");
   }
   if (verdict.blocks_before != 0 || verdict.blocks_after != 0) {
-    text += fmt::format(" [somewhere in blocks {} to {}]", verdict.block - verdict.blocks_before,
-                        verdict.block + verdict.blocks_after);
+    text += fmt::format(" [somewhere in blocks {} to {}]", first_in_range(verdict), last_in_range(verdict));
   }
   if (verdict.policy_drops != 0) {
     text += fmt::format(" [{} dropped by policy{}{}]", verdict.policy_drops,

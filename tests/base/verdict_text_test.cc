@@ -1,6 +1,6 @@
 #include "base/verdict_text.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
@@ -100,6 +100,14 @@ TEST(VerdictLine, GivesWhatTheEvidenceLeavesOpen) {
             "1970-01-01T00:00:02.000000Z web 0000000000c0ffee-2 block 41, 30 packets: tampered drop 2 at "
             "firewall>ids or reroute at ids (UDP 192.0.2.7:16384 > 198.51.100.9:20000) "
             "[somewhere in blocks 39 to 42] [1 dropped by policy at firewall]");
+}
+
+TEST(VerdictLine, CutsARangeToFit) {
+  Verdict verdict = ambiguous();
+  verdict.block = 1;
+  EXPECT_THAT(format_line("web", verdict, false), testing::HasSubstr("blocks 0 to 2]"));
+  verdict.block = UINT64_MAX;
+  EXPECT_THAT(format_line("web", verdict, false), testing::HasSubstr(fmt::format(" to {}]", UINT64_MAX)));
 }
 
 }  // namespace
