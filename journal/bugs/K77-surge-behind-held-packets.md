@@ -15,7 +15,7 @@ measured pace, 132,000 a second lost none. Left: a surge that begins inside a sp
 [holding-without-harm.md](../holding-without-harm.md) says why that failed here. Keeping order by connection rather than by chain would let many streams go free
 one by one, but not one flood. Nothing can without such a queue: a packet behind a held one must wait, pass it or be dropped, and a program can make it wait only in the process.
 
-A datagram socket on the tagger's host is now put to sleep ([N351](N351-local-surge-loses-packets.md)). That leaves cards, virtual machines, TCP, `tx` and VXLAN points, and many sockets at once.
+A datagram socket on the tagger's host is now put to sleep ([N351](N351-local-surge-loses-packets.md)). That leaves cards, virtual machines, TCP, raw sockets, chains past a tagger's 512 brakes, `tx` and VXLAN points, and many sockets at once.
 A program that waits for a card only moves the loss into its ring, which all tenants share. For those the bound is plain: if a surge is faster than the process by *r* packets a second for *t* seconds, *rt* packets must be kept.
 
 When the room is full, three things can be done. To drop the newcomers loses *r* a second for as long as the surge lasts, and keeps the rest 0.1 s late. To let them pass and send the held ones later loses nothing, but

@@ -26,9 +26,11 @@ none in three without the brake and about 45 in 7,500 with the first. The machin
 It acts only at a plain `rx` point, since elsewhere one socket may send for several tenants. TCP has its window and is spared, though it was never shown that braking harms it. 16 streams once fell to 281 Mbit/s with the
 brake, but they fall to about 240 in some runs with none, also on the build before this one. What no socket can hold back is K77.
 
+That brake also took in sockets that Linux shares ([N560](N560-brake-drops-others-icmp.md)), and was too weak for whole trains ([N562](N562-brake-too-weak-for-trains.md)).
+
 A first test took `EAGAIN` for a sign of the brake. It also came with no brake, probably since a frame in a CPU's backlog is charged too.
 
 **Test.** `tests/bugs/kernel/surge_in_a_spell_loses_packets.py`, `SurgingGatesTest` and `SharedSenderGatesTest`.
 
-**Cost.** While its chain has a long line, a datagram socket sends at most 40,000 frames/s, and one that may not sleep gets `EAGAIN`. A tagger has one more device, and an HTB class for each chain.
+**Cost.** While its chain has a long line, a datagram socket sends at most 40,000 packets/s, and one that may not sleep gets `EAGAIN`. A tagger has one more device, and eight HTB classes for each chain with a plain `rx` point.
 Without HTB it warns and has no brake. The program uses `bpf_sk_fullsock`, of Linux 5.1, and has been loaded only on 7.3.

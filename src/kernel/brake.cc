@@ -18,11 +18,14 @@ namespace {
 constexpr int kQueueLength = 1 << 14;
 
 // A queue is slower than the slowest process, so the line shortens.
-constexpr Nanos kPerFrame = Pace::kSlowest * 5 / 4;
+constexpr Nanos kPerPacket = Pace::kSlowest * 5 / 4;
 constexpr tc_ratespec kRate{.linklayer = TC_LINKLAYER_ETHERNET,
-                            .overhead = kPerFrame * kBytesPerNanosecond,
+                            .overhead = kPerPacket * kBytesPerNanosecond,
                             .rate = kSecond * kBytesPerNanosecond};
 constexpr uint32_t kBurst = kMillisecond / 64;  // In the scheduler's ticks.
+
+// Linux walks all of a qdisc's classes to add one. These slots' take a few seconds in all.
+constexpr size_t kMostSlots = 512;
 
 constexpr Nanos kTryEvery = 30 * kSecond;
 
@@ -37,11 +40,16 @@ bool add_htb(const TapDevice& device, uint16_t type, uint32_t parent, uint32_t h
                              {reinterpret_cast<const uint8_t*>(&options), sizeof options});
 }
 
-Status add_queue(const TapDevice& device, uint32_t slot) {
-  const tc_htb_opt queue{
-      .rate = kRate, .ceil = kRate, .buffer = kBurst, .cbuffer = kBurst, .quantum = 1 << 16};
-  if (add_htb(device, RTM_NEWTCLASS, kBrakeQueues, kBrakeQueues | slot, TCA_HTB_PARMS, queue)) return {};
-  return device.failed_to("add a queue to");
+Status add_queues(const TapDevice& device, uint32_t slot) {
+  for (uint32_t weight = 0; weight < kBrakeWeights; ++weight) {
+    tc_ratespec rate = kRate;
+    rate.rate >>= weight;
+    const tc_htb_opt queue{
+        .rate = rate, .ceil = rate, .buffer = kBurst, .cbuffer = kBurst, .quantum = 1 << 16};
+    if (!add_htb(device, RTM_NEWTCLASS, kBrakeQueues, brake_queue(slot, weight), TCA_HTB_PARMS, queue))
+      return device.failed_to("add a queue to");
+  }
+  return {};
 }
 
 void warn_unless(const Status& status) {
@@ -51,7 +59,8 @@ void warn_unless(const Status& status) {
 }  // namespace
 
 void Brake::add_slot(uint32_t slot) {
-  if (slots_.insert(slot).second && device_) warn_unless(add_queue(*device_, slot));
+  if (slot >= kBrakedSlots || slots_.size() == kMostSlots) return;
+  if (slots_.insert(slot).second && device_) warn_unless(add_queues(*device_, slot));
 }
 
 void Brake::mend(bool interfaces_changed) {
@@ -73,7 +82,7 @@ Status Brake::make_device() {
   if (!add_htb(*device, RTM_NEWQDISC, TC_H_ROOT, kBrakeQueues, TCA_HTB_INIT, root))
     return device->failed_to("add an HTB qdisc to");
   for (const uint32_t slot : slots_) {
-    if (const Status added = add_queue(*device, slot); !added) return added;
+    if (const Status added = add_queues(*device, slot); !added) return added;
   }
   if (const Status up = device->bring_up(); !up) return up;
   if (!device->serve(program_, kBrakeDevice)) return device->failed_to("tell the kernel program of");

@@ -12,7 +12,7 @@ namespace cw::kernel {
 //
 // The process holds copies, for which no socket is charged. The spent frames themselves queue at this tap
 // device, which drops them slowly. They fill their sockets' buffers meanwhile, as in any slow queue. Each
-// slot has a queue of its own, and no CPU waits.
+// slot has queues of its own, and no CPU waits.
 class Brake {
  public:
   explicit Brake(Program program) : program_(std::move(program)) { mend(/*interfaces_changed=*/false); }

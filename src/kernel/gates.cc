@@ -57,7 +57,6 @@ void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
   slots_[chain] = slot;
   chains_.resize(std::max<size_t>(chains_.size(), slot + 1));
   chains_[slot] = chain;
-  brake_.add_slot(slot);
   __atomic_store_n(&maps_.gates[slot].max_delay, max_delay_us, __ATOMIC_RELAXED);
 }
 

@@ -30,6 +30,9 @@ class Gates {
   // Spells hold packets only until then. After a pause, they do again once this has been called.
   void hold_until(Nanos time);
 
+  // For a slot with a plain rx point.
+  void add_brake(uint32_t slot) { brake_.add_slot(slot); }
+
   // Replaces a hold device or brake that no longer works. Call it often.
   void mend(bool interfaces_changed);
   const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.

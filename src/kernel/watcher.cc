@@ -144,6 +144,8 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
     side.spots.push_back({{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni});
     const uint16_t number = side.numbers.try_emplace(side.spots.back(), side.numbers.size()).first->second;
     loaded_->reader.describe_point(*side.slot, number, point);
+    if (gates() != nullptr && point.port == 0 && point.direction == Point::Direction::kRx)
+      gates()->add_brake(*side.slot);
     if (std::ranges::count(old, side.spots.back()) == 0) claim(side.spots.back(), id);
   }
   for (const Spot& spot : old) {

@@ -359,8 +359,8 @@ TEST_P(FloodedGatesTest, Open_K77_AFloodBehindHeldPacketsLosesNone) {
 class SurgingGatesTest : public GatesTest {
  protected:
   // Sends 10,000 packets behind a held one, from a socket with little room. Returns how long that took.
-  Nanos surge() {
-    OwnNetwork::run("ethtool -K a tx-udp-segmentation off >/dev/null");
+  Nanos surge(bool whole_trains = false) {
+    if (!whole_trains) OwnNetwork::run("ethtool -K a tx-udp-segmentation off >/dev/null");
     const int least = 0;
     setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUF, &least, sizeof least);
     const Stall stall;
@@ -392,6 +392,32 @@ INSTANTIATE_TEST_SUITE_P(Points, SurgingGatesTest, testing::Values("b:rx"));
 TEST_P(SurgingGatesTest, ALongLinePutsItsSenderToSleep) {
   start(kPatient, {{1, kShut}});
   expect_a_surge_to_be_slowed();
+}
+
+TEST_P(SurgingGatesTest, ATrainIsBrakedForEachOfItsPackets) {
+  start(kPatient, {{1, kShut}});
+  const Nanos took = surge(/*whole_trains=*/true);
+  expect_all_in_order();
+  EXPECT_GT(took, 5000 * Pace::kSlowest);
+}
+
+// Linux sends all namespaces' ICMP from sockets of this kind.
+TEST_P(SurgingGatesTest, ARawSocketIsNotBraked) {
+  start(kPatient, {{1, kShut}});
+  const io::Descriptor raw(::socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_ICMP));
+  ASSERT_EQ(setsockopt(raw.get(), SOL_SOCKET, SO_BINDTODEVICE, "a", 1), 0);
+  const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:1");
+  ASSERT_EQ(connect(raw.get(), reinterpret_cast<const sockaddr*>(&to.address), to.size()), 0);
+  {
+    const Stall stall;
+    send_until_one_waits();
+    const std::array<uint8_t, 8> echo_reply{0, 0, 0xff, 0xff};
+    for (int i = 0; i < 6000; ++i) ASSERT_GT(::send(raw.get(), echo_reply.data(), echo_reply.size(), 0), 0);
+    send();
+  }
+  expect_all_in_order();
+  EXPECT_GT(watcher->stats().holder.held, 5000);
+  EXPECT_LT(braked(), 100);
 }
 
 TEST_P(SurgingGatesTest, ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender) {

@@ -14,7 +14,15 @@ inline constexpr __s64 kLateForAlarm = 700;
 inline constexpr __s64 kLongestStall = 1'000'000;  // Past `max_delay`. A later process counts as paused.
 inline constexpr __u32 kBellBytes = 1 << 12;
 inline constexpr __u64 kBytesPerNanosecond = 2;  // What a frame's size adds to the process's work.
-inline constexpr __u32 kBrakeQueues = 1 << 16;   // With a slot, the class of its queue at the brake.
+
+// A qdisc charges by the frame. So the brake has a queue for each slot and `weight`, which charges a frame as
+// 2 ^ `weight` packets.
+inline constexpr __u32 kBrakeQueues = 1 << 16;
+inline constexpr __u32 kBrakeWeights = 8;  // A socket's longest train has 128 packets.
+inline constexpr __u32 kBrakedSlots = kBrakeQueues / kBrakeWeights;  // A qdisc has no classes for more.
+constexpr __u32 brake_queue(__u32 slot, __u32 weight) {
+  return kBrakeQueues | (slot * kBrakeWeights + weight);
+}
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
 struct SlotGate {

@@ -126,21 +126,29 @@ CW_INLINE int sweep(__sk_buff* frame, __u32 place) {
   return call(BPF_FUNC_redirect, index_of(kHoldDevice), BPF_F_INGRESS);
 }
 
-// A virtual machine's frames have a socket of no family, whose buffer has no end. TCP has its window.
+// Only a datagram socket is surely its tenant's own. Linux sends ICMP and TCP resets from raw ones that all
+// namespaces share. A virtual machine's has a buffer without end, and TCP has its window.
 CW_INLINE bool has_sender_to_brake(__sk_buff* frame) {
-  constexpr __u32 kStream = 1;
+  constexpr __u32 kDatagram = 2;
   const bpf_sock* socket = frame->sk;
   if (socket != nullptr) socket = call<const bpf_sock*>(BPF_FUNC_sk_fullsock, socket);
-  return socket != nullptr && current(socket->family) != 0 && current(socket->type) != kStream;
+  return socket != nullptr && current(socket->type) == kDatagram;
+}
+
+CW_INLINE __u32 brake_weight(__u32 packets) {
+  __u32 weight = 0;
+  while (weight < kBrakeWeights - 1 && packets > 1U << weight) ++weight;
+  return weight;
 }
 
 // The frame has done its work, but its sender's socket is charged for it as long as it lasts.
 CW_INLINE int end_sweep(__sk_buff* frame, Ticket& ticket) {
   const __u32 slot = current(ticket.slot);
   const __u32 brakes = current(ticket.brakes);
+  const __u32 packets = current(ticket.taken);
   ticket.cleared = 1;
-  if (brakes == 0 || !has_sender_to_brake(frame)) return TC_ACT_STOLEN;
-  frame->priority = kBrakeQueues | slot;
+  if (brakes == 0 || slot >= kBrakedSlots || !has_sender_to_brake(frame)) return TC_ACT_STOLEN;
+  frame->priority = brake_queue(slot, brake_weight(packets));
   return call(BPF_FUNC_redirect, index_of(kBrakeDevice), 0);
 }
 

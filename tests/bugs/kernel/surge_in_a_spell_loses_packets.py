@@ -1,17 +1,20 @@
 """A container's surge that begins in a spell outruns the kernel tagger, which then drops all that it holds.
 
-With --control each surge is too short to fill the tagger's room.
+With --control each surge is too short to fill the tagger's room. With --trains the frames reach the tagger whole.
 """
 
 # Fixed: N351
+# Fixed: N562 --trains
 
 import os
 import socket
+import sys
 import time
 
 import net
 
 UDP_SEGMENT, EACH, SIZE = 103, 60, 16
+TRAINS = "--trains" in sys.argv
 
 
 def surges(count):
@@ -39,7 +42,10 @@ def arrived():
 
 def test():
     net.network()
-    net.sh("ethtool -K eth0 tx-udp-segmentation off", "client")
+    if TRAINS:  # They are cut after the tagger.
+        net.sh("ethtool -K fw-in tx-udp-segmentation off")
+    else:
+        net.sh("ethtool -K eth0 tx-udp-segmentation off", "client")
     cluster = net.Cluster(net.chain())
     before = arrived()
     sent = net.Job("client", surges, 6).result()
