@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A tap that the new controller had not heard counted as one without chains. Just after a restore, the cluster did not even know of the lost chain.
 
 **Fix.** While there are lost chains, only a tap that says it has none is safe. In a restored cluster, a tap with chains must also have caught up with the restore, and one
-that is unheard gets 8 s to speak.
+that is unheard gets 8 s to speak. [N509](N509-drain-calls-silent-tap-safe.md) has replaced these rules.
 
 **Test.** `tests/bugs/operator/drain_after_election_ignores_lost_chain.py` and `Recovery.ATapThatHasNotBeenHeardSinceItIsNotSafeToStop`.
 

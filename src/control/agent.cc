@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/restore_stamp.h"
 #include "base/version.h"
 #include "control/protocol.h"
 #include "control/rollout.h"
@@ -50,6 +51,12 @@ pb::SyncRequest Agent::request() const {
   if (saved_) request.mutable_report()->set_saved(*saved_);
   request.mutable_report()->set_disk_full(!disk_);
   request.mutable_report()->set_has_chains(is_tap(self_.role()) && !directory_.chains().empty());
+  if (is_tap(self_.role()) && recollection_.restored_at() != 0) {
+    const auto is_old = [stamp = stamp_at(recollection_.restored_at())](const auto& chain) {
+      return chain.second.revision() < stamp;
+    };
+    request.mutable_report()->set_has_old_chains(std::ranges::any_of(directory_.chains(), is_old));
+  }
   if (hooks_.report) hooks_.report(*request.mutable_report());
   return request;
 }

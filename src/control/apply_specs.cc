@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "control/chain_settings.h"
 #include "control/edit.h"
+#include "control/groups.h"
 #include "control/limits.h"
 #include "control/recovery.h"
 #include "control/spec_rules.h"
@@ -25,6 +26,31 @@ Status check_enrolment(Edit edit, const pb::NodeSpec& node) {
   return check_not_left_behind(edit.state, node, enrolment);
 }
 
+// The ledger node, if any, whose address a new one has.
+const pb::NodeRecord* rival_of(const ClusterState& state, const pb::NodeSpec& node) {
+  if (node.role() != pb::NodeSpec::LEDGER || state.node(node.name()) != nullptr) return nullptr;
+  for (const std::string& name : state.ledgers()) {
+    if (state.node(name)->spec().rpc_address() == node.rpc_address()) return state.node(name);
+  }
+  return nullptr;
+}
+
+bool is_only_in_backup(const ClusterState& state, const pb::NodeRecord& node) {
+  return node.restored_at() != state.settings().restored_at() && !has_caught_up(state, node);
+}
+
+// A restore has brought back a ledger node that was removed, and whose address has gone to `heir`. Replicas
+// are known by address, so they are the heir's already.
+void succeed(Edit edit, const pb::NodeSpec& heir, const std::string& former) {
+  for (auto [id, group] : edit.state.groups()) {
+    if (!is_member(group, former)) continue;
+    *std::ranges::find(*group.mutable_members(), former, &pb::GroupMember::node) = member_for(heir);
+    std::ranges::replace(*group.mutable_target(), former, heir.name());
+    edit.state.put(std::move(group));
+  }
+  (void)expel_node(edit, former);  // It holds nothing now.
+}
+
 Status admit_nodes(const ClusterState& state, const pb::ApplySpecs& specs) {
   size_t count = state.nodes().size();
   for (const pb::NodeSpec& node : specs.nodes()) {
@@ -38,12 +64,10 @@ Status admit_nodes(const ClusterState& state, const pb::ApplySpecs& specs) {
       return fail(Code::kConflict, "ledger node '{}' is known at {}; at another address it needs a new name",
                   node.name(), old->spec().rpc_address());
     }
-    if (old != nullptr || node.role() != pb::NodeSpec::LEDGER) continue;
-    for (const std::string& name : state.ledgers()) {
-      if (state.node(name)->spec().rpc_address() == node.rpc_address()) {
-        return fail(Code::kConflict, "{} is the address of ledger node '{}'", node.rpc_address(), name);
-      }
-    }
+    if (const pb::NodeRecord* rival = rival_of(state, node);
+        rival != nullptr && !is_only_in_backup(state, *rival))
+      return fail(Code::kConflict, "{} is the address of ledger node '{}'", node.rpc_address(),
+                  rival->spec().name());
   }
   return check_room("nodes", count, kMaxNodes);
 }
@@ -143,6 +167,9 @@ Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
 void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const pb::NodeRecord* old = edit.state.node(spec.name());
   if (old != nullptr && old->spec().SerializeAsString() == spec.SerializeAsString()) return;
+  if (const pb::NodeRecord* rival = rival_of(edit.state, spec);
+      rival != nullptr && is_only_in_backup(edit.state, *rival))
+    succeed(edit, spec, std::string(rival->spec().name()));
   pb::NodeRecord record = old == nullptr ? pb::NodeRecord() : *old;
   const uint64_t began = edit.state.revision();
   const bool has_moved = old != nullptr && edit.command.edition() >= 1 && note_move(edit, spec, record);

@@ -37,6 +37,8 @@ const typename Map::mapped_type* find_in(const Map& map, const typename Map::key
 
 }  // namespace
 
+std::string settings_key() { return key_of(kSettings); }
+
 Status ClusterState::load(const raft::View& saved) {
   const auto header = saved.get(key_of(kHeader));
   if (!header) return header.error();

@@ -148,4 +148,7 @@ class ClusterState {
   raft::Batch unsaved_;
 };
 
+// Under which the saved state has its ClusterSettings.
+std::string settings_key();
+
 }  // namespace cw::control

@@ -183,6 +183,8 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);
   for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);
   for (const std::string& node : decisions.returned()) end_write_off(state, node);
+  for (const std::string& node : decisions.caught_up())
+    note_caught_up(state, node, decisions.caught_up_with());
   return {};
 }
 

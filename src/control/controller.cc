@@ -30,6 +30,11 @@ bool may_send_on(const ClusterState& state, const std::string& tap) {
   return node != nullptr && node->spec().role() != pb::NodeSpec::EXIT;
 }
 
+// Its move has gone ahead of settings that have no use for it, which must not wait long in case it has died.
+bool is_to_be_replaced(const pb::ChainRecord& record, const std::string& tap) {
+  return record.has_later() && std::ranges::count(taps_of(record.later()), tap, &pb::Tap::node) == 0;
+}
+
 void log_decisions(const ClusterState& state, const pb::ControlCommand::Decisions& decisions) {
   std::map<std::string_view, size_t> taken;
   for (const auto& move : decisions.moves()) ++taken[state.chain(move.chain())->verifier()];
@@ -114,6 +119,7 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
     const pb::ChainRecord& record = *state.chain(id);
     const auto has_heard = [&](const std::string& tap) {
       return knows(tap, record) || has_arrived(tap, record) ||
+             (is_to_be_replaced(record, tap) && has_lingered(record, now)) ||
              (awaits_departed(record) && !may_send_on(state, tap));
     };
     if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "base/restore_stamp.h"
 #include "control/groups.h"
 #include "control/protocol.h"
+#include "control/recovery.h"
 #include "control/replica_plan.h"
 
 namespace cw::control {
@@ -12,27 +12,23 @@ namespace {
 
 constexpr size_t kChainsNamed = 10;
 
-// Group 0 does not know a lost chain's taps, nor of the chain itself until a node has told what it remembers.
-bool may_carry_lost_chain(const ClusterState& state, const Roster& roster, const std::string& name,
-                          Nanos now) {
+// Only the tap itself can say that it has no chain that a restore has lost. One that is silent may be cut
+// off.
+bool may_carry_lost_chain(const ClusterState& state, const Roster& roster, const std::string& name) {
   const Roster::Entry* heard = roster.find(name);
-  if (heard != nullptr && !heard->has_chains) return false;
-  if (!state.orphans().empty()) return true;
-  const Nanos restored_at = state.settings().restored_at();
-  if (restored_at == 0) return false;
-  return heard == nullptr ? roster.silence(name, now) < 2 * kTapSyncHold
-                          : heard->running < stamp_at(restored_at);
+  return !has_caught_up(state, *state.node(name)) && (heard == nullptr || heard->has_chains);
 }
 
-DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name, Nanos now) {
+DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name) {
   const std::set<ChainId>& chains = state.work(name).chains;
   const auto has_just_left = [&](ChainId id) {
     return std::ranges::count(state.chain(id)->departed(), name) > 0;
   };
   if (chains.empty() && std::ranges::any_of(state.awaiting(), has_just_left))
     return {false, "it still forwards what was on its way when it left a chain"};
-  if (chains.empty() && may_carry_lost_chain(state, roster, name, now)) {
-    return {false, roster.find(name) == nullptr || state.orphans().empty()
+  if (chains.empty() && may_carry_lost_chain(state, roster, name)) {
+    const Roster::Entry* heard = roster.find(name);
+    return {false, heard == nullptr || !heard->has_old_chains || state.orphans().empty()
                        ? "it has yet to say whether it carries a chain that a restore has lost"
                        : "it carries a chain that a restore has lost; add that again, and move or remove it"};
   }
@@ -120,7 +116,7 @@ DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, cons
 
 DrainProgress drain_progress(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
                              Nanos now) {
-  if (is_tap(node.role())) return drain_tap(state, roster, node.name(), now);
+  if (is_tap(node.role())) return drain_tap(state, roster, node.name());
   if (node.role() == pb::NodeSpec::VERIFIER) return drain_verifier(state, roster, node.name(), now);
   if (node.role() == pb::NodeSpec::LEDGER) return drain_ledger(state, roster, node, now);
   return {true, "its readers will resume on another gateway, if they were given one"};

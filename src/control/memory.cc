@@ -13,8 +13,8 @@ constexpr size_t kSealBytes = 16;
 
 // Empty until the cluster has made its key, which every backup then holds.
 template <typename Record>
-std::string seal_of(const ClusterState& state, Record record) {
-  const auto key = Key::from_bytes(state.settings().export_key());
+std::string seal_of(const pb::ClusterSettings& settings, Record record) {
+  const auto key = Key::from_bytes(settings.export_key());
   if (!key) return {};
   record.clear_seal();
   if constexpr (std::is_same_v<Record, pb::Tenure>) record.clear_let_go();
@@ -24,7 +24,7 @@ std::string seal_of(const ClusterState& state, Record record) {
 
 template <typename Record>
 bool is_sealed(const ClusterState& state, const Record& record) {
-  const std::string seal = seal_of(state, record);
+  const std::string seal = seal_of(state.settings(), record);
   return seal.size() == kSealBytes && record.seal().size() == kSealBytes &&
          sodium_memcmp(seal.data(), record.seal().data(), kSealBytes) == 0;
 }
@@ -104,13 +104,18 @@ void seal_news(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpda
     add_place_tenures(state, node, record, update);
   }
   for (pb::Tenure& tenure : *update.mutable_tenures()) {
-    if (is_tap(node.role())) tenure.set_seal(seal_of(state, tenure));
+    if (is_tap(node.role())) tenure.set_seal(seal_of(state.settings(), tenure));
   }
   pb::Mark& mark = *update.mutable_mark();
   mark.set_revision(state.revision());
   mark.set_last_chain(state.chains().size());
-  mark.set_seal(seal_of(state, mark));
-  for (pb::Expulsion& expulsion : *update.mutable_expulsions()) expulsion.set_seal(seal_of(state, expulsion));
+  mark.set_seal(seal_of(state.settings(), mark));
+  for (pb::Expulsion& expulsion : *update.mutable_expulsions())
+    expulsion.set_seal(seal_of(state.settings(), expulsion));
+}
+
+bool is_of_another_cluster(const pb::ClusterSettings& settings, const pb::Mark& mark) {
+  return !settings.export_key().empty() && !mark.seal().empty() && seal_of(settings, mark) != mark.seal();
 }
 
 bool is_ahead(const ClusterState& state, const pb::Mark& mark) {

@@ -27,6 +27,9 @@ inline uint64_t operator_token_as_of(const pb::ClusterSettings& settings) {
 // Gives the update its mark and tenures, and seals what a node is to remember of it.
 void seal_news(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update);
 
+// Whether the mark was sealed with another key than these settings have.
+bool is_of_another_cluster(const pb::ClusterSettings& settings, const pb::Mark& mark);
+
 // Whether the mark proves that the state has gone back in time, or at least that this replica lags.
 bool is_ahead(const ClusterState& state, const pb::Mark& mark);
 

@@ -15,6 +15,8 @@ class Recollection {
   void load(const pb::SyncUpdate& cache);
   void save(pb::SyncUpdate& cache) const;
 
+  Nanos restored_at() const { return restored_at_; }  // The last restore for which it has told all.
+
   void add_to(pb::SyncRequest& request) const;
 
   // False for an answer from a cluster that has yet to hear all. Take nothing from that.

@@ -16,6 +16,11 @@ uint64_t stamp_past(Edit edit, uint64_t highest) {
   return std::max(stamp_at(edit.command.time()), highest + 4 * kLeastLeap);
 }
 
+bool is_just_restored(const ClusterState& state) {
+  constexpr uint64_t kPulses = 60;  // Two minutes, with one gateway.
+  return state.settings().pulse() < stamp_at(state.settings().restored_at()) + kPulses;
+}
+
 void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   record.set_assignment(stamp);
   if (edit.command.edition() >= 1) record.set_as_of(as_of(record));
@@ -268,10 +273,23 @@ void end_orphan(ClusterState& state, uint32_t vni) {
   state.put(std::move(orphan));
 }
 
-bool waits_for_groups(const ClusterState& state) {
-  constexpr uint64_t kPulses = 60;  // Two minutes, with one gateway.
-  return awaits_groups(state) &&
-         state.settings().pulse() < stamp_at(state.settings().restored_at()) + kPulses;
+bool waits_for_groups(const ClusterState& state) { return awaits_groups(state) && is_just_restored(state); }
+
+void note_caught_up(ClusterState& state, const std::string& name, Nanos restored_at) {
+  if (state.node(name) == nullptr) return;
+  pb::NodeRecord node = *state.node(name);
+  node.set_caught_up(restored_at);
+  state.put(std::move(node));
+}
+
+bool waits_for_gateways(const ClusterState& state) {
+  const auto is_awaited = [&](const auto& entry) {
+    const pb::NodeSpec& node = entry.second.spec();
+    return node.role() == pb::NodeSpec::GATEWAY && !has_caught_up(state, entry.second) &&
+           state.trust().admits(node);
+  };
+  return state.settings().restored_at() != 0 && is_just_restored(state) &&
+         std::ranges::any_of(state.nodes(), is_awaited);
 }
 
 bool awaits_groups(const ClusterState& state) {

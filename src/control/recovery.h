@@ -31,6 +31,16 @@ bool awaits_groups(const ClusterState& state);
 // The same, but only for the first pulses after the restore. A group whose disks are all lost is never heard.
 bool waits_for_groups(const ClusterState& state);
 
+// Whether the node has told all that it remembers since the last restore, and holds no chain from before it.
+inline bool has_caught_up(const ClusterState& state, const pb::NodeRecord& node) {
+  return node.caught_up() == state.settings().restored_at();
+}
+void note_caught_up(ClusterState& state, const std::string& name, Nanos restored_at);
+
+// Whether a gateway may yet put the certificate clock forward. Only gateways pulse, so the wait for the
+// others runs out only once one is up.
+bool waits_for_gateways(const ClusterState& state);
+
 // The group's record as hear_group() would leave it, or nothing if it would leave it alone.
 std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::ControlCommand::Heard& heard);
 

@@ -1,5 +1,6 @@
 #include "control/recovery_plan.h"
 
+#include "base/restore_stamp.h"
 #include "control/memory.h"
 #include "control/protocol.h"
 #include "control/recovery.h"
@@ -9,7 +10,7 @@ namespace cw::control {
 
 namespace {
 
-constexpr int kMostListsAtOnce = 500;
+constexpr int kMostAtOnce = 500;
 
 // A report counts only if its verifier had the chain's present record.
 void plan_lists(const ClusterState& state, const Roster& roster, pb::ControlCommand::Decisions& decisions) {
@@ -20,7 +21,7 @@ void plan_lists(const ClusterState& state, const Roster& roster, pb::ControlComm
       const pb::ChainRecord* record = state.chain(id);
       if (record == nullptr || record->verifier() != verifier || record->revision() > entry->revision)
         continue;
-      if (decisions.gone_back_size() == kMostListsAtOnce) return;
+      if (decisions.gone_back_size() == kMostAtOnce) return;
       pb::ControlCommand::Move& list = *decisions.add_gone_back();
       list.set_chain(id);
       list.set_verifier(verifier);
@@ -57,6 +58,22 @@ void plan_returns(const ClusterState& state, const Roster& roster, Nanos now,
   }
 }
 
+// A node takes no news of a restored cluster until it has told all.
+void plan_caught_up(const ClusterState& state, const Roster& roster,
+                    pb::ControlCommand::Decisions& decisions) {
+  if (state.settings().restored_at() == 0) return;
+  for (const auto& [name, node] : state.nodes()) {
+    if (has_caught_up(state, node)) continue;
+    const Roster::Entry* heard = roster.find(name);
+    if (heard == nullptr || heard->has_old_chains) continue;
+    if (heard->running < stamp_at(state.settings().restored_at()) || heard->running > state.revision())
+      continue;
+    decisions.add_caught_up(name);
+    decisions.set_caught_up_with(state.settings().restored_at());
+    if (decisions.caught_up_size() == kMostAtOnce) return;
+  }
+}
+
 }  // namespace
 
 void report_holdings(const raft::Host& host, const Directory& directory, const DescribeGroup& describe,
@@ -78,6 +95,7 @@ void plan_recovery(const ClusterState& state, const Roster& roster, Nanos now,
   if (state.settings().went_back().empty()) plan_lists(state, roster, decisions);
   plan_owed_keys(state, roster, now, decisions);
   plan_returns(state, roster, now, decisions);
+  plan_caught_up(state, roster, decisions);
   std::map<uint32_t, const pb::ReplicaReport*> leaders;
   for (const std::string& ledger : state.ledgers()) {
     if (!roster.steady(ledger, now)) continue;

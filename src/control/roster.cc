@@ -43,6 +43,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   if (entry.disk_full) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
   entry.has_chains = report.has_chains();
+  entry.has_old_chains = report.has_old_chains();
   entry.finished.clear();
   for (int i = 0; i < report.finished_size(); ++i)
     entry.finished[report.finished(i)] = i < report.list_ends_size() ? report.list_ends(i) : 0;

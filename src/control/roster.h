@@ -39,6 +39,7 @@ class Roster {
     std::string version;
     bool unwatched = false;
     bool has_chains = false;
+    bool has_old_chains = false;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
     std::map<ChainId, uint64_t> finished;  // With the ends of their lists.

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "base/restore_stamp.h"
+#include "control/memory.h"
+#include "control/protocol.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/rocks_store.h"
@@ -64,8 +66,14 @@ Status restore_in_place(Ledger& ledger, uint64_t stamp, Restored& restored) {
   return ledger.store->sync();
 }
 
-// Gives the addresses of the backup's replicas.
-Result<std::set<raft::Address>> stage(BackupReader& backup, std::vector<Ledger>& ledgers, uint64_t stamp) {
+// The cluster that a backup was taken of.
+struct Origin {
+  std::set<raft::Address> members;
+  pb::ClusterSettings settings;
+};
+
+Result<Origin> stage(BackupReader& backup, std::vector<Ledger>& ledgers, uint64_t stamp) {
+  Origin origin;
   std::vector<BackupLoader> loaders;
   for (Ledger& ledger : ledgers) {
     fs::remove_all(ledger.staging());
@@ -73,6 +81,11 @@ Result<std::set<raft::Address>> stage(BackupReader& backup, std::vector<Ledger>&
     loaders.emplace_back(*ledger.store, ledger.node->address(ledger.node->port));
   }
   const auto read = backup.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
+    for (const raft::pb::Row& row : chunk.rows()) {
+      if (group == control::kControlGroup && row.key() == control::settings_key() &&
+          !origin.settings.ParseFromString(row.value()))
+        return fail(Code::kInvalid, "the backup's settings are damaged");
+    }
     for (BackupLoader& loader : loaders) {
       if (Status added = loader.add(group, chunk); !added) return added;
     }
@@ -82,7 +95,14 @@ Result<std::set<raft::Address>> stage(BackupReader& backup, std::vector<Ledger>&
   for (BackupLoader& loader : loaders) {
     if (Status finished = loader.finish(stamp); !finished) return finished.error();
   }
-  return loaders.front().members();
+  origin.members = loaders.front().members();
+  return origin;
+}
+
+// Empty if the node has none.
+pb::SyncUpdate cache_of(const Settings& settings, const Ledger& ledger) {
+  const auto cache = parse_message<pb::SyncUpdate>(CacheFile::read(settings.data.cache(ledger.node->name)));
+  return cache ? *cache : pb::SyncUpdate();
 }
 
 // Those through which this machine finds group 0, and its members as this machine's ledger nodes last heard
@@ -92,33 +112,36 @@ raft::Addresses known_members(const Settings& settings, const std::vector<Ledger
   if (const auto founders = io::read_words(settings.data.control()))
     known.insert(known.end(), founders->begin(), founders->end());
   for (const Ledger& ledger : ledgers) {
-    const auto cache = parse_message<pb::SyncUpdate>(CacheFile::read(settings.data.cache(ledger.node->name)));
-    if (!cache || cache->groups().empty()) continue;
-    for (const pb::GroupMember& member : cache->groups(0).members()) known.push_back(member.address());
+    const pb::SyncUpdate cache = cache_of(settings, ledger);
+    if (cache.groups().empty()) continue;
+    for (const pb::GroupMember& member : cache.groups(0).members()) known.push_back(member.address());
   }
   return known;
 }
 
 // A machine that had no replica then must still give up its store, or its later copy would win an election.
 // But the backup must be its own cluster's.
-bool is_later_member(const Settings& settings, const std::vector<Ledger>& ledgers,
-                     const std::set<raft::Address>& members) {
+bool is_later_member(const Settings& settings, const std::vector<Ledger>& ledgers, const Origin& origin) {
+  const auto is_stranger = [&](const Ledger& ledger) {
+    return control::is_of_another_cluster(origin.settings, cache_of(settings, ledger).memory().mark());
+  };
   return std::ranges::any_of(ledgers, [](const Ledger& ledger) { return exists(ledger.folder); }) &&
+         std::ranges::none_of(ledgers, is_stranger) &&
          std::ranges::any_of(known_members(settings, ledgers),
-                             [&](const raft::Address& known) { return members.contains(known); });
+                             [&](const raft::Address& known) { return origin.members.contains(known); });
 }
 
 Status restore_from(const Settings& settings, BackupReader& backup, std::vector<Ledger>& ledgers,
                     uint64_t stamp, Restored& restored) {
-  const auto members = stage(backup, ledgers, stamp);
-  if (!members) return members.error();
+  const auto origin = stage(backup, ledgers, stamp);
+  if (!origin) return origin.error();
   for (Ledger& ledger : ledgers) {
     if (const auto groups = note_restored(ledger, restored); !groups) return groups.error();
     ledger.store.reset();
   }
-  if (restored.empty == restored.nodes && !is_later_member(settings, ledgers, *members)) {
+  if (restored.empty == restored.nodes && !is_later_member(settings, ledgers, *origin)) {
     return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}",
-                fmt::join(*members, ", "));
+                fmt::join(origin->members, ", "));
   }
   for (const Ledger& ledger : ledgers) {
     if (exists(ledger.folder)) {
