@@ -166,7 +166,7 @@ may drop. `DroppedTwin` has a test. In 7,000 fresh seeds the narrower rule refus
 
 # From `c110a1d` on
 
-A sixth reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `de7e2fd`.
+A sixth reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `e1bd6c4`.
 
 ## Made strict again
 
@@ -196,6 +196,8 @@ Nothing showed that a link cannot hide a deed behind that doubt. `AnUncoveredCha
 | `old_list_elects_a_leader` | Stricter: any of the three may be the leader. |
 | K108's checker | Looser only for connections that share a tag, once the key has changed. `SharedTagTest` shows that a false clean and a missing packet are still caught under either key. |
 | The audit's blindness after a pause | Stricter. |
+| N242's script, `linux_nat_accused_of_bad_udp.py`, N351's script and `SurgingGatesTest` | The old cases are the same. One waits for its receiver, and the others gained cases. |
+| `LeavesRoomForAWakeUpThatIsOnlyNowAndThenLate` is expected to fail | Its fix was undone (N561), and K78 is open. The traffic and the limit are the same. |
 | tests/live_check and a slow firewall's copies | Nobody can tell which of two copies inside a firewall it blocked. Only such a copy's `policy_drops` may move, to its twin's block. Harmed packets are judged as before. |
 | tests/live_check with `--retention` | Runs without it are judged as before. With it no incident is checked, as its README says. |
 
