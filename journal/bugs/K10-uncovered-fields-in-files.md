@@ -18,7 +18,7 @@ Mended too: one packet's change on any link that has a capture at both ends. `Li
 block `not_captured`. It is no finding, since honest links mark ECN and choose among paths. So the earlier test, which asked for `tampered`, now asks for unknown contents.
 
 What is left cannot be seen in the files. Without `--entry` nothing holds those fields as they were sent. A link that changes them in all its packets writes the same files as a router.
-Where a link rewrites every frame's addresses or trailer, any new value fits that habit.
+Where a link rewrites every frame's addresses or trailer, see N576.
 
 **Test.** `Accounting.APacketThatEnteredWeakCanBeSpoilt`, `OnePacketsUncoveredChangeOnALinkIsNotVouchedFor`, `ALinksHabitExplainsNoOtherChange` and `OnePiecesUncoveredChangeIsNotVouchedFor`.
 Expected to fail: `Accounting.Open_K10_WithoutAnEntryOnePacketsDscpOnTheFirstLinkIsNotVouchedFor`.

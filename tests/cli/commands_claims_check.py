@@ -82,6 +82,14 @@ class Claims(unittest.TestCase):
         wait_for("its end, or a saved place", lambda: follower.poll() is not None or place.exists())
         self.assertFalse(place.exists())
 
+    def test_a_listing_ends_and_saves_its_place_before_it_is_read(self) -> None:
+        place = Path(self.enterContext(tempfile.TemporaryDirectory()), "place")
+        answer = page(incidents=[incident(1, summary="unread")], cursor="9")
+        listing = self.start(lambda *_: answer, "incidents", f"--cursor-file={place}")
+        self.assertEqual(listing.wait(PATIENCE_S), 0)
+        self.assertIn("unread", listing.stdout.read())
+        self.assertEqual(place.read_text(), "9\n")
+
     def test_a_follower_that_never_had_a_place_leaves_its_start_to_the_next(self) -> None:
         folder, asked = Path(self.enterContext(tempfile.TemporaryDirectory())), []
         words = ["incidents", "--follow", f"--cursor-file={folder}/place"]

@@ -1,3 +1,4 @@
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -24,6 +25,7 @@ constexpr const char* kDefaultLast = "20";
 constexpr Nanos kRepeatAfter = 30 * kSecond;  // A line for an incident that only grows.
 constexpr size_t kMaxRemembered = 10'000;
 constexpr int kLookAtPipeMs = 10;
+constexpr int kLooksOfAListing = 100;  // Its reader may be waiting for it to end.
 
 struct Options {
   GatewayOptions gateway;
@@ -118,22 +120,31 @@ class IncidentPrinter {
   std::deque<const std::string*> oldest_first_;
 };
 
-// What sits in a pipe is lost with its reader. Returns false if that has gone and left some.
-bool wait_until_output_is_taken() {
+// What sits in a pipe or a socket is lost with its reader. Returns false if that has gone and left some. A
+// pipe then keeps it, and a socket is emptied and has an error.
+bool wait_until_output_is_taken(bool follow) {
   struct stat file{};
-  if (fstat(STDOUT_FILENO, &file) != 0 || !S_ISFIFO(file.st_mode)) return true;
-  pollfd pipe{.fd = STDOUT_FILENO};
-  for (int unread = 0; ioctl(STDOUT_FILENO, FIONREAD, &unread) == 0 && unread > 0;
-       poll(&pipe, 1, kLookAtPipeMs)) {
-    if ((pipe.revents & POLLERR) != 0) return false;
+  if (fstat(STDOUT_FILENO, &file) != 0) return true;
+  const bool is_socket = S_ISSOCK(file.st_mode);
+  if (!is_socket && !S_ISFIFO(file.st_mode)) return true;
+  const auto has_error = [](int wait_ms) {
+    pollfd output{.fd = STDOUT_FILENO};
+    return poll(&output, 1, wait_ms) > 0 && (output.revents & POLLERR) != 0;
+  };
+  const auto has_unread = [&] {
+    int unread = 0;
+    return ioctl(STDOUT_FILENO, is_socket ? SIOCOUTQ : FIONREAD, &unread) == 0 && unread > 0;
+  };
+  for (int looks = 0; looks < kLooksOfAListing && has_unread(); looks += follow ? 0 : 1) {
+    if (has_error(kLookAtPipeMs) && has_unread()) return false;
   }
-  return true;
+  return !is_socket || !has_error(0);
 }
 
 // Keeps a reader's place between runs. With no path it keeps nothing.
 class CursorFile {
  public:
-  explicit CursorFile(std::string path) : path_(std::move(path)) {}
+  CursorFile(std::string path, bool follow) : path_(std::move(path)), follow_(follow) {}
 
   // Makes `query` begin at the saved place, if there is one.
   Status resume(http::Fields& query) {
@@ -147,16 +158,15 @@ class CursorFile {
 
   // Until there is a place, a file beside it says when the first follower started. So if that one is ended
   // before a gateway has answered, the next run still reaches back that far.
-  Status keep_start(http::Fields& query, bool follow) const {
+  Status keep_start(http::Fields& query) const {
     if (path_.empty() || !query.contains("last")) return {};
     const auto text = io::read_trimmed(start_path());
     if (!text && text.error().code != Code::kNotFound) return text.error();
-    if (!text) return follow ? io::write_file(start_path(), format_time(io::wall_now()) + '\n') : Status();
+    if (!text) return follow_ ? io::write_file(start_path(), format_time(io::wall_now()) + '\n') : Status();
     const auto start = parse_time(*text);
     if (!start) return fail(Code::kInvalid, "{}: {}", start_path(), start.error().message);
-    const Nanos waited = std::max<Nanos>(io::wall_now() - *start, 0) + (follow ? 0 : ledger::kBehindAfter);
-    query.try_emplace(follow ? "waited" : "since", fmt::format("{}ms", waited / kMillisecond));
-    if (!follow) query.erase("last");
+    const Nanos waited = std::max<Nanos>(io::wall_now() - *start, 0) + (follow_ ? 0 : ledger::kBehindAfter);
+    query["waited"] = fmt::format("{}ms", waited / kMillisecond);
     return {};
   }
 
@@ -164,7 +174,7 @@ class CursorFile {
   Status save(const std::string& cursor, IncidentPrinter& printer) {
     if (path_.empty() || cursor == saved_) return {};
     printer.show_all();
-    if (!flush_output() || !wait_until_output_is_taken())
+    if (!flush_output() || !wait_until_output_is_taken(follow_))
       return fail(Code::kIo, "cannot write the output, so {} stays as it was", path_);
     Status written = io::write_file(path_, cursor + '\n');
     std::error_code ignored;
@@ -176,6 +186,7 @@ class CursorFile {
   std::string start_path() const { return path_ + ".start"; }
 
   std::string path_;
+  bool follow_;
   std::string saved_;
 };
 
@@ -191,16 +202,34 @@ Status follow(ApiReader& api, const http::Fields& query, IncidentPrinter& printe
   });
 }
 
-// Pages backward until it has as many as were asked for, or has searched all. Returns the first page, with
-// all of them in it.
+// Takes `waited` out of the query, since only a stream may have it, and counts the incidents of that time.
+Result<size_t> count_waited_for(ApiReader& api, http::Fields& query) {
+  const auto waited = query.extract("waited");
+  if (!waited) return 0;
+  http::Fields recent = query;
+  recent.erase("last");
+  recent["since"] = waited.mapped();
+  size_t count = 0;
+  const auto read = api.get_all("/v1/incidents", recent, [&](const Json& page) {
+    count += page.at("incidents").size();
+    return Status();
+  });
+  if (!read) return read.error();
+  return count;
+}
+
+// Pages backward until it has as many as were asked for, beyond those that an earlier run waited for, or has
+// searched all. Returns the first page, with all of them in it.
 Result<Json> get_last(ApiReader& api, http::Fields query) {
+  const auto more = count_waited_for(api, query);
+  if (!more) return more.error();
   auto newest = api.get("/v1/incidents", query);
   if (!newest) return newest;
-  const size_t wanted = std::stoul(query.at("last"));  // The gateway has found it to be a number.
+  const size_t wanted = std::stoul(query.at("last")) + *more;  // The gateway has found it to be a number.
   Json& found = (*newest)["incidents"];
   for (std::string before = newest->value("earlier", ""); found.size() < wanted && !before.empty();) {
     query["before"] = before;
-    query["last"] = std::to_string(wanted - found.size());
+    query["last"] = std::to_string(std::min<size_t>(wanted - found.size(), ledger::kMaxReadIncidents));
     auto page = api.get("/v1/incidents", query);
     if (!page) return page;
     found.insert(found.begin(), (*page)["incidents"].begin(), (*page)["incidents"].end());
@@ -236,11 +265,11 @@ Result<int> list_incidents(const Options& options) {
   auto api = ApiReader::open(options.gateway);
   if (!api) return api.error();
   http::Fields query = options.flags.fields();
-  CursorFile place(options.cursor_file);
+  CursorFile place(options.cursor_file, options.follow);
   if (Status resumed = place.resume(query); !resumed) return resumed.error();
   if (!options.all && !query.contains("since") && !query.contains("cursor"))
     query.try_emplace("last", kDefaultLast);
-  if (Status kept = place.keep_start(query, options.follow); !kept) return kept.error();
+  if (Status kept = place.keep_start(query); !kept) return kept.error();
   query["limit"] = std::to_string(ledger::kMaxReadIncidents);
   IncidentPrinter printer(options.json);
   const Status done = (options.follow ? follow : list)(*api, query, printer, place);

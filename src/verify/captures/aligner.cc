@@ -155,18 +155,24 @@ bool Aligner::too_many_copies_follow(size_t index, Nanos time) {
                           sent.end() - std::ranges::lower_bound(sent, time));
 }
 
-// Whether it is one copy too many. A later packet is then on time for the first copy ahead, on a clock that
-// fits all those between and a few more, and the count agrees.
+// Whether it is a copy too many. A later packet is then on time for the first copy ahead, on a clock that
+// fits all those between and a few more, but for other such copies. The count must agree, unless a packet
+// that is like no other bears that clock out.
 bool Aligner::is_extra(size_t index, const Choices& choices) {
   if (choices.on_time || !choices.ahead || choices.shown != choices.ahead) return false;
   bool claimed = false;
+  bool clock_is_sure = false;
   for (size_t next = index + 1; next <= index + (claimed ? kVoters : kMaxCopiesInARow) && have_packet(next);
        ++next) {
     const Choices later = choices_for(waiting_[next]);
+    if (!later.on_time && later.key == choices.key) continue;
     if (!later.on_time || (!claimed && *later.on_time > *choices.ahead + 2 * kTolerance)) return false;
     claimed = claimed || (later.key == choices.key && later.on_time == choices.ahead);
+    clock_is_sure = clock_is_sure ||
+                    (landmarks_.find(waiting_[next].digested.digest).times.size() == 1 &&
+                     later.key == waiting_[next].digested.digest && !landmarks_.may_have_taken(later.key));
   }
-  return claimed && too_many_copies_follow(index, *choices.ahead);
+  return claimed && (clock_is_sure || too_many_copies_follow(index, *choices.ahead));
 }
 
 // Which copy it is by the clock of the next packet that is like no other, if that fits all those between.
@@ -233,7 +239,8 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
   return std::nullopt;
 }
 
-// A packet that is like no other says more than the manifest's counts and times do, so it goes first.
+// A packet that is like no other says more than the manifest's counts and times do, so it goes first. But
+// where those fit, one that would jump past them has a copy further on than has been read.
 std::optional<Aligner::Anchor> Aligner::next_run_end() {
   cover(kForever, kMinReach);
   landmarks_.index_all();
@@ -241,8 +248,10 @@ std::optional<Aligner::Anchor> Aligner::next_run_end() {
   const std::optional<RunEnds::End> end = run_ends_->next(landmarks_.frontier(), offset_);
   if (!end) return std::nullopt;
   for (size_t index = 0; index < end->index; ++index) {
-    if (const std::optional<Landmark> landmark = match(index, RunEnds::kReach, true))
-      return Anchor{index, landmark};
+    const std::optional<Landmark> landmark = match(index, RunEnds::kReach, true);
+    if (!landmark) continue;
+    const bool jumps = landmark->time > end->marker.time && !on_time(waiting_[index].clock, landmark->time);
+    if (!jumps || !end->fits) return Anchor{index, landmark};
   }
   return Anchor{end->index, end->marker};
 }
@@ -351,15 +360,19 @@ void Aligner::note_in_order(Nanos clock, Nanos time) {
     in_order_.pop_front();
 }
 
+// `since_last` is how much is taken to have passed since the last packet that came in order.
+bool Aligner::is_late(Nanos sent, Nanos since_last) const {
+  const auto overtaker = std::ranges::upper_bound(in_order_, sent, {}, &InOrder::time);
+  return std::cmp_greater_equal(in_order_.end() - overtaker, kLeastOvertakers) &&
+         in_order_.back().elapsed - overtaker->elapsed + since_last > kOvertakenLimit;
+}
+
 // In a pause nothing more overtakes a packet, so only the clock shows how long it was held. A step of the
 // clock or a stall of the path would make the next packet late too. If there is none, that cannot be told.
 void Aligner::note_if_held(Placed& placed, Landmark landmark) {
   if (landmark.time >= landmarks_.frontier()) return;
   const Nanos clock = placed.packet.clock;
-  const auto overtaker = std::ranges::upper_bound(in_order_, landmark.time, {}, &InOrder::time);
-  if (std::cmp_less(in_order_.end() - overtaker, kLeastOvertakers)) return;
-  const InOrder& last = in_order_.back();
-  if (last.elapsed - overtaker->elapsed + clock - last.clock <= kOvertakenLimit) return;
+  if (in_order_.empty() || !is_late(landmark.time, clock - in_order_.back().clock)) return;
   // It may instead be a later copy, which is not late.
   cover(clock + *offset_ + kTolerance, kMaxCover);
   landmarks_.index_all();
@@ -400,14 +413,21 @@ std::optional<Aligner::Placed> Aligner::next() {
                      ? matched
                      : std::min(matched, choices_for(placed.packet).behind.value_or(matched));
     placed.off_time = offset_ && !on_time(clock, matched);
+    placed.overtaken_by = std::max(matched, landmarks_.frontier()) - matched;
     placed.astray = matched < landmarks_.frontier() - kOvertakenLimit;
     placed.by_marker = Landmark::is_marker(anchor_->landmark->key);
     note_if_held(placed, *anchor_->landmark);
-    // It may only have been given the copy that all the others passed over.
-    if (placed.held && landmarks_.is_last_copy(anchor_->landmark->key)) {
+    // It may only have been given the copy that all the others passed over. So it must be late for those too.
+    const uint64_t key = anchor_->landmark->key;
+    if (placed.held && landmarks_.last_taken(key) > matched) {
       placed.held = false;
-      placed.packet.doubtful = true;
+      note_if_held(placed, {key, landmarks_.last_taken(key)});
+      placed.packet.doubtful |= !placed.held;
     }
+    // Unless the clock fits the frontier, it may be a copy that is yet to come.
+    placed.late = is_late(std::max(matched, landmarks_.last_taken(key)), 0) &&
+                  (!choices_for(placed.packet).ahead ||
+                   std::abs(clock + *offset_ - landmarks_.frontier()) <= kClockError);
     if (!placed.by_marker) note_skips(placed, *anchor_->landmark);
   }
   const Nanos time = known ? time_of_known(clock, *anchor_->landmark) : time_of_unknown(clock);

@@ -30,9 +30,12 @@ class Aligner {
 
     // Set if it matched a landmark: its time, or that of an earlier copy which it might be instead.
     std::optional<Nanos> due;
+    Nanos overtaken_by = 0;  // How much later a landmark had been matched already.
     bool by_marker = false;  // That landmark gives only a few bits of its digest.
     bool off_time = false;   // Its clock did not fit that landmark.
     bool astray = true;      // It matched none, or one that had long been passed.
+    bool late =
+        false;  // By the clock and by the timeline, others went on overtaking any copy of it for too long.
     bool held = false;  // Others overtook it, and it came long after them on a clock that had not stepped.
 
     // If it matched none and is an altered packet: when that was sent, whatever the clock says.
@@ -103,6 +106,7 @@ class Aligner {
   Nanos time_of_known(Nanos clock, Landmark landmark);
   void note_in_order(Nanos clock, Nanos time);
   void note_skips(Placed& placed, Landmark landmark) const;
+  bool is_late(Nanos sent, Nanos since_last) const;
   void note_if_held(Placed& placed, Landmark landmark);
 
   PacketSource source_;

@@ -188,6 +188,51 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   // No clock steps back time after time.
   if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
 
+  LinkHabits habits;
+  if (a_link_may_change(first, captures)) habits = count_habits(first, captures, compared, recording.chain);
+  Status opened = open_streams(first, captures, compared, recording);
+  if (opened) originals_->link_habits = std::move(habits);
+  return opened;
+}
+
+bool CaptureSet::a_link_may_change(const CaptureInput& first,
+                                   const std::vector<CaptureInput>& captures) const {
+  const auto sum = [&](const CaptureInput& input) { return surveys_.at(input.name).uncovered_sum; };
+  for (size_t i = 0; i < captures.size(); i += 2) {
+    if (sum(i == 0 ? first : captures[i - 1]) != sum(captures[i])) return true;
+  }
+  return false;
+}
+
+// A habit is of the whole capture, so this reconciles all of it once beforehand. An error only ends the
+// count: the second reading meets it again.
+LinkHabits CaptureSet::count_habits(const CaptureInput& first, const std::vector<CaptureInput>& captures,
+                                    size_t compared, const pb::Chain& chain) {
+  const size_t warnings = warnings_.size();
+  Recording trial;
+  trial.chain = chain;
+  LinkHabits habits;
+  if (open_streams(first, captures, compared, trial)) {
+    std::vector<Reconciler*> unended;
+    unended.reserve(reconcilers_.size());
+    for (Reconciler& reconciler : reconcilers_) unended.push_back(&reconciler);
+    while (!unended.empty() && status_ && !originals_->overrun) {
+      const auto slowest = std::ranges::min_element(unended, {}, &Reconciler::given_through);
+      if (!(*slowest)->next()) unended.erase(slowest);
+    }
+    habits = std::move(originals_->link_habits);
+    habits.read_again();
+  }
+  reconcilers_.clear();
+  originals_.reset();
+  warnings_.resize(warnings);
+  status_ = {};
+  return habits;
+}
+
+Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<CaptureInput>& captures,
+                                size_t compared, Recording& recording) {
+  const Survey& reference = surveys_.at(first.name);
   Result<FrameSource> originals = dissected(first, nullptr);
   Result<Packets> packets = as_they_are(first);
   if (!originals || !packets) return originals ? packets.error() : originals.error();

@@ -29,6 +29,11 @@ class CaptureSet {
  private:
   Result<const Survey*> survey(CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
+  bool a_link_may_change(const CaptureInput& first, const std::vector<CaptureInput>& captures) const;
+  LinkHabits count_habits(const CaptureInput& first, const std::vector<CaptureInput>& captures,
+                          size_t compared, const pb::Chain& chain);
+  Status open_streams(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,
+                      Recording& recording);
   Status survey_all(CaptureInput& first, std::vector<CaptureInput>& captures, size_t& compared);
   Result<FrameSource> dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles);
   Result<Stream<CapturedPacket>> reconciled(const CaptureInput& input, const Survey& reference,

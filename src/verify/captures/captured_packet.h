@@ -14,8 +14,11 @@ namespace cw::verify {
 struct LinkChange {
   size_t link = 0;
   Tag tag = 0;
-  uint64_t like = 0;  // The field, and what it held.
+  uint64_t resettable = 0;  // The field, if a link may give every packet the same value there.
+  uint64_t like = 0;        // The field, and what it held if it is a mark.
   uint64_t how = 0;
+  uint64_t exactly = 0;  // Where `how` leaves a choice, the one that was made.
+  uint64_t given = 0;    // What that choice may depend on.
 };
 
 struct CapturedPacket {

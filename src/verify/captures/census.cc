@@ -20,6 +20,7 @@ Census::Census(const pb::Chain& chain, bool has_entry, std::function<void(const 
       first_(has_entry ? 0 : 1),
       on_harm_(std::move(on_harm)),
       waiting_(layout_.points()),
+      overtaken_(layout_.points()),
       differing_(layout_.exit()) {}
 
 std::optional<BlockMap::Block> Census::sent(const packet::Digested& packet, Nanos time,
@@ -33,11 +34,13 @@ std::optional<BlockMap::Block> Census::sent(const packet::Digested& packet, Nano
 void Census::arrived(size_t point, const Aligner::Placed& placed) {
   const packet::Digested& packet = placed.packet.digested;
   if (placed.off_time) off_time_.add(*placed.due, placed.time);
-  for (size_t hop = 0; placed.held && hop < point; ++hop) note_difference(hop, *placed.due, placed.time);
+  for (size_t hop = 0; (placed.held || placed.late) && hop < point; ++hop)
+    note_difference(hop, *placed.due, placed.time);
   if (point == first_) ++copies_[packet.digest].near;
   const bool is_reply = placed.packet.tie == packet::TieKind::kAnswer && placed.packet.lacks == 0;
   waiting_[point].push_back({packet.digest, placed.time, packet.tag, packet.health, is_reply,
-                             placed.astray && point != first_, placed.sent});
+                             placed.astray && point != first_, placed.sent, placed.due.value_or(placed.time),
+                             placed.overtaken_by, placed.packet.clock});
 }
 
 void Census::miscounted(Nanos from, Nanos to) {
@@ -79,6 +82,9 @@ void Census::advance(Nanos covered) {
   while (ended && !recent_.empty()) forget_oldest();
   if (ended) counted_ = kForever;
   for (Spells* spells : {&off_time_, &miscounted_, &altered_}) spells->forget_before(horizon() - kLag);
+  for (std::deque<Overtaken>& overtaken : overtaken_) {
+    while (!overtaken.empty() && overtaken.front().time < horizon() - kLag) overtaken.pop_front();
+  }
 }
 
 void Census::count(size_t point, const Sighting& sighting) {
@@ -92,10 +98,15 @@ void Census::count(size_t point, const Sighting& sighting) {
   if (batch.counts.empty()) {
     batch = {.from = time, .to = time, .tag = sighting.tag, .health = sighting.health};
     batch.counts.resize(waiting_.size());
+    batch.dues.resize(waiting_.size());
   }
   if (near > 1 && !std::exchange(batch.repeated, true)) open_since_.insert(batch.from);
   batch.to = std::max(batch.to, time);
   ++batch.counts[point];
+  batch.dues[point] += sighting.due;
+  // The time of a packet that a function made is itself a guess.
+  if (sighting.overtaken_by > 0 && batch.counts[first_] > 0)
+    overtaken_[point].push_back({time, sighting.clock, sighting.overtaken_by});
   batch.astray |= sighting.astray;
   batch.is_reply |= sighting.is_reply;
   if (point == first_) {
@@ -125,6 +136,42 @@ bool Census::shows_its_gap(const Batch& batch) const {
          !batch.astray && !off_time_.overlap(batch.from - kOvertakenLimit, batch.to);
 }
 
+// Whether packets went on being overtaken by a good part of the gap between copies. A stall's burst does not
+// last by the clock. Where the gap is too short for a clock to show, once is enough.
+bool Census::changed_order(const Batch& batch, Nanos gap) const {
+  for (const std::deque<Overtaken>& overtaken : overtaken_) {
+    std::optional<Overtaken> first;
+    for (auto each = std::ranges::lower_bound(overtaken, batch.from, {}, &Overtaken::time);
+         each != overtaken.end() && each->time <= batch.to; ++each) {
+      if (each->by < gap / 4) continue;
+      if (!first) first = *each;
+      if (gap <= Aligner::kTolerance ||
+          std::min(each->time - first->time, each->clock - first->clock) > kOvertakenLimit)
+        return true;
+    }
+  }
+  return false;
+}
+
+// Counts agree too if one copy is lost and another added, however far apart. The copies between are then each
+// taken for a neighbour. That shows as a change of order, as a clock that is off at both ends, or as two
+// captures that hold different copies.
+bool Census::may_hide_a_swap(const Batch& batch) const {
+  if (batch.to - batch.from <= kOvertakenLimit) return false;
+  const Nanos gap = (batch.to - batch.from) / std::max<uint32_t>(batch.counts[first_], 1);
+  if (changed_order(batch, gap)) return true;
+  const auto off = off_time_.overlapping(batch.from - kBlur, batch.to + kBlur);
+  const auto are_apart = [&](Spells::Spell one, Spells::Spell next) {
+    return next.from - one.to > kOvertakenLimit + 2 * gap;
+  };
+  if (std::ranges::adjacent_find(off, are_apart) != off.end()) return true;
+  for (size_t hop = 1; hop < layout_.exit(); ++hop) {
+    if (first_ == 0 && batch.counts[hop] == batch.counts[hop + 1] && batch.dues[hop] != batch.dues[hop + 1])
+      return true;
+  }
+  return false;
+}
+
 void Census::close(Digest digest, Batch& batch) {
   if (batch.counts.empty()) return;
   bool differs = false;
@@ -138,6 +185,7 @@ void Census::close(Digest digest, Batch& batch) {
     differs = true;
     note_difference(hop, batch.from, batch.to);
   }
+  const bool unsure = batch.repeated && may_hide_a_swap(batch);
   batch.counts.clear();
   if (!batch.repeated) return;
   open_since_.erase(open_since_.find(batch.from));
@@ -145,9 +193,9 @@ void Census::close(Digest digest, Batch& batch) {
     guessed_.add(batch.from - kOvertakenLimit, batch.to + kOvertakenLimit);
   const bool miscounted = miscounted_.overlap(batch.from, batch.to);
   // A copy that was only just overtaken may have been taken for one of these.
-  if (differs || miscounted || batch.astray || (blocked && altered_.overlap(batch.from, batch.to)))
+  if (differs || unsure || miscounted || batch.astray || (blocked && altered_.overlap(batch.from, batch.to)))
     on_harm_({digest, batch.tag,
-              !miscounted && shows_its_gap(batch) ? batch.in_step : batch.from - kOvertakenLimit,
+              !miscounted && !unsure && shows_its_gap(batch) ? batch.in_step : batch.from - kOvertakenLimit,
               batch.to + kOvertakenLimit});
 }
 

@@ -60,12 +60,22 @@ class Census {
     bool is_reply = false;  // A function made it from another packet, as it is allowed to.
     bool astray = false;    // These two are as in Aligner::Placed.
     Spells::Spell sent{};
+    Nanos due = time;  // Of the copy that it was taken for.
+    Nanos overtaken_by = 0;
+    Nanos clock = 0;
+  };
+
+  struct Overtaken {
+    Nanos time = 0;
+    Nanos clock = 0;
+    Nanos by = 0;
   };
 
   struct Batch {
     Nanos from = 0;
     Nanos to = 0;
     boost::container::small_vector<uint32_t, 4> counts;  // By point. Empty once it is closed.
+    boost::container::small_vector<uint64_t, 4> dues;    // By point, summed.
     Nanos last_sent = kLongAgo;
     Nanos in_step = kLongAgo;  // When every point last had the same count.
     Tag tag = 0;
@@ -86,6 +96,8 @@ class Census {
   std::optional<size_t> next_point(Nanos before) const;
   void count(size_t point, const Sighting& sighting);
   bool shows_its_gap(const Batch& batch) const;
+  bool changed_order(const Batch& batch, Nanos gap) const;
+  bool may_hide_a_swap(const Batch& batch) const;
   void close(Digest digest, Batch& batch);
   void note_difference(size_t hop, Nanos from, Nanos to);
   void forget_oldest();
@@ -100,6 +112,7 @@ class Census {
   Nanos counted_ = kLongAgo;
   Nanos parted_ = kLongAgo;
   Spells off_time_;
+  std::vector<std::deque<Overtaken>> overtaken_;  // By point.
   Spells miscounted_;
   Spells altered_;  // A function may have altered a copy that it seems to have blocked.
   Spells guessed_;

@@ -53,8 +53,8 @@ class Landmarks {
   // Removes a landmark that find() gave, and moves the frontier up to it.
   void take(Landmark landmark);
 
-  // Whether it is what is left of several copies.
-  bool is_last_copy(uint64_t key) const { return times_.at(key).last_taken != kLongAgo; }
+  // The latest copy of it that has been taken; kLongAgo if none has.
+  Nanos last_taken(uint64_t key) const { return times_.at(key).last_taken; }
 
   // False only if no copy of it has been taken.
   bool may_have_taken(Digest digest) const { return taken_[digest % taken_.size()]; }

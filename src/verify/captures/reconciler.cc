@@ -75,7 +75,9 @@ std::optional<CapturedPacket> Reconciler::next() {
     ++given_;
     for (const LinkChange& change : std::exchange(packet.changes, {}))
       packet.doubtful |= !originals_.link_habits.is_habit(change);
-    if (is_packet) return packet;
+    if (!is_packet) continue;
+    if (offset_) given_through_ = packet.clock + *offset_;
+    return packet;
   }
 }
 

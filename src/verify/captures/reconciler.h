@@ -39,6 +39,9 @@ class Reconciler {
 
   std::optional<CapturedPacket> next();
 
+  // About how far next() has come, on the reference's clock.
+  Nanos given_through() const { return given_through_; }
+
  private:
   // An original of which some pieces have come. It keeps a place among the packets that are passed on.
   struct Begun {
@@ -155,6 +158,7 @@ class Reconciler {
 
   // Where the capture is in the reference. A replay can match far ahead, so `reached_` lags a few matches.
   boost::circular_buffer<std::pair<Nanos, uint64_t>> recent_{16};
+  Nanos given_through_ = kLongAgo;
   Nanos reached_ = kLongAgo;
   uint64_t reached_number_ = 0;
   Nanos last_taken_ = kLongAgo;

@@ -58,8 +58,8 @@ RunEnds::Reading RunEnds::read(const Start& start) const {
   if (start.run == std::min(kRunsAhead, runs_.size())) return {};
   const Landmark& run = runs_[start.run];
   const auto ending_at = [&](ptrdiff_t index, Nanos offset, int cost) {
-    return Reading{cost + read({start.run + 1, index + 1, offset}).cost,
-                   End{static_cast<size_t>(index), run}};
+    const int total = cost + read({start.run + 1, index + 1, offset}).cost;
+    return Reading{total, End{static_cast<size_t>(index), run, cost == 0 || total <= kMiscountCost}};
   };
   const ptrdiff_t counted = start.index + run.run_count - 1;
   std::optional<Reading> best;

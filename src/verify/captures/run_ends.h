@@ -24,6 +24,7 @@ class RunEnds {
   struct End {
     size_t index = 0;  // In `waiting`.
     Landmark marker;
+    bool fits = false;  // Count and time agree on it, or the next few runs need only one event.
   };
 
   // `waiting` holds the packets that have been read and not placed.

@@ -4,6 +4,7 @@
 
 #include "packet/bytes.h"
 #include "verify/captures/steady_clock.h"
+#include "verify/captures/uncovered.h"
 
 namespace cw::verify {
 namespace {
@@ -113,6 +114,7 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
     opaque_sizes.insert(frame.outer.body.size() + frame.outer.zeros);
   }
   tails += frame.tail != 0 && !frame.partial;
+  uncovered_sum += hash_of(frame.digest, Uncovered::of(frame, true).hash());
   offloads.note(frame);
   note_segment(frame);
   if (frame.inner.connection.family != 0) ip_bytes_ += stated_size(frame.inner);

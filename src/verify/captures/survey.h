@@ -63,8 +63,9 @@ class Survey {
   std::set<int> unknown_link_types;
   bool cooked_v1 = false;
   uint64_t tails = 0;
-  uint64_t cut_twice = 0;  // TCP segments that it also holds, from another vantage, at another length.
-  Nanos disorder = 0;      // The most by which a frame's time is before an earlier frame's.
+  uint64_t uncovered_sum = 0;  // Equal in two captures if each packet has the same Uncovered parts in both.
+  uint64_t cut_twice = 0;      // TCP segments that it also holds, from another vantage, at another length.
+  Nanos disorder = 0;          // The most by which a frame's time is before an earlier frame's.
   uint64_t falls = 0;  // How often the time falls by more than SteadyClock takes for a frame out of place.
   Depths depths;
   Offloads offloads;

@@ -8,6 +8,7 @@ namespace {
 using enum Uncovered::Field;
 
 constexpr size_t kLeastBody = 46;  // Ethernet pads to this.
+constexpr size_t kLeastFrame = 60;
 constexpr size_t kMaxConnectionKeys = 1 << 18;
 
 uint32_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
@@ -20,6 +21,43 @@ uint32_t hash_but_zeros(Bytes bytes) {
 
 uint32_t traffic_class(const packet::Parsed& packet) {
   return packet.connection.family == 4 ? packet.body[1] : packet::load_be16(packet.body.data()) >> 4 & 0xff;
+}
+
+// Of an Ethernet header: its VLAN tags with their priorities, its MPLS labels and its PPPoE session.
+uint32_t hash_labels(Bytes header) {
+  size_t hash = 0;
+  for (size_t at = 2 * packet::kLinkAddressSize; at + 4 <= header.size(); at += 4) {
+    const uint16_t type = packet::load_be16(&header[at]);
+    if (type == 0x8847 || type == 0x8848) {
+      for (at += 2; at + 4 <= header.size(); at += 4) {
+        boost::hash_combine(hash, packet::load_be32(&header[at]) >> 8);
+        if ((header[at + 2] & 1) != 0) break;
+      }
+    } else if (type == 0x8864 && at + 6 <= header.size()) {
+      boost::hash_combine(hash, packet::load_be16(&header[at + 4]));
+    }
+    if (type != 0x8100 && type != 0x88a8 && type != 0x9100) break;
+    boost::hash_combine(hash, packet::load_be32(&header[at]));
+  }
+  return hash;
+}
+
+Uncovered::Rest divide(Bytes rest, size_t size, size_t least) {
+  const size_t padding = std::min(rest.size(), least - std::min(least, size));
+  return {size < least ? std::optional(hash_but_zeros(rest.first(padding))) : std::nullopt,
+          hash_but_zeros(rest.subspan(padding)), static_cast<uint32_t>(rest.size() - padding)};
+}
+
+// The first two that agree on the padding.
+std::pair<Uncovered::Rest, Uncovered::Rest> likeliest_rests(const Uncovered& before, const Uncovered& after) {
+  const std::pair plain(before.rests->front(), after.rests->front());
+  if (!plain.first.padding || !plain.second.padding) return plain;
+  for (const Uncovered::Rest& to : *after.rests) {
+    for (const Uncovered::Rest& from : *before.rests) {
+      if (from.padding.value_or(hash_bytes({})) == to.padding.value_or(hash_bytes({}))) return {from, to};
+    }
+  }
+  return plain;
 }
 
 }  // namespace
@@ -47,44 +85,86 @@ Uncovered Uncovered::of(const Dissected& frame, bool whole) {
   if (!whole || frame.snapped || body.empty()) return parts;
   const size_t start = body.data() - bytes.data();
   const Bytes rest = bytes.subspan(start + body.size());
-  const size_t padding = std::min(rest.size(), kLeastBody - std::min(kLeastBody, body.size()));
+  parts.labels = hash_labels(bytes.first(has_receiver ? start : 0));
   values[kHeaders] = hash_bytes(bytes.first(start));
-  if (body.size() < kLeastBody) values[kPadding] = hash_but_zeros(rest.first(padding));
-  values[kTrailer] = hash_but_zeros(rest.subspan(padding));
+  parts.rests = {divide(rest, body.size(), kLeastBody), divide(rest, start + body.size(), kLeastFrame)};
   return parts;
 }
 
-// A TTL is lowered by some number, and a mark or a VLAN becomes some other. The rest is rewritten or not.
+uint64_t Uncovered::hash() const {
+  return hash_of(values, rests ? hash_of(rests->front().padding, rests->front().trailer) : 0);
+}
+
+// A TTL is lowered by some number, which the other direction shows as a rise. A mark or a VLAN becomes some
+// other. The rest is rewritten or not, and what it becomes may differ from one connection to the next.
 void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncovered& after,
                       std::vector<LinkChange>& changes) {
   if (in_connections_.size() > kMaxConnectionKeys) in_connections_.clear();
   const auto count = [&](uint64_t key) {
-    if (uint64_t* packets = slot(on_links_, key)) ++*packets;
+    if (uint64_t* packets = links_counted_ ? nullptr : slot(on_links_, key)) ++*packets;
     ++in_connections_[hash_of(key, tag)];
   };
-  ++on_links_[link];
-  for (size_t field = 0; field < kFields; ++field) {
+  if (!links_counted_) ++on_links_[link];
+  const auto note_field = [&](size_t field, std::optional<uint32_t> from, std::optional<uint32_t> to,
+                              uint64_t given, uint64_t choice) {
+    if (!from || !to) return;
+    const bool is_mark = field >= kDscp && field <= kVlans;
+    const uint64_t place = hash_of(link, field);
+    const uint64_t like = hash_of(place, is_mark ? *from : 0);
+    count(like);
+    Results& results = results_.try_emplace(place, Results{*to}).first->second;
+    results.vary |= results.first != *to;
+    if (from == to) return;
+    const uint64_t how = hash_of(like, is_mark               ? *to
+                                       : field <= kTunnelTtl ? std::max(*from, *to) - std::min(*from, *to)
+                                                             : 0);
+    const LinkChange change{link,
+                            tag,
+                            is_mark || field == kPadding ? place : 0,
+                            like,
+                            how,
+                            hash_of(how, choice),
+                            hash_of(how, given, 0)};
+    changes.push_back(change);
+    count(how);
+    count(change.exactly);
+    ++in_connections_[hash_of(change.given, tag)];
+    ++in_connections_[hash_of(change.given, change.exactly, tag)];
+  };
+  for (size_t field = 0; field < kPadding; ++field) {
     const std::optional<uint32_t> from = before.values[field];
     const std::optional<uint32_t> to = after.values[field];
-    if (!from || !to) continue;
-    const bool is_mark = field >= kDscp && field <= kVlans;
-    const uint64_t like = hash_of(link, field, is_mark ? *from : 0);
-    count(like);
-    if (from == to) continue;
-    changes.push_back({link, tag, like,
-                       hash_of(like, is_mark               ? *to
-                                     : field <= kTunnelTtl ? *from - *to
-                                                           : 0)});
-    count(changes.back().how);
+    if (field == kAddresses) {
+      note_field(field, from, to, *from, *to);
+    } else if (field == kHeaders) {
+      note_field(field, from, to, before.labels, after.labels);
+    } else {
+      note_field(field, from, to, 0, field <= kTunnelTtl && from < to ? 1 : 0);
+    }
   }
+  if (!before.rests || !after.rests) return;
+  const auto [from, to] = likeliest_rests(before, after);
+  note_field(kPadding, from.padding, to.padding, 0, 0);
+  note_field(kTrailer, from.trailer, to.trailer, from.trailer_size, to.trailer_size);
 }
 
 bool LinkHabits::is_habit(const LinkChange& change) const {
-  const uint64_t changed = value_of(on_links_, change.how);
-  const uint64_t own = value_of(in_connections_, hash_of(change.like, change.tag));
-  return changed >= least_habit(value_of(on_links_, change.link)) &&
-         is_large(changed, value_of(on_links_, change.like)) &&
-         (own == 0 || nearly_all(value_of(in_connections_, hash_of(change.how, change.tag)), own));
+  if (const auto results = results_.find(change.resettable);
+      results != results_.end() && !results->second.vary)
+    return true;
+  const auto on_link = [&](uint64_t key) {
+    const uint64_t changed = value_of(on_links_, key);
+    return changed >= least_habit(value_of(on_links_, change.link)) &&
+           is_large(changed, value_of(on_links_, change.like));
+  };
+  const auto nearly_all_of = [&](uint64_t part, uint64_t whole) {
+    const uint64_t own = value_of(in_connections_, whole);
+    return own == 0 || nearly_all(value_of(in_connections_, part), own);
+  };
+  const Tag tag = change.tag;
+  return on_link(change.how) && nearly_all_of(hash_of(change.how, tag), hash_of(change.like, tag)) &&
+         (on_link(change.exactly) ||
+          nearly_all_of(hash_of(change.given, change.exactly, tag), hash_of(change.given, tag)));
 }
 
 }  // namespace cw::verify

@@ -20,15 +20,29 @@ struct Uncovered {
     kAddresses,
     kHeaders,
     kPadding,
-    kTrailer,
-    kFields
+    kTrailer
   };
 
   // Unless it is `whole`, the frame is compared with one of another length.
   static Uncovered of(const Dissected& frame, bool whole);
 
-  std::array<std::optional<uint32_t>, kFields> values;  // Of the fields that it has.
+  // One way to divide what follows the packet.
+  struct Rest {
+    std::optional<uint32_t> padding;
+    uint32_t trailer = 0;
+    uint32_t trailer_size = 0;
 
+    bool operator==(const Rest&) const = default;
+  };
+
+  std::array<std::optional<uint32_t>, kPadding> values;  // Of the fields that it has, before kPadding.
+
+  uint32_t labels = 0;  // The part of kHeaders that is the same throughout a connection.
+
+  // A short frame is padded either before it gets its tags, or after.
+  std::optional<std::array<Rest, 2>> rests;
+
+  uint64_t hash() const;
   bool operator==(const Uncovered&) const = default;
 };
 
@@ -40,12 +54,27 @@ class LinkHabits {
   void note(size_t link, Tag tag, const Uncovered& before, const Uncovered& after,
             std::vector<LinkChange>& changes);
 
-  // Whether it befell nearly all like packets of its connection, and many and a tenth of the link's.
+  // Keeps the counts of a first reading of the whole captures, which later packets no longer add to.
+  void read_again() {
+    links_counted_ = true;
+    in_connections_.clear();
+  }
+
+  // Whether it befell nearly all like packets of its connection, and many and a tenth of the link's; or else
+  // every packet leaves the link with that value.
   bool is_habit(const LinkChange& change) const;
 
  private:
   using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
 
+  // What one field held at the end of one link.
+  struct Results {
+    uint32_t first = 0;
+    bool vary = false;
+  };
+
+  boost::unordered_flat_map<uint64_t, Results> results_;
+  bool links_counted_ = false;
   Counts on_links_;
   Counts in_connections_;  // It begins anew when it is full.
 };

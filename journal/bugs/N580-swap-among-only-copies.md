@@ -1,0 +1,18 @@
+# N580: in capture files of nothing but identical packets, a drop and a replay can cancel
+
+Status: open
+
+**Found by.** A developer (a model), with a tester's random traffic, while fixing N570.
+
+**How it showed.** In 9 of 200 random streams the dropped copy's block was clean or intact. All had no other packet. The program before N422's fix
+vouched for 7 of those too.
+
+**Cause.** The exit holds the same bytes in the same order as were sent. The copies between the two deeds are each one period early or late, which is
+also what a change of delay does.
+
+**Fix.** None. N570's rule catches it where the clock is off by over 10 ms at both deeds. Doubting a stream for one off-time packet made honest stalls
+unknown, and doubting all long streams is N422.
+
+**Test.** `tests/bugs/captures/swap_among_only_copies.py`. It is expected to fail.
+
+**Cost.** None.
