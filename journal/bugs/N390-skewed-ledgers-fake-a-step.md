@@ -13,7 +13,7 @@ difference of 5 s between two leaders looks like a step.
 **Fix.** A verifier's steady clock spans the election. So it tells the new leader how far that one's wall clock is from the last one's, and the leader takes that off each skew
 that it has inherited. A real step during the election is still told. Ignoring a new leader's first comparison would have hidden it.
 
-If the chain's verifier changes along with the leader, or a leader lasts less than a tick, the difference still looks like a step.
+If the chain's verifier changes along with the leader, or a leader lasts less than a tick, the difference still looked like a step, until [N596](N596-skewed-ledgers-and-new-verifier-fake-a-step.md).
 
 **Test.** `tests/bugs/operator/skewed_ledgers_fake_a_step.py` and `ClockSteps.AStepDuringAnElectionIsToldFromTheNewLeadersOwnError`.
 

@@ -9,8 +9,8 @@ Status: fixed
 **Cause.** A chain's first log was taken to have nothing before it. That holds for an inline tagger, without which no packet flows, but not in the kernel.
 
 **Fix.** If a kernel tagger's first log begins over 5 s after the chain was added, that time gets a `tap_blind` record, which raises an incident. A shorter time still gets none, since every new
-chain has one. The rule compares the tagger's wall clock with the controller's. The time of the verifier's claim would need no wall clock, but a chain whose taps are silent keeps changing owners.
+chain has one ([N593](N593-short-late-start-untold.md)). Until [N592](N592-late-start-wrong-clock.md) the rule compared the tagger's wall clock with the controller's. The time of the verifier's claim would need no wall clock, but a chain whose taps are silent keeps changing owners.
 
 **Test.** `tests/bugs/record/added_chain_unwatched_untold.py`, also with `--killed`.
 
-**Cost.** A tagger whose clock is over 5 s ahead of the controller's gives each new chain one needless record. One whose clock is behind has that much longer to attach.
+**Cost.** See N592.

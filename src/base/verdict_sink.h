@@ -50,6 +50,9 @@ class VerdictSink {
   using WallOffset = std::function<std::optional<Nanos>()>;
   virtual void watch_clock(ChainId /*chain*/, const WallOffset& /*offset*/) {}
 
+  // Likewise, that wall clock less the tagger's own steady clock. Only a step or a reboot changes it.
+  virtual void watch_boot(ChainId /*chain*/, const WallOffset& /*booted*/) {}
+
   // Succeeds once a majority has the batch on disk. Fails with kConflict if the epoch is old or the batch
   // does not begin at the next sequence number. One append at a time for a chain.
   virtual void append(VerdictBatch batch, std::function<void(Status)> done) = 0;

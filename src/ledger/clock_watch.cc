@@ -37,15 +37,23 @@ void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<Span>&
   spans.erase(spans.begin());
 }
 
-std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall, Nanos shift) {
+std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall, Nanos shift,
+                                           Nanos booted) {
   const Nanos skew = clock - wall;
   const Nanos was = std::clamp(head.clock().skew() - shift, kLongAgo / 2, kForever / 2);
   const Nanos change = std::abs(skew - was);
-  if (head.has_clock() && change < kLeastSkew && std::abs(shift) < kLeastSkew) return std::nullopt;
+  const bool same_boot = booted == 0 || has_run_on(head.clock(), booted);
+  if (head.has_clock() && same_boot && change < kLeastSkew && std::abs(shift) < kLeastSkew)
+    return std::nullopt;
   pb::TaggersClock news = head.clock();
   if (head.has_clock() && change >= kLeastStep) note_step(was, skew, wall, news);
   news.set_skew(skew_of(clock, wall));
+  news.set_booted(booted);
   return news;
+}
+
+bool has_run_on(const pb::TaggersClock& saved, Nanos booted) {
+  return saved.booted() != 0 && saved.booted() > booted - kLeastSkew && saved.booted() < booted + kLeastSkew;
 }
 
 bool is_stepped_over(const pb::TaggersClock& clock, Nanos time) {

@@ -12,9 +12,13 @@ namespace cw::ledger {
 inline constexpr Nanos kLeastStep = 5 * kSecond;
 
 // What a chain's head should say, now that its tagger's clock shows `clock` and the leader's `wall`. Nothing
-// if it does. The leader's is `shift` ahead of the one by which the head's skew was taken.
+// if it does. The leader's is `shift` ahead of the one by which the head's skew was taken. `booted` is as in
+// TaggersClock.
 std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall,
-                                           Nanos shift = 0);
+                                           Nanos shift = 0, Nanos booted = 0);
+
+// Whether that clock, which now dates its machine's boot so, has not stepped since the head was told of it.
+bool has_run_on(const pb::TaggersClock& saved, Nanos booted);
 
 // Keeps the list short by joining its oldest.
 void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<pb::TaggersClock::Span>& spans);

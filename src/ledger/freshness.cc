@@ -13,6 +13,9 @@ constexpr Nanos kDriftDivisor = 500;
 // A leader's clock that gains this much more shows that the verifier's has stood still.
 constexpr Nanos kLeastSleep = 10 * kMillisecond;
 
+// A reply places the leader's clock only to within its round trip, which a pause of either side lengthens.
+constexpr Nanos kPromptReply = 2 * kSecond;
+
 // Times that a verifier gives are held to this, so that sums of a few cannot overflow.
 constexpr Nanos kFarthest = kForever / 2;
 
@@ -29,6 +32,7 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
     owner.serial = report.serial();
     if (report.has_roster()) {
       owner.roster_version = report.roster_version();
+      owner.booted = {report.roster().booted().begin(), report.roster().booted().end()};
       owner.epochs.clear();
       for (int i = 0; i < report.roster().chains_size(); ++i) {
         owner.epochs[report.roster().chains(i)] = report.roster().epochs(i);
@@ -89,6 +93,13 @@ Nanos Freshness::leader_shift(uint64_t owner) const {
   return said == nullptr ? 0 : said->leader_shift;
 }
 
+Nanos Freshness::booted(ChainId chain, uint64_t owner) const {
+  const Owner* said = owners_.find(owner);
+  if (said == nullptr) return 0;
+  const auto found = said->booted.find(chain);
+  return found == said->booted.end() ? 0 : std::clamp(found->second, -kFarthest / 2, kFarthest);
+}
+
 void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at) {
   held_[chain] = {epoch, std::move(complete_at)};
   late_.push_back(chain);
@@ -98,6 +109,10 @@ void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> comple
 void Reporter::watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset) {
   if (const auto found = held_.find(chain); found != held_.end())
     found->second.wall_offset = std::move(wall_offset);
+}
+
+void Reporter::watch_boot(ChainId chain, std::function<std::optional<Nanos>()> booted) {
+  if (const auto found = held_.find(chain); found != held_.end()) found->second.read_boot = std::move(booted);
 }
 
 void Reporter::release(ChainId chain) {
@@ -122,19 +137,33 @@ Nanos Reporter::leader_time(Nanos now) const {
   return leader_.now() + since_reply - since_reply / kDriftDivisor;
 }
 
+void Reporter::read_clock(Held& held, Nanos own_offset) {
+  if (const auto offset = held.wall_offset ? held.wall_offset() : std::nullopt)
+    held.skew = *offset - own_offset;
+  const auto booted = held.read_boot ? held.read_boot() : std::nullopt;
+  if (!booted || (*booted > held.booted - kSecond && *booted < held.booted + kSecond)) return;
+  held.booted = std::clamp(*booted, -kFarthest, kFarthest);
+  ++roster_version_;
+}
+
+void Reporter::fill(pb::FreshnessReport::Roster& roster) const {
+  for (const auto& [chain, held] : held_) {
+    roster.add_chains(chain);
+    roster.add_epochs(held.epoch);
+    if (held.booted != 0) (*roster.mutable_booted())[chain] = held.booted;
+  }
+}
+
 pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
   pb::FreshnessReport report;
   reported_at_ = now;
   report.set_owner(owner_);
   report.set_serial(++serial_);
   report.set_commands(commands_);
-  report.set_roster_version(roster_version_);
   report.set_clock(leader_.clock());
   report.set_made_at(leader_time(now));
-  report.set_wall(wall);
-  report.set_leader_shift(leader_shift_);
-  pb::FreshnessReport::Roster* roster =
-      leader_.roster_version() == roster_version_ ? nullptr : report.mutable_roster();
+  if (prompt_) report.set_wall(wall);
+  if (leaders_offset_ && former_offset_) report.set_leader_shift(*leaders_offset_ - *former_offset_);
 
   const Nanos ask_again = std::min(kLongestUnasked, std::ssize(held_) * kUnaskedPerChain);
   Nanos oldest_on_time = now;
@@ -142,8 +171,7 @@ pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
   for (auto& [chain, held] : held_) {
     if (held.known < now - ask_again) {
       held.known = held.complete_at();
-      if (const auto offset = held.wall_offset ? held.wall_offset() : std::nullopt)
-        held.skew = now + *offset - wall;
+      read_clock(held, wall - now);
     }
     if (held.known <= woke_) held.known = kLongAgo;
     if (std::abs(held.skew) > kSameClock) (*report.mutable_skews())[chain] = held.skew;
@@ -155,11 +183,9 @@ pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
       report.add_late_chains(chain);
       report.add_late_ages(age_of(complete_at, now));
     }
-    if (roster != nullptr) {
-      roster->add_chains(chain);
-      roster->add_epochs(held.epoch);
-    }
   }
+  report.set_roster_version(roster_version_);
+  if (leader_.roster_version() != roster_version_) fill(*report.mutable_roster());
   report.set_default_age(age_of(oldest_on_time, now));
   return report;
 }
@@ -168,10 +194,9 @@ bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
   const bool new_leader = reply.clock() != leader_.clock();
   const Nanos passed = now - std::exchange(asked_at_, reported_at_);
   if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastSleep) woke_ = now;
-  if (new_leader) {
-    const bool both_known = leader_.wall() > 0 && reply.wall() > 0;
-    leader_shift_ = both_known ? reply.wall() - leader_.wall() - (now - replied_at_) : 0;
-  }
+  if (new_leader && leaders_offset_) former_offset_ = std::exchange(leaders_offset_, std::nullopt);
+  prompt_ = now - asked_at_ <= kPromptReply;
+  if (prompt_ && reply.wall() > 0) leaders_offset_ = std::min(reply.wall(), kFarthest) - now;
   leader_ = reply;
   replied_at_ = now;
   return new_leader;

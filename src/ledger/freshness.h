@@ -31,6 +31,9 @@ class Freshness {
   // How far this leader's wall clock is ahead of the last one's, by that owner's word. It is 0 if unknown.
   Nanos leader_shift(uint64_t owner) const;
 
+  // When that clock says that its machine booted, by that owner's word. It is 0 if unknown.
+  Nanos booted(ChainId chain, uint64_t owner) const;
+
   void forget_silent_owners(Nanos now) { owners_.forget_unused(now); }
 
  private:
@@ -46,6 +49,7 @@ class Freshness {
     boost::unordered_flat_map<ChainId, Nanos> late;
     std::optional<Nanos> wall_offset;  // From the leader's clock.
     boost::unordered_flat_map<ChainId, Nanos> skews;
+    boost::unordered_flat_map<ChainId, Nanos> booted;
     Nanos leader_shift = 0;
   };
 
@@ -66,6 +70,7 @@ class Reporter {
 
   void hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at);
   void watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset);
+  void watch_boot(ChainId chain, std::function<std::optional<Nanos>()> booted);
   void release(ChainId chain);
   bool empty() const { return held_.empty(); }
   bool is_of_present_roster(const pb::FreshnessReply& reply) const {
@@ -97,10 +102,14 @@ class Reporter {
     std::function<Nanos()> complete_at;
     Nanos known = kLongAgo;  // What it last gave.
     std::function<std::optional<Nanos>()> wall_offset;
-    Nanos skew = 0;  // As of `known`.
+    std::function<std::optional<Nanos>()> read_boot;
+    Nanos skew = 0;    // As of `known`.
+    Nanos booted = 0;  // As the roster has it.
   };
 
   Nanos leader_time(Nanos now) const;
+  void read_clock(Held& held, Nanos own_offset);
+  void fill(pb::FreshnessReport::Roster& roster) const;
 
   uint64_t owner_;
   boost::unordered_flat_map<ChainId, Held> held_;
@@ -111,8 +120,13 @@ class Reporter {
   pb::FreshnessReply leader_;  // Its last reply,
   Nanos replied_at_ = 0;       // when that arrived,
   Nanos asked_at_ = 0;         // and when its report was made.
+  bool prompt_ = false;        // It came soon enough to compare wall clocks by.
+
+  // From our steady clock to this leader's wall clock, and to the last one's, by their last prompt replies.
+  std::optional<Nanos> leaders_offset_;
+  std::optional<Nanos> former_offset_;
+
   Nanos reported_at_ = 0;
-  Nanos leader_shift_ = 0;
   Nanos woke_ = kLongAgo;  // Our clock last stood still before this. Earlier times are older than they look.
 };
 

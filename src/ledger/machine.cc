@@ -160,12 +160,30 @@ Nanos Machine::taggers_clock(const ChainList& chain, Nanos now) const {
   return now + *leadership_.wall_offset + chain.head().clock().skew();
 }
 
+// An owner that has yet to hear the tagger reports its own clock.
+bool Machine::can_compare(const ChainList& chain, Nanos now) const {
+  return reported_clock(chain, now) != 0 && leadership_.wall_offset &&
+         (leadership_.freshness->booted(chain.id(), chain.head().owner()) != 0 ||
+          chain.head().clock().booted() == 0);
+}
+
+void Machine::adopt_skew(const ChainList& chain, Nanos now) {
+  if (can_compare(chain, now)) leadership_.own_skews.insert(chain.id());
+}
+
 std::optional<pb::TaggersClock> Machine::unsaved_clock(const ChainList& chain, Nanos now) const {
+  if (!can_compare(chain, now)) return std::nullopt;
+  const pb::ChainHead& head = chain.head();
   const Nanos reported = reported_clock(chain, now);
-  if (reported == 0 || !leadership_.wall_offset) return std::nullopt;
-  const bool inherited = !leadership_.own_skews.contains(chain.id());
-  return clock_news(chain.head(), reported, now + *leadership_.wall_offset,
-                    inherited ? leadership_.freshness->leader_shift(chain.head().owner()) : 0);
+  const Nanos wall = now + *leadership_.wall_offset;
+  const Nanos booted = leadership_.freshness->booted(chain.id(), head.owner());
+  Nanos shift = 0;
+  if (!leadership_.own_skews.contains(chain.id())) {
+    // If the tagger's clock has run on, then all of the change is between the leaders' clocks.
+    shift = has_run_on(head.clock(), booted) ? head.clock().skew() - (reported - wall)
+                                             : leadership_.freshness->leader_shift(head.owner());
+  }
+  return clock_news(head, reported, wall, shift, booted);
 }
 
 Nanos Machine::reported_clock(const ChainList& chain, Nanos now) const {

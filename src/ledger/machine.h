@@ -45,6 +45,8 @@ class Machine final : public raft::StateMachine {
   Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
   // 0 if unknown. While the chain has no verifier, it is reckoned from the last skew that was saved.
   Nanos taggers_clock(const ChainList& chain, Nanos now) const;
+  // Says that the head needs no news of that clock, so that its skew is good for this leader's too.
+  void adopt_skew(const ChainList& chain, Nanos now);
   // What the chain's head has yet to be told of that clock.
   std::optional<pb::TaggersClock> unsaved_clock(const ChainList& chain, Nanos now) const;
   ConnectionCache& connections() const { return connections_; }
@@ -56,6 +58,7 @@ class Machine final : public raft::StateMachine {
   Status claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction);
   Status append(const Write& write, Transaction& transaction);
   bool tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction);  // Whether more is due to expire.
+  bool can_compare(const ChainList& chain, Nanos now) const;
   Nanos reported_clock(const ChainList& chain, Nanos now) const;
 
   const raft::View& state_;

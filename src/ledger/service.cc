@@ -21,9 +21,13 @@ Nanos fix_wall_offset(Machine::Leadership& leadership, const Runtime& runtime) {
   return *leadership.wall_offset;
 }
 
-void add_clocks(const Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
+void add_clocks(Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
   for (const auto& [id, chain] : machine.chains()) {
-    if (auto news = machine.unsaved_clock(chain, now)) (*tick.mutable_clocks())[id] = std::move(*news);
+    if (auto news = machine.unsaved_clock(chain, now)) {
+      (*tick.mutable_clocks())[id] = std::move(*news);
+    } else {
+      machine.adopt_skew(chain, now);
+    }
     if (tick.clocks_size() == kClocksPerTick) return;
   }
 }

@@ -64,6 +64,11 @@ void Sink::watch_clock(ChainId chain, const WallOffset& offset) {
     groups_.at(held->second.group).reporter.watch_clock(chain, offset);
 }
 
+void Sink::watch_boot(ChainId chain, const WallOffset& booted) {
+  if (const auto held = chains_.find(chain); held != chains_.end())
+    groups_.at(held->second.group).reporter.watch_boot(chain, booted);
+}
+
 void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
   const auto chain = chains_.find(batch.chain);
   if (chain == chains_.end() || chain->second.answer) {

@@ -11,6 +11,10 @@ constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
 constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
+// A tagger may stay away for good, so a chain's age is not saved beyond this.
+constexpr Nanos kOldestSaved = 60 * kSecond;
+constexpr Nanos kAgeWorthSaving = 300 * kMillisecond;
+
 Mark first_mark(const pb::Chain& settings) {
   return {.settings_version = 1, .last_time = settings.added_at() / kMillisecond * kMillisecond};
 }
@@ -31,6 +35,7 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
   std::unique_ptr<ChainList> list(new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}));
   list->mark_ = mark && *mark != Mark() ? *mark : first_mark(settings);
   if (!mark) list->forget_mark(settings);
+  list->added_by_ -= list->mark_.age_ms * kMillisecond;
   if (saved.after_loss) {
     // The records that close the old log must not take the names of blocks whose verdicts were lost.
     list->mark_.next_pool_block = (list->mark_.stands_in() ? Mark::kSpareBlocks : 0) + saved.next_sequence;
@@ -60,15 +65,18 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   const bool new_log = mark_.log != before.log;
   const bool moved = new_log || mark_.next_block != before.next_block;
   mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
+  mark_.age_ms = mark_.log == 0 ? before.age_ms : 0;
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
   const bool owed = owes_checkpoint(progress.old_packets_until) && !skipping_ && outbox_.empty() &&
                     checkpoint_due(progress);
-  if (verdicts.empty() && !new_log && !owed) return moved;
+  const bool new_doubt = doubt_until_ != last_.doubt_until && !skipping_;
+  if (verdicts.empty() && !new_log && !new_doubt && !owed) return moved;
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
-  if (new_log || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
+  if (new_log || new_doubt || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
-    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), checkpoint_.past_old_packets};
+    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), checkpoint_.past_old_packets,
+             doubt_until_};
   }
   outbox_.add(std::move(item));
   return moved;
@@ -88,6 +96,19 @@ void ChainList::set_wasted(uint32_t seconds, Nanos decided) {
   if (seconds == mark_.wasted_seconds || !outbox_.empty()) return;
   mark_.wasted_seconds = seconds;
   outbox_.add({{}, mark_, std::nullopt, decided});
+}
+
+void ChainList::save_age(Nanos decided) {
+  const Nanos age = std::min(runtime_.now() - added_by_, kOldestSaved);
+  const bool is_news = age >= mark_.age_ms * kMillisecond + kAgeWorthSaving;
+  if (mark_.log != 0 || !is_news || closed() || !outbox_.empty()) return;
+  mark_.age_ms = age / kMillisecond;
+  outbox_.add({{}, mark_, std::nullopt, decided});
+}
+
+void ChainList::set_clocks(ClockNote clocks, Nanos doubt_until) {
+  clocks_ = std::move(clocks);
+  doubt_until_ = doubt_until;
 }
 
 void ChainList::close(uint32_t settings_version, Nanos decided) {

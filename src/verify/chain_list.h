@@ -33,6 +33,12 @@ class ChainList {
   // Saves Mark::wasted_seconds, if it has changed and the ledger is keeping up.
   void set_wasted(uint32_t seconds, Nanos decided);
 
+  // The chain was added no later than this, on the timeline.
+  Nanos added_by() const { return added_by_; }
+
+  // Hands that on to the next owner, until the tagger's first log is in the mark.
+  void save_age(Nanos decided);
+
   // Ends the list of a removed chain with a record for all that has no verdict.
   void close(uint32_t settings_version, Nanos decided);
   bool closed() const { return mark_.next_block == Mark::kAllBlocks; }
@@ -45,9 +51,10 @@ class ChainList {
   bool skipping() const { return skipping_; }
   void skip() { skipping_ = true; }
 
-  // They are saved with each checkpoint.
+  // They are saved with each checkpoint. One is due at once if `doubt_until` is new, since the saved note
+  // would make a next owner take that standstill for a later one.
   const ClockNote& clocks() const { return clocks_; }
-  void set_clocks(ClockNote clocks) { clocks_ = std::move(clocks); }
+  void set_clocks(ClockNote clocks, Nanos doubt_until);
 
   // What was saved cannot be true. The chain goes on from the present without it.
   void forget_mark(const pb::Chain& settings);
@@ -67,9 +74,11 @@ class ChainList {
   Runtime& runtime_;
   Outbox outbox_;
   Nanos claimed_at_ = runtime_.now();
+  Nanos added_by_ = claimed_at_;
   Mark mark_;
   Checkpoint checkpoint_;
   ClockNote clocks_;
+  Nanos doubt_until_ = kLongAgo;
   bool skipping_ = false;
 
   // When a checkpoint was last saved.
@@ -78,6 +87,7 @@ class ChainList {
     uint64_t packets = 0;
     uint64_t sequence = 0;
     bool past_old_packets = false;
+    Nanos doubt_until = kLongAgo;
   } last_;
 };
 

@@ -13,8 +13,7 @@ namespace {
 // What a replay no longer needs is forgotten when its place moves, which is tried this often at the least.
 constexpr uint32_t kAdvancesBetweenMoves = 64;
 
-// A tagger may take this long to hear of a new chain and attach, or its clock be so far from the
-// controller's.
+// A tagger may take this long to hear of a new chain and attach.
 constexpr Nanos kTimeToAttach = 5 * kSecond;
 
 Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
@@ -95,9 +94,11 @@ struct ChainVerifier::Parts {
   // In the kernel, a chain's packets do not wait for its first log.
   void note_late_start() {
     const Mark& mark = options.mark;
-    if ((in_kernel & 1) == 0 || mark.log != 0 || mark.last_time <= 0 || mark.stands_in()) return;
-    const Nanos added = mark.last_time - assembler.progress().wall_offset;
-    if (added < tagger_start - kTimeToAttach) judge.note_gap(0, added, tagger_start);
+    if ((in_kernel & 1) == 0 || mark.log != 0 || mark.stands_in()) return;
+    if (options.added_by >= tagger_start - kTimeToAttach) return;
+    // The controller's date is on another clock, so it can only lengthen the record.
+    const Nanos dated = mark.last_time > 0 ? mark.last_time - assembler.progress().wall_offset : kForever;
+    judge.note_gap(0, std::min(options.added_by, dated), tagger_start);
   }
 
   void begin() {

@@ -35,6 +35,8 @@ class ChainVerifier {
 
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
 
+    Nanos added_by = kForever;  // The chain was there at this time on the timeline.
+
     // How much of two points' errors is only for safety, on a timeline that the packets themselves set. It
     // does not make copies overlap.
     Nanos spare_error = 0;

@@ -93,6 +93,7 @@ void write_clocks(Writer& out, const ClockNote& note) {
   if (note.taps.empty()) return;
   out.zigzag(note.wall);
   out.zigzag(note.error);
+  out.zigzag(note.trusted_for);
   for (const ClockNote::Reading& reading : note.taps) {
     out.fixed(reading.boot, sizeof(reading.boot));
     out.zigzag(reading.behind);
@@ -106,6 +107,7 @@ ClockNote read_clocks(Reader& in) {
   if (note.taps.empty()) return note;
   note.wall = number();
   note.error = number();
+  note.trusted_for = number();
   for (ClockNote::Reading& reading : note.taps)
     reading = {static_cast<uint32_t>(in.fixed(sizeof(reading.boot))), number()};
   return note;
@@ -193,6 +195,7 @@ std::string encode(const Mark& mark) {
   out.varint(mark.next_stray_block);
   out.varint(mark.last_time / kMillisecond);
   out.varint(mark.wasted_seconds);
+  if (mark.age_ms != 0) out.varint(mark.age_ms);
   return bytes;
 }
 
@@ -206,6 +209,7 @@ Result<Mark> decode_mark(std::string_view bytes) {
     if (format == 1) in.varint();
     mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
     if (format > 1) mark.wasted_seconds = in.varint();
+    if (format > 1 && mark.log == 0 && !in.done()) mark.age_ms = in.varint();
     // Format 1 has when the last block with a verdict ended, and a longer one may have begun before that.
     if (format == 1 && mark.next_block > 0 && mark.last_time > kLongestOpen) mark.last_time -= kLongestOpen;
   });

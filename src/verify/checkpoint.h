@@ -24,6 +24,7 @@ struct Mark {
   uint64_t next_stray_block = 0;
   Nanos last_time = 0;  // Wall clock, in whole milliseconds. No block that has no verdict began before it.
   uint32_t wasted_seconds = 0;  // See CatchUp.
+  uint32_t age_ms = 0;          // While `log` is 0: the chain has had owners for at least this long.
 
   // It takes the place of one that was lost. Which numbers the pool has used is then unknown, so it takes
   // spare ones until the log ends.

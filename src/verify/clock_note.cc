@@ -11,12 +11,14 @@ int64_t milliseconds(Nanos time) { return time / kMillisecond; }
 
 }  // namespace
 
-ClockNote ClockNote::take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset) {
+ClockNote ClockNote::take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset,
+                          Nanos doubt_until) {
   ClockNote note{.wall = milliseconds(now) + milliseconds(wall_offset)};
   for (const PlacedClock& clock : clocks) {
     note.taps.push_back({clock.boot, milliseconds(wall_offset) + milliseconds(clock.offset)});
     note.error = std::max(note.error, milliseconds(clock.error));
   }
+  if (doubt_until > kLongAgo) note.trusted_for = milliseconds(std::max<Nanos>(now - doubt_until, 0));
   return note;
 }
 
@@ -35,7 +37,9 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
   }
   if (!no_later) return {};
   constexpr int64_t kFarthest = kForever / 2 / kMillisecond;
-  return {no_earlier > *no_later, std::clamp(wall - *no_later, -kFarthest, kFarthest) * kMillisecond};
+  const auto nanos = [&](int64_t time) { return std::clamp(time, -kFarthest, kFarthest) * kMillisecond; };
+  return {no_earlier > *no_later, nanos(wall - *no_later),
+          trusted_for < 0 ? kLongAgo : std::min(now, nanos(*no_later - trusted_for))};
 }
 
 }  // namespace cw::verify

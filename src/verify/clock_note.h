@@ -20,6 +20,7 @@ struct PlacedClock {
 // seen. Times are in milliseconds.
 struct ClockNote {
   static constexpr int64_t kLargest = int64_t{1} << 44;
+  static constexpr int64_t kAlways = -1;
 
   struct Reading {
     uint32_t boot = 0;
@@ -31,9 +32,11 @@ struct ClockNote {
   struct Recollection {
     bool stood_still = false;          // One of the clocks has since.
     std::optional<Nanos> wall_offset;  // From the reader's timeline to that wall clock. It errs early.
+    Nanos doubt_until = kLongAgo;      // As the note's taker had it, on the reader's timeline. It errs late.
   };
 
-  static ClockNote take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset);
+  static ClockNote take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset,
+                        Nanos doubt_until = kLongAgo);
 
   // It can tell nothing by the taps that have restarted.
   Recollection recall(std::span<const PlacedClock> clocks, Nanos now) const;
@@ -41,6 +44,7 @@ struct ClockNote {
   int64_t wall = 0;  // On the clock by which the mark is dated.
   int64_t error = 0;
   boost::container::small_vector<Reading, 5> taps;
+  int64_t trusted_for = kAlways;  // How long before `wall` a clock was last found to have stood still.
 
   bool operator==(const ClockNote&) const = default;
 };

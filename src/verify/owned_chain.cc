@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/point.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -106,6 +107,10 @@ void OwnedChain::claim() {
 
 void OwnedChain::take_saved(const SavedChain& saved) {
   host_.sink.watch_clock(settings_.id(), [this] { return feeds_.link(0).wall_offset(); });
+  host_.sink.watch_boot(settings_.id(), [this] {
+    const std::optional<Nanos> offset = feeds_.link(0).wall_offset();
+    return offset ? std::optional(*offset + feeds_.link(0).placed_clock().offset) : std::nullopt;
+  });
   const auto refused = [this](const Error& error) {
     spdlog::info("chain {} was taken over: {}", settings_.id(), error.message);
     claim_again_at_ = host_.runtime.now() + kClaimRetry;
@@ -166,6 +171,7 @@ void OwnedChain::resume() {
                                         .began = now,
                                         .called_complete = std::max(list_->claimed_at(), decided_),
                                         .doubt_until = feeds_.doubt_until(),
+                                        .added_by = list_->added_by(),
                                         .folds = &host_.folds,
                                         .mark = list_->mark(),
                                         .checkpoint = list_->checkpoint()});
@@ -208,21 +214,25 @@ void OwnedChain::recall_clocks() {
   give([offset = mark_wall_offset_ = past.wall_offset](ChainVerifier& verifier) {
     verifier.set_mark_wall_offset(offset);
   });
-  if (!past.stood_still) return;
-  spdlog::warn("a clock of chain {} has stood still, so its backlog proves nothing", settings_.id());
-  feeds_.doubt(now);
+  if (past.stood_still)
+    spdlog::warn("a clock of chain {} has stood still, so its backlog proves nothing", settings_.id());
+  const Nanos doubt = past.stood_still ? now : past.doubt_until;
+  if (doubt <= feeds_.doubt_until()) return;
+  feeds_.doubt(doubt);
   on_clock_jump();
 }
 
-// While a replay may reach back to a clock's standstill, the next owner needs the note from before that.
+// While a replay may reach back to a clock's standstill, the next owner must know when that was found.
 void OwnedChain::note_clocks() {
   if (!feeds_.have_started()) return;
   if (const std::optional<Nanos> offset = verifier_->mark_wall_offset()) mark_wall_offset_ = offset;
   const std::optional<Nanos> offset = mark_wall_offset_ ? mark_wall_offset_ : feeds_.link(0).wall_offset();
+  if (!offset) return;
   const Nanos doubt = feeds_.doubt_until();
-  if (!offset || (doubt > kLongAgo && decided_ < doubt + kReplayReach)) return;
+  const Nanos in_reach = decided_ < doubt + kReplayReach ? doubt : kLongAgo;
   const auto clocks = feeds_.clocks();
-  list_->set_clocks(ClockNote::take({clocks.data(), clocks.size()}, host_.runtime.now(), *offset));
+  list_->set_clocks(ClockNote::take({clocks.data(), clocks.size()}, host_.runtime.now(), *offset, in_reach),
+                    doubt);
 }
 
 void OwnedChain::set_aside() {
@@ -489,6 +499,9 @@ void OwnedChain::tend() {
   } else if (all_saved() && feeds_.all_answer(now)) {
     resume();
   }
+  // This comes last, since the steps above wait until all is saved.
+  if (list_ && !claim_again_at_ && !resting_ && !settings_.removed() && in_kernel(settings_.tagger()))
+    list_->save_age(decided_);
 }
 
 void OwnedChain::watch_backlog(Nanos now) {

@@ -48,6 +48,19 @@ TEST(ClockSteps, OnlyTimesAtWhichTheClockWasWrongAreInDoubt) {
   EXPECT_THAT(doubtful_half_hours(2 * kSecond), testing::IsEmpty());
 }
 
+TEST(ClockSteps, TheHeadFollowsTheDateOfBootAndARebootIsNoStep) {
+  pb::ChainHead head;
+  const Nanos booted = kStart - 900 * kSecond;
+  *head.mutable_clock() = *clock_news(head, kStart, kStart, 0, booted);
+  EXPECT_TRUE(has_run_on(head.clock(), booted + kMillisecond));
+  EXPECT_FALSE(has_run_on(head.clock(), booted - 20 * kSecond));
+  EXPECT_FALSE(clock_news(head, kStart, kStart, 0, booted + kMillisecond));
+  const auto rebooted = clock_news(head, kStart, kStart, 0, kStart);
+  ASSERT_TRUE(rebooted);
+  EXPECT_EQ(rebooted->booted(), kStart);
+  EXPECT_EQ(rebooted->stepped_size(), 0);
+}
+
 TEST(ClockSteps, AStepDuringAnElectionIsToldFromTheNewLeadersOwnError) {
   pb::ChainHead head;
   *head.mutable_clock() = *clock_news(head, kStart, kStart);

@@ -29,7 +29,7 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
       .copies = {0xdeadbeefdeadbe, 5},
       .copies_in_step = 1,
       .past_old_packets = true,
-      .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}}};
+      .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}, 250}};
   const Result<Checkpoint> read = decode_checkpoint(encode(saved));
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, saved);
@@ -84,6 +84,10 @@ TEST(Checkpoint, ALaterFormatIsRefusedByName) {
 
 TEST(Mark, KeepsTheTimeThatWasWasted) {
   EXPECT_EQ(decode_mark(encode(Mark{.wasted_seconds = 7}))->wasted_seconds, 7);
+}
+
+TEST(Mark, KeepsTheAgeOfAChainThatHasNoLog) {
+  EXPECT_EQ(decode_mark(encode(Mark{.age_ms = 7000}))->age_ms, 7000);
 }
 
 TEST(Mark, BothFormatsAreRead) {

@@ -1,6 +1,7 @@
 #include "verify/clock_note.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace cw::verify {
 namespace {
@@ -19,6 +20,21 @@ ClockNote::Recollection after(Nanos age, Nanos lost, PlacedClock second = {.boot
 TEST(ClockNote, ShowsAShortStandstill) {
   EXPECT_FALSE(after(3 * kSecond, 0).stood_still);
   EXPECT_TRUE(after(3 * kSecond, 20 * kMillisecond).stood_still);
+}
+
+TEST(ClockNote, Open_N595_ShowsAStandstillThatAnOwnerWouldHaveSeen) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(after(600 * kSecond, 500 * kMillisecond).stood_still), "");
+}
+
+TEST(ClockNote, HandsOnWhenAStandstillWasFound) {
+  const std::array<PlacedClock, 1> then{{{1, 40 * kSecond}}};
+  const std::array<PlacedClock, 1> now{{{1, 40 * kSecond + kAhead}}};
+  const auto past =
+      ClockNote::take(then, 100 * kSecond, kWall, 98 * kSecond).recall(now, 105 * kSecond + kAhead);
+  EXPECT_FALSE(past.stood_still);
+  EXPECT_GE(past.doubt_until, 98 * kSecond + kAhead);
+  EXPECT_LE(past.doubt_until, 98 * kSecond + kAhead + 10 * kMillisecond);
+  EXPECT_EQ(after(kSecond, 0).doubt_until, kLongAgo);
 }
 
 TEST(ClockNote, AllowsForDriftErrorAndASleepThatIsKnown) {
