@@ -18,8 +18,15 @@ its holds, so this is the likely cause, not a proven one. With `--attach inline 
 
 One run of K30's at idle priority gave a `packet_count` of 42 where 41 fitted, just after the tagger's pause. That was not traced either.
 
-**Fix.** The checker now takes such a drop, at the hop where the lab held the packet (K108). The plain `modify` of the first report did not show.
+**Traced** by a developer (a model), in two more runs on two cores.
 
-**Test.** `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`. None can be expected to fail: no false finding of the product has been shown.
+- The `false_clean` were the lab's. In the second run, each of 25 packets sampled from the 124 that it blamed on a tap past the tagger had left the last link under 1 ms before the time up to which the
+  sink had been read. The sink was 10 s behind, and had not overflowed. The lab reads its clock before it sends, so those packets were still in the sink's socket.
+- Both runs had `false_tampered` on the busiest chain, 15 and 617. In the second, the tagger's log was overrun for 15 s, and packets came out of the first link after the traffic had ended. They
+  were told as `inject` or `drop`. The lab forgets a packet after 10 s, so these are probably true drops that it could not know of. That is not proven, and the `drop`s at the IDS were not traced.
+
+**Fix.** The lab blames a tap only once the next stage has been read for 2 s past the packet. The checker now takes a drop of its own packet, at the hop where the lab held the packet (K108). The plain `modify` of the first report did not show.
+
+**Test.** `Station.BlamesNoTapForAPacketThatCameJustAfterItsSinkStoppedReading` and `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`. None can be expected to fail: no false finding of the product has been shown.
 
 **Cost.** None.

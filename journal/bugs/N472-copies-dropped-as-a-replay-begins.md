@@ -11,6 +11,9 @@ So the last owner had probably given their arrivals to earlier copies.
 
 **Fix.** None tried. N470's fix was kept, since it ends a false `clean` and about a quarter of the wrong stories.
 
-**Test.** None yet. The seed depends on the whole cluster's timing, so any other change may move it.
+**Test.** None. The seed depends on the whole cluster's timing, and passes at `2eedbd2`. A second developer (a model) played 6,800 stories of 306 copies, 1 to 10 ms apart, which
+two links dropped and modified while the verifier restarted. None had a finding at another hop, so the cause needs something more, and is not shown to be gone.
+A lead that repeats: if `Hop::ask_ahead` also asks for small runs, seed 25 of `MixedTroublesWithCopies.NoFalseAlarmWithPauses` tells of 14 drops on an honest link, among verifier restarts.
+That changes only when answers come, so the flaw is probably in today's code too. It was not traced.
 
 **Cost.** None.

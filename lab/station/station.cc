@@ -226,9 +226,10 @@ Fate Station::inquest(const Chain& chain, const Flight& flight) const {
   const auto lost_at = [&](Stage stage, size_t note) {
     return chain.followed(stage) && chain.players[stage]->station.lost_soon_after(note, left);
   };
-  // A stage that has yet to read that far has the packet in its own socket, or has lost it there.
-  const bool unread =
-      chain.followed(next) && chain.players[next]->station.posts_[next].read_through.get() < left;
+  // A stage that has yet to read that far has the packet in its own socket, or has lost it there. It came
+  // there later than `left`, which the lab read from its clock before it sent the packet.
+  const bool unread = chain.followed(next) &&
+                      chain.players[next]->station.posts_[next].read_through.get() < left + kOverflowReach;
   const bool overflowed = unread || lost_at(next, next);
   if (last == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
   if (chain.route.spread || flight.held || lost_at(last, sink_ + 1)) return Fate::kUnsure;

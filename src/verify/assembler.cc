@@ -174,6 +174,12 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
   }
   in_flight_.end_run();
   spread_flood(segment, traces);
+  for (auto& list = parts_.evidence.stand_ins; !list.empty() && list.front().first <= segment.run;
+       list.pop()) {
+    const bool blind = parts_.evidence.logs[0].trouble.blind(segment.first - kStallLimit, segment.last);
+    parts_.notebook.of(block_of(list.front().second).home)
+        .add({.reason = blind ? Reason::kTapBlind : Reason::kTapOverflow, .where = 0}, std::nullopt);
+  }
 
   const auto backwards = traces | std::views::reverse;
   if (const auto last = std::ranges::find_if(backwards, has_exit_time); last != backwards.end())

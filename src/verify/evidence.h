@@ -69,9 +69,10 @@ struct Evidence {
   std::vector<PointLog> logs;
   std::vector<Differences> hops;
   CopyNames names;
-  Nanos spare_error = 0;               // See ChainVerifier::Options.
-  bool streams_counted = false;        // Likewise.
-  Nanos old_packets_until = kLongAgo;  // See ChainVerifier::expect_old_packets().
+  Fifo<std::pair<RunId, Tag>> stand_ins;  // In the tagger's runs that have yet to be dealt. See stand_ins.h.
+  Nanos spare_error = 0;                  // See ChainVerifier::Options.
+  bool streams_counted = false;           // Likewise.
+  Nanos old_packets_until = kLongAgo;     // See ChainVerifier::expect_old_packets().
 };
 
 }  // namespace cw::verify

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "verify/marker_cut.h"
+#include "verify/stand_ins.h"
 
 namespace cw::verify {
 namespace {
@@ -75,8 +76,32 @@ bool Hop::advance() {
   find_spares();
   for (; leftovers_.list(room) && runs < kRunsAtOnce && !ends_.up.runs().empty() && match_run(); ++runs)
     find_spares();
+  ask_ahead();
   ends_.above.set_through(ends_.up.cursor_time());
   return room == 0 || runs == kRunsAtOnce;
+}
+
+// While a run waits for its tap's answer, asks for the later ones that will probably need theirs too. One
+// round trip for each would be slower than they come.
+void Hop::ask_ahead() {
+  if (ends_.up.runs().empty() || !ends_.up.has_details()) return;
+  const TraceStream& below = ends_.below;
+  uint64_t end = std::max({first_free_, after_taken_, below.head()});
+  Nanos timed_until = kLongAgo;
+  for (const PointLog::Entry& run : ends_.up.runs() | std::views::take(HopEnds::kMostReadAhead)) {
+    const uint64_t begin = std::exchange(end, end + run.passed());
+    if (end > below.end()) break;
+    if (run.count < kDenseCount) continue;  // Small ones come only once a pull.
+    const bool timed = may_take_stand_ins(ends_, evidence_, run, is_packed(run));
+    if (timed) timed_until = run.last;
+    if (run.id < looked_ahead_) continue;
+    looked_ahead_ = {run.id.life, run.id.number + 1};
+    if (timed || (!is_packed(run) && mixes_copies(below.between(begin, end)))) ends_.up.details(run.id);
+  }
+  for (const Segment& segment : below.segments()) {
+    if (segment.timed || segment.first >= timed_until) break;
+    ends_.down.details(segment.run);
+  }
 }
 
 // A copy that took an old one's arrival would leave its own to the next, and so on for as long as they come.
@@ -150,6 +175,7 @@ bool Hop::match_run() {
 
   loose_.begin_run(run);
   recent_.advance(run.first);
+  quick_.advance(run.first);
   arrears_.expire(matcher_ ? kLongAgo : run.first);
 
   // A count and a marker say too little once anything is left over.
@@ -165,6 +191,7 @@ bool Hop::match_run() {
     read_ahead_ = std::min(2 * read_ahead_ + 1, HopEnds::kMostReadAhead);
     return true;
   }
+  if (!note_stand_ins(guess)) return false;
   read_ahead_ /= 2;
   accept_guess(guess);
   return true;
@@ -232,16 +259,15 @@ bool Hop::match_in_full() {
   if (details->size() != ends_.run().count) return match_without_details();
 
   const uint64_t nearby = after_taken_ - std::min<uint64_t>(after_taken_, HopEnds::kReach);
-  // A dense stream could stay out of step within the tolerance. Now, while that is excused, it is set right.
-  const Nanos tolerance = loose_.lately_blind() ? 0 : kOrderTolerance;
   if (!matcher_)
     matcher_ = std::make_unique<RunMatcher>(
         ends_, arrears_, *details, std::max(first_free_, nearby),
         RunMatcher::Before{last_run_.digest, last_run_.last, after_taken_, last_run_.arrived}, recent_,
-        tolerance);
+        quick_, loose_.lately_blind());
   if (!matcher_->advance()) return false;
   // Whether it is part of a flood must not depend on how many lapses have been read.
   if (is_dense() && ends_.down.through() <= matcher_->searched_until() + kClockError) return false;
+  if (!note_stand_ins(*matcher_)) return false;
   accept_matches(*details, *std::exchange(matcher_, nullptr));
   return true;
 }
@@ -252,6 +278,7 @@ bool Hop::match_without_details() {
   const Fit found = run.sum_state == PointLog::SumState::kKnown ? find_run(ends_, guess) : Fit::kDiffers;
   if (found == Fit::kWait) return false;
   if (found == Fit::kWhole) {
+    if (!note_stand_ins(guess)) return false;
     accept_guess(guess);
   } else if (ends_.point > 0) {
     ends_.up.pass_over(seam());
@@ -261,6 +288,22 @@ bool Hop::match_without_details() {
     return false;
   }
   return true;
+}
+
+bool Hop::note_stand_ins(const Guess& guess) {
+  if (!may_take_stand_ins(ends_, evidence_, ends_.run(), is_packed(ends_.run()))) return true;
+  std::vector<uint64_t> places;
+  std::ranges::copy_if(std::views::iota(guess.begin, guess.end), std::back_inserter(places),
+                       [&](uint64_t place) { return !ends_.below[place].is(Trace::kSpokenFor); });
+  return list_stand_ins(ends_, places, evidence_);
+}
+
+bool Hop::note_stand_ins(const RunMatcher& matcher) {
+  if (!may_take_stand_ins(ends_, evidence_, ends_.run(), is_packed(ends_.run()))) return true;
+  std::vector<uint64_t> places = matcher.places();
+  std::erase(places, RunMatcher::kNowhere);
+  std::ranges::sort(places);
+  return list_stand_ins(ends_, places, evidence_);
 }
 
 void Hop::accept_guess(const Guess& guess) {

@@ -36,6 +36,7 @@ class Hop {
   const HopEnds& ends() const { return ends_; }
 
  private:
+  void ask_ahead();
   void set_old_aside();
   void set_returned_aside();
   PointLog::Seam seam() const;
@@ -46,6 +47,8 @@ class Hop {
   bool takes_anothers_copy(const Guess& guess) const;
   bool match_in_full();
   bool match_without_details();
+  bool note_stand_ins(const Guess& guess);
+  bool note_stand_ins(const RunMatcher& matcher);
   void accept_guess(const Guess& guess);
   void accept_matches(const std::vector<tap::Detail>& details, const RunMatcher& matcher);
   void take_back(Trace& trace, const Sighting& sent);
@@ -78,7 +81,9 @@ class Hop {
   uint64_t after_taken_ = 0;             // The trace after the last one taken.
   uint64_t looked_at_ = 0;               // The next one for find_spares().
   size_t read_ahead_ = 0;                // Grows while run after run has to be read in full.
+  RunId looked_ahead_;                   // The next one for ask_ahead().
   RecentDigests recent_;
+  QuickStreams quick_;
   std::optional<Nanos> delay_;  // To the exit, of the last packet of a run.
 
   // How the last run ended.

@@ -1,6 +1,7 @@
 #include "verify/pairing.h"
 
 #include "verify/shed_claims.h"
+#include "verify/stand_ins.h"
 
 namespace cw::verify {
 namespace {
@@ -318,6 +319,7 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   Missing& missing = *evidence_.find(*ref);
   missing.crossed = copies_.window(missing).group != nullptr && proof_.in_doubt(hop, extra) &&
                     proof_.in_doubt(hop, missing, ref->blocked);
+  missing.crossed |= may_stand_in(extra, missing, evidence_);
   pair(*ref, Missing::Fate::kArrived, hop, extra);
   return true;
 }

@@ -3,16 +3,20 @@
 namespace cw::verify {
 
 RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details,
-                       uint64_t from, const Before& before, const RecentDigests& recent, Nanos tolerance)
+                       uint64_t from, const Before& before, const RecentDigests& recent, QuickStreams& quick,
+                       bool lately_blind)
     : ends_(ends),
       arrears_(arrears),
       before_(before),
-      tolerance_(tolerance),
+      quick_(quick),
+      // A dense stream could stay out of step within the tolerance. While that is excused, it is set right.
+      tolerance_(lately_blind ? 0 : kOrderTolerance),
       details_(details),
       times_(details, ends.run().first, ends.run().last),
       places_(details.size(), kNowhere),
       next_copy_(details.size(), kNone),
       repeated_(details.size()),
+      opens_(details.size()),
       unfound_(ends.run().passed()),
       place_(from) {
   first_unfound_.reserve(details.size());
@@ -22,8 +26,13 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
       ++absent;
     } else {
       uint32_t& first = first_unfound_.try_emplace(key(details[index].sighting), kNone).first->second;
-      repeated_[index] = first != kNone || recent.contains(details[index].sighting.digest);
-      if (first != kNone) repeated_[first] = true;
+      const bool is_recent = recent.contains(details[index].sighting.digest);
+      repeated_[index] = first != kNone || is_recent;
+      opens_[index] = !is_recent && !lately_blind;
+      if (first != kNone) {
+        repeated_[first] = true;
+        opens_[first] = false;
+      }
       next_copy_[index] = std::exchange(first, index);
     }
   }
@@ -33,8 +42,11 @@ RunMatcher::RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<
 bool RunMatcher::advance() {
   if (over_ || !search()) return over_;
   // None of the other packets has come, so neither have these.
-  for (uint32_t copy = next_; anchors_ > 0 && unfound_anchors_ == anchors_ && !before_.arrived && copy-- > 0;)
-    give_back(copy);
+  for (uint32_t copy = next_;
+       anchors_ > 0 && unfound_anchors_ == anchors_ && !before_.arrived && copy-- > 0;) {
+    if (!quick_.contains(details_[copy].sighting.digest)) give_back(copy);
+  }
+  note_all_overtaking();
   return over_ = true;
 }
 
@@ -102,8 +114,8 @@ uint32_t* RunMatcher::choose_copy(const Trace& trace, Nanos seen) {
   uint32_t* chosen = nullptr;
   for (uint32_t* link = &copies->second; *link != kNone; link = &next_copy_[*link]) {
     const tap::Detail& copy = details_[*link];
-    if (times_.earliest(copy) > seen ||
-        (repeated_[*link] && place_ < before_.after_taken && unfound_anchors_ == anchors_))
+    if (times_.earliest(copy) > seen || (repeated_[*link] && place_ < before_.after_taken &&
+                                         unfound_anchors_ == anchors_ && !may_overtake(*link)))
       break;
     if (!same_packet(copy.sighting, trace, ends_.is_link())) continue;
     const auto stranger = replaced_.find(*link);
@@ -144,7 +156,28 @@ bool RunMatcher::is_due(uint32_t index) const {
 void RunMatcher::give_back_early_copies(uint32_t anchor) {
   after_anchor_ = anchor + 1;
   const Nanos sent = details_[anchor].sighting.time;
-  while (next_ > after_anchor_ && details_[next_ - 1].sighting.time > sent + tolerance_) give_back(--next_);
+  const uint32_t end = next_;
+  while (next_ > after_anchor_ && details_[next_ - 1].sighting.time > sent + tolerance_) --next_;
+  for (uint32_t copy = next_; copy < end; ++copy)
+    may_overtake(copy) ? note_overtaking(copy) : give_back(copy);
+}
+
+void RunMatcher::note_overtaking(uint32_t index) {
+  if (places_[index] != kNowhere && may_overtake(index))
+    quick_.note(details_[index].sighting.digest, ends_.run().last);
+}
+
+// Each packet that arrived ahead of one that was sent well before it.
+void RunMatcher::note_all_overtaking() {
+  uint64_t after_earlier = 0;
+  for (uint32_t index = 0, earlier = 0; index < details_.size(); ++index) {
+    for (; details_[earlier].sighting.time + kOrderTolerance < details_[index].sighting.time; ++earlier) {
+      if (places_[earlier] != kNowhere) after_earlier = std::max(after_earlier, places_[earlier] + 1);
+    }
+    if (before_.sent + kOrderTolerance < times_.latest(details_[index]))
+      after_earlier = std::max(after_earlier, before_.after_taken);
+    if (places_[index] < after_earlier) note_overtaking(index);
+  }
 }
 
 void RunMatcher::give_back(uint32_t copy) {
@@ -171,6 +204,7 @@ bool RunMatcher::take(Trace& trace, Nanos seen, Nanos seen_by) {
   places_[index] = place_;
   --unfound_;
   unfound_anchors_ -= !repeated_[index];
+  if (repeated_[index] && place_ < before_.after_taken) note_overtaking(index);
   if (!repeated_[index] && index >= after_anchor_) give_back_early_copies(index);
   next_ = std::max(next_, index + 1);
   if (repeated_[index] && anchors_ > 0 && unfound_anchors_ == anchors_) return true;

@@ -4,6 +4,7 @@
 
 #include "verify/arrears.h"
 #include "verify/hop_ends.h"
+#include "verify/quick_streams.h"
 #include "verify/recent_digests.h"
 
 namespace cw::verify {
@@ -27,10 +28,10 @@ class RunMatcher {
     bool arrived;  // Its last packet, unless that was blocked.
   };
 
-  // `details` outlives it. The search begins at the trace `from`. A copy may change places with a packet that
-  // was sent within `tolerance` of it.
+  // `details` outlives it. The search begins at the trace `from`. If a tap was `lately_blind`, any packet may
+  // follow a copy that nobody logged.
   RunMatcher(const HopEnds& ends, Arrears& arrears, const std::vector<tap::Detail>& details, uint64_t from,
-             const Before& before, const RecentDigests& recent, Nanos tolerance);
+             const Before& before, const RecentDigests& recent, QuickStreams& quick, bool lately_blind);
 
   // Whether the search is over. If not, call it again when there are more traces.
   bool advance();
@@ -62,6 +63,11 @@ class RunMatcher {
   uint32_t* choose_copy(const Trace& trace, Nanos seen);
   void give_back_early_copies(uint32_t anchor);
   void give_back(uint32_t copy);
+  bool may_overtake(uint32_t index) const {
+    return opens_[index] || quick_.contains(details_[index].sighting.digest);
+  }
+  void note_overtaking(uint32_t index);
+  void note_all_overtaking();
   bool is_overtaken(uint32_t index) const { return details_[index].sighting.time + tolerance_ < last_sent_; }
   bool was_unwatched(uint32_t index, Nanos seen) const;
   bool is_due(uint32_t index) const;
@@ -74,14 +80,16 @@ class RunMatcher {
   const HopEnds& ends_;
   Arrears& arrears_;
   Before before_;
-  Nanos tolerance_;
+  QuickStreams& quick_;
+  Nanos tolerance_;  // A copy may change places with a packet that was sent within this time of it.
   const std::vector<tap::Detail>& details_;
   DetailTimes times_;
   std::vector<uint64_t> places_;
   boost::unordered_flat_map<uint64_t, uint32_t> first_unfound_;  // By key().
   std::vector<uint32_t> next_copy_;                              // Links the unfound packets of one key.
   std::vector<bool>
-      repeated_;  // Whether this run or a recent one has a copy of it. The others are its anchors.
+      repeated_;             // Whether this run or a recent one has a copy of it. The others are its anchors.
+  std::vector<bool> opens_;  // Whether no copy is known or suspected to have come before it.
   size_t unfound_;
   size_t anchors_ = 0;
   size_t unfound_anchors_ = 0;

@@ -143,9 +143,20 @@ TEST(Station, OwnsUpToAnOverflowThatItLearnsOfLateButToNoLaterLoss) {
             in_overflow);
 }
 
-TEST(Station, BlamesATapOnlyForWhatItsOwnSocketCannotStillHold) {
+TEST(Station, BlamesNoTapForAPacketThatCameJustAfterItsSinkStoppedReading) {
   Loop loop;
   loop.sink_read_through = kSecond;
+  loop.tap = [&](Stage to, const std::vector<uint8_t>&) {
+    return to != kSink || loop.now + 5 * kMillisecond < kSecond;
+  };
+  const Truth truth = loop.run({.loss = 0}, {});
+  EXPECT_GT(count(truth, Fate::kUnsure), 1000);
+  EXPECT_EQ(count(truth, Fate::kLostByTap), 0);
+}
+
+TEST(Station, BlamesATapOnlyForWhatItsOwnSocketCannotStillHold) {
+  Loop loop;
+  loop.sink_read_through = 3 * kSecond;  // A packet may take 2 s to get there.
   uint64_t missed = 0;
   uint64_t unread = 0;
   loop.tap = [&](Stage to, const std::vector<uint8_t>& datagram) {

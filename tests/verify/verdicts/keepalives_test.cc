@@ -183,6 +183,70 @@ TEST(Keepalives, ASlowFirewallAccusesNoLinkAboveIt) {
   EXPECT_THAT(wrong_stories({4431, 100741, 105872}, KeepaliveStory::kAccused), IsEmpty());
 }
 
+// About every other run holds a packet twice, and more of those come than round trips fit in the time.
+TEST(Keepalives, RepeatsInABusyChainWithDistantTapsDelayNoVerdict) {
+  PlayedChain chain;
+  chain.world.network().weather.delay = 15 * kMillisecond;
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth - (nth % 1501 == 1500 ? 1 : 0)); },
+             kSecond / 60'000, 6 * kSecond);
+  EXPECT_LT(chain.lag(), 2 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
+// The first link has two queues, and a stream has one to itself. It may drop or replay the middle copy.
+struct TwoQueues {
+  Nanos period;
+  Nanos delay;
+  bool stream_is_slow = false;
+  int middle_copies = 1;
+
+  PlayedChain::Counts run(uint64_t seed) const {
+    constexpr Nanos kLasts = 8 * kSecond;
+    PlayedChain chain(seed);
+    Nanos nth = 0;
+    Nanos middle_sent = 0;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop != 0) return false;
+      const bool is_copy = PlayedChain::serial(datagram) == 0;
+      const bool is_middle = is_copy && ++nth == kLasts / period / 2;
+      if (is_middle) middle_sent = chain.tap(0).steady_wall();
+      for (int left = is_middle ? middle_copies : 1; left > 0; --left)
+        chain.deliver(hop, datagram, is_copy == stream_is_slow ? delay : PlayedChain::kHopTime);
+      return true;
+    };
+    chain.world.after(kSecond + seed * 61 * kMillisecond, [&] {
+      chain.every(period, kLasts, [&] { chain.send(PlayedChain::packet(0, 4500)); });
+    });
+    chain.send([](uint32_t each) { return PlayedChain::packet(each + 1); }, 10'007 * kMicrosecond,
+               kLasts + 3 * kSecond);
+    PlayedChain::Counts found = chain.findings();
+    if (middle_copies == 0) {
+      EXPECT_FALSE(vouches(chain.block_of(4500, middle_sent)));
+    }
+    return found;
+  }
+};
+
+TEST(Keepalives, MayOvertakeOtherConnections) {
+  for (const Nanos period : {5 * kMillisecond, 20 * kMillisecond, 50 * kMillisecond, 100 * kMillisecond}) {
+    for (const Nanos delay : {10 * kMillisecond, 30 * kMillisecond, 200 * kMillisecond}) {
+      for (uint64_t seed = 1; seed <= 3; ++seed) {
+        SCOPED_TRACE(fmt::format("{} {} {}", period, delay, seed));
+        EXPECT_THAT((TwoQueues{period, delay}.run(seed)), IsEmpty());
+        EXPECT_EQ((TwoQueues{period, delay, false, 0}.run(seed)),
+                  (PlayedChain::Counts{{"drop tagger>firewall", 1}}));
+        EXPECT_EQ((TwoQueues{period, delay, false, 2}.run(seed)),
+                  (PlayedChain::Counts{{"inject tagger>firewall", 1}}));
+      }
+    }
+  }
+}
+
+TEST(Keepalives, Open_N475_MayBeOvertakenByOtherConnections) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT((TwoQueues{50 * kMillisecond, 200 * kMillisecond, true}.run(1)), IsEmpty()), "");
+}
+
 // The hop is slower than the keepalive's period from the first, and nothing else is sent that would show it.
 TEST(Keepalives, Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused) {
   EXPECT_NONFATAL_FAILURE(

@@ -219,29 +219,5 @@ TEST(Jamming, Open_K90_WithDenseTamperingLeavesVerdictsOnTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 2 * kSecond), "");
 }
 
-// One copy passes 20 ms before the tagger's new log has the next, and has left the chain by then.
-TEST_F(Played, Open_N540_ACopyThatPassedADeadTaggerDoesNotHideTheNextOnesDrop) {
-  chain.passive = true;
-  uint32_t others = 0;
-  chain.every(10'007 * kMicrosecond, 12 * kSecond, [&] { chain.send(PlayedChain::packet(++others)); });
-  chain.world.run_for(2 * kSecond);
-  chain.tap(0).kill();
-  chain.world.run_for(2 * kSecond);
-  chain.send(PlayedChain::packet(kMarked, kPort + 1));
-  chain.world.run_for(5 * kMillisecond);
-  chain.tap(0).start();
-  chain.world.run_for(15 * kMillisecond);
-  at_hop(0, [](const Datagram&) {});
-  const Nanos sent = chain.tap(0).steady_wall();
-  chain.send(PlayedChain::packet(kMarked, kPort + 1));
-  chain.findings();
-  const auto block = std::ranges::find_if(chain.saved().verdicts, [&](const Verdict& verdict) {
-    return verdict.flow == kPoolFlow && !verdict.open_ended && verdict.last_time > sent;
-  });
-  ASSERT_NE(block, chain.saved().verdicts.end());
-  ASSERT_LE(block->first_time, sent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(*block)), "");
-}
-
 }  // namespace
 }  // namespace cw::lab
