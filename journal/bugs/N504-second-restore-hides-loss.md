@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Its list ends where the second backup says that it should, and a retired chain has no verifier to record a loss.
 
 **Fix.** Gateways and taps remember the chain's last version. If that is later than the retired record's, its list counts as cut short, as in N357. They remember by VNI,
-so the loss stays untold if another chain took that VNI between the restores, or if none of them has kept its disk.
+so the loss stays untold if another chain took that VNI between the restores (N603), or if none of them has kept its disk.
 
 **Test.** `Recovery.ARemovedChainThatRanOnAfterTheWrongBackupHasLostItsTail`, and N503's script.
 

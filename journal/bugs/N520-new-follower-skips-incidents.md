@@ -19,7 +19,7 @@ the newest 20 incidents, without the tampering, said `current` and saved a curso
 
 The first attempt added only what had happened since. The tester's script still failed, on older incidents that had been among the last 20.
 It also took a long search for a late one; only the read that fixes the feed's end counts. That read may itself take 1.5 s in an election,
-which is not noticed. The page needs nothing: its lists say that older incidents exist, and it promises only the latest blocks.
+which is not noticed (N602). The page needs nothing: its lists say that older incidents exist, and it promises only the latest blocks.
 
 **Test.** `tests/bugs/clients/new_follower_skips_incidents.py`, `Claims.AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked`,
 `Claims.AReaderThatHasWaitedGetsAllSinceItFirstTried`, and two checks of followers in `tests/cli/commands_claims_check.py`.

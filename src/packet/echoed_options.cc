@@ -23,8 +23,9 @@ Bytes take_option(Bytes& list) {
   return std::exchange(list, list.subspan(size)).first(size);
 }
 
+// Each of our options needs one of theirs to itself.
 bool echoes_list(Bytes theirs, Bytes ours, Bytes open) {
-  std::array<bool, UINT8_MAX + 1> is_used{};
+  std::array<bool, UINT8_MAX + 1> is_used{};  // By how much of their list follows.
   if (theirs.size() >= ours.size() && std::ranges::equal(theirs.first(ours.size()), ours)) return true;
   while (!ours.empty()) {
     const Bytes option = take_option(ours);
@@ -35,8 +36,9 @@ bool echoes_list(Bytes theirs, Bytes ours, Bytes open) {
     for (Bytes rest = theirs; !rest.empty() && !found;) {
       const Bytes other = take_option(rest);
       found = is_open ? other[0] == kind && option.size() <= other.size() : std::ranges::equal(other, option);
+      found = found && !std::exchange(is_used.at(rest.size()), true);
     }
-    if (!found || std::exchange(is_used.at(kind), true)) return false;
+    if (!found) return false;
   }
   return true;
 }

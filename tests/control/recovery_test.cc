@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/restore_stamp.h"
 #include "control/commands.h"
 #include "control/edit.h"
@@ -753,6 +755,24 @@ TEST_F(Recovery, ARemovedChainThatRanOnAfterTheWrongBackupHasLostItsTail) {
   restore();
   EXPECT_TRUE(at_gateway().retired());
   EXPECT_EQ(at_gateway().list_end(), control::kEndUnknown);
+}
+
+TEST_F(Recovery, Open_N603_ARemovedChainHasLostItsTailThoughItsVniWasReused) {
+  const auto monday = copies_;
+  const uint32_t vni = fleet_.state()->chain(1)->chain().vni();
+  remove_chain("chain-0", 1);
+  copy_again();
+  const auto tuesday = copies_;
+  copies_ = monday;
+  restore();
+  ASSERT_FALSE(fleet_.state()->chain(1)->retired());
+  remove_chain("chain-0", 1);
+  ASSERT_TRUE(add_chain("acme", vni));
+  copies_ = tuesday;
+  restore();
+  const auto at_gateway = *fleet_.agent("gateway-0").directory().find_chain(1);
+  ASSERT_TRUE(at_gateway.retired());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_gateway.list_end(), control::kEndUnknown), "");
 }
 
 TEST_F(Recovery, NoNodeKeepsWhatTheWrongBackupMadeOfAnExpulsion) {

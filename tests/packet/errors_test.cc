@@ -266,6 +266,11 @@ TEST(Errors, NorInIpOptionsThatAreNotItsToFillIn) {
     EXPECT_EQ(is_answer(error_about(with_option(plain, kind, 9))), kind == kRecordedRoute);
     EXPECT_FALSE(is_answer(with_option(error_about(sent), 68, 0)));
   }
+  const Frame once = with_option(plain, kRecordedRoute, 0);
+  const Frame twice = with_option(once, kRecordedRoute, 0);
+  const Frame error = error_about(with_option(once, kRecordedRoute, 9));
+  EXPECT_EQ(Function(kReject).pass(twice, error).kind, kAnswer);
+  EXPECT_NE(Function(kReject).pass(once, error).kind, kAnswer);
 }
 
 TEST(AtomicFragments, NormalizeMayTakeTheirHeaderOff) {

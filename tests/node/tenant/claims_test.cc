@@ -179,6 +179,21 @@ TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
   EXPECT_THAT(column(stream->lines_with("id"), "id"), testing::UnorderedElementsAre("1.1", "1.2", "1.3"));
 }
 
+TEST_F(Claims, Open_N602_AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
+  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  world.network().filter = [](const sim::Packet& packet) {
+    return packet.from == "gateway:0" ? 1200 * kMillisecond : 0;
+  };
+  const auto stream = send("/v1/incidents?follow=true&last=1");
+  world.run_for(700 * kMillisecond);
+  cut_ledgers_off(false);
+  save(kWeb, {at(wall(), tampered(3, 0)), at(wall(), tampered(4, 0))});
+  world.run_for(10 * kSecond);
+  const auto ids = column(stream->lines_with("id"), "id");
+  ASSERT_THAT(ids, testing::Contains("1.2"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ids, testing::Contains("1.1")), "");
+}
+
 TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
   save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
   std::vector<Verdict> news(2'500);
