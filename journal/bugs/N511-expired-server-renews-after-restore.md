@@ -13,4 +13,4 @@ It ends when all have spoken, or at most two minutes after the first, so that on
 
 **Test.** `tests/bugs/operator/expired_server_renews_after_restore.py`.
 
-**Cost.** Such a renewal can be two minutes late. The expired server may take part until a gateway speaks (N600). If the only gateway that remembers starts after the wait, it is too late, as if it had lost its disk (N601).
+**Cost.** Such a renewal can be two minutes late. The expired server may take part until a gateway speaks (N600). If the only gateway that remembers starts after the wait, it is too late, as if it had lost its disk (N601). So is one that joined after the backup (N611).
