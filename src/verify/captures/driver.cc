@@ -47,12 +47,8 @@ Driver::Driver(const Recording& recording)
                  .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}),
       gate_(recording.chain, recording.entry != nullptr) {
   tagger_ = std::make_unique<TaggerStage>(
-      verifier_, doubts_, gate_, recording.log,
-      [this, &recording] {
-        std::optional<tap::Run> run = read(recording.manifest);
-        if (run && !recording.entry) first_link_.sent(*run);
-        return run;
-      },
+      verifier_, doubts_, gate_, first_link_, recording.log,
+      [this, &recording] { return read(recording.manifest); },
       recording.entry ? steady(recording.entry) : nullptr, announce_after(0));
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {

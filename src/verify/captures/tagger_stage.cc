@@ -17,10 +17,11 @@ bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
 
 }  // namespace
 
-TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, LogId log,
-                         RunSource manifest, PacketSource entry, Announce announce)
+TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, FirstLinkWatch& first_link,
+                         LogId log, RunSource manifest, PacketSource entry, Announce announce)
     : Stage(verifier, doubts, 0, tap::Role::kTagger, std::move(announce)),
       gate_(gate),
+      first_link_(first_link),
       manifest_(std::move(manifest)),
       entry_(std::move(entry)) {
   verifier_.start(point_, {.log = log, .settings_version = kSettingsVersion, .since = kLongAgo}, 0);
@@ -41,6 +42,7 @@ Status TaggerStage::step() {
   if (entry_) {
     if (Status read = read_entry(*run); !read) return read;
   } else if (run->count != 0) {
+    first_link_.sent(*run);
     announce_({Landmark::marker_key(run->manifest.marker), run->last, run->first, run->count});
   }
   doubts_.end_run(run->manifest);

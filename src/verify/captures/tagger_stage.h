@@ -2,6 +2,7 @@
 
 #include "verify/captures/copy_gate.h"
 #include "verify/captures/stage.h"
+#include "verify/captures/watches.h"
 
 namespace cw::verify {
 
@@ -13,8 +14,8 @@ using RunSource = std::function<std::optional<tap::Run>()>;
 class TaggerStage : public Stage {
  public:
   // `entry` may be empty. step() fails if it is not the capture that the manifest describes.
-  TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, LogId log, RunSource manifest,
-              PacketSource entry, Announce announce);
+  TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, FirstLinkWatch& first_link, LogId log,
+              RunSource manifest, PacketSource entry, Announce announce);
 
   Status step() override;
 
@@ -22,6 +23,7 @@ class TaggerStage : public Stage {
   Status read_entry(const tap::Run& run);
 
   CopyGate& gate_;
+  FirstLinkWatch& first_link_;
   RunSource manifest_;
   PacketSource entry_;
   uint64_t packets_ = 0;
