@@ -26,4 +26,6 @@ Timely coverage was 99.89% or more, and 99.70% by chain, against 100% for both.
 At `8b5b23c` they gave 14,800 (14,600 to 16,700), against 29,300 (26,900 to 30,800). Timely coverage was 99.67% or more against 99.82%, and by chain 99.49% against 99.28%. The host
 made the last two runs of each wait for their CPUs. The quiet pair gave 16,700 and 30,800, the same ratio as before. No run had a wrong verdict or lost a packet.
 
-On the same kind of machine, 207 of the kernel programs' 220 tests passed at `8b5b23c`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
+At `0bce7ca` they gave 15,900 (15,200 to 16,000), against 29,100 (28,800 to 30,100). Timely coverage was 99.77% or more against 99.97%, and by chain 99.51% against 99.98%. No run had a wrong verdict or lost a packet.
+
+On the same kind of machine, 216 of the kernel programs' 229 tests passed at `0bce7ca`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
