@@ -5,6 +5,7 @@
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 #include "cli/up.h"
+#include "control/drain.h"
 #include "control/protocol.h"
 #include "node/certificates.h"
 #include "node/gateway_list.h"
@@ -47,9 +48,7 @@ Result<int> drain(OperatorClient& client, const std::string& name, const std::st
 
     const pb::NodeStatus& node = status->nodes(0);
     if (!node.record().draining()) return fail(Code::kConflict, "someone has undrained node '{}'", name);
-    // Only the operator can move a tap's chains.
-    const bool in_vain = control::is_tap(node.record().spec().role()) && node.chains() > 0;
-    if (node.safe_to_stop() || out_of_time || in_vain) {
+    if (node.safe_to_stop() || out_of_time || control::waits_for_the_operator(node.drain_note())) {
       return report_drain(client, node);
     }
     if (std::exchange(last_note, node.drain_note()) != node.drain_note())

@@ -6,11 +6,13 @@
 #include "control/protocol.h"
 #include "control/recovery.h"
 #include "control/replica_plan.h"
+#include "control/rollout.h"
 
 namespace cw::control {
 namespace {
 
 constexpr size_t kChainsNamed = 10;
+constexpr std::string_view kOperatorsTurn = "which only you can move or remove";
 
 // Only the tap itself can say that it has no chain that a restore has lost. One that is silent may be cut
 // off.
@@ -33,14 +35,21 @@ DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const s
                        : "it carries a chain that a restore has lost; add that again, and move or remove it"};
   }
   if (chains.empty()) return {true};
+  const auto is_leaving = [&](ChainId id) {
+    const pb::ChainRecord& record = *state.chain(id);
+    return std::ranges::count(record.leaving(), name) > 0 &&
+           std::ranges::none_of(taps_of(wanted_settings(record)),
+                                [&](const pb::Tap* tap) { return tap->node() == name; });
+  };
+  if (std::ranges::all_of(chains, is_leaving))
+    return {false, "it is leaving its chains, whose other taps have yet to confirm that"};
   std::vector<std::string> names;
   for (const ChainId id : chains) {
     if (names.size() == kChainsNamed) break;
     names.push_back(fmt::format("{}/{}", state.chain(id)->chain().tenant(), state.chain(id)->chain().name()));
   }
-  return {false,
-          fmt::format("it carries the packets of {} chain(s), which only you can move or remove: {}{}",
-                      chains.size(), fmt::join(names, ", "), chains.size() > names.size() ? ", ..." : "")};
+  return {false, fmt::format("it carries the packets of {} chain(s), {}: {}{}", chains.size(), kOperatorsTurn,
+                             fmt::join(names, ", "), chains.size() > names.size() ? ", ..." : "")};
 }
 
 bool can_take_over(const ClusterState& state, const Roster& roster, const std::string& node, Nanos now) {
@@ -120,6 +129,10 @@ DrainProgress drain_progress(const ClusterState& state, const Roster& roster, co
   if (node.role() == pb::NodeSpec::VERIFIER) return drain_verifier(state, roster, node.name(), now);
   if (node.role() == pb::NodeSpec::LEDGER) return drain_ledger(state, roster, node, now);
   return {true, "its readers will resume on another gateway, if they were given one"};
+}
+
+bool waits_for_the_operator(std::string_view note) {
+  return note.find(kOperatorsTurn) != std::string_view::npos;
 }
 
 }  // namespace cw::control

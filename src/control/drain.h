@@ -14,4 +14,7 @@ struct DrainProgress {
 DrainProgress drain_progress(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
                              Nanos now);
 
+// Whether a drain with this note cannot end by itself, since only the operator can move a tap's chains.
+bool waits_for_the_operator(std::string_view note);
+
 }  // namespace cw::control
