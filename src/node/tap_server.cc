@@ -96,7 +96,8 @@ void TapServer::set_chain(const pb::Chain& settings) {
     for (const std::string& address : place->instances) learn_address(address);
     learn_address(place->next_address);
   }
-  post([this, settings](TapPump& pump) {
+  post([this, settings, gone = std::exchange(gone_, {})](TapPump& pump) {
+    for (const ChainId id : gone) pump.remove_chain(id);
     // A hold and the tick that ends it must fit in max_delay together.
     const Nanos max_delay = settings.max_delay_us() * kMicrosecond;
     if (role_ == tap::Role::kTagger) pacer_.limit_ticks(max_delay / 2, max_delay / 5);
@@ -104,8 +105,15 @@ void TapServer::set_chain(const pb::Chain& settings) {
   });
 }
 
+// A chain that takes over the VNI is set next. Both go in one job, or packets in between would find no chain.
 void TapServer::remove_chain(ChainId id) {
-  post([id](TapPump& pump) { pump.remove_chain(id); });
+  gone_.push_back(id);
+  runtime_.after(0, [this] {
+    if (gone_.empty()) return;
+    post([gone = std::exchange(gone_, {})](TapPump& pump) {
+      for (const ChainId id : gone) pump.remove_chain(id);
+    });
+  });
 }
 
 void TapServer::learn_address(const std::string& address) {

@@ -71,6 +71,7 @@ class TapServer {
   std::vector<io::Endpoint> endpoints_;
   std::vector<int> fds_;  // The sockets' and the watcher's.
   std::set<std::string> known_addresses_;
+  std::vector<ChainId> gone_;  // Removed, but not yet posted.
   TapServerStats served_;
 
   // The data thread lets go of these only while it sleeps for want of packets.

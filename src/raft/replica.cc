@@ -206,14 +206,16 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   const bool willing = request.poll() ? !leader_ && loyal_ticks_ == 0 : may_vote_;
   // A restore goes back past a replica's leaving on purpose, so only a copy that it still has counts then.
   const Log::End least = request.restored() ? log.end() : log.furthest_end();
-  const bool up_to_date = Log::End(request.last_term(), request.last_index()) >= least;
+  // One that it is about to erase counts as erased.
+  const bool has_left = request.restored() && !core_.restored.held() && !is_voter(log.members(), core_.self);
+  const bool up_to_date = has_left || Log::End(request.last_term(), request.last_index()) >= least;
   if (!willing || !up_to_date) return;
 
   pb::Message& answer = request.poll() ? core_.send(from) : core_.send_after_sync(from);
   answer.set_term(message.term());
   answer.mutable_vote()->set_poll(request.poll());
   answer.mutable_vote()->set_candidate_boot(message.boot());
-  answer.mutable_vote()->set_blank(log.last() == 0);
+  answer.mutable_vote()->set_blank(has_left || log.last() == 0);
   answer.mutable_vote()->set_seeded(request.founded() && log.end().first <= kSeeded.term);
   answer.mutable_vote()->set_restored(core_.restored.held());
   if (request.poll()) {
