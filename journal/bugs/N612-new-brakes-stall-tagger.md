@@ -1,18 +1,20 @@
 # N612: adding hundreds of chains at once stalls a tagger in the kernel
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs. It is a regression from the brake (N351, N562).
 
 **How it showed.** One tenant got 510 chains with plain `rx` points. Another tenant's chain had no verdict for 2.7 s, against promise B12, and for 3.9 s on a
 busier machine. Without the brake it was 1.0 s. The tagger's restart with those chains took 2.3 s in place of 0.9 s. No packet was lost.
 
-**Cause.** By reading: `Brake::add_slot` adds eight HTB classes for each chain on the tagger's thread, and each takes longer than the last.
+**Cause.** `Brake::add_slot` added eight HTB classes for each chain on the tagger's thread, and each takes longer than the last. A pull waited behind all the new chains.
 
-**Fix.** None. A developer (a model) let slots wait for their queues, which were added for half the time at most, from `add_slot` and `mend`. The restart then
-took 1.3 s, but adding the chains still cost 6.1 s, in one run each on a busy machine. That was undone. The likely reason is that all chains are attached in one
-turn, whose other work counted as rest. The queues need a timer or a thread of their own. Undoing the brake would lose packets, which is worse.
+**Fix.** A thread of the brake's own adds the queues, and replaces its device. Adding a queue takes the kernel's lock for network settings, which attaching needs too, so the thread rests three times as
+long as it works. In one run each on a busy machine, the other chain had no verdict for 4.9 s before and 1.4 s after, and for 1.1 s with `tx` points, which have no brake. A restart took 1.1 s.
 
-**Test.** `tests/bugs/kernel/new_brakes_stall_tagger.py`. It has no marker, because its limit of 1.8 s depends on the machine's speed.
+A first try kept the work on the tagger's thread, for half the time at most. Adding the chains still cost 6.1 s, probably since their other work counted as rest.
 
-**Cost.** None yet.
+**Test.** `SurgingGatesTest.ANewChainDoesNotWaitForItsBrake`. `tests/bugs/kernel/new_brakes_stall_tagger.py` shows it on the real programs. It has no marker, because its limit of 1.8 s depends on the machine's speed.
+The other tests of the brake now wait for its queues.
+
+**Cost.** One more thread. A chain has no brake until its queues are there: a moment for one chain, and some seconds for the last of hundreds.

@@ -7,6 +7,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "io/clock.h"
 #include "kernel/pace.h"
 #include "kernel/programs/gate_layout.h"
@@ -24,8 +26,12 @@ constexpr tc_ratespec kRate{.linklayer = TC_LINKLAYER_ETHERNET,
                             .rate = kSecond * kBytesPerNanosecond};
 constexpr uint32_t kBurst = kMillisecond / 64;  // In the scheduler's ticks.
 
-// Linux walks all of a qdisc's classes to add one. These slots' take a few seconds in all.
+// Each class takes longer to add than the last. These slots' take a few seconds in all.
 constexpr size_t kMostSlots = 512;
+
+// Adding a queue takes a lock that attaching a chain needs too. So the thread rests for longer than it works.
+constexpr Nanos kRestOverWork = 3;
+constexpr Nanos kLongestRest = 50 * kMillisecond;
 
 constexpr Nanos kTryEvery = 30 * kSecond;
 
@@ -58,14 +64,58 @@ void warn_unless(const Status& status) {
 
 }  // namespace
 
-void Brake::add_slot(uint32_t slot) {
-  if (slot >= kBrakedSlots || slots_.size() == kMostSlots) return;
-  if (slots_.insert(slot).second && device_) warn_unless(add_queues(*device_, slot));
+Brake::Brake(Program program) : program_(std::move(program)) {
+  keep_device();
+  thread_ = std::thread([this] { run(); });
 }
 
-void Brake::mend(bool interfaces_changed) {
-  if (device_ && interfaces_changed && !device_->is_up()) device_.reset();
+Brake::~Brake() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  thread_.join();
+}
+
+void Brake::add_slot(uint32_t slot) {
+  const std::lock_guard lock(mutex_);
+  if (slot >= kBrakedSlots || slots_.size() == kMostSlots || std::ranges::count(slots_, slot) > 0) return;
+  slots_.push_back(slot);
+  wake_.notify_one();
+}
+
+void Brake::mend() {
+  const std::lock_guard lock(mutex_);
+  has_news_ = true;
+  wake_.notify_one();
+}
+
+void Brake::run() {
+  pthread_setname_np(pthread_self(), "cw-brake");
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    const uint32_t slot = served_ < slots_.size() ? slots_[served_] : kNoSlot;
+    has_news_ = false;
+    lock.unlock();
+    const Nanos begin = io::monotonic_now();
+    if (slot != kNoSlot && device_ && device_->is_up()) {
+      warn_unless(add_queues(*device_, slot));
+      ++served_;
+    }
+    keep_device();
+    const Nanos end = io::monotonic_now();
+    const Nanos rest = device_ ? std::min((end - begin) * kRestOverWork, kLongestRest) : next_try_ - end;
+    lock.lock();
+    wake_.wait_for(lock, std::chrono::nanoseconds(rest), [this] { return stopping_; });
+    wake_.wait(lock, [this] { return stopping_ || has_news_ || !device_ || served_ < slots_.size(); });
+  }
+}
+
+void Brake::keep_device() {
+  if (device_ && !device_->is_up()) device_.reset();
   if (device_ || io::monotonic_now() < next_try_) return;
+  served_ = 0;
   const Status made = make_device();
   warn_unless(made);
   next_try_ = io::monotonic_now() + (made ? kSecond : kTryEvery);
@@ -81,9 +131,6 @@ Status Brake::make_device() {
   const tc_htb_glob root{.version = TC_HTB_PROTOVER, .rate2quantum = 1};
   if (!add_htb(*device, RTM_NEWQDISC, TC_H_ROOT, kBrakeQueues, TCA_HTB_INIT, root))
     return device->failed_to("add an HTB qdisc to");
-  for (const uint32_t slot : slots_) {
-    if (const Status added = add_queues(*device, slot); !added) return added;
-  }
   if (const Status up = device->bring_up(); !up) return up;
   if (!device->serve(program_, kBrakeDevice)) return device->failed_to("tell the kernel program of");
   device_ = std::move(*device);

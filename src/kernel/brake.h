@@ -1,7 +1,10 @@
 #pragma once
 
+#include <condition_variable>
+#include <mutex>
 #include <optional>
-#include <set>
+#include <thread>
+#include <vector>
 
 #include "base/time.h"
 #include "kernel/tap_device.h"
@@ -13,22 +16,36 @@ namespace cw::kernel {
 // The process holds copies, for which no socket is charged. The spent frames themselves queue at this tap
 // device, which drops them slowly. They fill their sockets' buffers meanwhile, as in any slow queue. Each
 // slot has queues of its own, and no CPU waits.
+//
+// Linux takes seconds to add the queues of hundreds of slots, so a thread of its own does that. Until a slot
+// has them, its frames are held as ever.
 class Brake {
  public:
-  explicit Brake(Program program) : program_(std::move(program)) { mend(/*interfaces_changed=*/false); }
+  explicit Brake(Program program);
+  ~Brake();
 
   void add_slot(uint32_t slot);
 
-  // Replaces a device that no longer works. Call it often. Without one, frames are held as ever.
-  void mend(bool interfaces_changed);
+  // Call it when interfaces have changed. A device that no longer works is then replaced.
+  void mend();
 
  private:
+  void run();
+  void keep_device();
   Status make_device();
 
+  // The thread's alone.
   Program program_;
-  std::set<uint32_t> slots_;
   std::optional<TapDevice> device_;
+  size_t served_ = 0;  // The device has the queues of this many slots.
   Nanos next_try_ = kLongAgo;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::vector<uint32_t> slots_;
+  bool has_news_ = false;
+  bool stopping_ = false;
+  std::thread thread_;
 };
 
 }  // namespace cw::kernel

@@ -95,7 +95,7 @@ void Gates::hold_until(Nanos time) {
 
 // Whatever took the last device away may take each new one, so it tries only now and then.
 void Gates::mend(bool interfaces_changed) {
-  brake_.mend(interfaces_changed);
+  if (interfaces_changed) brake_.mend();
   if (interfaces_changed && status_ && !device_->works()) {
     status_ = fail(Code::kIo, "the tagger's hold device was removed or changed");
     spdlog::warn("{}; making another", status_.error().message);

@@ -370,6 +370,20 @@ class SurgingGatesTest : public GatesTest {
     return io::monotonic_now() - begin;
   }
 
+  static size_t queues() {
+    const std::unique_ptr<FILE, int (*)(FILE*)> list(
+        popen("tc class show dev cwbrake0 2>/dev/null", "r"),  // NOLINT(cert-env33-c)
+        pclose);
+    size_t lines = 0;
+    for (int letter = 0; (letter = fgetc(list.get())) != EOF;) lines += letter == '\n' ? 1 : 0;
+    return lines;
+  }
+
+  void start_with_brake() {
+    start(kPatient, {{1, kShut}});
+    if (GetParam() == std::string("b:rx")) wait_until([] { return queues() == kBrakeWeights; });
+  }
+
   // With the few frames that the host sends on a new interface.
   static uint64_t braked() {
     std::ifstream devices("/proc/thread-self/net/dev");
@@ -390,12 +404,12 @@ class SurgingGatesTest : public GatesTest {
 INSTANTIATE_TEST_SUITE_P(Points, SurgingGatesTest, testing::Values("b:rx"));
 
 TEST_P(SurgingGatesTest, ALongLinePutsItsSenderToSleep) {
-  start(kPatient, {{1, kShut}});
+  start_with_brake();
   expect_a_surge_to_be_slowed();
 }
 
 TEST_P(SurgingGatesTest, ATrainIsBrakedForEachOfItsPackets) {
-  start(kPatient, {{1, kShut}});
+  start_with_brake();
   const Nanos took = surge(/*whole_trains=*/true);
   expect_all_in_order();
   EXPECT_GT(took, 5000 * Pace::kSlowest);
@@ -403,7 +417,7 @@ TEST_P(SurgingGatesTest, ATrainIsBrakedForEachOfItsPackets) {
 
 // Linux sends all namespaces' ICMP from sockets of this kind.
 TEST_P(SurgingGatesTest, ARawSocketIsNotBraked) {
-  start(kPatient, {{1, kShut}});
+  start_with_brake();
   const io::Descriptor raw(::socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_ICMP));
   ASSERT_EQ(setsockopt(raw.get(), SOL_SOCKET, SO_BINDTODEVICE, "a", 1), 0);
   const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:1");
@@ -421,7 +435,7 @@ TEST_P(SurgingGatesTest, ARawSocketIsNotBraked) {
 }
 
 TEST_P(SurgingGatesTest, ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender) {
-  start(kPatient, {{1, kShut}});
+  start_with_brake();
   send();  // It chooses the sender's CPU.
   expect_all_in_order();
   int other = sched_getcpu();
@@ -437,19 +451,39 @@ TEST_P(SurgingGatesTest, ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender) {
 }
 
 TEST_P(SurgingGatesTest, ABrakeThatIsDeletedCostsNoPacketAndIsReplaced) {
-  start(kPatient, {{1, kShut}});
+  start_with_brake();
   OwnNetwork::run("ip link delete dev cwbrake0");
   surge();
   expect_all_in_order();
-  wait_until([&] { return watcher->drain(sink) && if_nametoindex("cwbrake0") != 0; });
+  wait_until([&] { return watcher->drain(sink) && queues() == kBrakeWeights; });
   expect_a_surge_to_be_slowed();
+}
+
+TEST_P(SurgingGatesTest, ANewChainDoesNotWaitForItsBrake) {
+  start_with_brake();
+  OwnNetwork::run("ip link add name c up type veth peer name d");
+  ASSERT_NO_FATAL_FAILURE(wait_until([] { return sleeping_thread("cw-brake") != 0; }));
+  {
+    const Stall stall({"cw-brake"});
+    pb::Chain settings;
+    settings.set_id(2);
+    settings.set_vni(2);
+    settings.mutable_tagger()->set_node("t");
+    settings.mutable_tagger()->add_points("c:rx");
+    watcher->set_chain(settings);
+    watcher->drain(sink);
+    EXPECT_EQ(watcher->stats().chains, 2);
+    EXPECT_EQ(watcher->stats().trouble, "");
+    EXPECT_EQ(queues(), kBrakeWeights);
+  }
+  wait_until([] { return queues() == 2 * kBrakeWeights; });
 }
 
 class SharedSenderGatesTest : public SurgingGatesTest {};
 INSTANTIATE_TEST_SUITE_P(Points, SharedSenderGatesTest, testing::Values("b:rx:4789", "a:tx"));
 
 TEST_P(SharedSenderGatesTest, ASocketThatMayServeOtherTenantsIsNotBraked) {
-  start(kPatient, {{1, kShut}});
+  start_with_brake();
   surge();
   expect_all_in_order();
   EXPECT_LT(braked(), 100);

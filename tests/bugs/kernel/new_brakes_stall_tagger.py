@@ -1,6 +1,6 @@
-"""One tenant gets 510 chains with plain `rx` points. The tagger stands still for seconds while it adds their brake
-queues, and another tenant's running chain gets no verdicts meanwhile. With --control the points are `tx`, which get
-no brake. With --restart the tagger is restarted later, and that is measured.
+"""One tenant gets 510 chains with plain `rx` points. Adding their brake queues takes seconds, and another
+tenant's running chain must get verdicts meanwhile. With --control the points are `tx`, which get no brake.
+With --restart the tagger is restarted later, and that is measured.
 """
 
 import json
