@@ -1,4 +1,4 @@
-# K84: with inline taps, a change of `vni`, a next hop given by name, or a move between attachments loses packets
+# K84: with inline taps, a change of `vni` or a move between attachments loses packets
 
 Status: open
 
@@ -6,14 +6,15 @@ Status: open
 
 **How it showed.** `chain apply` under traffic. After a restore, a later chain also carried nothing.
 
-**Cause.** A tap serves a chain under one VNI, so the taps must all switch at once. A name is looked up only when a tap is given
-it.
+**Cause.** A tap serves a chain under one VNI, so the taps must all switch at once.
 
-**Fix.** Two parts are mended. After a restore, inline taps go on forwarding a chain that it lost, until its tenant has a chain
+**Fix.** Three parts are mended. A next hop given by name is [N640](N640-next-hop-by-name-loses-packets.md).
+After a restore, inline taps go on forwarding a chain that it lost, until its tenant has a chain
 with that VNI again; no other tenant may take it meanwhile (`Recovery.TapsForwardALostChainUntilItsTenantHasItAgain`). And a
 reordering no longer loops (N83), though a function is still skipped for a moment.
 
-The rest needs a tap to serve both VNIs for a while, and to confirm new settings only once it has looked their names up.
+The rest needs a tap to serve both VNIs for a while. No tap rewrites a VNI, so that would have to last until the sender and every function had switched, which the cluster is not told.
+It was not built.
 
 **Test.** `Rollout.Open_K84_AChangeOfVniLosesNoPacket`, expected to fail.
 

@@ -91,11 +91,28 @@ bool TapServer::forwards(const pb::Chain& settings) const {
   return place && place->points[0].empty();
 }
 
+// Where it sends the chain's packets.
+std::vector<std::string> TapServer::addresses_in(const pb::Chain& settings) const {
+  if (!forwards(settings)) return {};
+  tap::Place place = *tap::find_place(settings, role_, node_);
+  place.instances.push_back(place.next_address);
+  return place.instances;
+}
+
 void TapServer::set_chain(const pb::Chain& settings) {
-  if (const auto place = tap::find_place(settings, role_, node_); place && place->points[0].empty()) {
-    for (const std::string& address : place->instances) learn_address(address);
-    learn_address(place->next_address);
+  bool awaits_name = false;
+  for (const std::string& address : addresses_in(settings)) {
+    learn_address(address);
+    awaits_name |= unanswered_.contains(address);
   }
+  if (const auto old = vnis_.find(settings.id());
+      awaits_name && old != vnis_.end() && old->second == settings.vni()) {
+    awaiting_names_[settings.id()] = settings;
+    return;
+  }
+  awaiting_names_.erase(settings.id());
+  vnis_.erase(settings.id());
+  if (forwards(settings)) vnis_[settings.id()] = settings.vni();
   post([this, settings, gone = std::exchange(gone_, {})](TapPump& pump) {
     for (const ChainId id : gone) pump.remove_chain(id);
     // A hold and the tick that ends it must fit in max_delay together.
@@ -107,6 +124,8 @@ void TapServer::set_chain(const pb::Chain& settings) {
 
 // A chain that takes over the VNI is set next. Both go in one job, or packets in between would find no chain.
 void TapServer::remove_chain(ChainId id) {
+  awaiting_names_.erase(id);
+  vnis_.erase(id);
   gone_.push_back(id);
   runtime_.after(0, [this] {
     if (gone_.empty()) return;
@@ -118,7 +137,10 @@ void TapServer::remove_chain(ChainId id) {
 
 void TapServer::learn_address(const std::string& address) {
   if (address.empty() || !known_addresses_.insert(address).second) return;
-  if (!is_numeric(address)) return look_up(address);
+  if (!is_numeric(address)) {
+    unanswered_.insert(address);
+    return look_up(address);
+  }
   const Result<io::Endpoint> endpoint = io::Endpoint::resolve(address);
   if (endpoint)
     post([address, endpoint = *endpoint](TapPump& pump) { pump.set_endpoint(address, endpoint); });
@@ -133,6 +155,10 @@ void TapServer::look_up(const std::string& address) {
                        post([address, found](TapPump& pump) { pump.set_endpoint(address, **found); });
                      } else {
                        spdlog::warn("{}", found->error().message);
+                     }
+                     if (unanswered_.erase(address) > 0) {
+                       for (const auto& [id, settings] : std::exchange(awaiting_names_, {}))
+                         set_chain(settings);
                      }
                      runtime_.after(*found ? kLookUpRefresh : kLookUpRetry,
                                     [this, address] { look_up(address); });

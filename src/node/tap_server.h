@@ -42,6 +42,9 @@ class TapServer {
   bool forwards(const pb::Chain& settings) const;  // Whether they make it an inline tap.
 
   // These return at once, and take effect in order. A chain that gives this node no place is ignored.
+  //
+  // A chain that it forwards keeps its old settings while a new name in these is first looked up. They take
+  // effect before any work that is offloaded later is done, such as saving them.
   void set_chain(const pb::Chain& settings);
   void remove_chain(ChainId id);
 
@@ -56,6 +59,7 @@ class TapServer {
             std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake);
 
   Result<std::string> serve_pull(const std::string& request);
+  std::vector<std::string> addresses_in(const pb::Chain& settings) const;
   void learn_address(const std::string& address);
   void look_up(const std::string& address);
   void post(Job job);
@@ -71,6 +75,9 @@ class TapServer {
   std::vector<io::Endpoint> endpoints_;
   std::vector<int> fds_;  // The sockets' and the watcher's.
   std::set<std::string> known_addresses_;
+  std::set<std::string> unanswered_;  // Those whose first look-up is under way.
+  std::map<ChainId, uint32_t> vnis_;  // Of the chains that it forwards.
+  std::map<ChainId, pb::Chain> awaiting_names_;
   std::vector<ChainId> gone_;  // Removed, but not yet posted.
   TapServerStats served_;
 

@@ -175,6 +175,24 @@ TEST_F(WatcherTest, AFloodIsCountedExactlyAndCostsAnotherChainNothing) {
   EXPECT_EQ(sink.unlogged(2), 0);
 }
 
+// The flood refills the ring after each batch, so the other chain never finds it under half full.
+TEST_F(WatcherTest, ALastingFloodCostsABulkyChainNoRecords) {
+  start(1 << 20);
+  for (const ChainId id : {1, 2}) watcher->set_chain(chain(id, {"a:tx:4789"}, {"a:rx:4789"}));
+  const Packet small = udp_frame(in_vxlan(numbered_frame(1), 1));
+  const Packet bulky = in_vxlan(numbered_frame(2, 1300), 2);
+  for (int i = 0; i < 5000; ++i) send(small);
+  for (int round = 0; round < 200; ++round) {
+    for (size_t i = 0; i < 2 * Reader::kBatch; ++i) send(small);
+    for (int i = 0; i < 4; ++i) send(udp_frame(bulky));
+    watcher->drain(sink);
+  }
+  drain();
+  EXPECT_GT(sink.unlogged(1), 200 * Reader::kBatch / 2);
+  EXPECT_EQ(sink.unlogged(2), 0);
+  EXPECT_EQ(std::ranges::count(sink.got[0], bulky), 800);
+}
+
 // The process reads nothing meanwhile, as if it were still busy with the flood's records.
 TEST_F(WatcherTest, Open_N541_AFloodCostsABulkyChainNoRecords) {
   start(1 << 18);

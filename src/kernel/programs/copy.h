@@ -53,13 +53,21 @@ CW_INLINE bool is_of_other_kind(__sk_buff* frame, const Match& match, __u32 flag
          (match.form == Record::kPlain || match.form == Record::kTunnel) && has_account(frame);
 }
 
+// Every slot's count of crowding begins anew once the ring has been under half full. In a flood that lasts
+// only a moment, and few other slots have a packet then.
+CW_INLINE void note_fill(SlotCounts& counts, Shared& state, __u64 used) {
+  const __u64 last = state.crossings;
+  const __u64 crossings = last + ((last ^ (used >= state.ring_bytes / 2 ? 1 : 0)) & 1);
+  if (crossings != last) state.crossings = crossings;
+  if (counts.crossings == crossings) return;
+  counts.crossings = crossings;
+  counts.crowding = 0;
+}
+
 // In the ring's second half, a slot may take only as much as it leaves free. So a flood of one chain costs
-// the others no record.
+// no record to those that send less.
 CW_INLINE bool has_share(SlotCounts& counts, const Shared& state, __u64 used, __u64 room) {
-  if (used < state.ring_bytes / 2) {
-    if (counts.crowding != 0) counts.crowding = 0;
-    return true;
-  }
+  if (used < state.ring_bytes / 2) return true;
   if (counts.crowding + used >= state.ring_bytes) return false;
   counts.crowding += room;
   return true;
@@ -84,6 +92,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
 
   const __u32 packets = wire_packets(frame, match);
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
+  note_fill(*counts, *state, used);
   Record* record = nullptr;
   bool whole = false;
   __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;

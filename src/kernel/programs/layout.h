@@ -51,7 +51,8 @@ struct SlotCounts {
   __u64 lost = 0;
   __u64 lost_uncut = 0;  // Of merged frames that are cut into neither TCP segments nor UDP datagrams.
 
-  __u64 crowding = 0;  // The bytes that it has put into the ring since that was last under half full.
+  __u64 crowding = 0;   // The bytes that it has put into the ring's second half,
+  __u64 crossings = 0;  // while the shared count was this.
 };
 
 struct Shared {
@@ -60,6 +61,7 @@ struct Shared {
   __u64 asleep = 0;
   __u64 ring_bytes = 0;
   __s64 clock_offset = 0;  // From the kernel's monotonic clock to the process's.
+  __u64 crossings = 0;     // Of the ring's middle, up or down. It is odd while the ring is over half full.
 };
 
 // The start of a record in the ring. Its bytes follow, as the interface had them.
