@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** A removal goes in the same job as the chain that is set next. Setting the new chain first was weighed, but a packet could then pass those that the old one held.
 
-**Test.** `tests/bugs/operator/restore_of_readded_chain_accuses.py`, unchanged. It shows this only by chance. At the higher rate, none of 14 runs lost a packet after the fix.
+**Test.** `TapServer.LosesNoPacketBetweenAChainsRemovalAndItsHeirsStart` sends a packet between the two calls. `tests/bugs/operator/restore_of_readded_chain_accuses.py`
+shows it only by chance. At the higher rate, none of 14 runs lost a packet after the fix.
 
 **Cost.** None.

@@ -9,8 +9,10 @@ Status: fixed
 **Cause.** Inferred from the code and the fix, not from a trace. The drained node was stopped after it had left the group, and before it had erased its copy. That copy is the newest, so it refused
 every restored candidate, whose list needs its vote. And it could not win itself.
 
-**Fix.** Toward a restored candidate, a replica that is no voter in its own log votes as if it had erased its copy, with a blank vote.
+**Fix.** Toward a restored candidate, a replica that is no voter in its own log votes as if it had erased its copy, with a blank vote. At first that vote
+always counted, which lost data ([N650](N650-left-replicas-elect-one-restored-disk.md)).
 
-**Test.** `tests/bugs/operator/restore_with_newer_member.py --left`, unchanged. It shows this only by chance. All of 98 runs passed after the fix. No tester has tried the change.
+**Test.** `Schedule.AReplicaThatHasLeftButKeepsItsCopyDoesNotBlockARestore`, which also bears the inferred cause out. `tests/bugs/operator/restore_with_newer_member.py --left`
+shows it only by chance.
 
 **Cost.** What only that copy holds is lost in the restore, as it would be a moment later.

@@ -197,19 +197,23 @@ Replica::Tally Replica::ask_for_votes(bool poll) {
     request.set_founded(core_.state.applied() > kSeeded.index);
     request.set_restored(core_.restored.held());
   }
-  return {{core_.self, Claim{.value = 1, .recovering = core_.recovering, .on_roll = true}}};
+  return {
+      {core_.self,
+       Claim{
+           .value = 1, .recovering = core_.recovering, .on_roll = true, .restored = core_.restored.held()}}};
 }
 
 void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   const pb::VoteRequest& request = message.vote_request();
   const Log& log = core_.log;
   const bool willing = request.poll() ? !leader_ && loyal_ticks_ == 0 : may_vote_;
-  // A restore goes back past a replica's leaving on purpose, so only a copy that it still has counts then.
-  const Log::End least = request.restored() ? log.end() : log.furthest_end();
-  // One that it is about to erase counts as erased.
+  // A restore goes back past a replica's leaving on purpose. So the replica waives a copy that it has erased,
+  // or has yet to erase. The candidate decides whether such a vote counts: see quorum_value().
+  const Log::End offered(request.last_term(), request.last_index());
   const bool has_left = request.restored() && !core_.restored.held() && !is_voter(log.members(), core_.self);
-  const bool up_to_date = has_left || Log::End(request.last_term(), request.last_index()) >= least;
-  if (!willing || !up_to_date) return;
+  const bool waived = offered < log.furthest_end();
+  const bool may_waive = has_left || (request.restored() && offered >= log.end());
+  if (!willing || (waived && !may_waive)) return;
 
   pb::Message& answer = request.poll() ? core_.send(from) : core_.send_after_sync(from);
   answer.set_term(message.term());
@@ -218,6 +222,7 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   answer.mutable_vote()->set_blank(has_left || log.last() == 0);
   answer.mutable_vote()->set_seeded(request.founded() && log.end().first <= kSeeded.term);
   answer.mutable_vote()->set_restored(core_.restored.held());
+  answer.mutable_vote()->set_waived(waived);
   if (request.poll()) {
     // Stand aside for a moment, so that two polls do not both succeed and split the vote.
     if (from < core_.self) poll_.reset();
@@ -240,7 +245,9 @@ void Replica::on_vote(const Address& from, const pb::Message& message) {
   (*tally)[from] = Claim{.value = 1,
                          .recovering = message.recovering(),
                          .blank = message.vote().blank(),
-                         .on_roll = poll || (called != roll_.end() && called->second == message.boot())};
+                         .on_roll = poll || (called != roll_.end() && called->second == message.boot()),
+                         .restored = message.vote().restored(),
+                         .waived = message.vote().waived()};
 }
 
 bool Replica::has_quorum(const std::optional<Tally>& tally) const {

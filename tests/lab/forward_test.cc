@@ -114,5 +114,41 @@ TEST_P(TapServers, ForwardBeforeAnyPullAndAccountForEveryPacketAfter) {
   EXPECT_TRUE(right) << right.error().message;
 }
 
+// The data thread runs between the two calls, as it may whenever a VNI changes hands.
+TEST(TapServer, LosesNoPacketBetweenAChainsRemovalAndItsHeirsStart) {
+  io::UdpSocket socket = std::move(*io::UdpSocket::open(kAnyLoopbackPort));
+  io::UdpSender sender(socket);
+  InlineRuntime runtime(1);
+  const auto tap = std::move(*node::TapServer::open(
+      runtime, {.role = tap::Role::kExit, .node = "exit", .packet_listen = kAnyLoopbackPort}));
+  const auto set_chain = [&](ChainId id) {
+    pb::Chain chain = bench_chain(id, 7, 1);
+    chain.set_egress_address(socket.local().text());
+    tap->set_chain(chain);
+  };
+  const auto forwards = [&](Nanos patience) {
+    tap->stats();  // Waits for the jobs that were posted.
+    Frame datagram = build_frame({.connection = make_connection(17, "192.0.2.1", 1, "192.0.2.2", 53)});
+    datagram.insert(datagram.begin(), packet::kVxlanSize, 0);
+    packet::write_vxlan(datagram.data(), 7);
+    sender.add(tap->packet_endpoint(), datagram);
+    sender.flush();
+    const int fd = socket.fd();
+    return io::wait_readable({&fd, 1}, io::monotonic_now() + patience) && socket.receive().size() == 1;
+  };
+  set_chain(1);
+  ASSERT_TRUE(forwards(10 * kSecond));
+  tap->remove_chain(1);
+  EXPECT_TRUE(forwards(10 * kSecond));
+  set_chain(2);
+  runtime.turn();
+  EXPECT_TRUE(forwards(10 * kSecond));
+
+  tap->remove_chain(2);  // With no heir, it ends in the runtime's next turn.
+  io::wait_readable({}, io::monotonic_now() + kMillisecond);
+  runtime.turn();
+  EXPECT_FALSE(forwards(200 * kMillisecond));
+}
+
 }  // namespace
 }  // namespace cw::lab

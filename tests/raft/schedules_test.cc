@@ -342,6 +342,73 @@ TEST(Schedule, AHealthyMajorityRefillsARestoredDiskAndDeclaresNoRestore) {
   EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(x)), "X");
 }
 
+TEST(Schedule, AReplicaThatHasLeftButKeepsItsCopyDoesNotBlockARestore) {
+  Script script(3);
+  const auto backup = script.disk(kB).image();
+  script[kA].leader()->change_members({"1", "2"});
+  script.wait({kA, kB, kC});
+  ASSERT_FALSE(is_voter(script.core(kA).log.members(), "0"));
+  script.forget_history();
+  for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
+  script.wait({kA, kB, kC});
+  EXPECT_TRUE(script.committed("restored"));
+}
+
+// They are a majority of the backup's list, but the group lives on without them.
+TEST(Schedule, ReplicasThatHaveLeftAreNoHealthyMajorityForARestoredDisk) {
+  Script script(5);
+  script[kA].leader()->change_members({"0", "1", "2"});
+  script.wait({kA, kB, kC, kD, kE});
+  const auto backup = script.disk(kC).image();
+  script[kA].leader()->change_members({"2", "3", "4"});
+  script.wait({kA, kB, kC, kD, kE});
+  // B joins again, to leave as A did. Only a leader is sure to log its own removal.
+  for (const int i : {kC, kD, kE}) {
+    if (script.leads(i)) script[i].leader()->change_members({"1", "2", "3"});
+  }
+  script.wait({kA, kB, kC, kD, kE});
+  script.elect(kB, {kB, kC, kD});
+  script[kB].leader()->change_members({"2", "3", "4"});
+  script.wait({kB, kC, kD, kE});
+  ASSERT_FALSE(is_voter(script.core(kA).log.members(), "0") || is_voter(script.core(kB).log.members(), "1"));
+  script.elect(kD, {kC, kD, kE});
+  const Index x = script.propose(kD, "X");
+  script.talk({kC, kD, kE});
+  ASSERT_TRUE(script.committed("X"));
+
+  restore(script, kC, backup, 5'000'000);
+  script.wait({kA, kB, kC});
+  ASSERT_FALSE(script.leads(kC));
+  script.wait({kA, kB, kC, kD, kE});
+  EXPECT_FALSE(script.committed("restored"));
+  for (const int i : {kC, kD, kE}) EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
+}
+
+TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneRestoredDiskWithALaggard) {
+  for (const bool erased : {false, true}) {
+    Script script(4);
+    script[kA].leader()->change_members({"0", "1", "2"});
+    script.wait({kA, kB, kC, kD});
+    const auto backup = script.disk(kC).image();
+    script[kA].leader()->change_members({"1", "2", "3"});
+    script.wait({kA, kC, kD});
+    ASSERT_FALSE(is_voter(script.core(kA).log.members(), "0"));
+    const Index x = script.propose(script.leads(kC) ? kC : kD, "X");
+    script.talk({kC, kD});
+    ASSERT_TRUE(script.committed("X"));
+    if (erased) {
+      ASSERT_TRUE(script.core(kA).log.erase() && write_blank(script.disk(kA), 0) && script.disk(kA).sync());
+      script.restart(kA);
+    }
+
+    restore(script, kC, backup, 5'000'000);
+    script.wait({kA, kB, kC});
+    ASSERT_FALSE(script.leads(kC)) << erased;
+    script.wait({kA, kB, kC, kD});
+    for (const int i : {kB, kC, kD}) EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
+  }
+}
+
 TEST(Schedule, AMajorityThatIsSeededAgainDeclaresARestore) {
   Script script(3);
   script.propose(kA, "X");
