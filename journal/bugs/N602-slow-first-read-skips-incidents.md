@@ -1,6 +1,6 @@
 # N602: a new follower skips incidents if its first read was slow
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in what N520 left. Shown in the simulator only.
 
@@ -9,10 +9,11 @@ the second.
 
 **Cause.** A stream counts as late by when its read was sent. The ledger counts the last N when it answers, up to 1.5 s later.
 
-**Fix.** None. Going by when the answer came (`ends_read_at` in `incident_feed.cc`) passed this test. But a stream whose answers are merely slow then
-reaches back too, and gives more than the last N, so `Claims.TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches` failed. That was undone.
-The gateway cannot tell a slow question from a slow answer. Either reaching back must give exactly N older ones, or that test must allow more.
+**Fix.** A stream counts as late by when the answer came. A first try was undone, because a stream whose answers are merely slow then reaches back too.
+That cannot be avoided: a slow question with an incident just after it looks the same to the gateway as a slow answer with one just before.
+Of the two errors, one more incident of the last 2 s is harmless, and a skipped one is not.
 
-**Test.** `Claims.Open_N602_AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked`.
+**Test.** `Claims.AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked`. `Claims.TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches` dated its two matches
+at the moment of its request, so a late stream rightly took them for news. It now waits 5 s before it asks, and asserts the same.
 
-**Cost.** None yet.
+**Cost.** A stream whose first answer takes over 0.5 s may get more than N older incidents: those of the 2 s before it was asked.

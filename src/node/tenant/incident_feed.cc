@@ -98,7 +98,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                        Result<pb::IncidentList> list, Nanos asked_at) {
                                      if (!list) return give_up(group, list.error());
                                      take(group, *asked, *list, first);
-                                     if (first) page_.ends_read_at = std::max(page_.ends_read_at, asked_at);
+                                     if (first) page_.ends_read_at = ledger_.runtime().now();
                                      const bool again = list->more() && asked->limit() > 0 &&
                                                         ledger_.runtime().now() < deadline_;
                                      if (query_.newest ? first : !again)

@@ -29,7 +29,7 @@ struct FeedPage {
   std::set<ChainId> cut_short;  // Retired chains whose lists have lost their ends, whatever the cursor.
   std::set<Source> silent;      // The groups that did not answer.
   bool answered = false;        // By any group.
-  Nanos ends_read_at = 0;       // When the last group was asked where its feed ends, or was given up on.
+  Nanos ends_read_at = 0;       // When the last group said where its feed ends, or was given up on.
 
   // Of the least current source, and of each chain whose group answered. Unknown is kLongAgo.
   Nanos complete_at = kLongAgo;

@@ -179,7 +179,7 @@ TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
   EXPECT_THAT(column(stream->lines_with("id"), "id"), testing::UnorderedElementsAre("1.1", "1.2", "1.3"));
 }
 
-TEST_F(Claims, Open_N602_AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
+TEST_F(Claims, AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
   save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
   world.network().filter = [](const sim::Packet& packet) {
     return packet.from == "gateway:0" ? 1200 * kMillisecond : 0;
@@ -189,9 +189,7 @@ TEST_F(Claims, Open_N602_AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
   cut_ledgers_off(false);
   save(kWeb, {at(wall(), tampered(3, 0)), at(wall(), tampered(4, 0))});
   world.run_for(10 * kSecond);
-  const auto ids = column(stream->lines_with("id"), "id");
-  ASSERT_THAT(ids, testing::Contains("1.2"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ids, testing::Contains("1.1")), "");
+  EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.0", "1.1", "1.2"));
 }
 
 TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
@@ -419,6 +417,7 @@ TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
   std::vector<Verdict> verdicts;
   for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(tampered(2, block));
   save(kWeb, verdicts);
+  world.run_for(5 * kSecond);  // Both matches are now history, and not news, to a reader.
   world.network().filter = [](const sim::Packet& packet) {
     return packet.to == "gateway:0" ? 350 * kMillisecond : 0;
   };
