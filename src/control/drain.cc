@@ -37,12 +37,12 @@ DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const s
   if (chains.empty()) return {true};
   const auto is_leaving = [&](ChainId id) {
     const pb::ChainRecord& record = *state.chain(id);
-    return std::ranges::count(record.leaving(), name) > 0 &&
+    return record.chain().removed() ||
            std::ranges::none_of(taps_of(wanted_settings(record)),
                                 [&](const pb::Tap* tap) { return tap->node() == name; });
   };
   if (std::ranges::all_of(chains, is_leaving))
-    return {false, "it is leaving its chains, whose other taps have yet to confirm that"};
+    return {false, "it is leaving its chains, and waits for their other nodes to confirm that"};
   std::vector<std::string> names;
   for (const ChainId id : chains) {
     if (names.size() == kChainsNamed) break;
