@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** Until the gateways have told what they remember, a certificate that is past its life by the wall clock is not renewed. The certificate clock stands still meanwhile, so the wait expires nobody.
 It ends when all have spoken, or at most two minutes after the first, so that one which is gone for good does not stop that clock.
+That wait left holes, and N601's rule has replaced it.
 
 **Test.** `tests/bugs/operator/expired_server_renews_after_restore.py`.
 

@@ -7,12 +7,14 @@ Status: open
 **How it showed.** A server's certificate expired after the backup. All ledger disks and one gateway's were lost, and the other gateway was still off.
 The server's tagger, exit and verifier were admitted, against promise X8.
 
-**Cause.** The certificate clock is the backup's until a node that remembers puts it forward. N511 holds back only renewals.
+**Cause.** The certificate clock is the backup's until a node that remembers puts it forward.
 
-**Fix.** None. The cluster could refuse whoever is past its life by the wall clock while it waits. But that shuts out every server after the restore
-of a backup that is older than a certificate's life, if all were off meanwhile, and promise X7 says that nothing expires then. A gateway would need an
-exception, or the wait could never end.
+**Fix.** None is possible that keeps promise X7 too. Take two histories: the cluster ran on after the backup and the certificate expired, or it went down right after the backup.
+While every node that remembers is off, the others hold the same bytes in both. X8 asks to refuse the server in the first, and X7 to admit it in the second.
+
+Refusing it until all listed gateways have spoken would pass this test. But a gateway that is gone for good would then shut out every server after an old backup, a bounded
+wait only puts the bug off, and a gateway that joined after the backup is not listed. Since N601's fix the server is out as soon as a node that remembers is up, however late.
 
 **Test.** `tests/bugs/operator/expired_server_returns_before_gateway.py`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # N601: after a restore, an expired server stays in if the gateway that remembers is over two minutes late
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in what N511 left. Shown on the real programs.
 
@@ -9,9 +9,14 @@ Status: open
 **Cause.** The wait for gateways ends two minutes after the first is up. A renewed certificate does not say which it replaced, so putting the clock
 forward cannot undo it.
 
-**Fix.** None. Waiting for ever lets one gateway that is gone stop the certificate clock, so that nothing would expire. Undoing such renewals needs a
-record of them, which was not built. The operator can expel the server.
+**Fix.** A renewal no longer wipes an expiry out. After a restore, a certificate that replaces one which is past its life by the wall clock says when that one ended, and
+so do its successors. Ledger nodes and gateways tell how far the clock got in the lost history, whenever they come. If it had passed that end, the certificate has expired.
+This replaces N511's wait for gateways, and mends N611 too.
 
-**Test.** `tests/bugs/operator/expired_server_returns_before_gateway.py --late`.
+It cannot help if the ledgers were put back from copies without `restore --in-place`, and the server renews before a gateway notices that. Nor could the wait.
 
-**Cost.** None yet.
+**Test.** `tests/bugs/operator/expired_server_returns_before_gateway.py --late`, and `Trust.ARenewalAfterARestoreDoesNotUndoAnExpiryInTheLostHistory`. The clock no longer
+stands still, so the late gateway's own 30 s certificate expires. The script now gives it a new bundle, and checks that it joins. It still fails without the fix.
+`lapsed_server_survives_restores.py` tries the honest case.
+
+**Cost.** A list in certificates, in the settings and in news, each of at most 16 restores. No renewal waits any more.

@@ -1,6 +1,6 @@
 # N603: a removed chain's loss between two restores is untold if its VNI was reused
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in what N504 left. Shown in the simulator only.
 
@@ -9,9 +9,9 @@ its VNI. After the second restore its list counts as whole, against promise O22.
 
 **Cause.** Gateways and taps remember one chain for each VNI, so the new chain's version replaces the old one's.
 
-**Fix.** None. They would have to remember each removed chain's last version by its id, with a bound on that memory. That changes their caches and
-what they tell after a restore, and was not built for lack of time to test it.
+**Fix.** When another chain takes a VNI, a gateway or tap keeps the earlier chain's tenure by its id, marked `displaced`. After a restore that can only raise the
+chain's version or mark its list as cut short. It never decides who has the VNI. Only chains that were live at a restore are kept, which bounds the memory.
 
-**Test.** `Recovery.Open_N603_ARemovedChainHasLostItsTailThoughItsVniWasReused`.
+**Test.** `Recovery.ARemovedChainHasLostItsTailThoughItsVniWasReused`.
 
-**Cost.** None yet.
+**Cost.** One field in a tenure, and one record in the cache for each such chain.

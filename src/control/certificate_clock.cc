@@ -2,7 +2,6 @@
 
 #include "control/machine.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
 
 namespace cw::control {
 namespace {
@@ -30,9 +29,7 @@ void CertificateClock::tick() {
   const bool leads = host_.leads(kControlGroup);
   const Nanos step = (hurried ? shortest_ : life_) / kStepsInALife * (leads ? 1 : 2);
   const bool due = time == 0 ? leads : runtime_.now() - seen_at_ >= step;
-  if (!due || !(leads || hurried)) return;
-  // Some renewals are held back meanwhile, so nothing may age.
-  if ((time != 0 && waits_for_gateways(*state)) || std::exchange(proposing_, true)) return;
+  if (!due || !(leads || hurried) || std::exchange(proposing_, true)) return;
 
   pb::ControlCommand command;
   command.set_certificate_time_was(time);

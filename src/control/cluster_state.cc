@@ -52,6 +52,7 @@ Status ClusterState::load(const raft::View& saved) {
   if (!scanned) return scanned;
   if (!readable) return saved.condemn("the cluster's saved state is damaged");
   trust_.set_time(settings_.certificate_time());
+  trust_.learn(settings_.lost_clocks());
   for (const auto& [name, node] : nodes_) index(node);
   for (const pb::ChainRecord& record : chains_) index(record);
   return {};
@@ -171,6 +172,8 @@ bool ClusterState::has_taps(HostId host) const {
 
 void ClusterState::put(pb::ClusterSettings settings) {
   trust_.set_time(settings.certificate_time());
+  trust_.learn(settings.lost_clocks());
+  *settings.mutable_lost_clocks() = trust_.lost_clocks();
   settings.set_revision(++revision_);
   unsaved_.put(key_of(kSettings), settings.SerializeAsString());
   settings_ = std::move(settings);

@@ -17,7 +17,10 @@ std::string seal_of(const pb::ClusterSettings& settings, Record record) {
   const auto key = Key::from_bytes(settings.export_key());
   if (!key) return {};
   record.clear_seal();
-  if constexpr (std::is_same_v<Record, pb::Tenure>) record.clear_let_go();
+  if constexpr (std::is_same_v<Record, pb::Tenure>) {
+    record.clear_let_go();
+    record.clear_displaced();
+  }
   const std::string label = fmt::format("seal of {} {}", record.GetTypeName(), record.SerializeAsString());
   return key->derive(label).to_bytes().substr(0, kSealBytes);
 }
@@ -144,12 +147,13 @@ const pb::ChainRecord* behind(const ClusterState& state, const pb::Tenure& tenur
 // What was given out since the last restore is no memory. A tap could repeat it for ever.
 Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
   if (tenure.restored_at() == state.settings().restored_at()) return Due::kNothing;
-  if (usurper_of(state, tenure) != nullptr) return Due::kEvict;
+  if (!tenure.displaced() && usurper_of(state, tenure) != nullptr) return Due::kEvict;
   if (tenure.vni() == 0) return Due::kNothing;
   const pb::ChainRecord* own = state.chain(tenure.chain());
   const bool lives = own != nullptr && !own->chain().removed();
   if (lives && tenure.version() >= own->chain().version()) return Due::kRenumber;
   if (own != nullptr && has_outlived(tenure, *own)) return Due::kCutShort;
+  if (tenure.displaced()) return Due::kNothing;  // It says nothing of who has the VNI.
   if (behind(state, tenure) != nullptr) return Due::kRollOut;
   if (lives) return must_hold(state, *own, tenure) ? Due::kHold : Due::kNothing;
   if (const pb::ChainRecord* holder = state.chain_with_vni(tenure.vni());
@@ -186,6 +190,9 @@ pb::Memory news_in(const ClusterState& state, const pb::Memory& memory) {
   if (memory.mark().revision() > state.revision() || memory.mark().last_chain() > state.chains().size())
     *news.mutable_mark() = memory.mark();
   if (memory.certificate_time() > state.trust().time()) news.set_certificate_time(memory.certificate_time());
+  Trust known;
+  known.learn(state.trust().lost_clocks());
+  if (known.learn(memory.lost_clocks())) *news.mutable_lost_clocks() = known.lost_clocks();
   const auto& expulsions = state.trust().expulsions();
   std::set<Trust::Key> taken;
   for (const pb::Expulsion& expulsion : memory.expulsions()) {

@@ -2,14 +2,15 @@
 
 #include <set>
 
+#include "base/restore_stamp.h"
 #include "control/memory.h"
 
 namespace cw::control {
 namespace {
 
 template <typename Map, typename List>
-void add_page(const Map& records, size_t page, List& list) {
-  auto next = std::next(records.begin(), std::min(page * kMemoryPage, records.size()));
+void add_page(const Map& records, size_t first, List& list) {
+  auto next = std::next(records.begin(), std::min(first, records.size()));
   for (; next != records.end() && list.size() < kMemoryPage; ++next) *list.Add() = next->second;
 }
 
@@ -20,7 +21,10 @@ void Recollection::load(const pb::SyncUpdate& cache) {
   rest_ = cache.memory();
   rest_.clear_tenants();
   rest_.clear_tenures();
-  for (const pb::Tenure& tenure : cache.memory().tenures()) learn(tenure);
+  for (const pb::Tenure& tenure : cache.memory().tenures()) {
+    if (tenure.displaced()) displace(tenure);
+    if (!tenure.displaced()) learn(tenure);
+  }
   for (const pb::TenantRecord& tenant : cache.memory().tenants()) learn(tenant);
 }
 
@@ -29,6 +33,7 @@ void Recollection::save(pb::SyncUpdate& cache) const {
   *cache.mutable_memory() = rest_;
   for (const auto& [name, tenant] : tenants_) *cache.mutable_memory()->add_tenants() = tenant;
   for (const auto& [key, tenure] : tenures_) *cache.mutable_memory()->add_tenures() = tenure;
+  for (const auto& [chain, tenure] : displaced_) *cache.mutable_memory()->add_tenures() = tenure;
 }
 
 void Recollection::add_to(pb::SyncRequest& request) const {
@@ -41,8 +46,9 @@ bool Recollection::is_news(const pb::SyncUpdate& update) {
   if (!page_ && update.restored_at() == restored_at_) return true;
   const bool same_restore = std::exchange(telling_of_, update.restored_at()) == update.restored_at();
   page_ = page_ && same_restore && update.reminded() ? *page_ + 1 : 0;
+  const size_t tenures = tenures_.size() + displaced_.size();
   if (*page_ > 0 &&
-      *page_ * kMemoryPage >= std::max({tenants_.size(), tenures_.size(), trust_.expulsions().size()})) {
+      *page_ * kMemoryPage >= std::max({tenants_.size(), tenures, trust_.expulsions().size()})) {
     page_.reset();
     restored_at_ = telling_of_;
   }
@@ -73,10 +79,23 @@ bool Recollection::learn(const pb::TenantRecord& tenant) {
 bool Recollection::learn(const pb::Tenure& tenure) {
   const Subject subject{tenure.vni(), tenure.server(), tenure.hook()};
   const bool earlier = tenure.as_of() < tenures_[{subject, false}].as_of();
-  if (!earlier) tenures_.erase({subject, true});
+  if (!earlier) {
+    const auto beside = tenures_.extract({subject, true});
+    if (beside && beside.mapped().chain() != tenure.chain()) displace(beside.mapped());
+  }
   const pb::Tenure held = std::exchange(tenures_[{subject, earlier}], tenure);
+  if (held.chain() != tenure.chain()) displace(held);
   return held.tenant() != tenure.tenant() || held.chain() != tenure.chain() ||
          held.forwards() != tenure.forwards();
+}
+
+// Only a chain that a restore brought back can be in a backup of another history. Such a chain's version has
+// leapt to the restore's second.
+void Recollection::displace(pb::Tenure tenure) {
+  if (tenure.restored_at() == 0 || tenure.version() < tenure.restored_at() / kSecond) return;
+  tenure.set_displaced(true);
+  pb::Tenure& held = displaced_[tenure.chain()];
+  if (tenure.version() > held.version()) held = std::move(tenure);
 }
 
 // A tap is told which chains to keep. A gateway sees that one has retired, and that all its taps have heard.
@@ -100,9 +119,19 @@ bool Recollection::let_go(const pb::SyncUpdate& update) {
 pb::Memory Recollection::page(size_t number) const {
   pb::Memory memory = rest_;
   memory.set_certificate_time(trust_.time());
-  add_page(trust_.expulsions(), number, *memory.mutable_expulsions());
-  add_page(tenants_, number, *memory.mutable_tenants());
-  add_page(tenures_, number, *memory.mutable_tenures());
+  *memory.mutable_lost_clocks() = trust_.lost_clocks();
+  // The mark shows that the time is from before this restore. An earlier release's cache has none.
+  const uint64_t seen = rest_.mark().revision();
+  if (trust_.time() != 0 && seen != 0 && seen < stamp_at(telling_of_)) {
+    pb::RestoreTime& lost = *memory.add_lost_clocks();
+    lost.set_restored_at(restored_at_);
+    lost.set_time(trust_.time());
+  }
+  const size_t first = number * kMemoryPage;
+  add_page(trust_.expulsions(), first, *memory.mutable_expulsions());
+  add_page(tenants_, first, *memory.mutable_tenants());
+  add_page(tenures_, first, *memory.mutable_tenures());
+  add_page(displaced_, first - std::min(first, tenures_.size()), *memory.mutable_tenures());
   return memory;
 }
 

@@ -28,6 +28,7 @@ class Recollection {
  private:
   bool learn(const pb::TenantRecord& tenant);
   bool learn(const pb::Tenure& tenure);
+  void displace(pb::Tenure tenure);
   bool let_go(const pb::SyncUpdate& update);
   pb::Memory page(size_t number) const;
 
@@ -39,8 +40,9 @@ class Recollection {
   // latest, under `true`.
   using Subject = std::tuple<uint32_t, std::string, std::string>;
   std::map<std::pair<Subject, bool>, pb::Tenure> tenures_;
-  Nanos telling_of_ = 0;        // The restore for which
-  std::optional<size_t> page_;  // it is telling this page.
+  std::map<uint32_t, pb::Tenure> displaced_;  // Each restored chain's last, once another has taken its VNI.
+  Nanos telling_of_ = 0;                      // The restore for which
+  std::optional<size_t> page_;                // it is telling this page.
 };
 
 }  // namespace cw::control

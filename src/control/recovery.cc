@@ -160,8 +160,10 @@ void take_in(Edit edit, const pb::Memory& memory) {
     tenant.set_as_of(as_of(later));
     state.put(std::move(tenant));
   }
-  if (news.operator_token_hash().empty() && news.certificate_time() == 0) return;
+  if (news.operator_token_hash().empty() && news.certificate_time() == 0 && news.lost_clocks().empty())
+    return;
   pb::ClusterSettings settings = state.settings();
+  settings.mutable_lost_clocks()->MergeFrom(news.lost_clocks());
   if (news.certificate_time() != 0) settings.set_certificate_time(news.certificate_time());
   if (!news.operator_token_hash().empty()) {
     settings.set_operator_token_hash(news.operator_token_hash());
@@ -280,16 +282,6 @@ void note_caught_up(ClusterState& state, const std::string& name, Nanos restored
   pb::NodeRecord node = *state.node(name);
   node.set_caught_up(restored_at);
   state.put(std::move(node));
-}
-
-bool waits_for_gateways(const ClusterState& state) {
-  const auto is_awaited = [&](const auto& entry) {
-    const pb::NodeSpec& node = entry.second.spec();
-    return node.role() == pb::NodeSpec::GATEWAY && !has_caught_up(state, entry.second) &&
-           state.trust().admits(node);
-  };
-  return state.settings().restored_at() != 0 && is_just_restored(state) &&
-         std::ranges::any_of(state.nodes(), is_awaited);
 }
 
 bool awaits_groups(const ClusterState& state) {

@@ -37,10 +37,6 @@ inline bool has_caught_up(const ClusterState& state, const pb::NodeRecord& node)
 }
 void note_caught_up(ClusterState& state, const std::string& name, Nanos restored_at);
 
-// Whether a gateway may yet put the certificate clock forward. Only gateways pulse, so the wait for the
-// others runs out only once one is up.
-bool waits_for_gateways(const ClusterState& state);
-
 // The group's record as hear_group() would leave it, or nothing if it would leave it alone.
 std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::ControlCommand::Heard& heard);
 

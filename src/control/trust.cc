@@ -3,6 +3,49 @@
 #include <algorithm>
 
 namespace cw::control {
+namespace {
+
+constexpr int kMostRestores = 16;
+
+// Keeps the list in order, with the latest time for each restore. Returns whether that changed it.
+bool raise(Trust::RestoreTimes& times, const pb::RestoreTime& next) {
+  const auto place = std::ranges::lower_bound(times, next.restored_at(), {}, &pb::RestoreTime::restored_at);
+  if (place != times.end() && place->restored_at() == next.restored_at()) {
+    if (next.time() <= place->time()) return false;
+    place->set_time(next.time());
+    return true;
+  }
+  const auto index = place - times.begin();
+  if (index == 0 && times.size() >= kMostRestores) return false;
+  *times.Add() = next;
+  std::rotate(times.pointer_begin() + index, times.pointer_end() - 1, times.pointer_end());
+  if (times.size() > kMostRestores) times.DeleteSubrange(0, 1);
+  return true;
+}
+
+}  // namespace
+
+// A certificate that is within its life by the wall clock counts anyway. Only the first lapse after a restore
+// can lie in a history that it lost.
+void note_lapse(pb::Identity& holder, Nanos restored_at, Nanos wall) {
+  if (restored_at == 0 || wall - holder.issued() < holder.life()) return;
+  if (std::ranges::count(holder.lapses(), restored_at, &pb::RestoreTime::restored_at) > 0) return;
+  pb::RestoreTime lapse;
+  lapse.set_restored_at(restored_at);
+  lapse.set_time(holder.issued() + holder.life());
+  raise(*holder.mutable_lapses(), lapse);
+}
+
+bool Trust::has_expired(const pb::Identity& holder, Nanos wall) const {
+  for (const pb::RestoreTime& lapse : holder.lapses()) {
+    const auto had_passed = [&](const pb::RestoreTime& lost) {
+      return lost.restored_at() < lapse.restored_at() && lost.time() > lapse.time();
+    };
+    if (std::ranges::any_of(lost_clocks_, had_passed)) return true;
+  }
+  const bool fresh = wall > holder.issued() - holder.life() && wall < holder.issued() + holder.life();
+  return !fresh && time_ - holder.life() > holder.issued();
+}
 
 Result<pb::Identity> Trust::standing(pb::Identity holder, Nanos wall) const {
   if (holder.nodes().empty()) {
@@ -22,8 +65,7 @@ Result<pb::Identity> Trust::standing(pb::Identity holder, Nanos wall) const {
   // A ledger node signs renewals, its own too, so its expiry would guard nothing. It could only keep a group
   // from its majority.
   const bool signs = std::ranges::count(holder.nodes(), pb::NodeSpec::LEDGER, &pb::Identity::Node::role) > 0;
-  const bool fresh = wall > holder.issued() - holder.life() && wall < holder.issued() + holder.life();
-  if (!signs && !fresh && time_ - holder.life() > holder.issued()) {
+  if (!signs && has_expired(holder, wall)) {
     return fail(Code::kDenied, "the certificate of server '{}' has expired; give it a new bundle",
                 holder.server());
   }
@@ -63,6 +105,7 @@ void Trust::put(const pb::Expulsion& expulsion) {
 
 void Trust::tell(uint64_t since, pb::SyncUpdate& update) const {
   update.set_certificate_time(time_);
+  *update.mutable_lost_clocks() = lost_clocks_;
   if (since >= revision_) return;
   for (const auto& [key, expulsion] : expulsions_) {
     if (expulsion.revision() > since) *update.add_expulsions() = expulsion;
@@ -77,7 +120,13 @@ bool Trust::learn(const pb::SyncUpdate& update) {
     if (held == expulsions_.end() || held->second.revision() < expulsion.revision()) put(expulsion);
   }
   if (update.has_certificate_time()) time_ = update.certificate_time();
-  return before != std::pair(revision_, time_);
+  return learn(update.lost_clocks()) || before != std::pair(revision_, time_);
+}
+
+bool Trust::learn(const RestoreTimes& lost_clocks) {
+  bool changed = false;
+  for (const pb::RestoreTime& lost : lost_clocks) changed |= raise(lost_clocks_, lost);
+  return changed;
 }
 
 }  // namespace cw::control

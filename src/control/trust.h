@@ -15,8 +15,13 @@ namespace cw::control {
 // Certificates age on a clock of their own, which group 0's leader moves (CertificateClock). No node judges
 // one by its wall clock, so a step of that clock refuses nobody, and nothing expires while the cluster is
 // down.
+//
+// A restore takes that clock back, and the nodes that remember it may come at any time. So a renewal does not
+// wipe out an expiry that they have yet to tell of: the new certificate says when the old one ended.
 class Trust {
  public:
+  using RestoreTimes = google::protobuf::RepeatedPtrField<pb::RestoreTime>;
+
   struct Key {
     bool whole_server = false;
     std::string name;
@@ -44,6 +49,11 @@ class Trust {
   uint64_t expulsions_revision() const { return revision_; }
   Nanos time() const { return time_; }  // 0 if unknown, and then nothing has expired.
 
+  // How far the clock got in each history that a later restore has ended. A history is named by the restore
+  // that began it, or 0. Only the latest few are kept.
+  const RestoreTimes& lost_clocks() const { return lost_clocks_; }
+  bool learn(const RestoreTimes& lost_clocks);  // Returns whether any was news.
+
   void put(const pb::Expulsion& expulsion);
   // A ledger node has heard from group 0 since it started, so no restore is waiting for a vote. Returns
   // whether that is news.
@@ -58,12 +68,17 @@ class Trust {
  private:
   enum class Rebuilt : uint8_t { kRefused, kIfListed, kAllowed };  // A ledger node with a later certificate.
 
+  bool has_expired(const pb::Identity& holder, Nanos wall) const;
   bool refuses(const Key& key, uint64_t enrolment, Rebuilt rebuilt) const;
 
   std::map<Key, pb::Expulsion> expulsions_;
   uint64_t revision_ = 0;  // Of the latest.
   Nanos time_ = 0;
+  RestoreTimes lost_clocks_;  // By `restored_at`.
   bool confirmed_ = false;
 };
+
+// Call it before `holder` is renewed. `restored_at` is the cluster's.
+void note_lapse(pb::Identity& holder, Nanos restored_at, Nanos wall);
 
 }  // namespace cw::control

@@ -757,7 +757,7 @@ TEST_F(Recovery, ARemovedChainThatRanOnAfterTheWrongBackupHasLostItsTail) {
   EXPECT_EQ(at_gateway().list_end(), control::kEndUnknown);
 }
 
-TEST_F(Recovery, Open_N603_ARemovedChainHasLostItsTailThoughItsVniWasReused) {
+TEST_F(Recovery, ARemovedChainHasLostItsTailThoughItsVniWasReused) {
   const auto monday = copies_;
   const uint32_t vni = fleet_.state()->chain(1)->chain().vni();
   remove_chain("chain-0", 1);
@@ -772,7 +772,23 @@ TEST_F(Recovery, Open_N603_ARemovedChainHasLostItsTailThoughItsVniWasReused) {
   restore();
   const auto at_gateway = *fleet_.agent("gateway-0").directory().find_chain(1);
   ASSERT_TRUE(at_gateway.retired());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_gateway.list_end(), control::kEndUnknown), "");
+  EXPECT_EQ(at_gateway.list_end(), control::kEndUnknown);
+}
+
+TEST_F(Recovery, EveryNodeHearsHowFarTheCertificateClockGotBeforeEachRestore) {
+  std::vector<std::pair<Nanos, Nanos>> expected;
+  for (const Nanos time : {100 * kSecond, 200 * kSecond}) {
+    pb::ControlCommand command;
+    command.set_set_certificate_time(time);
+    fleet_.must(command);
+    expected.emplace_back(fleet_.state()->settings().restored_at(), time);
+    fleet_.world().run_for(10 * kSecond);
+    restore();
+  }
+  std::vector<std::pair<Nanos, Nanos>> heard;
+  for (const pb::RestoreTime& lost : fleet_.agent("exit-0").directory().trust().lost_clocks())
+    heard.emplace_back(lost.restored_at(), lost.time());
+  EXPECT_EQ(heard, expected);
 }
 
 TEST_F(Recovery, NoNodeKeepsWhatTheWrongBackupMadeOfAnExpulsion) {

@@ -3,7 +3,6 @@
 #include "control/edit.h"
 #include "control/machine.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
 #include "io/clock.h"
 #include "node/access/identity.h"
 #include "raft/framing.h"
@@ -106,9 +105,7 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
   if (time == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
   if (const auto stands = state->trust().standing(caller, io::wall_now()); !stands)
     return reply(stands.error());
-  if (io::wall_now() - caller.issued() >= caller.life() && control::waits_for_gateways(*state))
-    return reply(
-        fail(Code::kUnavailable, "after a restore, the gateways must first say whether it has expired"));
+  control::note_lapse(holder, state->settings().restored_at(), io::wall_now());
   // A restore may have taken that clock back, and the next may bring it forward again.
   holder.set_issued(std::max(time, std::min(caller.issued(), io::wall_now())));
   handler(renewal->SerializeAsString(), std::move(reply));

@@ -66,6 +66,7 @@ Status Renewer::check_unreplaced(const pb::Identity& own) const {
   if (!saved || saved->not_after - io::wall_now() < saved->identity.life() / 2) return {};
   pb::Identity& other = saved->identity;
   other.set_issued(own.issued());
+  *other.mutable_lapses() = own.lapses();
   if (other.SerializeAsString() == own.SerializeAsString()) return {};
   if (other.server() != own.server() || other.host() != own.host())
     return fail(Code::kInvalid, "{} names another server or host; restart this node", file_.string());

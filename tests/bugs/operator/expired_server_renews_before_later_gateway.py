@@ -5,7 +5,7 @@ remembers, but boots 15 s after the rest. The expired server must be out once it
 With --control the gateway is replaced before the backup. With --add the first gateway stays, and loses its disk too.
 """
 
-# Open: N611
+# Fixed: N611
 
 import shutil
 import sys

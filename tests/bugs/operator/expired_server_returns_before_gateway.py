@@ -5,7 +5,7 @@ boots after 150 s, and the server must be out from then on. With --control it bo
 """
 
 # Open: N600
-# Open: N601 --late
+# Fixed: N601 --late
 
 import shutil
 import sys
@@ -42,8 +42,10 @@ def scene(f):
     f.start(*EDGE_NODES)
     if "--late" in sys.argv and not CONTROL:
         time.sleep(145)
+        f.install(f.init(), "remembers")  # Its own certificate has expired meanwhile. It keeps its disk.
         f.start("remembers")
         time.sleep(15)
+        assert any(n["record"]["spec"]["name"] == "remembers" and n.get("up") for n in f.status()["nodes"])
     back = wait(up, 15)
     assert "controller" in f.status()
     return bool(back), f"nodes of the expired server that are in the cluster: {back}"
