@@ -10,7 +10,7 @@ Status: open
 
 **Fix.** In part. It now remembers each NAT's translations for 30 s, for at least 65,536 connections, so a late replay has its true name. The table is
 not in the checkpoint, where it could take megabytes. So it gives only the name, and never decides the block. A connection whose every packet the
-witness missed has no tie at all.
+witness missed has no tie at all, nor has one whose only packet was inside as a log began ([N543](N543-finding-names-translated-connection.md)).
 
 **Test.** `BehindANat.ALateReplayIsNamedAsItWasSent`. `BehindANat.Open_F113_ALateReplayIsNamedAsItWasSentByTheNextVerifierToo` shows what is left.
 

@@ -5,7 +5,8 @@ Status: open
 **Found by.** A developer (a model), in the simulator, while fixing [N385](N385-late-packet-after-a-new-key.md). A tester (a model) showed the quiet cases on the real programs.
 
 **How it showed.** A function blocks 200 packets a second. Its witness restarts 12 s after one of them, which comes out 8 s later and reads `inject`.
-So does a quiet function's one held packet, if the restart is followed by a new key or by the verifier's restart.
+So does a quiet function's one held packet, if the restart is followed by a new key or by the verifier's restart. And so does one that leaves translated,
+since the verifier knows it only as it entered. If a later packet differs from it only in its IP id, that reads `modify`.
 
 **Cause.** The witness's memory is gone, and of the packets blocked over 3 s before, the verifier keeps only the last 1,024, and those only until 8,192 more are blocked. It has none of those if the chain has changed its verifier or its key
 since, since a checkpoint lists no blocked packet.

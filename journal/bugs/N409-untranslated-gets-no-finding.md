@@ -15,6 +15,9 @@ N395's first fix lacked the first and the last, and accused honest functions.
 TCP, UDP-Lite and fragments stay in doubt. A rule for TCP was worked out and not built: a segment at its receiver's last acknowledgement is inside any window. But Linux also translates segments that it ignores,
 without learning from them, and judges SACK blocks. So a tenant with both ends could lead the witness's window away from the NAT's, and have it accused.
 
+The case that is left cannot be a finding. A developer (a model) had a stock masquerading Linux router, with `nf_conntrack_tcp_loose=0`, lose its connections as a link went down and up.
+The next segment, sound and in sequence, left untranslated. The witness sees just what it sees in the open test, and promise B7 forbids a finding for lost state.
+
 **Test.** `Translations.ANatMayNotStopTranslatingUdp` is back, and asks for the finding in both directions. `OneThatALookalikeMayHaveTaughtAccusesNobody` and `APacketFromBeforeTheFirstTranslationAccusesNobody` guard it.
 `Open_N409_ANatThatStopsTranslatingTcpIsTold` shows what is left.
 

@@ -1,6 +1,6 @@
 # N606: an error that a firewall sends late can hold any data without a finding
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -10,10 +10,11 @@ new settings, so that case is a regression.
 
 **Cause.** The packet's bytes have been given up by then, and `Forgotten::take_traced` compares only the header.
 
-**Fix.** None. Refusing a quote that is longer than the packet is not safe: an honest one may run on into the connection's next packets. It would also
-leave forged data of the right length. A trace needs a hash of what Linux would quote, as `Unjoined` has. Dropping the ties at a new key again would
-accuse honest late answers.
+**Fix.** If the function may reject, a trace keeps the packet's data, for the last 16 MiB of them, and always a hash of as much as Linux quotes. A late quote is compared as a prompt one is,
+and may run on into the connection's next packets, given up or held. An error about a first fragment had the same gap: its quote may now be no longer than the fragment.
 
-**Test.** `tests/bugs/verdicts/late_error_carries_forged_data.py`, also with `--new-key`.
+A hash alone would have left every shorter quote unchecked. Past the 16 MiB such a quote is still in doubt, and no finding.
 
-**Cost.** None yet.
+**Test.** `tests/bugs/verdicts/late_error_carries_forged_data.py`, also with `--new-key`, and `Errors.ALateOne*`.
+
+**Cost.** With `reject`, up to 16 MiB a chain, again for each earlier setting of the last 30 s, and a copy and a hash of each blocked packet. A trace is about 70 bytes larger.

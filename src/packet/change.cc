@@ -5,6 +5,7 @@
 #include <boost/crc.hpp>
 
 #include "packet/checksum.h"
+#include "packet/recorded_options.h"
 
 namespace cw::packet {
 namespace {
@@ -57,12 +58,19 @@ void zero_ip_fields(std::span<uint8_t> header, uint8_t family, bool is_quote) {
     zero(header, 2, 4);
     zero(header, 10, 10);
     if (!is_quote) header[1] = header[8] = 0;
+    if (!is_quote) zero_records(header.subspan(kIpv4Size));
   } else {
     zero(header, 4, 2);
     zero(header, 8, 32);
     if (!is_quote) store_be16(header.data(), load_be16(header.data()) & 0xf00f);
     if (!is_quote) header[7] = 0;
   }
+}
+
+// `rest` leaves the records out.
+bool has_same_rest(const Shape& entered, const Shape& left) {
+  return entered.rest == left.rest &&
+         (left.ends.family != 4 || is_recorded_in(entered.own_ip_options, left.own_ip_options));
 }
 
 }  // namespace
@@ -82,6 +90,7 @@ Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment
   if (quote.connection.family != ends.family) return;
   const Bytes whole = data;
   quoted = split(quote, true);
+  if (ends_in_extensions(quote)) short_quote = quote.body.subspan(kIpv6Size);
   says_unjoined = segment[0] == (ends.family == 4 ? 11 : 3) && segment[1] == 1 && quote.fragment &&
                   fragment_of(quote).offset == 0;
   data = whole.subspan(data.data() - whole.data());  // With any padding and extensions after the quote.
@@ -193,15 +202,20 @@ Connection reversed(Connection connection) {
 
 std::optional<Permissions> needed_for(const Shape& entered, const Shape& left) {
   if (entered.size != left.size || entered.flags != left.flags || entered.window != left.window ||
-      entered.rest != left.rest || entered.quoted.has_value() != left.quoted.has_value() ||
+      !has_same_rest(entered, left) || entered.quoted.has_value() != left.quoted.has_value() ||
       !std::ranges::equal(entered.data, left.data)) {
     return std::nullopt;
   }
   if (left.atomic_id && !entered.atomic_id) return std::nullopt;
   const bool translated = entered.ends != left.ends || entered.quoted != left.quoted;
   const bool normalized = entered.id != left.id || entered.atomic_id != left.atomic_id ||
-                          !entered.same_numbers(left) || !std::ranges::equal(entered.options, left.options);
+                          !entered.same_numbers(left) || !std::ranges::equal(entered.options, left.options) ||
+                          has_new_records(entered, left);
   return (translated ? kNat : 0) | (normalized ? kNormalize : 0);
+}
+
+bool has_new_records(const Shape& entered, const Shape& left) {
+  return left.ends.family == 4 && records_differ(entered.own_ip_options, left.own_ip_options);
 }
 
 bool is_stream_data(const Shape& shape) {
@@ -210,7 +224,7 @@ bool is_stream_data(const Shape& shape) {
 }
 
 bool cut_alike(const Shape& entered, const Shape& left) {
-  return entered.rest == left.rest && entered.atomic_id == left.atomic_id &&
+  return has_same_rest(entered, left) && entered.atomic_id == left.atomic_id &&
          ((entered.flags ^ left.flags) & (kTcpAck | kTcpUrg)) == 0;
 }
 

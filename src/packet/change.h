@@ -44,12 +44,20 @@ struct Header {
   bool is_mere_lookalike(const Header& left) const { return size == 0 && !same_numbers(left); }
 };
 
+// An id of 0 is too common to say anything.
+inline bool keeps_id(const Header& entered, const Header& left) {
+  return entered.id == left.id && left.id != 0;
+}
+
 // An IP packet, split into what some permission lets change and what none does. It points into the packet.
 struct Shape : Header {
   explicit Shape(const Parsed& packet);
 
   // By an ICMP error. All members but `ends` and `vlans` are then of the quoted packet.
   std::optional<Connection> quoted;
+
+  // What the quote has after its IPv6 header, if it ends in the extension headers. It then shows no ports.
+  Bytes short_quote;
 
   bool says_unjoined = false;  // It is a "reassembly time exceeded", and quotes a first fragment.
   bool fragment = false;
@@ -60,7 +68,8 @@ struct Shape : Header {
   Bytes own_ip_options;               // The same, but of an error itself and not of its quote.
   std::optional<uint32_t> atomic_id;  // Of an IPv6 fragment header on a whole packet. `rest` is without that.
 
-  // The headers with zeros for all other members, the checksums, and the fields that any hop may change.
+  // The headers with zeros for all other members, the checksums, the fields that any hop may change, and the
+  // records in IPv4 options.
   boost::container::small_vector<uint8_t, 64> rest;
   Bytes data;
 
@@ -77,6 +86,10 @@ Connection with_vlans(Connection connection, Vlans vlans);
 
 // What a function needs to turn one packet into the other. Nothing if no permission allows it.
 std::optional<Permissions> needed_for(const Shape& entered, const Shape& left);
+
+// For a packet that is, or holds the start of, one that entered: whether a router has recorded itself in its
+// IPv4 options. It must, and no permission covers that. So it is at best in doubt, and needs `normalize`.
+bool has_new_records(const Shape& entered, const Shape& left);
 
 // Whether it is a TCP segment whose data may be cut or joined to others.
 bool is_stream_data(const Shape& shape);

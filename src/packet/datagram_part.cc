@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "packet/bytes.h"
+#include "packet/option_list.h"
+#include "packet/recorded_options.h"
 
 namespace cw::packet {
 namespace {
 
-constexpr uint8_t kNoOperation = 1;
 constexpr uint8_t kCopiedOption = 0x80;
 constexpr uint8_t kDestinationOptions = 60;
 
@@ -15,12 +16,8 @@ void append(auto& to, Bytes bytes) { to.insert(to.end(), bytes.begin(), bytes.en
 
 void split_options(Bytes options, DatagramPart& part) {
   while (!options.empty()) {
-    const uint8_t type = options[0];
-    const bool is_sound = options.size() >= 2 && options[1] >= 2 && options[1] <= options.size();
-    const size_t size = type <= kNoOperation ? 1 : is_sound ? options[1] : options.size();
-    if (type > kNoOperation)
-      append((type & kCopiedOption) != 0 ? part.shared : part.own, options.first(size));
-    options = options.subspan(size);
+    const Bytes option = take_option(options);
+    if (option[0] > kNoOperation) append((option[0] & kCopiedOption) != 0 ? part.shared : part.own, option);
   }
 }
 
@@ -58,7 +55,8 @@ boost::container::static_vector<DatagramPart, 2> DatagramPart::of(const Parsed& 
 
 bool DatagramPart::goes_with(const DatagramPart& piece) const {
   const bool needs_none = piece.offset == 0 ? offset != 0 : piece.own.empty();
-  return shared == piece.shared && (needs_none || own == piece.own);
+  return shared == piece.shared &&
+         (needs_none || is_recorded_in({own.data(), own.size()}, {piece.own.data(), piece.own.size()}));
 }
 
 bool DatagramPart::differs(const DatagramPart& piece, uint32_t from, uint32_t size) const {

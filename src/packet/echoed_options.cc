@@ -2,26 +2,14 @@
 
 #include <algorithm>
 
+#include "packet/option_list.h"
+
 namespace cw::packet {
 namespace {
-
-constexpr uint8_t kEnd = 0;
-constexpr uint8_t kPadding = 1;
 
 // Whoever answers writes its own address, time or signature into these.
 constexpr std::array<uint8_t, 4> kOpenInIpv4{7, 68, 131, 137};  // Timestamps, and recorded or source routes.
 constexpr std::array<uint8_t, 4> kOpenInTcp{8, 19, 29, 30};     // Timestamps, MD5, AO and multipath.
-
-// Takes the first option off a list in the format of IPv4 and TCP. What is malformed counts as one.
-Bytes take_option(Bytes& list) {
-  size_t size = list.size();
-  if (list[0] <= kPadding) {
-    size = 1;
-  } else if (size >= 2 && list[1] >= 2) {
-    size = std::min<size_t>(size, list[1]);
-  }
-  return std::exchange(list, list.subspan(size)).first(size);
-}
 
 // Each of our options needs one of theirs to itself.
 bool echoes_list(Bytes theirs, Bytes ours, Bytes open) {
@@ -30,7 +18,7 @@ bool echoes_list(Bytes theirs, Bytes ours, Bytes open) {
   while (!ours.empty()) {
     const Bytes option = take_option(ours);
     const uint8_t kind = option[0];
-    if (kind == kEnd || kind == kPadding) continue;
+    if (kind <= kNoOperation) continue;
     const bool is_open = std::ranges::count(open, kind) != 0;
     bool found = false;
     for (Bytes rest = theirs; !rest.empty() && !found;) {

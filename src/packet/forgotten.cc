@@ -1,14 +1,13 @@
 #include "packet/forgotten.h"
 
+#include "packet/recorded_options.h"
+
 namespace cw::packet {
 namespace {
 
 constexpr int kMostTries = 32;
 constexpr int kMostAnswered = 1024;  // Of one connection.
-
-// How much of a packet Linux quotes.
-constexpr size_t kQuotedOfIpv4 = 548;
-constexpr size_t kQuotedOfIpv6 = 1232;
+constexpr int kMostQuoted = 4 * kMostAnswered;
 
 constexpr uint64_t kNumbersMask = 0xffff'ffff'0000'0000;
 constexpr uint64_t kOptionsMask = 0xffff'ffff'ffff'0000;
@@ -27,28 +26,38 @@ void Forgotten::add(const Held& packet) {
   if (is_first_fragment && (allowed_ & kReject) != 0)
     add_unjoined(Held(packet.other_try ? *packet.other_try : static_cast<const Entered&>(packet), hash_));
   traces_.push_back({shape, shape.contents, shape.connection, shape.edits,
-                     shape.quoted ? hash_(*shape.quoted) : 0, packet.time, !shape.quoted && !shape.follows,
-                     is_first_fragment});
+                     shape.quoted ? hash_(*shape.quoted) : 0, packet.digest, packet.time,
+                     !shape.quoted && !shape.follows, is_first_fragment});
   for (const Entry& entry : entries_of(first_ + traces_.size() - 1)) index_.insert(entry);
+  if (shape.ends.family == 4)
+    traces_.back().ipv4_options.assign(shape.own_ip_options.begin(), shape.own_ip_options.end());
+  if ((allowed_ & kReject) == 0 || shape.quoted) return;
+  if (const Parsed& sent = packet.parsed;
+      sent.body.size() > kQuotedOfIpv6 && sent.transport + kUdpSize > kQuotedOfIpv6)
+    short_quotes_.add(mark_of_quote(shape.ends, sent.body.first(kQuotedOfIpv6).subspan(kIpv6Size)),
+                      packet.time);
+  traces_.back().quotable = Quotable(packet, hash_);
+  traces_.back().data.assign(shape.data.begin(), shape.data.end());
+  data_bytes_ += shape.data.size();
+  first_with_data_ = std::max(first_with_data_, first_);
+  while (data_bytes_ > kMostDataBytes) drop_data(traces_[first_with_data_++ - first_]);
 }
+
+uint64_t Forgotten::mark_of_quote(const Connection& ends, Bytes short_quote) const {
+  return combined(held_.key_of_hosts(ends, false), hash_(short_quote));
+}
+
+void Forgotten::drop_data(Trace& trace) { data_bytes_ -= std::exchange(trace.data, {}).size(); }
 
 void Forgotten::add_unjoined(const Held& packet) {
   const Keyed& shape = packet.shape;
-  const Bytes body = packet.parsed.body;
-  const size_t quoted = std::min(body.size(), shape.ends.family == 4 ? kQuotedOfIpv4 : kQuotedOfIpv6);
-  const Bytes quote = shape.data.first(quoted - std::min(quoted, body.size() - shape.data.size()));
   const uint64_t key = combined(shape.connection, shape.id, shape.seq);
-  Unjoined added{key,
-                 shape,
-                 packet.time,
-                 hash_(quote),
-                 hash_(shape.ip_options),
-                 shape.edits,
-                 static_cast<uint32_t>(quote.size())};
+  Unjoined added{
+      key, shape, packet.time, Quotable(packet, hash_), hash_(shape.ip_options), hash_(shape.options)};
   if (const Unjoined* old = find_unjoined(key, packet.time)) {
     added.header.extras = std::max(shape.extras, old->header.extras);
     added.unanswered += old->unanswered;
-    added.differ = old->differ || old->quote != added.quote;
+    added.differ = old->differ || old->quotable != added.quotable;
   }
   put_unjoined(added);
 }
@@ -89,7 +98,6 @@ void Forgotten::spend_unjoined(uint64_t key, Nanos time) {
   put_unjoined(spent);
 }
 
-// A quote of another length than Linux's cannot be compared.
 Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
   const uint64_t key = combined(hash_(*error.quoted), error.id, error.seq);
   const Unjoined* first = find_unjoined(key, time);
@@ -98,10 +106,12 @@ Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
     return !is_spent && take_lost_fragment(error, time) ? Answers::kMaybe : Answers::kNo;
   }
   if (answer_to_header(first->header, error) == Answer::kNone) return Answers::kNo;
-  const bool is_equal = error.data.empty() || hash_(error.data) == first->quote;
-  if (!is_equal && error.data.size() == first->quote_size && !first->differ) return Answers::kNo;
+  const Quotable& data = first->quotable;
+  const Bytes beyond = error.data.subspan(std::min(data.size(), error.data.size()));
+  if (!first->differ && (!data.may_begin(error.data, hash_) || !is_padding(beyond))) return Answers::kNo;
+  const bool is_equal = error.data.empty() || data.is(error.data, hash_);
   const bool echoes = error.own_ip_options.empty() && hash_(error.ip_options) == first->ip_options &&
-                      (error.options.empty() || error.edits == first->edits);
+                      (error.options.empty() || hash_(error.options) == first->options);
   spend_unjoined(key, time);
   return is_equal && echoes ? Answers::kSurely : Answers::kMaybe;
 }
@@ -109,6 +119,7 @@ Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
 void Forgotten::expire(Nanos now) {
   untraced_.expire(now);
   pushed_out_.expire(now);
+  short_quotes_.expire(now);
   for (; !traces_.empty(); traces_.pop_front(), ++first_) {
     const Trace& oldest = traces_.front();
     if (traces_.size() <= kMostTraces && oldest.time + kMemory >= now) break;
@@ -132,6 +143,7 @@ boost::container::static_vector<Forgotten::Entry, 3> Forgotten::entries_of(uint6
 void Forgotten::remove(uint64_t number) {
   for (const Entry& entry : entries_of(number)) index_.erase(entry);
   traces_[number - first_].taken = true;
+  drop_data(traces_[number - first_]);
 }
 
 Forgotten::Match Forgotten::match_of(const Header& entered, uint64_t edits, const Keyed& left) {
@@ -141,6 +153,7 @@ Forgotten::Match Forgotten::match_of(const Header& entered, uint64_t edits, cons
 }
 
 Forgotten::Match Forgotten::match(const Trace& trace, const Keyed& left) const {
+  if (left.ends.family == 4 && !is_recorded_in(trace.ipv4_options, left.own_ip_options)) return Match::kNone;
   const Match kept = match_of(trace.header, trace.edits, left);
   const bool translated =
       trace.header.ends != left.ends || (left.quoted && trace.quoted != hash_(*left.quoted));
@@ -179,26 +192,59 @@ std::pair<Forgotten::Match, uint64_t> Forgotten::search(const Keyed& left,
   return best;
 }
 
-Forgotten::Match Forgotten::take(const Keyed& left, const Translations::Way* way) {
-  const auto [found, number] = search(left, way);
-  if (found != Match::kNone) {
-    remove(number);
-    if (const Trace& trace = traces_[number - first_]; trace.is_first_fragment)
-      spend_unjoined(combined(trace.connection, trace.header.id, trace.header.seq), trace.time);
-    return found;
+bool Forgotten::has_others(const Keyed& left, uint64_t connection) const {
+  auto entry = index_.lower_bound({left.contents, 0, 0});
+  for (int tries = 0; tries < kMostTries && entry != index_.end() && (*entry)[0] == left.contents;
+       ++tries, ++entry) {
+    const Trace& trace = traces_[(*entry)[2] - first_];
+    if (trace.connection != connection && match(trace, left) != Match::kNone) return true;
   }
-  return untraced_.take(mark_of(left, left.contents, left.connection, left.edits)) ? Match::kLookalike
-                                                                                   : found;
+  return false;
+}
+
+Forgotten::Taken Forgotten::take(const Keyed& left, const Translations::Way* way) {
+  const auto [found, number] = search(left, way);
+  if (found == Match::kNone)
+    return {untraced_.take(mark_of(left, left.contents, left.connection, left.edits)) ? Match::kLookalike
+                                                                                      : found};
+  remove(number);
+  const Trace& trace = traces_[number - first_];
+  if (trace.is_first_fragment)
+    spend_unjoined(combined(trace.connection, trace.header.id, trace.header.seq), trace.time);
+  return {found, trace.digest, trace.time, find(left, nullptr) == Match::kNone,
+          way != nullptr && way->source() == trace.header.ends};
 }
 
 Forgotten::Answers Forgotten::take_answered(const Keyed& left, const Translations::Way* way, Nanos time) {
+  if (left.quoted && has_short_quote_of(*left.quoted, left) &&
+      short_quotes_.take(mark_of_quote(*left.quoted, left.short_quote)))
+    return Answers::kMaybe;
   const Answers answers = left.quoted ? take_unjoined(left, time) : Answers::kNo;
   return answers == Answers::kNo && take_traced(left, way) ? Answers::kMaybe : answers;
+}
+
+// As quotes_data(), from the trace at this entry of its connection on. What would take too long is not
+// compared.
+bool Forgotten::may_quote(Bytes quote, std::set<Entry>::const_iterator entry, int& steps) {
+  const uint64_t connection = (*entry)[0];
+  for (; entry != index_.end() && (*entry)[0] == connection; ++entry) {
+    if (--steps < 0) return true;
+    const Trace& trace = traces_[(*entry)[2] - first_];
+    const Bytes part = quote.first(std::min(quote.size(), trace.quotable.size()));
+    if (trace.data.empty() ? !trace.quotable.may_begin(part, hash_)
+                           : !std::ranges::equal(part, Bytes(trace.data).first(part.size())))
+      return false;
+    quote = quote.subspan(part.size());
+    if (is_padding(quote)) return true;
+    if (part.empty()) return false;
+  }
+  return quotes_data(held_, quote, held_.first_of(connection)) || held_.take_shortfall();
 }
 
 bool Forgotten::take_traced(const Keyed& left, const Translations::Way* way) {
   if (left.fragment || (!left.quoted && (left.flags & kTcpRst) == 0)) return false;
   Shape answer = left;
+  int steps = kMostQuoted;
   const auto take_among = [&](const Connection& ends) {
     const uint64_t key = hash_(ends);
     auto entry = index_.upper_bound({key, 0, UINT64_MAX});
@@ -208,6 +254,7 @@ bool Forgotten::take_traced(const Keyed& left, const Translations::Way* way) {
       Trace& trace = traces_[(*entry)[2] - first_];
       const auto kind = static_cast<uint8_t>(answer_to_header(trace.header, answer));
       if ((kind & ~trace.answers) == 0 || (left.quoted && trace.is_first_fragment)) continue;
+      if (left.quoted && !may_quote(left.data, entry, steps)) continue;
       trace.answers |= kind;
       return true;
     }

@@ -8,6 +8,13 @@ namespace {
 // What a packet's entries in the indexes take, at most.
 constexpr size_t kIndexBytes = 768;
 
+Connection addresses_of(const Connection& ends) {
+  return {.src = ends.src, .dest = ends.dest, .family = ends.family};
+}
+
+// An IPv6 fragment may name an extension header where its datagram names the protocol.
+uint64_t kind_of(const Connection& ends) { return ends.family == 4 ? ends.proto : UINT16_MAX; }
+
 }  // namespace
 
 Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
@@ -16,6 +23,7 @@ Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
       connection(hash(ends)),
       edits(options.empty() ? 0 : hash(options)),
       opening(follows ? 0 : opening_of(packet)) {
+  if (ends.family == 4 && !own_ip_options.empty()) edits = combined(edits, hash(own_ip_options));
   if (atomic_id) edits = combined(edits, *atomic_id);
 }
 
@@ -78,22 +86,17 @@ Held* HeldPackets::next() {
   return place < held_.size() && is_inside(held_[place]) ? &held_[place] : nullptr;
 }
 
-Held* HeldPackets::after(const Held& packet) {
+Held* HeldPackets::first_of(uint64_t connection, uint64_t from) {
   const std::set<Entry>& entries = index_of(By::kConnection).entries;
-  const uint64_t key = packet.shape.connection;
-  for (auto entry = entries.upper_bound({key, 0, packet.number});
-       entry != entries.end() && entry->key == key && spend(1); ++entry) {
+  for (auto entry = entries.lower_bound({connection, 0, from});
+       entry != entries.end() && entry->key == connection && spend(1); ++entry) {
     if (Held& other = held_[entry->number - first_]; is_inside(other)) return &other;
   }
   return nullptr;
 }
 
 uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const {
-  const auto hosts = [&] {
-    return Connection{.src = shape.ends.src, .dest = shape.ends.dest, .family = shape.ends.family};
-  };
-  // An IPv6 fragment may name an extension header where its datagram names the protocol.
-  const uint64_t kind = shape.ends.family == 4 ? shape.ends.proto : UINT16_MAX;
+  const uint64_t kind = kind_of(shape.ends);
   switch (by) {
     case By::kAll:
       return 0;
@@ -116,9 +119,9 @@ uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const 
     case By::kHead:
       return hash_(shape.data.first(std::min(kHeadSize, shape.data.size())));
     case By::kDatagram:
-      return combined(hash_(with_vlans(hosts(), shape.vlans)), shape.id, shape.ends.proto);
+      return combined(hash_(with_vlans(addresses_of(shape.ends), shape.vlans)), shape.id, shape.ends.proto);
     case By::kHosts:
-      return combined(hash_(hosts()), kind, of_fragment);
+      return key_of_hosts(shape.ends, of_fragment);
     case By::kProtocol:
       return combined(kind, of_fragment);
     case By::kId:
@@ -131,6 +134,10 @@ uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const 
 
 uint64_t HeldPackets::key_of_both(const Keyed& shape, uint64_t connection, uint32_t seq, uint32_t ack) const {
   return combined(shape.contents, connection, seq, ack, (allowed_ & kNormalize) == 0 ? shape.id : 0);
+}
+
+uint64_t HeldPackets::key_of_hosts(const Connection& ends, bool of_fragment) const {
+  return combined(hash_(addresses_of(ends)), kind_of(ends), of_fragment);
 }
 
 uint64_t HeldPackets::sender_of(const Connection& ends) const {

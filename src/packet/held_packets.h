@@ -28,7 +28,7 @@ struct Keyed : Shape {
 
   uint64_t contents;    // Of what no permission lets change.
   uint64_t connection;  // Of `ends`.
-  uint64_t edits;       // Of the options and `atomic_id`.
+  uint64_t edits;       // Of the TCP and IPv4 options, and `atomic_id`.
   uint64_t opening;     // Not a hash: see opening_of().
 };
 
@@ -111,8 +111,9 @@ class HeldPackets {
   void pop_oldest();
 
   bool is_inside(Held& packet);
-  Held* next();                     // The likely next to leave.
-  Held* after(const Held& packet);  // The next of its connection that is inside.
+  Held* next();                                            // The likely next to leave.
+  Held* first_of(uint64_t connection, uint64_t from = 0);  // That is inside, from this number on.
+  Held* after(const Held& packet) { return first_of(packet.shape.connection, packet.number + 1); }
   bool overtakes(const Held& packet) const { return packet.number > std::max(next_, first_); }
 
   // Higher for the likelier to leave: those that nothing has overtaken, from the oldest, and then the others,
@@ -126,6 +127,7 @@ class HeldPackets {
   uint64_t key_of(By by, const Keyed& shape) const { return key_of(by, shape, shape.fragment); }
   static uint64_t key_of_opening(uint64_t opening, bool of_fragment) { return opening << 1 | of_fragment; }
   uint64_t key_of_both(const Keyed& shape, uint64_t connection, uint32_t seq, uint32_t ack) const;
+  uint64_t key_of_hosts(const Connection& ends, bool of_fragment) const;
   uint64_t sender_of(const Connection& ends) const;
   uint64_t datagram_of(const Held& packet) const;
 

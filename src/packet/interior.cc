@@ -18,8 +18,10 @@ Interior::Interior(const Digester& digester, Settings settings)
     : hash_(digester),
       settings_(std::move(settings)),
       young_until_(settings_.began + kMemory),
+      shared_translations_(
+          std::make_shared<Translations>(hash_, std::move(settings_.earlier), settings_.began)),
       held_(hash_, settings_.allowed, settings_.is_gone),
-      forgotten_(settings_.allowed, kMemory, translations_, hash_),
+      forgotten_(settings_.allowed, kMemory, translations_, held_, hash_),
       given_up_(settings_.allowed, kMemory, held_, hash_) {
   if (settings_.lacks_past) forgotten_.lose_fragments(UINT32_MAX, settings_.began);
 }
@@ -116,7 +118,7 @@ bool Interior::is_anothers(const Choice& choice, const Leaving& left) {
 void Interior::learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact,
                      bool rivalled) {
   const Way* before = left.way;
-  const bool is_sure = is_exact || (entered.id == left.id && left.id != 0) || left.opens();
+  const bool is_sure = is_exact || keeps_id(entered, left) || left.opens();
   const bool is_mirrored =
       left.ack != entered.ack && translations_.mirrors_opposite(entered, left, packet.time);
   const bool is_novel = before != nullptr && (left.size != 0 || !before->guessed) &&
@@ -126,9 +128,16 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
   const bool keeps_offsets = before != nullptr && before->seq_offset == left.seq - entered.seq &&
                              (!entered.acks() || before->ack_offset == left.ack - entered.ack);
 
-  const bool proves = entered.ends != left.ends && left.ends.proto != kTcp && !left.fragment &&
-                      (before == nullptr || before->proved == kForever || before->source() != entered.ends) &&
-                      is_sole_source(packet, left);
+  // A change of TCP needs proof only if a bare segment is all that shows it.
+  const bool is_same_way = before != nullptr && before->source() == entered.ends;
+  const bool needs_proof = !left.fragment && (!is_same_way || before->proved == kForever) &&
+                           (left.ends.proto != kTcp || entered.is_mere_lookalike(left));
+  // Two lookalikes with different numbers do not have the same offsets by chance.
+  const bool repeats_shift = left.ends.proto == kTcp && is_same_way && keeps_offsets &&
+                             before->last_told != combined(left.ack, signals_of(left)) &&
+                             !may_hold_unseen(left.time);
+  const bool proves =
+      needs_proof && (repeats_shift || (entered.ends != left.ends && is_sole_source(packet, left)));
 
   Way* way = translations_.learn(entered, packet.identity, left, packet.time);
   if (way == nullptr) return;
@@ -158,9 +167,20 @@ Interior::Tie Interior::untied(const Leaving& left, uint32_t stands_for) const {
           .stands_for = stands_for};
 }
 
+// A packet that has left changed may not leave as it entered too. That takes knowing which one it was: it
+// must have left as its connection does, or else have no lookalike, seen or unseen.
+Forgotten::Match Interior::take_forgotten(const Leaving& left) {
+  using enum Forgotten::Match;
+  const Forgotten::Taken taken = forgotten_.take(left, left.way);
+  const bool is_known = (taken.is_own && taken.match == kTranslated) ||
+                        (taken.is_sole && left.time > settings_.began + Forgotten::kMemory);
+  if (is_known && taken.match != kUnchanged) spent_.add(taken.digest, taken.time);
+  return taken.match;
+}
+
 // Each excuse is spent on the packet that uses it.
 std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
-  const Forgotten::Match match = forgotten_.take(left, left.way);
+  const Forgotten::Match match = take_forgotten(left);
   if (match == Forgotten::Match::kUnchanged) {  // Its digest says all, unless it had to be changed.
     const Fit stays =
         left.follows ? Fit::kNew : translations_.fit_unchanged(left, left.time - Forgotten::kMemory);

@@ -36,6 +36,8 @@ class Interior {
     // Cutting TCP in other places may be an offload's doing. If that is all, the caller ties the pieces.
     bool segments_free = false;
 
+    std::shared_ptr<Translations> earlier;  // Optional: those from before `began`.
+
     std::function<bool(const Packet&)> is_gone;  // Optional: the caller knows that it is not inside.
   };
 
@@ -69,6 +71,8 @@ class Interior {
 
   // Until this time, packets may have waited on their way to the function or back. That does not age them.
   void stalled_until(Nanos time) { stalled_until_ = std::max(stalled_until_, time); }
+
+  std::shared_ptr<Translations> translations() const { return shared_translations_; }
 
   // Frees what has left, or entered kMemory before `time`. leave() does this too.
   void forget(Nanos time);
@@ -143,6 +147,7 @@ class Interior {
   bool is_anothers(const Choice& choice, const Leaving& left);
   bool may_be_unseen(const Leaving& left) const;
   Tie untied(const Leaving& left, uint32_t stands_for = 1) const;
+  Forgotten::Match take_forgotten(const Leaving& left);
   std::optional<Tie> excuse(const Leaving& left);
 
   // interior_whole.cc
@@ -192,11 +197,12 @@ class Interior {
   Nanos surely_left_ = kLongAgo;   // When the latest packet entered that no lookalike can have left for.
   Nanos unknown_left_ = kLongAgo;  // When the last one left that was like none inside.
   Nanos stalled_until_ = kLongAgo;
-  Translations translations_{hash_};
+  std::shared_ptr<Translations> shared_translations_;
+  Translations& translations_ = *shared_translations_;
   HeldPackets held_;
   Forgotten forgotten_;
   GivenUp given_up_;
-  // The digests of packets that may not leave as they entered: pieces of them have, or an answer to them.
+  // The digests of packets that may not leave as they entered: they have in another form, or an answer has.
   Marks spent_{Forgotten::kMemory};
   // Those of packets that seemed to leave shifted, while an unseen one may have done so.
   Marks mistaken_{kMemory};

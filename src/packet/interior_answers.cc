@@ -1,5 +1,6 @@
 #include "packet/echoed_options.h"
 #include "packet/interior.h"
+#include "packet/quotable.h"
 
 // Resets and ICMP errors. One seldom says which of its connection's packets it is about, so it is put down to
 // one that it fits, and moves on to another if that one leaves.
@@ -9,25 +10,19 @@ namespace {
 // A capture does not say what had entered when an answer left.
 constexpr Nanos kLeastReach = 400 * kMillisecond;
 
-// An error about a merged frame quotes on into its next segments. Zeros may pad it.
-bool quotes_data(HeldPackets& held, Bytes quote, const Held& first) {
-  for (const Held* packet = &first; packet != nullptr; packet = held.after(*packet)) {
-    const size_t both = std::min(quote.size(), packet->shape.data.size());
-    if (!std::ranges::equal(quote.first(both), packet->shape.data.first(both))) return false;
-    quote = quote.subspan(both);
-    if (std::ranges::all_of(quote, [](uint8_t byte) { return byte == 0; })) return true;
-    if (both == 0) return false;
-  }
-  return false;
-}
-
 // Where the packet keeps an answer like this one, if it fits. No error answers an error.
 std::unique_ptr<Refusal>* place_for(HeldPackets& held, const Shape& answer, Held& packet,
                                     Permissions allowed) {
-  const Answer kind = packet.shape.quoted ? Answer::kNone : answer_to_header(packet.shape, answer);
-  if (kind == Answer::kNone || !packet.is_whole() || !echoes_options(packet.shape, answer, allowed))
-    return nullptr;
-  if (answer.quoted && !quotes_data(held, answer.data, packet)) return nullptr;
+  if (packet.shape.quoted || !packet.is_whole()) return nullptr;
+  if (has_short_quote_of(packet.shape.ends, answer)) {
+    const Bytes headers = packet.parsed.body.subspan(std::min(kIpv6Size, packet.parsed.body.size()));
+    const Bytes quote = answer.short_quote;
+    if (headers.size() >= quote.size() && std::ranges::equal(headers.first(quote.size()), quote))
+      return &packet.answers.front();
+  }
+  const Answer kind = answer_to_header(packet.shape, answer);
+  if (kind == Answer::kNone || !echoes_options(packet.shape, answer, allowed)) return nullptr;
+  if (answer.quoted && !quotes_data(held, answer.data, &packet)) return nullptr;
   return &packet.answers[kind == Answer::kToSender ? 0 : 1];
 }
 
@@ -62,7 +57,11 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   const auto search = [&](const Connection& ends) {
     return search_by(By::kConnection, hash_(ends), [](const Held&) { return true; });
   };
-  if (!search(left.quoted.value_or(reversed(left.ends))) && !search(left.ends) && left.way != nullptr) {
+  if (!left.short_quote.empty()) {
+    for (const bool of_fragment : {false, true})
+      search_by(By::kHosts, held_.key_of_hosts(*left.quoted, of_fragment), [](const Held&) { return true; });
+  } else if (!search(left.quoted.value_or(reversed(left.ends))) && !search(left.ends) &&
+             left.way != nullptr) {
     // One to the receiver is translated like the connection's other packets.
     answer.ends = left.way->source();
     answer.seq -= left.way->seq_offset.value_or(0);
@@ -117,7 +116,7 @@ bool Interior::pass_answers_on(Held& packet) {
       Held* best = nullptr;
       std::unique_ptr<Refusal>* best_place = nullptr;
       uint64_t latest = refusal->entered;
-      held_.each(By::kConnection, packet.shape.connection, [&](Held& other) {
+      const auto weigh_other = [&](Held& other) {
         const bool was_inside =
             &other != &packet && other.number < refusal->entered && other.time <= refusal->until;
         std::unique_ptr<Refusal>* place =
@@ -127,7 +126,13 @@ bool Interior::pass_answers_on(Held& packet) {
         best_place = place;
         if (*place) latest = (*place)->entered;
         return !*place;
-      });
+      };
+      if (refusal->shape.short_quote.empty()) {
+        held_.each(By::kConnection, packet.shape.connection, weigh_other);
+      } else {
+        for (const bool of_fragment : {false, true})
+          held_.each(By::kHosts, held_.key_of_hosts(packet.shape.ends, of_fragment), weigh_other);
+      }
       if (best == nullptr) break;
       held_.count(*best, bytes_of(*refusal));
       best_place->swap(refusal);

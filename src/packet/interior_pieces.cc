@@ -68,7 +68,7 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
   if (left.fragment) learn_datagram(first, left);
   for (const auto& [packet, from, to, size, other_bytes, is_foreign] : recut.shares) {
     const bool told = std::exchange(packet->altered, packet->altered || other_bytes);
-    packet->doubtful |= recut.fit == Fit::kUnsure;
+    packet->doubtful |= recut.fit == Fit::kUnsure || has_new_records(packet->shape, left);
     const size_t parts = packet->gone.iterative_size();
     packet->gone.add(Interval::right_open(from, to));
     if (packet->gone.iterative_size() > parts) held_.count(*packet, kGapBytes);

@@ -117,14 +117,19 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const bool is_refused = was_answered && !is_guess;
   // Its twin, which nothing has refused, may have been taken for another that left.
   if (is_refused && packet.shape.is_mere_lookalike(left) &&
-      forgotten_.take(left, left.way) != Forgotten::Match::kNone)
+      forgotten_.take(left, left.way).match != Forgotten::Match::kNone)
     return untied(left);
   const bool is_unsure = choice.fit == Fit::kUnsure || (was_answered && is_guess);
   // A forgotten packet may fit as well.
   const bool has_rival =
       (choice.needs & kNormalize) != 0 && choice.fit != Fit::kKnown &&
       forgotten_.find(left, left.way) >= Forgotten::match_of(packet.shape, packet.shape.edits, left);
-  if (!choice.other_ends && !(has_rival && (choice.needs & kNat) != 0) && choice.fit != Fit::kBreaks &&
+  // What a bare segment teaches is only a guess, and its own connection's lookalikes would teach the same
+  // ends.
+  const bool has_other_source =
+      has_rival && (choice.needs & kNat) != 0 &&
+      (!is_guess || (!keeps_id(packet.shape, left) && forgotten_.has_others(left, packet.shape.connection)));
+  if (!choice.other_ends && !has_other_source && choice.fit != Fit::kBreaks &&
       (choice.needs != 0 || !is_unsure)) {
     if (!left.quoted && !left.follows)
       learn(packet.shape, packet, left, (choice.needs & kNormalize) == 0, choice.other_numbers || has_rival);
@@ -137,7 +142,8 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   if (may_hold_unseen(left.time)) weigh_unseen(choice, left);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
-  packet.doubtful |= choice.stays_in_doubt || (is_unsure && choice.needs != 0);
+  packet.doubtful |=
+      choice.stays_in_doubt || (is_unsure && choice.needs != 0) || has_new_records(packet.shape, left);
   return {.kind = choice.needs == 0 && !packet.doubtful ? TieKind::kSame : TieKind::kChanged,
           .entered = {&packet},
           .stays_in_doubt = choice.stays_in_doubt};
@@ -148,10 +154,9 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
 // surely left, or none has come out for a while. An IP id is no sign of one: new ids meet old ones by chance.
 void Interior::weigh_unseen(const Choice& choice, const Leaving& left) {
   Held& packet = *choice.packet;
-  const bool keeps_id = packet.shape.id == left.id && left.id != 0;
   const bool is_shifted = !packet.shape.same_numbers(left);
   if (is_shifted && choice.needs == kNormalize) mistaken_.add(packet.digest, packet.time);
-  if ((choice.needs & kNormalize) == 0 || keeps_id ||
+  if ((choice.needs & kNormalize) == 0 || keeps_id(packet.shape, left) ||
       (left.ends.proto == kTcp && !left.follows && !is_shifted)) {
     surely_left_ = std::max(surely_left_, packet.time);
   } else if (is_shifted && surely_left_ < settings_.began && held_.oldest() != &packet) {

@@ -119,10 +119,13 @@ void find_final_dest(Parsed& out, size_t size) {
   out.final_dest = out.transport + (header[2] == kSegmentRouting ? 8 : size - 16);
 }
 
+bool is_extension(uint8_t type) {
+  return type == kHopByHop || type == kRouting || type == kFragment || type == kDestinationOptions;
+}
+
 void skip_extensions(Parsed& out) {
   uint8_t& next = out.connection.proto;
-  while (!out.fragment &&
-         (next == kHopByHop || next == kRouting || next == kFragment || next == kDestinationOptions)) {
+  while (!out.fragment && is_extension(next)) {
     const Bytes rest = out.body.subspan(out.transport);
     if (rest.size() < 8) return;
     const size_t size = next == kFragment ? 8 : 8 + 8 * rest[1];
@@ -204,6 +207,12 @@ Fragment fragment_of(const Parsed& packet) {
   const uint16_t field = load_be16(header + 2);
   return {load_be32(header + 4), field & 0xfff8U, (field & 1) != 0, false,
           (field & 6) != 0 || header[1] != 0};
+}
+
+bool ends_in_extensions(const Parsed& packet) {
+  if (packet.connection.family != 6 || !packet.cut || packet.body.size() == kIpv6Size) return false;
+  return (!packet.fragment && is_extension(packet.connection.proto)) ||
+         (packet.transport > kIpv6Size && packet.body.size() < packet.transport + kUdpSize);
 }
 
 // Lengths and types are in the byte order of the machine that logged. The first type is under 256.

@@ -84,6 +84,9 @@ struct Fragment {
 // Needs an IP packet.
 Fragment fragment_of(const Parsed& packet);
 
+// Whether a cut IPv6 packet with extension headers ends before the first 8 bytes that follow them.
+bool ends_in_extensions(const Parsed& packet);
+
 // The value of an attribute in a frame of netfilter's log; empty if it has none.
 inline constexpr uint16_t kNflogHeader = 1;
 Bytes nflog_attribute(Bytes frame, uint16_t type);

@@ -5,6 +5,8 @@
 namespace cw::packet {
 namespace {
 
+constexpr int kMostEarlier = 8;
+
 bool same_source(const Connection& a, const Connection& b) {
   return a.src == b.src && a.src_port == b.src_port;
 }
@@ -43,6 +45,14 @@ bool may_be_late(const Header& segment, uint8_t endings, bool after_silence) {
 }
 
 }  // namespace
+
+Translations::Translations(const KeyedHash& hash, std::shared_ptr<Translations> earlier, Nanos since)
+    : hash_(hash), earlier_(std::move(earlier)), since_(since) {
+  Translations* oldest = this;
+  for (int kept = 0; kept < kMostEarlier && oldest->earlier_ && since < oldest->since_ + kTcpMemory; ++kept)
+    oldest = oldest->earlier_.get();
+  oldest->earlier_.reset();
+}
 
 const Translations::Way* Translations::way_by(uint64_t entered, Nanos time) const {
   const Way* way = ways_.find(entered);
@@ -123,11 +133,16 @@ Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* 
   const Way* own = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
   if (own != nullptr && with_vlans(own->left, {}) == packet.ends) {
     const bool is_numbered = (packet.flags & (kTcpSyn | kTcpRst)) == 0;
-    return is_numbered && fit(packet, packet, time) == Fit::kBreaks ? Fit::kBreaks : Fit::kNew;
+    const Fit keeps = is_numbered ? fit(packet, packet, time) : Fit::kNew;
+    const bool is_shifted = own->guessed && own->proved <= time;
+    return keeps == Fit::kBreaks || (keeps == Fit::kUnsure && is_shifted) ? keeps : Fit::kNew;
   }
   const Way* opposite = opposite_of(reversed(packet.ends), packet.vlans, time);
   const Way* way = own != nullptr ? own : opposite;
-  if (way == nullptr || way->guessed_ends || way->source() == with_vlans(way->left, {})) return Fit::kNew;
+  if (way == nullptr)
+    return earlier_ && earlier_->fit_unchanged(packet, time) != Fit::kNew ? Fit::kUnsure : Fit::kNew;
+  if ((way->guessed_ends && way->proved == kForever) || way->source() == with_vlans(way->left, {}))
+    return Fit::kNew;
 
   const Way& other = opposite != nullptr ? *opposite : *way;
   const bool after_silence = time >= std::max(way->used, other.used) + kShortestMemory;
@@ -143,6 +158,7 @@ Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* 
 Fit Translations::fit_new(const Header& entered, const Header& left, Nanos time) const {
   const PushedOut& pushed_out = entered.ends.proto == kTcp ? tcp_pushed_out_ : others_pushed_out_;
   if (!entered.opens() && pushed_out.may_differ(entered, left, time)) return Fit::kUnsure;
+  if (earlier_ && earlier_->fit(entered, left, time) <= Fit::kUnsure) return Fit::kUnsure;
   if (entered.ends == left.ends) return Fit::kNew;
   const bool is_anybodys = entered.is_mere_lookalike(left) && !entered.opens();
   const Way* taken = way_to(left.ends, left.vlans, time);
@@ -196,6 +212,8 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
   }
   const bool is_guess = entered.is_mere_lookalike(left) && !entered.opens() && entered.ends != left.ends;
   way.guessed_ends = is_guess && (!goes_on || way.guessed_ends) && !mirrors_opposite(entered, left, time);
+  if (entered.is_mere_lookalike(left) && earlier_ && earlier_->fit(entered, left, time) == Fit::kKnown)
+    way.proved = std::min(way.proved, time);
   if (entered.opens() && !entered.acks()) {
     // Only its own answers begin anew. Another connection's way must not be freed by a SYN that takes its
     // ends.
@@ -218,6 +236,7 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
 
 // A connection of one packet is nearly always over, and half of all are such.
 Translations::Way& Translations::put(const Way& way, Nanos time) {
+  if (time > since_ + kTcpMemory) earlier_.reset();
   tcp_pushed_out_.expire(time);
   others_pushed_out_.expire(time);
   return ways_.put(hash_(way.entered), way, time, [&](const Way& old) {
@@ -233,6 +252,7 @@ void Translations::forget_offsets(const Way& way) {
   Way& kept = put(way, way.used);
   kept.seq_offset = kept.ack_offset = std::nullopt;
   kept.guessed = true;
+  kept.proved = kForever;
 }
 
 void Translations::missed(uint64_t packets, Nanos time) {
@@ -244,7 +264,9 @@ void Translations::missed(uint64_t packets, Nanos time) {
 bool Translations::doubt_offsets(const Way& way) {
   if (unseen_starts_ == 0 || way.entered.proto != kTcp || way.guessed || way.used > missed_at_) return false;
   --unseen_starts_;
-  put(way, way.used).guessed = true;
+  Way& kept = put(way, way.used);
+  kept.guessed = true;
+  kept.proved = kForever;
   return true;
 }
 

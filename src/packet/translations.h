@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "packet/change.h"
 #include "packet/keyed_hash.h"
 #include "packet/pushed_out.h"
@@ -39,7 +41,7 @@ class Translations {
     uint8_t endings = 0;        // kTcpFin and kTcpRst, if any had them.
 
     // The rest is for the caller.
-    Nanos proved = kForever;  // When one left translated that can have been no other connection's.
+    Nanos proved = kForever;  // When one left changed that can have been no lookalike.
     bool guessed = false;     // The offsets may be those between two lookalikes.
     uint32_t unseen = 0;  // So many bytes may be inside still, since unseen lookalikes left in their place.
     uint64_t look = 0;    // Of the last packet that left.
@@ -49,7 +51,11 @@ class Translations {
     bool knows_offsets() const { return seq_offset && ack_offset && !guessed; }
   };
 
-  explicit Translations(const KeyedHash& hash) : hash_(hash) {}
+  // `earlier` are those of the function's last settings, which ended at `since`. They may be null. What goes
+  // against them is kUnsure, since packets may have passed unseen in between.
+  Translations(const KeyedHash& hash, std::shared_ptr<Translations> earlier, Nanos since);
+  Translations(const Translations&) = delete;
+  Translations& operator=(const Translations&) = delete;
 
   // `time` is when the packet entered.
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
@@ -84,7 +90,9 @@ class Translations {
   const Way* opposite_of(const Connection& ends, Vlans vlans, Nanos time) const;
   Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
 
-  const KeyedHash& hash_;
+  KeyedHash hash_;
+  std::shared_ptr<Translations> earlier_;
+  Nanos since_;
   RecentTable<Way> ways_{kTcpMemory};                 // By the connection that enters.
   RecentTable<uint64_t> sources_{kTcpMemory};         // Their keys, by the one that leaves.
   RecentTable<uint64_t> tagged_sources_{kTcpMemory};  // The same without its VLANs, if it has any.

@@ -27,11 +27,16 @@ class Absentees {
   // Nothing unless such a packet is awaited. Otherwise when its last copy entered, if that was overtaken, or
   // else kForever.
   std::optional<Nanos> take(Digest digest, Nanos time) {
+    if (!has(digest, time)) return std::nullopt;
+    Copies& copies = copies_.at(digest);
+    ++copies.returned;
+    return copies.overtaken_entered;
+  }
+
+  bool has(Digest digest, Nanos time) {
     forget(time);
     const auto found = copies_.find(digest);
-    if (found == copies_.end() || found->second.returned == found->second.remembered) return std::nullopt;
-    ++found->second.returned;
-    return found->second.overtaken_entered;
+    return found != copies_.end() && found->second.returned != found->second.remembered;
   }
 
   // How often such a packet was repeated just after the gap.

@@ -27,13 +27,18 @@ bool Holdovers::take(Bytes frame, Nanos time) {
   return false;
 }
 
+bool Holdovers::has(Bytes frame, Nanos time) {
+  return std::ranges::any_of(
+      batches_, [&](Batch& batch) { return batch.packets.has(batch.digest(frame).second, time); });
+}
+
 // The latest come first, since the earliest may only be able to guess.
 std::optional<packet::TieKind> Holdovers::tie(Bytes frame, Nanos time) {
   for (Batch& batch : batches_ | std::views::reverse) {
     if (!batch.ties) continue;
     const auto [parsed, digest] = batch.digest(frame);
-    const packet::TieKind kind = batch.ties->leave_late(parsed, digest, time);
-    if (kind == packet::TieKind::kRefused) batch.packets.take(digest, time);  // It may not return.
+    const auto [kind, gone] = batch.ties->leave_late(parsed, digest, time);
+    for (const Digest each : gone) batch.packets.take(each, time);
     if (kind == packet::TieKind::kSame || kind == packet::TieKind::kRefused) break;
     if (kind != packet::TieKind::kUnknown) return kind;
   }

@@ -20,6 +20,7 @@ class Holdovers {
 
   // Whether this Ethernet frame is one of them. Each answers once.
   bool take(Bytes frame, Nanos time);
+  bool has(Bytes frame, Nanos time);
 
   // Whether it is one of them with a permitted change (kForgotten) or an answer to one (kAnswer). One that
   // may no longer leave is given up, so ask this before take().
@@ -33,6 +34,11 @@ class Holdovers {
 
   // Whether the last settings left their ties.
   bool has_ties() const { return !batches_.empty() && batches_.back().ties; }
+
+  // What the last settings' ties had learned, if the function may change the same things.
+  std::shared_ptr<packet::Translations> translations(Permissions allowed) const {
+    return has_ties() ? batches_.back().ties->translations(allowed) : nullptr;
+  }
 
   void forget(Nanos time);
 

@@ -31,12 +31,14 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Holdovers ho
       out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since,
                       settings.follows)),
       may_drop_(settings.may_drop),
-      holdovers_(may_drop_ ? std::move(holdovers) : Holdovers()),
+      holdovers_(std::move(holdovers)),
       settings_(settings),
       since_(since) {
+  auto earlier = holdovers_.translations(settings.allowed);
+  if (!may_drop_) holdovers_ = Holdovers();
   if (settings.allowed != 0)
     ties_ = std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo,
-                                          settings.follows && !holdovers_.has_ties());
+                                          settings.follows && !holdovers_.has_ties(), std::move(earlier));
   if (may_drop_ && settings.restarted) holdovers_.note_restart(since);
   if (may_drop_) in_.on_pull([this](Nanos through) { return settle(through); });
 }
@@ -145,11 +147,14 @@ void Witness::tell_ties_of_lapses() {
 bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time) {
   tell_ties_of_lapses();
   WitnessTies::Tied tied = ties_->leave(frame, packet, time);
-  if (const auto kind = tied.is_unknown ? holdovers_.tie(frame, time) : std::nullopt;
-      kind && time >= since_ + kExcusedAtFirst) {
-    out_.tie({*kind});
+  const auto late = tied.is_unknown || tied.is_likened ? holdovers_.tie(frame, time) : std::nullopt;
+  if (late && time >= since_ + kExcusedAtFirst) {
+    out_.tie({*late});
     return true;
   }
+  // A packet that is awaited is itself, however like a later one it is.
+  if (tied.is_likened && (late || absent_.has(packet.digest, time) || holdovers_.has(frame, time)))
+    return false;
   // It may have entered as it is, before the ties began.
   if (tied.forged && may_drop_ && settings_.allowed == 0 && find_first(packet.digest)) return false;
   bool has_entered = false;

@@ -23,6 +23,7 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
   const packet::Parsed parsed = packet::parse(frame);
   const packet::Interior::Tie tie = interior_.leave(parsed, packet.digest, time);
   Tied tied{.is_unknown = tie.kind == TieKind::kUnknown && tie.entered.empty(),
+            .is_likened = tie.kind == TieKind::kUnknown && !tie.entered.empty(),
             .surely_rejected = tie.surely_rejected,
             .untied = tie.stands_for};
   if (tie.rejected != nullptr) tied.rejected = tie.rejected->digest;
@@ -47,7 +48,7 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
   if (tie.kind == TieKind::kSame) return tied;
   if (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kRefused) {
     tied.forged = like != nullptr ? like->tag : packet.tag;
-    tied.may_be_anybodys = like == nullptr && may_rewrite_ && parsed.connection.family != 0 &&
+    tied.may_be_anybodys = like == nullptr && rewrites_ != 0 && parsed.connection.family != 0 &&
                            packet.chatter == packet::Chatter::kNone;
   }
 
@@ -68,13 +69,17 @@ WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet
 }
 
 // No log that is still kept has the packet that entered, so a change can be excused and not undone.
-TieKind WitnessTies::leave_late(const packet::Parsed& parsed, Digest digest, Nanos time) {
+WitnessTies::Late WitnessTies::leave_late(const packet::Parsed& parsed, Digest digest, Nanos time) {
   const packet::Interior::Tie tie = interior_.leave(parsed, digest, time);
-  if (tie.kind == TieKind::kSame || tie.kind == TieKind::kAnswer || tie.kind == TieKind::kRefused)
-    return tie.kind;
-  const bool is_forged =
-      tie.kind == TieKind::kUnknown || std::ranges::any_of(tie.entered, &packet::Interior::Packet::altered);
-  return is_forged ? TieKind::kUnknown : TieKind::kForgotten;
+  if (tie.kind == TieKind::kRefused) return {tie.kind, {digest}};
+  if (tie.kind == TieKind::kSame || tie.kind == TieKind::kAnswer) return {tie.kind};
+  if (tie.kind == TieKind::kUnknown || std::ranges::any_of(tie.entered, &packet::Interior::Packet::altered))
+    return {TieKind::kUnknown};
+  Late late{TieKind::kForgotten};
+  for (const packet::Interior::Packet* entered : tie.entered) {
+    if (!entered->doubtful) late.gone.push_back(entered->digest);
+  }
+  return late;
 }
 
 }  // namespace cw::tap

@@ -17,16 +17,21 @@ class WitnessTies {
     std::optional<Tag> forged;     // The connection that it is named after, if nothing allows it.
     bool may_be_anybodys = false;  // That name may be a translated one, or a fragment's.
     bool is_unknown = false;       // It has nothing to do with any that entered.
+    bool is_likened = false;       // It would be that one, if the function had another permission.
     bool surely_rejected = false;
     uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
   };
 
-  // The function may hold packets that entered before `began`. `lacks_past` is as for an Interior.
-  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began, bool lacks_past = false)
-      : may_rewrite_((allowed & (kNat | kNormalize)) != 0),
+  // The function may hold packets that entered before `began`. The rest is as for an Interior.
+  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began, bool lacks_past = false,
+              std::shared_ptr<packet::Translations> earlier = nullptr)
+      : rewrites_(allowed & kRewrites),
         code_(chain_key),
-        interior_(packet::Digester(chain_key),
-                  {.allowed = allowed, .most_bytes = kMostBytes, .began = began, .lacks_past = lacks_past}) {}
+        interior_(packet::Digester(chain_key), {.allowed = allowed,
+                                                .most_bytes = kMostBytes,
+                                                .began = began,
+                                                .lacks_past = lacks_past,
+                                                .earlier = std::move(earlier)}) {}
 
   void enter(Bytes frame, const packet::Digested& packet, Nanos time);
   void missed_until(Nanos time) { interior_.missed_until(time); }
@@ -35,11 +40,20 @@ class WitnessTies {
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
   // For ties that no packet enters any more: what this one is to those that did.
-  packet::TieKind leave_late(const packet::Parsed& parsed, Digest digest, Nanos time);
+  struct Late {
+    packet::TieKind kind;
+    boost::container::small_vector<Digest, 1> gone;  // These may no longer leave as they entered.
+  };
+  Late leave_late(const packet::Parsed& parsed, Digest digest, Nanos time);
+  std::shared_ptr<packet::Translations> translations(Permissions allowed) const {
+    return rewrites_ != 0 && rewrites_ == (allowed & kRewrites) ? interior_.translations() : nullptr;
+  }
   void forget(Nanos time) { interior_.forget(time); }
 
  private:
-  bool may_rewrite_;
+  static constexpr Permissions kRewrites = kNat | kNormalize;
+
+  Permissions rewrites_;
   packet::FieldCode code_;
   packet::Interior interior_;
 };

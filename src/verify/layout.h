@@ -40,6 +40,7 @@ class Layout {
   bool may_send(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_send; }
   bool may_recut(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_recut; }
   bool may_rewrite(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_rewrite; }
+  bool may_translate(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_translate; }
   bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
 
   std::string tap_name(size_t point) const {
@@ -66,13 +67,15 @@ class Layout {
           may_drop(function.may_drop()),
           may_send(function.may_send()),
           may_recut((permissions_of(function) & kNormalize) != 0),
-          may_rewrite((permissions_of(function) & (kNat | kNormalize)) != 0) {}
+          may_rewrite((permissions_of(function) & (kNat | kNormalize)) != 0),
+          may_translate((permissions_of(function) & kNat) != 0) {}
 
     std::string name;
     bool may_drop;
     bool may_send;
     bool may_recut;
     bool may_rewrite;
+    bool may_translate;
   };
 
   std::vector<Function> functions_;

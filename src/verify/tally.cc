@@ -16,6 +16,17 @@ Nanos first_untold(const MissingList& list) {
   return list.told < list.end() ? list[list.told].sent : kForever;
 }
 
+// Whether a NAT above may have changed it, and its witness did not see what it entered as.
+bool may_be_translated(const Evidence& evidence, size_t hop, const Missing& missing) {
+  const Nanos first_seen = std::min(missing.origin, missing.sent);
+  for (size_t above = 0; missing.foreign && above < hop; ++above) {
+    if (evidence.layout.may_translate(above) &&
+        evidence.logs[above].trouble.blind(first_seen - kStallLimit, first_seen))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void Tally::advance(Nanos listed) {
@@ -83,6 +94,8 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
       if (found)
         evidence_.name_as_sent(hop, std::min(missing.origin, missing.sent) - kStallLimit, missing.sent_by,
                                tag, connection);
+      if (found && connection == missing.connection && may_be_translated(evidence_, hop, missing))
+        connection.reset();
       if (found && !is_news(missing, ruling))
         ruling = {.reason = copies_.window(missing).group != nullptr ? Reason::kIdenticalCopies
                                                                      : Reason::kNoEvidence};

@@ -273,6 +273,155 @@ TEST(Errors, NorInIpOptionsThatAreNotItsToFillIn) {
   EXPECT_NE(Function(kReject).pass(once, error).kind, kAnswer);
 }
 
+// What a function makes of an error about the first of these packets, whose copies have been given up.
+TieKind late_answer(const std::vector<Frame>& blocked, const Frame& error, size_t bytes_after = 0) {
+  Function function(kReject);
+  for (const Frame& frame : blocked) function.enter(frame);
+  for (size_t bytes = 0; bytes < bytes_after; bytes += 8000) function.enter(segment(kOuter, 0, 8000));
+  function.now += 6 * kSecond;
+  return function.leave(error).kind;
+}
+
+TEST(Errors, ALateOneQuotesOnlyWhatEntered) {
+  for (const Connection& ends : {kInner, udp(kInner), kSix}) {
+    for (const size_t flood : {size_t{0}, Forgotten::kMostDataBytes + 8000}) {
+      for (const size_t size : {20, 1400}) {
+        const Frame sent = segment(ends, 0, size);
+        EXPECT_EQ(late_answer({sent}, error_about(sent), flood), kForgotten);
+        EXPECT_EQ(late_answer({sent}, with_last_byte_flipped(error_about(sent)), flood), kUnknown);
+      }
+      EXPECT_EQ(late_answer({segment(ends, 0, 20)}, error_about(segment(ends, 0, 400)), flood), kUnknown);
+      const Frame sent = segment(ends, 0, 1400);
+      EXPECT_EQ(late_answer({sent}, error_about(sent, 100), flood), kForgotten);
+      EXPECT_EQ(late_answer({sent}, with_last_byte_flipped(error_about(sent, 100)), flood),
+                flood == 0 ? kUnknown : kForgotten);
+    }
+  }
+}
+
+TEST(Errors, ALateOneMayRunIntoTheNextSegments) {
+  const std::vector merged{segment(kInner, 0, 200), segment(kInner, 200, 200), segment(kInner, 400, 200)};
+  const Frame error = error_about(segment(kInner, 0, 600));
+  EXPECT_EQ(late_answer(merged, error), kForgotten);
+  EXPECT_EQ(late_answer(merged, with_last_byte_flipped(error)), kUnknown);
+
+  Function function(kReject);
+  for (const Frame& frame : merged) {
+    function.enter(frame);
+    function.now += Interior::kMemory / 2;
+  }
+  EXPECT_EQ(function.leave(with_last_byte_flipped(error)).kind, kUnknown);
+  EXPECT_EQ(function.leave(error).kind, kForgotten);
+}
+
+TEST(Errors, ALateOneQuotesNoMoreThanAFirstFragmentHad) {
+  const Frame first = fragments(udp(kInner), 32)[0];
+  EXPECT_EQ(late_answer({first}, error_about(first)), kAnswer);
+  EXPECT_EQ(late_answer({first}, error_about(fragments(udp(kInner), 400)[0])), kUnknown);
+}
+
+// With a destination options header of so many bytes.
+Frame with_long_header(Frame frame, size_t size, uint8_t fill = 'x') {
+  Frame header(size, fill);
+  header[0] = std::exchange(frame[kIpAt + 6], 60);
+  header[1] = size / 8 - 1;
+  store_be16(&frame[kIpAt + 4], load_be16(&frame[kIpAt + 4]) + size);
+  return test::splice(frame, kIpAt + kIpv6Size, 0, header);
+}
+
+TEST(Errors, AQuoteMayEndBeforeThePorts) {
+  for (const size_t size : {1184, 1192, 1208}) {
+    for (const Frame& plain : {segment(kSix, 0, 40), fragments(kSix, 64)[0]}) {
+      const Frame sent = with_long_header(plain, size);
+      const Frame error = error_about(sent);
+      Function function(kReject);
+      function.enter(sent);
+      EXPECT_EQ(function.leave(error_about(with_long_header(plain, size, 'y'))).kind, kUnknown);
+      EXPECT_EQ(function.leave(between(error, kSix)).kind, kUnknown);
+      EXPECT_EQ(function.leave(with_padding_header(error)).kind, kUnknown);
+      EXPECT_EQ(function.leave(error).kind, kAnswer);
+      EXPECT_EQ(function.leave(error).kind, kUnknown);
+      EXPECT_EQ(function.leave(sent).kind, kRefused);
+      EXPECT_NE(late_answer({sent}, error), kUnknown);
+    }
+  }
+  const Frame plain = segment(kSix, 0, 40);
+  EXPECT_EQ(late_answer({with_long_header(plain, 1208)}, error_about(with_long_header(plain, 1208, 'y'))),
+            kUnknown);
+}
+
+TEST(Errors, SuchAQuoteMayBeOfAnyPacketThatBeginsSo) {
+  const std::array sent{with_long_header(segment(kSix, 0, 40), 1208),
+                        with_long_header(segment(from_port(kSix, 9), 0, 40), 1208)};
+  for (const size_t passes : {0, 1}) {
+    Function function(kReject);
+    for (const Frame& frame : sent) function.enter(frame);
+    EXPECT_EQ(function.leave(error_about(sent[0])).kind, kAnswer);
+    EXPECT_TRUE(is_allowed(function.leave(sent[passes])));
+    EXPECT_EQ(function.leave(sent[1 - passes]).kind, kRefused);
+  }
+}
+
+Frame with_ip_options(const Frame& frame, std::string_view hex) {
+  const Frame options = test::hex(hex);
+  return lab::rewritten(frame, [&](Frame& bytes) {
+    bytes.insert(bytes.begin() + kIpAt + kIpv4Size, options.begin(), options.end());
+    bytes[kIpAt] += options.size() / 4;
+    store_be16(&bytes[kIpAt + 2], bytes.size() - kIpAt);
+  });
+}
+
+// Calls `check` with the tie of a packet whose options change so: whole, late, and cut in two ways.
+void change_options(std::string_view before, std::string_view after, const auto& check) {
+  SCOPED_TRACE(after);
+  const Frame plain = segment(kInner, 0, 40);
+  for (const Nanos wait : {Nanos{0}, 6 * kSecond}) {
+    Function function(kNormalize);
+    function.enter(with_ip_options(plain, before));
+    function.now += wait;
+    check(function.leave(with_ip_options(plain, after)));
+  }
+  Function joins(kNormalize);
+  for (const uint32_t from : {0, 20}) joins.enter(with_ip_options(segment(kInner, from, 20), before));
+  check(joins.leave(with_ip_options(plain, after)));
+
+  Function reassembles(kNormalize);
+  const std::vector<Frame> parts = fragments(udp(kInner), 800);
+  reassembles.enter(with_ip_options(parts[0], before));
+  reassembles.enter(parts[1]);
+  check(reassembles.leave(with_ip_options(fragments(udp(kInner), 1600)[0], after)));
+}
+
+TEST(RecordedOptions, ARouterThatAddsItsRecordIsInDoubt) {
+  for (const auto& [before, after] : {std::pair("070b04000000000000000000", "070b08c00002010000000000"),
+                                      {"070b08c00002010000000000", "070b0cc0000201c000020200"},
+                                      {"440c05000000000000000000", "440c09001234567800000000"},
+                                      {"440c05010000000000000000", "440c0d01c000020112345678"},
+                                      {"440c0503c000020100000000", "440c0d03c000020112345678"},
+                                      {"4408090012345678", "4408091012345678"}}) {
+    change_options(before, after, [](const Interior::Tie& tie) { EXPECT_TRUE(is_in_doubt(tie)); });
+    const Frame plain = segment(kInner, 0, 40);
+    EXPECT_TRUE(is_allowed(
+        Function(kNormalize).pass(with_ip_options(plain, before), with_ip_options(plain, before))));
+    EXPECT_EQ(Function(kNat).pass(with_ip_options(plain, before), with_ip_options(plain, after)).lacks,
+              kNormalize);
+  }
+}
+
+TEST(RecordedOptions, ItMayChangeNothingElseInThem) {
+  for (const auto& [before, after] : {std::pair("070b04000000000000000000", "070b04c00002010000000000"),
+                                      {"070b04000000000000000000", "070b08c00002010000000100"},
+                                      {"070b04000000000000000000", "070b0cc0000201c000020200"},
+                                      {"070b08c00002010000000000", "070b0cc0000209c000020200"},
+                                      {"070b08c00002010000000000", "070b04000000000000000000"},
+                                      {"440c0503c000020100000000", "440c0d03c000020912345678"},
+                                      {"440c05000000000000000000", "440c09011234567800000000"},
+                                      {"4408090012345678", "4408091012345679"},
+                                      {"820b04000000000000000000", "820b08c00002010000000000"}}) {
+    change_options(before, after, [](const Interior::Tie& tie) { EXPECT_EQ(tie.kind, kUnknown); });
+  }
+}
+
 TEST(AtomicFragments, NormalizeMayTakeTheirHeaderOff) {
   const Frame query = segment(kSix, 0, 40);
   for (const uint8_t id : {0, 7}) {

@@ -87,6 +87,75 @@ TEST(Lookalikes, AForgottenPacketMayBeRejectedOnce) {
   }
 }
 
+TEST(Lookalikes, AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo) {
+  const Frame query = segment(udp(kInner), 0, 50);
+  const auto second_time = [&](Nanos began, bool has_way) {
+    Function function({.allowed = kNat, .began = began});
+    if (has_way) function.pass(segment(udp(kInner), 50, 50), segment(udp(kOuter), 50, 50));
+    function.enter(query);
+    function.now += 2 * Interior::kMemory;
+    EXPECT_EQ(function.leave(with_ends(query, udp(kOuter))).kind, kForgotten);
+    return function.leave(query).kind;
+  };
+  EXPECT_EQ(second_time(kLongAgo, false), kRefused);
+  EXPECT_EQ(second_time(0, true), kRefused);
+  EXPECT_EQ(second_time(0, false), kUnknown);  // The first may have been a lookalike from before the witness.
+}
+
+// A download's bare acknowledgement, with its sequence number shifted by so much.
+Frame nth_ack(const Connection& ends, uint32_t nth, uint32_t shift = 0) {
+  return bare(ends, 5 + shift, 1000 * nth);
+}
+
+TEST(Lookalikes, AcknowledgementsAloneShowThatAConnectionIsChanged) {
+  for (const Connection& outer : {kOuter, kInner}) {
+    Function function({.allowed = kNat | kNormalize, .began = kSecond});
+    uint32_t nth = 1;
+    for (; nth < 60; ++nth, function.now += kSecond / 10)
+      EXPECT_NE(function.pass(nth_ack(kInner, nth), nth_ack(outer, nth, 7000)).kind, kUnknown);
+    const Interior::Tie tie = function.pass(nth_ack(kInner, nth), nth_ack(kInner, nth));
+    EXPECT_TRUE(tie.stays_in_doubt || tie.kind == kRefused);
+    EXPECT_TRUE(is_allowed(function.pass(nth_ack(kInner, nth + 1), nth_ack(outer, nth + 1, 7000))));
+  }
+}
+
+TEST(Lookalikes, UnseenAcknowledgementsDoNot) {
+  Function function({.allowed = kNormalize, .began = kSecond});
+  for (uint32_t nth = 1; nth < 100; ++nth, function.now += kSecond / 10) {
+    const Interior::Tie tie = function.pass(nth_ack(kInner, nth + 5), nth_ack(kInner, nth));
+    EXPECT_TRUE(nth <= 10 || is_allowed(tie)) << nth;
+  }
+}
+
+TEST(Translations, NewSettingsDoNotFreeANatToStopOrToRedirect) {
+  Connection elsewhere = kOuter;
+  elsewhere.dest_port = 9;
+  const auto after = [](size_t changes, const Frame& in, const Frame& out, Nanos wait = 0) {
+    auto function = std::make_unique<Function>(kNat);
+    function->pass(segment(kInner, 0, 10), segment(kOuter, 0, 10));
+    for (size_t nth = 0; nth < changes; ++nth) {
+      function = std::make_unique<Function>(Interior::Settings{
+          .allowed = kNat, .began = kSecond, .earlier = function->interior.translations()});
+    }
+    function->now += wait;
+    const Interior::Tie tie = function->pass(in, out);
+    EXPECT_NE(is_allowed(tie), is_in_doubt(tie));
+    return is_allowed(tie);
+  };
+  const Frame next = segment(kInner, 10, 10);
+  const Frame answer = segment(reversed(kOuter), 10, 10);
+  const Frame syn = bare(kInner, 9, 0, kTcpSyn);
+  for (const size_t changes : {1, 3}) {
+    EXPECT_FALSE(after(changes, next, next));
+    EXPECT_FALSE(after(changes, answer, answer));
+    EXPECT_FALSE(after(changes, next, with_ends(next, elsewhere)));
+    EXPECT_TRUE(after(changes, next, with_ends(next, kOuter)));
+    EXPECT_TRUE(after(changes, answer, with_ends(answer, reversed(kInner))));
+    EXPECT_TRUE(after(changes, syn, syn));
+    EXPECT_TRUE(after(changes, next, next, Translations::kTcpMemory));
+  }
+}
+
 TEST(Lookalikes, AResetMayOvertakeASegmentThatPasses) {
   for (const bool is_cut : {false, true}) {
     Function function(kReject | kNormalize);

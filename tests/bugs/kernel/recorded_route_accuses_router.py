@@ -1,9 +1,9 @@
 """A stock Linux router with every permission writes its address into a datagram's "record route" option, as it must.
-It is accused.
+It must not be accused.
 
 With --control the option is as long, and only padding. Harness: kernel/net.py and routed.py.
 """
-# Open: N557
+# Fixed: N557
 
 import os
 import socket

@@ -6,7 +6,7 @@ finding. With --long-ipv6 it rejects IPv6 packets whose extension headers are lo
 """
 
 # Fixed: N609
-# Open: N610 --long-ipv6
+# Fixed: N610 --long-ipv6
 
 import socket
 import struct

@@ -1,10 +1,10 @@
 """A NAT's witness restarts, and the link after the NAT drops packets all along. Every finding must name its connection
-as that entered the chain. Some name it as the NAT made it.
+as that entered the chain. Where that is not known it must name none, and never the one that the NAT made.
 
 With --key the key is rotated instead. With --control neither happens.
 """
 
-# Open: N543 --key
+# Fixed: N543 --key
 
 import os
 import sys

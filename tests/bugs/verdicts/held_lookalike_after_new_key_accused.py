@@ -4,7 +4,8 @@ The chain gets a new key meanwhile. Nobody tampered, so there must be no finding
 translates them, as it may. With --control the key stays.
 """
 
-# Open: N605
+# Fixed: N605
+# Fixed: N605 --nat
 
 import sys
 

@@ -3,8 +3,8 @@
 That must be a finding. With --new-key the chain gets a new key in between. With --control it answers after 1 s.
 """
 
-# Open: N606
-# Open: N606 --new-key
+# Fixed: N606
+# Fixed: N606 --new-key
 
 import sys
 

@@ -20,6 +20,7 @@ struct Hold {
   std::vector<double> restarts;  // Of the firewall's witness.
   std::vector<double> verifier_restarts;
   std::vector<double> leaves;  // Once each.
+  std::vector<double> leaves_unchanged;
   std::vector<double> forgeries;
   uint16_t leaves_to = kHeldPort;
   bool blocks_all = false;  // Or only this packet.
@@ -40,6 +41,7 @@ PlayedChain::Counts findings_of(const Hold& hold) {
   at(hold.restarts, [&] { chain.tap(1).restart(); });
   at(hold.verifier_restarts, [&] { chain.verifier->restart(); });
   at(hold.leaves, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'000, hold.leaves_to)); });
+  at(hold.leaves_unchanged, [&] { chain.deliver(hold.hop, held); });
   at(hold.forgeries, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'001, kHeldPort)); });
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 200, 40 * kSecond);
   return chain.findings();
@@ -97,6 +99,20 @@ TEST(HeldPackets, OneThatIsTranslatedIsNoInjectionAfterANewKey) {
   EXPECT_THAT(findings_of({.allowed = {"nat"}, .new_keys = {3}, .forgeries = {8}}), one_injection());
 }
 
+TEST(HeldPackets, OneThatLeftTranslatedMayNotLeaveUnchangedToo) {
+  for (const double first : {2, 8}) {
+    for (const std::vector<double>& new_keys : {std::vector<double>(), {1}}) {
+      EXPECT_THAT(findings_of({.allowed = {"nat"},
+                               .new_keys = new_keys,
+                               .leaves = {first},
+                               .leaves_unchanged = {10},
+                               .leaves_to = 81}),
+                  one_injection())
+          << first << " s, keys " << new_keys.size();
+    }
+  }
+}
+
 void expect_n387(const Hold& hold) {
   const PlayedChain::Counts findings = findings_of(hold);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
@@ -111,6 +127,10 @@ TEST(HeldPackets, Open_N387_OneIsNoInjectionAfterARestartAndANewKeyOrVerifier) {
   expect_n387({.allowed = {"nat"}, .new_keys = {3.5}, .restarts = {2}, .leaves = {8}});
   expect_n387({.restarts = {2}, .verifier_restarts = {10}, .leaves = {16}});
   expect_n387({.restarts = {10}, .verifier_restarts = {8}, .leaves = {16}});
+}
+
+TEST(HeldPackets, Open_N387_OneThatIsTranslatedIsNoInjectionAfterARestart) {
+  expect_n387({.allowed = {"nat"}, .restarts = {3}, .leaves = {8}, .leaves_to = 81});
 }
 
 TEST(HeldPackets, NoRestartLeavesALaterInjectionInDoubt) {
