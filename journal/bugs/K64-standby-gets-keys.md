@@ -11,7 +11,10 @@ their keys.
 
 **Fix.** None yet. Giving chains only to spares and their own server would leave a small cluster without verdicts whenever one
 verifier is down, which the promises allow but its operator would not expect. A new key for the time away would limit what the
-standby learns to that time, at the cost of two `settings_changed` records for each failover. That is the next thing to try.
+standby learns to that time, at the cost of two `settings_changed` records for each failover. But the standby would still hold another's key.
+
+A second developer (a model) tried the first way, with only spares as heirs. This test then passed, and 20 others failed: with no spare, the chains of a dead, full or
+drained verifier stayed where they were. That was undone. Requirement 10 holds in its sense if "its own chains" are those that a server verifies, since the brief trusts "a server for the chains that it serves".
 
 **Test.** `Claims.Open_K64_AnEdgeServerNeverGetsAnothersKey`, expected to fail.
 

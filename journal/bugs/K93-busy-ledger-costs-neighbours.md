@@ -12,7 +12,10 @@ incident feed before that chain's first incident.
 
 **Fix.** The third is fixed: a read of incidents names its tenant, and passes over chains whose lists are another's. The first two are left. Searches, expiry and applying take short
 turns (F36, F37), which makes the first rarer. A quiet chain's verdicts are complete 1.5 s late at best, so it has 0.47 s to spare, and a busy leader asks for reports only every 0.6 s. Letting urgent reports through would not do:
-nearly every verifier has a quiet chain, so all reports would be urgent just when the leader has no time for them. I did not try that, or the second way.
+nearly every verifier has a quiet chain, so all reports would be urgent just when the leader has no time for them. The second way was not tried.
+
+A second developer (a model) cut the longest gap between reports from 0.6 s to 0.15 s. The chain still read as behind, and the busy leader got 415 reports where it usually gets 200.
+That was undone. So the gap is not the only cause: the waits of 140 ms on that thread use up the 0.47 s too.
 
 **Test.** `Lagging.AnotherTenantsNewChainDoesNotHoldUpTheFeed`; it now binds the list to its tenant, as a ledger node's gate does.
 `BusyLedger.Open_K93_AQuietChainStaysCurrentWhileOthersKeepTheThreadBusy` shows the first way, and is expected to fail.
