@@ -39,8 +39,18 @@ with unprivileged classic programs that steer and filter by VNI. Each got 1,000 
 The second row was this entry's design, and gains nothing. A link puts its junk behind the tenants' own packets, each of which still comes once. It needs a few hundred, and nothing is told as `inject`.
 So junk takes no room only if Linux cuts every train before the filter. Even then the link floods with a neighbour's VNI, and A's drop reads `tap_overflow` as before.
 
-That leaves one whole fix: a socket for each chain, no `UDP_GRO`, and no tap that sends a mixed train. It would mend K81 too. It gives up the trains on which an inline tap's speed rests, changes what a
-tap may be sent, and needs a steering program as long as the list of chains. It was not built. A run without `UDP_GRO`, to learn its cost, met an overloaded machine and showed nothing.
+That left one design: a socket for each chain, with filters and no `UDP_GRO`, and no tap that sends a mixed train. Another developer (a model) built it in the same way, with sockets of 16 MiB, and it does not
+mend this either. It withstands all three floods, but a link needs no junk. It can hold A's own packets and let them go at once. Each comes once, so nothing is told as `inject`.
+
+| What came while nobody read | Of A's next 50 packets, these had room |
+|---|---|
+| Each of the three floods above | 50 |
+| 15,000 of A's own packets | 0 |
+| 300 of them, whole | 50 |
+| The same 300 in outer fragments of 8 bytes, each of which is charged to the socket | 46, and 36 of the 300 were lost too |
+
+The design has other faults. Linux counted the 39,000 datagrams that A's filter refused among that socket's drops. An honest train that began with B's datagram lost all 39 of A's, so every sender would have to
+change at once. A steering program with a comparison for each chain was refused at 2,048 chains. It would also give up the trains on which an inline tap's speed rests. So it was not put into the tap.
 
 **Test.** `TapPumpTest.Open_K34_JunkThatFillsTheSocketExcusesNothing`, which also checks the bound, and `Open_K34_NorDoesJunkBehindHonestPackets`.
 

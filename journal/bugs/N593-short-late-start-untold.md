@@ -12,4 +12,7 @@ the verifiers are down meanwhile. After a minute the age is not saved, so the re
 **Fix.** None was tried, for lack of time. A limit of 0 would give every new chain a record and an incident, since each has such a moment. The tagger could say that it was stalled
 just before it attached, or a chain could count as added only once its tagger has answered.
 
+A developer (a model) weighed these, and built none. A lower limit would raise incidents for honest changes: a healthy tagger needed over a second for 510 new chains
+([N612](N612-new-brakes-stall-tagger.md)). A tagger's word about a stall would miss one that was cut off. The whole fix is for `chain apply` to wait until a kernel tagger has attached, as it does for a tap that joins a chain.
+
 **Test.** `tests/bugs/record/late_start_wrong_clock.py --short`, expected to fail.

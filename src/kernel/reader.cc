@@ -1,7 +1,7 @@
 #include "kernel/reader.h"
 
+#include <algorithm>
 #include <cassert>
-#include <set>
 
 #include "io/clock.h"
 
@@ -57,6 +57,7 @@ void Reader::close_slot(uint32_t slot) {
 bool Reader::drain(Sink& sink) {
   const bool marked_now = !mark_;
   if (marked_now) mark_ = Mark{io::monotonic_now(), ring_.end()};
+  watch_shares();
   Nanos left_from = kForever;
   for (taken_ = 0; taken_ + batch_.size() < kBatch; ring_.pop()) {
     const std::optional<Bytes> bytes = ring_.front(mark_->end);
@@ -85,6 +86,36 @@ bool Reader::drain(Sink& sink) {
   return marked_now;
 }
 
+// programs/copy.h has the rule for a slot's share.
+void Reader::watch_shares() {
+  const uint64_t used = ring_.end() - ring_.position();
+  const uint64_t little = shared_.ring_bytes / 8;
+  if (used < little) flooded_.clear();
+  shedding_ = false;
+  const uint64_t crossings = current(shared_.crossings);
+  if (crossings % 2 == 0) return;
+  std::vector<ChainId> cramped;
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    const SlotCounts& counts = counts_[index];
+    if (current(counts.crossings) != crossings ||
+        current(counts.crowding) + used + little < shared_.ring_bytes)
+      continue;
+    const Slot& slot = slots_[index];
+    if (slot.lapse.chain == 0) continue;
+    cramped.push_back(slot.lapse.chain);
+    if (current(counts.lost) + current(counts.lost_uncut) > slot.lost) flooded_.insert(slot.lapse.chain);
+  }
+  shedding_ = std::ranges::any_of(cramped, [this](ChainId chain) { return !flooded_.contains(chain); });
+}
+
+// Only a record that says how many packets it is.
+bool Reader::sheds(const Record& record) const {
+  const bool countable = record.segment_size == 0 || record.form == Record::kDatagrams ||
+                         (record.flags & (Record::kMergedTcp | Record::kMergedUdp)) != 0;
+  return shedding_ && countable && record.packets < UINT16_MAX &&
+         flooded_.contains(slots_[record.slot].lapse.chain);
+}
+
 void Reader::read(Bytes room, Sink& sink) {
   const Record& record = *reinterpret_cast<const Record*>(room.data());
   Slot& slot = slots_[record.slot];
@@ -95,6 +126,10 @@ void Reader::read(Bytes room, Sink& sink) {
   slot.whole_at = std::max(slot.whole_at, stamp);
   if (record.form == Record::kFragment)
     return read_fragment(record, room.subspan(sizeof record, record.size), sink);
+  if (sheds(record)) {
+    ++taken_;
+    return tell_loss(slot, stamp, last_time_, record.packets, sink);
+  }
   // With no device, it is not known what packets the frame is, nor how many. Otherwise its sender may have
   // made it so, and must get no excuse.
   if ((record.flags & Record::kUnanswered) != 0) {

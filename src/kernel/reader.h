@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "kernel/frames.h"
 #include "kernel/reassembler.h"
@@ -25,6 +26,9 @@ class Sink {
 };
 
 // Drains a ring. Every packet that a program has matched becomes an arrival, or is counted in a lapse.
+//
+// A flood's records may take seconds to work through, while other chains' pile up behind them. So when one of
+// those is about to run out of room, it only counts the records of chains that have run out already.
 class Reader {
  public:
   static constexpr size_t kBatch = 256;  // Datagrams. A merged frame may take it further.
@@ -79,6 +83,8 @@ class Reader {
     uint64_t end = 0;
   };
 
+  void watch_shares();
+  bool sheds(const Record& record) const;
   void read(Bytes room, Sink& sink);
   Frames::Outcome take(Bytes room, Sink& sink);
   void read_fragment(const Record& record, Bytes frame, Sink& sink);
@@ -102,6 +108,8 @@ class Reader {
   Nanos counted_at_;   // All losses before this time have been told,
   uint64_t lost_ = 0;  // and the shared count was this.
   Nanos last_time_ = kLongAgo;
+  std::set<ChainId> flooded_;  // They have run out of room since the ring was last nearly empty.
+  bool shedding_ = false;
 
   Frames frames_;
   Reassembler reassembler_;

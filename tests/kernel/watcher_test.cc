@@ -193,8 +193,32 @@ TEST_F(WatcherTest, ALastingFloodCostsABulkyChainNoRecords) {
   EXPECT_EQ(std::ranges::count(sink.got[0], bulky), 800);
 }
 
-// The process reads nothing meanwhile, as if it were still busy with the flood's records.
-TEST_F(WatcherTest, Open_N541_AFloodCostsABulkyChainNoRecords) {
+// Each packet that the process takes costs time, in which the bulky chain sends more.
+TEST_F(WatcherTest, AFloodsBacklogIsShedOnlyForAChainThatNeedsTheRoom) {
+  for (const int bulky_per_batch : {1, 30}) {
+    start(1 << 20);
+    sink = {};
+    for (const ChainId id : {1, 2}) watcher->set_chain(chain(id, {"a:tx:4789"}, {"a:rx:4789"}));
+    const Packet small = in_vxlan(numbered_frame(1), 1);
+    const Packet bulky = in_vxlan(numbered_frame(2, 1300), 2);
+    for (int i = 0; i < 5000; ++i) send(udp_frame(small));
+    for (int round = 0; round < 20; ++round) {
+      for (int i = 0; i < bulky_per_batch; ++i) send(udp_frame(bulky));
+      const size_t enough = sink.got[0].size() + Reader::kBatch;
+      while (!watcher->drain(sink) && sink.got[0].size() < enough) {
+      }
+    }
+    drain();
+    EXPECT_EQ(std::ranges::count(sink.got[0], bulky), 20 * bulky_per_batch);
+    EXPECT_EQ(sink.unlogged(2), 0);
+    const size_t logged = std::ranges::count(sink.got[0], small);
+    EXPECT_EQ(logged + sink.unlogged(1), 5000);
+    EXPECT_EQ(logged > 3800, bulky_per_batch == 1) << logged;
+  }
+}
+
+// The process reads nothing meanwhile, as if it were paused.
+TEST_F(WatcherTest, Open_N642_AFloodCostsABulkyChainNoRecords) {
   start(1 << 18);
   for (const ChainId id : {1, 2}) watcher->set_chain(chain(id, {"a:tx:4789"}, {"a:rx:4789"}));
   const auto send_many = [&](ChainId id, int packets) {
