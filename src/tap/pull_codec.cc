@@ -164,8 +164,8 @@ Mirroring find_mirroring(const std::vector<Run>& before, const std::vector<Run>&
   if (runs.size() != before.size()) return {};
   Mirroring found;
   for (size_t i = 0; i < runs.size(); ++i) {
-    const Nanos first_lag = (runs[i].first - before[i].first) / kMillisecond;
-    const Nanos last_lag = (runs[i].last - before[i].last) / kMillisecond;
+    const Nanos first_lag = wrapping_sub(runs[i].first, before[i].first) / kMillisecond;
+    const Nanos last_lag = wrapping_sub(runs[i].last, before[i].last) / kMillisecond;
     const uint8_t lags = (first_lag & 15) << 4 | (last_lag & 15);
     Run mirrored = mirror(before[i], lags);
     found.rewrapped |= std::exchange(mirrored.envelopes, runs[i].envelopes) != runs[i].envelopes;

@@ -136,6 +136,7 @@ std::vector<std::string> lies_seeds() {
   std::vector<std::string> seeds;
   for (const char place : {0, 1, 4})
     seeds.push_back({place, 9, 4, 3, 0, 4, 0, 1, place, 20, 9, 10, 0, 4, 1, 0});
+  seeds.emplace_back("\x0c\x09\xfd\x7c\x7c\x8a\x83\xff");  // Runs that are 2^63 ns early.
   return seeds;
 }
 
