@@ -1,6 +1,6 @@
 # N461: in capture files, a NAT that cuts TCP can be accused of drops after a packet of its own, if bytes without IPv4 ids are sent again
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), while fixing N266.
 
@@ -9,9 +9,9 @@ Status: open
 **Cause.** The search for that packet's tie puts all that has been read inside the function, and nothing takes it out again. A piece is then tied to a whole segment that was sent later.
 A function with `normalize` always has that much inside; it was not tried.
 
-**Fix.** In part. The next capture now tells such segments apart by the clock of the capture that they left in, and not by the time of the packet that they were tied to. That took the recordings accused from 11 to 4.
-For the rest, `Interior` would have to pass over packets that are not yet due while an earlier one fits. There was no time to try that.
+**Fix.** The next capture now tells such segments apart by the clock of the capture that they left in, and not by the time of the packet that they were tied to. That took the recordings accused from 11 to 4.
+And what was put inside for a frame that nothing explained is passed over again, until a frame is due that needs it.
 
-**Test.** `BeforeANat.TheExitHoldsASegmentAsThePacketThatItLeftAs`. Expected to fail: `BeforeANat.Open_N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn`.
+**Test.** `BeforeANat.ManyFramesAreSentAgainAfterAPacketOfItsOwn` and `ADropAfterAPacketOfItsOwnIsTold`.
 
 **Cost.** One more search for a TCP segment that has copies.
