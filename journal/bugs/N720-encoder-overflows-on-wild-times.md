@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It wraps too. The difference is only a guess, which is checked before it is used.
 
-**Test.** That input is now a seed of `lies`, which `make sanitize` runs.
+**Test.** That input is now a seed of `lies`. `LyingTapSeeds.NeverStopTheVerifier` runs the seeds, and shows the overflow only under `make sanitize`.
 
 **Cost.** None.

@@ -22,5 +22,9 @@ TEST_P(LyingTap, NeverStopsTheVerifier) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LyingTap, testing::Range(0, 4));
 
+TEST(LyingTapSeeds, NeverStopTheVerifier) {
+  for (const std::string& lies : lies_seeds()) EXPECT_TRUE(run_lies(lies));
+}
+
 }  // namespace
 }  // namespace cw::test
