@@ -11,7 +11,7 @@ so a read of that period gave nothing. No block read clean, and the record is in
 
 **Fix.** The judge keeps the offset of the wall clock that dated its mark. If today's is behind that, the record is longer by the step at both ends, so that it covers
 the lost time by either clock. A new owner gets the offset from the checkpoint's note of the clocks ([N379](N379-unaware-suspend-accuses.md)), by way of any tap that has not restarted.
-If all have, the record is as short as before ([N594](N594-reboot-with-step-back-shrinks-record.md)). The mark's age from the ledger would mend that too, but its clock counts in steps of 5 s and stops during an outage.
+If all have, it goes by the verifiers' wall clocks ([N594](N594-reboot-with-step-back-shrinks-record.md)).
 
 **Test.** `tests/bugs/verdicts/step_back_shrinks_lost_record.py` and `ClockNote.GivesTheOldWallClockByAnyTapThatHasNotRestarted`.
 

@@ -94,6 +94,7 @@ void write_clocks(Writer& out, const ClockNote& note) {
   out.zigzag(note.wall);
   out.zigzag(note.error);
   out.zigzag(note.trusted_for);
+  out.zigzag(note.taker_behind);
   for (const ClockNote::Reading& reading : note.taps) {
     out.fixed(reading.boot, sizeof(reading.boot));
     out.zigzag(reading.behind);
@@ -108,6 +109,7 @@ ClockNote read_clocks(Reader& in) {
   note.wall = number();
   note.error = number();
   note.trusted_for = number();
+  note.taker_behind = number();
   for (ClockNote::Reading& reading : note.taps)
     reading = {static_cast<uint32_t>(in.fixed(sizeof(reading.boot))), number()};
   return note;

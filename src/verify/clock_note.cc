@@ -9,37 +9,42 @@ constexpr int64_t kRounding = 2;
 
 int64_t milliseconds(Nanos time) { return time / kMillisecond; }
 
+Nanos nanos(int64_t time) {
+  constexpr int64_t kFarthest = kForever / 2 / kMillisecond;
+  return std::clamp(time, -kFarthest, kFarthest) * kMillisecond;
+}
+
 }  // namespace
 
-ClockNote ClockNote::take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset,
+ClockNote ClockNote::take(std::span<const PlacedClock> clocks, Now now, Nanos wall_offset,
                           Nanos doubt_until) {
-  ClockNote note{.wall = milliseconds(now) + milliseconds(wall_offset)};
+  ClockNote note{.wall = milliseconds(now.steady) + milliseconds(wall_offset)};
+  note.taker_behind = note.wall - milliseconds(now.wall);
   for (const PlacedClock& clock : clocks) {
     note.taps.push_back({clock.boot, milliseconds(wall_offset) + milliseconds(clock.offset)});
     note.error = std::max(note.error, milliseconds(clock.error));
   }
-  if (doubt_until > kLongAgo) note.trusted_for = milliseconds(std::max<Nanos>(now - doubt_until, 0));
+  if (doubt_until > kLongAgo) note.trusted_for = milliseconds(std::max<Nanos>(now.steady - doubt_until, 0));
   return note;
 }
 
 // Each clock says when the note was taken. One that has stood still puts that later than the others do.
-ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, Nanos now) const {
+ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, Now now) const {
+  if (taps.empty()) return {};
   std::optional<int64_t> no_later;
   int64_t no_earlier = INT64_MIN;
   for (const PlacedClock& clock : clocks) {
     const auto reading = std::ranges::find(taps, clock.boot, &Reading::boot);
     if (reading == taps.end()) continue;
     const int64_t moment = wall - reading->behind + milliseconds(clock.offset);
-    const int64_t drift = std::abs(milliseconds(now) - moment) / TapClock::kDriftDivisor;
+    const int64_t drift = std::abs(milliseconds(now.steady) - moment) / TapClock::kDriftDivisor;
     const int64_t doubt = error + milliseconds(clock.error + clock.sleep_error) + drift + kRounding;
     no_later = std::min(no_later.value_or(INT64_MAX), moment + doubt);
     no_earlier = std::max(no_earlier, moment - doubt);
   }
-  if (!no_later) return {};
-  constexpr int64_t kFarthest = kForever / 2 / kMillisecond;
-  const auto nanos = [&](int64_t time) { return std::clamp(time, -kFarthest, kFarthest) * kMillisecond; };
+  if (!no_later) return {.wall_offset = nanos(milliseconds(now.wall - now.steady) + taker_behind)};
   return {no_earlier > *no_later, nanos(wall - *no_later),
-          trusted_for < 0 ? kLongAgo : std::min(now, nanos(*no_later - trusted_for))};
+          trusted_for < 0 ? kLongAgo : std::min(now.steady, nanos(*no_later - trusted_for))};
 }
 
 }  // namespace cw::verify

@@ -35,16 +35,24 @@ struct ClockNote {
     Nanos doubt_until = kLongAgo;      // As the note's taker had it, on the reader's timeline. It errs late.
   };
 
-  static ClockNote take(std::span<const PlacedClock> clocks, Nanos now, Nanos wall_offset,
+  // The present on a verifier's timeline, and on its own wall clock.
+  struct Now {
+    Nanos steady = 0;
+    Nanos wall = 0;
+  };
+
+  static ClockNote take(std::span<const PlacedClock> clocks, Now now, Nanos wall_offset,
                         Nanos doubt_until = kLongAgo);
 
-  // It can tell nothing by the taps that have restarted.
-  Recollection recall(std::span<const PlacedClock> clocks, Nanos now) const;
+  // It can tell nothing by the taps that have restarted. If all have, it takes the reader's wall clock for
+  // the taker's, which gives only `wall_offset`, and that as well as the two agree.
+  Recollection recall(std::span<const PlacedClock> clocks, Now now) const;
 
   int64_t wall = 0;  // On the clock by which the mark is dated.
   int64_t error = 0;
   boost::container::small_vector<Reading, 5> taps;
   int64_t trusted_for = kAlways;  // How long before `wall` a clock was last found to have stood still.
+  int64_t taker_behind = 0;       // How far the taker's own wall clock was behind `wall`.
 
   bool operator==(const ClockNote&) const = default;
 };

@@ -210,7 +210,8 @@ void OwnedChain::recall_clocks() {
   if (!feeds_.have_started() || std::exchange(clocks_recalled_, true)) return;
   const Nanos now = host_.runtime.now();
   const auto clocks = feeds_.clocks();
-  const ClockNote::Recollection past = list_->clocks().recall({clocks.data(), clocks.size()}, now);
+  const ClockNote::Recollection past =
+      list_->clocks().recall({clocks.data(), clocks.size()}, {now, host_.runtime.wall()});
   give([offset = mark_wall_offset_ = past.wall_offset](ChainVerifier& verifier) {
     verifier.set_mark_wall_offset(offset);
   });
@@ -231,8 +232,8 @@ void OwnedChain::note_clocks() {
   const Nanos doubt = feeds_.doubt_until();
   const Nanos in_reach = decided_ < doubt + kReplayReach ? doubt : kLongAgo;
   const auto clocks = feeds_.clocks();
-  list_->set_clocks(ClockNote::take({clocks.data(), clocks.size()}, host_.runtime.now(), *offset, in_reach),
-                    doubt);
+  const ClockNote::Now now{host_.runtime.now(), host_.runtime.wall()};
+  list_->set_clocks(ClockNote::take({clocks.data(), clocks.size()}, now, *offset, in_reach), doubt);
 }
 
 void OwnedChain::set_aside() {

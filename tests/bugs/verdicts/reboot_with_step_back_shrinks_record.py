@@ -1,8 +1,8 @@
 """The verifiers are down for 8 s. In that time the chain's taps restart, the tagger with its wall clock 30 s back, as
-after a power cut. The record of the lost log is 0.05 s long, so the packets before the restart lie in no verdict by
-either clock. `--control` leaves the clock alone.
+after a power cut. The record of the lost log must cover the packets before the restart, by the old clock or
+the new. `--control` leaves the clock alone.
 """
-# Open: N594
+# Fixed: N594
 
 import os
 import sys

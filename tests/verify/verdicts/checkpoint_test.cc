@@ -29,7 +29,7 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
       .copies = {0xdeadbeefdeadbe, 5},
       .copies_in_step = 1,
       .past_old_packets = true,
-      .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}, 250}};
+      .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}, 250, -40}};
   const Result<Checkpoint> read = decode_checkpoint(encode(saved));
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, saved);

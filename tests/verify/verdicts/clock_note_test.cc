@@ -14,7 +14,7 @@ ClockNote::Recollection after(Nanos age, Nanos lost, PlacedClock second = {.boot
   const std::array<PlacedClock, 2> then{{{1, 40 * kSecond}, {2, -9000 * kSecond}}};
   second.offset = then[1].offset + kAhead + lost;
   const std::array<PlacedClock, 2> now{{{1, then[0].offset + kAhead}, second}};
-  return ClockNote::take(then, 100 * kSecond, kWall).recall(now, 100 * kSecond + kAhead + age);
+  return ClockNote::take(then, {100 * kSecond}, kWall).recall(now, {100 * kSecond + kAhead + age});
 }
 
 TEST(ClockNote, ShowsAShortStandstill) {
@@ -30,7 +30,7 @@ TEST(ClockNote, HandsOnWhenAStandstillWasFound) {
   const std::array<PlacedClock, 1> then{{{1, 40 * kSecond}}};
   const std::array<PlacedClock, 1> now{{{1, 40 * kSecond + kAhead}}};
   const auto past =
-      ClockNote::take(then, 100 * kSecond, kWall, 98 * kSecond).recall(now, 105 * kSecond + kAhead);
+      ClockNote::take(then, {100 * kSecond}, kWall, 98 * kSecond).recall(now, {105 * kSecond + kAhead});
   EXPECT_FALSE(past.stood_still);
   EXPECT_GE(past.doubt_until, 98 * kSecond + kAhead);
   EXPECT_LE(past.doubt_until, 98 * kSecond + kAhead + 10 * kMillisecond);
@@ -49,6 +49,18 @@ TEST(ClockNote, GivesTheOldWallClockByAnyTapThatHasNotRestarted) {
   EXPECT_THAT(past.wall_offset,
               testing::Optional(testing::AllOf(testing::Le(kWall - kAhead),
                                                testing::Ge(kWall - kAhead - 10 * kMillisecond))));
+}
+
+TEST(ClockNote, GivesTheOldWallClockByTheVerifiersIfEveryTapHasRestarted) {
+  constexpr Nanos kOwnWall = kWall - 9 * kSecond;
+  const std::array<PlacedClock, 1> then{{{.boot = 1}}};
+  const std::array<PlacedClock, 1> now{{{.boot = 2}}};
+  const ClockNote::Now later{108 * kSecond + kAhead, 108 * kSecond + kOwnWall};
+  const auto past =
+      ClockNote::take(then, {100 * kSecond, 100 * kSecond + kOwnWall}, kWall).recall(now, later);
+  EXPECT_FALSE(past.stood_still);
+  EXPECT_EQ(past.wall_offset, kWall - kAhead);
+  EXPECT_EQ(ClockNote().recall(now, later).wall_offset, std::nullopt);
 }
 
 }  // namespace

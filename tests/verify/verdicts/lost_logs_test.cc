@@ -109,5 +109,30 @@ TEST_F(RecordOnAnIdleChain, IsShortAfterANewKey) {
   EXPECT_THAT(length(), testing::AllOf(testing::Gt(0), testing::Le(2 * kSecond)));
 }
 
+// The verifier is down for 8 s, in which every tap restarts and the tagger's wall clock steps.
+Verdict record_after_a_power_cut(Nanos step, Nanos& cut_at) {
+  Rig rig({.rate = 200});
+  rig.run_traffic(12 * kSecond);
+  cut_at = rig.tap(0).wall();
+  rig.verifier().kill();
+  rig.run_traffic(8 * kSecond);
+  rig.tap(0).step_wall(step);
+  for (size_t place = 0; place <= 4; ++place) rig.tap(place).restart();
+  rig.verifier().start();
+  rig.run_traffic(5 * kSecond);
+  const auto record = std::ranges::find_if(rig.verdicts(), &Verdict::open_ended);
+  return record == rig.verdicts().end() ? Verdict() : *record;
+}
+
+TEST(RecordAfterAPowerCut, CoversTheLostTimeByBothClocksAndLittleMore) {
+  for (const Nanos back : {0 * kSecond, 5 * kSecond, 30 * kSecond}) {
+    Nanos cut_at = 0;
+    const Verdict record = record_after_a_power_cut(-back, cut_at);
+    EXPECT_LE(record.first_time, cut_at - back) << back;
+    EXPECT_GE(record.last_time, cut_at + 8 * kSecond) << back;
+    EXPECT_LE(record.last_time - record.first_time, back + 11 * kSecond) << back;
+  }
+}
+
 }  // namespace
 }  // namespace cw::lab
