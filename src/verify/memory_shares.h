@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -25,12 +26,14 @@ class MemoryShares {
     if (share.chains.empty()) shares_.erase(tenant);
   }
 
-  // Whether the tenant is over its share, and this chain holds the most of it.
-  bool must_give_up(const std::string& tenant, ChainId chain) const {
-    const auto share = shares_.find(tenant);
-    if (share == shares_.end() || total_ + share->second.bytes <= budget_) return false;
-    const auto bytes = [](const auto& held) { return held.second; };
-    return std::ranges::max_element(share->second.chains, {}, bytes)->first == chain;
+  // The largest chain of the largest tenant, if that is over its share. The others may seem to be over theirs
+  // only for its excess.
+  std::optional<ChainId> must_give_up() const {
+    if (total_ <= budget_ / 2) return std::nullopt;
+    const auto tenants_bytes = [](const auto& each) { return each.second.bytes; };
+    const Share& share = std::ranges::max_element(shares_, {}, tenants_bytes)->second;
+    if (total_ + share.bytes <= budget_) return std::nullopt;
+    return std::ranges::max_element(share.chains, {}, [](const auto& held) { return held.second; })->first;
   }
 
  private:

@@ -49,6 +49,9 @@ constexpr uint64_t kHeavyPacketsWhenBehind = 500;  // Fewer take less time than 
 constexpr size_t kHeavyBytes = 4 << 20;
 constexpr Nanos kHeavyFor = kTroubleLingers;
 
+// Memory is counted in these. A chain that holds less would gain nothing by giving it up.
+constexpr size_t kMemoryGrain = 64 << 10;
+
 // A replay begins less than this before what has been decided.
 constexpr Nanos kReplayReach = 2 * kTroubleLingers;
 
@@ -242,10 +245,8 @@ void OwnedChain::set_aside() {
   decided_ = decided_through();
   resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
   if (!away()) list_->set_checkpoint(verifier_->checkpoint());
-  if (std::exchange(heavy_, nullptr)) {
-    host_.side_threads.discard(std::move(verifier_));
-    host_.memory.set(tenant(), settings_.id(), 0);
-  }
+  if (std::exchange(heavy_, nullptr)) host_.side_threads.discard(std::move(verifier_));
+  count_memory(0);
   verifier_.reset();
   unworked_packets_ = 0;
   host_.schedule.set_due(settings_.id(), kForever);
@@ -439,18 +440,24 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   if (heavy_ && host_.runtime.now() >= heavy_->until) {
     for (const Input& input : heavy_->inputs) input(*verifier_);
     heavy_.reset();
-    host_.memory.set(tenant(), settings_.id(), 0);
-  } else if (heavy_) {
-    host_.memory.set(tenant(), settings_.id(), bytes);
-    // What piles up while a tap is away can be read again when it is back.
-    if (host_.memory.must_give_up(tenant(), settings_.id()))
-      return feeds_.all_give(host_.runtime.now()) ? skip_backlog("has more than its tenant's share of memory")
-                                                  : set_aside();
   }
+  count_memory(bytes);
+  if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
   idle_ = !more && !heavy_ && !saved_check_ && verifier_->idle();
   if (!idle_) stir();
   plan_poll();
   if (more && heavy_) step_aside();
+}
+
+void OwnedChain::count_memory(size_t bytes) {
+  bytes -= bytes % kMemoryGrain;
+  if (std::exchange(counted_bytes_, bytes) != bytes) host_.memory.set(tenant(), settings_.id(), bytes);
+}
+
+// What piles up while a tap is away can be read again when it is back.
+void OwnedChain::give_up_memory() {
+  if (!feeds_.all_give(host_.runtime.now())) return set_aside();
+  skip_backlog("has more than its tenant's share of memory");
 }
 
 void OwnedChain::watch_memory(size_t backlog) {

@@ -94,6 +94,9 @@ class OwnedChain final : private TapLink::Reader {
   // Call about twice a second.
   void tend();
 
+  // Lets go of all that it has counted in the host's `memory`, which must be something.
+  void give_up_memory();
+
   // Every block that left the chain before this has a saved verdict.
   Nanos complete_through() const;
 
@@ -146,6 +149,7 @@ class OwnedChain final : private TapLink::Reader {
   void step_aside();
   void end_step(std::vector<Verdict> verdicts);
   void rewind();
+  void count_memory(size_t bytes);
   void watch_memory(size_t backlog);
   void emit(std::vector<Verdict> verdicts);
   Nanos decided_through() const;
@@ -167,6 +171,7 @@ class OwnedChain final : private TapLink::Reader {
   std::unique_ptr<SavedCheck> saved_check_;  // From resume() until the logs have been read to their ends.
   std::shared_ptr<Heavy> heavy_;
   uint64_t unworked_packets_ = 0;  // Read from all points since the last work().
+  size_t counted_bytes_ = 0;       // In the host's `memory`.
   uint64_t first_sequence_ = 0;    // Of its verdicts.
 
   CatchUp catch_up_;

@@ -126,6 +126,7 @@ void VerifierService::tend() {
   if (runtime_.now() < tended_at_ + kTendEvery) return;
   tended_at_ = runtime_.now();
   for_each_chain(chains_, [](ChainId /*id*/, OwnedChain& chain) { chain.tend(); });
+  while (const std::optional<ChainId> chain = memory_.must_give_up()) chains_.at(*chain)->give_up_memory();
 }
 
 VerifierStats VerifierService::stats() const {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "lab/bench/heap.h"
+#include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -50,7 +51,7 @@ TEST_F(FloodMemory, IfItIsMostlyBlocked) {
   expect_within_limit();
 }
 
-// A chain counts toward the limit only between steps, and once it holds 4 MiB.
+// A chain counts toward the limit only between steps, and one step takes more than this limit.
 TEST_F(FloodMemory, Open_K59_IfALinkSwallowsIt) {
   if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
   chain_.play = [](size_t hop, const Datagram&) { return hop == kLink; };
@@ -88,6 +89,23 @@ TEST_F(FloodMemory, IfItWaitsInAQueue) {
       chain_.deliver(kLink, numbered(queue.front().second));
   });
   expect_within_limit();
+}
+
+// Each chain remembers its lost packets, and none holds enough to be heavy.
+TEST(LightChains, CountTowardTheLimitTogether) {
+  if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
+  constexpr size_t kChains = 24;
+  constexpr size_t kShared = 16 << 20;
+  const Rig::Settings lossy{.rate = 400, .tamper = {.attacks = {Attack::kDrop}, .packets = 0.5}};
+  Rig rig(lossy, std::vector(kChains - 1, lossy));
+  rig.verifier().program<SimVerifier>()->service.limit_memory(kShared);
+  rig.run_traffic(15 * kSecond);
+  for (size_t chain = 0; chain < kChains; ++chain) rig.silence(chain);
+  rig.finish();
+  for (size_t chain = 0; chain < kChains; ++chain) EXPECT_THAT(rig.audit_of(chain).wrong, testing::IsEmpty());
+  const size_t with_verifier = heap_bytes();
+  rig.verifier().kill();
+  EXPECT_LT(with_verifier - heap_bytes(), kShared);
 }
 
 }  // namespace

@@ -10,12 +10,11 @@ TEST(MemoryShares, OneTenantGetsHalfAndGivesUpItsLargestChain) {
   shares.set_budget(1000);
   shares.set("a", 1, 300);
   shares.set("a", 2, 200);
-  EXPECT_FALSE(shares.must_give_up("a", 1));
+  EXPECT_EQ(shares.must_give_up(), std::nullopt);
   shares.set("a", 2, 201);
-  EXPECT_TRUE(shares.must_give_up("a", 1));
-  EXPECT_FALSE(shares.must_give_up("a", 2));
+  EXPECT_EQ(shares.must_give_up(), 1);
   shares.set("a", 1, 0);
-  EXPECT_FALSE(shares.must_give_up("a", 2));
+  EXPECT_EQ(shares.must_give_up(), std::nullopt);
 }
 
 TEST(MemoryShares, ANewcomerTakesItsRoomFromTheHeaviest) {
@@ -23,9 +22,18 @@ TEST(MemoryShares, ANewcomerTakesItsRoomFromTheHeaviest) {
   shares.set_budget(1000);
   shares.set("a", 1, 500);
   shares.set("b", 2, 200);
-  EXPECT_TRUE(shares.must_give_up("a", 1));
-  EXPECT_FALSE(shares.must_give_up("b", 2));
-  EXPECT_FALSE(shares.must_give_up("c", 3));
+  EXPECT_EQ(shares.must_give_up(), 1);
+}
+
+TEST(MemoryShares, OneTenantsExcessCostsAnotherNothing) {
+  MemoryShares shares;
+  shares.set_budget(1000);
+  shares.set("a", 1, 200);
+  for (ChainId chain = 2; chain <= 11; ++chain) shares.set("b", chain, 100);
+  while (const std::optional<ChainId> chain = shares.must_give_up()) {
+    ASSERT_NE(chain, 1);
+    shares.set("b", *chain, 0);
+  }
 }
 
 }  // namespace
