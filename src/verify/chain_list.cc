@@ -11,6 +11,11 @@ constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
 constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
+// A note of the clocks shows a standstill of over two thousandths of its age. Idle chains take turns to save
+// one.
+constexpr Nanos kOldestNote = 120 * kSecond;
+constexpr ChainId kNoteTurns = 30;
+
 // A tagger may stay away for good, so a chain's age is not saved beyond this.
 constexpr Nanos kOldestSaved = 60 * kSecond;
 constexpr Nanos kAgeWorthSaving = 300 * kMillisecond;
@@ -32,7 +37,9 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
     if (error != nullptr)
       spdlog::error("chain {} goes on from the present: {}", settings.id(), error->message);
   }
-  std::unique_ptr<ChainList> list(new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}));
+  const Nanos note_every = kOldestNote - settings.id() % kNoteTurns * kSecond;
+  std::unique_ptr<ChainList> list(
+      new ChainList(runtime, {sink, settings.id(), saved, std::move(hooks)}, note_every));
   list->mark_ = mark && *mark != Mark() ? *mark : first_mark(settings);
   if (!mark) list->forget_mark(settings);
   list->added_by_ -= list->mark_.age_ms * kMillisecond;
@@ -67,8 +74,8 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
   mark_.age_ms = mark_.log == 0 ? before.age_ms : 0;
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
-  const bool owed = owes_checkpoint(progress.old_packets_until) && !skipping_ && outbox_.empty() &&
-                    checkpoint_due(progress);
+  const bool owed = (owes_checkpoint(progress.old_packets_until) || runtime_.now() >= note_due()) &&
+                    !skipping_ && outbox_.empty() && checkpoint_due(progress);
   const bool new_doubt = doubt_until_ != last_.doubt_until && !skipping_;
   if (verdicts.empty() && !new_log && !new_doubt && !owed) return moved;
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
@@ -110,6 +117,8 @@ void ChainList::set_clocks(ClockNote clocks, Nanos doubt_until) {
   clocks_ = std::move(clocks);
   doubt_until_ = doubt_until;
 }
+
+Nanos ChainList::note_due() const { return std::max(last_.time, claimed_at_) + note_every_; }
 
 void ChainList::close(uint32_t settings_version, Nanos decided) {
   const Nanos until = runtime_.wall() / kMicrosecond * kMicrosecond;

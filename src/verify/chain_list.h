@@ -56,6 +56,9 @@ class ChainList {
   const ClockNote& clocks() const { return clocks_; }
   void set_clocks(ClockNote clocks, Nanos doubt_until);
 
+  // An old note cannot tell a standstill from drift, so from this time on add() saves one with no verdict.
+  Nanos note_due() const;
+
   // What was saved cannot be true. The chain goes on from the present without it.
   void forget_mark(const pb::Chain& settings);
   void forget_checkpoint();
@@ -67,12 +70,14 @@ class ChainList {
   Nanos claimed_at() const { return claimed_at_; }
 
  private:
-  ChainList(Runtime& runtime, Outbox outbox) : runtime_(runtime), outbox_(std::move(outbox)) {}
+  ChainList(Runtime& runtime, Outbox outbox, Nanos note_every)
+      : runtime_(runtime), outbox_(std::move(outbox)), note_every_(note_every) {}
 
   bool checkpoint_due(const Progress& progress) const;
 
   Runtime& runtime_;
   Outbox outbox_;
+  Nanos note_every_;
   Nanos claimed_at_ = runtime_.now();
   Nanos added_by_ = claimed_at_;
   Mark mark_;

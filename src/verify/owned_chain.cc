@@ -239,6 +239,12 @@ void OwnedChain::note_clocks() {
   list_->set_clocks(ClockNote::take({clocks.data(), clocks.size()}, now, *offset, in_reach), doubt);
 }
 
+// It stays idle, so a record of a log that is lost meanwhile reaches no further back.
+void OwnedChain::renew_note() {
+  decided_ = decided_through();
+  emit({});
+}
+
 void OwnedChain::set_aside() {
   if (!verifier_) return;
   note_idle();
@@ -493,9 +499,8 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
   decided_ = std::max(decided_, verifier_->complete_through());
 }
 
-void OwnedChain::tend() {
-  if (resting_) return;
-  const Nanos now = host_.runtime.now();
+void OwnedChain::tend(Nanos now) {
+  if (resting_ && now < rests_until_) return;
   watch_removal(now);
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
@@ -503,6 +508,8 @@ void OwnedChain::tend() {
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();
     if (idle_ && list_->owes_checkpoint(old_packets_until_)) stir();
+    if (idle_ && now >= list_->note_due()) renew_note();
+    rests_until_ = list_->note_due();
     resting_ = now >= eager_until_ && idle_ && !settings_.removed() && all_saved() && feeds_.keep_up();
   } else if (all_saved() && feeds_.all_answer(now)) {
     resume();

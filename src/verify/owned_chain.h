@@ -92,7 +92,7 @@ class OwnedChain final : private TapLink::Reader {
   void prefetch(int depth) const;
 
   // Call about twice a second.
-  void tend();
+  void tend(Nanos now);
 
   // Lets go of all that it has counted in the host's `memory`, which must be something.
   void give_up_memory();
@@ -137,6 +137,7 @@ class OwnedChain final : private TapLink::Reader {
   void note_idle();
   void recall_clocks();
   void note_clocks();
+  void renew_note();
   void stir();
   void plan_poll();
   void watch_removal(Nanos now);
@@ -157,6 +158,7 @@ class OwnedChain final : private TapLink::Reader {
   // A chain rests while it is idle, all its verdicts are saved and all its feeds keep up. Its upkeep then
   // reads only these first members.
   bool resting_ = false;
+  Nanos rests_until_ = kLongAgo;
   uint64_t packets_ = 0;
   ChainFeeds feeds_;
 

@@ -125,7 +125,7 @@ void VerifierService::poll(const std::vector<ChainId>& only) {
 void VerifierService::tend() {
   if (runtime_.now() < tended_at_ + kTendEvery) return;
   tended_at_ = runtime_.now();
-  for_each_chain(chains_, [](ChainId /*id*/, OwnedChain& chain) { chain.tend(); });
+  for_each_chain(chains_, [&](ChainId /*id*/, OwnedChain& chain) { chain.tend(tended_at_); });
   while (const std::optional<ChainId> chain = memory_.must_give_up()) chains_.at(*chain)->give_up_memory();
 }
 

@@ -23,7 +23,7 @@ TEST(ClockNote, ShowsAShortStandstill) {
 }
 
 TEST(ClockNote, Open_N595_ShowsAStandstillThatAnOwnerWouldHaveSeen) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(after(600 * kSecond, 500 * kMillisecond).stood_still), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(after(120 * kSecond, 200 * kMillisecond).stood_still), "");
 }
 
 TEST(ClockNote, HandsOnWhenAStandstillWasFound) {

@@ -1,6 +1,7 @@
 // Clocks that stand still, as they do while a machine is suspended.
 #include "io/sleep_watch.h"
 #include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
 #include "verify/tap_clock.h"
 
 namespace cw::lab {
@@ -69,6 +70,51 @@ TEST(Sleeps, AnIdleChainIsCurrentAgainAfterOne) {
     rig.run_traffic(3 * kSecond);
     EXPECT_LT(rig.lag(), 2 * kSecond);
   }
+}
+
+// After a long silence the verifier fails. Before the next begins, the exit misses half a second of a burst.
+PlayedChain::Counts findings_after_a_silence(Nanos silence, Nanos standstill) {
+  PlayedChain chain;
+  uint32_t sent = 0;
+  const auto send = [&](Nanos time) {
+    chain.send([&](uint32_t) { return PlayedChain::packet(++sent); }, 10 * kMillisecond, time);
+  };
+  send(kSecond);
+  chain.world.run_for(silence);
+  chain.verifier->kill();
+  send(kSecond);
+  bool missing = true;
+  chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
+    return missing && hop == PlayedChain::kLastLink;
+  };
+  send(500 * kMillisecond);
+  chain.tap(PlayedChain::kExit).lose_time(standstill);
+  missing = false;
+  send(kSecond);
+  chain.verifier->start();
+  return chain.findings();
+}
+
+TEST(Sleeps, ANewOwnerSeesOneHoweverLongTheChainWasIdle) {
+  for (const Nanos silence : {100 * kSecond, 590 * kSecond, 1000 * kSecond}) {
+    EXPECT_THAT(findings_after_a_silence(silence, 500 * kMillisecond), testing::IsEmpty()) << silence;
+    EXPECT_THAT(findings_after_a_silence(silence, 0),
+                testing::ElementsAre(testing::Pair("drop dpi>exit", 50)))
+        << silence;
+  }
+}
+
+TEST(Sleeps, AnIdleChainStaysCurrentWhileItSavesItsClocks) {
+  Rig rig({.rate = 0});
+  rig.run_traffic(10 * kSecond);
+  std::set<std::string> checkpoints;
+  for (int look = 0; look < 3000; ++look) {
+    rig.run_traffic(100 * kMillisecond);
+    checkpoints.insert(rig.saved().saved.checkpoint);
+    ASSERT_LT(rig.lag(), kSecond);
+  }
+  EXPECT_EQ(checkpoints.size(), 3);
+  EXPECT_THAT(rig.verdicts(), testing::IsEmpty());
 }
 
 }  // namespace
