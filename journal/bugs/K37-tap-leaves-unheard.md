@@ -14,6 +14,10 @@ from injected ones. Promise 4 sets no bound there, and each such packet keeps it
 
 What can be mended is the excuse's reach: it covers every hop, and only one or two can get old packets. The chain's record would have to keep where each departed tap sends. That was not built.
 
+A developer (a model) worked through two smaller rules, and found a false `inject` in each. Sparing only links fails when a witness is replaced: the old one still sends to the function, whose output may reach the new one.
+Sparing only the hop that the tap last fed fails if it also missed an earlier change, and so sends further. A sound rule for functions is to list in the chain's record those whose witness has not changed since
+the old path opened. It needs a new field there, and was not built.
+
 **Test.** `Played.Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard`.
 
 **Cost.** None yet.

@@ -4,12 +4,15 @@ Status: open
 
 **Found by.** The project's own documents admitted it.
 
-**How it showed.** `faults --overlap --only flood,tagger_crash,exit_crash,witness_crash,verifier_kill`.
+**How it showed.** `faults --overlap --only flood,tagger_crash,exit_crash,witness_crash,verifier_kill`. It still does: with `--seconds 40 --attach inline` on three cores, seeds 1 to 3 had
+two skips, none and one, and no wrong answer.
 
 **Cause.** With the tagger's log lost, each packet of the flood is an extra one with a record of its own, and the chain is given
 up as hopeless.
 
-**Fix.** Nothing was tried. It costs coverage and gives no wrong answer: the backlog gets its record. The proposed fix, in [gaps-and-progress.md](../gaps-and-progress.md), is to count such packets by the run, which is work on speed.
+**Fix.** A developer (a model) tried never giving a chain up. Seeds 1 and 3 then failed with `no_recovery`: the flooded chain was still behind, or had no new verdict, at the end. So the skip is needed
+while such packets cost so much, and that was not kept. What is left is to count them by the run ([gaps-and-progress.md](../gaps-and-progress.md)), which is work on speed.
+The bug costs coverage and gives no wrong answer: the backlog gets its record.
 
 **Test.** `HeavyChain.Open_K58_K63_LosesOnlyWhatItsTapsLost`, expected to fail. The simulator does not count CPU, so the test
 gives each step a fixed long time; it shows the outcome, not the cause.

@@ -16,6 +16,9 @@ A NAT's witness did see it, but its translations end with the log.
 For a link, or a function without `may_drop`, two fixes were weighed, and not built. The verifier could carry over the number of drops, as `ForgottenDrops` does, but on a lossy link
 that would leave as many injections untold after each change. Each tap could log every packet under both keys for 30 s. That is exact, and changes the taps' protocol.
 
+No fix in the verifier alone can be exact. Compare a link that holds the packet with one that drops it and later forges another of that connection and length. Neither tap has the first one's digest under the new key,
+so the two leave logs that cannot be told apart, and whatever spares the first hides the second.
+
 **Test.** `HeldPackets.OneThatIsTranslatedIsNoInjectionAfterANewKey` and `tests/bugs/verdicts/held_packet_still_reads_inject.py --nat`. `HeldPackets.Open_N386_*` shows what is left.
 
 **Cost.** None.

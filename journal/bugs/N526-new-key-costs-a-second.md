@@ -10,8 +10,15 @@ The mean is 1.0 s on 9bb1a7a too, and 0.5 to 0.6 s at 100 packets/s. No verdict 
 **Cause.** Read from the verdicts, not traced. The old log's undecided blocks get only the `settings_changed` record, which reached back 0.6 to 1.2 s.
 At this rate the new log's first block usually reads `tap_blind` too, for all of its 0.5 s, probably since its first packets passed a tap that had yet to change.
 
-**Fix.** None was tried. Left to try: the tagger ends a new log's first blocks early, or the taps keep the old log until its blocks are decided.
-See [settings-changes.md](../settings-changes.md).
+**Fix.** A developer (a model) tried letting a new log's first round end after 0.12 s. In the simulator (20 rotations each), the mean time without a clean verdict was:
+
+| Packets/s | Before the change | After it | After it, with the short round |
+|---|---|---|---|
+| 100 | 0.74 to 0.82 s | 0.23 s | 0.09 s |
+| 2,000 | 0.73 s | 0.44 s | 0.44 s |
+
+It was not kept. It gained nothing at the rate of the test, and the old log's part alone is over half a second. That part needs the taps to keep the old log, and the tagger to carry its last MACs,
+until its blocks are decided, which changes the taps' protocol. See [settings-changes.md](../settings-changes.md).
 
 **Test.** `tests/bugs/clients/new_key_costs_a_second.py`, expected to fail.
 
