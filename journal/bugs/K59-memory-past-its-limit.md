@@ -13,7 +13,7 @@ And a chain is counted only between steps, and no longer once it has been given 
 Only the largest tenant gives up. While it is past its share all others seem to be too, and with light chains counted that would have cost honest neighbours their backlogs.
 
 The second stays. A step cannot be stopped halfway, nor a tap's answer be read in part, so a flood can pass the limit by what one step takes. Before this fix,
-`lab/storms.py --servers 5 --chains 40 --memory-mib 512 swallowed injected chains` peaked at 398 MB on three cores, so the 1.46 GB did not recur at that size.
+`lab/storms.py --servers 5 --chains 40 --memory-mib 512 swallowed injected chains` peaked at 398 MB on three cores, so the 1.46 GB did not recur at that size. After it, with 256 MiB, the whole process peaked at 264 MB.
 
 **Test.** `LightChains.CountTowardTheLimitTogether` and `MemoryShares.OneTenantsExcessCostsAnotherNothing`. `FloodMemory.Open_K59_IfALinkSwallowsIt` shows what is left, with a limit of 2 MiB.
 
