@@ -33,4 +33,7 @@ A removed chain has no verifier to report its clock, and an export must know of 
 | Note every period that overlaps a span | A step inside the period hides nothing, since all between the first and last verdict is sent. Only the ends matter. |
 | Keep whole spans | A clock that was a month ahead for a minute would mark a month of exports. Spans are cut to the time in which the clock differed from the leader's. |
 
-None of those was built. A step is missed if it is under 5 s, is undone between two ticks, or comes before the chain's first tick. It is dated to within 15 s of when the leader hears of it, which is too late if the chain had no verifier then.
+None of those was built. A step is missed if it is under 5 s, is undone between two ticks, or comes before the chain's first tick. It is dated to between when a leader last saw that clock and when one hears of it ([N692](bugs/N692-step-in-outage-unflagged.md)).
+
+The head also keeps the last 16 changes of a second or more, by which a duration is walked back ([N691](bugs/N691-duration-skips-at-step.md)). Where the
+clock is not known for certain, a period is the widest that may have been meant ([N690](bugs/N690-removed-chain-wrong-leader.md)).

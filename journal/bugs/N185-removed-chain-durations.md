@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `Claims.ADurationStaysOnTheTaggersClockOnceTheChainHasNoVerifier`.
 
-**Cost.** The skew is against the ledger leader's clock. If that was wrong, and another node now leads, a removed chain's durations are off by its error.
+**Cost.** The skew is against the ledger leader's clock. If that was wrong, and another node now leads, a removed chain's durations were off by its error, until [N690](N690-removed-chain-wrong-leader.md).

@@ -1,5 +1,7 @@
 #include "ledger/clock_watch.h"
 
+#include <ranges>
+
 #include "ledger/period.h"
 
 namespace cw::ledger {
@@ -10,11 +12,14 @@ constexpr int kMostSpans = 16;
 
 using Span = pb::TaggersClock::Span;
 
+// So that a sum of two cannot overflow.
+Nanos bounded(Nanos time) { return std::clamp(time, kLongAgo / 2, kForever / 2); }
+
 bool is_right(Nanos skew) { return std::abs(skew) < kLeastStep; }
 
 // Blocks from while the clock was right have their true dates, so no span reaches into such a time.
-void note_step(Nanos from, Nanos to, Nanos wall, pb::TaggersClock& clock) {
-  const Nanos earliest = wall - kNoticedWithin;
+void note_step(Nanos from, Nanos to, Nanos seen_at, Nanos wall, pb::TaggersClock& clock) {
+  const Nanos earliest = std::min(wall - kNoticedWithin, seen_at - kBehindAfter);
   if (is_right(from)) clock.set_wrong_since(earliest);
   auto& spans = *clock.mutable_stepped();
   const Nanos first =
@@ -23,6 +28,17 @@ void note_step(Nanos from, Nanos to, Nanos wall, pb::TaggersClock& clock) {
   for (Span& span : spans) {
     if (is_right(to)) span.set_last(std::min(span.last(), wall));
   }
+}
+
+// The two oldest are joined so that a period which reaches back to them begins no later for it.
+void add_step(Nanos noticed, Nanos by, pb::TaggersClock& clock) {
+  auto& steps = *clock.mutable_steps();
+  pb::TaggersClock::Step& added = *steps.Add();
+  added.set_noticed(noticed);
+  added.set_by(by);
+  if (steps.size() <= kMostSpans) return;
+  steps[1].set_by(bounded(bounded(steps[1].by()) + std::max<Nanos>(bounded(steps[0].by()), 0)));
+  steps.erase(steps.begin());
 }
 
 }  // namespace
@@ -38,18 +54,42 @@ void add_span(Nanos first, Nanos last, google::protobuf::RepeatedPtrField<Span>&
 }
 
 std::optional<pb::TaggersClock> clock_news(const pb::ChainHead& head, Nanos clock, Nanos wall, Nanos shift,
-                                           Nanos booted) {
+                                           Nanos booted, const Sighting& sighting) {
+  const pb::TaggersClock& saved = head.clock();
   const Nanos skew = clock - wall;
-  const Nanos was = std::clamp(head.clock().skew() - shift, kLongAgo / 2, kForever / 2);
+  const Nanos was = bounded(saved.skew() - shift);
   const Nanos change = std::abs(skew - was);
-  const bool same_boot = booted == 0 || has_run_on(head.clock(), booted);
-  if (head.has_clock() && same_boot && change < kLeastSkew && std::abs(shift) < kLeastSkew)
+  const bool same_boot = booted == 0 || has_run_on(saved, booted);
+  const bool seen_again = sighting.fresh && saved.unseen_since() != 0;
+  const bool same_verifiers_skew =
+      !sighting.verifiers_skew || (saved.has_verifiers_skew() &&
+                                   std::abs(*sighting.verifiers_skew - saved.verifiers_skew()) < kLeastSkew);
+  if (head.has_clock() && same_boot && change < kLeastSkew && std::abs(shift) < kLeastSkew && !seen_again &&
+      same_verifiers_skew)
     return std::nullopt;
-  pb::TaggersClock news = head.clock();
-  if (head.has_clock() && change >= kLeastStep) note_step(was, skew, wall, news);
+  const Nanos seen = saved.unseen_since() != 0 ? saved.unseen_since() : sighting.looked_at;
+  const Nanos seen_at = head.has_clock() && seen != 0
+                            ? std::clamp<Nanos>(bounded(seen) + bounded(shift), 1, std::max<Nanos>(wall, 1))
+                            : wall;
+  pb::TaggersClock news = saved;
+  if (head.has_clock() && change >= kLeastStep) note_step(was, skew, seen_at, wall, news);
+  if (head.has_clock() && change >= kLeastSkew) add_step(clock, skew - was, news);
+  news.set_unseen_since(sighting.fresh ? 0 : seen_at);
+  if (sighting.verifiers_skew) news.set_verifiers_skew(*sighting.verifiers_skew);
   news.set_skew(skew_of(clock, wall));
   news.set_booted(booted);
   return news;
+}
+
+// A step is noticed late, so a moment shortly before that may have been on either side of it.
+std::pair<Nanos, Nanos> shown_at(const pb::TaggersClock& clock, Nanos time) {
+  std::pair range(time, time);
+  for (const auto& step : clock.steps() | std::views::reverse) {
+    if (time > step.noticed()) break;
+    time = bounded(bounded(time) - bounded(step.by()));
+    range = {std::min(range.first, time), std::max(range.second, time)};
+  }
+  return range;
 }
 
 bool has_run_on(const pb::TaggersClock& saved, Nanos booted) {

@@ -83,9 +83,15 @@ Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) cons
 Nanos Freshness::taggers_clock(ChainId chain, uint64_t owner, Nanos now) const {
   const Owner* said = owners_.find(owner);
   if (said == nullptr || !said->wall_offset || !said->epochs.contains(chain)) return 0;
-  const auto skew = said->skews.find(chain);
-  const Nanos ahead = skew == said->skews.end() ? 0 : std::clamp(skew->second, -kFarthest, kFarthest);
+  const Nanos ahead = verifiers_skew(chain, owner);
   return std::clamp<Nanos>(std::clamp<Nanos>(now + *said->wall_offset, 0, kFarthest) + ahead, 1, kFarthest);
+}
+
+Nanos Freshness::verifiers_skew(ChainId chain, uint64_t owner) const {
+  const Owner* said = owners_.find(owner);
+  if (said == nullptr) return 0;
+  const auto skew = said->skews.find(chain);
+  return skew == said->skews.end() ? 0 : std::clamp(skew->second, -kFarthest, kFarthest);
 }
 
 Nanos Freshness::leader_shift(uint64_t owner) const {

@@ -28,6 +28,9 @@ class Freshness {
   // What the wall clock of the chain's tagger shows, by that owner's word. It is 0 if unknown.
   Nanos taggers_clock(ChainId chain, uint64_t owner, Nanos now) const;
 
+  // How far it is ahead of that owner's own.
+  Nanos verifiers_skew(ChainId chain, uint64_t owner) const;
+
   // How far this leader's wall clock is ahead of the last one's, by that owner's word. It is 0 if unknown.
   Nanos leader_shift(uint64_t owner) const;
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/clock_watch.h"
 #include "ledger/command.h"
 #include "ledger/patch.h"
 #include "ledger/restore.h"
@@ -154,17 +153,34 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
   return age_of(leadership_.freshness->complete_at(chain.id(), head.owner(), head.epoch()), now);
 }
 
-Nanos Machine::taggers_clock(const ChainList& chain, Nanos now) const {
+Nanos Machine::taggers_clock(const ChainList& chain, Nanos now, Nanos wall) const {
   const Nanos reported = reported_clock(chain, now);
-  if (reported != 0 || !chain.head().has_clock() || !leadership_.wall_offset) return reported;
-  return now + *leadership_.wall_offset + chain.head().clock().skew();
+  if (reported != 0 || !chain.head().has_clock() || wall <= 0) return reported;
+  return wall + present_skew(chain, now, wall).since;
 }
 
-// An owner that has yet to hear the tagger reports its own clock.
+// With no word of the tagger, the saved skews stand in. They are against the clocks of a past leader and
+// verifier, for which this leader's and the asker's stand in. Any of the four may be wrong.
+Skew Machine::present_skew(const ChainList& chain, Nanos now, Nanos wall) const {
+  const Nanos reported = reported_clock(chain, now);
+  if (reported != 0 || !chain.head().has_clock() || wall <= 0)
+    return {skew_of(reported, wall), skew_of(reported, wall)};
+  const pb::TaggersClock& saved = chain.head().clock();
+  const Nanos leaders = leadership_.wall_offset ? now + *leadership_.wall_offset : wall;
+  const Nanos second = saved.has_verifiers_skew() ? saved.verifiers_skew() : saved.skew();
+  const auto reckon = [&](Nanos clock, Nanos skew) {
+    return skew_of(std::max<Nanos>(clock + skew, 1), wall);
+  };
+  return {reckon(std::min(leaders, wall), std::min(saved.skew(), second)),
+          reckon(std::max(leaders, wall), std::max(saved.skew(), second))};
+}
+
 bool Machine::can_compare(const ChainList& chain, Nanos now) const {
-  return reported_clock(chain, now) != 0 && leadership_.wall_offset &&
-         (leadership_.freshness->booted(chain.id(), chain.head().owner()) != 0 ||
-          chain.head().clock().booted() == 0);
+  return reported_clock(chain, now) != 0 && leadership_.wall_offset;
+}
+
+bool Machine::sees_clock(const ChainList& chain, Nanos now) const {
+  return can_compare(chain, now) && !is_behind(moment_of(age(chain, now), now), now);
 }
 
 void Machine::adopt_skew(const ChainList& chain, Nanos now) {
@@ -183,12 +199,17 @@ std::optional<pb::TaggersClock> Machine::unsaved_clock(const ChainList& chain, N
     shift = has_run_on(head.clock(), booted) ? head.clock().skew() - (reported - wall)
                                              : leadership_.freshness->leader_shift(head.owner());
   }
-  return clock_news(head, reported, wall, shift, booted);
+  return clock_news(head, reported, wall, shift, booted,
+                    {meta_.looked_at(), sees_clock(chain, now),
+                     leadership_.freshness->verifiers_skew(chain.id(), head.owner())});
 }
 
+// An owner that has yet to hear the tagger reports its own clock.
 Nanos Machine::reported_clock(const ChainList& chain, Nanos now) const {
-  return leadership_.freshness ? leadership_.freshness->taggers_clock(chain.id(), chain.head().owner(), now)
-                               : 0;
+  if (!leadership_.freshness) return 0;
+  const pb::ChainHead& head = chain.head();
+  if (head.clock().booted() != 0 && leadership_.freshness->booted(chain.id(), head.owner()) == 0) return 0;
+  return leadership_.freshness->taggers_clock(chain.id(), head.owner(), now);
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {
@@ -232,6 +253,13 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
     if (leadership_.ticked_at) leadership_.own_skews.insert(id);
     chain->second.save(transaction.changes);
   }
+  for (const ChainId id : tick.unseen()) {
+    const auto chain = chains_.find(id);
+    if (chain == chains_.end()) continue;
+    chain->second.head().mutable_clock()->set_unseen_since(meta_.looked_at());
+    chain->second.save(transaction.changes);
+  }
+  if (tick.wall() != 0) meta_.set_looked_at(tick.wall());
   return tick.retention() > 0 && expire(chains_, tick.retention(), transaction);
 }
 

@@ -2,9 +2,11 @@
 
 #include <set>
 
+#include "ledger/clock_watch.h"
 #include "ledger/connection_cache.h"
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
+#include "ledger/period.h"
 #include "ledger/poll.h"
 #include "raft/state_machine.h"
 
@@ -43,8 +45,24 @@ class Machine final : public raft::StateMachine {
 
   Age age(const ChainList& chain, Nanos now) const;
   Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
-  // 0 if unknown. While the chain has no verifier, it is reckoned from the last skew that was saved.
-  Nanos taggers_clock(const ChainList& chain, Nanos now) const;
+  // The least that it may show, or 0 if unknown. `wall` is what the asker's shows.
+  Nanos taggers_clock(const ChainList& chain, Nanos now, Nanos wall) const;
+  // For a period that begins and ends now.
+  Skew present_skew(const ChainList& chain, Nanos now, Nanos wall) const;
+  template <typename Filter>
+  Skew skew_for(const Filter& filter, const ChainList& chain, Nanos now, Nanos wall) const {
+    Skew skew = present_skew(chain, now, wall);
+    if (!filter.has_durations()) return skew;
+    const std::optional<pb::TaggersClock> unsaved = unsaved_clock(chain, now);
+    const pb::TaggersClock& clock = unsaved ? *unsaved : chain.head().clock();
+    if (filter.durations().since())
+      skew.since = shown_at(clock, filter.since() + skew.since).first - filter.since();
+    if (filter.durations().until())
+      skew.until = shown_at(clock, filter.until() + skew.until).second - filter.until();
+    return skew;
+  }
+  // Whether a step of a moment ago would have been heard of.
+  bool sees_clock(const ChainList& chain, Nanos now) const;
   // Says that the head needs no news of that clock, so that its skew is good for this leader's too.
   void adopt_skew(const ChainList& chain, Nanos now);
   // What the chain's head has yet to be told of that clock.

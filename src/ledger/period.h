@@ -14,11 +14,37 @@ inline Nanos skew_of(Nanos clock, Nanos wall) {
   return clock <= 0 || wall <= 0 || std::abs(clock - wall) < kLeastSkew ? 0 : clock - wall;
 }
 
+// What moves each end of a period from the asker's clock to the tagger's. They differ if that has stepped, or
+// is not known for certain. Then the period is the widest that may have been meant.
+struct Skew {
+  Nanos since = 0;
+  Nanos until = 0;
+
+  bool operator==(const Skew&) const = default;
+};
+
+inline Skew skew_of(const pb::VerdictSlice& slice) { return {slice.skew(), slice.skew() + slice.widening()}; }
+
+inline Skew skew_of(const pb::IncidentList& list, ChainId chain) {
+  const auto in = [&](const auto& map) { return map.contains(chain) ? map.at(chain) : 0; };
+  return {in(list.skews()), in(list.skews()) + in(list.widenings())};
+}
+
+// What is saved once a stream has read to the end is news, whatever date a stepping clock gave it.
+template <typename Filter>
+Filter for_news(Filter filter) {
+  if (!filter.durations().since()) return filter;
+  filter.clear_since();
+  filter.mutable_durations()->set_since(false);
+  if (!filter.durations().until()) filter.clear_durations();
+  return filter;
+}
+
 // The same filter, with its durations counted back on the tagger's clock.
 template <typename Filter>
-Filter on_taggers_clock(Filter filter, Nanos skew) {
-  if (filter.durations().since()) filter.set_since(filter.since() + skew);
-  if (filter.durations().until()) filter.set_until(filter.until() + skew);
+Filter on_taggers_clock(Filter filter, Skew skew) {
+  if (filter.durations().since()) filter.set_since(filter.since() + skew.since);
+  if (filter.durations().until()) filter.set_until(filter.until() + skew.until);
   filter.clear_durations();
   return filter;
 }

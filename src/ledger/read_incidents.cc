@@ -174,10 +174,11 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     const Age age = machine.age(chain, now);
     list.add_ages(age);
     list.add_next_sequences(chain.next_sequence());
-    const Nanos skew = skew_of(machine.taggers_clock(chain, now), query.wall());
+    const Skew skew = machine.skew_for(query.filter(), chain, now, query.wall());
     std::optional<pb::IncidentFilter> skewed;
-    if (skew != 0) {
-      (*list.mutable_skews())[id] = skew;
+    if (skew != Skew()) {
+      (*list.mutable_skews())[id] = skew.since;
+      if (skew.until != skew.since) (*list.mutable_widenings())[id] = skew.until - skew.since;
       merge.set_filter(id, skewed.emplace(on_taggers_clock(query.filter(), skew)));
     }
     const pb::IncidentFilter& filter = skewed ? *skewed : query.filter();

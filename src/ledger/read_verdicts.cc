@@ -143,8 +143,7 @@ class Walk {
 
 Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& asked, Nanos now) {
   const ChainList& chain = machine.chain(asked.chain());
-  const Nanos clock = machine.taggers_clock(chain, now);
-  const Nanos skew = skew_of(clock, asked.wall());
+  const Skew skew = machine.skew_for(asked.filter(), chain, now, asked.wall());
   pb::VerdictQuery query = asked;
   if (query.filter().has_durations()) *query.mutable_filter() = on_taggers_clock(query.filter(), skew);
   // After a restore, a good cursor is past the end until a verifier has claimed the chain.
@@ -158,8 +157,9 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   slice.set_oldest_sequence(chain.head().oldest_sequence());
   slice.set_next_sequence(chain.next_sequence());
   slice.set_age(machine.age(chain, now));
-  slice.set_skew(skew);
-  slice.set_clock(clock);
+  slice.set_skew(skew.since);
+  slice.set_widening(skew.until - skew.since);
+  slice.set_clock(machine.taggers_clock(chain, now, asked.wall()));
   const pb::ChainHead& head = chain.head();
   slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&
                     has_expired(head, query.filter()));

@@ -17,8 +17,9 @@ Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::Summary
     pb::SummaryList::Summary& summary = *list.add_chains();
     summary.set_verdicts(chain.next_sequence() - chain.head().skipped());
     *summary.mutable_total() = chain.head().total();
-    summary.set_skew(skew_of(machine.taggers_clock(chain, now), query.wall()));
-    *summary.mutable_recent() = recent_coverage(chain.head(), query.wall() + summary.skew());
+    const Skew skew = machine.present_skew(chain, now, query.wall());
+    if (skew.until - skew.since < kLeastSkew) summary.set_skew(skew.since);
+    *summary.mutable_recent() = recent_coverage(chain.head(), query.wall() + skew.since);
     *summary.mutable_latest() = latest_incidents(chain.head());
     summary.set_last_time(chain.head().last_time());
     summary.set_age(machine.age(id, now));

@@ -27,9 +27,14 @@ void add_clocks(Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
       (*tick.mutable_clocks())[id] = std::move(*news);
     } else {
       machine.adopt_skew(chain, now);
+      const pb::ChainHead& head = chain.head();
+      if (machine.meta().looked_at() != 0 && head.has_clock() && head.clock().unseen_since() == 0 &&
+          !machine.sees_clock(chain, now))
+        tick.add_unseen(id);
     }
-    if (tick.clocks_size() == kClocksPerTick) return;
+    if (tick.clocks_size() + tick.unseen_size() == kClocksPerTick) return;
   }
+  tick.set_wall(now + *machine.leadership().wall_offset);
 }
 
 bool needs_confirming(const google::protobuf::MessageLite& /*query*/) { return true; }
@@ -43,7 +48,8 @@ void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, c
     if (Status allowed = hide_foreign(query, foreign_in(group)); !allowed) return reply(allowed.error());
     const bool confirm = needs_confirming(query);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
-      const Machine* found = machine(group);
+      Machine* found = machine(group);
+      if (found != nullptr) fix_wall_offset(found->leadership(), runtime_);
       reply(found == nullptr ? no_verdicts(group) : read(*found, query, runtime_.now()));
     };
     if (!confirm) return answer();
@@ -78,8 +84,9 @@ void Service::take_a_turn() {
 }
 
 void Service::go_on(Search search) {
-  const Machine* found = host_.leads(search.group) ? machine(search.group) : nullptr;
+  Machine* found = host_.leads(search.group) ? machine(search.group) : nullptr;
   if (found == nullptr) return search.reply(no_verdicts(search.group));
+  fix_wall_offset(found->leadership(), runtime_);
   search.state.step(*found);
   const int left = search.state.left();
   if (left == 0) return search.reply(search.state.answer(*found, runtime_.now()));

@@ -101,6 +101,17 @@ class Claims(unittest.TestCase):
         wait_for("only a place", lambda: os.listdir(folder) == ["place"])
         self.assertTrue(1e6 < waited[0] < waited[1] + 1e5, waited)
 
+    def test_a_duration_says_only_where_the_first_run_with_a_cursor_file_begins(self) -> None:
+        folder, asked = Path(self.enterContext(tempfile.TemporaryDirectory())), []
+        (folder / "place.start").write_text(time.strftime("%FT%TZ", time.gmtime(time.time() - 100)))
+        answer = page(incidents=[], cursor="9")
+        for since in ["10s", "10s", "2020-01-01T00:00:00Z"]:
+            words = ["incidents", f"--since={since}", f"--cursor-file={folder}/place"]
+            self.assertEqual(self.finish(lambda _, query, __: asked.append(query) or answer, *words)[0], 0)
+        self.assertGreater(int(asked[0]["since"].removesuffix("us")), 110e6)
+        resumed = [(query["cursor"], query.get("since")) for query in asked[1:]]
+        self.assertEqual(resumed, [("9", None), ("9", "2020-01-01T00:00:00Z")])
+
     def test_a_follower_of_verdicts_that_starts_late_counts_back_from_when_it_was_run(self) -> None:
         turns = itertools.count()
 

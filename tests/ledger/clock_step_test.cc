@@ -48,6 +48,21 @@ TEST(ClockSteps, OnlyTimesAtWhichTheClockWasWrongAreInDoubt) {
   EXPECT_THAT(doubtful_half_hours(2 * kSecond), testing::IsEmpty());
 }
 
+TEST(ClockSteps, APastMomentIsPlacedAcrossMoreStepsThanAreKept) {
+  pb::ChainHead head;
+  for (int step = 0; step <= 40; ++step) {
+    const Nanos wall = kStart + step * 100 * kSecond;
+    *head.mutable_clock() = *clock_news(head, wall + step * 600 * kSecond, wall);
+  }
+  EXPECT_EQ(head.clock().steps_size(), 16);
+  for (int step = 0; step <= 40; ++step) {
+    const Nanos wall = kStart + (step * 100 + 50) * kSecond;
+    const Nanos least = shown_at(head.clock(), wall + head.clock().skew()).first;
+    EXPECT_LE(least, wall + step * 600 * kSecond);
+    EXPECT_TRUE(step < 25 || least == wall + step * 600 * kSecond) << step;
+  }
+}
+
 TEST(ClockSteps, TheHeadFollowsTheDateOfBootAndARebootIsNoStep) {
   pb::ChainHead head;
   const Nanos booted = kStart - 900 * kSecond;

@@ -146,27 +146,30 @@ class CursorFile {
  public:
   CursorFile(std::string path, bool follow) : path_(std::move(path)), follow_(follow) {}
 
-  // Makes `query` begin at the saved place, if there is one.
+  // Makes `query` begin at the saved place, if there is one. A duration says only where the first run begins.
   Status resume(http::Fields& query) {
     if (path_.empty()) return {};
     auto text = io::read_trimmed(path_);
     if (!text) return text.error().code == Code::kNotFound ? Status() : text.error();
     query["cursor"] = saved_ = std::move(*text);
     query.erase("last");
+    if (counts_back(query)) query.erase("since");
     return {};
   }
 
   // Until there is a place, a file beside it says when the first follower started. So if that one is ended
   // before a gateway has answered, the next run still reaches back that far.
   Status keep_start(http::Fields& query) const {
-    if (path_.empty() || !query.contains("last")) return {};
+    if (path_.empty() || !(query.contains("last") || counts_back(query))) return {};
     const auto text = io::read_trimmed(start_path());
     if (!text && text.error().code != Code::kNotFound) return text.error();
     if (!text) return follow_ ? io::write_file(start_path(), format_time(io::wall_now()) + '\n') : Status();
     const auto start = parse_time(*text);
     if (!start) return fail(Code::kInvalid, "{}: {}", start_path(), start.error().message);
     const Nanos waited = std::max<Nanos>(io::wall_now() - *start, 0) + (follow_ ? 0 : ledger::kBehindAfter);
-    query["waited"] = fmt::format("{}ms", waited / kMillisecond);
+    if (counts_back(query))
+      query["since"] = fmt::format("{}ms", (*parse_duration(query["since"]) + waited) / kMillisecond);
+    if (query.contains("last")) query["waited"] = fmt::format("{}ms", waited / kMillisecond);
     return {};
   }
 
@@ -183,6 +186,10 @@ class CursorFile {
   }
 
  private:
+  static bool counts_back(const http::Fields& query) {
+    return query.contains("since") && parse_duration(query.at("since"));
+  }
+
   std::string start_path() const { return path_ + ".start"; }
 
   std::string path_;

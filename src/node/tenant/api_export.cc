@@ -71,7 +71,7 @@ class Export : public std::enable_shared_from_this<Export> {
     if (range.taggers_time) return *range.taggers_time - kBlockUnderWay;
     if (range.complete_at == kLongAgo) return std::nullopt;
     // It is retired.
-    return ledger_.runtime().wall() + range.skew - (ledger_.runtime().now() - range.complete_at);
+    return ledger_.runtime().wall() + range.skew.until - (ledger_.runtime().now() - range.complete_at);
   }
 
   void find_last(const VerdictRange& range) {

@@ -32,11 +32,13 @@ class News {
 
   void give(VerdictStream& stream, VerdictStream::Place& place) {
     if (place.reading || stream.blocked() || place.next < slice_.from() || place.next >= slice_.to()) return;
+    const pb::VerdictFilter& asked = stream.filter_at(place);
+    if (asked.durations().since()) return;  // A poll does not say where that began.
     if (verdicts_.empty() && !decode()) return;
     stream.spend(verdicts_.size() * kBytesPerLook);
     std::optional<pb::VerdictFilter> skewed;
-    if (slice_.skew() != 0) skewed = ledger::on_taggers_clock(stream.filter, slice_.skew());
-    const pb::VerdictFilter& filter = skewed ? *skewed : stream.filter;
+    if (asked.has_durations()) skewed = ledger::on_taggers_clock(asked, ledger::skew_of(slice_));
+    const pb::VerdictFilter& filter = skewed ? *skewed : asked;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
       const auto& [sequence, verdict] = verdicts_[i];
       if (sequence < place.next) continue;
@@ -93,12 +95,14 @@ void give(const VerdictRange& range, VerdictStream& stream, VerdictStream::Place
   stream.write(lines);
   place.advance_to(range.to);
   place.note_gaps(range);
+  place.caught_up |= !range.more;
   if (!range.more) place.complete_at = std::max(place.complete_at, range.complete_at);
 }
 
 }  // namespace
 
 void VerdictStream::Place::note_end(uint64_t end, Nanos moment) {
+  caught_up |= end == next;
   if (end == next) complete_at = std::max(complete_at, moment);
   if (end <= next) return;
   if (ahead.size() == kMostEndsAhead) ahead.erase(ahead.begin());
@@ -159,6 +163,7 @@ std::string VerdictStream::status(Nanos now) {
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
   stream->begin();
+  stream->news_filter = ledger::for_news(stream->filter);
   stream->on_written = [this, weak = std::weak_ptr(stream)] { read_lagging(weak.lock()); };
   std::vector<VerdictStream::Place*> places;
   for (VerdictStream::Place& place : stream->places) places.push_back(&place);
@@ -219,7 +224,9 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
     part.feeds.emplace_back(id, &feed);
     const pb::ChainRecord* record = group.confirming ? ledger_.directory().find_chain(id) : nullptr;
     feed.list_end = record == nullptr ? 0 : record->list_end();
-    const auto counts_back = [](const Follower& follower) { return follower.stream->filter.has_durations(); };
+    const auto counts_back = [](const Follower& follower) {
+      return follower.stream->news_filter.has_durations();
+    };
     if (std::ranges::any_of(feed.followers, counts_back)) query.set_wall(ledger_.runtime().wall());
     if (std::exchange(feed.session, group.session) == group.session) continue;
     query.add_chains(id);
@@ -288,7 +295,7 @@ void Followers::read_lagging(const std::shared_ptr<VerdictStream>& stream) {
     query.set_chain(place.chain.id);
     query.set_from(place.next);
     query.set_limit(kCatchUpVerdicts);
-    *query.mutable_filter() = stream->filter;
+    *query.mutable_filter() = stream->filter_at(place);
     read_verdicts(ledger_, stream->share(), place.chain.group, query,
                   [this, stream, &place](const auto& range) {
                     --stream->reads;

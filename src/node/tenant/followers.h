@@ -15,8 +15,9 @@ class VerdictStream final : public Stream {
     ChainRef chain;
     uint64_t next = 0;  // All before this has been written, or does not match.
     Nanos complete_at = kLongAgo;
-    bool reading = false;  // For itself, or waiting to.
-    bool expired = false;  // Both since the last status.
+    bool reading = false;    // For itself, or waiting to.
+    bool caught_up = false;  // It has been at the end of the list.
+    bool expired = false;    // Both since the last status.
     bool lost = false;
     bool cut_short = false;  // As in VerdictRange. It is told of once.
     std::vector<std::pair<uint64_t, Nanos>>
@@ -33,10 +34,15 @@ class VerdictStream final : public Stream {
 
   size_t chains() const override { return places.size(); }
 
+  const pb::VerdictFilter& filter_at(const Place& place) const {
+    return place.caught_up ? news_filter : filter;
+  }
+
   // Both are fixed before the stream is admitted.
   pb::VerdictFilter filter;
   std::vector<Place> places;
 
+  pb::VerdictFilter news_filter;
   std::list<Place*> lagging;  // Those that wait to read for themselves.
   size_t reads = 0;           // Under way.
 

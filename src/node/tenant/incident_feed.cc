@@ -135,13 +135,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
     for (pb::Incident& incident : *list.mutable_incidents()) {
       if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
-      const auto skew = list.skews().find(incident.chain());
-      FeedItem item{group,
-                    incident.position(),
-                    incident.chain(),
-                    incident.last_time(),
-                    std::move(incident),
-                    skew == list.skews().end() ? 0 : skew->second};
+      const ledger::Skew skew = ledger::skew_of(list, incident.chain());
+      FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident),
+                    skew};
       if (is_news(item)) offer.items.push_back(std::move(item));
     }
   }
@@ -149,7 +145,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   bool is_news(const FeedItem& item) const {
     const auto since = query_.cursor.news_since.find(item.source);
     return since == query_.cursor.news_since.end() ||
-           item.last_time >= since->second + item.skew - ledger::kBehindAfter;
+           item.last_time >= since->second + item.skew.since - ledger::kBehindAfter;
   }
 
   void note_freshness(const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at) {
@@ -222,8 +218,8 @@ bool FeedItem::matches(const FeedQuery& query) const {
   const auto* incident = std::get_if<pb::Incident>(&what);
   if (incident == nullptr) return wanted(query, std::get<pb::SettingsChange>(what));
   if (query.revision) return false;
-  return skew == 0 ? ledger::matches(query.filter, *incident)
-                   : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
+  return skew == ledger::Skew() ? ledger::matches(query.filter, *incident)
+                                : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
 }
 
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,

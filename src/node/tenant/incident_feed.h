@@ -3,6 +3,7 @@
 #include <set>
 #include <variant>
 
+#include "ledger/period.h"
 #include "node/tenant/answers.h"
 #include "node/tenant/incident_query.h"
 
@@ -14,7 +15,7 @@ struct FeedItem {
   ChainId chain = 0;
   Nanos last_time = 0;
   std::variant<pb::Incident, pb::SettingsChange> what;
-  Nanos skew = 0;  // Of the clock that dated it.
+  ledger::Skew skew;  // Of the clock that dated it.
 
   bool matches(const FeedQuery& query) const;  // In all but its chain and position.
 };

@@ -78,6 +78,7 @@ bool IncidentFollowers::concerns(const IncidentStream& stream, Source source) co
 
 bool IncidentFollowers::keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const {
   if (!stream.started_ || stream.reading_ || !stream.query_.cursor.news_since.empty()) return false;
+  if (stream.query_.filter.durations().since()) return false;  // A poll does not say where that began.
   return std::ranges::all_of(cursor.positions, [&](const auto& place) {
     return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
   });
@@ -198,6 +199,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
     if (!query.chain || own.contains(id)) stream.lost_ |= stream.cut_short_.insert(id).second;
   }
   if (page.more) return;
+  if (page.silent.empty()) query.filter = ledger::for_news(query.filter);
   Nanos complete_at = own.empty() ? page.complete_at : kForever;
   for (const ChainId id : own) {
     const auto known = page.chain_complete_at.find(id);

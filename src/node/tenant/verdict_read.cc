@@ -46,8 +46,8 @@ class Search : public std::enable_shared_from_this<Search> {
         range_.taggers_time = ledger::moment_of(slice.age(), slice.clock());
     }
     if (std::exchange(first_, false)) {
-      range_.skew = slice.skew();
-      *query_.mutable_filter() = ledger::on_taggers_clock(query_.filter(), slice.skew());
+      range_.skew = ledger::skew_of(slice);
+      *query_.mutable_filter() = ledger::on_taggers_clock(query_.filter(), range_.skew);
     }
     range_.expired |= slice.expired();
     // No verifier is left to put the record of a loss into a retired chain's list.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/period.h"
 #include "node/tenant/answers.h"
 
 namespace cw::node::tenant {
@@ -16,7 +17,7 @@ struct VerdictRange {
   bool cut_short = false;  // The chain is retired, and its list has lost its end.
   bool stepped = false;    // As in pb::VerdictSlice.
   Nanos complete_at = kLongAgo;
-  Nanos skew = 0;                     // Of the tagger's clock.
+  ledger::Skew skew;                  // Of the tagger's clock.
   std::optional<Nanos> taggers_time;  // What that showed at `complete_at`.
 };
 

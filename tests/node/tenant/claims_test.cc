@@ -410,6 +410,109 @@ TEST_F(Claims, ADurationStaysOnTheTaggersClockOnceTheChainHasNoVerifier) {
   EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(1));
 }
 
+// One clock is wrong, by each amount, while the chain has its verifier or afterwards.
+TEST_F(Claims, NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier) {
+  const auto step = [&](std::string_view who, Nanos by) {
+    if (who == "verifier") verifier().step_wall(by);
+    if (who == "gateway") gateway(0).step_wall(by);
+    for (int i = 0; who == "ledgers" && i < kReplicas; ++i) replica(i).step_wall(by);
+  };
+  const auto elect = [&] {
+    leader(1)->restart();
+    world.run_for(10 * kSecond);
+  };
+  uint64_t block = 0;
+  for (const std::string_view who : {"ledgers", "verifier", "gateway"}) {
+    for (const Nanos error : {3600 * kSecond, -3600 * kSecond}) {
+      for (const bool early : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", who, error, early));
+        claim(kWeb);
+        set_taggers_clock(0);
+        const Nanos began = wall();
+        if (early) step(who, error);
+        elect();
+        save(kWeb, {at(began, tampered(2, block += 2))});
+        sink().release(kWeb);
+        step(who, early ? -error : error);
+        elect();
+        for (const auto& [path, member] :
+             {std::pair("chains/web/verdicts", "verdicts"), {"incidents", "incidents"}}) {
+          const Json found = get(fmt::format("/v1/{}?since=1m&until=5s", path))->body[member];
+          EXPECT_THAT(column(found, "last_time"), testing::Contains(format_time(at(began, {}).last_time)));
+        }
+        if (!early) step(who, -error);
+        elect();
+      }
+    }
+  }
+}
+
+TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerLeavesItsSkewAsItWas) {
+  constexpr Nanos kSkew = -3600 * kSecond;
+  sink().watch_boot(kWeb, [booted = wall() + kSkew] { return booted; });
+  set_taggers_clock(kSkew);
+  world.run_for(70 * kSecond);
+  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  verifier().restart();
+  claim(kWeb);
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(1));
+  EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(1));
+  EXPECT_NEAR(get("/v1/chains")->body["chains"][0].value("clock_skew_ms", 0.0), -3'600'000, 200);
+}
+
+TEST_F(Claims, ADurationReachesBackAcrossAStep) {
+  constexpr Nanos kSkew = -600 * kSecond;
+  set_taggers_clock(kSkew);
+  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  world.run_for(100 * kSecond);
+  save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
+  set_taggers_clock(0);
+  for (const size_t count : {1, 1, 1, 0}) {
+    EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(count));
+    EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(count));
+    world.run_for(25 * kSecond);
+  }
+}
+
+// The first block ends before a step forward, and the second after a step back that is not yet reported.
+TEST_F(Claims, AStreamWithADurationSkipsNothingAtAStep) {
+  set_taggers_clock(0);
+  save(kWeb, {at(wall() - 90 * kSecond, tampered(2, 0))});
+  const auto verdicts = send("/v1/chains/web/verdicts?since=1m&follow=true");
+  const auto incidents = send("/v1/incidents?since=1m&follow=true");
+  world.run_for(10 * kSecond);
+  const Nanos before = wall();
+  set_taggers_clock(600 * kSecond);
+  save(kWeb, {at(before, tampered(3, 0)), at(before - 600 * kSecond, tampered(4, 0, Kind::kModify))});
+  world.run_for(2 * kSecond);
+  EXPECT_THAT(column(verdicts->lines_with("sequence"), "sequence"), ElementsAre(1, 2));
+  EXPECT_THAT(incidents->lines_with("id"), SizeIs(2));
+}
+
+// With no word of the tagger, with no leader, and with a leader that hears nothing and is then replaced.
+TEST_F(Claims, AStepInAnOutageMayHaveBeenAtAnyTimeOfIt) {
+  for (const std::string_view outage : {"tagger", "ledgers", "both"}) {
+    SCOPED_TRACE(outage);
+    set_taggers_clock(0);
+    world.run_for(400 * kSecond);
+    const Nanos start = wall();
+    const auto until = [&](int seconds) {
+      return shortfalls("until=" + format_time(start + seconds * kSecond));
+    };
+    if (outage != "ledgers") complete_at[kWeb] = [last = verifier().now()](Nanos) { return last; };
+    if (outage == "both") world.run_for(40 * kSecond);
+    world.network().filter = [&](const sim::Packet&) { return outage == "tagger" ? 0 : kForever; };
+    world.run_for(40 * kSecond);
+    set_taggers_clock(300 * kSecond);
+    complete_at.clear();
+    world.network().filter = [](const sim::Packet&) { return 0; };
+    world.run_for(20 * kSecond);
+    EXPECT_THAT(until(5), ElementsAre(HasSubstr("clock stepped")));
+    EXPECT_THAT(until(-20), IsEmpty());
+  }
+}
+
 // The newest match lies behind more rows than one group can search in the time that an answer has.
 TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
   save(kVoice, {tampered(2, 0, Kind::kModify)});
