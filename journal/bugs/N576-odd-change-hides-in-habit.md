@@ -14,5 +14,5 @@ The first form ignored the old value, and doubted frames that are not IP, which 
 
 **Test.** `tests/bugs/captures/odd_change_hides_in_habit.py`.
 
-**Cost.** A connection whose next hop changes can be `not_captured`. One that is given an odd receiver from its first packet on still fits the habit,
-as do other bytes in a trailer of the usual size.
+**Cost.** A connection whose next hop changes can be `not_captured`. Other bytes in a trailer of the usual size still fit the habit.
+For an odd receiver from a connection's first packet on, see N680 and N683.

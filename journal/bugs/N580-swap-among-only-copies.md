@@ -13,6 +13,9 @@ also what a change of delay does.
 **Fix.** None. N570's rule catches it where the clock is off by over 10 ms at both deeds. Doubting a stream for one off-time packet made honest stalls
 unknown, and doubting all long streams is N422.
 
+No rule can tell the two apart. The test's exit file was compared with what was sent: it is exactly what an honest link writes that keeps order and
+delays each packet by 0 to 5 ms. So any rule that doubts this file doubts that link.
+
 **Test.** `tests/bugs/captures/swap_among_only_copies.py`. It is expected to fail.
 
 **Cost.** None.

@@ -202,13 +202,26 @@ std::optional<Nanos> Aligner::on_time_after_a_step(size_t index) {
   return own;
 }
 
+// Whether the next packet that is like no other shows that the capture has not come as far as `time`: it was
+// sent well before that, or its clock and the last one both say so.
+bool Aligner::is_too_early_for(size_t index, Nanos time) {
+  const Nanos clock = waiting_[index].clock;
+  for (size_t next = index + 1; next <= index + kMaxCopiesInARow && have_packet(next); ++next) {
+    const auto [key, times] = landmarks_.find(waiting_[next].digested.digest);
+    if (times.size() != 1 || landmarks_.may_have_taken(key)) continue;
+    return times[0] < time - 2 * kTolerance ||
+           (offset_ && clock + std::max(*offset_, times[0] - waiting_[next].clock) < time - kOvertakenLimit);
+  }
+  return false;
+}
+
 // A copy that is not on time is the first ahead, unless there is reason to think that this capture lacks that
 // one. Captures that each took the first would disagree on which copy a function blocked.
 std::optional<Nanos> Aligner::later_copy(size_t index, const Choices& choices) {
   if (choices.on_time || !choices.ahead) return std::nullopt;
   const std::optional<Nanos> stepped = on_time_after_a_step(index);
   if (stepped && !landmarks_.was_skipped({choices.key, *stepped})) return stepped;
-  if (choices.shown <= choices.ahead) return std::nullopt;
+  if (choices.shown <= choices.ahead || is_too_early_for(index, *choices.shown)) return std::nullopt;
   // It may be the skipped one after all, which went round the earlier capture.
   const bool is_early = offset_ && waiting_[index].clock + *offset_ < choices.shown;
   if (is_early && have_packet(index + 1) && choices_for(waiting_[index + 1]).on_time) return std::nullopt;
@@ -228,6 +241,10 @@ std::optional<Landmark> Aligner::match(size_t index, size_t reach, bool last_try
       too_many_copies_follow(index, *choices.on_time))
     choices.on_time.reset();
   if (choices.ahead && !beyond_chance(index, {choices.key, *choices.ahead}, reach)) choices.ahead.reset();
+  // A delayed copy can be on time for a later one, and so leave its own behind. If the last of them went
+  // ahead in its turn, it would take the timeline with it, further each time.
+  if (!choices.on_time && choices.ahead && choices.behind && is_too_early_for(index, *choices.ahead))
+    return Landmark{choices.key, *choices.behind};
   if (is_extra(index, choices)) choices.ahead.reset();
   if (const std::optional<Nanos> time = later_copy(index, choices)) return Landmark{choices.key, *time};
   for (const std::optional<Nanos>& time : {choices.on_time, choices.ahead}) {
@@ -374,22 +391,30 @@ void Aligner::note_if_held(Placed& placed, Landmark landmark) {
   const Nanos clock = placed.packet.clock;
   if (in_order_.empty() || !is_late(landmark.time, clock - in_order_.back().clock)) return;
   // It may instead be a later copy, which is not late.
-  cover(clock + *offset_ + kTolerance, kMaxCover);
+  cover(clock + *offset_ + kOvertakenLimit, kMaxCover);
   landmarks_.index_all();
-  if (landmarks_.find(placed.packet.digested.digest).times.size() > 1) return;
-  placed.held = on_time(clock, landmarks_.frontier());
-  if (placed.held) return;
+  if (choices_for(placed.packet).on_time) return;
+  const std::optional<bool> came_late = kept_time_past_first();
+  const std::span<const Nanos> copies = landmarks_.find(placed.packet.digested.digest).times;
+  const auto later = std::ranges::upper_bound(copies, landmark.time);
+  const bool may_be_later = later != copies.end() && *later < clock + *offset_ + kOvertakenLimit;
+  placed.held = came_late == true && !may_be_later;
+  placed.packet.doubtful |= came_late != false && !placed.held;
+}
+
+// Whether the path and the clock ran as before while the first waiting packet came. Nothing if no later
+// packet shows it.
+std::optional<bool> Aligner::kept_time_past_first() {
+  const Nanos clock = waiting_.front().clock;
+  if (on_time(clock, landmarks_.frontier())) return true;
   for (size_t index = 1; index < kMinReach && have_packet(index); ++index) {
     const Nanos expected = waiting_[index].clock + *offset_;
     cover(expected + kTolerance, kMaxCover);
     landmarks_.index_all();
-    const Choices choices = choices_for(waiting_[index]);
-    if (!choices.ahead) continue;
-    placed.held = *choices.ahead >= clock + *offset_ - kTolerance &&
-                  std::abs(*choices.ahead - expected) < kOvertakenLimit;
-    return;
+    if (const std::optional<Nanos> next = choices_for(waiting_[index]).ahead)
+      return *next >= clock + *offset_ - kTolerance && std::abs(*next - expected) < kOvertakenLimit;
   }
-  placed.packet.doubtful = true;
+  return std::nullopt;
 }
 
 void Aligner::note_skips(Placed& placed, Landmark landmark) const {

@@ -93,6 +93,7 @@ class Aligner {
   bool too_many_copies_follow(size_t index, Nanos time);
   bool is_extra(size_t index, const Choices& choices);
   std::optional<Nanos> on_time_after_a_step(size_t index);
+  bool is_too_early_for(size_t index, Nanos time);
   std::optional<Nanos> later_copy(size_t index, const Choices& choices);
   bool beyond_chance(size_t index, Landmark landmark, size_t reach);
   Vote vote(size_t index, Nanos time, size_t reach);
@@ -108,6 +109,7 @@ class Aligner {
   void note_skips(Placed& placed, Landmark landmark) const;
   bool is_late(Nanos sent, Nanos since_last) const;
   void note_if_held(Placed& placed, Landmark landmark);
+  std::optional<bool> kept_time_past_first();
 
   PacketSource source_;
   std::function<Nanos()> extend_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -17,8 +18,9 @@ struct LinkChange {
   uint64_t resettable = 0;  // The field, if a link may give every packet the same value there.
   uint64_t like = 0;        // The field, and what it held if it is a mark.
   uint64_t how = 0;
-  uint64_t exactly = 0;  // Where `how` leaves a choice, the one that was made.
-  uint64_t given = 0;    // What that choice may depend on.
+  uint64_t exactly = 0;             // Where `how` leaves a choice, the one that was made.
+  uint64_t given = 0;               // What the field held, on which that choice may depend.
+  std::array<uint32_t, 2> hosts{};  // It may depend on one of these too.
 };
 
 struct CapturedPacket {

@@ -189,8 +189,9 @@ void Census::close(Digest digest, Batch& batch) {
   batch.counts.clear();
   if (!batch.repeated) return;
   open_since_.erase(open_since_.find(batch.from));
+  // The verifier may take a blocked copy for one that was sent as long before it as a hop may stall.
   if (blocked || off_time_.overlap(batch.from - kOvertakenLimit, batch.to + kOvertakenLimit))
-    guessed_.add(batch.from - kOvertakenLimit, batch.to + kOvertakenLimit);
+    guessed_.add(batch.from - (blocked ? kStallLimit : 0) - kOvertakenLimit, batch.to + kOvertakenLimit);
   const bool miscounted = miscounted_.overlap(batch.from, batch.to);
   // A copy that was only just overtaken may have been taken for one of these.
   if (differs || unsure || miscounted || batch.astray || (blocked && altered_.overlap(batch.from, batch.to)))

@@ -149,7 +149,7 @@ void CopyGate::release(Nanos final_until, const Emit& emit) {
 
 void CopyGate::release(const Emit& emit) {
   const Nanos horizon = census_.horizon();
-  release(horizon == kForever ? kForever : horizon - kStallLimit, emit);
+  release(horizon == kForever ? kForever : horizon - kStallLimit - kOvertakenLimit, emit);
 }
 
 void CopyGate::release_those_without_copies(const Emit& emit) {

@@ -9,7 +9,15 @@ using enum Uncovered::Field;
 
 constexpr size_t kLeastBody = 46;  // Ethernet pads to this.
 constexpr size_t kLeastFrame = 60;
-constexpr size_t kMaxConnectionKeys = 1 << 18;
+constexpr size_t kMaxConnectionKeys = 1 << 19;
+
+// What is counted of the choices that a link makes. A split is one more choice for a host that had one.
+enum Tally : uint8_t { kChoices, kConnections, kSplits };
+
+constexpr uint64_t kSeveral = 4;
+
+// Spreading connections over paths by a hash gives each path at least this part of an even share.
+constexpr uint64_t kLeastShare = 4;
 
 uint32_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
 
@@ -60,6 +68,12 @@ std::pair<Uncovered::Rest, Uncovered::Rest> likeliest_rests(const Uncovered& bef
   return plain;
 }
 
+// A whole that found no room in the table shows nothing against its part.
+bool is_nearly_all(const auto& counts, uint64_t part, uint64_t whole) {
+  const uint64_t all = value_of(counts, whole);
+  return all == 0 || nearly_all(value_of(counts, part), all);
+}
+
 }  // namespace
 
 Uncovered Uncovered::of(const Dissected& frame, bool whole) {
@@ -79,7 +93,11 @@ Uncovered Uncovered::of(const Dissected& frame, bool whole) {
   const Bytes bytes = frame.bytes;
   constexpr size_t kAddress = packet::kLinkAddressSize;
   const bool has_receiver = bytes.size() > kAddress && frame.outer.link_source == &bytes[kAddress];
-  values[kAddresses] = hash_of(frame.sender, hash_bytes(bytes.first(has_receiver ? kAddress : 0)));
+  parts.sender = frame.sender;
+  parts.receiver = hash_bytes(bytes.first(has_receiver ? kAddress : 0));
+  values[kSender] = values[kReceiver] = hash_of(parts.sender, parts.receiver);
+  parts.source = hash_of(frame.outer.connection.src);
+  parts.destination = hash_of(frame.outer.connection.dest);
 
   const Bytes body = frame.outer.body;
   if (!whole || frame.snapped || body.empty()) return parts;
@@ -101,7 +119,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                       std::vector<LinkChange>& changes) {
   if (in_connections_.size() > kMaxConnectionKeys) in_connections_.clear();
   const auto count = [&](uint64_t key) {
-    if (uint64_t* packets = links_counted_ ? nullptr : slot(on_links_, key)) ++*packets;
+    count_on_link(on_links_, key);
     ++in_connections_[hash_of(key, tag)];
   };
   if (!links_counted_) ++on_links_[link];
@@ -124,20 +142,25 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                             like,
                             how,
                             hash_of(how, choice),
-                            hash_of(how, given, 0)};
+                            hash_of(how, given, 0),
+                            {field == kReceiver ? after.destination : after.source,
+                             field == kSender ? after.source : after.destination}};
     changes.push_back(change);
     count(how);
     count(change.exactly);
-    ++in_connections_[hash_of(change.given, tag)];
-    ++in_connections_[hash_of(change.given, change.exactly, tag)];
+    count_choice(change);
   };
   for (size_t field = 0; field < kPadding; ++field) {
     const std::optional<uint32_t> from = before.values[field];
     const std::optional<uint32_t> to = after.values[field];
-    if (field == kAddresses) {
-      note_field(field, from, to, *from, *to);
+    if (field == kSender) {
+      note_field(field, from, to, before.sender, before.sender == after.sender ? 0 : after.sender);
+    } else if (field == kReceiver) {
+      note_field(field, from, to, before.receiver, before.receiver == after.receiver ? 0 : after.receiver);
     } else if (field == kHeaders) {
-      note_field(field, from, to, before.labels, after.labels);
+      // A switch may take a frame's priority from its DSCP.
+      note_field(field, from, to, hash_of(before.labels, after.values[kDscp]),
+                 before.labels == after.labels ? 0 : after.labels);
     } else {
       note_field(field, from, to, 0, field <= kTunnelTtl && from < to ? 1 : 0);
     }
@@ -146,6 +169,45 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
   const auto [from, to] = likeliest_rests(before, after);
   note_field(kPadding, from.padding, to.padding, 0, 0);
   note_field(kTrailer, from.trailer, to.trailer, from.trailer_size, to.trailer_size);
+}
+
+// Returns the new count, or 0 if it is not counted.
+uint64_t LinkHabits::count_on_link(Counts& counts, uint64_t key) const {
+  uint64_t* count = links_counted_ ? nullptr : slot(counts, key);
+  return count == nullptr ? 0 : ++*count;
+}
+
+void LinkHabits::count_choice(const LinkChange& change) {
+  const uint64_t chosen = hash_of(change.given, change.exactly);
+  if (++in_connections_[hash_of(change.given, change.tag)] == 1)
+    count_on_link(choices_, hash_of(change.given, kConnections));
+  if (++in_connections_[hash_of(change.given, change.exactly, change.tag)] == 1 &&
+      count_on_link(choices_, hash_of(chosen, kConnections)) == 1)
+    count_on_link(choices_, hash_of(change.given, kChoices));
+  for (size_t end = 0; end < change.hosts.size(); ++end) {
+    const uint64_t all = count_on_link(of_hosts_, hash_of(change.given, end, change.hosts[end]));
+    if (count_on_link(of_hosts_, hash_of(chosen, end, change.hosts[end])) == 1 && all > 1)
+      count_on_link(choices_, hash_of(change.given, kSplits, end));
+  }
+}
+
+// A link chooses by host, or spreads connections over its paths. A choice that it makes only once shows
+// neither, unless it makes several.
+bool LinkHabits::is_usual_choice(const LinkChange& change) const {
+  const uint64_t chosen = hash_of(change.given, change.exactly);
+  const uint64_t choices = value_of(choices_, hash_of(change.given, kChoices));
+  const bool only_once = value_of(on_links_, change.exactly) == 1;
+  if (only_once && choices < kSeveral) return false;
+  bool spreads = true;
+  for (size_t end = 0; end < change.hosts.size(); ++end) {
+    if (is_nearly_all(of_hosts_, hash_of(chosen, end, change.hosts[end]),
+                      hash_of(change.given, end, change.hosts[end])))
+      return true;
+    spreads &= value_of(choices_, hash_of(change.given, kSplits, end)) >= kSeveral;
+  }
+  return (spreads && !only_once) ||
+         value_of(choices_, hash_of(chosen, kConnections)) * choices * kLeastShare >=
+             value_of(choices_, hash_of(change.given, kConnections));
 }
 
 bool LinkHabits::is_habit(const LinkChange& change) const {
@@ -158,13 +220,13 @@ bool LinkHabits::is_habit(const LinkChange& change) const {
            is_large(changed, value_of(on_links_, change.like));
   };
   const auto nearly_all_of = [&](uint64_t part, uint64_t whole) {
-    const uint64_t own = value_of(in_connections_, whole);
-    return own == 0 || nearly_all(value_of(in_connections_, part), own);
+    return is_nearly_all(in_connections_, part, whole);
   };
   const Tag tag = change.tag;
   return on_link(change.how) && nearly_all_of(hash_of(change.how, tag), hash_of(change.like, tag)) &&
          (on_link(change.exactly) ||
-          nearly_all_of(hash_of(change.given, change.exactly, tag), hash_of(change.given, tag)));
+          (nearly_all_of(hash_of(change.given, change.exactly, tag), hash_of(change.given, tag)) &&
+           is_usual_choice(change)));
 }
 
 }  // namespace cw::verify

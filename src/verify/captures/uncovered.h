@@ -17,7 +17,8 @@ struct Uncovered {
     kEcn,
     kTunnelClass,
     kVlans,
-    kAddresses,
+    kSender,  // Both of these hold both addresses, and differ in which one is the link's choice.
+    kReceiver,
     kHeaders,
     kPadding,
     kTrailer
@@ -38,6 +39,10 @@ struct Uncovered {
   std::array<std::optional<uint32_t>, kPadding> values;  // Of the fields that it has, before kPadding.
 
   uint32_t labels = 0;  // The part of kHeaders that is the same throughout a connection.
+  uint32_t sender = 0;
+  uint32_t receiver = 0;
+  uint32_t source = 0;  // These two are the outermost IP addresses.
+  uint32_t destination = 0;
 
   // A short frame is padded either before it gets its tags, or after.
   std::optional<std::array<Rest, 2>> rests;
@@ -73,9 +78,15 @@ class LinkHabits {
     bool vary = false;
   };
 
+  uint64_t count_on_link(Counts& counts, uint64_t key) const;
+  void count_choice(const LinkChange& change);
+  bool is_usual_choice(const LinkChange& change) const;
+
   boost::unordered_flat_map<uint64_t, Results> results_;
   bool links_counted_ = false;
   Counts on_links_;
+  Counts choices_;
+  Counts of_hosts_;
   Counts in_connections_;  // It begins anew when it is full.
 };
 
