@@ -8,7 +8,8 @@ Status: open
 
 **Cause.** The count waits for the copies to pause, and verdicts are given in one order.
 
-**Fix.** Not tried. A shorter count would accuse a hop that stalls within its limit of 3 s, so other flows' verdicts would have to pass the
+**Fix.** A developer (a model) tried a count of 1 s in place of 4 s. This bug's case was then on time, but `Keepalives.MayOvertakeOtherConnections` got a false `inject`, and
+`Keepalives.ANewVerifierHidesNoDeed` lost drops. It was not kept. So other flows' verdicts would have to pass the
 waiting one, and the mark assumes that they do not.
 
 **Test.** `Played.Open_K89_ADropAmongCopiesDelaysNoVerdict`.
