@@ -1,4 +1,4 @@
-# K3: A packet that was counted as blocked and is tampered with over 100 ms later is told as a stray, and its block may stay clean
+# K3: A packet that was counted as blocked and is tampered with once its block has been judged is told as a stray, and that block may stay clean
 
 Status: open
 
@@ -20,9 +20,14 @@ would help one case: a firewall that takes 1 s from its first packet has that se
 A third developer (a model) traced that story and one like it, and built nothing. The witness takes the first 14 copies for blocked, and from then on each copy
 seems to pass at once. So a later deed is put in the block of a second later, and its own block reads clean. Until the stream ends, the logs are those of a quick firewall
 that blocked 14 copies. Holding blocks back for that would keep every lone keepalive that was once blocked from reading clean. Where a function has shown that it is slow, its witness
-already waits up to 600 ms, and a blocked packet with copies in flight is awaited 400 ms more. Left to try: calling a connection's blocked packets unknown once one of them has come out after all.
+already waits up to 600 ms, and a blocked packet with copies in flight is awaited 400 ms more.
 
-**Test.** `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
+A fourth developer (a model) mended the part that can be. The verifier vouched for a block even when it had already seen the packet further down, if the block was still open or
+awaited its MAC. Such a block is now `late_or_injected`, and the finding stays a stray. So the limit is no longer 100 ms, but the block's verdict, or a little before it. A packet
+that is let go late and then dropped counts only if it has no copies. The last idea, to call a connection's blocked packets unknown once one has come out after all, was not built.
+In story 4984 none comes out until the stream ends, a first deed would still be vouched for, and an honest firewall that is sometimes slow would stop reading clean.
+
+**Test.** `ABlockThatIsStillOpen.*` for what is mended. `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
 `Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.
 
-**Cost.** None yet.
+**Cost.** Whether such a block is vouched for can depend on how soon its MAC was confirmed.

@@ -1,4 +1,4 @@
-# K31: After a tap's restart or a new key, a few deeds in an unbroken stream of identical packets can go without a finding, in blocks of unknown contents
+# K31: After a tap's restart or a new key, deeds in an unbroken stream of identical packets can go without a finding, about as many as it sends in 0.7 s plus the chain's delay, in blocks of unknown contents
 
 Status: open
 
@@ -23,7 +23,17 @@ All 36 stories that were left were then looked at, and three causes mended. The 
 Most of what is left is a lone stream, a hop of over 400 ms, or an extra copy as the stream ends. Ending that last excuse told 4 more deeds in 12,000 stories and
 accused one more honest hop, so it stays. In 5293 a hop of 1 s marks the stream as troubled for a replay, and no run there can show the order.
 
-**Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. For what is mended: `Keepalives.AReplayLongAfterANewKeyIsTold`,
+"A few" was wrong. A developer (a model) played 400 stories in which a link drops every 3rd to 30th copy after a witness's restart. Of 50,758 drops 3,956 were untold, in one story
+all 214. Two causes were narrowed, which leaves 2,345, and about 130 at most in a stream of 200 a second.
+
+4. Each copy that passed the blind tap cancelled a drop below it, up to 4 s later. It now stands for no copy that was sent over 1 s after it came.
+5. Each copy that the blind tap missed was excused, and left an excuse for a later one too. In a lone stream the drops also raised their own limit, since they make the hop seem
+   slow. Now only as many are excused as were in the chain during the blindness, and 400 ms worth more.
+
+With no margins (1 s and 400 ms) only 911 were untold, and 6,000 keepalive stories had no new wrong answer. But 8 of about 200 honest stories of
+`MixedTroublesWithCopies.NoFalseAlarmWithRestarts` were then accused: among reordered packets the hops' choices slip by a run or more. The margins were chosen on those 8. Of over 160 fresh seeds one was accused, as it is without the change.
+
+**Test.** `AfterARestart.*` for 4 and 5. `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. For what is mended: `Keepalives.AReplayLongAfterANewKeyIsTold`,
 `Keepalives.ADenseStreamIsSetInStepAfterBlindness` and `Keepalives.ARestartFurtherUpExcusesNoLaterReplay`.
 
 **Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. It also caused

@@ -25,6 +25,10 @@ which had been used for tuning, none had a false clean or a finding on untouched
 
 A fifth cause was [N470](N470-sums-add-up-out-of-step.md): a hop handed a wrong order to the one above.
 
+In 6,000 fresh keepalive stories, about a dozen false injections come from a link that holds copies across a new key. A developer (a model) tried handing the excuse on: a held copy
+that takes an unlogged one's arrival leaves its own excused, for as long as it is awaited. That mended one story, and was not kept. Letting no copy from just after blindness stand for a later one
+mended 12, but accused honest links that reorder ([K31](K31-deed-in-a-stream-untold.md)).
+
 **Test.** `Vouching.AGroupStaysOpenForItsLongestWait` for the first cause, which fails on the old code. The second has none: it needs a hop to
 choose wrongly, and only the seed did that. `Keepalives.Open_N42_ADenseStreamIsNotAccusedAfterFaults` shows what is left.
 

@@ -9,11 +9,16 @@ Status: open
 **Cause.** Not fully traced. The nine were missing at the start of a replay, in no group, while many arrivals of their time were set aside as old.
 So the last owner had probably given their arrivals to earlier copies.
 
-**Fix.** None tried. N470's fix was kept, since it ends a false `clean` and about a quarter of the wrong stories.
+A third developer (a model) traced the lead below. A checkpoint lists at most 256 arrivals that the runs before it passed over. A paused witness had let out a burst, which a link
+reordered, so there were more. The replay took all the rest for old, and an old copy was never offered to a missing one. The first seed was not traced again.
 
-**Test.** None. The seed depends on the whole cluster's timing, and passes at `2eedbd2`. A second developer (a model) played 6,800 stories of 306 copies, 1 to 10 ms apart, which
+**Fix.** Tried, and not kept: if the list is full, let an old copy from before it be paired with one that was sent before it came. That mends the lead, but only
+about half of the test's 86 false drops, and the rest were not traced. Letting such copies stand for later ones would let a link hide drops for 4 s of a replay. Left to try: no
+checkpoint at a seam whose list is full. N470's fix was kept, since it ends a false `clean` and about a quarter of the wrong stories.
+
+**Test.** `AFullListOfFreeArrivals.Open_N472_CostsNoCopyItsOwn`, which edits a checkpoint to have such a list. The first seed depends on the whole cluster's timing, and passes at `2eedbd2`. A second developer (a model) played 6,800 stories of 306 copies, 1 to 10 ms apart, which
 two links dropped and modified while the verifier restarted. None had a finding at another hop, so the cause needs something more, and is not shown to be gone.
 A lead that repeats: if `Hop::ask_ahead` also asks for small runs, seed 25 of `MixedTroublesWithCopies.NoFalseAlarmWithPauses` tells of 14 drops on an honest link, among verifier restarts.
-That changes only when answers come, so the flaw is probably in today's code too. It was not traced.
+That changes only when answers come.
 
 **Cost.** None.

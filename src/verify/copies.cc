@@ -102,8 +102,11 @@ void Copies::count(CopyGroup& group, Nanos entered, Nanos last_seen) {
       exposure.last_trouble = std::max(exposure.last_trouble, last_seen);
     }
   }
-  exposure.unbounded += unbounded;
-  if (unbounded) exposure.last_trouble = std::max(exposure.last_trouble, last_seen);
+  if (unbounded) {
+    ++exposure.unbounded;
+    exposure.crowd = std::max(exposure.crowd, group.at_once());
+    exposure.last_trouble = std::max(exposure.last_trouble, last_seen);
+  }
   if (exposure.last_trouble > kLongAgo) group.troubled_at = std::min(group.troubled_at, entered);
 }
 
@@ -221,6 +224,11 @@ void Copies::harm(const Missing& missing) {
   group->harmed = true;
   if (group->blocks.size() == 1 && missing.sent <= group->until)
     notebook_.of(group->blocks.front().home).add({.reason = Reason::kIdenticalCopies}, std::nullopt);
+}
+
+void Copies::doubt_blocked(const Missing& blocked) {
+  if (!blocked.home || blocked.home->flow == kStrayFlow) return;
+  if (Notes* notes = notebook_.find(blocked.home->serial)) notes->unblocked_at = blocked.hop;
 }
 
 Copies::Window Copies::window(const Missing& missing) const {

@@ -78,6 +78,10 @@ class Copies {
   // No block that may hold this packet, or the copy that it stands for, is to be vouched for.
   void harm(const Missing& missing);
 
+  // A packet that was counted as blocked has since gone astray. No block can wait for that, but one that
+  // still has no verdict is not to be vouched for.
+  void doubt_blocked(const Missing& blocked);
+
   // No packet can join the group after this, nor be found to have harmed it.
   Nanos end_of(const CopyGroup& group) const {
     return std::max(open_until(group), group.found_until) + kTrailing;

@@ -37,6 +37,7 @@ struct CopyGroup {
   // says how many more of each may still come of that.
   struct Exposure {
     uint64_t unbounded = 0;  // The copies that passed while a tap was blind, or as a replay began.
+    uint64_t crowd = 0;      // The most that were inside at once meanwhile.
     uint64_t lapsed = 0;     // What the lapses that its copies met may have lost.
     Nanos last_trouble = kLongAgo;
 

@@ -16,8 +16,11 @@ class Inheritance {
       : spent_(&window.group->exposure.spent[{hop, missing}]),
         late_(time > window.last_trouble + kShowsWithin) {
     const CopyGroup& group = *window.group;
-    uint64_t most =
-        (unbounded ? group.exposure.unbounded : 0) + (lapses_forgotten ? group.exposure.lapsed : 0);
+    uint64_t most = unbounded ? group.exposure.unbounded : 0;
+    // The copies that a blind tap missed are excused themselves. Only those that were inside, or within a
+    // run's reach, can have taken later ones' arrivals. Today's crowd will not do: drops add to it.
+    if (missing) most = std::min(most, group.exposure.crowd + group.copies_in(kOvertakenLimit));
+    if (lapses_forgotten) most += group.exposure.lapsed;
     uint64_t hidden = window.at_once;
     // The copies that a slow hop held as the trouble ended made it seem quick, and are left over when they
     // pause.

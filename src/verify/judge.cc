@@ -126,6 +126,8 @@ std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& 
   if (std::ranges::any_of(notes->groups, spoils))
     notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
   if (!notes->has_findings() && !notes->has_excuse()) doubt_repeats(*notes);
+  if (!notes->has_findings() && !notes->has_excuse() && notes->unblocked_at)
+    notes->add({.reason = Reason::kLateOrInjected, .where = *notes->unblocked_at}, std::nullopt);
   return reach;
 }
 

@@ -54,6 +54,8 @@ class Notes {
     }
   } repeats;
 
+  std::optional<uint8_t> unblocked_at;  // See Copies::doubt_blocked().
+
   bool retold = false;  // It has a finding that an earlier owner has told.
   std::vector<Half> halves;
   Nanos unlisted_until = kLongAgo;  // Set if there were too many.

@@ -293,6 +293,10 @@ bool Pairing::pair_arrival(uint8_t hop, Extra& extra, Nanos sent_by) {
   const Sighting arrived{.digest = extra.digest,
                          .health = swapped ? Health::kHealthy : extra.health,
                          .envelope = extra.envelope};
+  // One that came while the upper tap was blind needs no much later copy to explain it, and would hide that
+  // one's loss.
+  if (evidence_.logs[hop].trouble.blind(extra.seen, extra.seen))
+    sent_by = std::min(sent_by, extra.seen_by + kLongestCopies);
   const auto unharmed = [&](const Missing& missing, bool blocked) {
     if (extra.returned && !blocked && missing.sent_by >= extra.arrived) return false;
     if (extra.old && is_queued(missing, extra)) return false;
@@ -626,8 +630,14 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   list.turned_up(*number);
   MissingList& blocked = evidence_.hops[hop].blocked;
   const auto lost = [](const Missing& missing) { return missing.fate == Missing::Fate::kLost; };
-  if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost))
+  if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost)) {
     blocked.turned_up(*given_up);
+    // Among copies, the one that is missing further down may be another, and spoils its own group.
+    const Missing* follower = extra.follower ? evidence_.find(*extra.follower) : nullptr;
+    if (follower != nullptr && !extra.follower->blocked && follower->fate != Missing::Fate::kArrived &&
+        window.group == nullptr)
+      copies_.doubt_blocked(blocked[*given_up]);
+  }
   return true;
 }
 
@@ -685,6 +695,7 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     // One that is seen further down may be a copy, so its own hop may still deliver it.
     Missing& missing = *evidence_.find(*ref);
     missing.seen_below = true;
+    if (ref->blocked && left < hop) copies_.doubt_blocked(missing);
     if (left == hop)
       std::tie(missing.came_late_in, missing.found_place) = std::pair(extra.segment.run, extra.place);
     MissingList& list = evidence_.list_of(*ref);

@@ -1,0 +1,122 @@
+// Deeds that follow something which might pass for their excuse.
+#include <gtest/gtest-spi.h>
+
+#include <numeric>
+
+#include "tests/verify/verdicts/expect.h"
+#include "tests/verify/verdicts/played_chain.h"
+#include "verify/checkpoint.h"
+#include "verify/point_log.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using Datagram = PlayedChain::Datagram;
+
+constexpr uint16_t kPort = 4500;
+
+// A copy comes each 5 ms. Packets pass the IDS's witness while it is down for 1.2 s, and from a second later
+// a link beside it drops every nth copy. Returns how many of those drops are not told.
+int64_t untold_drops(uint64_t seed, size_t link, int64_t nth, Nanos others) {
+  PlayedChain chain(seed);
+  chain.passive = true;
+  const Nanos from = chain.world.now() + 5300 * kMillisecond;
+  const Nanos until = chain.world.now() + 16 * kSecond;
+  int64_t copies = 0;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    const Nanos now = chain.world.now();
+    return hop == link && PlayedChain::serial(datagram) == 0 && from < now && now < until &&
+           ++copies % nth == 0;
+  };
+  chain.world.after(3 * kSecond, [&] { chain.tap(2).kill(); });
+  chain.world.after(4200 * kMillisecond, [&] { chain.tap(2).start(); });
+  chain.every(5 * kMillisecond, 18 * kSecond, [&] { chain.send(PlayedChain::packet(0, kPort)); });
+  uint32_t serial = 0;
+  if (others > 0) chain.every(others, 20 * kSecond, [&] { chain.send(PlayedChain::packet(++serial)); });
+  chain.world.run_for(18 * kSecond);
+  int64_t told = 0;
+  for (const auto& [what, packets] : chain.findings()) told += static_cast<int64_t>(packets);
+  EXPECT_GT(copies, 2000);
+  return copies / nth - told;
+}
+
+TEST(AfterARestart, CopiesThatPassedUnseenMakeUpForNoMuchLaterDrop) {
+  EXPECT_EQ(untold_drops(211, 4, 3, 2007 * kMicrosecond), 0);
+}
+
+// The verifier knows the copies in the chain only to within a run, and adds 400 ms worth: 130 in all, of 214.
+TEST(AfterARestart, TheCopiesThatWereMissedExcuseNoDrops) {
+  const int64_t untold = untold_drops(210, 2, 10, 0);
+  EXPECT_GE(untold, 0);
+  EXPECT_LE(untold, 130);
+}
+
+// Has the firewall block one packet among others, and does `deed` with it. Its block has just begun.
+Verdict block_of_blocked(PlayedChain& chain, const std::function<bool(size_t, const Datagram&)>& deed) {
+  constexpr uint32_t kMarked = 777'777;
+  chain.play = [=](size_t hop, const Datagram& datagram) {
+    return PlayedChain::serial(datagram) == kMarked && deed(hop, datagram);
+  };
+  Nanos sent = 0;
+  chain.send(
+      [&](uint32_t nth) {
+        if (nth == 800) sent = chain.tap(0).steady_wall();
+        return PlayedChain::packet(nth == 800 ? kMarked : nth, kPort);
+      },
+      2 * kMillisecond, 6 * kSecond);
+  chain.findings();
+  return chain.block_of(kPort, sent);
+}
+
+TEST(ABlockThatIsStillOpen, IsNotVouchedForIfItsBlockedPacketIsLedRound) {
+  PlayedChain chain;
+  EXPECT_FALSE(vouches(block_of_blocked(chain, [&](size_t hop, const Datagram& datagram) {
+    if (hop == PlayedChain::kFirewall) chain.deliver(2, datagram, 600 * kMillisecond);
+    return hop == PlayedChain::kFirewall;
+  })));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("reroute firewall", 1)));
+}
+
+TEST(ABlockThatIsStillOpen, IsVouchedForOnlyIfAPacketThatIsLetGoLateArrives) {
+  for (const bool dropped : {false, true}) {
+    PlayedChain chain;
+    const Verdict block = block_of_blocked(chain, [&](size_t hop, const Datagram& datagram) {
+      if (hop == PlayedChain::kFirewall) chain.deliver(hop, datagram, 600 * kMillisecond);
+      return hop == PlayedChain::kFirewall || (dropped && hop == 4);
+    });
+    EXPECT_EQ(vouches(block), !dropped);
+    EXPECT_EQ(chain.findings().size(), dropped ? 1 : 0);
+  }
+}
+
+// After a burst that a link reordered, the runs before a checkpoint may have passed over more arrivals than
+// it can list. Here its seam is moved on by 600 that are all free.
+TEST(AFullListOfFreeArrivals, Open_N472_CostsNoCopyItsOwn) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop == 4) chain.deliver(hop, datagram, 30 * kMillisecond);
+    return hop == 4;
+  };
+  chain.world.after(16 * kSecond, [&] {
+    chain.verifier->kill();
+    verify::Checkpoint checkpoint = *verify::decode_checkpoint(chain.saved().saved.checkpoint);
+    EXPECT_FALSE(checkpoint.copies.empty());
+    verify::Cursor& cursor = checkpoint.cursors.at(2);
+    EXPECT_THAT(cursor.but_for, IsEmpty());
+    cursor.old_below += 600;
+    cursor.but_for.resize(verify::PointLog::Seam::kMostFree);
+    std::iota(cursor.but_for.begin(), cursor.but_for.end(), 1);
+    chain.saved().saved.checkpoint = encode(checkpoint);
+    chain.world.after(100 * kMillisecond, [&] { chain.verifier->start(); });
+  });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth % 4 == 0 ? 0 : nth); }, kMillisecond,
+             18 * kSecond);
+  const PlayedChain::Counts findings = chain.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "drop firewall>ids");
+}
+
+}  // namespace
+}  // namespace cw::lab
