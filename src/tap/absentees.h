@@ -33,6 +33,12 @@ class Absentees {
     return copies.overtaken_entered;
   }
 
+  // What was taken for its return was another copy.
+  void put_back(Digest digest) {
+    if (const auto found = copies_.find(digest); found != copies_.end() && found->second.returned > 0)
+      --found->second.returned;
+  }
+
   bool has(Digest digest, Nanos time) {
     forget(time);
     const auto found = copies_.find(digest);

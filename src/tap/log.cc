@@ -20,6 +20,10 @@ void Log::mark_absent(const Sighting& sighting, Absent::Doubt doubt) {
       {open_.count - 1, sighting.digest, sighting.tag, sighting.health, doubt, sighting.envelope});
 }
 
+void Log::unmark_returned(Digest entered) {
+  open_.returned.erase(std::prev(std::find(open_.returned.rbegin(), open_.returned.rend(), entered).base()));
+}
+
 void Log::touch() { owner_.changed(key_); }
 
 void Log::close() {

@@ -58,6 +58,9 @@ class alignas(kCacheLine) Log {
   void mark_returned(Digest entered) { open_.returned.push_back(entered); }
   void tie(const Edit& edit) { open_.ties.add(open_.count - 1, edit); }
 
+  // Witness: takes back the last such mark, which the open run must have.
+  void unmark_returned(Digest entered);
+
   // Closes the open run, if there is one. A pull does this too.
   void close();
 

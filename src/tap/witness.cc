@@ -96,18 +96,30 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
   if (!early_.empty() && take_early(sighting)) mark_left(end_waiting() - 1, sighting.time);
 }
 
-void Witness::note_early(Digest digest, Nanos time) {
+void Witness::note_early(const Early& packet) {
   if (early_.full()) early_.set_capacity(std::clamp(2 * early_.size(), kLeastRoom, kMaxEarly));
-  early_.push_back({digest, time});
+  early_.push_back(packet);
 }
 
 bool Witness::take_early(const Sighting& entering) {
   while (!early_.empty() && early_.front().time + kSidesApart < entering.time) {
+    if (!early_.front().returned_in) suspect(entering.time);
     early_.pop_front();
-    suspect(entering.time);
   }
-  const auto found = std::ranges::find(early_, entering.digest, &Remembered::digest);
+  // A run that has closed may have been read, so what it says of a return stands.
+  const auto found = std::ranges::find_if(early_, [&](const Early& each) {
+    return each.digest == entering.digest && each.returned_in.value_or(out_.open_run()) == out_.open_run();
+  });
   if (found == early_.end()) return false;
+  if (found->returned_in) {
+    out_.unmark_returned(found->digest);
+    absent_.put_back(found->digest);
+  }
+  if (last_forged_ && last_forged_->packet.digest == found->digest &&
+      last_forged_->packet.time == found->time) {
+    forged_[last_forged_->tag] = last_forged_->before;
+    last_forged_.reset();
+  }
   early_.rerase(found);
   return true;
 }
@@ -117,7 +129,7 @@ void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   const bool is_tied = ties_ && leave_tied(frame, packet, time);
   if (!is_tied) {
     if (!tick_off(frame, packet.digest, time)) {
-      note_forged(packet.tag);
+      note_forged(packet.tag, {packet.digest, time});
       if (const uint32_t copies = most_unseen_copies(packet, time)) out_.tie({.rest = {.digest = copies}});
     }
     if (packet.chatter != packet::Chatter::kNone) [[unlikely]]
@@ -161,8 +173,8 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   for (const Digest digest : tied.entered) has_entered |= tick_off(frame, digest, time);
   // Or it may be about to be seen entering, and is then not the packet that it was likened to.
   if (may_drop_ && tied.forged && !tied.entered.empty() && tied.entered.front() != packet.digest)
-    note_early(packet.digest, time);
-  if (tied.forged) note_forged(*tied.forged);
+    note_early({packet.digest, time});
+  if (tied.forged) note_forged(*tied.forged, {packet.digest, time});
   if (tied.may_be_anybodys && !has_entered) any_forged_ = end_waiting();
   if (tied.rejected && may_drop_) mark_rejected(*tied.rejected, tied.surely_rejected, time);
   if (const uint32_t copies = tied.is_unknown && !has_entered ? most_unseen_copies(packet, time) : 0) {
@@ -176,10 +188,12 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   return true;
 }
 
-void Witness::note_forged(Tag tag) {
+void Witness::note_forged(Tag tag, const Early& packet) {
+  last_forged_.reset();
   if (!may_drop_ || settings_.may_send || waiting_.empty()) return;
-  forged_.insert_or_assign(tag, end_waiting());
+  last_forged_ = Forged{packet, tag, std::exchange(forged_[tag], end_waiting())};
   if (forged_.size() > kMaxEarly) {
+    last_forged_.reset();
     forged_.clear();
     any_forged_ = end_waiting();
   }
@@ -204,13 +218,15 @@ bool Witness::tick_off(Bytes frame, Digest entered, Nanos time) {
     }
   } else if (const std::optional<uint64_t> number = find_waiting(entered, time)) {
     mark_left(*number, time);
-  } else if (take_absent(entered, time) ||
-             (holdovers_.take(frame, time) && time >= since_ + kExcusedAtFirst)) {
+  } else if (take_absent(entered, time)) {
+    out_.mark_returned(entered);
+    if (settings_.allowed == 0) note_early({entered, time, out_.open_run()});
+  } else if (holdovers_.take(frame, time) && time >= since_ + kExcusedAtFirst) {
     out_.mark_returned(entered);
   } else {
     // It may have been inside since before the logs began.
     if (settings_.follows && time < since_ + packet::Interior::kMemory) slow_lane_.saw(time - since_, time);
-    note_early(entered, time);
+    note_early({entered, time});
     return false;
   }
   return true;
@@ -234,8 +250,10 @@ void Witness::suspect(Nanos time) {
 }
 
 std::optional<uint64_t> Witness::find_waiting(Digest digest, Nanos time) {
-  const std::optional<uint64_t> first = find_first(digest);
+  std::optional<uint64_t> first = find_first(digest);
   if (!first) return first;
+  // After a pause, one side's backlog is read before the other's. A copy that entered later is a last resort.
+  if (waiting(*first).sighting.time > time + kSidesApart) first = last_overtaken(digest).value_or(*first);
   if (*first < expected_) {
     // Only a packet without an older copy shows how long it took, and which others it has passed.
     const Nanos delay = time - waiting(*first).sighting.time;
@@ -285,8 +303,13 @@ std::optional<uint64_t> Witness::find_first(Digest digest) {
   index_the_rest();
   const auto found = index_.lower_bound({digest, expected_});
   if (found != index_.end() && found->first == digest) return found->second;
-  if (found != index_.begin() && std::prev(found)->first == digest) return std::prev(found)->second;
-  return std::nullopt;
+  return last_overtaken(digest);
+}
+
+std::optional<uint64_t> Witness::last_overtaken(Digest digest) const {
+  const auto found = index_.lower_bound({digest, expected_});
+  if (found == index_.begin() || std::prev(found)->first != digest) return std::nullopt;
+  return std::prev(found)->second;
 }
 
 void Witness::index_the_rest() {

@@ -84,9 +84,16 @@ class Witness {
 
   using Numbered = std::pair<Digest, uint64_t>;
 
-  struct Remembered {
+  struct Early {
     Digest digest = 0;
     Nanos time = 0;
+    std::optional<uint64_t> returned_in;  // The run in which it is marked as an absent copy's return.
+  };
+
+  struct Forged {
+    Early packet;
+    Tag tag = 0;
+    uint64_t before = 0;  // What `forged_` had for that tag.
   };
 
   Waiting& waiting(uint64_t number) { return waiting_[number - first_waiting_]; }
@@ -96,18 +103,19 @@ class Witness {
   bool leave_tied(Bytes frame, const packet::Digested& packet, Nanos time);
   uint32_t most_unseen_copies(const packet::Digested& packet, Nanos time) const;
   bool tick_off(Bytes frame, Digest entered, Nanos time);
-  void note_forged(Tag tag);
+  void note_forged(Tag tag, const Early& packet);
   bool may_be_altered(const Waiting& oldest) const;
   void mark_rejected(Digest entered, bool surely, Nanos time);
   void suspect(Nanos time);
   std::optional<uint64_t> find_waiting(Digest digest, Nanos time);
   std::optional<uint64_t> find_first(Digest digest);
+  std::optional<uint64_t> last_overtaken(Digest digest) const;
   std::optional<uint64_t> find_in_slow_lane(Digest digest, Nanos time);
   Nanos stragglers_until() const {
     return first_waiting_ < straggled_ ? kLongAgo : last_straggler_ + kOvertakenLimit;
   }
   uint64_t choose_copy(uint64_t first, Nanos time);
-  void note_early(Digest digest, Nanos time);
+  void note_early(const Early& packet);
   bool take_early(const Sighting& entering);
   void index_the_rest();
   void index(uint64_t number);
@@ -146,11 +154,12 @@ class Witness {
 
   Absentees absent_;
   Holdovers holdovers_;
-  boost::circular_buffer<Remembered> early_;  // They have just left, and were not seen to enter.
+  boost::circular_buffer<Early> early_;  // They have just left, and were not seen to enter.
 
   // The packets below these numbers were inside when a new one left on their connection, or on any.
   boost::unordered_flat_map<Tag, uint64_t> forged_;
   uint64_t any_forged_ = 0;
+  std::optional<Forged> last_forged_;  // It is taken back if the packet is then seen to enter.
 
   Settings settings_;
   Nanos since_;

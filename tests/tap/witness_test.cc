@@ -326,6 +326,66 @@ TEST_F(WitnessTest, TheSidesMayBeReadOutOfOrder) {
   EXPECT_THAT(absent, ElementsAre(2, 9));
 }
 
+TEST_F(WitnessTest, ACopyThatIsSeenLeavingFirstIsNotABlockedOnesReturn) {
+  enter(1, 10);
+  pull(2000);
+  leave(1, 3000);
+  enter(1, 3000);
+  pull(5000);
+  EXPECT_THAT(absent_places, ElementsAre(0));
+  EXPECT_TRUE(returned.empty());
+
+  leave(1, 6000);
+  enter(1, 6010);  // Too late to be that one.
+  pull(8000);
+  EXPECT_THAT(absent_places, ElementsAre(0, 2));
+  EXPECT_THAT(returned, ElementsAre(1));
+}
+
+TEST_F(WitnessTest, OnlyAPacketThatNeverEntersMayBeABlockedOnesAlteredForm) {
+  const auto of_one_connection = [](Digest digest) { return packet::Digested{.digest = digest, .tag = 7}; };
+  witness.enter({}, of_one_connection(1), 10 * kMillisecond);
+  witness.leave({}, of_one_connection(2), 20 * kMillisecond);
+  witness.enter({}, of_one_connection(2), 20 * kMillisecond);
+  pull(2000);
+  EXPECT_THAT(absent, ElementsAre(1));
+
+  witness.enter({}, of_one_connection(3), 3000 * kMillisecond);
+  witness.leave({}, of_one_connection(4), 3010 * kMillisecond);
+  witness.leave({}, of_one_connection(5), 3010 * kMillisecond);
+  witness.enter({}, of_one_connection(5), 3010 * kMillisecond);
+  pull(5000);
+  EXPECT_THAT(absent, ElementsAre(1));
+}
+
+TEST_F(WitnessTest, AReturnThatHasBeenReadStands) {
+  enter(1, 10);
+  pull(2000);
+  leave(1, 3000);
+  pull(3000);
+  enter(1, 3001);
+  pull(5000);
+  EXPECT_THAT(absent, ElementsAre(1, 1));
+  EXPECT_THAT(returned, ElementsAre(1));
+}
+
+// As after a pause, when all that entered is read first. The first two swap places in the function.
+TEST_F(WitnessTest, APacketIsNotTakenForACopyThatEnteredAfterItLeft) {
+  for (const Nanos ms : {1000, 2000, 3000}) {
+    enter(1, ms);
+    enter(2, ms);
+  }
+  leave(2, 1001);
+  leave(1, 1001);
+  for (const Nanos ms : {2001, 3001}) {
+    leave(1, ms);
+    leave(2, ms);
+  }
+  pull(6000);
+  EXPECT_TRUE(absent.empty());
+  EXPECT_TRUE(returned.empty());
+}
+
 // Few distinct digests, so that most packets have an identical twin in flight.
 TEST_F(WitnessTest, AccountsForEveryPacketUnderRepeatsDropsAndReordering) {
   std::mt19937_64 random(7);
