@@ -33,17 +33,21 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
   if (taps.empty()) return {};
   std::optional<int64_t> no_later;
   int64_t no_earlier = INT64_MIN;
+  int64_t earliest = 0;  // By the clock that gives `no_later`, since the others may have stood still.
   for (const PlacedClock& clock : clocks) {
     const auto reading = std::ranges::find(taps, clock.boot, &Reading::boot);
     if (reading == taps.end()) continue;
     const int64_t moment = wall - reading->behind + milliseconds(clock.offset);
     const int64_t drift = std::abs(milliseconds(now.steady) - moment) / TapClock::kDriftDivisor;
     const int64_t doubt = error + milliseconds(clock.error + clock.sleep_error) + drift + kRounding;
-    no_later = std::min(no_later.value_or(INT64_MAX), moment + doubt);
+    if (!no_later || moment + doubt < *no_later) {
+      no_later = moment + doubt;
+      earliest = moment - doubt;
+    }
     no_earlier = std::max(no_earlier, moment - doubt);
   }
   if (!no_later) return {.wall_offset = nanos(milliseconds(now.wall - now.steady) + taker_behind)};
-  return {no_earlier > *no_later, nanos(wall - *no_later),
+  return {no_earlier > *no_later, nanos(wall - earliest),
           trusted_for < 0 ? kLongAgo : std::min(now.steady, nanos(*no_later - trusted_for))};
 }
 

@@ -31,7 +31,7 @@ struct ClockNote {
 
   struct Recollection {
     bool stood_still = false;          // One of the clocks has since.
-    std::optional<Nanos> wall_offset;  // From the reader's timeline to that wall clock. It errs early.
+    std::optional<Nanos> wall_offset;  // From the reader's timeline to that wall clock. It errs late.
     Nanos doubt_until = kLongAgo;      // As the note's taker had it, on the reader's timeline. It errs late.
   };
 

@@ -47,8 +47,19 @@ TEST(ClockNote, GivesTheOldWallClockByAnyTapThatHasNotRestarted) {
   const ClockNote::Recollection past = after(3 * kSecond, -500 * kSecond, {.boot = 3});
   EXPECT_FALSE(past.stood_still);
   EXPECT_THAT(past.wall_offset,
-              testing::Optional(testing::AllOf(testing::Le(kWall - kAhead),
-                                               testing::Ge(kWall - kAhead - 10 * kMillisecond))));
+              testing::Optional(testing::AllOf(testing::Ge(kWall - kAhead),
+                                               testing::Le(kWall - kAhead + 10 * kMillisecond))));
+}
+
+// A step back is measured from it, and one that came out too small would shorten the record of a lost log.
+TEST(ClockNote, NeverPutsTheOldWallClockTooEarly) {
+  constexpr Nanos kError = 700 * kMillisecond;
+  for (const Nanos off : {-kError, Nanos{0}, kError}) {
+    const std::array<PlacedClock, 2> then{{{1, off, kError}, {2}}};
+    const std::array<PlacedClock, 2> now{{{1, kAhead}, {2, kAhead + 30 * kSecond}}};
+    const auto past = ClockNote::take(then, {100 * kSecond}, kWall).recall(now, {140 * kSecond + kAhead});
+    EXPECT_THAT(past.wall_offset, testing::Optional(testing::Ge(kWall - kAhead))) << off;
+  }
 }
 
 TEST(ClockNote, GivesTheOldWallClockByTheVerifiersIfEveryTapHasRestarted) {
