@@ -123,3 +123,17 @@ Seeds 500,001 to 520,000 had two failures. In both the verdicts were right.
 Seeds 600,001 to 620,000 had that one and one other, which is **open**. In 613413 a chain's settings changed during a power cut of 12 s,
 and its strays read `tap_blind` at the tagger for 10 s after the power returned, longer than the check allows. No verdict was wrong. The
 tagger seems to have heard of the change late; that is not traced.
+
+## Single seeds that are left
+
+Of 42,000 seeds from 10,000,001 at `506842e`, these four have no entry in [bugs](bugs). In each a deed was done, and no block that held it read clean. The causes are read from the verdicts, and not confirmed.
+
+| Seed | What was told | Likely cause |
+|---|---|---|
+| 10004568 | One `reroute` and a `tap_overflow`, for a drop and a modification among three copies | A lapse excused one half of the two deeds, and the others fit one. |
+| 10023262 | An `inject` after the firewall, for a reroute round it | Logs of 24 KB had lost the tagger's evidence. |
+| 10023444 | `tap_blind`, for three deeds | The verifier had come back from isolation into 80 ms of jitter, and knew the clocks too roughly. The audit knows of no such blindness. |
+| 10025015 | `inject` on the link from the DPI to the exit | It was done on the link from the IDS to the exit, which the settings had replaced while a tap still used it. |
+
+Of 6,000 further seeds from 10,044,001, played with N710 and N711 mended, four failed. Two are in N42 and N714. The others failed before too, and are not traced: a missed `drop` in 10048299,
+and `tap_blind` after the faults in 10049489.

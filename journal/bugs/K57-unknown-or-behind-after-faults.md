@@ -20,7 +20,12 @@ that the audit cannot justify, 15 of them `no_evidence` after the faults, and 9 
 | 8000974, and 7000167 with small logs | Readers behind. A tampered chain of 200 packets/s had logs of under 46 KB, and read `no_evidence` throughout. In the first it did so before the faults that mattered. | 90 stories with logs of 8 to 90 KB, with and without tampering or an outage, were never behind for long. |
 | 8003811, 8006164 | `no_evidence` at the firewall. In the first, a replay on the first link followed in the same connection, so a blocked packet probably had a rival (`Pairing::has_rival`). | 160 stories of dense replays, inline and passive, did not show it. |
 
-**Test.** None. Only a seed shows it, and seeds play out otherwise after any change to the cluster, so a test on one would fail by chance.
-It needs a played story.
+**Traced** in 42,000 seeds from 10,000,001 at `506842e`, of which 15 had unknown contents without cause and none had readers behind. Twelve were the `no_evidence` at the firewall, which was
+[N710](N710-early-copy-taken-for-a-return.md) and had nothing to do with replays. One was [N711](N711-taken-for-a-copy-from-the-future.md), and one [N712](N712-early-packet-counted-as-forged.md).
+
+One is left, 10012145. A keepalive is lost at a witness that is down, and the tagger stalls before the wait for it is over. A stall extends that wait, so the copies that the tagger sends on waking join the lost one's
+group, and their block reads `identical_copies`, though the witness has been back for 7 s. That the copy had left the tagger before the stall is not in its log, so no fix was tried.
+
+**Test.** `LongPauses.Open_K57_ACopyThatATapLostSpoilsNoBlockLongAfterItIsBack`. Nothing shows the readers that were behind.
 
 **Cost.** None yet.

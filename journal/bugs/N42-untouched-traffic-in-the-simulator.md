@@ -29,6 +29,9 @@ In 6,000 fresh keepalive stories, about a dozen false injections come from a lin
 that takes an unlogged one's arrival leaves its own excused, for as long as it is awaited. That mended one story, and was not kept. Letting no copy from just after blindness stand for a later one
 mended 12, but accused honest links that reorder ([K31](K31-deed-in-a-stream-untold.md)).
 
+Five of the six such seeds in 42,000 from 10,000,001 at `506842e` were the witness's: [N710](N710-early-copy-taken-for-a-return.md) and [N711](N711-taken-for-a-copy-from-the-future.md). The sixth, 10026504, and
+10045794 are each a false `drop` on the last link, in a dense stream, with small logs.
+
 **Test.** `Vouching.AGroupStaysOpenForItsLongestWait` for the first cause, which fails on the old code. The second has none: it needs a hop to
 choose wrongly, and only the seed did that. `Keepalives.Open_N42_ADenseStreamIsNotAccusedAfterFaults` shows what is left.
 

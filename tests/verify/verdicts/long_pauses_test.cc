@@ -1,0 +1,72 @@
+// A tap that is paused for seconds, while the limits of the packets before it wait too.
+#include <gtest/gtest-spi.h>
+
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using Datagram = PlayedChain::Datagram;
+
+constexpr Nanos kGap = 20 * kMillisecond;
+
+// One in 50 is a keepalive.
+Datagram with_keepalives(uint32_t nth) { return PlayedChain::packet(nth % 50 == 0 ? 0 : nth); }
+
+// Returns how many verdicts blame identical copies.
+size_t doubted_after_a_restart(bool tagger_stalls) {
+  PlayedChain chain;
+  chain.tap(1).kill();
+  chain.world.after(6 * kSecond, [&] { chain.tap(1).restart(); });
+  if (tagger_stalls) {
+    chain.world.after(4130 * kMillisecond,
+                      [&] { chain.tap(0).program<SimTap>()->pause_in_a_turn(kForever); });
+    chain.world.after(13 * kSecond, [&] { chain.tap(0).resume(); });
+  }
+  chain.send(with_keepalives, kGap, 20 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  return std::ranges::count(chain.saved().verdicts, Reason::kIdenticalCopies, &Verdict::reason);
+}
+
+TEST(LongPauses, Open_K57_ACopyThatATapLostSpoilsNoBlockLongAfterItIsBack) {
+  EXPECT_EQ(doubted_after_a_restart(false), 0);
+  const size_t doubted = doubted_after_a_restart(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(doubted, 0), "doubted");
+}
+
+// The last link drops a packet just before an exit that only watches is paused. Its ring is full after 2 s.
+// Returns how long after that packet the verdict with the finding begins.
+Nanos drop_is_dated_late_by(bool exit_pauses) {
+  constexpr uint32_t kDropped = 101;
+  PlayedChain chain;
+  sim::Process& exit = chain.tap(PlayedChain::kExit);
+  size_t unread = 0;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != PlayedChain::kLastLink) return false;
+    if (PlayedChain::serial(datagram) == kDropped) return true;
+    if (!exit.paused() || ++unread <= 100) return false;
+    exit.program<SimTap>()->tap().add_lapse(
+        {tap::Lapse::Kind::kUnlogged, tap::Side::kIn, exit.now(), exit.now(), 1, 1});
+    return true;
+  };
+  if (exit_pauses) {
+    chain.world.after((kDropped + 10) * kGap, [&] { exit.pause(); });
+    chain.world.after(10 * kSecond, [&] { exit.resume(); });
+  }
+  const Nanos sent = chain.tap(0).wall() + kDropped * kGap;
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, nth == kDropped ? 53 : 20000); }, kGap,
+             15 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop dpi>exit", 1)));
+  const auto& verdicts = chain.saved().verdicts;
+  const auto told = std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome);
+  return told == verdicts.end() ? 0 : told->first_time - sent;
+}
+
+TEST(LongPauses, Open_N714_ADropBeforeThePauseIsToldAtItsOwnTime) {
+  EXPECT_LE(drop_is_dated_late_by(false), 0);
+  const Nanos late = drop_is_dated_late_by(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(late, kSecond), "late");
+}
+
+}  // namespace
+}  // namespace cw::lab
