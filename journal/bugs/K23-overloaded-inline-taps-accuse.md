@@ -32,6 +32,13 @@ The lab lost more packets than the taps did. Three runs counted a violation:
 
 The first `false_clean` may have been of the same kind as seed 203's, but that cannot be known.
 
-**Test.** None can be made to fail every time, since no fault of the product's is known.
+**Traced** by another reviewer (a model). The `false_clean` was the checker's. Any finding that listed a `drop` on the first link was spent on a packet that the lab had lost there, of any connection, so none was
+left for the injection. That also let such a loss excuse a false `drop` in another connection. A test with seed 203's finding gives the same message.
+
+**Fix,** of the checker. A loss on the first link explains a drop only in its own connection, and no loss takes a finding that only lists a drop until the deeds have had theirs. The lab also follows its own injections,
+so one that it lost explains one drop, at the hop where it was lost (seed 25). Of eight more runs, in which the lab lost 5,000 to 440,000 packets, one had a `false_clean` of the same kind, where a packet lost further on
+had taken the finding. That is mended too. Seed 213's drops and the first report are still not traced, so this stays open.
+
+**Test.** `OverloadedLabTest` and `Stations.TellWhereTheyLostTheirOwnInjectionButNotWhereATapDid`. None can be expected to fail, since no fault of the product's is known.
 
 **Cost.** None.

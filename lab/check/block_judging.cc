@@ -30,11 +30,18 @@ bool tampered_after(const Departure& packet, const LongHold& hold) {
   return must_be_reported(packet.fate) && packet.hop > hold.hop;
 }
 
-}  // namespace
-
-uint64_t ChainChecker::unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const {
+uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) {
   return std::ranges::upper_bound(unseen, verdict.last_time + kClockSlack) -
          std::ranges::lower_bound(unseen, verdict.first_time - kUnseenReach);
+}
+
+}  // namespace
+
+// How many of the finding's packets may be its connection's that the first link lost before it read them.
+uint32_t ChainChecker::lost_unseen(const Verdict& verdict, const Finding& finding) const {
+  const auto lost = unseen_lost_.find(finding.connection ? ids_.of(*finding.connection) : 0);
+  if (lost == unseen_lost_.end() || !describes(finding, Kind::kDrop, 0, path_)) return 0;
+  return std::min<uint64_t>(finding.packets, unseen_near(lost->second, verdict));
 }
 
 ChainChecker::Bounds ChainChecker::gather(const Reading& reading) {
@@ -143,9 +150,6 @@ uint32_t ChainChecker::explain(const Verdict& verdict, const Finding& finding,
       continue;
     packet->marks.reported = true;
     ++explained;
-  }
-  if (describes(finding, Kind::kDrop, 0, path_)) {
-    explained += std::min<uint64_t>(finding.packets - explained, unseen_near(unseen_lost_, verdict));
   }
   return explained;
 }
@@ -257,15 +261,25 @@ bool ChainChecker::check_findings(const Reading& reading) {
   });
   settle_each([&](const Finding& finding) { return explain_as_injected(verdict, finding); });
   settle_each([&](const Finding& finding) { return explain_as_returned(verdict, finding, finding.packets); });
-  settle_each([&](const Finding& finding) {
-    return second_drops_.explain(verdict, finding, finding.connection ? ids_.of(*finding.connection) : 0);
-  });
+  for (const bool stated : {true, false}) {
+    settle_each([&](const Finding& finding) -> uint32_t {
+      if ((finding.kind == Kind::kDrop) != stated) return 0;
+      return second_drops_.explain(verdict, finding, finding.connection ? ids_.of(*finding.connection) : 0);
+    });
+  }
   settle_each(
       [&](const Finding& finding) { return explain_as_pairs(verdict, finding, suspects, finding.packets); });
+  // A packet that the lab only lost must not take a finding that lists a drop and tells of an injection.
+  std::vector<Departure*> harmed = suspects;
+  std::erase_if(harmed, [](const Departure* packet) { return !must_be_reported(packet->fate); });
   settle_each([&](const Finding& finding) {
     // One that names no connection must not take a packet that a stray names.
     const bool waits = finding.others.empty() || !finding.connection || is_vague(verdict, finding);
-    return waits ? 0 : explain(verdict, finding, suspects);
+    return waits ? 0 : explain(verdict, finding, harmed);
+  });
+  // A finding that only lists a drop may be the one that tells of a deed, so it waits among the loose ends.
+  settle_each([&](const Finding& finding) {
+    return finding.kind == Kind::kDrop ? lost_unseen(verdict, finding) : 0;
   });
   if (findings.empty()) violation("false_tampered", verdict, "it has no finding");
   std::erase_if(findings, [](const Finding& finding) { return finding.packets == 0; });
@@ -277,7 +291,8 @@ bool ChainChecker::check_findings(const Reading& reading) {
   told.findings.resize(std::min(told.findings.size(), kFindingsKept));
   for (const Finding& finding : findings) {
     loose_ends_.add({told, finding, finding.connection ? ids_.of(*finding.connection) : 0,
-                     was_touched && !is_vague(verdict, finding)});
+                     was_touched && !is_vague(verdict, finding),
+                     finding.kind == Kind::kDrop ? 0 : lost_unseen(verdict, finding)});
   }
   return was_touched || verdict.blocks_before + verdict.blocks_after > 0;
 }

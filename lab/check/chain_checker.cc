@@ -56,7 +56,8 @@ void ChainChecker::note_holds(const PacketTruth& packet) {
   }
 }
 
-// A later hop that holds the lab's own packet for long has dropped it, as it has one that returned.
+// A later hop that holds the lab's own packet for long, or loses it, has dropped it, as it has one that
+// returned.
 void ChainChecker::note_injection(const Injection& injection) {
   injected_.push_back({injection});
   const uint64_t connection = ids_.of(injection.connection);
@@ -66,6 +67,10 @@ void ChainChecker::note_injection(const Injection& injection) {
     if (hold->second.until > injection.time) holds.push_back(hold->second);
   }
   second_drops_.add({.connection = connection}, holds);
+  if (const auto& lost = injection.lost) {
+    second_drops_.add({.connection = connection, .hop = lost->hop, .vanished = true},
+                      std::array{LongHold{.until = lost->time}});
+  }
 }
 
 void ChainChecker::note_trouble(const PacketTruth& packet) {
@@ -97,7 +102,10 @@ void ChainChecker::add(const Truth& truth) {
   for (const PacketTruth& packet : truth.unseen) {
     note_trouble(packet);
     unseen_.push_back(packet.sent);
-    if (packet.fate == Fate::kLost) unseen_lost_.push_back(packet.sent);
+    if (packet.fate == Fate::kLost) {
+      for (const uint64_t connection : {uint64_t{0}, packet.connection})
+        unseen_lost_[connection].push_back(packet.sent);
+    }
     ++(packet.fate == Fate::kLost ? tally_.lost_by_lab : tally_.lost_by_taps);
     totals_.offered += measured_.has(packet.sent);
   }
@@ -246,9 +254,13 @@ void ChainChecker::advance(Nanos now) {
   second_drops_.forget_before(now - kHorizon);
   mislaid_.erase(mislaid_.begin(), mislaid_.lower_bound((settled - kHorizon) / kSecond));
   lost_by_taps_.erase(lost_by_taps_.begin(), lost_by_taps_.lower_bound(settled - kHorizon));
-  for (std::deque<Nanos>* unseen : {&unseen_, &unseen_lost_}) {
-    while (!unseen->empty() && unseen->front() < now - kHorizon) unseen->pop_front();
-  }
+  const auto forget_old = [&](std::deque<Nanos>& unseen) {
+    while (!unseen.empty() && unseen.front() < now - kHorizon) unseen.pop_front();
+    return unseen.empty();
+  };
+  forget_old(unseen_);
+  for (auto lost = unseen_lost_.begin(); lost != unseen_lost_.end();)
+    lost = forget_old(lost->second) ? unseen_lost_.erase(lost) : std::next(lost);
 }
 
 bool ChainChecker::complete() { return readings_.empty() && departures_.first_unjudged() == kForever; }
@@ -320,6 +332,7 @@ bool ChainChecker::mislaid_near(const LooseEnds::Claim& claim) const {
 // Where the lab lost sight of a packet, it cannot tell what else befell it.
 void ChainChecker::account(const LooseEnds::Claim& claim) {
   const Verdict& verdict = claim.verdict;
+  if (claim.finding.packets <= claim.lost_unseen) return;
   const std::string finding = format_findings({claim.finding});
   if (!claim.touched) return violation("false_tampered", verdict, "nothing was done to it");
   if (!mislaid_near(claim)) return violation("wrong_finding", verdict, "this did not happen: " + finding);

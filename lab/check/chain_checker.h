@@ -115,7 +115,7 @@ class ChainChecker {
   bool touches_returned(const Verdict& strays);
   void settle_shortfalls(Nanos before);
   void mark(const Reading& reading, bool right);
-  uint64_t unseen_near(const std::deque<Nanos>& unseen, const Verdict& verdict) const;
+  uint32_t lost_unseen(const Verdict& verdict, const Finding& finding) const;
 
   bool open_ended(Nanos first, Nanos last) const;
   void retire(Nanos before);
@@ -140,8 +140,9 @@ class ChainChecker {
   BlockOrder order_;
   Departures departures_;
   std::deque<Injected> injected_;
-  std::deque<Nanos> unseen_;       // When each packet was sent that was never seen to leave the tagger.
-  std::deque<Nanos> unseen_lost_;  // Those of them that the lab may have lost.
+  std::deque<Nanos> unseen_;  // When each packet was sent that was never seen to leave the tagger.
+  std::map<uint64_t, std::deque<Nanos>>
+      unseen_lost_;  // Those that the lab may have lost, by connection. 0 has all.
   std::multimap<uint32_t, LongHold> long_holds_;  // By serial.
   std::deque<Returned> returned_;                 // In the order of `departures_`, which keeps their packets.
   Nanos truth_through_ = kLongAgo;

@@ -35,6 +35,8 @@ class LooseEnds {
     Finding finding;          // With the packets that are still unexplained.
     uint64_t connection = 0;  // 0 if it names none.
     bool touched = false;     // Something was done there, if not this.
+    uint32_t lost_unseen =
+        0;  // So many may be packets that the lab lost before it saw them, if no deed fits.
   };
 
   LooseEnds(const PathSettings& path, ConnectionIds ids) : path_(path), ids_(std::move(ids)) {}

@@ -15,8 +15,8 @@ void SecondDrops::add(const PacketTruth& packet, std::span<const LongHold> holds
   std::vector<Nanos> returns;
   for (const LongHold& hold : holds) {
     const std::string place = hold.in_function ? path_.functions[hold.hop].name : path_.link_name(hold.hop);
-    if (!returns.empty()) drops_.emplace(packet.connection, Drop{returns, {place}});
     returns.push_back(hold.until);
+    if (returns.size() > 1) drops_.emplace(packet.connection, Drop{returns, {place}});
   }
   if (returns.empty() || !packet.vanished) return;
 

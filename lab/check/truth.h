@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/connection.h"
@@ -60,11 +61,17 @@ struct PacketTruth {
 
 // A packet or a copy that the lab put on a link.
 struct Injection {
+  struct Sighting {
+    Nanos time = 0;
+    uint8_t hop = 0;
+  };
+
   Nanos time = 0;
   Connection connection;
   uint8_t hop = 0;
   bool delivered = false;
-  uint32_t serial = 0;  // A copy has its original's.
+  uint32_t serial = 0;           // A copy has its original's.
+  std::optional<Sighting> lost;  // If the lab may have lost it, where it last sent it on.
 };
 
 // A link or function of the lab kept a packet so long that it may rightly count as dropped there.

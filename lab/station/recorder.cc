@@ -81,6 +81,15 @@ void Recorder::injected(const Injection& injection, uint32_t serial, int copies)
   extras_.back().injection.serial = serial;
 }
 
+void Recorder::sent_on(uint32_t serial, Stage stage, Nanos now) {
+  const std::scoped_lock lock(mutex_);
+  for (Extra& extra : extras_) {
+    if (extra.injection.serial != serial) continue;
+    extra.stage = stage;
+    extra.left = now;
+  }
+}
+
 void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {
   const std::scoped_lock lock(mutex_);
   news_.long_holds.push_back({serial, static_cast<uint8_t>(hop_of(stage)), !is_link(stage), until});
@@ -108,9 +117,10 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
     Flight& flight = *departed_.front();
     if (!flight.ended.get()) {
       if (flight.seen.get() > overdue) break;
-      const Fate fate = inquest(flight);
+      const std::optional<Fate> fate = inquest(flight);
+      if (!fate) break;
       flight.truth.vanished = fate != Fate::kLostByTap;
-      conclude(flight, fate, hop_of(flight.stage.get()));
+      conclude(flight, *fate, hop_of(flight.stage.get()));
     }
     const bool held = !held_unawares_.empty() && held_unawares_.erase(flight.truth.serial) > 0;
     if (held && (flight.truth.fate == Fate::kModified || !must_be_reported(flight.truth.fate)))
@@ -120,11 +130,31 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
   }
 }
 
+void Recorder::take_extras(Nanos overdue, const Inquest& inquest) {
+  for (; !extras_.empty(); extras_.pop_front()) {
+    Extra& extra = extras_.front();
+    extra.injection.delivered = extra.copies <= 0;
+    if (!extra.injection.delivered && extra.injection.time > overdue) break;
+    if (!extra.injection.delivered && extra.stage != kAtSource) {
+      Flight flight;
+      flight.seen.set(extra.left);
+      flight.stage.set(static_cast<int8_t>(extra.stage));
+      const std::optional<Fate> fate = inquest(flight);
+      if (!fate) break;
+      if (fate != Fate::kLostByTap)
+        extra.injection.lost = {extra.left, static_cast<uint8_t>(hop_of(extra.stage))};
+    }
+    news_.injections.push_back(extra.injection);
+  }
+}
+
 void Recorder::forget_told(Nanos overdue, const Inquest& inquest) {
   for (; !flights_.empty(); flights_.remove_front()) {
     Flight& flight = flights_.front();
     if (flight.stage.get() == kAtSource && flight.seen.get() <= overdue) {
-      flight.end(inquest(flight), 0);
+      const std::optional<Fate> fate = inquest(flight);
+      if (!fate) break;
+      flight.end(*fate, 0);
       news_.unseen.push_back(flight.truth);
       ++given_up_;
     } else if (flight.stage.get() != kTold) {
@@ -139,12 +169,7 @@ Truth Recorder::take(Nanos now, const Inquest& inquest) {
   const Nanos overdue = now - kPatience;
   take_departed(overdue, inquest);
   forget_told(overdue, inquest);
-  for (; !extras_.empty(); extras_.pop_front()) {
-    Extra& extra = extras_.front();
-    extra.injection.delivered = extra.copies <= 0;
-    if (!extra.injection.delivered && extra.injection.time > overdue) break;
-    news_.injections.push_back(extra.injection);
-  }
+  take_extras(overdue, inquest);
   news_.through = flights_.empty() ? now : flights_.front().truth.sent;
   if (!extras_.empty()) news_.through = std::min(news_.through, extras_.front().injection.time);
   return std::exchange(news_, {});

@@ -14,11 +14,11 @@ namespace cw::lab {
 // are for one thread; the rest are for any.
 class Recorder {
  public:
-  // A packet that has not reached the next stage after this long never will.
+  // A packet that has not reached the next stage after this long never will, unless the lab still has it.
   static constexpr Nanos kPatience = 10 * kSecond;
 
-  // Says what became of a packet that vanished.
-  using Inquest = std::function<Fate(const Flight&)>;
+  // Says what became of a packet that vanished, or nothing while the lab may still have it.
+  using Inquest = std::function<std::optional<Fate>(const Flight&)>;
 
   // Frames that are not `stamped` with their serial number are known by their fingerprints.
   Recorder(bool stamped, Stage sink) : stamped_(stamped), sink_(sink) {}
@@ -34,6 +34,7 @@ class Recorder {
 
   // The packet with this serial counts as delivered once the sink has seen it `copies` times.
   void injected(const Injection& injection, uint32_t serial, int copies);
+  void sent_on(uint32_t serial, Stage stage, Nanos now);  // For a packet that has no flight.
   void held_long(uint32_t serial, Stage stage, Nanos until);
   void held_unawares(uint32_t serial, Stage stage, Nanos until);  // The same, once another stage may have it.
   void policy_sent();
@@ -45,6 +46,8 @@ class Recorder {
   struct Extra {
     Injection injection;
     int copies = 0;
+    Stage stage = kAtSource;  // The last that sent it on, and when.
+    Nanos left = 0;
   };
 
   Flight* by_fingerprint(Stage stage, uint32_t print);
@@ -52,6 +55,7 @@ class Recorder {
   void note_departure(Bytes frame, Flight* flight, Nanos time);
   void note_delivery(Bytes frame, Flight* flight, Nanos time);
   void take_departed(Nanos overdue, const Inquest& inquest);
+  void take_extras(Nanos overdue, const Inquest& inquest);
   void forget_told(Nanos overdue, const Inquest& inquest);
 
   static constexpr int8_t kTold = 127;  // The stage of a flight whose truth has been handed over.

@@ -14,6 +14,7 @@ constexpr Nanos kLongHoldIfMayDrop = 1100 * kMillisecond;
 constexpr Nanos kShedAfter = 100 * kMillisecond;
 constexpr Nanos kOverflowReach =
     2 * kSecond;  // For a packet's way from one stage, through a tap, to the next.
+constexpr Nanos kLongestStay = 30 * kSecond;  // At one stage of a starved lab.
 constexpr Nanos kOverflowsJoin = 10 * kMillisecond;
 constexpr size_t kMaxOverflowNotes = 4096;
 
@@ -168,8 +169,10 @@ void Station::release(Stage stage, Nanos now) {
       } else {
         post.leaving.push_back({&held.chain->home->recorder, held.serial, flight->seen.get()});
       }
-    } else if (now - due > post.long_hold && held.chain->home != nullptr && !held.chain->route.recording) {
-      held.chain->home->recorder.held_long(own_serial_of(datagram.subspan(packet::kVxlanSize)), stage, now);
+    } else if (held.chain->home != nullptr && !held.chain->route.recording) {
+      const uint32_t serial = own_serial_of(datagram.subspan(packet::kVxlanSize));
+      held.chain->home->recorder.sent_on(serial, stage, now);
+      if (now - due > post.long_hold) held.chain->home->recorder.held_long(serial, stage, now);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
     outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.chain));
@@ -216,10 +219,12 @@ bool Station::lost_soon_after(size_t note, Nanos time) const {
   return next != overflows_[note].end() && next->from < time + kOverflowReach;
 }
 
-Fate Station::inquest(const Chain& chain, const Flight& flight) const {
+std::optional<Fate> Station::inquest(const Chain& chain, const Flight& flight, Nanos now) const {
+  const bool waits = flight.seen.get() > now - kLongestStay;
   const Stage last = flight.stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
   const uint32_t stay_us = flight.stay_us.get();
-  if (stay_us == Flight::kStillThere) return Fate::kUnsure;  // The lab never sent it on.
+  if (stay_us == Flight::kStillThere)  // The lab has not sent it on.
+    return waits ? std::nullopt : std::optional(Fate::kUnsure);
   const Nanos left = flight.seen.get() + stay_us * kMicrosecond;
   Stage next = last + 1;
   while (next < sink_ && !chain.followed(next)) ++next;
@@ -230,6 +235,7 @@ Fate Station::inquest(const Chain& chain, const Flight& flight) const {
   // there later than `left`, which the lab read from its clock before it sent the packet.
   const bool unread = chain.followed(next) &&
                       chain.players[next]->station.posts_[next].read_through.get() < left + kOverflowReach;
+  if (unread && waits) return std::nullopt;
   const bool overflowed = unread || lost_at(next, next);
   if (last == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
   if (chain.route.spread || flight.held || lost_at(last, sink_ + 1)) return Fate::kUnsure;
@@ -242,7 +248,7 @@ Fate Station::inquest(const Chain& chain, const Flight& flight) const {
 void Station::take_truth(Nanos now, size_t chains, const std::function<void(uint32_t, Truth)>& take) {
   for (size_t left = std::min(chains, home_chains_.size()); left > 0; --left) {
     Chain* chain = home_chains_[truths_taken_++ % home_chains_.size()];
-    const auto vanished = [this, chain](const Flight& flight) { return inquest(*chain, flight); };
+    const auto vanished = [&](const Flight& flight) { return inquest(*chain, flight, now); };
     take(chain->route.vni, chain->recorder.take(now, vanished));
   }
 }

@@ -208,7 +208,7 @@ class Station {
                              std::vector<uint8_t>& buffer);
   static void note_remote_hold(Chain& chain, Bytes datagram, Nanos time);
   bool lost_soon_after(size_t note, Nanos time) const;
-  Fate inquest(const Chain& chain, const Flight& flight) const;
+  std::optional<Fate> inquest(const Chain& chain, const Flight& flight, Nanos now) const;
 
   using Due = std::pair<Nanos, Chain*>;
   struct Later {

@@ -217,6 +217,8 @@ TEST_F(CheckerTest, TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere) 
   stray = right;
   stray.first_time = stray.last_time += kSecond;
   EXPECT_EQ(check().violations, accused) << "another time";
+  stray.first_time = stray.last_time = truth_.long_holds.back().until;
+  EXPECT_THAT(check().examples, IsEmpty()) << "it was seen only as it left that hop";
   stray = right;
   verdicts_.push_back(right);
   verdicts_.back().block = 1;
@@ -507,6 +509,80 @@ TEST_F(CheckerTest, TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt) {
   truth_.long_holds.back().hop = 2;
   EXPECT_THAT(check().examples, IsEmpty());
   EXPECT_THAT(check().misreports, IsEmpty());
+}
+
+class OverloadedLabTest : public CheckerTest {
+ protected:
+  static constexpr Nanos kTime = kStart + 251 * kGap;
+
+  // The first link's socket overflows with a packet of this one's connection.
+  void lose_unseen(uint32_t packet) {
+    truth_.unseen.push_back({kTime, 0, connection_id(connection_of(packet)), kPackets, Fate::kLost});
+  }
+
+  Verdict& tell_as_stray(std::vector<Finding> findings) {
+    return *verdicts_.insert(verdicts_.begin() + place_of(1000), {.log = 1,
+                                                                  .flow = kStrayFlow,
+                                                                  .packets = 1,
+                                                                  .first_time = kTime,
+                                                                  .last_time = kTime,
+                                                                  .outcome = Outcome::kTampered,
+                                                                  .findings = std::move(findings)});
+  }
+
+  static Finding injection() {
+    return {Kind::kInject, 1, "tagger>firewall", connection_of(251), {{Kind::kDrop, "tagger>firewall"}}};
+  }
+};
+
+TEST_F(OverloadedLabTest, APacketLostOnTheFirstLinkTakesNoFindingFromAnInjection) {
+  truth_.injections.push_back({kTime, connection_of(251), 0, true, kPackets});
+  tell_as_stray({injection()});
+  for (const uint32_t packet : {253, 251}) {
+    lose_unseen(packet);
+    const Tally tally = check();
+    EXPECT_THAT(tally.examples, IsEmpty());
+    EXPECT_EQ(tally.reported, (Counts{{"inject", 1}}));
+  }
+}
+
+TEST_F(OverloadedLabTest, APacketLostFurtherOnTakesNoFindingFromAnInjection) {
+  befall(250, Fate::kLost, 2);
+  accuse(250, Kind::kModify, "dpi>exit");
+  verdict_of(250).findings[0].others = {{Kind::kDrop, "dpi>exit"}, {Kind::kInject, "dpi>exit"}};
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().misreports, IsEmpty());
+  inject_near(250);
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_EQ(check().reported, (Counts{{"inject", 1}}));
+}
+
+TEST_F(OverloadedLabTest, APacketLostOnTheFirstLinkExplainsADropOnlyInItsConnection) {
+  Verdict& stray = tell_as_stray({});
+  for (const Finding& finding :
+       {Finding{Kind::kDrop, 1, "tagger>firewall", connection_of(251)}, injection()}) {
+    stray.findings = {finding};
+    truth_.unseen.clear();
+    lose_unseen(253);
+    EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+    lose_unseen(251);
+    EXPECT_THAT(check().examples, IsEmpty());
+  }
+}
+
+TEST_F(OverloadedLabTest, TakesOneDropOfTheLabsOwnPacketWhereTheLabLostIt) {
+  truth_.injections.push_back({kTime, connection_of(251), 0, false, kPackets});
+  Verdict& stray = tell_as_stray(
+      {injection(), {Kind::kDrop, 1, "firewall>ids", connection_of(251), {{Kind::kModify, "firewall>ids"}}}});
+  const Counts accused{{"false_tampered", 1}};
+  EXPECT_EQ(check().violations, accused) << "a tap lost it";
+  truth_.injections[0].lost = {kTime, 2};
+  EXPECT_EQ(check().violations, accused) << "it got further";
+  truth_.injections[0].lost = {kTime, 0};
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().misreports, IsEmpty());
+  stray.findings[1].packets = 2;
+  EXPECT_FALSE(check().examples.empty() && check().misreports.empty()) << "twice";
 }
 
 TEST_F(CheckerTest, ANamelessFindingLeavesAStrayThePacketThatItNames) {

@@ -125,6 +125,23 @@ TEST_P(Stations, TellTheirOwnOverflowFromATapsLoss) {
   }
 }
 
+TEST_P(Stations, TellWhereTheyLostTheirOwnInjectionButNotWhereATapDid) {
+  for (const bool overflows : {false, true}) {
+    Loop loop;
+    loop.away = GetParam();
+    loop.tap = [](Stage to, const std::vector<uint8_t>& datagram) {
+      return to != link_stage(2) || serial_of(datagram) < kExtraSerial;
+    };
+    loop.overflows = overflows;
+    const Truth truth = loop.run({.loss = 0}, {.strays = 50});
+    EXPECT_GT(std::ranges::count(truth.injections, false, &Injection::delivered), 10);
+    for (const Injection& injection : truth.injections) {
+      ASSERT_EQ(injection.lost.has_value(), overflows && injection.hop < 2);
+      EXPECT_EQ(injection.lost.value_or(Injection::Sighting{.hop = 1}).hop, 1);
+    }
+  }
+}
+
 TEST(Station, OwnsUpToAnOverflowThatItLearnsOfLateButToNoLaterLoss) {
   Loop loop;
   loop.overflow = {0, 500 * kMillisecond};
@@ -233,6 +250,43 @@ TEST(Station, DatesAnInjectionThatItHeldThroughAStallByItsRelease) {
   EXPECT_GT(std::ranges::count_if(truth.injections,
                                   [&](const Injection& each) { return each.time == loop.stall.second; }),
             0);
+}
+
+// A starved lab keeps its packets in the first link's socket, and then on the link, for 12 s each.
+TEST(Station, FollowsAPacketForAsLongAsItMayStillHaveIt) {
+  struct Sent final : Station::Outlet {
+    void send(Stage, const NextHop&, Bytes datagram, uint64_t) override {
+      datagrams.emplace_back(datagram.begin(), datagram.end());
+    }
+    std::vector<std::vector<uint8_t>> datagrams;
+  } sent;
+  const Route route{.vni = 7, .rate = 10'000, .stages = ~Stages(), .next = std::vector<NextHop>(kSink + 1)};
+  Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, 50 * kMillisecond},
+                  sent);
+  const auto truth_at = [&](Nanos now) {
+    Truth truth;
+    station.take_truth(now, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
+    return truth;
+  };
+  Nanos now = 50 * kMillisecond;
+  const auto reach = [&](Stage stage) {
+    for (auto& datagram : std::exchange(sent.datagrams, {})) station.receive(stage, datagram, now);
+  };
+  station.generate(now);
+  const size_t packets = sent.datagrams.size();
+  ASSERT_GT(packets, 0);
+  station.note_read(0, 0);
+  EXPECT_EQ(truth_at(12 * kSecond).unseen.size(), 0);
+  reach(0);
+  now = 24 * kSecond;
+  EXPECT_EQ(truth_at(now).packets.size(), 0);
+  for (Stage stage = 0; stage < kSink; ++stage) {
+    station.release(stage, now += stage == function_stage(1) ? 4 * kSecond : 100 * kMillisecond);
+    reach(stage + 1);
+  }
+  const Truth truth = truth_at(now);
+  EXPECT_EQ(count(truth, Fate::kUnsure), packets);
+  EXPECT_EQ(truth.long_holds.size(), 2 * packets);
 }
 
 // Its first link is here, and the rest of its way takes as long as this test says.
