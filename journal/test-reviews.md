@@ -204,3 +204,36 @@ Nothing showed that a link cannot hide a deed behind that doubt. `AnUncoveredCha
 **N542's fix** sets fewer packets aside, and only after a run that was passed over, whose time is already blind. It adds no excuse.
 
 **A false alarm that is left.** If tests/live_check takes over 5 s from `init` to its kernel taggers' start, it reports N482's true record as `unknown_without_cause`.
+
+# From `199ab79` on
+
+A seventh reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `5dc396c`. Its own changes to the lab's checker (K20, K23) need another reader.
+One of those accepts more than before: a second drop may bear the time at which its own hold ended. So does the drop of an injection that the lab lost. The rest accept less, or the same.
+
+## Made strict again
+
+**`TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches`** now waits 5 s before it asks, since N602's fix gives a late stream more than the last N. Nothing then checked a fresh incident in the slow group, or
+any bound on the extra ones. `ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyOneOldOne` does both. The old case now gives two incidents for `last=1`, which N602 records as a cost, and the manual now says so.
+
+## Weaker, and left
+
+**`expired_server_returns_before_gateway.py --late`** gives the late gateway a new bundle. That is right: its own certificate of 30 s has expired, and the cluster must not believe such a node. The script asserts that it joins,
+and was run on a build from before the fix, where it fails. But until an operator renews such a gateway, the expired server stays in. That is N600's case, which is open.
+
+**The tests of the brake** wait for its queues, where they had them as the chain started. That is N612's cost: a new chain has no brake for a moment. No promise names the brake, and the limits on the surge are the same.
+`ABrakeThatIsDeleted...` now waits for the queues and not only the device, which is stricter. `new_brakes_stall_tagger.py` does not run in CI, since it checks speed.
+
+## Rightly changed, and as strict
+
+| Change | Judgement |
+|---|---|
+| The lab blames a tap only once the next stage has read 2 s past the packet (`b83f01c`) | A packet is given up after 10 s, and a run goes on for 2.5 s after its traffic. So this excuses more only where a stage is 8 s behind, and then the packet may really be in its socket. |
+| `BlamesATapOnlyForWhatItsOwnSocketCannotStillHold` | Its clock moved by the same 2 s. The losses are split at the same moment, and both counts are still exact. |
+| `Open_N540` | `StandIns` plays its case and 71 more. The tagger restarts 3 ms sooner. |
+| `Open_N541` | It has the same body as `Open_N642`, and N541 has two new tests. |
+| `shifting_nat_leaks_acks_clean.py` | The old case judges the same blocks. The new one leaves out those around the key's change, which are unknown anyway. |
+| `TheExitHoldsASegmentAsThePacketThatItLeftAs` and `Open_N461` | One test has all 12 seeds and wants no finding. Another wants a drop told. |
+| `MemoryShares` | They follow a new interface, and name the one chain that must give up. |
+| `Open_N595` | It has a shorter standstill, within the time in which a note is not renewed. `Sleeps` has the mended case. |
+| `Open_K90` | It keeps its cases and its limit, and adds denser tampering, so it fails by a margin. |
+| The tests of N543, N557, N594, N602, N603, N605 to N607, N610 and N611 no longer expect to fail | The same inputs, and the same or tighter assertions. |

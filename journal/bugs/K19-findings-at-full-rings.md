@@ -11,8 +11,15 @@ Status: open
 About 3% of the deeds had no finding in a block that was `tampered` for others, probably because a lapse excused them. The checker keeps no record by which to trace any of these (K108).
 One run of the outside check, with taps of all kinds, also had one `inject` too many near an overflow.
 
-**Fix.** None was tried.
+**Traced** in part by a reviewer (a model). One of six runs of K30's command had a `modify` that named an untouched call. The firewall's witness had missed 0.9 s, and the tagger the 0.2 s after it.
+The first link dropped another connection's packet in the witness's lapse. That packet took an excuse, so one of the call's, which the firewall had blocked unseen, went without. Alone it is a `drop` that names no
+connection, which is right. But it was paired with a packet of the call that had passed the tagger unlogged, and a `modify` always names its connection. Of 1,596 played stories of that shape, 276 name an untouched one, and none without the drop.
 
-**Test.** None yet: no case is known that fails every time.
+The four-core command above still gave 11 `finding_missed`, the eight shown all injections, and one `wrong_finding`. With seed 77209 it gave two, and
+28 `block_skipped`. Those shown were of one train, which left 0.5 ms after the end of a record of the tagger's overflow. None of these was traced.
+
+**Fix.** Not landed. In `Proof::of_missing`, a `modify` can name no connection if its blame is shared and the tap above passed packets unlogged until the other half came. That left 14 of the 276.
+
+**Test.** `FullRings.Open_K19_ADropBesideTwoLapsesNamesNoUntouchedConnection`.
 
 **Cost.** None.

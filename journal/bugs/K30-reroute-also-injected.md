@@ -18,6 +18,8 @@ An earlier run, at 100,000 packets/s, showed only K6, which was mended meanwhile
 
 Three more runs, after `78572f1` and at 30,000 packets/s, had 233 reroutes and no violation. Nothing names a fix for it, so it stays open.
 
+Six more runs of that command by another reviewer (a model), on four busy cores, told no reroute twice. One had a false name, which is traced in [K19](K19-findings-at-full-rings.md).
+
 **Test.** None: we know no way to make it show.
 
 **Cost.** None.

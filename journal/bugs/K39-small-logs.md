@@ -10,8 +10,11 @@ untold deed among 116 copies (7002967, of [K31](K31-deed-in-a-stream-untold.md)'
 **Cause.** The false drops are [N542](N542-seam-past-a-lost-run.md). A search of 1,500 played stories, each with small logs, a dense stream and a verifier's outage, gave them once.
 It twice gave a replay that was told twice, as it is with large logs too ([K38](K38-deed-told-twice.md)).
 
+A reviewer (a model) ran 3,000 seeds from 7,000,001 and 4,000 from 7,003,001. Two told a `reroute` at the firewall that nobody did: 7005374 among 267 copies that met other deeds, and 7003977 of untouched traffic, just after a skip of the logs and while the firewall's witness was paused
+and overflowed. They were not traced further. One left a drop among 360 copies untold (7001198). The rest were readers behind, or contents unknown, for too long (K57).
+
 **Fix.** N542 is mended. The rest is not.
 
-**Test.** N542 has its own. What is left and traced has the open tests of K31 and K38.
+**Test.** `Simulations.Open_K39_AccuseNobodyWithSmallLogs`. N542 has its own, and so have K31 and K38.
 
 **Cost.** None.

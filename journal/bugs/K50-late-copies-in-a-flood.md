@@ -8,6 +8,9 @@ Status: open
 held a third or an eleventh for 300 ms, and none had a finding. No tap lost packets in them.
 Nor did 36 more of 125,000 packets/s: a copy each 20, 50 or 100 ms, with one or every second, third or seventh held for 130, 300 or 380 ms.
 
+A reviewer (a model) played 180 more of 125,000 packets/s, with a copy each 20, 50 or 100 ms that a link held for 30 to 300 ms. Half had a tap's restart or a new key, and a third a dropped copy. No dropped copy's
+block was vouched for. Two had a false `inject`, each after a new key on a link that held copies for 300 ms while other packets passed. Those have it at 500 packets/s too, so the flood is not their cause. They look like N475.
+
 **Cause.** In a dense run, only copies within that run are known to be repeated, so those that come once a run are not kept in step.
 
 **Fix.** Outside floods, see [copies-in-step.md](../copies-in-step.md).

@@ -15,6 +15,6 @@ tenant's flood does not delay another's verdicts". It stands. On `beb3ba9` and t
 against 1.81 s before the flood, and they were behind for all 10 s of it.
 
 **Test.** None can fail every time. The delay is the CPU that the flood takes on a shared server, so it goes away with more or faster cores. The simulator does not
-count CPU, and no test may check speed.
+count CPU, and no test may check speed. A second reviewer (a model) found no other way to test it, and did not run it again.
 
 **Cost.** None.

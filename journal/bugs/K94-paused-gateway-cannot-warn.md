@@ -23,6 +23,9 @@ cover a paused process, but not a paused machine or a cut link.
 
 Against that, no clause of requirements.md says in so many words that a reader must count. A client that reads only `behind` is not warned.
 
+**Judgement,** by a reviewer (a model) that wrote none of the code. It stays open, as a bug for which no fix is possible. Promise 6 says that "the reader is told that it is behind", and the promises hold "while any node is killed,
+paused, cut off". No clause excepts a gateway, or asks a reader to count. The product's own readers keep the promise. A plain one is shown nothing false, but is not told.
+
 **Test.** `Claims.Open_K94_APausedGatewaysReaderIsToldThatItIsBehind`.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 #include "lab/cluster_sim/simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 namespace cw::cluster_sim {
@@ -34,6 +35,14 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards
 
 TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
   EXPECT_THAT(simulate(4005480).violations, IsEmpty());
+}
+
+TEST_F(Simulations, Open_K39_AccuseNobodyWithSmallLogs) {
+  const auto accusation = testing::Contains(testing::HasSubstr("false finding"));
+  std::vector<std::string> violations;
+  for (const uint64_t seed : {7003977, 7005374})
+    std::ranges::copy(simulate(seed, {.small_logs = true}).violations, std::back_inserter(violations));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, testing::Not(accusation)), "");
 }
 
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {

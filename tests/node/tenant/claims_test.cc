@@ -535,6 +535,24 @@ TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
   EXPECT_THAT(column(stream->lines_with("id"), "chain"), ElementsAre("web"));
 }
 
+// A late stream gives the last one from over 2 s before it was asked, and all since. It gives no older one.
+TEST_F(Claims, ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyOneOldOne) {
+  uint64_t flow = 2;
+  for (const Nanos age : {60 * kSecond, 3 * kSecond, 0 * kSecond})
+    save(kVoice, {at(wall() - age, tampered(flow++, 0, Kind::kModify))});
+  save(kWeb, {tampered(2, 2, Kind::kModify)});
+  std::vector<Verdict> verdicts;
+  for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(tampered(2, block));
+  save(kWeb, verdicts);
+  world.network().filter = [](const sim::Packet& packet) {
+    return packet.to == "gateway:0" ? 350 * kMillisecond : 0;
+  };
+  const auto stream = send("/v1/incidents?type=tampering&last=1&follow=true");
+  world.run_for(15 * kSecond);
+  EXPECT_THAT(column(stream->lines_with("id"), "chain"),
+              testing::AllOf(testing::Contains("web").Times(1), SizeIs(testing::Le(3))));
+}
+
 TEST(CheckExport, RefusesAHeaderThatNestsDeeply) {
   std::istringstream in(R"({"export":)" + std::string(500'000, '[') + std::string(500'000, ']') + "}");
   EXPECT_FALSE(
