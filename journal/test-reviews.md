@@ -207,7 +207,7 @@ Nothing showed that a link cannot hide a deed behind that doubt. `AnUncoveredCha
 
 # From `199ab79` on
 
-A seventh reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `5dc396c`. Its own changes to the lab's checker (K20, K23) need another reader.
+A seventh reviewer, also a model, who wrote none of them, read every hunk that removes or alters a line under tests/ and lab/, up to `a0f9b01`. Its own changes to the lab's checker (K20, K23) need another reader.
 One of those accepts more than before: a second drop may bear the time at which its own hold ended. So does the drop of an injection that the lab lost. The rest accept less, or the same.
 
 ## Made strict again
@@ -235,5 +235,6 @@ and was run on a build from before the fix, where it fails. But until an operato
 | `TheExitHoldsASegmentAsThePacketThatItLeftAs` and `Open_N461` | One test has all 12 seeds and wants no finding. Another wants a drop told. |
 | `MemoryShares` | They follow a new interface, and name the one chain that must give up. |
 | `Open_N595` | It has a shorter standstill, within the time in which a note is not renewed. `Sleeps` has the mended case. |
+| `GivesTheOldWallClockByAnyTapThatHasNotRestarted` | The same 10 ms, on the other side: erring early was N713. |
 | `Open_K90` | It keeps its cases and its limit, and adds denser tampering, so it fails by a margin. |
 | The tests of N543, N557, N594, N602, N603, N605 to N607, N610 and N611 no longer expect to fail | The same inputs, and the same or tighter assertions. |

@@ -37,7 +37,8 @@ left for the injection. That also let such a loss excuse a false `drop` in anoth
 
 **Fix,** of the checker. A loss on the first link explains a drop only in its own connection, and no loss takes a finding that only lists a drop until the deeds have had theirs. The lab also follows its own injections,
 so one that it lost explains one drop, at the hop where it was lost (seed 25). Of eight more runs, in which the lab lost 5,000 to 440,000 packets, one had a `false_clean` of the same kind, where a packet lost further on
-had taken the finding. That is mended too. Seed 213's drops and the first report are still not traced, so this stays open.
+had taken the finding. That is mended too. Of three runs after that, at 250,000 packets/s, one (seed 10) had a `false_tampered` and a `wrong_finding`, each a `drop` at the DPI. It kept no record.
+Those, seed 213's drops and the first report are not traced, so this stays open.
 
 **Test.** `OverloadedLabTest` and `Stations.TellWhereTheyLostTheirOwnInjectionButNotWhereATapDid`. None can be expected to fail, since no fault of the product's is known.
 
