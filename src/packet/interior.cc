@@ -109,6 +109,9 @@ bool Interior::is_anothers(const Choice& choice, const Leaving& left) {
   const Keyed& shape = choice.packet->shape;
   if (held_.overtakes(*choice.packet) && may_be_unseen(left)) return true;
   if (!choice.own && shape.is_mere_lookalike(left) && is_young(left.time)) return true;
+  if (may_hold_unseen(left.time) && !keeps_id(shape, left) &&
+      translations_.fit_earlier_offsets(shape, left, choice.packet->time) <= Fit::kUnsure)
+    return true;
   if (choice.fit == Fit::kKnown && !shape.same_numbers(left)) return false;
   return forgotten_.find(left, left.way) > Forgotten::match_of(shape, shape.edits, left);
 }
@@ -121,6 +124,7 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
   const bool is_sure = is_exact || keeps_id(entered, left) || left.opens();
   const bool is_mirrored =
       left.ack != entered.ack && translations_.mirrors_opposite(entered, left, packet.time);
+  const bool is_as_earlier = translations_.fit_earlier_offsets(entered, left, packet.time) == Fit::kKnown;
   const bool is_novel = before != nullptr && (left.size != 0 || !before->guessed) &&
                         look_of(left, !before->guessed) != before->look;
   const bool is_telling = is_sure || is_novel;
@@ -142,7 +146,7 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
   Way* way = translations_.learn(entered, packet.identity, left, packet.time);
   if (way == nullptr) return;
   if (proves) way->proved = left.time;
-  if (is_sure || (is_novel && keeps_offsets) ||
+  if (is_sure || is_as_earlier || (is_novel && keeps_offsets) ||
       (is_mirrored && (left.size == 0 || entered.seq == left.seq))) {
     way->guessed = false;
   } else if (!keeps_offsets && left.ends.proto == kTcp && !entered.same_numbers(left)) {

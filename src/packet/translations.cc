@@ -14,6 +14,15 @@ bool same_dest(const Connection& a, const Connection& b) {
   return a.dest == b.dest && a.dest_port == b.dest_port;
 }
 
+bool keeps(std::optional<uint32_t> offset, uint32_t from, uint32_t to) {
+  return !offset || to - from == *offset;
+}
+
+bool keeps_offsets(const Translations::Way& way, const Header& entered, const Header& left) {
+  return keeps(way.seq_offset, entered.seq, left.seq) &&
+         (!entered.acks() || keeps(way.ack_offset, entered.ack, left.ack));
+}
+
 // A NAT that has forgotten a connection picks anew for the end that it translates, and leaves the other.
 bool may_be_picked_anew(const Connection& entered, const Connection& before, const Connection& now) {
   return (!same_source(entered, before) || same_source(entered, now)) &&
@@ -94,11 +103,7 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
   if (entered.opens() && !entered.acks()) return Fit::kNew;
   const Way* way = entered.opens() ? nullptr : way_by(hash_(with_vlans(entered.ends, entered.vlans)), time);
   if (way != nullptr && with_vlans(way->left, {}) == left.ends) {
-    const auto keeps = [](std::optional<uint32_t> offset, uint32_t from, uint32_t to) {
-      return !offset || to - from == *offset;
-    };
-    const bool goes_on = keeps(way->seq_offset, entered.seq, left.seq) &&
-                         (!entered.acks() || keeps(way->ack_offset, entered.ack, left.ack));
+    const bool goes_on = keeps_offsets(*way, entered, left);
     if (!way->guessed) return goes_on ? Fit::kKnown : time < way->since ? Fit::kUnsure : Fit::kBreaks;
     if (keeps(way->seq_offset, entered.seq, left.seq) && mirrors_opposite(entered, left, time))
       return Fit::kKnown;
@@ -112,6 +117,7 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
     const bool refuses = (entered.flags & kTcpRst) != 0 && entered.size == 0;
     if (way != nullptr && !way->guessed_ends && !refuses && time < way->used + kShortestMemory)
       return Fit::kUnsure;
+    if (fit_earlier_offsets(entered, left, time) <= Fit::kUnsure) return Fit::kUnsure;
     return entered.same_numbers(left) || mirrors_opposite(entered, left, time) ? Fit::kKnown : Fit::kNew;
   }
   if (way == nullptr && forward == nullptr) return fit_new(entered, left, time);
@@ -126,6 +132,19 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
                                                                                                : Fit::kBreaks;
 }
 
+Fit Translations::fit_earlier_offsets(const Header& entered, const Header& left, Nanos time) const {
+  if (!earlier_ || entered.ends.proto != kTcp || (entered.flags & (kTcpSyn | kTcpRst)) != 0) return Fit::kNew;
+  const Connection tagged = with_vlans(entered.ends, entered.vlans);
+  if (way_by(hash_(tagged), time) != nullptr) return Fit::kNew;
+  const Way* way = nullptr;
+  for (const Translations* each = earlier_.get(); each != nullptr && way == nullptr;
+       each = each->earlier_.get())
+    way = each->way_by(each->hash_(tagged), time);
+  if (way == nullptr || with_vlans(way->left, {}) != left.ends) return Fit::kNew;
+  if (keeps_offsets(*way, entered, left)) return way->knows_offsets() ? Fit::kKnown : Fit::kNew;
+  return !way->guessed ? Fit::kBreaks : way->proved <= time ? Fit::kUnsure : Fit::kNew;
+}
+
 // Linux's NAT passes the packets that it finds invalid untranslated, and a way may have been learned from a
 // lookalike. A reset may have any numbers.
 Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes) const {
@@ -133,10 +152,11 @@ Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* 
   const Way* own = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
   if (own != nullptr && with_vlans(own->left, {}) == packet.ends) {
     const bool is_numbered = (packet.flags & (kTcpSyn | kTcpRst)) == 0;
-    const Fit keeps = is_numbered ? fit(packet, packet, time) : Fit::kNew;
+    const Fit stays = is_numbered ? fit(packet, packet, time) : Fit::kNew;
     const bool is_shifted = own->guessed && own->proved <= time;
-    return keeps == Fit::kBreaks || (keeps == Fit::kUnsure && is_shifted) ? keeps : Fit::kNew;
+    return stays == Fit::kBreaks || (stays == Fit::kUnsure && is_shifted) ? stays : Fit::kNew;
   }
+  if (fit_earlier_offsets(packet, packet, time) <= Fit::kUnsure) return Fit::kUnsure;
   const Way* opposite = opposite_of(reversed(packet.ends), packet.vlans, time);
   const Way* way = own != nullptr ? own : opposite;
   if (way == nullptr)

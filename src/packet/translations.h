@@ -66,6 +66,10 @@ class Translations {
   // is whole.
   Fit fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes = nullptr) const;
 
+  // How a TCP segment's numbers agree with the offsets that its direction had under earlier settings. kNew if
+  // those say nothing, or if that direction has been seen since.
+  Fit fit_earlier_offsets(const Header& entered, const Header& left, Nanos time) const;
+
   bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
 
   // For a packet that no way leads to: the connection that it would be of, as an answer or else as it is.

@@ -156,6 +156,46 @@ TEST(Translations, NewSettingsDoNotFreeANatToStopOrToRedirect) {
   }
 }
 
+// The function has shifted the client's stream of `kInner` by 7000, and its witness has new settings.
+std::unique_ptr<Function> shifter_with_new_settings() {
+  Function old(kNormalize);
+  old.pass(bare(kInner, 4, 0, kTcpSyn), bare(kInner, 7004, 0, kTcpSyn));
+  old.pass(nth_ack(kInner, 1), nth_ack(kInner, 1, 7000));
+  return std::make_unique<Function>(
+      Interior::Settings{.allowed = kNormalize, .began = kSecond, .earlier = old.interior.translations()});
+}
+
+TEST(Translations, NewSettingsDoNotFreeAnOffsetThoughThePeerSpeaksFirst) {
+  for (const Nanos wait : {Nanos{0}, 2 * Interior::kMemory}) {
+    for (const uint32_t shift : {0, 7000, 7100}) {
+      const auto function = shifter_with_new_settings();
+      function->now += wait;
+      EXPECT_TRUE(
+          is_allowed(function->pass(bare(reversed(kInner), 77, 8000), bare(reversed(kInner), 77, 1000))));
+      const Interior::Tie tie = function->pass(segment(kInner, 0, 10), segment(kInner, 0, 10, shift));
+      EXPECT_EQ(is_allowed(tie), shift == 7000) << shift;
+      EXPECT_EQ(is_in_doubt(tie), shift != 7000) << shift;
+    }
+  }
+}
+
+TEST(Translations, ASynAfterNewSettingsMayHaveAnotherOffset) {
+  const auto function = shifter_with_new_settings();
+  EXPECT_TRUE(is_allowed(function->pass(bare(kInner, 4, 0, kTcpSyn), bare(kInner, 94, 0, kTcpSyn))));
+  EXPECT_TRUE(is_allowed(function->pass(nth_ack(kInner, 2), nth_ack(kInner, 2, 90))));
+}
+
+TEST(Lookalikes, AcknowledgementsFromBeforeNewSettingsTakeNoLaterOnesPlace) {
+  const auto function = shifter_with_new_settings();
+  // The second to the fourth are inside at the change.
+  for (uint32_t nth = 2; nth < 100; ++nth, function->now += kSecond / 10) {
+    if (nth + 3 < 100) function->enter(nth_ack(kInner, nth + 3));
+    const Interior::Tie tie = function->leave(nth_ack(kInner, nth, 7000));
+    EXPECT_TRUE(nth < 5 ? is_in_doubt(tie) && tie.entered.empty() : is_allowed(tie)) << nth;
+  }
+  EXPECT_EQ(function->pass(nth_ack(kInner, 100), nth_ack(kInner, 100, 7100)).kind, kUnknown);
+}
+
 TEST(Lookalikes, AResetMayOvertakeASegmentThatPasses) {
   for (const bool is_cut : {false, true}) {
     Function function(kReject | kNormalize);
