@@ -12,6 +12,9 @@ Status: open
 not in the checkpoint, where it could take megabytes. So it gives only the name, and never decides the block. A connection whose every packet the
 witness missed has no tie at all, nor has one whose only packet was inside as a log began ([N543](N543-finding-names-translated-connection.md)).
 
+A developer (a model) weighed giving no name, as for N543, and did not build it. The new verifier has no tie that tells such a replay from an injection, so every injection below a NAT that no tie renames would lose its true name
+for 30 s after each move.
+
 **Test.** `BehindANat.ALateReplayIsNamedAsItWasSent`. `BehindANat.Open_F113_ALateReplayIsNamedAsItWasSentByTheNextVerifierToo` shows what is left.
 
 **Cost.** Two lookups for each translated packet, and about 100 bytes for each connection, up to 17 MB a NAT. Neither was measured, and the verifier's

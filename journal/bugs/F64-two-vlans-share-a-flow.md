@@ -12,6 +12,9 @@ Status: open
 deals packets into blocks by the tag that they have at the exit. With the VLAN in the tag, every function that retags would need ties. Verdicts are
 right, and findings name the packet's own VLAN.
 
+A developer (a model) worked through pooling both connections once the tagger sees them clash, and did not build it. A block is named as it opens, and can close only in a round, so the first mixed one would keep its
+wrong name without a new flag in the manifest. The two would also lack the flows that promise V20 gives them. The same holds for [K16](K16-tags-collide.md).
+
 **Test.** `Translations.EachVlanHasItsOwn` and `Translations.AnotherVlanOnTheWayOutDoesNotFreeTheAnswers`; the tester's script passes.
 `Vlans.Open_F64_EachHasItsOwnFlow` shows what is left.
 

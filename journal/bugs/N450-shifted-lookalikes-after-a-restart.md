@@ -11,6 +11,8 @@ Status: open
 **Fix.** None. N405's fix knows the packet that was passed over by its digest, which a shift changes. Knowing it by its IP id was undone ([N552](N552-new-key-accuses-renumberer.md)). Excusing as many bytes as left in a log's first 4 s would
 mend it, and would give every shifted connection of that time as many bytes to forge later.
 
+A narrower excuse was worked out, and not built: one for each payload that repeated in those 4 s. It mends the stream's end, but not a stream that stops repeating, whose offset would have to be learned again.
+
 **Test.** `Misses.Open_N450_NorIsOneThatIsShifted`.
 
 **Cost.** None yet.
