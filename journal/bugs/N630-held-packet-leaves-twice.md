@@ -13,4 +13,4 @@ and the log is over 30 s old or the chain's first. Earlier settings' ties tick o
 
 **Test.** `tests/bugs/verdicts/held_packet_leaves_twice.py`, `HeldPackets.OneThatLeftTranslatedMayNotLeaveUnchangedToo` and `Lookalikes.AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo`.
 
-**Cost.** One more search for a late packet. Where the witness does not know which it was, the first one's block has unknown contents, and the copy still gets no finding.
+**Cost.** One more search for a late packet. Where the witness does not know which it was, the first one's block has unknown contents, and so has the copy's since [N751](N751-held-lookalikes-leave-twice.md).

@@ -51,6 +51,7 @@ void Interior::forget(Nanos time) {
   }
   given_up_.expire(time);
   spent_.expire(time);
+  maybe_spent_.expire(time);
   mistaken_.expire(time);
   forgotten_.expire(time);
 }
@@ -171,14 +172,15 @@ Interior::Tie Interior::untied(const Leaving& left, uint32_t stands_for) const {
           .stands_for = stands_for};
 }
 
-// A packet that has left changed may not leave as it entered too. That takes knowing which one it was: it
-// must have left as its connection does, or else have no lookalike, seen or unseen.
+// A packet that has left changed may not leave as it entered too. To accuse takes knowing which one it was:
+// it must have left as its connection does, or else have no lookalike, seen or unseen.
 Forgotten::Match Interior::take_forgotten(const Leaving& left) {
   using enum Forgotten::Match;
   const Forgotten::Taken taken = forgotten_.take(left, left.way);
   const bool is_known = (taken.is_own && taken.match == kTranslated) ||
                         (taken.is_sole && left.time > settings_.began + Forgotten::kMemory);
-  if (is_known && taken.match != kUnchanged) spent_.add(taken.digest, taken.time);
+  if (taken.digest != 0 && taken.match != kUnchanged)
+    (is_known ? spent_ : maybe_spent_).add(taken.digest, taken.time);
   return taken.match;
 }
 
@@ -195,6 +197,8 @@ std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
   if (match != Forgotten::Match::kNone) return untied(left);
   // Its digest would pass for the packet's, and nothing would tell of the pieces or the answer.
   if (spent_.take(left.digest)) return Tie{.kind = TieKind::kRefused};
+  if (maybe_spent_.take(left.digest))
+    return Tie{.kind = TieKind::kForgotten, .stands_for = 1, .stays_in_doubt = true};
   using enum Forgotten::Answers;
   if (const auto answers = allows(kReject) ? forgotten_.take_answered(left, left.way, left.time) : kNo;
       answers != kNo)

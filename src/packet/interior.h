@@ -207,6 +207,7 @@ class Interior {
   GivenUp given_up_;
   // The digests of packets that may not leave as they entered: they have in another form, or an answer has.
   Marks spent_{Forgotten::kMemory};
+  Marks maybe_spent_{Forgotten::kMemory};  // A lookalike may have left instead.
   // Those of packets that seemed to leave shifted, while an unseen one may have done so.
   Marks mistaken_{kMemory};
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.

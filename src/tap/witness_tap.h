@@ -20,7 +20,9 @@ class WitnessTap : public Tap {
                                Nanos now) override;
   void hand_over(Chain& chain, Nanos now) override;
 
-  Holdovers handed_over_;  // Until the begin() that follows.
+  // Until the begin() that follows.
+  Holdovers handed_over_;
+  std::string handed_over_by_;
 };
 
 }  // namespace cw::tap

@@ -99,7 +99,8 @@ TEST(Lookalikes, AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo) {
   };
   EXPECT_EQ(second_time(kLongAgo, false), kRefused);
   EXPECT_EQ(second_time(0, true), kRefused);
-  EXPECT_EQ(second_time(0, false), kUnknown);  // The first may have been a lookalike from before the witness.
+  EXPECT_EQ(second_time(0, false),
+            kForgotten);  // The first may have been a lookalike from before the witness.
 }
 
 // A download's bare acknowledgement, with its sequence number shifted by so much.

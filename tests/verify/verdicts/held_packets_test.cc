@@ -17,7 +17,8 @@ struct Hold {
   size_t hop = PlayedChain::kFirewall;
   std::vector<std::string> allowed;
   std::vector<double> new_keys;
-  std::vector<double> restarts;  // Of the firewall's witness.
+  std::vector<double> may_reject;  // Once at most. It comes with the next key.
+  std::vector<double> restarts;    // Of the firewall's witness.
   std::vector<double> verifier_restarts;
   std::vector<double> leaves;  // Once each.
   std::vector<double> leaves_unchanged;
@@ -38,6 +39,7 @@ PlayedChain::Counts findings_of(const Hold& hold) {
   };
   at({0}, [&] { chain.send(held); });
   at(hold.new_keys, [&] { chain.rotate_key(random); });
+  at(hold.may_reject, [&] { chain.allow("reject"); });
   at(hold.restarts, [&] { chain.tap(1).restart(); });
   at(hold.verifier_restarts, [&] { chain.verifier->restart(); });
   at(hold.leaves, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'000, hold.leaves_to)); });
@@ -111,6 +113,27 @@ TEST(HeldPackets, OneThatLeftTranslatedMayNotLeaveUnchangedToo) {
           << first << " s, keys " << new_keys.size();
     }
   }
+}
+
+// Ties last through a new key, and end at a new permission.
+TEST(HeldPackets, OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder) {
+  for (const double permitted : {0.5, 2.0}) {
+    SCOPED_TRACE(permitted);
+    Hold hold{
+        .allowed = {"nat"}, .new_keys = {1, 3}, .may_reject = {permitted}, .leaves = {8}, .leaves_to = 81};
+    EXPECT_THAT(findings_of(hold), IsEmpty());
+    hold.leaves_unchanged = {10};
+    EXPECT_THAT(findings_of(hold), one_injection());
+    hold.leaves = {};
+    EXPECT_THAT(findings_of(hold), IsEmpty());
+  }
+}
+
+TEST(HeldPackets, OneThatEntersAfterANewKeyMayNotLeaveTwiceEither) {
+  EXPECT_THAT(
+      findings_of(
+          {.allowed = {"nat"}, .new_keys = {-1}, .leaves = {5}, .leaves_unchanged = {7}, .leaves_to = 81}),
+      one_injection());
 }
 
 void expect_n387(const Hold& hold) {

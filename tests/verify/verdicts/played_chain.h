@@ -86,6 +86,9 @@ class PlayedChain {
     verifier->after(soon(), [this] { verifier->program<SimVerifier>()->service.assign(chain_, 1, 1); });
   }
 
+  // The firewall gets one more permission with the next key.
+  void allow(const std::string& permission) { chain_.mutable_functions(0)->add_allow(permission); }
+
   sim::Process& tap(size_t place) { return *taps_[place]; }
   MemoryLedger::Chain& saved() { return ledger_.chains[1]; }
 
