@@ -1,6 +1,6 @@
 # N461: in capture files, a NAT that cuts TCP can be accused of drops after a packet of its own, if bytes without IPv4 ids are sent again
 
-Status: fixed
+Status: open
 
 **Found by.** A developer (a model), while fixing N266.
 
@@ -9,9 +9,9 @@ Status: fixed
 **Cause.** The search for that packet's tie puts all that has been read inside the function, and nothing takes it out again. A piece is then tied to a whole segment that was sent later.
 A function with `normalize` always has that much inside; it was not tried.
 
-**Fix.** The next capture now tells such segments apart by the clock of the capture that they left in, and not by the time of the packet that they were tied to. That took the recordings accused from 11 to 4.
-And what was put inside for a frame that nothing explained is passed over again, until a frame is due that needs it.
+**Fix.** In part. The next capture now tells such segments apart by the clock of the capture that they left in, and not by the time of the packet that they were tied to. That took the recordings accused from 11 to 4.
+For the rest, `Interior` was made to pass over packets that are not yet due while an earlier one fits. No recording was then accused, but an altered packet could read clean (N770), so that was undone.
 
-**Test.** `BeforeANat.ManyFramesAreSentAgainAfterAPacketOfItsOwn` and `ADropAfterAPacketOfItsOwnIsTold`.
+**Test.** `BeforeANat.TheExitHoldsASegmentAsThePacketThatItLeftAs`. Expected to fail: `BeforeANat.Open_N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn`.
 
 **Cost.** One more search for a TCP segment that has copies.

@@ -83,8 +83,7 @@ void HeldPackets::pop_oldest() {
 
 Held* HeldPackets::next() {
   const uint64_t place = std::max(next_, first_) - first_;
-  return place < held_.size() && held_[place].time <= reach_ && is_inside(held_[place]) ? &held_[place]
-                                                                                        : nullptr;
+  return place < held_.size() && is_inside(held_[place]) ? &held_[place] : nullptr;
 }
 
 Held* HeldPackets::first_of(uint64_t connection, uint64_t from) {

@@ -110,9 +110,6 @@ class HeldPackets {
   Held* oldest() { return held_.empty() ? nullptr : &held_.front(); }
   void pop_oldest();
 
-  // Searches pass over the packets that entered after this time.
-  void reach_to(Nanos time) { reach_ = time; }
-
   bool is_inside(Held& packet);
   Held* next();                                            // The likely next to leave.
   Held* first_of(uint64_t connection, uint64_t from = 0);  // That is inside, from this number on.
@@ -172,7 +169,6 @@ class HeldPackets {
   std::deque<Held> held_;  // Numbered as they enter.
   uint64_t first_ = 0;
   uint64_t next_ = 0;  // After the latest that has left.
-  Nanos reach_ = kForever;
   size_t bytes_ = 0;
   std::vector<uint64_t> to_free_;
   std::array<Index, static_cast<size_t>(By::kOpening) + 1> indexes_;
@@ -184,7 +180,7 @@ class HeldPackets {
 bool HeldPackets::offer(const Entry& entry, auto& visit) {
   Held& packet = held_[entry.number - first_];
   if (!spend(1 + packet.parsed.body.size() / kStepBytes)) return true;
-  return packet.time <= reach_ && is_inside(packet) && visit(packet);
+  return is_inside(packet) && visit(packet);
 }
 
 void HeldPackets::each(By by, uint64_t key, auto visit, size_t most) {

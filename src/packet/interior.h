@@ -74,9 +74,6 @@ class Interior {
 
   std::shared_ptr<Translations> translations() const { return shared_translations_; }
 
-  // For a caller that gives packets early: leave() takes those after this time not to have entered yet.
-  void reach_to(Nanos time) { held_.reach_to(time); }
-
   // Frees what has left, or entered kMemory before `time`. leave() does this too.
   void forget(Nanos time);
 

@@ -141,8 +141,7 @@ class Reconciler {
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
   Twins twins_;
-  Nanos needed_until_ = kForever;  // Later packets were put inside only for a frame that none explained.
-  uint64_t entered_ = 0;           // The serial of the next Original to enter it.
+  uint64_t entered_ = 0;  // The serial of the next Original to enter it.
   size_t hints_in_vain_ = 0;
   std::deque<std::shared_ptr<Original>>
       recut_frames_;  // That have yet to enter the function after this point.

@@ -84,14 +84,6 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   const auto outside = originals_.since(entered_);
   const Nanos first = outside.empty() ? originals_.read_time() : outside.front()->time;
   const auto due = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
-  const auto tie_until = [&](Nanos time) {
-    enter_until(time);
-    interior_.reach_to(std::max(needed_until_, time));
-    Interior::Tie tied = tie(frame);
-    interior_.reach_to(kForever);
-    if (tied.kind != TieKind::kUnknown) needed_until_ = std::max(needed_until_, time);
-    return tied;
-  };
   // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
   const bool takes_all = (place_.allowed & kNormalize) != 0;
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
@@ -99,16 +91,15 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
     if (!place_.earlier.empty())
       place_.earlier.back()->run_just_until(due() +
                                             (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance));
-    if (Interior::Tie tied = tie_until(takes_all ? kForever : due() + ahead); tied.kind != TieKind::kUnknown)
-      return tied;
+    enter_until(takes_all ? kForever : due() + ahead);
+    if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
     if (takes_all) break;
   }
   read_through(reached_number_ + kFarReach);
   // It may be a packet that an earlier capture was the first to hold.
   for (Reconciler* earlier : place_.earlier) earlier->run_until(due());
-  Interior::Tie tied = tie_until(kForever);
-  if (tied.kind == TieKind::kUnknown) needed_until_ = std::min(needed_until_, due());
-  return tied;
+  enter_until(kForever);
+  return tie(frame);
 }
 
 // Whether it is a frame that left as it entered, of packets that the function has not changed.
