@@ -1,5 +1,6 @@
 // Orders of events in which a Raft library has lost, or would lose, a committed write.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -407,6 +408,25 @@ TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneRestoredDiskWithALaggard) {
     script.wait({kA, kB, kC, kD});
     for (const int i : {kB, kC, kD}) EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
   }
+}
+
+TEST(Schedule, Open_N780_TwoRestoredOldMembersDoNotOverruleARunningMajority) {
+  Script script(5);
+  script[kA].leader()->change_members({"0", "1", "2"});
+  script.wait({kA, kB, kC, kD, kE});
+  const auto backup = script.disk(kC).image();
+  script[kA].leader()->change_members({"2", "3", "4"});
+  script.wait({kA, kB, kC, kD, kE});
+  script.elect(kD, {kC, kD, kE});
+  const Index x = script.propose(kD, "X");
+  script.talk({kD, kE});
+  ASSERT_TRUE(script.committed("X"));
+
+  script.forget_history();
+  for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
+  script.wait({kA, kB, kC});
+  ASSERT_GE(script.core(kD).commit, x);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(script.committed("restored")), "restored");
 }
 
 TEST(Schedule, AMajorityThatIsSeededAgainDeclaresARestore) {
