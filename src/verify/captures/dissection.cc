@@ -17,8 +17,8 @@ constexpr size_t kLeastSegment = 256;
 
 uint64_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
 
-// A frame that is not IP may state no length, and one that was sent cut short states too long a one. So its
-// check sequence is told by being right.
+// A frame that is not IP may state no length, and one that was sent cut short states too long a one, which
+// its check sequence may just fill. So a check sequence is told by being right.
 Bytes without_check_sequence(Bytes frame) {
   constexpr size_t kSize = 4;
   if (frame.size() < packet::kEthernetSize + kSize) return frame;
@@ -57,9 +57,8 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
       vantage(vantage_of(frame)),
       clock(frame.time),
       lost_before(frame.lost_before) {
-  packet::Layers layers = packet::layers_of(packet::parse(bytes, frame.link));
-  if ((layers.back().connection.family == 0 || layers.back().cut) && frame.link == Link::kEthernet)
-    layers = packet::layers_of(packet::parse(without_check_sequence(bytes)));
+  const Bytes sent = frame.link == Link::kEthernet ? without_check_sequence(bytes) : Bytes(bytes);
+  packet::Layers layers = packet::layers_of(packet::parse(sent, frame.link));
   vitals = Vitals::of(layers.back());
   mend_length(layers, frame.link);
   outer = inner = layers.back();
