@@ -86,7 +86,10 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   const auto due = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
   // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
   const bool takes_all = (place_.allowed & kNormalize) != 0;
+  // So would any datagram. But a piece of TCP would be tied to a later segment that sends its bytes again.
+  const Nanos least_ahead = frame.inner.connection.proto == packet::kTcp ? 0 : Aligner::kTolerance;
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
+    if (ahead < least_ahead) continue;
     // Only the capture before the function shows in which frames a packet went in.
     if (!place_.earlier.empty())
       place_.earlier.back()->run_just_until(due() +

@@ -8,7 +8,7 @@ Control: each query has its own IP id.
 # Fixed: N770
 # Fixed: N770 --drop
 # Fixed: N770 --no-own
-# Open: N771 --drop --no-own
+# Fixed: N771 --drop --no-own
 import sys
 from files import CONTROL, main
 from natcase import through_nat
