@@ -1,0 +1,15 @@
+# N775: in capture files, stalls or clock steps after a firewall that may drop can accuse streams of identical packets
+
+Status: open
+
+**Found by.** A tester (a model). The last release has it too.
+
+**How it showed.** The firewall blocks 30% of five such streams. With five stalls of 1.5 s on the last link, 19 of 30 honest recordings have findings. With five clock steps instead, the tester saw 25.
+
+**Cause.** Not traced. The guess is that, once the offset jumps, the two captures take different copies for the blocked ones. N42 is like it.
+
+**Fix.** None was tried, for lack of time.
+
+**Test.** Expected to fail: `tests/bugs/captures/stall_after_firewall_among_copies_accused.py`.
+
+**Cost.** None.

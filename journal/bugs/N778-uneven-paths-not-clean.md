@@ -1,0 +1,15 @@
+# N778: in capture files, an honest router that spreads one host's connections 95 to 5 does not read clean
+
+Status: open
+
+**Found by.** A tester (a model), as a lead.
+
+**How it showed.** `verify` exits 3 with no finding, and most packets are in unknown blocks. The last release exits 0.
+
+**Cause.** N683's fix. The lesser path has under a quarter of an even share, and only one host is split.
+
+**Fix.** None. A link that diverts one connection in 20 writes the same files, so to accept this is to widen N772.
+
+**Test.** Expected to fail: `tests/bugs/captures/uneven_paths_not_clean.py`.
+
+**Cost.** None.
