@@ -22,3 +22,7 @@ Going by the start of the arrival's run in the pairing failed: it spoilt a reord
 **Test.** `StandIns.ACopyThatPassedADeadTaggerDoesNotHideTheNextOnesDrop` plays 72 cases, and `StandIns.TheFirstBlockAfterARestartIsStillVouchedFor` the honest one. The run of `tests/live_check` was not repeated.
 
 **Cost.** Those 650 ms are read in full from two taps, also after a new key. If either tap has lost them, blocks of that time may be `tap_blind`.
+
+A later cost: `RealFunctionsInNamespaces` failed in a whole CI run on a busy machine, with its first block `tap_blind`. A build that logged each source of that reason showed this rule in five of five such runs: a few honest packets
+seemed to arrive before they were sent, in the tagger's first second. Whether the clocks' offset or a late stamp does that was not traced. The rule cannot be dropped for a new chain, since a tagger that died before any
+verifier read it looks new too. So the product is unchanged, and the scripts of lab/netns now start their clients a second after the cluster is current. Their assertions are the same.
