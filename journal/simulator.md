@@ -137,3 +137,9 @@ Of 42,000 seeds from 10,000,001 at `506842e`, these four have no entry in [bugs]
 
 Of 6,000 further seeds from 10,044,001, played with N710 and N711 mended, four failed. Two are in N42 and N714. The others failed before too, and are not traced: a missed `drop` in 10048299,
 and `tap_blind` after the faults in 10049489.
+
+Seed 10052803 is [N713](bugs/N713-step-back-measured-too-small.md): it fails again if that fix is undone. The false clean in 10001882 is
+[N790](bugs/N790-harmed-return-leaves-a-block-clean.md). The missed drops in 10048299 and 10051501 still fail. Each fell in a burst with other deeds and a tap's overflow, and its block
+did not read clean. In the first it reads `tap_overflow` at the IDS. Whether the verifier spent that lapse wrongly, or the audit counts it too strictly, is not traced.
+
+In 1,000 seeds from 11,790,001, N790's fix changed no count of verdicts. Two fail with and without it, and are not traced: a misplaced `drop` in 11790463, and `no_evidence` after the faults in 11790915.

@@ -218,12 +218,17 @@ CopyGroup* Copies::group_at(Digest digest, Nanos arrived, Nanos seen) {
 
 void Copies::harm(const Missing& missing) {
   if (missing.group) missing.group->harmed = true;
-  // Its trace did not come up to the tagger as one of these, but that is only how the hops above chose.
+  // Its trace did not come up to the tagger as one of these, but that is only how the hops above chose. A
+  // lone one that went missing may be this packet too, taken for a blocked copy's return.
   CopyGroup* group = missing.foreign ? group_at(missing.digest, missing.sent, missing.sent_by) : nullptr;
-  if (group == nullptr || !group->has_copies()) return;
+  if (group == nullptr || !(group->has_copies() || group->first_awaited)) return;
   group->harmed = true;
-  if (group->blocks.size() == 1 && missing.sent <= group->until)
-    notebook_.of(group->blocks.front().home).add({.reason = Reason::kIdenticalCopies}, std::nullopt);
+  if (group->blocks.size() != 1) return;
+  // A block with a missing packet has notes until its verdict.
+  const Home& home = group->blocks.front().home;
+  Notes* notes = group->first_awaited ? notebook_.find(home.serial) : nullptr;
+  if (group->has_copies() && missing.sent <= group->until) notes = &notebook_.of(home);
+  if (notes != nullptr) notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
 }
 
 void Copies::doubt_blocked(const Missing& blocked) {
