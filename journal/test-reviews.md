@@ -238,3 +238,32 @@ and was run on a build from before the fix, where it fails. But until an operato
 | `GivesTheOldWallClockByAnyTapThatHasNotRestarted` | The same 10 ms, on the other side: erring early was N713. |
 | `Open_K90` | It keeps its cases and its limit, and adds denser tampering, so it fails by a margin. |
 | The tests of N543, N557, N594, N602, N603, N605 to N607, N610 and N611 no longer expect to fail | The same inputs, and the same or tighter assertions. |
+
+# From `a0f9b01` on
+
+An eighth reviewer, also a model, who wrote none of them, read `983869d` and every later hunk that removes or alters a line under tests/ and lab/, up to `5e32ea9`.
+Its own changes need another reader: the two below, and K22's test, which asked for `drop` in a story that is a replay. That story now asks for `inject`, and a true hold is the open test.
+
+## Made strict again
+
+**A second drop with the time at which its own hold ended** was taken in any run, even as a sure `drop`. Only a verifier that skipped the packet's entry gives that time, and it cannot be sure of a drop.
+So the finding must now allow an injection at that hop too, as both traced ones did. `TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere` refuses the sure one again.
+
+**`ADropAfterAPacketOfItsOwnIsTold`** went when N461's fix was undone. It passes without that fix, and is back.
+
+## Accepts more, and rightly
+
+| Change | Judgement |
+|---|---|
+| An injection that the lab lost explains a drop | Promise 4 makes a loss in the chain a drop. It explains one packet of one stray, in its connection, within 0.5 s, at the stage where it was last seen or the next. A tap's loss explains none. In a spread chain the lab cannot tell those apart, as for any packet. |
+| `flooding_bridge_reads_as_tampering.py` wants findings, where it wanted none | The brief does not trust switches, and each copy did go around the function. The findings must equal the copies that the kernel counted. Its header says `Fixed`, but nothing was mended: K28 is judged no bug. |
+| `Open_N461` is back | Its fix was undone, since it let an altered query read clean. The test is the one from before the fix. |
+
+## As strict, or stricter
+
+| Change | Judgement |
+|---|---|
+| A packet lost on the first link | It explains drops only in its own connection, and once in a finding, not twice. As before, it may do so in several findings. |
+| The lab follows a packet for up to 30 s | The last call for the truth waits for nothing, so no packet goes unjudged. |
+| `AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo` | Its last case wants doubt. The old answer let the block read clean (N751). The two refusals are the same. |
+| `nat_altered_query_clean.py` and `natcase.py` | N771's case must now pass, and an unused option went. |

@@ -1,4 +1,4 @@
-# K22: A packet that was taken for shed, and turns up over 3 s late, is told as an injection first and a drop second
+# K22: A packet that a link holds for over 3 s in a flood is told twice, as a drop and then as an injection
 
 Status: open
 
@@ -15,6 +15,14 @@ said that it lost such a packet.
 A second developer (a model), who did not write this code, agrees that it is no bug. Promise 4 lets a tap's lapse excuse a packet of its
 time, so this one's loss was rightly excused. What is then proven is an extra packet, and promise 2 asks only for a kind. `drop` is listed too.
 
-**Test.** `LongOverload.Open_K22_APacketThatIsHeldPastTheLimitIsLikeliestADrop`.
+**Traced** by a reviewer (a model). Both had judged the wrong story. In the test the tap shed the packet, and the link delivered it as well. That is a replay, and `inject` is right.
+A packet that is only held takes a shed one's excuse, so a `drop` is told in its block's range. Outside a flood that is all. In a flood the verifier forgets shed packets after 3.25 s,
+so the held one is told a second time when it comes, as a stray `inject or drop`. That is a bug: one deed has two findings.
+
+**Tried.** A trial build kept shed packets for 30 s more, and took one that turned up as told if a `drop` had shared its blame with that time. The hold was then told once, and the replay still read `inject`.
+It was not landed. It keeps 16 bytes for each shed packet ten times as long, which is 480 MB at a million a second. And one `drop` would then cover any number of late replays of that flood's packets.
+Keeping only the batches that share a finding's blame, under a cap, with one return for each drop, was not tried.
+
+**Test.** `LongFlood.Open_K22_APacketThatIsHeldPastTheLimitIsToldOnce`. The old story is `LongOverload.ALateCopyOfAPacketThatWasShedIsAnInjection`.
 
 **Cost.** None yet.

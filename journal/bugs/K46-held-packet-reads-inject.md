@@ -11,6 +11,9 @@ order: after a skip nothing says that the packet was ever sent.
 
 **Fix.** The `modify` is mended. The order is not, and cannot be known from the logs.
 
-**Test.** `HeldAcrossASkip.Open_K46_IsLikeliestADrop`. `PlayedHops.AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves` failed on the `modify`.
+A reviewer (a model) played the opposite deed: the link delivers the packet in time, and a copy 20 s later. The two stories differ only in the logs that were skipped, and both read `inject` with `drop` listed.
+So putting `drop` first would only move the wrong order to every replay and injection within 30 s of a skip. Only the skipped logs can tell them apart. Reading those later, where the taps still have them, was not tried.
+
+**Test.** `HeldAcrossASkip.Open_K46_IsLikeliestADrop`, and `ReplayedAcrossASkip` for the opposite deed. `PlayedHops.AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves` failed on the `modify`.
 
 **Cost.** None yet.

@@ -15,8 +15,8 @@ void SecondDrops::add(const PacketTruth& packet, std::span<const LongHold> holds
   std::vector<Nanos> returns;
   for (const LongHold& hold : holds) {
     const std::string place = hold.in_function ? path_.functions[hold.hop].name : path_.link_name(hold.hop);
+    if (!returns.empty()) drops_.emplace(packet.connection, Drop{returns, {place}, hold.until});
     returns.push_back(hold.until);
-    if (returns.size() > 1) drops_.emplace(packet.connection, Drop{returns, {place}});
   }
   if (returns.empty() || !packet.vanished) return;
 
@@ -32,7 +32,8 @@ void SecondDrops::add(const PacketTruth& packet, std::span<const LongHold> holds
 bool SecondDrops::Drop::fits(const Told& told) const {
   const auto dated = [&](Nanos returned) { return dates_return(told.verdict, returned); };
   const auto named = [&](const std::string& place) { return allows(told.finding, Kind::kDrop, place); };
-  return std::ranges::any_of(returns, dated) && std::ranges::any_of(places, named);
+  const bool seen_only_leaving = left && dated(*left) && allows(told.finding, Kind::kInject, places.front());
+  return (seen_only_leaving || std::ranges::any_of(returns, dated)) && std::ranges::any_of(places, named);
 }
 
 uint32_t SecondDrops::lend(const std::shared_ptr<const Told>& nameless, uint32_t most) {
@@ -62,7 +63,8 @@ uint32_t SecondDrops::explain(const Verdict& verdict, const Finding& finding, ui
 }
 
 void SecondDrops::forget_before(Nanos time) {
-  std::erase_if(drops_, [&](const auto& drop) { return drop.second.returns.back() < time; });
+  std::erase_if(
+      drops_, [&](const auto& drop) { return drop.second.left.value_or(drop.second.returns.back()) < time; });
 }
 
 }  // namespace cw::lab

@@ -14,7 +14,8 @@ bool dates_return(const Verdict& verdict, Nanos returned);
 
 // A packet that a hop held too long is dropped there, and yet goes on. If a later hop holds it as long or
 // loses it, it is dropped again. Each of those explains one packet of one stray finding: in its connection,
-// at that hop, and at the time of a return. That is the hop's own if the verifier skipped the packet's entry.
+// at that hop, and at the time of an earlier return. If the verifier skipped the packet's entry, it has the
+// time at which the packet left that hop, and must allow an injection there too.
 class SecondDrops {
  public:
   explicit SecondDrops(const PathSettings& path) : path_(path) {}
@@ -36,8 +37,9 @@ class SecondDrops {
   struct Drop {
     bool fits(const Told& told) const;
 
-    std::vector<Nanos> returns;       // From this hold and earlier ones.
+    std::vector<Nanos> returns;       // From its earlier holds.
     std::vector<std::string> places;  // It was at one of these.
+    std::optional<Nanos> left;        // When it left that place, if it did.
 
     // A finding that names no connection has it, until one that does needs it.
     std::shared_ptr<const Told> lent_to;

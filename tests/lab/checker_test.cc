@@ -218,6 +218,9 @@ TEST_F(CheckerTest, TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere) 
   stray.first_time = stray.last_time += kSecond;
   EXPECT_EQ(check().violations, accused) << "another time";
   stray.first_time = stray.last_time = truth_.long_holds.back().until;
+  EXPECT_EQ(check().violations, accused) << "a sure drop is dated by its entry";
+  stray.findings[0].kind = Kind::kInject;
+  stray.findings[0].others = {{Kind::kDrop, "firewall>ids"}};
   EXPECT_THAT(check().examples, IsEmpty()) << "it was seen only as it left that hop";
   stray = right;
   verdicts_.push_back(right);

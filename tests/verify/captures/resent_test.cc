@@ -127,13 +127,13 @@ class BeforeANat : public Resent {
     return tag_sends(v6(kTcp), sends);
   }
 
-  Verified after_a_packet_of_its_own(uint64_t seed) {
+  Verified after_a_packet_of_its_own(uint64_t seed, const Change& harm = unchanged) {
     verify_options_.may_send = {"nat"};
     const Change with_its_own = [](Trace tcp) {
       tcp.push_back(made_up(kStart + kSecond, 1));
       return tcp;
     };
-    return through_nat(tag_many_resent(seed), then(split(kMss), with_its_own));
+    return through_nat(tag_many_resent(seed), then(then(split(kMss), harm), with_its_own));
   }
 
   static Change without_the(size_t index) {
@@ -196,6 +196,11 @@ TEST_F(BeforeANat, WithoutIdsManyFramesAreSentAgain) {
     EXPECT_THAT(through_nat(sent).findings(), IsEmpty()) << seed;
     EXPECT_THAT(through_nat(sent, split(kMss)).findings(), IsEmpty()) << seed;
   }
+}
+
+TEST_F(BeforeANat, ADropAfterAPacketOfItsOwnIsTold) {
+  for (uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_EQ(after_a_packet_of_its_own(seed, without_the(300)).exit_code, 1) << seed;
 }
 
 TEST_F(BeforeANat, TheExitHoldsASegmentAsThePacketThatItLeftAs) {

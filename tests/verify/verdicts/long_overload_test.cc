@@ -65,16 +65,31 @@ TEST_P(LongOverload, AnExcusedPacketThatTurnsUpFurtherOnMuchLaterMayBeRerouted) 
   EXPECT_TRUE(allows(findings.front(), Kind::kReroute, "ids")) << format_findings(findings);
 }
 
-TEST_P(LongOverload, Open_K22_APacketThatIsHeldPastTheLimitIsLikeliestADrop) {
+TEST_P(LongOverload, ALateCopyOfAPacketThatWasShedIsAnInjection) {
   run(kSecond, [&](const Datagram& datagram) {
     chain_.tap(2).program<SimTap>()->shed(datagram);
     chain_.deliver(kLink, datagram, 5 * kSecond);
   });
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(chain_.findings(), testing::ElementsAre(testing::Pair("drop firewall>ids", 1))), "");
+  EXPECT_THAT(chain_.findings(), testing::ElementsAre(testing::Pair("inject firewall>ids", 1)));
+}
+
+TEST_P(LongOverload, APacketThatIsHeldPastTheLimitIsADrop) {
+  run(kSecond, [&](const Datagram& datagram) { chain_.deliver(kLink, datagram, 5 * kSecond); });
+  EXPECT_THAT(chain_.findings(), testing::Contains(testing::Pair("drop firewall>ids", 1)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Gaps, LongOverload, testing::Values(8 * kMicrosecond, kMillisecond));
+
+using LongFlood = LongOverload;
+
+TEST_P(LongFlood, Open_K22_APacketThatIsHeldPastTheLimitIsToldOnce) {
+  run(kSecond, [&](const Datagram& datagram) { chain_.deliver(kLink, datagram, 5 * kSecond); });
+  const PlayedChain::Counts findings = chain_.findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, testing::ElementsAre(testing::Pair("drop firewall>ids", 1))),
+                          "inject firewall>ids");
+}
+
+INSTANTIATE_TEST_SUITE_P(Gaps, LongFlood, testing::Values(8 * kMicrosecond));
 
 }  // namespace
 }  // namespace cw::lab

@@ -129,8 +129,9 @@ TEST_F(Played, Open_K89_ADropAmongCopiesDelaysNoVerdict) {
 // A link holds a packet for 20 s. Meanwhile one verifier skips the logs, and another takes its place.
 class HeldAcrossASkip : public Played {
  protected:
-  HeldAcrossASkip() {
-    at_hop(2, [this](const Datagram& datagram) {
+  explicit HeldAcrossASkip(bool passes_too = false) {
+    at_hop(2, [this, passes_too](const Datagram& datagram) {
+      if (passes_too) chain.deliver(2, datagram);
       chain.deliver(2, datagram, 20 * kSecond);
       chain.verifier->kill();
       chain.saved().saved.checkpoint.resize(3);
@@ -148,6 +149,18 @@ TEST_F(HeldAcrossASkip, IsNoSureInjection) {
 TEST_F(HeldAcrossASkip, Open_K46_IsLikeliestADrop) {
   const Finding finding = only_finding();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.kind, Kind::kDrop), "");
+}
+
+// What the verifier reads is the same as for the held packet, so one order of readings must serve both.
+class ReplayedAcrossASkip : public HeldAcrossASkip {
+ protected:
+  ReplayedAcrossASkip() : HeldAcrossASkip(true) {}
+};
+
+TEST_F(ReplayedAcrossASkip, IsLikeliestAnInjectionAndMayBeADrop) {
+  const Finding finding = only_finding();
+  EXPECT_TRUE(states(finding, Kind::kInject, "firewall>ids"));
+  EXPECT_TRUE(allows(finding, Kind::kDrop, "firewall>ids"));
 }
 
 // A link replays a packet that the NAT has translated, seconds later.
