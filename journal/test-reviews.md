@@ -241,7 +241,7 @@ and was run on a build from before the fix, where it fails. But until an operato
 
 # From `a0f9b01` on
 
-An eighth reviewer, also a model, who wrote none of them, read `983869d` and every later hunk that removes or alters a line under tests/ and lab/, up to `5e32ea9`.
+An eighth reviewer, also a model, who wrote none of them, read `983869d` and every later hunk that removes or alters a line under tests/ and lab/, up to `75e5d67`.
 Its own changes need another reader: the two below, and K22's test, which asked for `drop` in a story that is a replay. That story now asks for `inject`, and a true hold is the open test.
 
 ## Made strict again
@@ -250,6 +250,12 @@ Its own changes need another reader: the two below, and K22's test, which asked 
 So the finding must now allow an injection at that hop too, as both traced ones did. `TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere` refuses the sure one again.
 
 **`ADropAfterAPacketOfItsOwnIsTold`** went when N461's fix was undone. It passes without that fix, and is back.
+
+## Weaker, and left
+
+**The scripts of lab/netns** start their clients a second later (`2ac0149`), after a run failed with its first block `tap_blind`. That changes a failing test's timing, and the product is the same.
+The assertions are too, but no longer cover a new tagger's first second, in which honest traffic on a busy machine may read `tap_blind` (N540's cost, not traced to its end). That is lost coverage, not a wrong answer.
+Without the wait the test fails by chance, and there was no time to mend the product.
 
 ## Accepts more, and rightly
 
