@@ -33,7 +33,8 @@ all 214. Two causes were narrowed, which leaves 2,345, and about 130 at most in 
 With no margins (1 s and 400 ms) only 911 were untold, and 6,000 keepalive stories had no new wrong answer. But 8 of about 200 honest stories of
 `MixedTroublesWithCopies.NoFalseAlarmWithRestarts` were then accused: among reordered packets the hops' choices slip by a run or more. The margins were chosen on those 8. Of over 160 fresh seeds one was accused, as it is without the change.
 
-**Test.** `AfterARestart.*` for 4 and 5. `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. For what is mended: `Keepalives.AReplayLongAfterANewKeyIsTold`,
+**Test.** `AfterARestart.*` for 4 and 5. `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`, and `StreamTiming.Open_K31_ARestartBesideAHopExcusesNoLaterReplay` for what
+[N705](N705-restart-excuses-replays-for-good.md) left. For what is mended: `Keepalives.AReplayLongAfterANewKeyIsTold`,
 `Keepalives.ADenseStreamIsSetInStepAfterBlindness` and `Keepalives.ARestartFurtherUpExcusesNoLaterReplay`.
 
 **Cost.** For 3 s after blindness, runs that hold a repeated packet are read in full, except in a flood. It also caused

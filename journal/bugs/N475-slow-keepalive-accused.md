@@ -7,8 +7,10 @@ Status: open
 **How it showed.** A keepalive of 20 a second took 200 ms on a link that passed other packets at once. With no fault, the link was told of drops.
 
 **Cause.** Until the stream ends, the logs are those of a link with one queue that dropped the first four copies. The verifier waits 4 s for that end, and then tells.
-It is [K17](K17-untouched-keepalive-accused.md)'s trouble, with other packets that mislead. The same holds for an `inject` where a running stream becomes quicker than the others,
-and should for a quick one whose start this verifier did not see ([N474](N474-quick-keepalive-accused.md)). Those two were not played.
+It is [K17](K17-untouched-keepalive-accused.md)'s trouble, with other packets that mislead.
+
+The same holds for an `inject` where a running stream becomes quicker than the others ([N703](N703-queue-fills-beside-keepalive.md)). A quick stream that meets a new key
+is cleared only if it has under about 130 copies a second ([N704](N704-new-key-accuses-quick-keepalive.md)).
 
 **Fix.** None was built. N474's rule has no mirror image, since a first copy that seems late may have been dropped. Waiting for the end would leave every drop in an endless stream untold.
 

@@ -12,16 +12,19 @@ constexpr uint64_t kFewestCopies = 3;  // Two are a retry.
 
 void LooseStreams::begin_run(const PointLog::Entry& run) {
   Nanos until = blind_until_.value_or(evidence_.logs[hop_].began_at(run.id));
-  // The order below a hop is only as good as the hops below it.
+  // The order below a hop is only as good as the hops below it. But only its own taps can miscount its
+  // copies.
+  Nanos unsure = std::max(until, unsure_until_);
   for (size_t point = hop_; point < evidence_.logs.size(); ++point) {
     const PointLog& log = evidence_.logs[point];
     // The last owner's word is of its last run, and blindness may have come between that and this one.
     if (resumed_in_step_ && log.trouble.unsure_until(until - kStallLimit, run.last)) resumed_in_step_ = false;
-    until = std::max(until, log.trouble.unsure_until(until, run.last).value_or(until));
+    Nanos& end = point <= hop_ + 1U ? until : unsure;
+    end = std::max(end, log.trouble.unsure_until(end, run.last).value_or(end));
   }
   // A tagger with other settings may have sent copies straight to this hop's lower end.
   const PointLog& tagger = evidence_.logs[0];
-  Nanos unsure = std::max(until, unsure_until_);
+  unsure = std::max(unsure, until);
   if (blind_until_ && tagger.restarted())
     unsure = std::max(unsure, tagger.trouble.unsure_until(unsure, run.last).value_or(unsure));
   if (blind_until_ != until || unsure_until_ != unsure) {
@@ -54,7 +57,7 @@ void LooseStreams::end_run(const PointLog::Entry& run, std::span<const Trace> tr
     Stream& stream = found->second;
     ++stream.copies;
     stream.last = &trace == &traces.back() ? run.last : run.first;
-    if (!admits_) stream.spared = 0;
+    if (std::exchange(stream.admitted, admits_) != admits_) stream.spared = 0;
   }
   if (in_order && run.first > unsure_until_) note_order(run, traces);
   if (run.last < next_sweep_) return;

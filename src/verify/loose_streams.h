@@ -43,7 +43,8 @@ class LooseStreams {
     Nanos first = 0;
     Nanos last = 0;  // No later than its last copy was sent.
     uint64_t copies = 0;
-    uint64_t spared = 0;          // Since then, or since the blindness.
+    uint64_t spared = 0;          // Since `admitted` last changed.
+    bool admitted = true;         // Whether its last copy came just after blindness.
     Nanos in_step_at = kForever;  // When the run that showed it had left.
 
     bool loose() const { return copies > 1 && in_step_at == kForever; }
@@ -56,8 +57,8 @@ class LooseStreams {
   uint8_t hop_;
   boost::unordered_flat_map<Digest, Stream> streams_;
   std::optional<Nanos> blind_until_;  // Or since when the log has been read.
-  Nanos unsure_until_ = kLongAgo;     // The same, or until when a restarted tagger was blind.
-  bool only_misled_ = false;          // It was in step before that restart, so it holds no uncounted copies.
+  Nanos unsure_until_ = kLongAgo;     // The same, or until when a tap further off was blind.
+  bool only_misled_ = false;          // It was in step before that, so it holds no uncounted copies.
   bool was_blind_ = false;
   bool admits_ = false;  // A stream that shows in this run may have met that blindness.
   bool in_step_ = false;

@@ -113,7 +113,15 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
     // It came too late for the function that lowered its TTL to be held to its death.
     if (missing.lowered && missing.found_dead && missing.fate == Missing::Fate::kArrived)
       note_homes(missing, {.reason = Reason::kNoEvidence}, std::nullopt, missing.found_at);
-    if (missing.crossed) {
+    // A window may reach along many short groups, none of which is too long to be vouched for.
+    const bool outlasted =
+        !blocked && missing.fate == Missing::Fate::kArrived &&
+        missing.found_at > std::max(evidence_.limit(hop, missing, false) + tap::kMaxRunTime,
+                                    missing.sent_by + kLongestCopies);
+    if (CopyGroup* group =
+            outlasted ? copies_.group_at(missing.digest, missing.found_at, missing.found_at) : nullptr)
+      group->harmed = true;
+    if (missing.crossed || outlasted) {
       copies_.harm(missing);
       note_homes(missing, {.reason = Reason::kIdenticalCopies}, std::nullopt, missing.found_at);
     }
