@@ -18,12 +18,12 @@ connection, which is right. But it was paired with a packet of the call that had
 The four-core command above still gave 11 `finding_missed`, the eight shown all injections, and one `wrong_finding`. With seed 77209 it gave two, and
 28 `block_skipped`. Those shown were of one train, which left 0.5 ms after the end of a record of the tagger's overflow. None of these was traced.
 
-**Fix,** of the wrong name. Not landed. In a trial build, `Proof::of_missing` lets a `modify` name no connection if the tap above passed packets unlogged until its other half came, and another connection's packet took an excuse that this one could have had.
+**Fix,** of the wrong name. A `modify` names no connection if the tap above passed packets unlogged until its other half came, and another connection's packet took an excuse that this one could have had.
 The first try looked only at the lapses of the missing packet's own time. Of 1,800 played stories, 672 named an untouched connection before it, and 318 with it. Excuses can be handed along a row of lapses, so it now
 looks at all that a `drop` would, and none does. Nor does any of 5,400 with an injection, or a later drop, as the deed. 2,000 fresh seeds of the simulator pass before and after, and name as many deeds. It was not tried on the real programs.
 
-Even with it, that drop reads `modify` first, with `drop` listed, and the missed injections and skipped blocks above are not traced.
+Still open: that drop reads `modify` first, with `drop` listed, and the missed injections and skipped blocks above are not traced.
 
-**Test.** `FullRings.Open_K19_ADropBesideTwoLapsesNamesNoUntouchedConnection`, and `AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed` for the opposite deed. `Open_K19_ADropBesideTwoLapsesIsLikeliestADrop` shows the kind.
+**Test.** `FullRings.ADropBesideTwoLapsesNamesNoUntouchedConnection`, and `AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed` for the opposite deed. `Open_K19_ADropBesideTwoLapsesIsLikeliestADrop` shows the kind.
 
-**Cost.** None yet. With that fix, a true `modify` beside two such lapses may name no connection, and its range may be wider.
+**Cost.** A true `modify` beside two such lapses may name no connection, and its range may be wider.

@@ -105,6 +105,12 @@ Ruling Proof::of_missing(uint8_t hop, const Missing& missing, bool blocked) {
     Ruling shared;
     share_blame(shared, missing,
                 missing.loose ? excuses_.sources(hop, claim_of(missing, blocked)) : Excuses::Sources());
+    // What stands in its place shows its connection, unless that may have passed the tap above unlogged. Then
+    // this may be any loss that went without an excuse.
+    if (trouble(hop).passed_unlogged(missing.sent - kOvertakenLimit, missing.found_at)) {
+      share_blame(shared, missing, excuses_.tried(hop, excuses_.search(hop, claim_of(missing, blocked))));
+      ruling.nameless = shared.nameless;
+    }
     if (shared.first_block) ruling.widen(*shared.first_block);
     if (shared.last_block) ruling.widen(*shared.last_block);
     if (missing.last_rival) ruling.widen(*missing.last_rival);

@@ -70,12 +70,11 @@ TEST(FullRings, ADropInOneLapseNamesNoUntouchedConnection) {
   EXPECT_EQ(untouched_named({.tagger_misses_for = 0}), 0);
 }
 
-TEST(FullRings, Open_K19_ADropBesideTwoLapsesNamesNoUntouchedConnection) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(untouched_named({}), 0), "untouched_named");
+TEST(FullRings, ADropBesideTwoLapsesNamesNoUntouchedConnection) {
+  EXPECT_EQ(untouched_named({}), 0);
   // In these the loss that is left over is too late to have had the dropped packet's excuse.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(untouched_named({.blocks_one_in = 2}), 0), "untouched_named");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(untouched_named({.witness_misses_for = 900 * kMillisecond}), 0),
-                          "untouched_named");
+  EXPECT_EQ(untouched_named({.blocks_one_in = 2}), 0);
+  EXPECT_EQ(untouched_named({.witness_misses_for = 900 * kMillisecond}), 0);
 }
 
 TEST(FullRings, AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed) {
