@@ -31,6 +31,25 @@ begins again blank when a leader contradicts it.
 Any marked voter is enough to declare a restore, if no healthy majority voted. Asking for a majority of marks would spare a needless
 `verdicts_lost` record after one stray `restore` and a power cut. But it would miss the operator who put back five disks and ran the command on two.
 
+## Replicas that have left
+
+A replica that has left a group refuses every log that is older than the furthest it had, whether or not it has erased its copy, and whether or not the candidate
+was restored. We made an exception for restored candidates in [N188](bugs/N188-restore-with-a-newer-member.md) and
+[N623](bugs/N623-leaving-replica-blocks-a-restore.md). It lost data twice, in [N650](bugs/N650-left-replicas-elect-one-restored-disk.md) and
+[N780](bugs/N780-restored-old-members-beat-running-majority.md), and is gone.
+
+Why the rule is safe. The mark now has no part in who votes or in what counts, so a restored disk is just a damaged one of [consensus.md](consensus.md#why-the-rule-is-safe).
+Say the backup's list is L, and the group has since committed anything, such as a change of members. The first such entry was on a majority of L, each of which refuses the backup's log for as long as it keeps
+its disk. A candidate with that log needs one of two quorums of L:
+
+- A majority that is not recovering. It shares a replica with that first majority. That replica has kept its disk, or a leader has refilled it since, so it refuses.
+- All of L. Then one replica that got past the backup and kept its disk is enough to refuse.
+
+So the backup wins only if every member of L that got past it has been restored, emptied or written off. No count of restored disks, no timeout and no link comes into it.
+
+That leaves two open bugs. The group waits when the restore was wanted ([N784](bugs/N784-left-replica-blocks-a-restore.md)). And if all those members are restored while later ones run,
+nobody is left to refuse ([N785](bugs/N785-whole-old-list-beats-running-majority.md)).
+
 ## Groups of different moments
 
 A backup copies one group after another, and a large cluster's groups are on different machines. So group 0 and a verdict group may disagree on

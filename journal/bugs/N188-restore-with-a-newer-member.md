@@ -20,3 +20,5 @@ If most of the newer list joined after the backup, they are too many blank votes
 **Test.** `tests/bugs/operator/restore_with_newer_member.py`, which is the tester's script with the other two choices of machine. `--joined` passed before the fix too.
 
 **Cost.** One field in a vote request.
+
+**Since then.** The vote of a node that has erased its copy could lose data ([N780](N780-restored-old-members-beat-running-majority.md)), and was taken back. The second form is open as [N784](N784-left-replica-blocks-a-restore.md).

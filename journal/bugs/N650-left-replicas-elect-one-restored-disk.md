@@ -16,3 +16,5 @@ backup's list. N188's vote of an erased replica had a narrower form of this: wit
 depends on a race, so it is not in CI.
 
 **Cost.** One field in a vote. If a member has left since the backup, and under half of the backup's members are restored, only a later copy can win.
+
+**Since then.** That count was not enough ([N780](N780-restored-old-members-beat-running-majority.md)). No vote is waived now, and both tests still pass.

@@ -1,6 +1,6 @@
 # N780: two restored old members overrule a running majority
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs. It is what [N650](N650-left-replicas-elect-one-restored-disk.md) left. The last release has it too.
 
@@ -10,14 +10,14 @@ In the other two the cluster was stuck. With finished drains, 5 runs lost nothin
 
 **Cause.** A waived vote counts once half of the backup's list was restored. That need not be half of the present list.
 
-**Fix.** None was built, for lack of time. No count over the backup's list can mend it: those replicas hold the same bytes here as in the wanted restore of
-[N623](N623-left-replica-blocks-restore.md). Only the later members can tell the two apart. A leader's silence cannot, since a cut link looks the same.
+**Fix.** No vote is waived any more. A replica that has left refuses every older log, as it does for any other candidate.
+[restoring-by-election.md](../restoring-by-election.md#replicas-that-have-left) says why that is safe, and how far.
 
-Two rules are left to try. Without waived votes, a restore is an ordinary election, in which a replica that has left refuses every older log. That reopens N623 and the second
-form of [N188](N188-restore-with-a-newer-member.md), until that machine is restored too. Or a replica waives only once so many of its later list have said that they are restored
-that the rest are no majority. It must then keep that list when it erases its copy, and the list may have changed again. Neither helps if the whole of the backup's list is restored
-while later members run.
+No count over the backup's list could mend it: those replicas hold the same bytes here as in the wanted restore of [N623](N623-leaving-replica-blocks-a-restore.md).
+Only the later members can tell the two apart. A leader's silence cannot, since a cut link looks the same.
 
-**Test.** `Schedule.Open_N780_TwoRestoredOldMembersDoNotOverruleARunningMajority`.
+**Test.** `Schedule.TwoRestoredOldMembersDoNotOverruleARunningMajority`, with the copy kept and erased. The tester's script depends on a race, so it is not in CI.
 
-**Cost.** None yet.
+**Cost.** A wanted restore waits for a machine that has left and was not restored ([N784](N784-left-replica-blocks-a-restore.md)).
+`tests/bugs/operator/restore_with_newer_member.py --left` used to demand a leader there. It now checks the manual's two ways out. Two fields of the vote messages are gone.
+The fix does not help if all of the backup's list is restored ([N785](N785-whole-old-list-beats-running-majority.md)).

@@ -9,7 +9,9 @@ Status: open
 
 **Cause.** `Machine::skew_for` widens the end only for steps after that end.
 
-**Fix.** None was tried, for lack of time. The end should be the most that the clock showed anywhere in the period. Joining old steps drops steps back, and would have to keep that too.
+**Fix.** None was built. The end should be the most that the clock showed anywhere in the period. Joining old steps drops steps back, and would have to keep that too.
+But a period is one span of dates. With its end an hour ahead, it would take in all that is saved in that hour, and `--until 10m` alone would show the newest verdicts.
+To avoid that, the later end must hold only for verdicts that were saved before the step.
 
 **Test.** `Claims.Open_N782_APeriodHoldsWhatCameBeforeAStepBack`.
 

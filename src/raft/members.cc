@@ -17,11 +17,8 @@ uint64_t quorum_of_list(const List& voters, const std::function<Claim(const Addr
   std::vector<uint64_t> trusted;
   uint64_t unanimous = std::numeric_limits<uint64_t>::max();
   int blank = 0;
-  std::vector<Claim> claims;
-  for (const Address& voter : voters) claims.push_back(claim_of(voter));
-  const bool restored = 2 * std::ranges::count_if(claims, &Claim::restored) >= voters.size();
-  for (Claim claim : claims) {
-    if (claim.waived && !restored) claim = {};
+  for (const Address& voter : voters) {
+    const Claim claim = claim_of(voter);
     trusted.push_back(claim.recovering ? 0 : claim.value);
     unanimous = std::min(unanimous, claim.recovering && !claim.on_roll ? 0 : claim.value);
     blank += claim.blank;

@@ -16,8 +16,6 @@ struct Claim {
   // The boot that answered was running at the roll call: one moment, the same for all claims of a decision,
   // after which it answered.
   bool on_roll = false;
-  bool restored = false;  // These two are as in pb::Vote.
-  bool waived = false;
 };
 
 // The highest value that a quorum has reached. Every decision of a group goes through here.
@@ -26,9 +24,6 @@ struct Claim {
 // one on the roll. Either way it holds a majority of answers from undamaged disks: only a minority was
 // damaged at the roll call, and a disk is damaged only between boots. Without a roll, each answer could come
 // from a disk that was damaged in its turn. During a change of members, both lists must have a quorum.
-//
-// A waived vote counts only if at least half of the list was restored. Fewer are just a minority of old
-// disks, and the group may live on without this list.
 uint64_t quorum_value(const pb::Members& members, const std::function<Claim(const Address&)>& claim_of);
 
 bool is_voter(const pb::Members& members, const Address& address);

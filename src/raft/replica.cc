@@ -195,34 +195,26 @@ Replica::Tally Replica::ask_for_votes(bool poll) {
     request.set_last_index(core_.log.last());
     request.set_last_term(core_.log.term_at(core_.log.last()));
     request.set_founded(core_.state.applied() > kSeeded.index);
-    request.set_restored(core_.restored.held());
   }
-  return {
-      {core_.self,
-       Claim{
-           .value = 1, .recovering = core_.recovering, .on_roll = true, .restored = core_.restored.held()}}};
+  return {{core_.self, Claim{.value = 1, .recovering = core_.recovering, .on_roll = true}}};
 }
 
 void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   const pb::VoteRequest& request = message.vote_request();
   const Log& log = core_.log;
   const bool willing = request.poll() ? !leader_ && loyal_ticks_ == 0 : may_vote_;
-  // A restore goes back past a replica's leaving on purpose. So the replica waives a copy that it has erased,
-  // or has yet to erase. The candidate decides whether such a vote counts: see quorum_value().
-  const Log::End offered(request.last_term(), request.last_index());
-  const bool has_left = request.restored() && !core_.restored.held() && !is_voter(log.members(), core_.self);
-  const bool waived = offered < log.furthest_end();
-  const bool may_waive = has_left || (request.restored() && offered >= log.end());
-  if (!willing || (waived && !may_waive)) return;
+  // A restored candidate is no exception, even for a replica that has left. That replica may be the only one
+  // on the candidate's list to know that the group lives on with other members.
+  const bool up_to_date = Log::End(request.last_term(), request.last_index()) >= log.furthest_end();
+  if (!willing || !up_to_date) return;
 
   pb::Message& answer = request.poll() ? core_.send(from) : core_.send_after_sync(from);
   answer.set_term(message.term());
   answer.mutable_vote()->set_poll(request.poll());
   answer.mutable_vote()->set_candidate_boot(message.boot());
-  answer.mutable_vote()->set_blank(has_left || log.last() == 0);
+  answer.mutable_vote()->set_blank(log.last() == 0);
   answer.mutable_vote()->set_seeded(request.founded() && log.end().first <= kSeeded.term);
   answer.mutable_vote()->set_restored(core_.restored.held());
-  answer.mutable_vote()->set_waived(waived);
   if (request.poll()) {
     // Stand aside for a moment, so that two polls do not both succeed and split the vote.
     if (from < core_.self) poll_.reset();
@@ -245,9 +237,7 @@ void Replica::on_vote(const Address& from, const pb::Message& message) {
   (*tally)[from] = Claim{.value = 1,
                          .recovering = message.recovering(),
                          .blank = message.vote().blank(),
-                         .on_roll = poll || (called != roll_.end() && called->second == message.boot()),
-                         .restored = message.vote().restored(),
-                         .waived = message.vote().waived()};
+                         .on_roll = poll || (called != roll_.end() && called->second == message.boot())};
 }
 
 bool Replica::has_quorum(const std::optional<Tally>& tally) const {

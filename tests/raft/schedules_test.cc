@@ -343,16 +343,39 @@ TEST(Schedule, AHealthyMajorityRefillsARestoredDiskAndDeclaresNoRestore) {
   EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(x)), "X");
 }
 
-TEST(Schedule, AReplicaThatHasLeftButKeepsItsCopyDoesNotBlockARestore) {
-  Script script(3);
-  const auto backup = script.disk(kB).image();
+void erase_copy(Script& script, int i) {
+  ASSERT_TRUE(script.core(i).log.erase() && write_blank(script.disk(i), 0) && script.disk(i).sync());
+  script.restart(i);
+}
+
+// A leaves after the backup, and both of the members that stay are restored. Returns the backup.
+sim::Disk::Image restore_all_but_the_one_that_left(Script& script, bool erased) {
+  auto backup = script.disk(kB).image();
   script[kA].leader()->change_members({"1", "2"});
   script.wait({kA, kB, kC});
-  ASSERT_FALSE(is_voter(script.core(kA).log.members(), "0"));
+  EXPECT_FALSE(is_voter(script.core(kA).log.members(), "0"));
+  if (erased) erase_copy(script, kA);
   script.forget_history();
   for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
   script.wait({kA, kB, kC});
-  EXPECT_TRUE(script.committed("restored"));
+  return backup;
+}
+
+TEST(Schedule, Open_N784_AReplicaThatHasLeftDoesNotBlockARestore) {
+  for (const bool erased : {false, true}) {
+    Script script(3);
+    restore_all_but_the_one_that_left(script, erased);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(script.committed("restored")), "restored");
+  }
+}
+
+TEST(Schedule, ARestoreGoesOnOnceTheReplicaThatLeftIsRestoredToo) {
+  for (const bool erased : {false, true}) {
+    Script script(3);
+    restore(script, kA, restore_all_but_the_one_that_left(script, erased), 5'000'000);
+    script.wait({kA, kB, kC});
+    EXPECT_TRUE(script.committed("restored")) << erased;
+  }
 }
 
 // They are a majority of the backup's list, but the group lives on without them.
@@ -397,10 +420,7 @@ TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneRestoredDiskWithALaggard) {
     const Index x = script.propose(script.leads(kC) ? kC : kD, "X");
     script.talk({kC, kD});
     ASSERT_TRUE(script.committed("X"));
-    if (erased) {
-      ASSERT_TRUE(script.core(kA).log.erase() && write_blank(script.disk(kA), 0) && script.disk(kA).sync());
-      script.restart(kA);
-    }
+    if (erased) erase_copy(script, kA);
 
     restore(script, kC, backup, 5'000'000);
     script.wait({kA, kB, kC});
@@ -410,22 +430,41 @@ TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneRestoredDiskWithALaggard) {
   }
 }
 
-TEST(Schedule, Open_N780_TwoRestoredOldMembersDoNotOverruleARunningMajority) {
-  Script script(5);
+// The group moves from A, B and C to C, D and E, where D and E commit X. Returns a backup from before.
+sim::Disk::Image move_on_from_a_backup(Script& script) {
   script[kA].leader()->change_members({"0", "1", "2"});
   script.wait({kA, kB, kC, kD, kE});
-  const auto backup = script.disk(kC).image();
+  auto backup = script.disk(kC).image();
   script[kA].leader()->change_members({"2", "3", "4"});
   script.wait({kA, kB, kC, kD, kE});
   script.elect(kD, {kC, kD, kE});
-  const Index x = script.propose(kD, "X");
+  script.propose(kD, "X");
   script.talk({kD, kE});
-  ASSERT_TRUE(script.committed("X"));
+  EXPECT_TRUE(script.committed("X"));
+  return backup;
+}
 
+TEST(Schedule, TwoRestoredOldMembersDoNotOverruleARunningMajority) {
+  for (const bool erased : {false, true}) {
+    Script script(5);
+    const auto backup = move_on_from_a_backup(script);
+    const Index x = script.core(kD).commit;
+    if (erased) erase_copy(script, kA);
+    for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
+    script.wait({kA, kB, kC});
+    ASSERT_FALSE(script.leads(kB) || script.leads(kC)) << erased;
+    script.wait({kA, kB, kC, kD, kE});
+    EXPECT_FALSE(script.committed("restored"));
+    for (const int i : {kC, kD, kE}) EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
+  }
+}
+
+TEST(Schedule, Open_N785_AWholeRestoredOldListDoesNotOverruleARunningMajority) {
+  Script script(5);
+  const auto backup = move_on_from_a_backup(script);
   script.forget_history();
-  for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
+  for (const int i : {kA, kB, kC}) restore(script, i, backup, 5'000'000);
   script.wait({kA, kB, kC});
-  ASSERT_GE(script.core(kD).commit, x);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(script.committed("restored")), "restored");
 }
 

@@ -1,13 +1,16 @@
 """A replica moves after a backup. The backup is then restored on every ledger machine but one, which keeps its newer
 store: a member that stayed, or with --left the one that the replica left, or with --joined the one that it went to.
-Every group must get a leader. With --control no replica moves.
+Every group must get a leader. With --left a group may first wait (N784), so the script takes the manual's way out: it
+restores that machine too, or with --write-off writes it off for a moment. With --control no replica moves.
 """
 
 # Fixed: N188
-# Fixed: N188 --left
 # Fixed: N188 --joined
+# Fixed: N780 --left
+# Fixed: N780 --left --write-off
 
 import sys
+import time
 
 from fleet import CONTROL, ledger, main, wait
 
@@ -34,6 +37,17 @@ def scene(f):
         if node != kept:
             f.on(node, "restore", "monday.cwb")
     f.start(*ledgers)
+    if "--left" in sys.argv:
+        time.sleep(5)
+        f.stop(kept)
+        if "--write-off" in sys.argv:
+            for node in set(ledgers) - {kept}:
+                f.on(node, "write-off", f"{f.nodes[kept]['host']}:7500")
+            if not wait(lambda: all(group.get("leader") for group in f.status().get("groups", [{}])), 30):
+                return True, f"a group has no leader, though {kept} is written off"
+        else:
+            f.on(kept, "restore", "monday.cwb")
+        f.start(kept)
     healthy = f.healthy(40)
     status = f.status()
     return not healthy, (
