@@ -10,7 +10,6 @@ Status: fixed
 
 **Fix.** The witness keeps those of its last eight settings for 110 s, if the function may change the same things. A packet of a connection that the new settings have not seen is in doubt if it goes against them.
 It is not accused, since a SYN may have been inside at the change. A restart still loses them, as it does all that a witness knows.
-Since [N750](N750-new-key-lets-held-packet-leave-twice.md) this is needed only where the function's own settings change.
 
 **Test.** `tests/bugs/verdicts/shifting_nat_leaks_acks_clean.py --at-once` and `Translations.NewSettingsDoNotFreeANatToStopOrToRedirect`.
 

@@ -10,7 +10,6 @@ The client's segments then left with another offset, or with none, and their blo
 **Cause.** The fix of [N631](N631-new-key-frees-nat.md) asked the earlier settings' translations only while neither direction had been seen under the new ones.
 
 **Fix.** Each direction is held to its earlier offsets until it has been seen itself. A segment that goes against them is in doubt. A SYN or a reset is free, as before.
-Since [N750](N750-new-key-lets-held-packet-leave-twice.md) this is needed only where the function's own settings change.
 
 **Test.** `tests/bugs/verdicts/new_key_frees_sequence_offset.py` and `Translations.NewSettingsDoNotFreeAnOffsetThoughThePeerSpeaksFirst`. `ASynAfterNewSettingsMayHaveAnotherOffset` guards honest use.
 

@@ -14,7 +14,6 @@ A segment that has those offsets confirms them, so a later change is a finding a
 
 The first try went only by offsets that were sure. The slow function stayed out of step, since its connections' SYNs had not been seen. A guess that has been proved now counts too.
 After a restart there are no earlier offsets: see [N450](N450-shifted-lookalikes-after-a-restart.md).
-Since [N750](N750-new-key-lets-held-packet-leave-twice.md) this is needed only where the function's own settings change.
 
 **Test.** `tests/bugs/verdicts/new_key_accuses_shifter_of_acks.py` and `Lookalikes.AcknowledgementsFromBeforeNewSettingsTakeNoLaterOnesPlace`. The tester's other two scripts pass too.
 

@@ -1,21 +1,32 @@
-# N750: for 30 s after a new key, a held packet could leave a NAT twice without a finding
+# N750: for 30 s after a new key, a held packet can leave a NAT twice without a finding
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs.
 
 **How it showed.** Five datagrams entered a NAT 5 s after a new key. Each left translated after 5 s, and as it had entered after 7 s. The blocks of the second ones were clean.
+Since [N751](N751-held-lookalikes-leave-twice.md) they read `tap_overflow`, with unknown contents. With no new key each is an `inject` finding.
 
-**Cause.** Each change of settings began new ties, which had to allow for lookalikes that they had not seen enter. So the fix of [N630](N630-held-packet-leaves-twice.md) did not apply for 30 s.
-The same fresh start caused [N740](N740-new-key-frees-sequence-offset.md) and the three forms of [N741](N741-new-key-accuses-shifter-of-acks.md), though the witness had seen every packet.
+**Cause.** Each change of settings begins new ties, which must allow for lookalikes that they have not seen enter. So the fix of [N630](N630-held-packet-leaves-twice.md) does not apply for 30 s.
 
-**Fix.** The ties last through new settings if the function's name, addresses, witness and `allow` stay. They know packets by digests of their own. Only the logs begin anew: a change to a packet that entered
-under earlier settings is excused as before, since no log can undo it. This alone made all five of the tester's scripts pass, and a stream that changes its offset after a new key now reads `modify`.
+**Fix.** None. One was built (78b5c1c) and undone.
 
-The ties keep their first key. Bytes are compared before a change is allowed, and the logs' digests have the new key, so whoever knows the old one can at most bring a block into doubt. That is from reading, and was not tried.
-If the function's own settings change, the ties still begin anew, and for 30 s such a second packet is in doubt ([N751](N751-held-lookalikes-leave-twice.md)).
+The ties lasted through new settings if the function's name, addresses, witness and `allow` stayed. They knew packets by digests of their own, under their first key. Only the logs began anew,
+and a change to a packet that had entered under earlier settings was excused. That mended this bug, and by itself N740 and N741 too.
 
-**Test.** `tests/bugs/verdicts/held_packet_still_leaves_twice.py` and `HeldPackets.OneThatEntersAfterANewKeyMayNotLeaveTwiceEither`. `NewKeys.*` plays the tester's other finds and their opposite deeds.
-`HeldPackets.OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder` guards the ties that end.
+A second tester (a model) then found four regressions, two of them false cleans in plain use. They are worse than this bug, and there was no time to have a repair tested.
+Both causes come from ties that hold packets of two logs, and a next attempt must handle both:
 
-**Cost.** One more digest on each side for each packet that is tied. It was not measured. A NAT that is replaced at the same address, and forgets its connections, is now judged the same with a new key as without one.
+1. **A packet is taken for a copy from before the change.** The ties chose the oldest copy, which had been blocked or lost. `Witness::leave_tied` excused the packet as late,
+   and nothing ticked off or doubted the copy in the new log. That one was then a policy drop ([N753](N753-retry-counts-as-blocked.md)) or a `drop`
+   ([N755](N755-opened-firewall-accused.md), [N756](N756-new-vni-accuses-nat.md)). Where copies from both sides of the change fit, the new log's must be ticked off or in doubt.
+   This includes a change of `may_drop` or of the VNI, at which the ties lasted too.
+2. **A piece holds bytes from both sides of the change.** Only the new log's packets in `tie.entered` were counted as untied. One in `tie.unfinished` got no edit and no lapse,
+   so its last piece alone vouched for it ([N754](N754-harmed-piece-reads-clean.md)). Each new packet whose bytes such a piece holds needs one or the other.
+
+The attempt's own tests had no retry of a blocked packet and no segment cut across the change. It also cost one more digest on each side for each tied packet.
+
+**Test.** `tests/bugs/verdicts/held_packet_still_leaves_twice.py` and `HeldPackets.Open_N750_OneThatEntersAfterANewKeyMayNotLeaveTwiceEither`.
+`NewKeys.*`, `HeldPackets.OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder` and the scripts of N753 to N756 pass today, and guard a next attempt.
+
+**Cost.** None yet.

@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** It is remembered in any case. If it may have been a lookalike, and the packet then leaves as it entered, that block has unknown contents.
 It is not accused: the witness does not track which other choices of lookalikes the NAT's translations would allow.
+It came with the fix of [N750](N750-new-key-lets-held-packet-leave-twice.md), does not need it, and stayed when that was undone.
 
 **Test.** `tests/bugs/verdicts/held_packet_still_leaves_twice.py --alike` and `Lookalikes.AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo`, whose last case now asks for doubt.
 

@@ -10,7 +10,7 @@ With no new key none does. Nobody is accused, and no block is wrongly clean.
 **Cause.** Not proved. It is not the ties: the counts are the same whether they last or begin anew, and if the function changes nothing.
 Likely, `Witness::may_be_slow` lifts its limit of 600 ms for 30 s after a log begins, so such a packet is not listed as absent, and the verifier gives it up by itself.
 
-**Fix.** None. Keeping the ties did not help. The longer wait keeps identical packets from being taken for later copies, and there was no time to replace it safely.
+**Fix.** None. Keeping the ties, which has since been undone, did not help. The longer wait keeps identical packets from being taken for later copies, and there was no time to replace it safely.
 
 **Test.** `NewKeys.Open_N752_SoIsOneThatOtherPacketsOvertake`.
 

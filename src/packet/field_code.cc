@@ -90,16 +90,9 @@ FieldCode::FieldCode(const Key& chain_key) {
 }
 
 // The fields of a packet that wraps another are the inner one's, so its own stay in the ordinary digest.
-uint64_t FieldCode::tag_of_protocol(const Connection& connection) const {
-  return Tags::reduce(__int128{keys_.protocol} * (1 << 16 | connection.family << 8 | connection.proto));
-}
-
-Tag FieldCode::tag(const Connection& connection) const {
-  return Tags::mix(shift_of(fields_of(connection), {0, tag_of_protocol(connection)}).tag);
-}
-
 void FieldCode::restate(const Digester& digester, const Parsed& packet, Digested& result) {
-  Shift rest{result.digest, tag_of_protocol(result.connection)};
+  Shift rest{result.digest, Tags::reduce(__int128{keys_.protocol} * (1 << 16 | result.connection.family << 8 |
+                                                                     result.connection.proto))};
   if (!may_wrap(packet)) {
     blanked_.assign(packet.body.begin(), packet.body.end());
     const auto blank = [&](size_t at, size_t size) { std::fill_n(&blanked_[at], size, 0); };

@@ -36,9 +36,6 @@ class FieldCode {
   // Replaces the digest and tag that `digester` gave for `packet`.
   void restate(const Digester& digester, const Parsed& packet, Digested& result);
 
-  // The tag that it gives this connection's packets.
-  Tag tag(const Connection& connection) const;
-
   // `rest` is what the difference of the fields does not account for.
   Shift shift_of(const Fields& difference, Shift rest = {0, 0}) const;
   Shift rest_of(const Digested& from, const Digested& to, const Fields& difference) const;
@@ -52,8 +49,6 @@ class FieldCode {
     std::array<uint64_t, std::tuple_size_v<Fields>> tag;
     uint64_t protocol;
   };
-
-  uint64_t tag_of_protocol(const Connection& connection) const;
 
   Keys keys_{};
   std::vector<uint8_t> blanked_;

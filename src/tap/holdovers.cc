@@ -4,11 +4,11 @@
 
 namespace cw::tap {
 
-Digest Holdovers::Batch::digest(Bytes frame) const {
+std::pair<packet::Parsed, Digest> Holdovers::Batch::digest(Bytes frame) const {
   packet::Digested then;
   const packet::Parsed parsed = digester.digest(frame, then);
   if (field_code) field_code->restate(digester, parsed, then);
-  return then.digest;
+  return {parsed, then.digest};
 }
 
 void Holdovers::add(Absentees packets, std::unique_ptr<WitnessTies> ties, const Key& key, bool restated,
@@ -20,40 +20,25 @@ void Holdovers::add(Absentees packets, std::unique_ptr<WitnessTies> ties, const 
   if (batches_.size() > kMostSettings) batches_.pop_front();
 }
 
-void Holdovers::resume_ties(const Key& key, bool restated) {
-  if (!has_ties()) return;
-  resumed_ = std::move(batches_.back().ties);
-  resumed_->resume(key, restated);
-}
-
 bool Holdovers::take(Bytes frame, Nanos time) {
   for (Batch& batch : batches_) {
-    if (batch.packets.take(batch.digest(frame), time)) return true;
+    if (batch.packets.take(batch.digest(frame).second, time)) return true;
   }
   return false;
 }
 
 bool Holdovers::has(Bytes frame, Nanos time) {
-  return std::ranges::any_of(batches_,
-                             [&](Batch& batch) { return batch.packets.has(batch.digest(frame), time); });
-}
-
-void Holdovers::tick_off(const WitnessTies::Late& late, Nanos time) {
-  for (const Digest digest : late.gone) {
-    for (Batch& batch : batches_) {
-      if (batch.packets.take(digest, time)) break;
-    }
-  }
+  return std::ranges::any_of(
+      batches_, [&](Batch& batch) { return batch.packets.has(batch.digest(frame).second, time); });
 }
 
 // The latest come first, since the earliest may only be able to guess.
 std::optional<packet::TieKind> Holdovers::tie(Bytes frame, Nanos time) {
   for (Batch& batch : batches_ | std::views::reverse) {
     if (!batch.ties) continue;
-    const WitnessTies::Late late = batch.ties->leave_late(packet::parse(frame), time);
-    const packet::TieKind kind = late.kind;
-    tick_off(late, time);
-    if (kind == packet::TieKind::kRefused) take(frame, time);
+    const auto [parsed, digest] = batch.digest(frame);
+    const auto [kind, gone] = batch.ties->leave_late(parsed, digest, time);
+    for (const Digest each : gone) batch.packets.take(each, time);
     if (kind == packet::TieKind::kSame || kind == packet::TieKind::kRefused) break;
     if (kind != packet::TieKind::kUnknown) return kind;
   }

@@ -26,14 +26,6 @@ class Holdovers {
   // may no longer leave is given up, so ask this before take().
   std::optional<packet::TieKind> tie(Bytes frame, Nanos time);
 
-  // Gives up those that have left changed.
-  void tick_off(const WitnessTies::Late& late, Nanos time);
-
-  // The next settings have the same function, so the last ties go on, if there are any. take_resumed() gives
-  // them.
-  void resume_ties(const Key& key, bool restated);
-  std::unique_ptr<WitnessTies> take_resumed() { return std::move(resumed_); }
-
   // The function may hold any packet from before this time, unless earlier settings have left theirs.
   void note_restart(Nanos time) {
     if (!is_handed_over_) restarted_at_ = time;
@@ -58,11 +50,10 @@ class Holdovers {
     std::unique_ptr<WitnessTies> ties;
     Nanos ended;
 
-    Digest digest(Bytes frame) const;
+    std::pair<packet::Parsed, Digest> digest(Bytes frame) const;
   };
 
   std::list<Batch> batches_;  // Oldest first.
-  std::unique_ptr<WitnessTies> resumed_;
   bool is_handed_over_ = false;
   Nanos restarted_at_ = kLongAgo;
 };

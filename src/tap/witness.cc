@@ -31,13 +31,12 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Holdovers ho
       out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since,
                       settings.follows)),
       may_drop_(settings.may_drop),
-      ties_(holdovers.take_resumed()),
       holdovers_(std::move(holdovers)),
       settings_(settings),
       since_(since) {
   auto earlier = holdovers_.translations(settings.allowed);
   if (!may_drop_) holdovers_ = Holdovers();
-  if (settings.allowed != 0 && !ties_)
+  if (settings.allowed != 0)
     ties_ = std::make_unique<WitnessTies>(settings.key, settings.allowed, settings.follows ? since : kLongAgo,
                                           settings.follows && !holdovers_.has_ties(), std::move(earlier));
   if (may_drop_ && settings.restarted) holdovers_.note_restart(since);
@@ -160,13 +159,6 @@ void Witness::tell_ties_of_lapses() {
 bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time) {
   tell_ties_of_lapses();
   WitnessTies::Tied tied = ties_->leave(frame, packet, time);
-  if (tied.untied > 0)
-    logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, tied.untied, settings_.chain});
-  if (tied.late) {
-    holdovers_.tick_off(*tied.late, time);
-    if (time >= since_ + kExcusedAtFirst) out_.tie({tied.late->kind});
-    return true;
-  }
   const auto late = tied.is_unknown || tied.is_likened ? holdovers_.tie(frame, time) : std::nullopt;
   if (late && time >= since_ + kExcusedAtFirst) {
     out_.tie({*late});
@@ -191,6 +183,8 @@ bool Witness::leave_tied(Bytes frame, const packet::Digested& packet, Nanos time
   }
   for (const Edit& edit : tied.edits) out_.tie(edit);
   if (packet.chatter != packet::Chatter::kNone && tied.edits.empty()) out_.tie({packet::TieKind::kChatter});
+  if (tied.untied > 0)
+    logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, tied.untied, settings_.chain});
   return true;
 }
 

@@ -4,17 +4,6 @@
 
 namespace cw::tap {
 
-namespace {
-
-// All that says which function it is, what it may change, and which of its packets the witness sees.
-std::string identity_of(pb::Function function) {
-  function.clear_may_drop();
-  function.clear_may_send();
-  return function.SerializeAsString();
-}
-
-}  // namespace
-
 struct WitnessTap::WitnessChain : Chain {
   WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now,
                Holdovers holdovers)
@@ -37,23 +26,18 @@ struct WitnessTap::WitnessChain : Chain {
   }
 
   Witness witness;
-  std::string function;  // As identity_of() gives it.
 };
 
 std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const Key& key, const Place& place,
                                               Nanos now) {
-  std::string function = identity_of(settings.functions(place.function));
-  if (function == handed_over_by_) handed_over_.resume_ties(key, rewrites_fields(settings));
   auto chain = std::make_unique<WitnessChain>(settings, key, place.function, !place.points[0].empty(), logs(),
                                               now, std::exchange(handed_over_, {}));
-  chain->function = std::move(function);
   for (const std::string& address : place.instances)
     chain->instances.push_back(outlet().route(Side::kIn, address));
   return chain;
 }
 
 void WitnessTap::hand_over(Chain& chain, Nanos now) {
-  handed_over_by_ = static_cast<WitnessChain&>(chain).function;
   handed_over_ = static_cast<WitnessChain&>(chain).witness.hand_over(chain.field_code != nullptr, now);
 }
 

@@ -20,9 +20,7 @@ class WitnessTap : public Tap {
                                Nanos now) override;
   void hand_over(Chain& chain, Nanos now) override;
 
-  // Until the begin() that follows.
-  Holdovers handed_over_;
-  std::string handed_over_by_;
+  Holdovers handed_over_;  // Until the begin() that follows.
 };
 
 }  // namespace cw::tap

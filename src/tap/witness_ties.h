@@ -6,21 +6,11 @@
 namespace cw::tap {
 
 // Ties the frames that leave a live function to those that entered, of which it keeps copies.
-//
-// They last through new settings, a new key included, if the function stays as it is. So they know packets by
-// digests of their own, under their first key, and not by those of the logs.
 class WitnessTies {
  public:
   static constexpr size_t kMostBytes = 64 << 20;
 
-  // What a packet is to some that entered under earlier settings.
-  struct Late {
-    packet::TieKind kind;
-    boost::container::small_vector<Digest, 1> gone;  // These may no longer leave as they entered.
-  };
-
   struct Tied {
-    std::optional<Late> late;  // Of a permitted change, or an answer. Only `untied` may be set too.
     boost::container::small_vector<Digest, 1> entered;  // What has now left, for the witness to tick off.
     boost::container::small_vector<Edit, 1> edits;
     std::optional<Digest> rejected;
@@ -36,16 +26,12 @@ class WitnessTies {
   WitnessTies(const Key& chain_key, Permissions allowed, Nanos began, bool lacks_past = false,
               std::shared_ptr<packet::Translations> earlier = nullptr)
       : rewrites_(allowed & kRewrites),
-        digester_(chain_key),
         code_(chain_key),
-        interior_(digester_, {.allowed = allowed,
-                              .most_bytes = kMostBytes,
-                              .began = began,
-                              .lacks_past = lacks_past,
-                              .earlier = std::move(earlier)}) {}
-
-  // From now on, packets come with this key's digests and tags. `restated` is as in Holdovers.
-  void resume(const Key& chain_key, bool restated);
+        interior_(packet::Digester(chain_key), {.allowed = allowed,
+                                                .most_bytes = kMostBytes,
+                                                .began = began,
+                                                .lacks_past = lacks_past,
+                                                .earlier = std::move(earlier)}) {}
 
   void enter(Bytes frame, const packet::Digested& packet, Nanos time);
   void missed_until(Nanos time) { interior_.missed_until(time); }
@@ -54,7 +40,11 @@ class WitnessTies {
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
   // For ties that no packet enters any more: what this one is to those that did.
-  Late leave_late(const packet::Parsed& parsed, Nanos time);
+  struct Late {
+    packet::TieKind kind;
+    boost::container::small_vector<Digest, 1> gone;  // These may no longer leave as they entered.
+  };
+  Late leave_late(const packet::Parsed& parsed, Digest digest, Nanos time);
   std::shared_ptr<packet::Translations> translations(Permissions allowed) const {
     return rewrites_ != 0 && rewrites_ == (allowed & kRewrites) ? interior_.translations() : nullptr;
   }
@@ -63,19 +53,9 @@ class WitnessTies {
  private:
   static constexpr Permissions kRewrites = kNat | kNormalize;
 
-  packet::Interior::Tie tie_of(const packet::Parsed& parsed, Nanos time);
-  bool is_earlier(const packet::Interior::Packet* packet) const { return packet->time <= earlier_until_; }
-  void part_from_earlier(packet::Interior::Tie& tie, Tied& tied) const;
-  Tag tag_of(const packet::Digested& packet) const;
-
   Permissions rewrites_;
-  packet::Digester digester_;
   packet::FieldCode code_;
   packet::Interior interior_;
-  Nanos last_entered_ = kLongAgo;
-  Nanos earlier_until_ = kLongAgo;  // The packets up to this time entered under earlier settings.
-  bool is_resumed_ = false;
-  std::optional<packet::Digester> plain_tags_;  // If it is, and the tags are not those of `code_`.
 };
 
 }  // namespace cw::tap
