@@ -447,7 +447,8 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
     for (const Input& input : heavy_->inputs) input(*verifier_);
     heavy_.reset();
   }
-  count_memory(bytes);
+  // A light chain holds mostly packets in flight, so it would skip again and again and free nothing.
+  count_memory(heavy_ ? bytes : 0);
   if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
   idle_ = !more && !heavy_ && !saved_check_ && verifier_->idle();
   if (!idle_) stir();
