@@ -1,4 +1,4 @@
-# K3: A packet that was counted as blocked and is tampered with once its block has been judged is told as a stray, and that block may stay clean
+# K3: A packet that was counted as blocked and is tampered with over 100 ms later is told as a stray, and its block may stay clean
 
 Status: open
 
@@ -22,10 +22,21 @@ seems to pass at once. So a later deed is put in the block of a second later, an
 that blocked 14 copies. Holding blocks back for that would keep every lone keepalive that was once blocked from reading clean. Where a function has shown that it is slow, its witness
 already waits up to 600 ms, and a blocked packet with copies in flight is awaited 400 ms more.
 
-A fourth developer (a model) mended the part that can be. The verifier vouched for a block even when it had already seen the packet further down, if the block was still open or
-awaited its MAC. Such a block is now `late_or_injected`, and the finding stays a stray. So the limit is no longer 100 ms, but the block's verdict, or a little before it. A packet
-that is let go late and then dropped counts only if it has no copies. The last idea, to call a connection's blocked packets unknown once one has come out after all, was not built.
+A fourth developer (a model) narrowed it. The verifier vouched for a block even when it had already seen the packet further down, if the block was still open or
+awaited its MAC. Such a block is now mostly `late_or_injected`, and the finding stays a stray. The last idea, to call a connection's blocked packets unknown once one has come out after all, was not built.
 In story 4984 none comes out until the stream ends, a first deed would still be vouched for, and an honest firewall that is sometimes slow would stop reading clean.
+
+That change doubted honest blocks ([N810](N810-slow-link-doubts-a-let-go-packet.md)). A tester (a model) also showed that it missed 32 to 44 of 64 packets that were held for 0.45 to 0.6 s
+and then dropped: the drop was saved, and after it the block as `clean`. The guess that the block did not wait for the extra packet was wrong. Once a witness has learnt that its function is slow,
+the verifier counts the packet as blocked before the witness lists it, and only listed ones were followed. Now both are, and that script found none.
+
+A block is still vouched for:
+
+- if it is judged before the deed is found. At 50 packets/s, that was so for nearly every packet that was held for 0.8 s;
+- if the packet was let go late and has copies, or arrives at the first hop where it was awaited and is harmed further down;
+- if it is led round the function, and its witness never listed it.
+
+The last two are from reading the code, and were not played.
 
 **Test.** `ABlockThatIsStillOpen.*` for what is mended. `Played.Open_K3_TheBlockOfABlockedPacketThatIsLedRoundIsNotVouchedFor` and
 `Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.

@@ -231,9 +231,15 @@ void Copies::harm(const Missing& missing) {
   if (notes != nullptr) notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
 }
 
-void Copies::doubt_blocked(const Missing& blocked) {
+void Copies::doubt_blocked(const Missing& blocked, std::optional<Ref> below) {
   if (!blocked.home || blocked.home->flow == kStrayFlow) return;
-  if (Notes* notes = notebook_.find(blocked.home->serial)) notes->unblocked_at = blocked.hop;
+  if (Notes* notes = notebook_.find(blocked.home->serial)) notes->unblocked.push_back({blocked.hop, below});
+}
+
+// Among copies, the one that is missing further down may be another, and spoils its own group.
+void Copies::doubt_let_go(const Missing& blocked, const Extra& extra) {
+  if (extra.follower && !extra.follower->blocked && window(blocked.hop, extra).group == nullptr)
+    doubt_blocked(blocked, extra.follower);
 }
 
 Copies::Window Copies::window(const Missing& missing) const {

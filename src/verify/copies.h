@@ -79,8 +79,11 @@ class Copies {
   void harm(const Missing& missing);
 
   // A packet that was counted as blocked has since gone astray. No block can wait for that, but one that
-  // still has no verdict is not to be vouched for.
-  void doubt_blocked(const Missing& blocked);
+  // still has no verdict is not to be vouched for. If it is only missing `below`, it may yet arrive there.
+  void doubt_blocked(const Missing& blocked, std::optional<Ref> below = std::nullopt);
+
+  // The same for one that its function let go after all, as `extra`.
+  void doubt_let_go(const Missing& blocked, const Extra& extra);
 
   // No packet can join the group after this, nor be found to have harmed it.
   Nanos end_of(const CopyGroup& group) const {

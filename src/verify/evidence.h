@@ -19,6 +19,13 @@ struct Evidence {
     return ref.number < list.begin() || ref.number == Ref::kNoRecord ? nullptr : &list[ref.number];
   }
 
+  // Whether the packet has been told as harmed, or as of unknown fate. False once it is forgotten.
+  bool went_astray(Ref ref) const {
+    const MissingList& list = ref.blocked ? hops[ref.hop].blocked : hops[ref.hop].missing;
+    if (ref.number < list.begin() || ref.number == Ref::kNoRecord) return false;
+    return list[ref.number].accused || list[ref.number].excused;
+  }
+
   // When a wait at this hop ends, given its taps' stalls.
   Nanos deadline(size_t hop, Nanos time, Nanos limit) const {
     return std::max(logs[hop].trouble.deadline(time, limit), logs[hop + 1].trouble.deadline(time, limit));

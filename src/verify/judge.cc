@@ -126,9 +126,16 @@ std::optional<Nanos> Judge::settle_notes(const Round& round, const ClosedBlock& 
   if (std::ranges::any_of(notes->groups, spoils))
     notes->add({.reason = Reason::kIdenticalCopies}, std::nullopt);
   if (!notes->has_findings() && !notes->has_excuse()) doubt_repeats(*notes);
-  if (!notes->has_findings() && !notes->has_excuse() && notes->unblocked_at)
-    notes->add({.reason = Reason::kLateOrInjected, .where = *notes->unblocked_at}, std::nullopt);
+  if (!notes->has_findings() && !notes->has_excuse()) doubt_unblocked(*notes);
   return reach;
+}
+
+// One that is still awaited further down may only be slow, and a second function may block it.
+void Judge::doubt_unblocked(Notes& notes) const {
+  for (const auto& [hop, below] : notes.unblocked) {
+    if (below && !evidence_.went_astray(*below)) continue;
+    return notes.add({.reason = Reason::kLateOrInjected, .where = hop}, std::nullopt);
+  }
 }
 
 // A copy that passed a hop's upper end unlogged is one too many there, and can pass down a stream unseen. One

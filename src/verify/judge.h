@@ -101,6 +101,7 @@ class Judge {
   bool settled(Nanos reach, const Sitting& sitting) const;
   std::optional<Nanos> settle_notes(const Round& round, const ClosedBlock& block, const Sitting& sitting);
   void doubt_repeats(Notes& notes) const;
+  void doubt_unblocked(Notes& notes) const;
   void doubt_unwatched(const Round& round, const ClosedBlock& block);
   void tell(Verdict verdict, Sitting& sitting);
   void tell_gaps(Sitting& sitting);

@@ -54,7 +54,12 @@ class Notes {
     }
   } repeats;
 
-  std::optional<uint8_t> unblocked_at;  // See Copies::doubt_blocked().
+  // See Copies::doubt_blocked().
+  struct Unblocked {
+    uint8_t hop;
+    std::optional<Ref> below;
+  };
+  std::vector<Unblocked> unblocked;
 
   bool retold = false;  // It has a finding that an earlier owner has told.
   std::vector<Half> halves;

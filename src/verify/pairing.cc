@@ -632,11 +632,7 @@ bool Pairing::claim_returned(uint8_t hop, const Extra& extra) {
   const auto lost = [](const Missing& missing) { return missing.fate == Missing::Fate::kLost; };
   if (const auto given_up = blocked.find(extra.digest, blocked.begin(), blocked.open, lost)) {
     blocked.turned_up(*given_up);
-    // Among copies, the one that is missing further down may be another, and spoils its own group.
-    const Missing* follower = extra.follower ? evidence_.find(*extra.follower) : nullptr;
-    if (follower != nullptr && !extra.follower->blocked && follower->fate != Missing::Fate::kArrived &&
-        window.group == nullptr)
-      copies_.doubt_blocked(blocked[*given_up]);
+    copies_.doubt_let_go(blocked[*given_up], extra);
   }
   return true;
 }
@@ -696,6 +692,8 @@ std::optional<Proof::Lost> Pairing::claim_lost(uint8_t hop, const Extra& extra) 
     Missing& missing = *evidence_.find(*ref);
     missing.seen_below = true;
     if (ref->blocked && left < hop) copies_.doubt_blocked(missing);
+    // One that a slow function's witness had yet to list counts as blocked too.
+    if (left == hop && evidence_.layout.may_drop(hop)) copies_.doubt_let_go(missing, extra);
     if (left == hop)
       std::tie(missing.came_late_in, missing.found_place) = std::pair(extra.segment.run, extra.place);
     MissingList& list = evidence_.list_of(*ref);

@@ -92,6 +92,46 @@ TEST(ABlockThatIsStillOpen, IsVouchedForOnlyIfAPacketThatIsLetGoLateArrives) {
   }
 }
 
+// Its witness has learnt to wait, so the verifier gives each packet up before it is listed as blocked.
+TEST(ABlockThatIsStillOpen, IsNotVouchedForAfterASlowFunctionsPacketIsToldAsDropped) {
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (PlayedChain::serial(datagram) % 85 != 65) return false;
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, datagram, 550 * kMillisecond);
+    return hop == PlayedChain::kFirewall || hop == 2;
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, nth); }, 40 * kMillisecond, 60 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 17)));
+  int blocks = 0;
+  int told = 0;
+  int doubted = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    told += !verdict.findings.empty();
+    if (verdict.policy_drops == 0) continue;
+    const bool follows_its_finding = ++blocks <= told;
+    EXPECT_FALSE(follows_its_finding && vouches(verdict));
+    doubted += verdict.reason == Reason::kLateOrInjected;
+  }
+  EXPECT_EQ(blocks, 17);
+  EXPECT_GT(doubted, 1);
+}
+
+// The packet is still on the next link when the verifier learns that it was let go.
+TEST(ABlockThatIsStillOpen, IsNotDoubtedForASlowLinkBelow) {
+  for (const Nanos held : {600 * kMillisecond, 800 * kMillisecond}) {
+    PlayedChain chain;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      const bool holds = hop == PlayedChain::kFirewall && PlayedChain::serial(datagram) % 85 == 65;
+      if (holds || hop == 2) chain.deliver(hop, datagram, holds ? held : 700 * kMillisecond);
+      return holds || hop == 2;
+    };
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth, nth); }, 20 * kMillisecond, 16 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty());
+    EXPECT_THAT(chain.saved().verdicts, testing::Not(IsEmpty()));
+    for (const Verdict& verdict : chain.saved().verdicts) EXPECT_NE(verdict.reason, Reason::kLateOrInjected);
+  }
+}
+
 // After a burst that a link reordered, the runs before a checkpoint may have passed over more arrivals than
 // it can list. Here its seam is moved on by 600 that are all free.
 TEST(AFullListOfFreeArrivals, Open_N472_CostsNoCopyItsOwn) {
