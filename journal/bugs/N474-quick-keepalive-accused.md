@@ -12,7 +12,7 @@ Reading mixed runs in full was the first suspect, but turning it off changed not
 **Fix.** A stream's first copy can have no earlier one's arrival. If it overtakes other packets, the hop notes the stream as quick (`QuickStreams`), and matches its copies by their
 own order and times for as long as they overtake. That is not done for 3 s after blindness, when an unlogged copy may have come first. So a stream that begins then, or that
 gets its quick queue later, or outlives its verifier, is still kept in step and may be accused: see [N475](N475-slow-keepalive-accused.md) and [N703](N703-queue-fills-beside-keepalive.md).
-[N704](N704-new-key-accuses-quick-keepalive.md) mends one that meets a new key.
+[N704](N704-new-key-accuses-quick-keepalive.md) is one that meets a new key.
 
 **Test.** `Keepalives.MayOvertakeOtherConnections`, which also has a drop and a replay in such a stream told, and `tests/bugs/verdicts/two_queues_accused.py`.
 

@@ -10,7 +10,7 @@ Status: open
 It is [K17](K17-untouched-keepalive-accused.md)'s trouble, with other packets that mislead.
 
 The same holds for an `inject` where a running stream becomes quicker than the others ([N703](N703-queue-fills-beside-keepalive.md)). A quick stream that meets a new key
-is cleared only if it has under about 130 copies a second ([N704](N704-new-key-accuses-quick-keepalive.md)).
+can be accused of drops ([N704](N704-new-key-accuses-quick-keepalive.md)).
 
 **Fix.** None was built. N474's rule has no mirror image, since a first copy that seems late may have been dropped. Waiting for the end would leave every drop in an endless stream untold.
 

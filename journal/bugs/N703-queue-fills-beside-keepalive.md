@@ -6,6 +6,9 @@ Status: open
 
 **How it showed.** A keepalive of 50 a second had a link's quick queue, and the other queue filled to 200 ms over 2 s. With no fault, the link was told of injections.
 
+Another tester (a model) needed no change of the queues. A hop passed a keepalive of 50 or 100 a second at once, and 10 other packets a second after 30 ms. On 5 to 7 chains of 10, the hop was told
+of 1 to 3 injections. Numbered keepalives pass. Probably the first copy had no packet to overtake.
+
 **Cause.** Only a stream's first copy can show that it may overtake ([N474](N474-quick-keepalive-accused.md)). This one is kept in step with packets that fall further and further behind.
 
 **Fix.** None. One was built and taken out again. A copy that took a replay's arrival would seem quicker than its stream had been, so one that was no quicker was let overtake.

@@ -67,14 +67,8 @@ Inheritance Proof::inheritance(uint8_t hop, const Missing& missing, size_t last_
   }
   const Nanos first_half =
       missing.found_at > kLongAgo ? std::min(missing.sent, missing.found_at) : missing.sent;
-  // A hop that lets copies overtake other packets only seems to be in step, and is short of the last ones.
-  // But a dense stream hands every loss down to those.
-  const CopyGroup& group = *window.group;
-  const bool ends = group.endless && missing.overtaken > group.last_sent &&
-                    missing.sent + kOvertakenLimit > group.last_sent &&
-                    group.copies_in(kOrderTolerance * 3 / 2) == 1;
-  const bool settled = in_step(hop, window, first_half, missing.sent) && !ends;
-  return {window, hop, true, missing.sent, blind && !settled, forgotten};
+  return {window,   hop, true, missing.sent, blind && !in_step(hop, window, first_half, missing.sent),
+          forgotten};
 }
 
 Inheritance Proof::inheritance(uint8_t hop, const Extra& extra) const {
