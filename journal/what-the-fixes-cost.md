@@ -28,4 +28,6 @@ made the last two runs of each wait for their CPUs. The quiet pair gave 16,700 a
 
 At `0bce7ca` they gave 15,900 (15,200 to 16,000), against 29,100 (28,800 to 30,100). Timely coverage was 99.77% or more against 99.97%, and by chain 99.51% against 99.98%. No run had a wrong verdict or lost a packet.
 
-On the same kind of machine, 216 of the kernel programs' 229 tests passed at `0bce7ca`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
+At `f6617cd` they gave 15,800 (15,500 to 16,400), against 28,900 (28,600 to 30,200). Timely coverage was 99.97% or more, and 99.93% by chain, against 100% for both. No run had a wrong verdict or lost a packet.
+
+On the same kind of machine, 219 of the kernel programs' 232 tests passed at `f6617cd`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).

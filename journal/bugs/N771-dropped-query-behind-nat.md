@@ -13,4 +13,4 @@ Lookalikes in TCP, and a frame that leaves over 10 ms sooner than those before i
 
 **Test.** `tests/bugs/captures/nat_altered_query_clean.py --drop --no-own`.
 
-**Cost.** In mixed traffic, TCP segments are inside the function up to 10 ms sooner, which may widen N461.
+**Cost.** In mixed traffic, TCP segments are inside the function up to 10 ms sooner, which may widen N461. It caused [N820](N820-nat-port-of-a-later-lookalike.md).

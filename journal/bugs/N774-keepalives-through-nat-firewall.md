@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** As in N771. A keepalive whose own packet was not yet due was, it seems, tied to another connection's blocked one, which taught a wrong translation. That was not traced.
 
-**Fix.** N771's. None of the 20 is now accused.
+**Fix.** N771's. None of the 20 is now accused. With more connections some still are ([N822](N822-nat-among-many-keepalives.md)).
 
 **Test.** `tests/bugs/captures/nat_firewall_keepalives_accused.py`.
 

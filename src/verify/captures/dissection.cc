@@ -1,6 +1,6 @@
 #include "verify/captures/dissection.h"
 
-#include <boost/crc.hpp>
+#include <zlib.h>
 
 #include "packet/bytes.h"
 
@@ -23,9 +23,7 @@ Bytes without_check_sequence(Bytes frame) {
   constexpr size_t kSize = 4;
   if (frame.size() < packet::kEthernetSize + kSize) return frame;
   const Bytes rest = frame.first(frame.size() - kSize);
-  boost::crc_32_type crc;
-  crc.process_bytes(rest.data(), rest.size());
-  return crc.checksum() == load<uint32_t>(&frame[rest.size()]) ? rest : frame;
+  return crc32_z(0, rest.data(), rest.size()) == load<uint32_t>(&frame[rest.size()]) ? rest : frame;
 }
 
 uint64_t vantage_of(const packet::CapturedFrame& frame) {
