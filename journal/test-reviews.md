@@ -253,7 +253,7 @@ So the finding must now allow an injection at that hop too, as both traced ones 
 
 ## Weaker, and left
 
-**The scripts of lab/netns** start their clients a second later (`2ac0149`), after a run failed with its first block `tap_blind`. That changes a failing test's timing, and the product is the same.
+**lab/netns/real.sh** starts its clients a second later (`2ac0149`), after a run failed with its first block `tap_blind`. That changes a failing test's timing, and the product is the same.
 The assertions are too, but no longer cover a new tagger's first second, in which honest traffic on a busy machine may read `tap_blind` (N540's cost, not traced to its end). That is lost coverage, not a wrong answer.
 Without the wait the test fails by chance, and there was no time to mend the product.
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `tests/bugs/captures/fcs_on_slightly_cut_packet_accused.py`.
 
-**Cost.** One CRC for each Ethernet frame at each reading.
+**Cost.** One CRC for each Ethernet frame at each reading. With Boost's bytewise CRC a tester measured 2.84 s for 100,000 full frames, against 0.66 s. With zlib's it is 1.00 s, against 0.88 s for the same packets as raw IP.

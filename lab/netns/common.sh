@@ -87,7 +87,6 @@ start_cluster() {
   # shellcheck disable=SC2034
   supervisor=$!
   await "the cluster" chain_is_current
-  sleep 1 # Until then a block may be `tap_blind`, since an earlier tagger may have sent copies of its packets.
 }
 
 # Ends the script if the taps may not load their programs.
