@@ -143,3 +143,16 @@ Seed 10052803 is [N713](bugs/N713-step-back-measured-too-small.md): it fails aga
 did not read clean. In the first it reads `tap_overflow` at the IDS. Whether the verifier spent that lapse wrongly, or the audit counts it too strictly, is not traced.
 
 In 1,000 seeds from 11,790,001, N790's fix changed no count of verdicts. Two fail with and without it, and are not traced: a misplaced `drop` in 11790463, and `no_evidence` after the faults in 11790915.
+
+## A hundred thousand seeds, in two halves
+
+At `506842e`, 43 of the 60,000 seeds from 10,000,001 failed: one with a false clean (N790), two with a skipped block (N713), and eight with a finding on untouched traffic. The rest were of the milder kinds.
+
+At `cdc5470`, with N710 to N713 and N790 mended, 11 of the 40,000 from 20,000,001 failed, and none in those three ways. They are not traced, and count under [K106](bugs/K106-samples-pass.md). Some seeds of the first half,
+such as 10045794, still fail on untouched traffic (N42), so that kind is rarer and not gone.
+
+| Kind | Seeds |
+|---|---|
+| `finding_missing` | 20000380, 20004097, 20012312, 20039701 |
+| `finding_doubled_or_misplaced` | 20029201, 20034675 |
+| `unknown_without_cause` | 20000115, 20011712, 20020454, 20026259, 20030763 |
