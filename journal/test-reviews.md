@@ -273,3 +273,6 @@ Without the wait the test fails by chance, and there was no time to mend the pro
 | The lab follows a packet for up to 30 s | The last call for the truth waits for nothing, so no packet goes unjudged. |
 | `AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo` | Its last case wants doubt. The old answer let the block read clean (N751). The two refusals are the same. |
 | `nat_altered_query_clean.py` and `natcase.py` | N771's case must now pass, and an unused option went. |
+
+**`link_talk_is_unseen.py`** (K8, expected to fail) passed by chance in a whole CI run. It took any verdict of unknown contents for word of its injections. When 16 clusters start at once, 9 of 32 have a true `tap_blind`
+record of their witness attaching 0.1 to 0.25 s after the tagger, 4 s before any traffic; `506842e` gave 3 of 20. The script now counts only verdicts that reach into its traffic, which asks more of the product. Its timing and workload are the same.

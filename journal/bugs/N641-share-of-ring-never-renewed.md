@@ -13,4 +13,4 @@ any packet but the flood's finds that. The others' counts only grew.
 
 **Test.** `WatcherTest.ALastingFloodCostsABulkyChainNoRecords`.
 
-**Cost.** A few instructions for each packet, and 8 bytes for each slot. The programs use no new helper or kind of instruction, and have been loaded only on Linux 7.3.
+**Cost.** A few instructions for each packet, and 8 bytes for each slot. The programs use no new helper or kind of instruction, and have been loaded on Linux 6.18 and 7.3, but not on 6.1.

@@ -8,6 +8,7 @@ With --control the same packets have another protocol number.
 import socket
 import struct
 import time
+from datetime import datetime
 
 from net import CLIENT, CONTROL, Cluster, Job, chain, checksum, findings, is_told, main, network, sink, tally, trickle
 
@@ -15,6 +16,7 @@ from net import CLIENT, CONTROL, Cluster, Job, chain, checksum, findings, is_tol
 def test():
     network()
     cluster = Cluster(chain())
+    began = time.time()
     jobs = [Job("server", sink), Job("client", trickle, 4)]
     hosts = socket.inet_aton(CLIENT) + socket.inet_aton("224.0.0.22")
     ip = struct.pack("!BBHHHBB", 0x45, 0, 28, 1, 0, 1, 253 if CONTROL else 2)
@@ -26,7 +28,8 @@ def test():
         line.send(bytes.fromhex("01005e0000160200000000010800") + ip + bytes.fromhex("2200ddff00000000"))
     for job in jobs:
         job.result()
-    verdicts = cluster.verdicts(wait=2)
+    # A witness that attaches after the tagger leaves a record of that time, which tells of no injection.
+    verdicts = [v for v in cluster.verdicts(wait=2) if datetime.fromisoformat(v["last_time"]).timestamp() >= began]
     assert verdicts
     return not is_told(verdicts), f"verdicts {tally(verdicts)}, findings {findings(verdicts)}"
 
