@@ -255,7 +255,7 @@ So the finding must now allow an injection at that hop too, as both traced ones 
 
 **lab/netns/real.sh** starts its clients a second later (`2ac0149`), after a run failed with its first block `tap_blind`. That changes a failing test's timing, and the product is the same.
 The assertions are too, but no longer cover a new tagger's first second, in which honest traffic on a busy machine may read `tap_blind` (N540's cost, not traced to its end). That is lost coverage, not a wrong answer.
-Without the wait the test fails by chance, and there was no time to mend the product.
+A second reviewer judged it weaker too, so the wait was taken out again. The test can still fail by chance, and the product is not mended.
 
 ## Accepts more, and rightly
 
@@ -276,3 +276,5 @@ Without the wait the test fails by chance, and there was no time to mend the pro
 
 **`link_talk_is_unseen.py`** (K8, expected to fail) passed by chance in a whole CI run. It took any verdict of unknown contents for word of its injections. When 16 clusters start at once, 9 of 32 have a true `tap_blind`
 record of their witness attaching 0.1 to 0.25 s after the tagger, 4 s before any traffic; `506842e` gave 3 of 20. The script now counts only verdicts that reach into its traffic, which asks more of the product. Its timing and workload are the same.
+A reviewer (a model) read that change and found it sound, as it did the tests changed in `d1d489e`, `5d5dd2a`, `cdc5470`, `8005610` and `14fd78a`. It found three gaps, which stand: `restore_with_newer_member.py --left`
+always takes the way out, so only a GoogleTest shows N784; `APacketThatIsHeldPastTheLimitIsADrop` allows further findings at 1 ms; and `Open_N704` would not notice that bug getting worse.

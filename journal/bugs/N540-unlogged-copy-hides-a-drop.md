@@ -25,5 +25,5 @@ Going by the start of the arrival's run in the pairing failed: it spoilt a reord
 
 A later cost: `RealFunctionsInNamespaces` failed in a whole CI run on a busy machine, with its first block `tap_blind`. A build that logged each source of that reason showed this rule in five of five such runs: a few honest packets
 seemed to arrive before they were sent, in the tagger's first second. Whether the clocks' offset or a late stamp does that was not traced. The rule cannot be dropped for a new chain, since a tagger that died before any
-verifier read it looks new too. So the product is unchanged, and lab/netns/real.sh, which has no fault in CI, now starts its clients a second after the cluster is current. Its assertions are the same. A reviewer (a model) objected that this changes a failing test's timing.
-The wait was then taken out of the other scripts. A margin for the clocks' error would spare the honest block, but would bring this bug back on a busy machine.
+verifier read it looks new too. So the product is unchanged. A margin for the clocks' error would spare the honest block, but would bring this bug back on a busy machine.
+For a while the script waited a second before its clients began. Two reviewers (models) judged that this retimed a failing test, and it was taken out. The script then failed 1 of 30 runs, with ten running at once.

@@ -18,7 +18,6 @@ start_everything() {
   [[ -z $handover ]] || sed -i 's/^role = "verifier"/&\ncount = 4/' cluster.toml
   start_ips_and_servers
   start_cluster
-  sleep 1 # Until then a block may be `tap_blind`, since an earlier tagger may have sent copies of its packets.
 }
 
 owner() { inside taps "$chainwitness" chain list --json --data-dir data | jq -rs '[.. | .verifier? // empty][0]'; }

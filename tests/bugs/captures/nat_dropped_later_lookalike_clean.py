@@ -17,7 +17,8 @@ AUTO = "--auto" in sys.argv
 
 def tagged_with_pair(at):
     chance = random.Random(1)
-    sent = [(n * 5 * MS + chance.randrange(4 * MS), n + 1, text(n), C, 40000 + n * AUTO, 2000 + n * AUTO) for n in range(2400)]
+    sent = [(n * 5 * MS + chance.randrange(4 * MS), n + 1, text(n), C, 40000 + n * AUTO, 2000 + n * AUTO)
+            for n in range(2400)]
     first, victim = (at, 0, b"\r\n\r\n", A, 5060, 1024), (at + 5 * MS, 0, b"\r\n\r\n", B, 5062 if CONTROL else 1024, 0)
     sent = sorted(sent + [first, victim])
     write_pcap("in", [(START + t, udp(i, data, (port, 5060), src=host)) for t, i, data, host, port, _ in sent])
@@ -39,7 +40,8 @@ def check():
     done = verify("--function=nat=inside,exit", "--allow=nat=nat")
     assert done.code in (0, 1, 3), done.err
     return (done.of_packet(victim) in ("clean", "intact"),
-            f"the dropped packet's block is {done.of_packet(victim)}, the untouched one's {done.of_packet(first)}: {done}")
+            f"the dropped packet's block is {done.of_packet(victim)},"
+            f" the untouched one's {done.of_packet(first)}: {done}")
 
 
 main(check)

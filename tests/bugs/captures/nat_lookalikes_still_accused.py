@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""An honest `nat` firewall blocks 5% of packets, in order. 60% are keepalives (IP id 0) of 40 connections; 125 packets/s.
+"""An honest `nat` firewall blocks 5% of packets, in order. 60% are keepalives (IP id 0) of 40 connections.
 
-No port that it gives is a client's. There may be no finding.
+There are 125 packets/s. No port that it gives is a client's. There may be no finding.
 --queues: it blocks nothing, and has two queues, by connection, with 1 ms of jitter.
 Control: each keepalive has its own IP id.
 """
@@ -21,7 +21,8 @@ def findings_of(seed):
     for n in range(400):
         time += int(chance.expovariate(1 / (8 * MS))) + 20 * US
         like = chance.random() < 0.6
-        sent.append((time, n * CONTROL, b"keepalive", 3000 + chance.randrange(40)) if like else (time, n, text(n), 2000))
+        sent.append((time, n * CONTROL, b"keepalive", 3000 + chance.randrange(40))
+                    if like else (time, n, text(n), 2000))
     tag([(t, udp(i, data, (port, 53))) for t, i, data, port in sent])
     inside, out, last = [], [], [0, 0]
     for n, ((t, frame), (_, i, data, port)) in enumerate(zip(read_pcap("tagged"), sent)):
