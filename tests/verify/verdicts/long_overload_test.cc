@@ -75,7 +75,9 @@ TEST_P(LongOverload, ALateCopyOfAPacketThatWasShedIsAnInjection) {
 
 TEST_P(LongOverload, APacketThatIsHeldPastTheLimitIsADrop) {
   run(kSecond, [&](const Datagram& datagram) { chain_.deliver(kLink, datagram, 5 * kSecond); });
-  EXPECT_THAT(chain_.findings(), testing::Contains(testing::Pair("drop firewall>ids", 1)));
+  PlayedChain::Counts findings = chain_.findings();
+  if (GetParam() < kMillisecond) findings.erase("inject firewall>ids");  // K22, which is tested below.
+  EXPECT_THAT(findings, testing::ElementsAre(testing::Pair("drop firewall>ids", 1)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Gaps, LongOverload, testing::Values(8 * kMicrosecond, kMillisecond));

@@ -120,7 +120,11 @@ TEST(StreamTiming, Open_N704_ANewKeyAccusesNoQuickStream) {
     FirstLink link(seed);
     link.others_take = 200 * kMillisecond;
     link.rotate_key_at(4 * kSecond);
-    if (!link.run(50 * kMillisecond, 11 * kSecond).empty()) accused.push_back(seed);
+    const PlayedChain::Counts findings = link.run(50 * kMillisecond, 11 * kSecond);
+    if (findings.empty()) continue;
+    accused.push_back(seed);
+    EXPECT_THAT(findings, testing::ElementsAre(testing::Pair("drop tagger>firewall", testing::Le(8))))
+        << seed;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(accused, IsEmpty()), "");
 }
