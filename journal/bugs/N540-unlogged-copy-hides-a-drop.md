@@ -23,7 +23,4 @@ Going by the start of the arrival's run in the pairing failed: it spoilt a reord
 
 **Cost.** Those 650 ms are read in full from two taps, also after a new key. If either tap has lost them, blocks of that time may be `tap_blind`.
 
-A later cost: `RealFunctionsInNamespaces` failed in a whole CI run on a busy machine, with its first block `tap_blind`. A build that logged each source of that reason showed this rule in five of five such runs: a few honest packets
-seemed to arrive before they were sent, in the tagger's first second. Whether the clocks' offset or a late stamp does that was not traced. The rule cannot be dropped for a new chain, since a tagger that died before any
-verifier read it looks new too. So the product is unchanged. A margin for the clocks' error would spare the honest block, but would bring this bug back on a busy machine.
-For a while the script waited a second before its clients began. Two reviewers (models) judged that this retimed a failing test, and it was taken out. The script then failed 1 of 30 runs, with ten running at once.
+The fix first timed some arrivals by another packet's time, which was [N860](N860-arrival-timed-by-another-packet.md).
