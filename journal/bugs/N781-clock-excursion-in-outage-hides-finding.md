@@ -1,6 +1,6 @@
 # N781: a clock that is wrong only during an outage hides findings from `--since`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs. It is the remainder that N692 names.
 
@@ -9,8 +9,11 @@ nothing and said "current", against B18 and R6. Reads with no period had the ver
 
 **Cause.** Steps come only from samples of the present clock, at a leader's ticks. The dates of appended verdicts are never looked at.
 
-**Fix.** None was tried, for lack of time. A step could be noted from the dates in the list, but a late block must not count as one.
+**Fix.** The ledger notes where the dates in a list go back: by over 15 s behind an earlier verdict, or behind what the clock showed when a tick last found the chain current. All that follows such a
+set-back is exempt from `since`, if it was saved within the period by the ledger's own clock. [The design](../periods.md) has the options.
+A lone block whose wrong date falls within the outage is still missed ([N850](N850-lone-block-dated-within-outage.md)).
 
-**Test.** `Claims.Open_N781_ADurationFindsWhatAnUnseenClockDated`. It saves such dates directly, with no outage.
+**Test.** `tests/bugs/clients/wrong_clocks_hide_period.py`, `Claims.ADurationFindsWhatAnUnseenClockDated`, `Periods.*` and `Period.*`. The script also passes with `--fast`, and failed both ways before.
 
-**Cost.** None yet.
+**Cost.** Up to 16 set-backs in a head, and a few more writes of it at each. While one is within a period, all that was saved after it is shown, however late. A tap's fault of over 15 s can
+make one with right clocks.

@@ -1,6 +1,6 @@
 # N782: `--since 5m --until 5s` leaves out what came before a step back
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -9,10 +9,11 @@ Status: open
 
 **Cause.** `Machine::skew_for` widens the end only for steps after that end.
 
-**Fix.** None was built. The end should be the most that the clock showed anywhere in the period. Joining old steps drops steps back, and would have to keep that too.
-But a period is one span of dates. With its end an hour ahead, it would take in all that is saved in that hour, and `--until 10m` alone would show the newest verdicts.
-To avoid that, the later end must hold only for verdicts that were saved before the step.
+**Fix.** The end stays where it was, and what precedes a set-back in the list is exempt from it, if the clock was last seen before that end. A tick that finds the list dated ahead of the clock notes
+a set-back, so no later verdict is needed. See [the design](../periods.md).
 
-**Test.** `Claims.Open_N782_APeriodHoldsWhatCameBeforeAStepBack`.
+The first try compared the end with the tagger's date before the set-back. With several steps that date is on another clock than the end, and seeded histories lost blocks.
 
-**Cost.** None yet.
+**Test.** `tests/bugs/clients/wrong_clocks_hide_period.py --put-right`, `Claims.APeriodHoldsWhatCameBeforeAStepBack` and `Periods.*`.
+
+**Cost.** A period that ends shortly before a set-back, or in the outage that hid one, runs on to it.

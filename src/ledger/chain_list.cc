@@ -1,6 +1,7 @@
 #include "ledger/chain_list.h"
 
 #include "ledger/coverage.h"
+#include "ledger/dating.h"
 #include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
 #include "ledger/patch.h"
@@ -68,14 +69,14 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   const uint64_t sealed = window_.end;
   const uint64_t incidents = transaction.meta.incidents();
   if (opens_window) head_.set_window_opened(transaction.meta.clock());
-  fold(step, transaction.meta, changes, &transaction.rows);
+  const bool must_save = fold(step, transaction.meta, changes, &transaction.rows);
   indexer_.flush(changes);
   if (tail_.count() >= layout_.least_page || tail().size() >= layout_.least_page_bytes) seal_tail(changes);
   put_zones(changes);
   if (head_.window_appends() >= layout_.window_appends || window_.size() >= layout_.window_verdicts) {
     close_window(transaction);
   }
-  if (opens_window || window_.end != sealed || head_.appends() - saved_appends_ > kStepRows)
+  if (must_save || opens_window || window_.end != sealed || head_.appends() - saved_appends_ > kStepRows)
     return save(changes);
 
   std::string row;
@@ -105,15 +106,21 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
   return true;
 }
 
-// Given no rows, it indexes nothing.
-void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
+// Given no rows, it indexes nothing. Returns whether a step row could not repeat what it did to the head.
+bool ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
   PageReader reader(step.page, unpack_context(head_.context()));
   IncidentWriter incidents(id_, head_, meta, changes, reader.version());
+  bool must_save = false;
   Nanos block_end = 0;  // Of the last verdict, if the tagger dated it.
   for (Verdict verdict; reader.next(verdict);) {
     block_end =
         verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
-    if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
+    if (rows != nullptr) {
+      indexer_.add(verdict, next_sequence(), *rows, changes);
+      must_save |= note_date(verdict, next_sequence(), meta, head_);
+    } else {
+      note_date_again(verdict, head_);
+    }
     count_coverage(verdict, head_);
     note_lost_span(verdict, head_);
     if (verdict.reason == Reason::kVerdictsLost) {
@@ -131,6 +138,7 @@ void ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& change
   head_.set_mark(apply_patch(head_.mark(), step.mark).value_or(""));
   head_.set_serial(step.serial);
   head_.set_appends(head_.appends() + 1);
+  return must_save;
 }
 
 void ChainList::seal_tail(raft::Batch& changes) {

@@ -81,7 +81,7 @@ class ChainList {
   void save_alone(raft::Batch& changes);
 
  private:
-  void fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows);
+  bool fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 

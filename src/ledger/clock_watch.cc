@@ -12,9 +12,6 @@ constexpr int kMostSpans = 16;
 
 using Span = pb::TaggersClock::Span;
 
-// So that a sum of two cannot overflow.
-Nanos bounded(Nanos time) { return std::clamp(time, kLongAgo / 2, kForever / 2); }
-
 bool is_right(Nanos skew) { return std::abs(skew) < kLeastStep; }
 
 // Blocks from while the clock was right have their true dates, so no span reaches into such a time.

@@ -11,6 +11,9 @@ namespace cw::ledger {
 // A smaller change may be a report that was held up.
 inline constexpr Nanos kLeastStep = 5 * kSecond;
 
+// So that a sum of two cannot overflow.
+inline Nanos bounded(Nanos time) { return std::clamp(time, kLongAgo / 2, kForever / 2); }
+
 // What else a leader knows of a clock that it has had word of.
 struct Sighting {
   Nanos looked_at = 0;  // As in LedgerMeta.

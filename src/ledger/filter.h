@@ -14,7 +14,7 @@ pb::AddressFilter filter_for(const Connection& connection);
 
 // The scopes `flow` and `pools`. The record that closes a log belongs to each of its flows.
 bool in_scope(const pb::VerdictFilter& filter, const Verdict& verdict);
-bool matches_outcome_and_time(const pb::VerdictFilter& filter, const Verdict& verdict);
+bool matches_outcome_and_time(const pb::VerdictFilter& filter, const Verdict& verdict, uint64_t sequence);
 bool may_match_outcome_and_time(const pb::VerdictFilter& filter, const Zone& zone);
 
 // The verdict must have its flow's connection, if there is one. The record that closes a log may stand for
@@ -22,8 +22,8 @@ bool may_match_outcome_and_time(const pb::VerdictFilter& filter, const Zone& zon
 bool matches_address(const pb::VerdictFilter& filter, const Verdict& verdict);
 
 // All three, for a filter whose scope is not a connection.
-inline bool matches(const pb::VerdictFilter& filter, const Verdict& verdict) {
-  return in_scope(filter, verdict) && matches_outcome_and_time(filter, verdict) &&
+inline bool matches(const pb::VerdictFilter& filter, const Verdict& verdict, uint64_t sequence) {
+  return in_scope(filter, verdict) && matches_outcome_and_time(filter, verdict, sequence) &&
          matches_address(filter, verdict);
 }
 

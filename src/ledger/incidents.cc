@@ -31,7 +31,9 @@ bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {
       (incident.first_sequence() != filter.first_sequence() || incident.part() != filter.part())) {
     return false;
   }
-  return matches(filter, type, incident.first_time(), incident.last_time());
+  const bool early = incident.first_sequence() < filter.exempt().before_sequence();
+  return matches(filter, type, early ? filter.until() : incident.first_time(),
+                 is_exempt(filter, incident.position()) ? filter.since() : incident.last_time());
 }
 
 pb::LatestIncidents latest_incidents(const pb::ChainHead& head) {

@@ -20,6 +20,11 @@ double chain_drop_rate(const pb::Incident& incident);
 
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident);
 
+// Whether the incident at that position is not held to `since`.
+inline bool is_exempt(const pb::IncidentFilter& filter, uint64_t position) {
+  return filter.exempt().has_after_incident() && position > filter.exempt().after_incident();
+}
+
 // The same for what has only a type and a time.
 bool matches(const pb::IncidentFilter& filter, IncidentType type, Nanos first_time, Nanos last_time);
 

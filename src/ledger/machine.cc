@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/command.h"
+#include "ledger/dating.h"
 #include "ledger/patch.h"
 #include "ledger/restore.h"
 #include "ledger/tenancy.h"
@@ -11,6 +12,9 @@ namespace cw::ledger {
 namespace {
 
 constexpr int kFormerOwners = 4;
+
+// With right clocks the ledger's own lags by up to this after an election or two. More widens a period.
+constexpr Nanos kMostLag = 30 * kSecond;
 
 // For so long after a group's upgrade, gateways may still be giving out plain cursors. A new group has had
 // none.
@@ -175,6 +179,32 @@ Skew Machine::present_skew(const ChainList& chain, Nanos now, Nanos wall) const 
           reckon(std::max(leaders, wall), std::max(saved.skew(), second))};
 }
 
+Skew Machine::skew_for(const pb::Durations& durations, Nanos since, Nanos until, const ChainList& chain,
+                       Nanos now, Nanos wall) const {
+  Skew skew = present_skew(chain, now, wall);
+  if (!durations.since() && !durations.until()) return skew;
+  const pb::ChainHead& head = chain.head();
+  const Nanos ledger_now = meta_.clock() + std::min(now - leadership_.ticked_at.value_or(now), kLongestTick);
+  const std::optional<Nanos> reckoned =
+      reckoned_clock(head, meta_, ledger_now, std::ranges::binary_search(durations.retired(), chain.id()));
+  if (reckoned && reported_clock(chain, now) == 0 && wall > 0) {
+    if (*reckoned - wall < skew.since - kMostLag) skew.since = *reckoned - wall;
+    if (*reckoned - wall > skew.until + kLeastStep) skew.until = *reckoned - wall + kMostLag;
+  }
+  const Nanos present = wall + skew.until;
+  const std::optional<pb::TaggersClock> unsaved = unsaved_clock(chain, now);
+  const pb::TaggersClock& clock = unsaved ? *unsaved : head.clock();
+  if (durations.since()) {
+    skew.since = shown_at(clock, since + skew.since).first - since;
+    exempt_from_since(head.dating(), ledger_now - (wall - since), skew.exempt);
+  }
+  if (durations.until()) {
+    skew.until = shown_at(clock, until + skew.until).second - until;
+    exempt_from_until(chain, meta_, present, until, ledger_now - (wall - until), skew.exempt);
+  }
+  return skew;
+}
+
 bool Machine::can_compare(const ChainList& chain, Nanos now) const {
   return reported_clock(chain, now) != 0 && leadership_.wall_offset;
 }
@@ -245,6 +275,7 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
       meta_.set_plain_until(meta_.clock() == 0 ? 0 : meta_.clock() + kTimeToUpgrade);
     meta_.set_plain_through(meta_.incidents());
   }
+  note_sightings(tick, chains_, transaction);
   meta_.set_clock(meta_.clock() + std::clamp<Nanos>(tick.elapsed(), 0, kLongestTick));
   for (const auto& [id, clock] : tick.clocks()) {
     const auto chain = chains_.find(id);

@@ -51,15 +51,7 @@ class Machine final : public raft::StateMachine {
   Skew present_skew(const ChainList& chain, Nanos now, Nanos wall) const;
   template <typename Filter>
   Skew skew_for(const Filter& filter, const ChainList& chain, Nanos now, Nanos wall) const {
-    Skew skew = present_skew(chain, now, wall);
-    if (!filter.has_durations()) return skew;
-    const std::optional<pb::TaggersClock> unsaved = unsaved_clock(chain, now);
-    const pb::TaggersClock& clock = unsaved ? *unsaved : chain.head().clock();
-    if (filter.durations().since())
-      skew.since = shown_at(clock, filter.since() + skew.since).first - filter.since();
-    if (filter.durations().until())
-      skew.until = shown_at(clock, filter.until() + skew.until).second - filter.until();
-    return skew;
+    return skew_for(filter.durations(), filter.since(), filter.until(), chain, now, wall);
   }
   // Whether a step of a moment ago would have been heard of.
   bool sees_clock(const ChainList& chain, Nanos now) const;
@@ -76,6 +68,8 @@ class Machine final : public raft::StateMachine {
   Status claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction);
   Status append(const Write& write, Transaction& transaction);
   bool tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction);  // Whether more is due to expire.
+  Skew skew_for(const pb::Durations& durations, Nanos since, Nanos until, const ChainList& chain, Nanos now,
+                Nanos wall) const;
   bool can_compare(const ChainList& chain, Nanos now) const;
   Nanos reported_clock(const ChainList& chain, Nanos now) const;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "ledger/protocol.h"
 
 // What the period of a VerdictFilter or an IncidentFilter means for one chain. Its verdicts are dated by its
@@ -19,15 +21,20 @@ inline Nanos skew_of(Nanos clock, Nanos wall) {
 struct Skew {
   Nanos since = 0;
   Nanos until = 0;
+  pb::Exempt exempt;
 
-  bool operator==(const Skew&) const = default;
+  bool exempts() const { return exempt.has_from_sequence() || exempt.before_sequence() != 0; }
+  bool is_none() const { return since == 0 && until == 0 && !exempts(); }
 };
 
-inline Skew skew_of(const pb::VerdictSlice& slice) { return {slice.skew(), slice.skew() + slice.widening()}; }
+inline Skew skew_of(const pb::VerdictSlice& slice) {
+  return {slice.skew(), slice.skew() + slice.widening(), slice.exempt()};
+}
 
 inline Skew skew_of(const pb::IncidentList& list, ChainId chain) {
   const auto in = [&](const auto& map) { return map.contains(chain) ? map.at(chain) : 0; };
-  return {in(list.skews()), in(list.skews()) + in(list.widenings())};
+  return {in(list.skews()), in(list.skews()) + in(list.widenings()),
+          list.exempt().contains(chain) ? list.exempt().at(chain) : pb::Exempt()};
 }
 
 // What is saved once a stream has read to the end is news, whatever date a stepping clock gave it.
@@ -40,25 +47,39 @@ Filter for_news(Filter filter) {
   return filter;
 }
 
+template <typename Filter>
+void name_retired(const std::set<ChainId>& chains, Filter& filter) {
+  if (filter.has_durations())
+    filter.mutable_durations()->mutable_retired()->Assign(chains.begin(), chains.end());
+}
+
 // The same filter, with its durations counted back on the tagger's clock.
 template <typename Filter>
-Filter on_taggers_clock(Filter filter, Skew skew) {
+Filter on_taggers_clock(Filter filter, const Skew& skew) {
   if (filter.durations().since()) filter.set_since(filter.since() + skew.since);
   if (filter.durations().until()) filter.set_until(filter.until() + skew.until);
+  if (skew.exempts()) *filter.mutable_exempt() = skew.exempt;
   filter.clear_durations();
   return filter;
+}
+
+// Whether any verdict before that one is exempt from the period's start.
+inline bool exempts_any_before(const pb::Exempt& exempt, uint64_t end) {
+  return exempt.has_from_sequence() && exempt.from_sequence() < end;
 }
 
 // Whether retention may have erased verdicts of the period.
 template <typename Filter>
 bool has_expired(const pb::ChainHead& head, const Filter& filter) {
-  return head.oldest_sequence() > 0 && (!head.has_expired_until() || filter.since() <= head.expired_until());
+  return head.oldest_sequence() > 0 && (!head.has_expired_until() || filter.since() <= head.expired_until() ||
+                                        exempts_any_before(filter.exempt(), head.oldest_sequence()));
 }
 
 // Whether a restore may have lost some. Until the tagger is heard from, nothing says when the loss ended.
 template <typename Filter>
 bool has_lost(const pb::ChainHead& head, const Filter& filter, Age age) {
   if (head.loss_open() && is_behind(moment_of(age, 0), 0)) return true;
+  if (exempts_any_before(filter.exempt(), head.loss_end())) return true;
   return std::ranges::any_of(head.lost(), [&](const auto& span) { return filter.since() <= span.last(); });
 }
 

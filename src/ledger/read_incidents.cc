@@ -100,7 +100,8 @@ class Merge {
     rows_.expect(incident.ParseFromArray(row.data(), static_cast<int>(row.size())), "incident");
     const auto skewed = skewed_.find(incident.chain());
     const pb::IncidentFilter& filter = skewed == skewed_.end() ? query_.filter() : skewed->second;
-    if (query_.newest() && incident.has_chain_latest() && incident.chain_latest() < filter.since())
+    if (query_.newest() && incident.has_chain_latest() && incident.chain_latest() < filter.since() &&
+        !is_exempt(filter, position))
       return false;
     const bool wanted = matches(filter, incident);
     const bool full = list_.incidents_size() >= static_cast<int>(std::min(query_.limit(), kMaxReadIncidents));
@@ -124,7 +125,8 @@ class Merge {
 };
 
 bool may_match(const pb::IncidentFilter& filter, const pb::ChainHead& head) {
-  return !head.has_latest() || latest_of(head.latest(), filter.types()) >= filter.since();
+  return !head.has_latest() || latest_of(head.latest(), filter.types()) >= filter.since() ||
+         is_exempt(filter, head.last_incident());
 }
 
 }  // namespace
@@ -176,9 +178,10 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     list.add_next_sequences(chain.next_sequence());
     const Skew skew = machine.skew_for(query.filter(), chain, now, query.wall());
     std::optional<pb::IncidentFilter> skewed;
-    if (skew != Skew()) {
+    if (!skew.is_none()) {
       (*list.mutable_skews())[id] = skew.since;
       if (skew.until != skew.since) (*list.mutable_widenings())[id] = skew.until - skew.since;
+      if (skew.exempts()) (*list.mutable_exempt())[id] = skew.exempt;
       merge.set_filter(id, skewed.emplace(on_taggers_clock(query.filter(), skew)));
     }
     const pb::IncidentFilter& filter = skewed ? *skewed : query.filter();

@@ -132,7 +132,8 @@ bool ReadPlan::may_match(const Zone& page) const {
 }
 
 bool ReadPlan::selects(const Verdict& verdict, uint64_t sequence) const {
-  if (sequence < from_ || sequence >= to_ || !matches_outcome_and_time(filter_, verdict)) return false;
+  if (sequence < from_ || sequence >= to_ || !matches_outcome_and_time(filter_, verdict, sequence))
+    return false;
   if (filter_.has_findings_of()) return findings_.contains(sequence);
   if (!filter_.has_flows_of()) return in_scope(filter_, verdict);
   return flows_.contains({verdict.log, closes_log(verdict) ? kClosingFlow : verdict.flow});

@@ -159,6 +159,7 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   slice.set_age(machine.age(chain, now));
   slice.set_skew(skew.since);
   slice.set_widening(skew.until - skew.since);
+  if (skew.exempts()) *slice.mutable_exempt() = skew.exempt;
   slice.set_clock(machine.taggers_clock(chain, now, asked.wall()));
   const pb::ChainHead& head = chain.head();
   slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&

@@ -26,6 +26,30 @@ TEST(ClockSteps, TheLatestTamperingIsNotInTheFutureOnceTheClockIsBack) {
   }
 }
 
+TEST(ClockSteps, AReplicaThatRestartsKeepsTheSameSetBacks) {
+  Ledger steady{Layout()};
+  Ledger restarted{Layout()};
+  for (uint64_t block = 0; block < 400; ++block) {
+    Verdict verdict = clean(2, block);
+    if (block % 11 == 10) verdict.first_time = verdict.last_time = kStart - 3600 * kSecond;
+    pb::LedgerCommand look;
+    look.set_format(kFormat);
+    look.mutable_tick()->set_elapsed(kSecond);
+    look.mutable_tick()->set_wall(clean(2, block).last_time);
+    if (block == 0) (*look.mutable_tick()->mutable_clocks())[kChain] = {};
+    for (Ledger* ledger : {&steady, &restarted}) {
+      ledger->append({verdict});
+      if (block % 5 == 0) ledger->apply(look);
+    }
+    restarted.machine().reload();
+    ASSERT_EQ(restarted.machine().chain(kChain).head().dating().SerializeAsString(),
+              steady.machine().chain(kChain).head().dating().SerializeAsString());
+  }
+  const auto& set_backs = steady.machine().chain(kChain).head().dating().set_backs();
+  EXPECT_EQ(set_backs.size(), 16);
+  EXPECT_EQ(set_backs[0].first_sequence(), 10);
+}
+
 // The clock is right, is wrong by `error` from hour 10 to hour 12, and is right again.
 std::vector<int> doubtful_half_hours(Nanos error) {
   constexpr Nanos kHour = 3600 * kSecond;

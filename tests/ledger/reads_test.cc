@@ -109,7 +109,7 @@ bool wanted(const pb::VerdictFilter& filter, const Verdict& verdict) {
       (verdict.findings.empty() || !is(verdict.findings[0].connection, filter.findings_of()))) {
     return false;
   }
-  return matches(filter, verdict);
+  return matches(filter, verdict, 0);
 }
 
 // Goes on from slice to slice until the range is used up.

@@ -43,7 +43,7 @@ class News {
       const auto& [sequence, verdict] = verdicts_[i];
       if (sequence < place.next) continue;
       place.lost |= verdict.reason == Reason::kVerdictsLost;
-      if (ledger::matches(filter, verdict)) stream.write(line(i, place.chain));
+      if (ledger::matches(filter, verdict, sequence)) stream.write(line(i, place.chain));
     }
     place.advance_to(slice_.to());
   }

@@ -42,7 +42,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     offer_settings(chains);
     std::map<Source, pb::IncidentQuery> groups;
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
+    std::map<Source, std::set<ChainId>> retired;
     for (const pb::ChainRecord* record : chains) {
+      if (record->retired()) retired[record->group()].insert(record->chain().id());
       if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
       if (record->list_end() != 0) list_ends_[record->chain().id()] = record->list_end();
       if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
@@ -61,6 +63,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       asked.set_newest(query_.newest);
       asked.set_limit(query_.limit);
       *asked.mutable_filter() = query_.filter;
+      ledger::name_retired(retired[group], *asked.mutable_filter());
       if (query_.revision) asked.mutable_filter()->set_types(bit_of(ledger::IncidentType::kSettingsChanged));
       offers_[group] = {.more = query_.newest, .earlier = query_.before ? asked.through() : INT64_MAX};
       ask(group, std::make_shared<pb::IncidentQuery>(std::move(asked)), true);
@@ -218,8 +221,8 @@ bool FeedItem::matches(const FeedQuery& query) const {
   const auto* incident = std::get_if<pb::Incident>(&what);
   if (incident == nullptr) return wanted(query, std::get<pb::SettingsChange>(what));
   if (query.revision) return false;
-  return skew == ledger::Skew() ? ledger::matches(query.filter, *incident)
-                                : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
+  return skew.is_none() ? ledger::matches(query.filter, *incident)
+                        : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
 }
 
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,

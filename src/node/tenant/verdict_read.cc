@@ -22,8 +22,10 @@ class Search : public std::enable_shared_from_this<Search> {
         deadline_(ledger.runtime().now() + kLongestSearch) {}
 
   void next() {
-    if (const pb::ChainRecord* record = ledger_.directory().find_chain(query_.chain()))
+    if (const pb::ChainRecord* record = ledger_.directory().find_chain(query_.chain())) {
       list_end_ = record->list_end();
+      if (record->retired()) ledger::name_retired({query_.chain()}, *query_.mutable_filter());
+    }
     query_.set_wall(ledger_.runtime().wall());
     ledger_.read<pb::VerdictSlice>(share_, group_, ledger::kReadVerdicts, query_,
                                    [self = shared_from_this()](const auto& slice, Nanos asked_at) {

@@ -6,34 +6,17 @@ Control: all clocks are right. Needs libfaketime.
 
 # Fixed: N75
 
-import glob
-import os
 import sys
 import time
 
+from clocks import faked, under
 from harness import CONTROL, MODIFY, main, packet, read_all, seconds, send
 
 READER = "--reader" in sys.argv
 
 
 def skewed(seconds):
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    return {
-        "LD_PRELOAD": f"{library}:libc.so.6:libstdc++.so.6",
-        "FAKETIME": f"{0 if CONTROL else seconds:+d}",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "NO_FAKE_STAT": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-    }
-
-
-def under(clock, job):
-    os.environ.update(clock)
-    try:
-        return job()
-    finally:
-        for name in clock:
-            del os.environ[name]
+    return faked(FAKETIME=f"{0 if CONTROL else seconds:+d}")
 
 
 def body(cluster):

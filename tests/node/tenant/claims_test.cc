@@ -462,29 +462,27 @@ TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerLeavesItsSkewAsItWas) {
 }
 
 // No tick sees the wrong clock, as in an outage. Only the dates of the list show it.
-TEST_F(Claims, Open_N781_ADurationFindsWhatAnUnseenClockDated) {
+TEST_F(Claims, ADurationFindsWhatAnUnseenClockDated) {
   set_taggers_clock(0);
   save(kWeb, {at(wall(), tampered(2, 0))});
   save(kWeb, {at(wall() - 3600 * kSecond, tampered(3, 0))});
   save(kWeb, {at(wall(), tampered(4, 0))});
   world.run_for(20 * kSecond);
   ASSERT_THAT(get("/v1/chains/web/verdicts")->body["verdicts"], SizeIs(3));
-  const size_t found = get("/v1/chains/web/verdicts?since=5m")->body["verdicts"].size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 3), "found");
+  EXPECT_THAT(get("/v1/chains/web/verdicts?since=5m")->body["verdicts"], SizeIs(3));
 }
 
-TEST_F(Claims, Open_N782_APeriodHoldsWhatCameBeforeAStepBack) {
+TEST_F(Claims, APeriodHoldsWhatCameBeforeAStepBack) {
   constexpr Nanos kSkew = 3600 * kSecond;
   set_taggers_clock(kSkew);
   save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
   set_taggers_clock(0);
   world.run_for(30 * kSecond);
   ASSERT_THAT(get("/v1/chains/web/verdicts?since=5m")->body["verdicts"], SizeIs(1));
-  const size_t found = get("/v1/chains/web/verdicts?since=5m&until=5s")->body["verdicts"].size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "found");
+  EXPECT_THAT(get("/v1/chains/web/verdicts?since=5m&until=5s")->body["verdicts"], SizeIs(1));
 }
 
-TEST_F(Claims, Open_N783_TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier) {
+TEST_F(Claims, TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier) {
   set_taggers_clock(0);
   save(kWeb, {at(wall(), tampered(2, 0))});
   sink().release(kWeb);
@@ -493,8 +491,7 @@ TEST_F(Claims, Open_N783_TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier
   leader(1)->restart();
   world.run_for(10 * kSecond);
   ASSERT_THAT(get("/v1/chains/web/verdicts")->body["verdicts"], SizeIs(1));
-  const size_t found = get("/v1/chains/web/verdicts?since=5m")->body["verdicts"].size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "found");
+  EXPECT_THAT(get("/v1/chains/web/verdicts?since=5m")->body["verdicts"], SizeIs(1));
 }
 
 TEST_F(Claims, ADurationReachesBackAcrossAStep) {
