@@ -14,7 +14,7 @@ no verdict by either clock. No block read clean.
 The group's leader knows the tagger's skew too, but its figure is not saved with the mark. An owner that hears the new clock and then hands the chain on, as happens while servers
 come back one by one, would have overwritten it.
 
-No steady clock spans such an outage, so some wall clock has to be believed. If the verifier's goes back as well, that much of the step cannot be told from a shorter outage.
+No steady clock spans such an outage, so some wall clock has to be believed. If the verifier's goes back as well, that much of the step cannot be told from a shorter outage ([N851](N851-all-clocks-back-shrinks-record.md)).
 
 **Test.** `tests/bugs/verdicts/reboot_with_step_back_shrinks_record.py`, `RecordAfterAPowerCut.*` and `ClockNote.GivesTheOldWallClockByTheVerifiersIfEveryTapHasRestarted`.
 

@@ -1,8 +1,9 @@
 """The verifiers are down for 8 s. In that time the chain's taps restart, the tagger with its wall clock 30 s back, as
 after a power cut. The record of the lost log must cover the packets before the restart, by the old clock or
-the new. `--control` leaves the clock alone.
+the new. `--control` leaves the clock alone. With `--verifiers-too` the verifiers' clocks go back as well.
 """
 # Fixed: N594
+# Open: N851 --verifiers-too
 
 import os
 import sys
@@ -21,6 +22,7 @@ def job():
             rig.stream(chain, 100, start, end, lambda n: udp(3000, os.urandom(24)))
         for node in ("verifier-1", "verifier-2"):
             rig.later(4, rig.kill, node)
+            rig.later(10.5, rig.set_wall_clock, node, STEP * ("--verifiers-too" in sys.argv))
             rig.later(12, rig.start, node)
         rig.later(10.5, rig.set_wall_clock, "tagger", STEP)
         for node in TAPS:
