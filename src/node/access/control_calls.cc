@@ -88,7 +88,8 @@ void inspect_command(const pb::Identity& caller, std::string request, Runtime::R
   handler(std::move(request), std::move(reply));
 }
 
-// A node that the operator has moved to another server drops out of its old server's certificate.
+// A node that the operator has moved to another server drops out of its old server's certificate. This
+// replica's state may be from before a move to the caller, so a later enrolment keeps the node.
 void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const std::string& request,
                      Runtime::Reply reply, const Runtime::Handler& handler) {
   auto renewal = parse_message<pb::RenewalRequest>(request);
@@ -99,7 +100,9 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
   holder.clear_nodes();
   for (const pb::Identity::Node& node : caller.nodes()) {
     const pb::NodeRecord* known = state->node(node.name());
-    if (known == nullptr || known->spec().host() == caller.server()) *holder.add_nodes() = node;
+    const bool has_left = known != nullptr && known->spec().host() != caller.server() &&
+                          !(caller.may_move() && caller.enrolment() > known->enrolment());
+    if (!has_left) *holder.add_nodes() = node;
   }
   const Nanos time = state->trust().time();
   if (time == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
