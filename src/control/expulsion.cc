@@ -83,6 +83,12 @@ void rotate_all_keys(Edit edit) {
   }
 }
 
+// A backup holds every chain's key.
+bool passes_backups(Edit edit, const std::string& name) {
+  const pb::NodeRecord* node = edit.state.node(name);
+  return edit.command.edition() >= 1 && node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY;
+}
+
 std::string host_of(const pb::NodeSpec& node) {
   const auto address = parse_host_port(node.rpc_address());
   return address ? address->host : "";
@@ -105,8 +111,9 @@ void rotate_keys_known_to(Edit edit, const NodeNames& nodes, uint64_t began) {
   std::set<ChainId> known;
   for (const std::string& node : nodes) known.merge(std::set(edit.state.work(node).chains));
   const auto is_among = [&](const std::string& node) { return nodes.contains(node); };
+  const bool knew_all = std::ranges::any_of(nodes, std::bind_front(passes_backups, edit));
   for (const pb::ChainRecord& record : edit.state.chains()) {
-    if (std::ranges::any_of(record.former_holders(), is_among)) known.insert(record.chain().id());
+    if (knew_all || std::ranges::any_of(record.former_holders(), is_among)) known.insert(record.chain().id());
   }
   for (const ChainId id : known) {
     const pb::ChainRecord& record = *edit.state.chain(id);
@@ -138,7 +145,8 @@ Status remove_node(ClusterState& state, const std::string& name) {
 
 Status expel_node(Edit edit, const std::string& name) {
   const pb::NodeRecord* node = edit.state.node(name);
-  const bool knew_all = edit.state.ledgers().contains(name) && edit.command.edition() >= 1;
+  const bool knew_all =
+      (edit.state.ledgers().contains(name) && edit.command.edition() >= 1) || passes_backups(edit, name);
   Status done;
   if (node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY)
     done = check_cluster_survives(edit, {name});
