@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -21,6 +23,10 @@ class DraftFile {
   // A pipe or a device is written directly.
   static Result<DraftFile> create(const std::string& name);
 
+  // One that only its owner may read, and that takes the place of no other. It makes its folders, and
+  // publishing waits until it is on disk.
+  static Result<DraftFile> create_new(const std::string& name);
+
   // One in the system's temporary folder, which is never published.
   static Result<DraftFile> temporary();
 
@@ -34,7 +40,8 @@ class DraftFile {
  private:
   struct Open;
 
-  static Result<DraftFile> in_folder(const std::filesystem::path& folder, const std::string& name);
+  static Result<DraftFile> in_folder(const std::filesystem::path& folder, const std::string& name,
+                                     mode_t mode);
 
   std::string name_;
   std::string path_;

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
+#include "io/draft_file.h"
 #include "io/files.h"
 #include "node/tenant/export_format.h"
 
@@ -63,28 +64,26 @@ Status download(Options& options, const std::string& path) {
   if (!chain) return chain.error();
   std::ofstream out;
   const auto start = [&] {
-    Status made = io::write_file(path, "");
-    out = std::ofstream(path, std::ios::binary);
-    return made;
+    out.close();
+    out.open(path, std::ios::binary);
+    return out ? Status() : fail(Code::kIo, "cannot write {}: {}", options.file, std::strerror(errno));
   };
   Status got = api->download(*chain + "/export", query, start, [&](std::string_view line) -> Status {
     if (line.starts_with(R"({"error")")) return fail(Code::kUnavailable, "the gateway gave up: {}", line);
     return out << line << '\n' ? Status() : fail(Code::kIo, "it cannot be written");
   });
-  return !out.is_open() || out.flush() ? got
-                                       : fail(Code::kIo, "cannot write {}: {}", path, std::strerror(errno));
+  return !out.is_open() || out.flush()
+             ? got
+             : fail(Code::kIo, "cannot write {}: {}", options.file, std::strerror(errno));
 }
 
 // The file appears only if it is whole.
 Result<int> make_export(Options& options) {
-  std::error_code ignored;
-  if (std::filesystem::exists(options.file, ignored))
-    return fail(Code::kInvalid, "{} exists already", options.file);
-  const std::string draft = options.file + ".unfinished";
-  Status status = download(options, draft);
-  const auto summary = status ? check_file(draft, std::nullopt) : status.error();
-  status = summary ? io::rename_synced(draft, options.file) : summary.error();
-  std::filesystem::remove(draft, ignored);
+  const Result<io::DraftFile> draft = io::DraftFile::create_new(options.file);
+  if (!draft) return draft.error();
+  Status status = download(options, draft->path());
+  const auto summary = status ? check_file(draft->path(), std::nullopt) : status.error();
+  status = summary ? draft->publish() : summary.error();
   if (!status) return fail(status.error().code, "no export was made: {}", status.error().message);
   describe(*summary);
   return 0;

@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/wire.h"
-#include "io/files.h"
 
 namespace cw::node {
 namespace {
@@ -28,21 +27,14 @@ std::string total_of(const crypto_generichash_state& so_far) {
 }  // namespace
 
 Status BackupWriter::open(const std::filesystem::path& path, Nanos made_at) {
-  std::error_code ignored;
-  if (exists(path, ignored)) return fail(Code::kInvalid, "{} exists already", path.string());
-  path_ = path;
-  unfinished_ = std::filesystem::path(path) += ".unfinished";
-  if (Status made = io::write_file(unfinished_, ""); !made) return made;
-  out_.open(unfinished_, std::ios::binary);
+  Result<io::DraftFile> draft = io::DraftFile::create_new(path);
+  if (!draft) return draft.error();
+  draft_ = std::move(*draft);
+  out_.open(draft_.path(), std::ios::binary);
   crypto_generichash_init(&sum_, nullptr, 0, kSumBytes);
   std::string head = fmt::format("{}{}", kTitle, kVersion);
   Writer(head).fixed(made_at, sizeof made_at);
   return write(head);
-}
-
-BackupWriter::~BackupWriter() {
-  std::error_code ignored;
-  std::filesystem::remove(unfinished_, ignored);
 }
 
 Status BackupWriter::add(raft::GroupId group, const raft::pb::Chunk& chunk) {
@@ -56,7 +48,7 @@ Status BackupWriter::add(raft::GroupId group, const raft::pb::Chunk& chunk) {
 Result<uint64_t> BackupWriter::finish() {
   Status status = write(std::string(kFrameHead, 0));
   if (status) status = write(total_of(sum_));
-  if (status) status = io::rename_synced(unfinished_, path_);
+  if (status) status = draft_.publish();
   if (!status) return status.error();
   return static_cast<uint64_t>(out_.tellp());
 }
@@ -64,7 +56,7 @@ Result<uint64_t> BackupWriter::finish() {
 Status BackupWriter::write(std::string_view bytes) {
   add_to(sum_, bytes);
   if (out_ << bytes << std::flush) return {};
-  return fail(Code::kIo, "cannot write {}: {}", unfinished_.string(), std::strerror(errno));
+  return fail(Code::kIo, "cannot write {}: {}", draft_.name(), std::strerror(errno));
 }
 
 Status BackupReader::open(const std::filesystem::path& path) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "io/draft_file.h"
 #include "raft.pb.h"
 #include "raft/types.h"
 
@@ -13,9 +14,8 @@ namespace cw::node {
 
 class BackupWriter {
  public:
-  // The file has another name until it is finished, and only its owner may read it.
+  // The file has no name until it is finished, and only its owner may read it.
   Status open(const std::filesystem::path& path, Nanos made_at);
-  ~BackupWriter();
 
   // A chunk numbered 0 begins its group again.
   Status add(raft::GroupId group, const raft::pb::Chunk& chunk);
@@ -25,8 +25,7 @@ class BackupWriter {
  private:
   Status write(std::string_view bytes);
 
-  std::filesystem::path path_;
-  std::filesystem::path unfinished_;
+  io::DraftFile draft_{""};
   std::ofstream out_;
   crypto_generichash_state sum_{};
 };
