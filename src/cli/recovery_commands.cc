@@ -49,13 +49,18 @@ struct MachineFlags {
 };
 
 // A new leader does not have the old one's copy, so the group then begins again. It does so under a new name,
-// since the old leader may come back with the rest of its own.
+// since the old leader may come back with the rest of its own. A request for the first piece that comes late
+// begins a copy anew too, at a later moment.
 Status copy_group(OperatorClient& client, raft::GroupId group, node::BackupWriter& file) {
   uint32_t copy = 0;
+  uint64_t moment = 0;
   int attempts = kAttemptsAtAGroup;
   for (uint64_t piece = 0;;) {
     if (piece == 0) copy = std::random_device()();
-    const auto chunk = client.ask<raft::pb::Chunk>("GET", fmt::format("backup/{}/{}/{}", group, copy, piece));
+    auto chunk = client.ask<raft::pb::Chunk>("GET", fmt::format("backup/{}/{}/{}", group, copy, piece));
+    if (chunk && piece == 0) moment = chunk->position().index();
+    if (chunk && chunk->position().index() != moment)
+      chunk = fail(Code::kUnavailable, "the copy of group {} was begun again", group);
     if (!chunk && --attempts == 0) return chunk.error();
     piece = chunk ? piece + 1 : 0;
     if (!chunk) continue;
