@@ -80,6 +80,8 @@ Result<std::vector<std::string>> read_words(const fs::path& path) {
 Result<std::shared_ptr<void>> lock_file(const fs::path& path) {
   if (Status made = make_folders(path.parent_path()); !made) return made.error();
   File file(std::fopen(path.c_str(), "ae"));
+  // A tap must forward from a disk that has turned read-only. NFS locks only a file that is open for writing.
+  if (!file && errno == EROFS) file.reset(std::fopen(path.c_str(), "re"));
   if (!file) return failure("open", path);
   if (flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0) return std::shared_ptr<void>(std::move(file));
   if (errno != EWOULDBLOCK) return failure("lock", path);
