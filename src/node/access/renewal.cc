@@ -57,7 +57,8 @@ bool Renewer::is_due() const {
 }
 
 // kConflict if the file holds a certificate that this node can take into use. One that is unreadable, stale
-// or says nothing new is no replacement.
+// or says nothing new is no replacement. To be later is news, and so is to have no lapse: after a restore the
+// one in use may yet prove to have expired.
 Status Renewer::check_unreplaced(const pb::Identity& own) const {
   if (const auto authority = io::read_file(authority_file_);
       authority && authority_ && *authority != *authority_)
@@ -65,8 +66,7 @@ Status Renewer::check_unreplaced(const pb::Identity& own) const {
   auto saved = io::read_certificate(file_);
   if (!saved || saved->not_after - io::wall_now() < saved->identity.life() / 2) return {};
   pb::Identity& other = saved->identity;
-  other.set_issued(own.issued());
-  *other.mutable_lapses() = own.lapses();
+  other.set_issued(std::max(other.issued(), own.issued()));
   if (other.SerializeAsString() == own.SerializeAsString()) return {};
   if (other.server() != own.server() || other.host() != own.host())
     return fail(Code::kInvalid, "{} names another server or host; restart this node", file_.string());
