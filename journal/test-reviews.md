@@ -276,5 +276,5 @@ A second reviewer judged it weaker too, so the wait was taken out again. The tes
 
 **`link_talk_is_unseen.py`** (K8, expected to fail) passed by chance in a whole CI run. It took any verdict of unknown contents for word of its injections. When 16 clusters start at once, 9 of 32 have a true `tap_blind`
 record of their witness attaching 0.1 to 0.25 s after the tagger, 4 s before any traffic; `506842e` gave 3 of 20. The script now counts only verdicts that reach into its traffic, which asks more of the product. Its timing and workload are the same.
-A reviewer (a model) read that change and found it sound, as it did the tests changed in `d1d489e`, `5d5dd2a`, `cdc5470`, `8005610` and `14fd78a`. It found three gaps, which stand: `restore_with_newer_member.py --left`
-always takes the way out, so only a GoogleTest shows N784; `APacketThatIsHeldPastTheLimitIsADrop` allows further findings at 1 ms; and `Open_N704` would not notice that bug getting worse.
+A reviewer (a model) read that change and found it sound, as it did the tests changed in `d1d489e`, `5d5dd2a`, `cdc5470`, `8005610` and `14fd78a`. It found three gaps. `restore_with_newer_member.py --left`
+always took the way out, and now has `--no-way-out` to show N784. Two stand: `APacketThatIsHeldPastTheLimitIsADrop` allows further findings at 1 ms; and `Open_N704` would not notice that bug getting worse.

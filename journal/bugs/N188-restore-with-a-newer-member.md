@@ -1,6 +1,8 @@
 # N188: If a replica had moved since the backup, and one ledger machine was not restored, groups elected no leader
 
-Status: fixed
+Status: open
+
+Its first form is fixed. The fix of its second form was undone, and that form is tracked, and listed in the known issues, as [N784](N784-left-replica-blocks-a-restore.md).
 
 **Found by.** A tester (a model), on the real programs. It is new since 9bb1a7a. I found the second form in trying the other choices of machine.
 
@@ -10,15 +12,16 @@ Status: fixed
 **Cause.** After a restart a candidate needs every voter of its own list. A member that kept its store has the newest log, so only it can win, and its list has the newcomer. The restore gave
 that node no replica, and restored group 0 did not list it. In the second form the backup's list needs the node that left. That node remembers where its log ended, and refused every older candidate.
 
-**Fix.** While a restored group 0 has yet to hear from a group, a ledger node that is asked for a vote in it makes a blank replica. It leaves again if the winner does not list it. And a candidate
-with the mark of a restore is compared only with the copy that a voter has, and not with one that it has erased.
+**Fix.** While a restored group 0 has yet to hear from a group, a ledger node that is asked for a vote in it makes a blank replica. It leaves again if the winner does not list it. That mends the first form.
+For the second, a candidate with the mark of a restore was compared only with the copy that a voter had, and not with one that it had erased.
 
 I first thought of a blank replica of every unheard group on every ledger node. A group whose disks are all lost would then keep them all unhealthy.
 
 If most of the newer list joined after the backup, they are too many blank votes, and the group waits until the last machine is restored too. The manual says so.
 
 **Test.** `tests/bugs/operator/restore_with_newer_member.py`, which is the tester's script with the other two choices of machine. `--joined` passed before the fix too.
+`--left --no-way-out` shows the second form, and is expected to fail.
 
-**Cost.** One field in a vote request.
+**Cost.** None that remains.
 
-**Since then.** The vote of a node that has erased its copy could lose data ([N780](N780-restored-old-members-beat-running-majority.md)), and was taken back. The second form is open as [N784](N784-left-replica-blocks-a-restore.md).
+**Since then.** The vote of a node that has erased its copy could lose data ([N780](N780-restored-old-members-beat-running-majority.md)), and was taken back.

@@ -1,6 +1,8 @@
 # N623: after a restore, a group could elect no leader if a just-drained machine was not restored
 
-Status: fixed
+Status: open
+
+The fix below was undone, so this bug is back. It is tracked, and listed in the known issues, as [N784](N784-left-replica-blocks-a-restore.md).
 
 **Found by.** CI. The script of [N188](N188-restore-with-a-newer-member.md) failed by chance, with `--left`.
 
@@ -9,12 +11,9 @@ Status: fixed
 **Cause.** Inferred from the code and the fix, not from a trace. The drained node was stopped after it had left the group, and before it had erased its copy. That copy is the newest, so it refused
 every restored candidate, whose list needs its vote. And it could not win itself.
 
-**Fix.** Toward a restored candidate, a replica that is no voter in its own log votes as if it had erased its copy, with a blank vote. At first that vote
+**The fix that was undone.** Toward a restored candidate, a replica that is no voter in its own log votes as if it had erased its copy, with a blank vote. At first that vote
 always counted, which lost data ([N650](N650-left-replicas-elect-one-restored-disk.md)).
 
-**Test.** A scripted schedule, which also bore the inferred cause out. `tests/bugs/operator/restore_with_newer_member.py --left`
-shows it only by chance.
+**Test.** `Schedule.Open_N784_AReplicaThatHasLeftDoesNotBlockARestore`, which is expected to fail. Its first case is this bug, and bore the inferred cause out.
 
-**Cost.** What only that copy holds is lost in the restore, as it would be a moment later.
-
-**Since then.** The fix lost data again in [N780](N780-restored-old-members-beat-running-majority.md), and was undone. The wait is open as [N784](N784-left-replica-blocks-a-restore.md), which has taken over the test.
+**Since then.** The fix lost data again in [N780](N780-restored-old-members-beat-running-majority.md), and was undone.

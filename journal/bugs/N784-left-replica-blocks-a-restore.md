@@ -14,7 +14,8 @@ Status: open
 the rest are no majority. It must then keep that list when it erases its copy, and the list may have changed again, so that rule is not yet shown to be safe.
 The operator can restore that machine too, or write it off for a moment, as [the manual](../../docs/backup.md#a-group-has-no-leader-after-a-restore) says.
 
-**Test.** `Schedule.Open_N784_AReplicaThatHasLeftDoesNotBlockARestore`. The ways out are in `Schedule.ARestoreGoesOnOnceTheReplicaThatLeftIsRestoredToo` and
+**Test.** `Schedule.Open_N784_AReplicaThatHasLeftDoesNotBlockARestore`, and on the real programs
+`tests/bugs/operator/restore_with_newer_member.py --left --no-way-out`. The ways out are in `Schedule.ARestoreGoesOnOnceTheReplicaThatLeftIsRestoredToo` and
 `tests/bugs/operator/restore_with_newer_member.py --left`.
 
 **Cost.** None yet.
