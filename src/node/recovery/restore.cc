@@ -125,8 +125,7 @@ bool is_later_member(const Settings& settings, const std::vector<Ledger>& ledger
   const auto is_stranger = [&](const Ledger& ledger) {
     return control::is_of_another_cluster(origin.settings, cache_of(settings, ledger).memory().mark());
   };
-  return std::ranges::any_of(ledgers, [](const Ledger& ledger) { return exists(ledger.folder); }) &&
-         std::ranges::none_of(ledgers, is_stranger) &&
+  return std::ranges::none_of(ledgers, is_stranger) &&
          std::ranges::any_of(known_members(settings, ledgers),
                              [&](const raft::Address& known) { return origin.members.contains(known); });
 }
