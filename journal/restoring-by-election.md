@@ -48,7 +48,8 @@ its disk. A candidate with that log needs one of two quorums of L:
 So the backup wins only if every member of L that got past it has been restored, emptied or written off. No count of restored disks, no timeout and no link comes into it.
 
 That leaves two open bugs. The group waits when the restore was wanted ([N784](bugs/N784-left-replica-blocks-a-restore.md)). And if all those members are restored while later ones run,
-nobody is left to refuse ([N785](bugs/N785-whole-old-list-beats-running-majority.md)).
+nobody is left to refuse ([N785](bugs/N785-whole-old-list-beats-running-majority.md)). So the command now looks for later members before it changes anything
+([N831](bugs/N831-restore-does-not-look-for-running-members.md)).
 
 ## Groups of different moments
 

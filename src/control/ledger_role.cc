@@ -30,6 +30,11 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
     take_command(std::move(command), std::move(reply));
   });
+  runtime.serve(kListGroups, [this](const std::string&, const Runtime::Reply& reply) {
+    pb::SyncUpdate listed;
+    for (const auto& [id, group] : agent_.directory().groups()) *listed.add_groups() = group;
+    reply(listed.SerializeAsString());
+  });
   groups_.set_members(kControlGroup, options.ledgers);
   agent_.start(options.cache);
   runtime.after(kJoinUnasked, [this] { offer_a_vote(); });

@@ -8,9 +8,6 @@
 namespace cw::raft {
 namespace {
 
-// Far more than the elections that a group holds between two restores, in case the clock is wrong.
-constexpr Term kLeastTermLeap = 1 << 20;
-
 void begin_log(Log& log, Term term, const std::vector<std::string>& commands) {
   for (const std::string& command : commands) {
     pb::Entry entry;

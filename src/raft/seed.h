@@ -23,6 +23,9 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
 // Puts a piece of a copy in the group's spare slot. The first piece empties the slot.
 Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk);
 
+// Far more than the elections that a group holds between two restores, in case the clock is wrong.
+inline constexpr Term kLeastTermLeap = 1 << 20;
+
 // Makes the replica a restored one. It holds the copy that was taken at `copied`, or without one what it has.
 //
 // A restored replica is an old disk that knows it. It keeps its log and takes part in ordinary elections, so

@@ -48,4 +48,10 @@ std::set<raft::Address> BackupLoader::members() const {
   return members;
 }
 
+CopyEnds BackupLoader::ends() const {
+  CopyEnds ends;
+  for (const auto& [group, copy] : copies_) ends.emplace(group, copy.position);
+  return ends;
+}
+
 }  // namespace cw::node

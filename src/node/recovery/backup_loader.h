@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "node/recovery/running_members.h"
 #include "raft.pb.h"
 #include "raft/store.h"
 #include "raft/types.h"
@@ -22,6 +23,7 @@ class BackupLoader {
 
   // Of all the groups.
   std::set<raft::Address> members() const;
+  CopyEnds ends() const;
 
  private:
   struct Copy {

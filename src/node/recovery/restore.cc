@@ -10,7 +10,10 @@
 #include "io/rocks_store.h"
 #include "node/cache_file.h"
 #include "node/recovery/backup_loader.h"
+#include "node/recovery/running_members.h"
+#include "node/recovery/write_offs.h"
 #include "raft/layout.h"
+#include "raft/log.h"
 #include "raft/seed.h"
 
 namespace cw::node {
@@ -56,19 +59,10 @@ Result<std::vector<raft::GroupId>> note_restored(const Ledger& ledger, Restored&
   return groups;
 }
 
-Status restore_in_place(Ledger& ledger, uint64_t stamp, Restored& restored) {
-  if (Status opened = open_at(ledger.folder, ledger); !opened) return opened;
-  const auto groups = note_restored(ledger, restored);
-  if (!groups) return groups.error();
-  for (const raft::GroupId group : *groups) {
-    if (Status put = raft::put_back(*ledger.store, group, stamp, std::nullopt); !put) return put;
-  }
-  return ledger.store->sync();
-}
-
 // The cluster that a backup was taken of.
 struct Origin {
   std::set<raft::Address> members;
+  CopyEnds ends;
   pb::ClusterSettings settings;
 };
 
@@ -96,6 +90,7 @@ Result<Origin> stage(BackupReader& backup, std::vector<Ledger>& ledgers, uint64_
     if (Status finished = loader.finish(stamp); !finished) return finished.error();
   }
   origin.members = loaders.front().members();
+  origin.ends = loaders.front().ends();
   return origin;
 }
 
@@ -117,6 +112,52 @@ raft::Addresses known_members(const Settings& settings, const std::vector<Ledger
     for (const pb::GroupMember& member : cache.groups(0).members()) known.push_back(member.address());
   }
   return known;
+}
+
+// The node that heard of group 0 last does the asking.
+Status check_stopped(const Settings& settings, const std::vector<Ledger>& ledgers, const CopyEnds& copies) {
+  const Ledger& asker = *std::ranges::max_element(ledgers, {}, [&](const Ledger& ledger) {
+    const pb::SyncUpdate cache = cache_of(settings, ledger);
+    return cache.groups().empty() ? 0 : cache.groups(0).revision();
+  });
+  return check_none_runs_on(copies,
+                            {.credentials = settings.data.credentials(asker.node->name),
+                             .cache = cache_of(settings, asker),
+                             .known = known_members(settings, ledgers),
+                             .written_off = waiting_write_offs(settings.data.write_offs(asker.node->name))});
+}
+
+Status add_ends(const Ledger& ledger, const std::vector<raft::GroupId>& groups, CopyEnds& ends) {
+  for (const raft::GroupId group : groups) {
+    raft::Log log(*ledger.store, group, {});
+    if (Status loaded = log.load(); !loaded) return loaded;
+    if (log.last() > 0) ends.emplace(group, log.position_at(log.last()));
+  }
+  return {};
+}
+
+Status mark_restored(raft::Store& store, uint64_t stamp) {
+  const auto groups = raft::layout::list_groups(store);
+  if (!groups) return groups.error();
+  for (const raft::GroupId group : *groups) {
+    if (Status put = raft::put_back(store, group, stamp, std::nullopt); !put) return put;
+  }
+  return store.sync();
+}
+
+Status restore_in_place(const Settings& settings, std::vector<Ledger>& ledgers, uint64_t stamp,
+                        Restored& restored) {
+  CopyEnds ends;
+  for (Ledger& ledger : ledgers) {
+    if (Status opened = open_at(ledger.folder, ledger); !opened) return opened;
+    const auto groups = note_restored(ledger, restored);
+    if (Status added = groups ? add_ends(ledger, *groups, ends) : groups.error(); !added) return added;
+  }
+  if (Status stopped = check_stopped(settings, ledgers, ends); !stopped) return stopped;
+  for (const Ledger& ledger : ledgers) {
+    if (Status marked = mark_restored(*ledger.store, stamp); !marked) return marked;
+  }
+  return {};
 }
 
 // A machine that had no replica then must still give up its store, or its later copy would win an election.
@@ -142,6 +183,7 @@ Status restore_from(const Settings& settings, BackupReader& backup, std::vector<
     return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}",
                 fmt::join(origin->members, ", "));
   }
+  if (Status stopped = check_stopped(settings, ledgers, origin->ends); !stopped) return stopped;
   for (const Ledger& ledger : ledgers) {
     if (exists(ledger.folder)) {
       fs::rename(ledger.folder, restored.set_aside.emplace_back(fs::path(ledger.folder) +=
@@ -162,9 +204,9 @@ Result<Restored> restore(const Settings& settings, BackupReader* backup) {
   const uint64_t stamp = stamp_at(std::max(io::wall_now(), restored.backed_up_at.value_or(0)));
   auto ledgers = lock_ledgers(settings, backup == nullptr);
   if (!ledgers) return ledgers.error();
-  Status status = backup == nullptr ? Status() : restore_from(settings, *backup, *ledgers, stamp, restored);
+  const Status status = backup == nullptr ? restore_in_place(settings, *ledgers, stamp, restored)
+                                          : restore_from(settings, *backup, *ledgers, stamp, restored);
   for (Ledger& ledger : *ledgers) {
-    if (status && backup == nullptr) status = restore_in_place(ledger, stamp, restored);
     ledger.store.reset();
     fs::remove_all(ledger.staging());
   }

@@ -13,8 +13,8 @@ struct Restored {
 };
 
 // Makes each ledger node in the settings a restored one (raft::put_back) that holds the backup, or with no
-// backup what its own store holds. They must be stopped. A bad backup changes nothing, and a run that is cut
-// short can be repeated.
+// backup what its own store holds. They must be stopped, and so must the rest (running_members.h). A bad
+// backup changes nothing, and a run that is cut short can be repeated.
 Result<Restored> restore_ledgers(const Settings& settings, BackupReader* backup);
 
 }  // namespace cw::node

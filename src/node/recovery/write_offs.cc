@@ -17,7 +17,8 @@ Result<std::vector<std::string>> leave_write_offs(const Settings& settings, cons
   for (const NodeSettings& node : settings.nodes) {
     std::error_code ignored;
     if (node.role != Role::kLedger || std::ranges::count(lost, node.address(node.port)) > 0 ||
-        !exists(settings.data.store(node.name), ignored))
+        (!exists(settings.data.store(node.name), ignored) &&
+         !exists(settings.data.cache(node.name), ignored)))
       continue;
     for (const raft::Address& member : lost) {
       const Status left = io::write_file(settings.data.write_offs(node.name) / http::escape(member), member);
@@ -30,16 +31,24 @@ Result<std::vector<std::string>> leave_write_offs(const Settings& settings, cons
   return told;
 }
 
+raft::Addresses waiting_write_offs(const std::filesystem::path& folder) {
+  raft::Addresses members;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
+    const auto named = io::read_file(file);
+    // Any other is a draft, or damaged.
+    if (named && http::escape(*named) == file.path().filename()) members.push_back(*named);
+  }
+  return members;
+}
+
 void take_write_offs(Runtime& runtime, raft::Host& host, const std::filesystem::path& folder) {
   raft::after_beats(runtime, kBeatsBetweenLooks,
                     [&runtime, &host, folder] { take_write_offs(runtime, host, folder); });
   if (!host.health()) return;
   std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
-    const auto named = io::read_file(file);
-    if (!named || http::escape(*named) != file.path().filename()) continue;  // A draft, or damaged.
-    std::filesystem::remove(file, ignored);
-    const raft::Address& member = *named;
+  for (const raft::Address& member : waiting_write_offs(folder)) {
+    std::filesystem::remove(folder / http::escape(member), ignored);
     const auto has_it = [&](raft::GroupId group) {
       return std::ranges::count(host.status(group)->voters, member) > 0;
     };
