@@ -15,6 +15,16 @@ namespace {
 constexpr int kBeatsPerTick = 3;
 constexpr Nanos kJoinUnasked = kSecond;
 
+// Whom a node asks for group 0's leader until it has news. After a restore that may be none of the members
+// that it remembers, and no node gets news before the leader has found itself.
+raft::Addresses first_to_ask(const Directory& directory, const LedgerRole::Options& options) {
+  raft::Addresses members = directory.group_addresses(kControlGroup);
+  if (members.empty()) members = options.ledgers;
+  if (std::ranges::count(members, options.self.rpc_address()) == 0)
+    members.push_back(options.self.rpc_address());
+  return members;
+}
+
 }  // namespace
 
 LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
@@ -35,8 +45,8 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
     for (const auto& [id, group] : agent_.directory().groups()) *listed.add_groups() = group;
     reply(listed.SerializeAsString());
   });
-  groups_.set_members(kControlGroup, options.ledgers);
   agent_.start(options.cache);
+  groups_.set_members(kControlGroup, first_to_ask(agent_.directory(), options));
   runtime.after(kJoinUnasked, [this] { offer_a_vote(); });
   tick();
 }
