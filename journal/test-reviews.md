@@ -278,3 +278,6 @@ A second reviewer judged it weaker too, so the wait was taken out again. The tes
 record of their witness attaching 0.1 to 0.25 s after the tagger, 4 s before any traffic; `506842e` gave 3 of 20. The script now counts only verdicts that reach into its traffic, which asks more of the product. Its timing and workload are the same.
 A reviewer (a model) read that change and found it sound, as it did the tests changed in `d1d489e`, `5d5dd2a`, `cdc5470`, `8005610` and `14fd78a`. It found three gaps. `restore_with_newer_member.py --left`
 always took the way out, and now has `--no-way-out` to show N784. Two stand: `APacketThatIsHeldPastTheLimitIsADrop` allows further findings at 1 ms; and `Open_N704` would not notice that bug getting worse.
+
+**A wait for a new leader** was said to have failed in 3 of 8 runs of a script with a skewed ledger clock. A developer (a model) could not repeat it, and did not have that script. In 32 clusters, with clocks up to 30 days off and stepping in half of them,
+a leader was killed, stopped or drained 192 times, and `status` showed the next within 1.9 s each time. The two `skewed_ledgers_*` scripts passed 12 of 12 runs. Elections read no wall clock.
