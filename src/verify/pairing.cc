@@ -527,9 +527,8 @@ std::optional<uint64_t> Pairing::find_altered(uint8_t hop, const Missing& missin
     if (tag != missing.tag || position > missing.position + places.after) break;
     const Extra& extra = extras[number];
     if (extra.seen < since || extra.arrived > limit) continue;
-    if (const auto late = find_lost(hop, hop, extra);
-        late && evidence_.find(*late)->fate == Missing::Fate::kLost)
-      continue;
+    // It is a late packet, even if something else has been taken for that one's altered form.
+    if (find_lost(hop, hop, extra)) continue;
     // It may have entered the function before its witness's log began.
     if (evidence_.layout.may_drop(hop) && (proof_.may_be_forgotten(hop, extra) || entered_unseen(hop, extra)))
       continue;
