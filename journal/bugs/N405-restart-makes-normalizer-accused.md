@@ -16,6 +16,9 @@ That alone left the drops of other connections. So such a tie is also in doubt i
 The same rule for packets that differ only in their IP id mended the fragments, and was undone. It accused and blinded every function that renumbers packets ([N552](N552-new-key-accuses-renumberer.md), [N553](N553-new-key-blinds-renumberer.md)).
 An id has 16 bits, so a match is no proof.
 
+Two more were worked out for fragments, and not built. A mark that moves on from each lookalike to the next, and only excuses the last, cannot bring N552 back. But the ties stay out of step, so the drops of other connections remain.
+Going back into step only after several ids in a row have met marks would be safe from random ids, and not from a function that numbers packets by a counter of its own.
+
 **Test.** `tests/bugs/verdicts/restart_makes_normalizer_accused.py --segments`, `Misses.APacketThatAnUnseenOneWasTakenForIsNotAccused` and `OneThatMayBeUnseenOvertakesNothing`. With `--fragments` the script shows what is left.
 
 **Cost.** In a log's first 4 s, a function that sends a segment both shifted and as it came gets doubt and no finding.
