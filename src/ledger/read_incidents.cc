@@ -60,6 +60,7 @@ class Merge {
   }
 
   void set_filter(ChainId chain, const pb::IncidentFilter& filter) { skewed_[chain] = filter; }
+  void set_news(ChainId chain, pb::IncidentFilter news) { news_[chain] = std::move(news); }
 
   // Returns the first position that it did not deal with, if it stopped short.
   std::optional<uint64_t> run() {
@@ -103,7 +104,8 @@ class Merge {
     if (query_.newest() && incident.has_chain_latest() && incident.chain_latest() < filter.since() &&
         !is_exempt(filter, position))
       return false;
-    const bool wanted = matches(filter, incident);
+    const auto news = news_.find(incident.chain());
+    const bool wanted = matches(filter, incident) && (news == news_.end() || matches(news->second, incident));
     const bool full = list_.incidents_size() >= static_cast<int>(std::min(query_.limit(), kMaxReadIncidents));
     if (bytes_ >= kMaxBytes || (wanted ? full : ++passed_over_ > kMaxRowsPassedOver)) {
       stopped_at_ = position;
@@ -119,6 +121,7 @@ class Merge {
   pb::IncidentList& list_;
   std::priority_queue<Span, std::vector<Span>, Later> unread_;
   std::map<ChainId, pb::IncidentFilter> skewed_;  // For the chains whose clock is not the asker's.
+  std::map<ChainId, pb::IncidentFilter> news_;
   size_t passed_over_ = 0;
   size_t bytes_ = 0;
   std::optional<uint64_t> stopped_at_;
@@ -127,6 +130,14 @@ class Merge {
 bool may_match(const pb::IncidentFilter& filter, const pb::ChainHead& head) {
   return !head.has_latest() || latest_of(head.latest(), filter.types()) >= filter.since() ||
          is_exempt(filter, head.last_incident());
+}
+
+pb::IncidentFilter news_of(const ChainList& chain, const Machine& machine, const pb::IncidentQuery& query,
+                           Nanos now) {
+  pb::IncidentFilter news;
+  news.set_since(bounded(query.news_since()));
+  news.mutable_durations()->set_since(true);
+  return on_taggers_clock(news, machine.skew_for(news, chain, now, query.wall()));
 }
 
 }  // namespace
@@ -192,6 +203,7 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     newest = std::max(newest, last);
     const uint64_t wanted = query.has_through() ? std::min(last, query.through()) : last;
     if (wanted > query.after() && may_match(filter, head)) {
+      if (query.has_news_since()) merge.set_news(id, news_of(chain, machine, query, now));
       query.newest() ? merge.add(id, query.after() + 1, std::min(wanted, *bound))
                      : merge.add(id, std::max(query.after() + 1, *bound), wanted);
     }

@@ -59,6 +59,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (query_.before) asked.set_through(query_.before->at(group));
       asked.set_plain(
           std::max(query_.cursor.plain_at(group), query_.before ? query_.before->plain_at(group) : 0));
+      if (const auto news = query_.cursor.news_since.find(group); news != query_.cursor.news_since.end())
+        asked.set_news_since(news->second - ledger::kBehindAfter);
       asked.set_tenant(query_.tenant);
       asked.set_newest(query_.newest);
       asked.set_limit(query_.limit);
@@ -141,14 +143,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       const ledger::Skew skew = ledger::skew_of(list, incident.chain());
       FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident),
                     skew};
-      if (is_news(item)) offer.items.push_back(std::move(item));
+      offer.items.push_back(std::move(item));
     }
-  }
-
-  bool is_news(const FeedItem& item) const {
-    const auto since = query_.cursor.news_since.find(item.source);
-    return since == query_.cursor.news_since.end() ||
-           item.last_time >= since->second + item.skew.since - ledger::kBehindAfter;
   }
 
   void note_freshness(const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at) {

@@ -226,6 +226,35 @@ TEST_F(Claims, ACursorFromAnOutageGivesNewsAndNoHistory) {
   EXPECT_THAT(column(second->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
 }
 
+TEST_F(Claims, ACursorFromAnOutageGivesNewsThatAnUnseenClockDated) {
+  save(kWeb, {at(wall(), tampered(2, 0))});
+  world.run_for(20 * kSecond);
+  cut_ledgers_off(true);
+  const auto stream = send("/v1/incidents?follow=true&last=0");
+  world.run_for(8 * kSecond);
+  const std::string cursor = stream->lines_with("status").back()["status"]["cursor"];
+  save(kWeb, {at(wall() - 3600 * kSecond, tampered(3, 0))});
+  cut_ledgers_off(false);
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.1"));
+  EXPECT_THAT(column(get("/v1/incidents?cursor=" + cursor)->body["incidents"], "id"), ElementsAre("1.1"));
+}
+
+TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsFromBeforeAStepForward) {
+  constexpr Nanos kSkew = -3600 * kSecond;
+  set_taggers_clock(kSkew);
+  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  world.run_for(20 * kSecond);
+  cut_ledgers_off(true);
+  const auto stream = send("/v1/incidents?follow=true&last=0");
+  world.run_for(8 * kSecond);
+  save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
+  set_taggers_clock(0);
+  cut_ledgers_off(false);
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.1"));
+}
+
 TEST_F(Claims, ARestoresLossIsToldOnAFastTaggersClock) {
   constexpr Nanos kSkew = 300 * kSecond;
   set_taggers_clock(kSkew);
