@@ -352,7 +352,9 @@ size_t ChainVerifier::bytes_held() const {
     bytes += (hop.missing.size() + hop.blocked.size()) * sizeof(Missing) + hop.extra.size() * sizeof(Extra) +
              hop.shed.size() * sizeof(Shed::Packet);
   }
-  return 3 * bytes + parts_->evidence.names.bytes();
+  size_t exact = parts_->evidence.names.bytes();
+  for (const PointLog& log : parts_->logs) exact += log.seam_bytes();
+  return 3 * bytes + exact;
 }
 
 void ChainVerifier::prefetch_for_add(size_t point) const {

@@ -13,6 +13,9 @@ constexpr uint8_t kCheckpointFormat = 4;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
+// Earlier releases cut `but_for` short at this length, and did not say so.
+constexpr size_t kFullListOnce = 256;
+
 enum CursorFlag : uint16_t {
   kUnsure = 1,
   kForgotten = 2,
@@ -77,6 +80,14 @@ void write_forgotten(Writer& out, const Cursor& cursor) {
     write_time(out, drops.sent_by);
     out.varint(drops.packets);
   }
+}
+
+void write_old_below(Writer& out, const Cursor& cursor) {
+  const size_t listed = cursor.but_for.size() + (cursor.but_for_more ? 1 : 0);
+  out.varint(cursor.old_below << 1 | (listed > 0 ? 1 : 0));
+  if (listed > 0) out.varint(listed);
+  if (cursor.but_for_more) out.varint(0);
+  for (uint16_t back = 0; const uint16_t each : cursor.but_for) out.varint(each - std::exchange(back, each));
 }
 
 Debt read_debt(Reader& in) {
@@ -153,6 +164,7 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     cursor.old_below = old_below >> 1;
     cursor.but_for.resize((old_below & 1) != 0 ? in.count() : 0);
     for (uint16_t back = 0; uint16_t& each : cursor.but_for) each = back += in.varint();
+    cursor.but_for_more = std::erase(cursor.but_for, 0) > 0 || cursor.but_for.size() == kFullListOnce;
     if ((flags & kUnsure) != 0) cursor.unsure_until = read_time(in);
     if ((flags & kForgotten) != 0) cursor.forgotten_at = read_time(in);
     cursor.forgotten_drops.resize(cursor.forgotten_at && format > 3 ? in.count() : 0);
@@ -236,10 +248,7 @@ std::string encode(const Checkpoint& checkpoint) {
     if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
     out.varint(cursor.run);
     out.varint(cursor.untold_run - cursor.new_run);
-    out.varint(cursor.old_below << 1 | (cursor.but_for.empty() ? 0 : 1));
-    if (!cursor.but_for.empty()) out.varint(cursor.but_for.size());
-    for (uint16_t back = 0; const uint16_t each : cursor.but_for)
-      out.varint(each - std::exchange(back, each));
+    write_old_below(out, cursor);
     if (cursor.unsure_until) write_time(out, *cursor.unsure_until);
     if (cursor.forgotten_at) write_forgotten(out, cursor);
     if (!cursor.losses.empty()) out.varint(cursor.losses.size());

@@ -97,6 +97,7 @@ struct Cursor {
   uint64_t untold_run = 0;  // An extra packet in a run before this is no stray: it is old, or told.
   uint64_t old_below = 0;   // So many packets after the next point's cursor are of this one's earlier runs,
   std::vector<uint16_t> but_for;      // but for these, counted back from the end.
+  bool but_for_more = false;          // There may be others, further back.
   bool in_step = false;               // Those runs left no stream of copies out of step.
   std::optional<Nanos> unsure_until;  // Set if the tap had lately been blind.
   bool had_gap = false;               // And part of its log was never read.

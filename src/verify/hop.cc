@@ -11,7 +11,10 @@ namespace {
 
 constexpr size_t kExtrasAtOnce = 65'536;
 constexpr size_t kRunsAtOnce = 64;
-static_assert(HopEnds::kReach <= UINT16_MAX);
+
+// Of the traces that runs have passed over, a seam lists so many, up to so far back.
+constexpr size_t kMostFree = HopEnds::kReach;
+constexpr uint64_t kFurthestFree = UINT16_MAX;
 
 // A stray copy of a repeated packet looks like an overtaker. It must not turn a whole stall into drops.
 constexpr size_t kMostOvertakers = 3;
@@ -63,7 +66,7 @@ void Hop::begin() {
   first_seam_ = ends_.up.seam_before({});
   if (first_seam_.in_step) loose_.resume_in_step();
   const std::vector<uint16_t>& free = first_seam_.free;
-  if (free.size() < PointLog::Seam::kMostFree)
+  if (!first_seam_.more_free)
     leftovers_.trust_old_before(first_seam_.below -
                                 std::min<uint64_t>(first_seam_.below, free.empty() ? 0 : free.back()));
 }
@@ -141,15 +144,23 @@ void Hop::set_returned_aside() {
   }
 }
 
-PointLog::Seam Hop::seam() const {
+PointLog::Seam Hop::seam() {
   const TraceStream& below = ends_.below;
   PointLog::Seam seam{
       .place = ends_.above.end(), .below = std::max(after_taken_, below.head()), .in_step = loose_.in_step()};
-  const uint64_t reach =
-      std::min(HopEnds::kReach, seam.below - std::clamp(first_free_, below.head(), seam.below));
-  for (uint64_t back = 1; back <= reach && seam.free.size() < PointLog::Seam::kMostFree; ++back) {
-    if (!below[seam.below - back].is(Trace::kSpokenFor)) seam.free.push_back(back);
+  const uint64_t from = std::max(first_free_, below.head());
+  std::erase_if(free_, [&](uint64_t place) { return place < from || below[place].is(Trace::kSpokenFor); });
+  for (free_until_ = std::max(free_until_, from); free_until_ < seam.below; ++free_until_) {
+    if (!below[free_until_].is(Trace::kSpokenFor)) free_.push_back(free_until_);
   }
+  const auto kept = std::lower_bound(free_.end() - std::min(free_.size(), kMostFree), free_.end(),
+                                     seam.below - std::min(seam.below, kFurthestFree));
+  if (kept != free_.begin()) after_unlisted_ = *std::prev(kept) + 1;
+  free_.erase(free_.begin(), kept);
+
+  seam.more_free = from < after_unlisted_;
+  seam.free.reserve(free_.size());
+  for (const uint64_t place : free_ | std::views::reverse) seam.free.push_back(seam.below - place);
   return seam;
 }
 

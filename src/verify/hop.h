@@ -39,7 +39,7 @@ class Hop {
   void ask_ahead();
   void set_old_aside();
   void set_returned_aside();
-  PointLog::Seam seam() const;
+  PointLog::Seam seam();
   void find_spares();
   bool match_run();
   Fit fit(Guess& guess);
@@ -75,6 +75,10 @@ class Hop {
   PointLog::Seam first_seam_;  // In a replay, what the runs before it took is not its own runs' to take.
   uint64_t set_aside_ = 0;
   uint64_t returned_ = 0;  // The next one for set_returned_aside().
+
+  std::vector<uint64_t> free_;   // The traces that the last seam listed, rising.
+  uint64_t free_until_ = 0;      // The next one for seam() to look at.
+  uint64_t after_unlisted_ = 0;  // The trace after the last free one that it had no room for.
 
   std::unique_ptr<RunMatcher> matcher_;  // For the first run of `up`, while it waits.
   uint64_t first_free_ = 0;              // No trace before it can be in that run.

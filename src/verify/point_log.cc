@@ -42,12 +42,17 @@ Nanos PointLog::end_of_runs_begun_by(Nanos time) const {
 }
 
 void PointLog::forget_past_before(RunId id) {
-  past_.pop(std::ranges::lower_bound(past_, id, {}, &Past::id) - past_.begin());
+  const std::span old(past_.begin(), std::ranges::lower_bound(past_, id, {}, &Past::id));
+  for (const Past& run : old) listed_free_ -= run.seam.free.size();
+  past_.pop(old.size());
 }
 
 void PointLog::note_seam(RunId id, Seam after) {
   Past* run = std::ranges::lower_bound(past_, id, {}, &Past::id);
-  if (run != past_.end() && run->id == id) run->seam = std::move(next_seam_);
+  if (run != past_.end() && run->id == id) {
+    listed_free_ += next_seam_.free.size();
+    run->seam = std::move(next_seam_);
+  }
   first_unseamed_ = {id.life, id.number + 1};
   next_seam_ = std::move(after);
 }

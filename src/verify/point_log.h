@@ -38,11 +38,10 @@ class PointLog {
 
   // Where the runs before one end: in this point's stream, and in the one below.
   struct Seam {
-    static constexpr size_t kMostFree = 256;  // With so many, there may be more.
-
     uint64_t place = 0;
     uint64_t below = 0;
     std::vector<uint16_t> free;  // How far before `below` the traces are that they did not take, rising.
+    bool more_free = false;      // There may be others, further back.
     bool in_step = false;        // They left no stream loose. See LooseStreams.
   };
 
@@ -97,6 +96,7 @@ class PointLog {
   void note_seam(RunId id, Seam after);
   void set_first_seam(Seam seam) { next_seam_ = std::move(seam); }
   const Seam& seam_before(RunId id) const;
+  size_t seam_bytes() const { return listed_free_ * sizeof(uint16_t); }
 
   // A run in full: null until the tap has answered, and empty if it no longer has it. Asks on first use.
   const std::vector<tap::Detail>* details(RunId id);
@@ -134,6 +134,7 @@ class PointLog {
   Fifo<Past> past_;
   RunId first_unseamed_;
   Seam next_seam_;
+  size_t listed_free_ = 0;  // By the seams in `past_`.
   std::map<RunId, std::optional<std::vector<tap::Detail>>> details_;
   std::vector<tap::Question> questions_;
 };

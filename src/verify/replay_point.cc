@@ -15,6 +15,7 @@ constexpr size_t kMostSpanning = 65'536;
 
 constexpr size_t kMostSavedLosses = 4096;
 constexpr size_t kMostSavedExcused = 32;  // A tap that is down excuses thousands.
+constexpr size_t kMostFreeBeforeSlow = 256;
 
 Nanos on_own_clock(Nanos time, const PointLog& log) {
   return tap::ceil_to(time - log.offset(), kMillisecond);
@@ -77,8 +78,10 @@ void ReplayPoint::begin(Nanos began) {
     const Cursor& cursor = saved_.cursors[point];
     resume_losses(point);
     if ((resumed_ >> point & 3) == 3)
-      evidence_.logs[point].set_first_seam(
-          {.below = cursor.old_below, .free = cursor.but_for, .in_step = cursor.in_step});
+      evidence_.logs[point].set_first_seam({.below = cursor.old_below,
+                                            .free = cursor.but_for,
+                                            .more_free = cursor.but_for_more,
+                                            .in_step = cursor.in_step});
   }
   for (size_t point = 0; point < evidence_.logs.size(); ++point) {
     for (const Debt& debt : saved_.cursors[point].debts) {
@@ -230,7 +233,7 @@ PointLog::Seam ReplayPoint::seam_of(size_t hop) const {
   std::vector<uint64_t> free;  // Their places, rising.
   for (const uint16_t back : seam.free | std::views::reverse) free.push_back(seam.below - back);
   for (const uint64_t place : slow) {
-    if (place > seam.below && free.size() + (place - seam.below) >= PointLog::Seam::kMostFree) break;
+    if (place > seam.below && free.size() + (place - seam.below) >= kMostFreeBeforeSlow) break;
     if (place - (free.empty() ? seam.below : free.front()) >= UINT16_MAX) break;
     while (seam.below < place) free.push_back(seam.below++);
     ++seam.below;
@@ -252,6 +255,7 @@ void ReplayPoint::save_seam(size_t hop, const PointLog::Seam& seam, Cursor& curs
   if (seam.below <= begins) return;
   cursor.old_below = seam.below - begins;
   cursor.but_for = seam.free;
+  cursor.but_for_more = seam.more_free;
 }
 
 // Those that a replay may not find again. One that has turned up since is listed only if the replay will see

@@ -20,6 +20,7 @@ TEST(Checkpoint, ComesBackAsItWasSaved) {
                    .untold_run = 21,
                    .old_below = 300,
                    .but_for = {1, 3, 200},
+                   .but_for_more = true,
                    .in_step = true,
                    .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
                    .forgotten_at = -4 * kSecond,
@@ -74,6 +75,14 @@ TEST(Checkpoint, FormatThreeIsReadWhole) {
   const Result<Checkpoint> read = decode_checkpoint(bytes);
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, expected);
+}
+
+TEST(Checkpoint, AListThatAnEarlierReleaseMayHaveCutShortIsNotTakenForWhole) {
+  for (const size_t length : {255, 256, 257}) {
+    Checkpoint saved{.cursors = {{.old_below = 1000}}};
+    for (size_t back = 1; back <= length; ++back) saved.cursors[0].but_for.push_back(back);
+    EXPECT_EQ(decode_checkpoint(encode(saved))->cursors.at(0).but_for_more, length == 256) << length;
+  }
 }
 
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {

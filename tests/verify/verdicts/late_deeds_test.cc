@@ -6,7 +6,6 @@
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 #include "verify/checkpoint.h"
-#include "verify/point_log.h"
 
 namespace cw::lab {
 namespace {
@@ -132,9 +131,45 @@ TEST(ABlockThatIsStillOpen, IsNotDoubtedForASlowLinkBelow) {
   }
 }
 
+// An honest link passes some packets at once and holds the rest, so the runs before a checkpoint have passed
+// over arrivals of later ones.
+struct TwoLanes {
+  Nanos gap;
+  Nanos held;
+  uint32_t quick_every;
+  uint32_t copy_every = UINT32_MAX;
+  Nanos time = 16 * kSecond;
+  bool verifier_restarts = true;
+
+  PlayedChain::Counts findings() const {
+    PlayedChain chain;
+    uint32_t passed = 0;
+    chain.play = [&](size_t hop, const Datagram& datagram) {
+      if (hop != 2 || passed++ % quick_every == 0) return false;
+      chain.deliver(hop, datagram, held);
+      return true;
+    };
+    if (verifier_restarts) chain.world.after(time - 1500 * kMillisecond, [&] { chain.verifier->restart(); });
+    chain.send([&](uint32_t nth) { return PlayedChain::packet(nth % copy_every == 0 ? 0 : nth); }, gap, time);
+    return chain.findings();
+  }
+};
+
+TEST(TwoLanes, AReplayFindsNoDropAmongCopiesThoughHundredsOvertookItsCursor) {
+  const TwoLanes link{
+      .gap = 200 * kMicrosecond, .held = 200 * kMillisecond, .quick_every = 3, .copy_every = 4};
+  EXPECT_THAT(link.findings(), IsEmpty());
+}
+
+TEST(TwoLanes, NorOfAPacketThatOvertookThousands) {
+  const TwoLanes link{
+      .gap = 30 * kMicrosecond, .held = 200 * kMillisecond, .quick_every = 100, .time = 6 * kSecond};
+  EXPECT_THAT(link.findings(), IsEmpty());
+}
+
 // After a burst that a link reordered, the runs before a checkpoint may have passed over more arrivals than
-// it can list. Here its seam is moved on by 600 that are all free.
-TEST(AFullListOfFreeArrivals, Open_N472_CostsNoCopyItsOwn) {
+// it can list. Here its seam is moved on by free ones, of which only 256 are listed.
+PlayedChain::Counts findings_after_a_full_list(bool with_copies) {
   PlayedChain chain;
   chain.play = [&](size_t hop, const Datagram& datagram) {
     if (hop == 4) chain.deliver(hop, datagram, 30 * kMillisecond);
@@ -143,18 +178,27 @@ TEST(AFullListOfFreeArrivals, Open_N472_CostsNoCopyItsOwn) {
   chain.world.after(16 * kSecond, [&] {
     chain.verifier->kill();
     verify::Checkpoint checkpoint = *verify::decode_checkpoint(chain.saved().saved.checkpoint);
-    EXPECT_FALSE(checkpoint.copies.empty());
+    EXPECT_NE(checkpoint.copies.empty(), with_copies);
     verify::Cursor& cursor = checkpoint.cursors.at(2);
     EXPECT_THAT(cursor.but_for, IsEmpty());
-    cursor.old_below += 600;
-    cursor.but_for.resize(verify::PointLog::Seam::kMostFree);
+    cursor.old_below += with_copies ? 600 : 1500;
+    cursor.but_for.resize(256);
+    cursor.but_for_more = true;
     std::iota(cursor.but_for.begin(), cursor.but_for.end(), 1);
     chain.saved().saved.checkpoint = encode(checkpoint);
     chain.world.after(100 * kMillisecond, [&] { chain.verifier->start(); });
   });
-  chain.send([](uint32_t nth) { return PlayedChain::packet(nth % 4 == 0 ? 0 : nth); }, kMillisecond,
-             18 * kSecond);
-  const PlayedChain::Counts findings = chain.findings();
+  chain.send([&](uint32_t nth) { return PlayedChain::packet(with_copies && nth % 4 == 0 ? 0 : nth); },
+             kMillisecond, 18 * kSecond);
+  return chain.findings();
+}
+
+TEST(AFullListOfFreeArrivals, CostsNoOtherPacketItsOwn) {
+  EXPECT_THAT(findings_after_a_full_list(false), IsEmpty());
+}
+
+TEST(AFullListOfFreeArrivals, Open_N472_CostsNoCopyItsOwn) {
+  const PlayedChain::Counts findings = findings_after_a_full_list(true);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "drop firewall>ids");
 }
 
