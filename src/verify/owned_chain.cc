@@ -52,6 +52,9 @@ constexpr Nanos kHeavyFor = kTroubleLingers;
 // Memory is counted in these. A chain that holds less would gain nothing by giving it up.
 constexpr size_t kMemoryGrain = 64 << 10;
 
+// Only a step forgets lost packets, so an idle chain that still holds a grain takes one this often.
+constexpr Nanos kForgetEvery = 10 * kSecond;
+
 // A replay begins less than this before what has been decided.
 constexpr Nanos kReplayReach = 2 * kTroubleLingers;
 
@@ -451,6 +454,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   count_memory(heavy_ ? bytes : 0);
   if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
   idle_ = !more && !heavy_ && !saved_check_ && verifier_->idle();
+  forgets_at_ = bytes >= kMemoryGrain ? host_.runtime.now() + kForgetEvery : kForever;
   if (!idle_) stir();
   plan_poll();
   if (more && heavy_) step_aside();
@@ -509,8 +513,9 @@ void OwnedChain::tend(Nanos now) {
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();
     if (idle_ && list_->owes_checkpoint(old_packets_until_)) stir();
+    if (idle_ && now >= forgets_at_ && feeds_.keep_up()) stir();
     if (idle_ && now >= list_->note_due()) renew_note();
-    rests_until_ = list_->note_due();
+    rests_until_ = std::min(list_->note_due(), forgets_at_);
     resting_ = now >= eager_until_ && idle_ && !settings_.removed() && all_saved() && feeds_.keep_up();
   } else if (all_saved() && feeds_.all_answer(now)) {
     resume();

@@ -177,7 +177,8 @@ class OwnedChain final : private TapLink::Reader {
   uint64_t first_sequence_ = 0;    // Of its verdicts.
 
   CatchUp catch_up_;
-  Nanos decided_ = kLongAgo;  // Unless idle: see decided_through().
+  Nanos decided_ = kLongAgo;     // Unless idle: see decided_through().
+  Nanos forgets_at_ = kForever;  // If it is still idle then, it takes a step all the same.
   bool idle_ = false;
   bool awake_ = false;  // The exit's next sweep will bring a call of work().
   bool clock_jumped_ = false;

@@ -109,6 +109,24 @@ TEST(LightChains, Open_K59_CountTowardTheLimitTogether) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(held, kShared), "");
 }
 
+// No packet comes to make it look at them again.
+TEST(LightChains, ForgetTheirLostPacketsThoughTheyFallSilent) {
+  if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
+  PlayedChain chain;
+  chain.play = [](size_t hop, const Datagram& datagram) {
+    return hop == kLink && PlayedChain::serial(datagram) % 2 == 0;
+  };
+  chain.send(numbered, 2 * kMillisecond, 8 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop firewall>ids", 2000)));
+  const size_t verdicts = chain.saved().verdicts.size();
+  chain.world.run_for(40 * kSecond);
+  EXPECT_EQ(chain.saved().verdicts.size(), verdicts);
+  EXPECT_LT(chain.lag(), 2 * kSecond);
+  const size_t with_verifier = heap_bytes();
+  chain.verifier->kill();
+  EXPECT_LT(with_verifier - heap_bytes(), 400 << 10);
+}
+
 // What it holds is in flight, and would be back at once after a skip. The limit stands for its part of a
 // share that many such chains have.
 TEST(LightChains, KeepTheirVerdictsBehindASlowLink) {
