@@ -23,6 +23,9 @@ so the held one is told a second time when it comes, as a stray `inject or drop`
 It was not landed. It keeps 16 bytes for each shed packet ten times as long, which is 480 MB at a million a second. And one `drop` would then cover any number of late replays of that flood's packets.
 Keeping only the batches that share a finding's blame, under a cap, with one return for each drop, was not tried.
 
+A developer (a model) tried counting such a `drop` among those whose digests were not kept (`ForgottenDrops`), which costs no memory. The hold was then told once. But a link that dropped one packet in a flood and
+forged another 5 s later was told only of the drop, so it was not kept.
+
 **Test.** `LongFlood.Open_K22_APacketThatIsHeldPastTheLimitIsToldOnce`. The old story is `LongOverload.ALateCopyOfAPacketThatWasShedIsAnInjection`.
 
 **Cost.** None yet.

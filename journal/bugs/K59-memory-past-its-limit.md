@@ -11,7 +11,10 @@ And a chain is counted only between steps, and no longer once it has been given 
 
 **Fix.** For the first, counting every chain was tried. The 24 chains then held 8 MB, but honest light chains kept skipping ([N811](N811-light-chains-keep-skipping.md)), so that was undone.
 Two parts of it stay. The verifier looks for a chain to give up twice a second. And only the largest tenant gives up: while it is past its share, all others seem to be too.
-Left to try: count only a light chain's lost and injected packets, which a skip does free.
+
+A developer (a model) then tried counting only a light chain's lost and injected packets. N811's test passed, and the 24 chains held 7 MB. But they skipped 178 times where they had skipped 23 times, and 14,205 drops were told
+where 59,585 had been, of 65,664. A skip does not free those packets: the checkpoint lists up to 4,096 for each hop, so the chain has them again at once. A link could hide its drops that way, so it was not kept.
+An idle chain now forgets them in time ([N871](N871-idle-chain-keeps-its-losses.md)). Not tried: keeping only a count of them, as past 65,536, which would let each excuse an injection.
 
 The second stays. A step cannot be stopped halfway, nor a tap's answer be read in part, so a flood can pass the limit by what one step takes. Before that attempt,
 `lab/storms.py --servers 5 --chains 40 --memory-mib 512 swallowed injected chains` peaked at 398 MB on three cores, so the 1.46 GB did not recur at that size. With light chains counted and 256 MiB, the whole process peaked at 264 MB.

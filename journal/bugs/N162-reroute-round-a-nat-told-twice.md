@@ -12,6 +12,10 @@ that were really missed are then left over, and as their translation is in no lo
 
 **Fix.** None. Such a packet should be the last to claim an excuse, but the verifier spends on it as soon as it is paired.
 
+**Tried** by a developer (a model): a packet that seems to have passed a NAT unlogged takes no excuse for an extra packet. The test still failed. And where the witness had really missed an unchanged packet on both sides,
+an injection on the next link went untold. Putting its claim off would not do, since a hop's missing packets are told in order and it comes first.
+Not built: when a later packet goes without, tell that one finding as `reroute` and give back all that the first one spent.
+
 **Test.** `MissAtAWitness.Open_N162_ARerouteRoundTheNatIsToldOnce`.
 
 **Cost.** None yet.

@@ -9,7 +9,10 @@ Status: open
 **Cause.** The checkpoint listed one old arrival as free, probably because its owner had paired it with a later copy. In the replay each copy took the arrival of
 the one before. The last was left over, and was taken for a copy that had been lost while the firewall's witness was blind.
 
-**Fix.** None tried beyond N360's. An owner could refuse any arrival to a copy that is queued behind others, but then a quick lane for keepalives would read as drops.
+**Fix.** None beyond N360's. An owner could refuse any arrival to a copy that is queued behind others, but then a quick lane for keepalives would read as drops.
+
+**Tried** by a developer (a model). A replay that takes no arrival for free passes the test, which bears the cause out. But it accuses a link with a quick lane, in both `TwoLanes` tests.
+A replay that does not trust the checkpoint's word that the hop was in step still fails. Neither was kept.
 
 **Test.** `SlowIds.Open_N471_NorIfTheLastOwnerPairedACopyWrongly`.
 
