@@ -20,4 +20,8 @@ For a while the script waited a second before its clients began. Two reviewers (
 **Test.** `StandIns.APacketThatOvertakesOthersInTheFirewallIsNone` and `NorDoesOneThatOthersOvertakeInTheFirewall`. Both fail without the fix.
 In 400 seeded honest chains that reorder packets just after a restart or a new key, 70 had blocks of unknown contents that a later start did not give. Now 6 have, unchanged: each repeats 20 packets, and reads `identical_copies`. None got worse.
 
+On the real programs, a copy of `real.sh` with 2 s of clients and only this check ran 60 times for each build, side by side on three cores. The old one read `tap_blind` 20 times, and the new one never.
+`real.sh` itself then passed 18 of 18 runs, three at once on three cores. With eight at once, no run of 16 had a tap's excuse, against 1 of 16 before.
+At that load it still fails in another way: in 5 runs before and 3 after, the timing was too noisy for any block to be clean.
+
 **Cost.** One small table for each witness's run in those 650 ms.
