@@ -6,6 +6,8 @@ export const BEHIND_MS = 1970;
 const LONGEST_SILENCE_MS = 1500;
 const RETRY_MS = 500;
 const REQUEST_MS = 5000;
+const CROWDED_MS = 1000;
+const TURN_MS = 200;
 
 export const session = {
   get token() {
@@ -28,6 +30,10 @@ export const session = {
 };
 
 let clockOffset = 0;
+
+// A browser has six connections to a host, for all its tabs, and a stream keeps one. So once a read has had to
+// wait, this tab's stream gives its connection back after each status.
+let crowded = false;
 
 /** By chain id. A chain is absent if its tagger's clock is the gateway's.
  * @type {Map<number | undefined, number>} */
@@ -57,7 +63,10 @@ async function request(path, query, signal) {
 /** Never gives an answer once `signal` has said stop.
  * @type {(path: string, query: Query, signal: AbortSignal) => Promise<any>} */
 async function get(path, query, signal) {
-  const response = await request(path, query, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)]));
+  const waiting = setTimeout(() => (crowded = true), CROWDED_MS);
+  const response = await request(path, query, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)])).finally(
+    () => clearTimeout(waiting),
+  );
   const answer = await response.json();
   signal.throwIfAborted();
   return answer;
@@ -133,7 +142,7 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
   let place = {last};
   while (!signal.aborted) {
     const silence = new AbortController();
-    let timer = 0;
+    let [timer, pause] = [0, RETRY_MS];
     const heard = () => {
       clearTimeout(timer);
       timer = setTimeout(() => silence.abort(), LONGEST_SILENCE_MS);
@@ -157,11 +166,15 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
         const {elapsed_ms: elapsed, freshness} = line.status;
         began = Math.min(began, performance.now() - elapsed);
         if (freshness.age_ms !== null) onComplete(began + elapsed - freshness.age_ms);
+        if (!crowded) continue;
+        pause = TURN_MS;
+        break;
       }
     } catch {
       // With no statuses the chain soon shows as behind, which is what the reader needs to know.
     }
     clearTimeout(timer);
-    await sleep(RETRY_MS);
+    silence.abort();
+    await sleep(pause);
   }
 }

@@ -8,7 +8,7 @@ export class IncidentSet {
   /** @type {Map<string, Incident>} */
   #known = new Map();
   #cursor = '';
-  #heardAt = -Infinity;
+  #askedAt = -Infinity;
   #query;
   #span;
   #size;
@@ -57,7 +57,7 @@ export class IncidentSet {
 
   // Whether it lacks no recent incident.
   get current() {
-    return !this.behind && performance.now() - this.#heardAt < BEHIND_MS;
+    return !this.behind && performance.now() - this.#askedAt < BEHIND_MS;
   }
 
   get cutShort() {
@@ -78,6 +78,7 @@ export class IncidentSet {
     const crowded = this.#known.size > 2 * this.#size;
     const afresh = !this.loaded || (!this.pinned && (this.behind || crowded));
     const place = afresh ? {last: this.#size} : {cursor: this.#cursor, limit: 1000};
+    const askedAt = performance.now();
     const answer = await getIncidents({...this.#query, ...place}, this.#stop);
     if (afresh && (!this.loaded || !answer.freshness.behind)) {
       this.#known.clear();
@@ -89,7 +90,7 @@ export class IncidentSet {
     for (const incident of answer.incidents) this.#known.set(incident.id, incident);
     this.#cursor = answer.cursor;
     this.behind = answer.freshness.behind || answer.more;
-    this.#heardAt = performance.now();
+    this.#askedAt = askedAt;
     this.loaded = true;
   }
 }

@@ -11,7 +11,7 @@ const POLL_MS = 400;
 const PAGE = 20;
 
 /** @typedef {{name: string, tone: Tone, text: string, sort?: string}} Standing */
-/** @typedef {{chain: Chain, standing: Standing, time?: string}} Entry */
+/** @typedef {{chain: Chain, standing: Standing, time?: string, hasGaps: boolean}} Entry */
 
 /** The gravest first. Those with a `sort` hold if the chain's latest incident of that sort is in the period.
  * @satisfies {Record<string, Standing>} */
@@ -48,7 +48,8 @@ function entryOf(chain, from, stale) {
     ORDER.find((each) =>
       each === STANDINGS.behind ? stale || chain.freshness.behind : within(chain.latest?.[each.sort ?? '']),
     ) ?? (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
-  return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? '']};
+  const hasGaps = [STANDINGS.unchecked, STANDINGS.unsorted].some(({sort}) => within(chain.latest?.[sort]));
+  return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? ''], hasGaps};
 }
 
 /** @type {(entry: Entry) => HTMLElement} */
@@ -81,7 +82,7 @@ function answer(entries, span, stale) {
   const having = (...standings) => entries.filter(({standing}) => standings.includes(standing)).length;
   const harmed = having(STANDINGS.tampered, STANDINGS.blackout, STANDINGS.heavyLoss);
   const behind = stale || entries.some(({chain}) => chain.freshness.behind);
-  const doubtful = behind || having(STANDINGS.unchecked, STANDINGS.unsorted) > 0;
+  const doubtful = behind || entries.some(({hasGaps}) => hasGaps);
   const all = counted(entries.length, 'chain');
   let [tone, title] = ['good', `No tampering on your ${all} in ${span.words}`];
   if (doubtful) [tone, title] = ['warn', `No tampering found in ${span.words}, but not all is known`];

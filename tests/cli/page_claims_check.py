@@ -34,6 +34,7 @@ class Claims(Browser):
         self.verdicts: list[Any] = []
         self.gap: Any = {}
         self.days_later = 0
+        self.incidents_take = 0.0
         self.url = Gateway(self, self.answer).url
         super().setUp()
         self.resize(1440, 1330)
@@ -49,6 +50,7 @@ class Claims(Browser):
             now = ago(-86400 * self.days_later)
             return page(chains=own[:1000], time=now, all_tenants=token == "operator", **place)
         if path == "incidents":
+            time.sleep(self.incidents_take)
             found = [each for each in self.incidents if each["type"] in query.get("type", each["type"])]
             return page(incidents=found if token == "acme" else [], **self.gap)
         if "follow" in query:
@@ -154,6 +156,34 @@ class Claims(Browser):
         self.see("#answer h2", "No packets in the time from Jan 1")
         self.verdicts = [verdict(0)]
         self.see("#answer .good h2", "No tampering")
+
+    def test_a_slight_loss_hides_no_gap(self) -> None:
+        self.chains[0]["latest"] = {"drop": ago(60), "contents_unknown": ago(30)}
+        self.see("#answer h2", "Only slight loss was found in the last hour, but not all is known")
+
+    def test_an_answer_that_was_long_on_its_way_is_not_green(self) -> None:
+        self.verdicts = [verdict(0)]
+        self.incidents_take = 2.5
+        self.visit("chain=web")
+        for _ in range(80):
+            self.assertEqual(self.texts("#answer .good"), [])
+            time.sleep(0.1)
+        self.incidents_take = 0
+        self.see("#answer .good h2", "No tampering")
+
+    def test_a_sixth_stream_leaves_the_page_a_connection(self) -> None:
+        for other in range(5):
+            self.browser.execute_script(
+                "fetch(`v1/other?follow=${arguments[0]}`, {headers: {Authorization: 'Bearer acme'}})"
+                ".then((stream) => stream.text())",
+                other,
+            )
+        self.visit("chain=web")
+        self.see("#freshness", "Current")
+        time.sleep(1)
+        self.incidents = [incident(1)]
+        self.see("#answer h2", "1 packet altered")
+        self.see("#freshness", "Current")
 
     def test_an_erased_or_lost_time_is_not_green(self) -> None:
         for gap, words in [("expired", "erased"), ("lost", "restore")]:
