@@ -255,7 +255,7 @@ So the finding must now allow an injection at that hop too, as both traced ones 
 
 **lab/netns/real.sh** starts its clients a second later (`2ac0149`), after a run failed with its first block `tap_blind`. That changes a failing test's timing, and the product is the same.
 The assertions are too, but no longer cover a new tagger's first second, in which honest traffic on a busy machine may read `tap_blind` (N540's cost, not traced to its end). That is lost coverage, not a wrong answer.
-A second reviewer judged it weaker too, so the wait was taken out again. The test can still fail by chance, and the product is not mended.
+A second reviewer judged it weaker too, so the wait was taken out again. The product was mended later ([N860](bugs/N860-arrival-timed-by-another-packet.md)).
 
 ## Accepts more, and rightly
 
