@@ -46,6 +46,11 @@ bool take_lines(std::string& text, const Client::LineHandler& on_line) {
   return go_on;
 }
 
+int note_sending(Nanos* sent_at, char* /*peer*/, char* /*own*/, int /*peer's port*/, int /*own port*/) {
+  *sent_at = io::monotonic_now();
+  return CURL_PREREQFUNC_OK;
+}
+
 // What has come of one request so far.
 struct Transfer {
   CURL* easy = nullptr;
@@ -84,6 +89,7 @@ class CurlClient final : public Client {
   }
 
   size_t servers() const override { return options_.urls.size(); }
+  Nanos sent_at() const override { return sent_at_; }
 
   Result<Response> request(std::string_view method, std::string_view target, std::string body) override {
     return exchange(method, target, body, options_.timeout, {});
@@ -132,6 +138,8 @@ class CurlClient final : public Client {
     set(CURLOPT_ERRORBUFFER, cause_.data());
     set(CURLOPT_WRITEFUNCTION, &Transfer::take_bytes);
     set(CURLOPT_WRITEDATA, &transfer);
+    set(CURLOPT_PREREQFUNCTION, &note_sending);
+    set(CURLOPT_PREREQDATA, &sent_at_);
     if (method != "GET") {
       set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
       set(CURLOPT_POSTFIELDS, body.data());
@@ -190,6 +198,7 @@ class CurlClient final : public Client {
   const Owned<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};  // It keeps the connections.
   std::array<char, CURL_ERROR_SIZE> cause_{};
   size_t current_ = 0;
+  Nanos sent_at_ = kLongAgo;
 };
 
 }  // namespace

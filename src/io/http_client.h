@@ -35,6 +35,9 @@ class Client {
 
   virtual size_t servers() const = 0;
 
+  // When the latest request had its connection and began to leave, on the monotonic clock.
+  virtual Nanos sent_at() const = 0;
+
   // Any status is a value. A body is sent as JSON.
   virtual Result<Response> request(std::string_view method, std::string_view target,
                                    std::string body = {}) = 0;

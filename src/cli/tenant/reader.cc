@@ -16,7 +16,7 @@ namespace {
 
 using Json = ApiReader::Json;
 
-constexpr const char* kReadAt = "read_at";           // Added to each page.
+constexpr const char* kAskedAt = "asked_at";         // Added to each page.
 constexpr const char* kQuickRequest = "/v1/signer";  // It needs no ledger.
 constexpr Nanos kLongestSearch = 120 * kSecond;
 constexpr Nanos kRetryFor = 5 * kSecond;
@@ -44,7 +44,7 @@ Status guarded(const std::function<Status()>& use) {
   }
 }
 
-// `said_at` is when the gateway gave the age.
+// `said_at` is the earliest that the gateway can have given the age, since an answer may wait on its way.
 Nanos complete_at(const Json& answer, Nanos said_at) {
   const Json& age = answer.at("freshness").at("age_ms");
   return age.is_null() ? kLongAgo : said_at - age.get<Nanos>() * kMillisecond;
@@ -128,12 +128,11 @@ Result<std::string> ApiReader::fetch(std::string_view path, const http::Fields& 
 Result<Json> ApiReader::get(std::string_view path, const http::Fields& query) {
   const auto body = fetch(path, query);
   if (!body) return body.error();
-  const Nanos read_at = io::monotonic_now();
   Json answer = Json::parse(*body, nullptr, false);
   if (!answer.contains("freshness"))
     return fail(Code::kInvalid, "the answer is not from a ChainWitness gateway");
   tell_gaps(answer);
-  answer[kReadAt] = read_at;
+  answer[kAskedAt] = client_->sent_at();
   return answer;
 }
 
@@ -153,11 +152,11 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
   query["follow"] = "true";
   FreshnessNotice notice;
   for (;; std::this_thread::sleep_for(kRetryPause)) {
-    Nanos began = kForever;  // When the gateway began the stream, at the latest.
+    Nanos began = kForever;  // When the gateway began the stream, at the earliest.
     bool ended = false;      // With an error.
     Status used;
     const auto take = [&](const Json& line) -> Status {
-      began = std::min(began, io::monotonic_now());
+      began = std::min(began, client_->sent_at());
       ended = line.contains("error");
       if (ended) return {};
       const Json& place = line.contains("status") ? line.at("status") : line;
@@ -241,13 +240,13 @@ Result<std::string> ApiReader::chain_path(std::string& name, const http::Fields&
 Nanos ApiReader::age() const { return io::monotonic_now() - opened_at_; }
 
 bool ApiReader::is_less_current(const Json& page, const Json& other) {
-  return complete_at(page, page.at(kReadAt)) < complete_at(other, other.at(kReadAt));
+  return complete_at(page, page.at(kAskedAt)) < complete_at(other, other.at(kAskedAt));
 }
 
 // "None" needs the whole period to have been read, up to a moment ago.
 void ApiReader::conclude(const Json& page, size_t count, std::string_view things) const {
   static_cast<void>(std::fflush(stdout));
-  const Nanos complete = complete_at(page, page.at(kReadAt));
+  const Nanos complete = complete_at(page, page.at(kAskedAt));
   const Nanos now = io::monotonic_now();
   const bool whole = !ledger::is_behind(complete, now) && !told_expiry_ && !told_loss_;
   if (count == 0)

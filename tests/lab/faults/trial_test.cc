@@ -80,6 +80,7 @@ class LyingClient final : public http::Client {
       : honest_(std::move(honest)), lie_(std::move(lie)) {}
 
   size_t servers() const override { return honest_->servers(); }
+  Nanos sent_at() const override { return honest_->sent_at(); }
 
   Result<http::Response> request(std::string_view method, std::string_view target,
                                  std::string body) override {
