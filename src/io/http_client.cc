@@ -92,24 +92,29 @@ class CurlClient final : public Client {
   Nanos sent_at() const override { return sent_at_; }
 
   Result<Response> request(std::string_view method, std::string_view target, std::string body) override {
-    return exchange(method, target, body, options_.timeout, {});
+    return exchange(method, [&] { return std::string(target); }, body, options_.timeout, {});
   }
 
   Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line,
                           std::string body) override {
-    return exchange(body.empty() ? "GET" : "POST", target, body, silence, on_line);
+    return exchange(
+        body.empty() ? "GET" : "POST", [&] { return std::string(target); }, body, silence, on_line);
+  }
+
+  Result<Response> stream_afresh(const MakeTarget& target, Nanos silence,
+                                 const LineHandler& on_line) override {
+    return exchange("GET", target, {}, silence, on_line);
   }
 
  private:
-  Result<Response> exchange(std::string_view method, std::string_view target, const std::string& body,
+  Result<Response> exchange(std::string_view method, const MakeTarget& target, const std::string& body,
                             Nanos silence, const LineHandler& on_line) {
     std::vector<std::string> causes;
     while (causes.size() < options_.urls.size()) {
       const std::string& url = options_.urls[current_];
       const Owned<CURL, curl_easy_cleanup> easy(curl_easy_init());
       Transfer transfer{easy.get(), on_line};
-      prepare(transfer, std::string(method), url + std::string(target), body,
-              std::min(silence, kConnectLimit));
+      prepare(transfer, std::string(method), url + target(), body, std::min(silence, kConnectLimit));
       const Status done = perform(transfer, silence);
       transfer.take_head();
       if (!done || transfer.response.status == 503) current_ = (current_ + 1) % options_.urls.size();

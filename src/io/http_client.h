@@ -29,6 +29,9 @@ class Client {
   // Gets each line without its newline. Returns whether to go on.
   using LineHandler = std::function<bool(std::string_view line)>;
 
+  // Gives a target just before each server is tried.
+  using MakeTarget = std::function<std::string()>;
+
   // Checks the options. Connects at the first request.
   static Result<std::unique_ptr<Client>> open(Options options);
   virtual ~Client() = default;
@@ -47,6 +50,10 @@ class Client {
   // for `silence`. With no `on_line` it returns the whole body.
   virtual Result<Response> stream(std::string_view target, Nanos silence, const LineHandler& on_line,
                                   std::string body = {}) = 0;
+
+  // The same GET, for a target that grows stale while servers that cannot be reached are skipped.
+  virtual Result<Response> stream_afresh(const MakeTarget& target, Nanos silence,
+                                         const LineHandler& on_line) = 0;
 };
 
 }  // namespace cw::http

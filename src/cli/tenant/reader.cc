@@ -10,11 +10,13 @@
 #include "cli/tenant/freshness_notice.h"
 #include "io/clock.h"
 #include "ledger/protocol.h"
+#include "node/tenant/limits.h"
 
 namespace cw::cli {
 namespace {
 
 using Json = ApiReader::Json;
+using node::tenant::kPromptStart;
 
 constexpr const char* kAskedAt = "asked_at";         // Added to each page.
 constexpr const char* kQuickRequest = "/v1/signer";  // It needs no ledger.
@@ -106,6 +108,11 @@ std::string ApiReader::target_of(std::string_view path, const http::Fields& quer
   return target;
 }
 
+Result<http::Response> ApiReader::ask(std::string_view path, const http::Fields& query, Nanos silence,
+                                      const http::Client::LineHandler& on_line) {
+  return client_->stream_afresh([&] { return target_of(path, query); }, silence, on_line);
+}
+
 // Every gateway has had its full time, and they have been tried for long enough.
 bool ApiReader::is_in_vain(const Error& error, size_t tries, Nanos began) const {
   return error.code != Code::kUnavailable ||
@@ -118,7 +125,7 @@ Result<std::string> ApiReader::fetch(std::string_view path, const http::Fields& 
   const Nanos began = io::monotonic_now();
   for (size_t tries = 1;; ++tries, std::this_thread::sleep_for(kRetryPause)) {
     const bool hasty = tries < client_->servers();
-    auto response = client_->stream(target_of(path, query), hasty ? kHastyWait : kPatientWait, {});
+    auto response = ask(path, query, hasty ? kHastyWait : kPatientWait);
     if (response && response->status == 200) return std::move(response->body);
     Error error = response ? refusal_of(*response) : response.error();
     if (is_in_vain(error, tries, began)) return error;
@@ -151,9 +158,23 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
                          const std::function<Status(const Json&)>& on_line) {
   query["follow"] = "true";
   FreshnessNotice notice;
+  bool tried = false;
+  Nanos told_wait = 0;  // What the gateway is told of the time since the reader was opened.
+  const auto target = [&] {
+    if ((std::exchange(tried, true) || age() > kPromptStart) && query.contains("last"))
+      query.try_emplace("waited", "0s");
+    told_wait = query.contains("waited") ? age() : 0;
+    return target_of(path, query);
+  };
+  // The connection was so slow in coming that the gateway takes a late reader for a prompt one.
+  const auto is_misled = [&] {
+    return query.contains("last") && told_wait <= kPromptStart &&
+           client_->sent_at() - opened_at_ > kPromptStart;
+  };
   for (;; std::this_thread::sleep_for(kRetryPause)) {
     Nanos began = kForever;  // When the gateway began the stream, at the earliest.
     bool ended = false;      // With an error.
+    bool leaves = false;
     Status used;
     const auto take = [&](const Json& line) -> Status {
       began = std::min(began, client_->sent_at());
@@ -174,19 +195,20 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       }
       return on_line(line);
     };
-    const auto response =
-        client_->stream(target_of(path, query), kLongestSilence, [&](std::string_view line) {
-          used = guarded([&] { return take(Json::parse(line)); });
-          if (used) used = flush_output();
-          return static_cast<bool>(used);
-        });
+    const auto response = client_->stream_afresh(target, kLongestSilence, [&](std::string_view line) {
+      leaves = is_misled();
+      if (leaves) return false;
+      used = guarded([&] { return take(Json::parse(line)); });
+      if (used) used = flush_output();
+      return static_cast<bool>(used);
+    });
     if (!used) return used;
+    if (leaves) continue;
     Error error = fail(Code::kUnavailable, "the gateway ended the stream");
     if (!response || response->status != 200) error = response ? refusal_of(*response) : response.error();
     if (ended) error = why_refused(path, query);
     if (error.code != Code::kUnavailable) return error;
     notice.cut_off(error.message);
-    if (query.contains("last")) query.try_emplace("waited", "0s");
   }
 }
 
@@ -194,7 +216,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
 Error ApiReader::why_refused(std::string_view path, http::Fields query) {
   for (const char* name : {"follow", "last", "waited"}) query.erase(name);
   query["limit"] = "1";
-  const auto response = client_->stream(target_of(path, query), kLongestSilence, {});
+  const auto response = ask(path, query, kLongestSilence);
   if (response && response->status != 200) return refusal_of(*response);
   return fail(Code::kUnavailable, "the gateway ended the stream");
 }
@@ -208,9 +230,8 @@ Status ApiReader::download(std::string_view path, const http::Fields& query,
     if (const auto found = fetch(kQuickRequest); !found) return found.error();
     Status got = on_start();
     if (!got) return got;
-    const auto response = client_->stream(target_of(path, query), kLongestSearch, [&](std::string_view line) {
-      return static_cast<bool>(got = on_line(line));
-    });
+    const auto response = ask(path, query, kLongestSearch,
+                              [&](std::string_view line) { return static_cast<bool>(got = on_line(line)); });
     if (got && (!response || response->status != 200))
       got = response ? refusal_of(*response) : response.error();
     if (got || is_in_vain(got.error(), tries, began)) return got;

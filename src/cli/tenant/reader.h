@@ -64,6 +64,8 @@ class ApiReader {
   explicit ApiReader(std::unique_ptr<http::Client> client);
 
   std::string target_of(std::string_view path, const http::Fields& query) const;
+  Result<http::Response> ask(std::string_view path, const http::Fields& query, Nanos silence,
+                             const http::Client::LineHandler& on_line = {});
   bool is_in_vain(const Error& error, size_t tries, Nanos began) const;
   Error why_refused(std::string_view path, http::Fields query);
   void tell_gaps(const Json& answer);

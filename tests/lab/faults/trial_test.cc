@@ -96,6 +96,11 @@ class LyingClient final : public http::Client {
     return honest_->stream(target, silence, retell, std::move(body));
   }
 
+  Result<http::Response> stream_afresh(const MakeTarget& target, Nanos silence,
+                                       const LineHandler& on_line) override {
+    return stream(target(), silence, on_line, {});
+  }
+
  private:
   std::unique_ptr<http::Client> honest_;
   Lie lie_;
