@@ -15,6 +15,7 @@
 #include "io/clock.h"
 #include "io/files.h"
 #include "ledger/protocol.h"
+#include "node/tenant/limits.h"
 
 namespace cw::cli {
 namespace {
@@ -146,6 +147,8 @@ class CursorFile {
  public:
   CursorFile(std::string path, bool follow) : path_(std::move(path)), follow_(follow) {}
 
+  bool is_kept() const { return !path_.empty(); }
+
   // Makes `query` begin at the saved place, if there is one. A duration says only where the first run begins.
   Status resume(http::Fields& query) {
     if (path_.empty()) return {};
@@ -157,13 +160,13 @@ class CursorFile {
     return {};
   }
 
-  // Until there is a place, a file beside it says when the first follower started. So if that one is ended
+  // Until there is a place, a file beside it says when the first run began. So if that one ends
   // before a gateway has answered, the next run still reaches back that far.
   Status keep_start(http::Fields& query) const {
     if (path_.empty() || !(query.contains("last") || counts_back(query))) return {};
     const auto text = io::read_trimmed(start_path());
     if (!text && text.error().code != Code::kNotFound) return text.error();
-    if (!text) return follow_ ? io::write_file(start_path(), format_time(io::wall_now()) + '\n') : Status();
+    if (!text) return io::write_file(start_path(), format_time(io::wall_now()) + '\n');
     const auto start = parse_time(*text);
     if (!start) return fail(Code::kInvalid, "{}: {}", start_path(), start.error().message);
     const Nanos waited = std::max<Nanos>(io::wall_now() - *start, 0) + (follow_ ? 0 : ledger::kBehindAfter);
@@ -209,29 +212,34 @@ Status follow(ApiReader& api, const http::Fields& query, IncidentPrinter& printe
   });
 }
 
-// Takes `waited` out of the query, since only a stream may have it, and counts the incidents of that time.
-Result<size_t> count_waited_for(ApiReader& api, http::Fields& query) {
-  const auto waited = query.extract("waited");
-  if (!waited) return 0;
-  http::Fields recent = query;
-  recent.erase("last");
-  recent["since"] = waited.mapped();
+bool has_age(const Json& page) { return !page.value("/freshness/age_ms"_json_pointer, Json()).is_null(); }
+
+// Counts the incidents of the time that was waited. If a group may have been silent, `newest` loses its age.
+Result<size_t> count_waited_for(ApiReader& api, http::Fields query, const std::string& waited, Json& newest) {
+  query.erase("last");
+  query["since"] = waited;
   size_t count = 0;
-  const auto read = api.get_all("/v1/incidents", recent, [&](const Json& page) {
+  const auto read = api.get_all("/v1/incidents", query, [&](const Json& page) {
     count += page.at("incidents").size();
     return Status();
   });
   if (!read) return read.error();
+  if (!has_age(*read)) newest["freshness"]["age_ms"] = nullptr;
   return count;
 }
 
-// Pages backward until it has as many as were asked for, beyond those that an earlier run waited for, or has
-// searched all. Returns the first page, with all of them in it.
-Result<Json> get_last(ApiReader& api, http::Fields query) {
-  const auto more = count_waited_for(api, query);
-  if (!more) return more.error();
+// Pages backward until it has as many as were asked for, beyond those since the first run began, or has
+// searched all. Returns the first page, with all of them in it, and with no cursor if that may be past one of
+// those.
+Result<Json> get_last(ApiReader& api, http::Fields query, const CursorFile& place) {
+  std::string waited;
+  if (const auto given = query.extract("waited")) waited = given.mapped();  // Only a stream may have it.
   auto newest = api.get("/v1/incidents", query);
   if (!newest) return newest;
+  if (waited.empty() && place.is_kept() && api.age() > node::tenant::kPromptStart)
+    waited = fmt::format("{}ms", ledger::kBehindAfter / kMillisecond);
+  const auto more = waited.empty() ? size_t{0} : count_waited_for(api, query, waited, *newest);
+  if (!more) return more.error();
   const size_t wanted = std::stoul(query.at("last")) + *more;  // The gateway has found it to be a number.
   Json& found = (*newest)["incidents"];
   for (std::string before = newest->value("earlier", ""); found.size() < wanted && !before.empty();) {
@@ -247,6 +255,7 @@ Result<Json> get_last(ApiReader& api, http::Fields query) {
   }
   std::ranges::stable_sort(found.get_ref<Json::array_t&>(), {},
                            [](const Json& one) { return one.value("last_time", ""); });
+  if (!waited.empty() && !has_age(*newest)) newest->erase("cursor");
   return newest;
 }
 
@@ -258,12 +267,16 @@ Status list(ApiReader& api, const http::Fields& query, IncidentPrinter& printer,
     return Status();
   };
   const bool backward = query.contains("last");
-  const auto newest = backward ? get_last(api, query) : api.get_all("/v1/incidents", query, show);
+  const auto newest = backward ? get_last(api, query, place) : api.get_all("/v1/incidents", query, show);
   if (newest && backward) static_cast<void>(show(*newest));
   printer.finish();
   if (!newest) return newest.error();
   api.conclude(*newest, count, "incidents");
   const std::string cursor = newest->value("cursor", "");
+  if (cursor.empty()) {
+    fmt::print(stderr, "note: no place is saved yet, so the next run begins where this one did\n");
+    return {};
+  }
   fmt::print(stderr, "resume with --cursor {}\n", cursor);
   return place.save(cursor, printer);
 }
