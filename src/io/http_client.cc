@@ -90,6 +90,7 @@ class CurlClient final : public Client {
 
   size_t servers() const override { return options_.urls.size(); }
   Nanos sent_at() const override { return sent_at_; }
+  void move_on() override { current_ = (current_ + 1) % options_.urls.size(); }
 
   Result<Response> request(std::string_view method, std::string_view target, std::string body) override {
     return exchange(method, [&] { return std::string(target); }, body, options_.timeout, {});
@@ -117,7 +118,7 @@ class CurlClient final : public Client {
       prepare(transfer, std::string(method), url + target(), body, std::min(silence, kConnectLimit));
       const Status done = perform(transfer, silence);
       transfer.take_head();
-      if (!done || transfer.response.status == 503) current_ = (current_ + 1) % options_.urls.size();
+      if (!done || transfer.response.status == 503) move_on();
       if (done) return std::move(transfer.response);
       long sent = 0;
       curl_easy_getinfo(easy.get(), CURLINFO_REQUEST_SIZE, &sent);

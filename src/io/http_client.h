@@ -41,6 +41,9 @@ class Client {
   // When the latest request had its connection and began to leave, on the monotonic clock.
   virtual Nanos sent_at() const = 0;
 
+  // Makes the next request go to the next server.
+  virtual void move_on() = 0;
+
   // Any status is a value. A body is sent as JSON.
   virtual Result<Response> request(std::string_view method, std::string_view target,
                                    std::string body = {}) = 0;

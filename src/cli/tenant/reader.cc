@@ -26,6 +26,7 @@ constexpr Nanos kHastyWait = 3 * kSecond;
 constexpr Nanos kPatientWait = 10 * kSecond;
 constexpr std::chrono::milliseconds kRetryPause(200);
 constexpr Nanos kLongestSilence = 1200 * kMillisecond;  // A gateway speaks at least twice a second.
+constexpr Nanos kLateLine = 500 * kMillisecond;
 
 Error refusal_of(const http::Response& response) {
   const Json body = Json::parse(response.body, nullptr, false);
@@ -51,6 +52,32 @@ Nanos complete_at(const Json& answer, Nanos said_at) {
   const Json& age = answer.at("freshness").at("age_ms");
   return age.is_null() ? kLongAgo : said_at - age.get<Nanos>() * kMillisecond;
 }
+
+// Says when a follower should try the next gateway. One that is cut off from a ledger group, or whose lines
+// come late, goes on speaking. The cause may as well be the chain's, so each move doubles the wait for the
+// next.
+class Patience {
+ public:
+  void begin_stream() { poor_since_ = kForever; }
+
+  // A search that has no place yet starts again after a move, so its wait has no limit.
+  bool runs_out(bool is_poor, bool has_place, Nanos now) {
+    if (!is_poor) *this = {};
+    if (!is_poor) return false;
+    poor_since_ = std::min(poor_since_, now);
+    if (has_place) wait_ = std::min(wait_, kLongestWait);
+    if (now - poor_since_ < wait_) return false;
+    wait_ *= 2;
+    return true;
+  }
+
+ private:
+  static constexpr Nanos kFirstWait = 5 * kSecond;
+  static constexpr Nanos kLongestWait = 30 * kSecond;
+
+  Nanos poor_since_ = kForever;
+  Nanos wait_ = kFirstWait;
+};
 
 }  // namespace
 
@@ -158,6 +185,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
                          const std::function<Status(const Json&)>& on_line) {
   query["follow"] = "true";
   FreshnessNotice notice;
+  Patience patience;
   bool tried = false;
   Nanos told_wait = 0;  // What the gateway is told of the time since the reader was opened.
   const auto target = [&] {
@@ -174,7 +202,8 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
   for (;; std::this_thread::sleep_for(kRetryPause)) {
     Nanos began = kForever;  // When the gateway began the stream, at the earliest.
     bool ended = false;      // With an error.
-    bool leaves = false;
+    bool leaves = false;     // Of its own accord.
+    patience.begin_stream();
     Status used;
     const auto take = [&](const Json& line) -> Status {
       began = std::min(began, client_->sent_at());
@@ -190,8 +219,13 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
         tell_gaps(place);
         // It has passed all gaps, so the next is news.
         if (!place.at("freshness").value("behind", true)) told_expiry_ = told_loss_ = false;
-        began = std::min(began, io::monotonic_now() - elapsed);
-        notice.complete_at(complete_at(place, began + elapsed));
+        const Nanos now = io::monotonic_now();
+        began = std::min(began, now - elapsed);
+        const Nanos complete = complete_at(place, began + elapsed);
+        notice.complete_at(complete);
+        // It leaves only at a status, whose cursor is just past all that was handed over.
+        const bool is_poor = ledger::is_behind(complete, now) || now - (began + elapsed) > kLateLine;
+        leaves = patience.runs_out(is_poor, place.contains("cursor"), now);
       }
       return on_line(line);
     };
@@ -200,9 +234,10 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       if (leaves) return false;
       used = guarded([&] { return take(Json::parse(line)); });
       if (used) used = flush_output();
-      return static_cast<bool>(used);
+      return used && !leaves;
     });
     if (!used) return used;
+    if (leaves && !is_misled()) client_->move_on();
     if (leaves) continue;
     Error error = fail(Code::kUnavailable, "the gateway ended the stream");
     if (!response || response->status != 200) error = response ? refusal_of(*response) : response.error();

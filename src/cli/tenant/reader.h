@@ -41,8 +41,8 @@ class ApiReader {
   Result<Json> get_all(std::string_view path, http::Fields query,
                        const std::function<Status(const Json&)>& on_page);
 
-  // Hands over every line, statuses too. After a failure it resumes from the last line's cursor. Returns only
-  // if the request is refused.
+  // Hands over every line, statuses too. After a failure, or some time behind, it resumes on the next gateway
+  // from the last line's cursor. Returns only if the request is refused.
   Status follow(std::string_view path, http::Fields query, const std::function<Status(const Json&)>& on_line);
 
   // Hands over the lines of one answer, until it ends or `on_line` fails. It tries as fetch() does, and each

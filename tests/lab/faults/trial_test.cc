@@ -81,6 +81,7 @@ class LyingClient final : public http::Client {
 
   size_t servers() const override { return honest_->servers(); }
   Nanos sent_at() const override { return honest_->sent_at(); }
+  void move_on() override { honest_->move_on(); }
 
   Result<http::Response> request(std::string_view method, std::string_view target,
                                  std::string body) override {
