@@ -166,7 +166,8 @@ Status TenantApi::list_incidents(Call& call) {
   const auto secret = Key::from_bytes(directory_.export_key());
   if (!secret) return fail(Code::kUnavailable, "the cluster has yet to make its key for cursors; try again");
   const Key key = secret->derive("cursors");
-  FeedQuery query = FeedQuery::from(call.params, key);
+  const auto& groups = directory_.groups();
+  FeedQuery query = FeedQuery::from(call.params, key, groups.empty() ? 0 : groups.rbegin()->first);
   query.tenant = call.tenant;
   const auto name = call.params.text("chain");
   const auto id = call.params.count("chain_id", 1, UINT32_MAX);

@@ -56,7 +56,10 @@ std::string FeedCursor::format(const Key& key) const {
   return chain == 0 ? text : fmt::format("{}_c{}", text, chain);
 }
 
-Result<FeedCursor> FeedCursor::parse(const Key& key, std::string_view text) {
+Result<FeedCursor> FeedCursor::parse(const Key& key, Source last_group, std::string_view text) {
+  // After the revision come at most a position and a time for each group, and a chain.
+  if (std::ranges::count(text, '_') > 2 * int64_t{last_group} + 1)
+    return fail(Code::kInvalid, "it has more parts than any cursor of this cluster's incident feed");
   const Error malformed = fail(Code::kInvalid, "'{}' is not a cursor of the incident feed", text);
   const std::vector<std::string_view> parts = split(text, '_');
   const auto revision = parse_count(parts[0], 0, INT64_MAX);
@@ -69,7 +72,7 @@ Result<FeedCursor> FeedCursor::parse(const Key& key, std::string_view text) {
       continue;
     }
     const std::vector<std::string_view> pair = split(part, '-');
-    const auto group = parse_count(pair.front(), 1, UINT32_MAX);
+    const auto group = parse_count(pair.front(), 1, last_group);
     if (pair.size() != 2 || !group) return malformed;
     const std::string_view time = pair.back().starts_with('t') ? pair.back().substr(1) : "";
     if (const auto milliseconds = parse_count(time, 0, kForever / kMillisecond)) {

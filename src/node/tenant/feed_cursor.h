@@ -32,7 +32,9 @@ struct FeedCursor {
   void advance(Source source, uint64_t position);  // Never back.
 
   std::string format(const Key& key) const;
-  static Result<FeedCursor> parse(const Key& key, std::string_view text);
+
+  // It may name only the groups up to `last_group`, since a stream keeps it and repeats it in every status.
+  static Result<FeedCursor> parse(const Key& key, Source last_group, std::string_view text);
 };
 
 }  // namespace cw::node::tenant

@@ -53,8 +53,8 @@ std::string incident_id(const pb::Incident& incident) {
   return incident.part() == 0 ? first : fmt::format("{}.{}", first, incident.part());
 }
 
-FeedQuery FeedQuery::from(Params& params, const Key& cursor_key) {
-  const auto parse_cursor = std::bind_front(FeedCursor::parse, cursor_key);
+FeedQuery FeedQuery::from(Params& params, const Key& cursor_key, Source last_group) {
+  const auto parse_cursor = std::bind_front(FeedCursor::parse, cursor_key, last_group);
   FeedQuery query;
   query.cursor = params.get("cursor", parse_cursor).value_or(FeedCursor());
   query.before = params.get("before", parse_cursor);

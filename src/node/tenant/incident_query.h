@@ -28,7 +28,7 @@ struct FeedQuery {
   FeedCursor reached;
 
   // Reads all but `tenant`, and `chain` unless an incident's id gives it.
-  static FeedQuery from(Params& params, const Key& cursor_key);
+  static FeedQuery from(Params& params, const Key& cursor_key, Source last_group);
 };
 
 }  // namespace cw::node::tenant
