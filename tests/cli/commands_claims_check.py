@@ -13,7 +13,7 @@ import unittest
 from pathlib import Path
 from typing import Any, Iterator
 
-from scripted_gateway import BEHIND, Gateway, incident, page, status, verdict
+from scripted_gateway import BEHIND, CURRENT, Gateway, incident, page, status, verdict
 from waiting import PATIENCE_S, wait_for
 
 
@@ -100,6 +100,45 @@ class Claims(unittest.TestCase):
         self.start(lambda _, query, __: waited.append(int(query.get("waited", "0us")[:-2])) or [status()], *words)
         wait_for("only a place", lambda: os.listdir(folder) == ["place"])
         self.assertTrue(1e6 < waited[0] < waited[1] + 1e5, waited)
+
+    def test_a_first_listing_that_is_answered_late_reaches_back_and_saves_only_a_sure_place(self) -> None:
+        for freshness, kept in [(CURRENT, "place"), (BEHIND, "place.start")]:
+            folder, turns = self.enterContext(tempfile.TemporaryDirectory()), itertools.count()
+
+            def answer(_: str, query: Any, __: str) -> Any:
+                if next(turns) < 4:
+                    return 503, "later"
+                if query.get("last") == "0":
+                    return page(incidents=[], earlier="a")
+                return page(incidents=[incident(1)], freshness=freshness)
+
+            self.assertIn("number 1", self.finish(answer, "incidents", "--last=0", f"--cursor-file={folder}/place")[1])
+            self.assertEqual(os.listdir(folder), [kept])
+
+    def test_a_stream_whose_first_line_waited_is_not_current(self) -> None:
+        def lines() -> Iterator[Any]:
+            time.sleep(0.6)
+            yield status(freshness={"behind": False, "age_ms": 1500})
+
+        follower = self.start(lambda *_: lines(), "incidents", "--follow")
+        self.assertIn("BEHIND", follower.stderr.readline())
+
+    def test_a_follower_that_is_kept_behind_moves_on_and_skips_and_repeats_nothing(self) -> None:
+        def cut_off(_: str, query: Any, __: str) -> Iterator[Any]:
+            yield from [verdict(number) for number in range(int(query["cursor"][2:]), 2)]
+            for began in itertools.repeat(time.monotonic()):
+                yield status(int((time.monotonic() - began) * 1000), cursor="1.2", freshness=BEHIND)
+                time.sleep(0.1)
+
+        def whole(_: str, query: Any, __: str) -> Any:
+            return [verdict(number) for number in range(int(query["cursor"][2:]), 4)]
+
+        words = ["observe", "web", "--follow", "--json", "--cursor=1.0"]
+        follower = self.start(whole, *words, first=Gateway(self, cut_off).url + ",")
+        deadline = threading.Timer(PATIENCE_S, follower.kill)
+        deadline.start()
+        self.addCleanup(deadline.cancel)
+        self.assertEqual([json.loads(line)["sequence"] for line in itertools.islice(follower.stdout, 4)], [0, 1, 2, 3])
 
     def test_a_duration_says_only_where_the_first_run_with_a_cursor_file_begins(self) -> None:
         folder, asked = Path(self.enterContext(tempfile.TemporaryDirectory())), []
