@@ -54,6 +54,7 @@ struct Held : Entered {
   uint64_t number = 0;
   size_t bytes = 0;  // That it is counted with.
   bool left = false;
+  bool passed_over = false;                         // A lookalike was taken to leave, perhaps in its place.
   std::array<std::unique_ptr<Refusal>, 2> answers;  // To its sender, and to its receiver.
   bool surely_answered = false;                     // One of those fitted no other packet.
   boost::icl::interval_set<uint32_t> gone;          // The parts that have left in pieces.

@@ -73,7 +73,8 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   const bool is_allowed = whole && whole->allowed;
   if (is_allowed && (whole->needs & kNormalize) != 0 && is_anothers(*whole, left))
     return excuse(left).value_or(untied(left));
-  if (is_allowed && (whole->needs == 0 || whole->fit != Fit::kUnsure)) return take_whole(*whole, left);
+  if (is_allowed && (whole->needs == 0 || whole->fit != Fit::kUnsure))
+    return take_whole(weigh_lookalikes(*whole, left), left);
   // Whatever else were said of it, its digest would pass for the packet's.
   if (whole && whole->needs == 0) {
     if (left.way != nullptr && translations_.doubt_offsets(*left.way)) return leave(packet, digest, time);
@@ -91,7 +92,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   if (may_cut && (!is_allowed || recut->fit != Fit::kUnsure)) return take_recut(*recut, left);
   unchecked |= held_.take_shortfall() && allows(kNormalize);
 
-  if (is_allowed) return take_whole(*whole, left);
+  if (is_allowed) return take_whole(weigh_lookalikes(*whole, left), left);
   if (std::optional<Tie> tie = excuse(left)) return std::move(*tie);
   if (unchecked) return untied(left);
   if (allows(kNormalize) && left.way != nullptr && translations_.doubt_offsets(*left.way))
@@ -120,7 +121,7 @@ bool Interior::is_anothers(const Choice& choice, const Leaving& left) {
 // While packets that were never seen may be inside, one of them may be taken for a later lookalike, which is
 // then left without a tie. Only a packet unlike the one before it shows that the connection is in step.
 void Interior::learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact,
-                     bool rivalled) {
+                     bool rivalled, bool guessed_ends) {
   const Way* before = left.way;
   const bool is_sure = is_exact || keeps_id(entered, left) || left.opens();
   const bool is_mirrored =
@@ -146,6 +147,7 @@ void Interior::learn(const Header& entered, const Held& packet, const Leaving& l
 
   Way* way = translations_.learn(entered, packet.identity, left, packet.time);
   if (way == nullptr) return;
+  way->guessed_ends |= guessed_ends;
   if (proves) way->proved = left.time;
   if (is_sure || is_as_earlier || (is_novel && keeps_offsets) ||
       (is_mirrored && (left.size == 0 || entered.seq == left.seq))) {

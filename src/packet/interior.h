@@ -23,6 +23,9 @@ class Interior {
 
   using Packet = Entered;
 
+  // When a packet entered, by the clock of the one that is leaving.
+  enum class Timing : uint8_t { kStale, kLate, kDue, kEarly, kFarAhead };
+
   struct Settings {
     Permissions allowed = 0;
     size_t most_bytes = SIZE_MAX;  // Past this, the oldest packets are forgotten.
@@ -39,6 +42,15 @@ class Interior {
     std::shared_ptr<Translations> earlier;  // Optional: those from before `began`.
 
     std::function<bool(const Packet&)> is_gone;  // Optional: the caller knows that it is not inside.
+
+    // Optional, for a caller that enters packets before they are due. Ties then say if they are guesses.
+    std::function<Timing(const Packet&)> timing_of;
+  };
+
+  // A translated datagram may have been another connection's.
+  struct Guess {
+    uint64_t contents = 0;                   // The same for all such lookalikes.
+    std::vector<const Packet*> passed_over;  // Those that no guess had passed over before.
   };
 
   // Its pointers last until the next call.
@@ -52,6 +64,7 @@ class Interior {
     bool surely_rejected = false;  // The answer fits no other.
     uint32_t stands_for = 0;       // If kForgotten: how many that entered may seem lost in its place.
     bool stays_in_doubt = false;   // Its digest is that of a packet that entered, and must not vouch for it.
+    std::optional<Guess> guess;
   };
 
   Interior(const Digester& digester, Settings settings);
@@ -102,6 +115,8 @@ class Interior {
     // Another fits as well.
     bool other_ends = false;
     bool other_numbers = false;
+
+    std::optional<Guess> guess;
   };
 
   // The bytes of one entered packet that a piece holds.
@@ -143,7 +158,8 @@ class Interior {
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
   bool is_young(Nanos time) const { return time < young_until_; }
   bool may_hold_unseen(Nanos time) const { return time < settings_.began + kMemory; }
-  void learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact, bool rivalled);
+  void learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact, bool rivalled,
+             bool guessed_ends = false);
   bool is_anothers(const Choice& choice, const Leaving& left);
   bool may_be_unseen(const Leaving& left) const;
   Tie untied(const Leaving& left, uint32_t stands_for = 1) const;
@@ -160,6 +176,9 @@ class Interior {
   std::optional<Tie> blame_lookalike(const Choice& choice, const Leaving& left);
   const Digested* find_like(const Leaving& left);
   bool has_inside(uint64_t connection);
+
+  // interior_lookalikes.cc
+  Choice weigh_lookalikes(Choice choice, const Leaving& left);
 
   // interior_answers.cc
   std::optional<Tie> tie_answer(const Leaving& left);

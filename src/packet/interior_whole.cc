@@ -129,10 +129,11 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const bool has_other_source =
       has_rival && (choice.needs & kNat) != 0 &&
       (!is_guess || (!keeps_id(packet.shape, left) && forgotten_.has_others(left, packet.shape.connection)));
-  if (!choice.other_ends && !has_other_source && choice.fit != Fit::kBreaks &&
+  if ((!choice.other_ends || choice.guess) && !has_other_source && choice.fit != Fit::kBreaks &&
       (choice.needs != 0 || !is_unsure)) {
     if (!left.quoted && !left.follows)
-      learn(packet.shape, packet, left, (choice.needs & kNormalize) == 0, choice.other_numbers || has_rival);
+      learn(packet.shape, packet, left, (choice.needs & kNormalize) == 0, choice.other_numbers || has_rival,
+            choice.guess.has_value());
     if (left.fragment) learn_datagram(packet, left);
   }
   // If the choice is wrong, the packet itself has yet to leave.
@@ -146,7 +147,8 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
       choice.stays_in_doubt || (is_unsure && choice.needs != 0) || has_new_records(packet.shape, left);
   return {.kind = choice.needs == 0 && !packet.doubtful ? TieKind::kSame : TieKind::kChanged,
           .entered = {&packet},
-          .stays_in_doubt = choice.stays_in_doubt};
+          .stays_in_doubt = choice.stays_in_doubt,
+          .guess = choice.guess};
 }
 
 // A segment that seems shifted may be an unseen lookalike of the one that was chosen. That one is then still

@@ -188,11 +188,26 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   // No clock steps back time after time.
   if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
 
+  expect_guesses(recording.chain);
+  const bool needs_habits = a_link_may_change(first, captures);
   LinkHabits habits;
-  if (a_link_may_change(first, captures)) habits = count_habits(first, captures, compared, recording.chain);
+  if (needs_habits || !guesses_.empty()) habits = read_first(first, captures, compared, recording.chain);
   Status opened = open_streams(first, captures, compared, recording);
-  if (opened) originals_->link_habits = std::move(habits);
+  if (opened && needs_habits) originals_->link_habits = std::move(habits);
   return opened;
+}
+
+void CaptureSet::expect_guesses(const pb::Chain& chain) {
+  uint32_t must_reach = 0;
+  for (int function = chain.functions_size(); function-- > 0;) {
+    const size_t after = 2 * function + 1;
+    const size_t point = has_entry_ ? after + 1 : after;
+    const bool may_drop = chain.functions(function).may_drop();
+    must_reach |= uint32_t{1} << (point + 1);
+    if ((permissions_of(chain.functions(function)) & kNat) != 0)
+      guesses_.try_emplace(after, may_drop, must_reach);
+    must_reach = may_drop ? 0 : must_reach | uint32_t{1} << point;
+  }
 }
 
 bool CaptureSet::a_link_may_change(const CaptureInput& first,
@@ -204,10 +219,10 @@ bool CaptureSet::a_link_may_change(const CaptureInput& first,
   return false;
 }
 
-// A habit is of the whole capture, so this reconciles all of it once beforehand. An error only ends the
-// count: the second reading meets it again.
-LinkHabits CaptureSet::count_habits(const CaptureInput& first, const std::vector<CaptureInput>& captures,
-                                    size_t compared, const pb::Chain& chain) {
+// Habits and the outcome of guesses are of the whole capture, so this reconciles all of it once beforehand.
+// An error only ends the count: the second reading meets it again.
+LinkHabits CaptureSet::read_first(const CaptureInput& first, const std::vector<CaptureInput>& captures,
+                                  size_t compared, const pb::Chain& chain) {
   const size_t warnings = warnings_.size();
   Recording trial;
   trial.chain = chain;
@@ -223,6 +238,7 @@ LinkHabits CaptureSet::count_habits(const CaptureInput& first, const std::vector
     habits = std::move(originals_->link_habits);
     habits.read_again();
   }
+  for (auto& [after, guesses] : guesses_) guesses.read_again();
   reconcilers_.clear();
   originals_.reset();
   warnings_.resize(warnings);
@@ -252,7 +268,9 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
                             (permissions_of(recording.chain.functions(i / 2)) & (kNat | kNormalize)) != 0,
            .is_exit = i + 1 == captures.size(),
            .may_drop = i % 2 == 1 && recording.chain.functions(i / 2).may_drop(),
-           .allowed = i % 2 == 1 ? permissions_of(recording.chain.functions(i / 2)) : Permissions{0}});
+           .may_send = i % 2 == 1 && recording.chain.functions(i / 2).may_send(),
+           .allowed = i % 2 == 1 ? permissions_of(recording.chain.functions(i / 2)) : Permissions{0},
+           .guesses = guesses_.contains(i) ? &guesses_.at(i) : nullptr});
       if (!packets) return packets.error();
     }
     recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps,

@@ -29,9 +29,10 @@ class CaptureSet {
  private:
   Result<const Survey*> survey(CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
+  void expect_guesses(const pb::Chain& chain);
   bool a_link_may_change(const CaptureInput& first, const std::vector<CaptureInput>& captures) const;
-  LinkHabits count_habits(const CaptureInput& first, const std::vector<CaptureInput>& captures,
-                          size_t compared, const pb::Chain& chain);
+  LinkHabits read_first(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,
+                        const pb::Chain& chain);
   Status open_streams(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,
                       Recording& recording);
   Status survey_all(CaptureInput& first, std::vector<CaptureInput>& captures, size_t& compared);
@@ -45,6 +46,7 @@ class CaptureSet {
   std::map<std::string, Survey> surveys_;       // By name.
   std::map<std::string, CaptureInput> inputs_;  // The same, as their surveys left them.
   std::optional<Originals> originals_;
+  std::map<size_t, Guesses> guesses_;  // By the capture after the function.
   std::deque<Reconciler> reconcilers_;
   bool has_entry_ = false;
   Status status_;  // The first error in reading a FrameSource.

@@ -36,6 +36,7 @@ struct CapturedPacket {
 
   Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
   bool only_doubt = false;  // It is not to be logged.
+  std::vector<Digest> lookalikes;  // It may be one of these instead, so the doubt is about them too.
 
   // What a witness would have said of it, just after a function.
   packet::TieKind tie = packet::TieKind::kSame;

@@ -26,6 +26,7 @@ void Doubts::sent(const CapturedPacket& packet) {
 void Doubts::add(const CapturedPacket& packet, Nanos time) {
   if (!packet.of_entry) strangers_.add(time - kSlack, time + kSlack);
   add(packet.part_of != 0 ? packet.part_of : packet.digested.digest);
+  for (const Digest lookalike : packet.lookalikes) add(lookalike);
 }
 
 // A packet is placed only once the entry has been read that far, so a digest of no open block is done with.

@@ -32,9 +32,11 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
       other_ttls_(survey.is_routed_from(reference)),
       interior_(digester, {.allowed = place_.allowed,
                            .segments_free = true,
-                           .is_gone = [this](const packet::Interior::Packet& packet) {
-                             return is_gone(*Given::of(packet).original);
-                           }}) {
+                           .is_gone =
+                               [this](const packet::Interior::Packet& packet) {
+                                 return is_gone(*Given::of(packet).original);
+                               },
+                           .timing_of = std::bind_front(&Reconciler::timing_of, this)}) {
   const auto pair_with = [&](const Survey& earlier) {
     pairs_.push_back({earlier,
                       {survey.wrappings, earlier.wrappings},
@@ -90,6 +92,8 @@ bool Reconciler::step() {
     if (!survey_.gaps.cut_off) originals_.read_through(reached_number_ + kMinReach);
     pass_unheard(UINT64_MAX);
     ended_ = true;
+    if (place_.guesses != nullptr)
+      place_.guesses->settle(kForever, std::bind_front(&Reconciler::is_gone, this));
     settle_begun();
     originals_.forget_now(place_.point, kForever);
     return false;
@@ -418,8 +422,10 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
     ready_.back()->untied = tie.stands_for;
     if (place_.allowed != 0) note_unfinished(tie);
   }
-  if (place_.is_exit) return;
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
+  if (place_.guesses != nullptr && tie.kind == packet::TieKind::kUnknown && !place_.may_send)
+    place_.guesses->note_stranger(time);
+  if (place_.is_exit) return;
   originals_.add(
       {.packet = std::move(frame), .time = time, .number = reached_number_, .point = place_.point});
 }

@@ -6,6 +6,7 @@
 #include "packet/interior.h"
 #include "verify/captures/aligner.h"
 #include "verify/captures/given.h"
+#include "verify/captures/guesses.h"
 #include "verify/captures/recut.h"
 #include "verify/captures/survey.h"
 #include "verify/limits.h"
@@ -27,7 +28,9 @@ class Reconciler {
     bool before_change = false;  // The next function may translate or normalize.
     bool is_exit = false;
     bool may_drop = false;  // These are that function's.
+    bool may_send = false;
     Permissions allowed = 0;
+    Guesses* guesses = nullptr;  // If it may translate.
     std::vector<Reconciler*> earlier;
   };
 
@@ -90,6 +93,9 @@ class Reconciler {
   void keep_for_function(Dissected frame, std::vector<Original::Part> parts);
   bool is_gone(Original& given) const;
   void enter_until(Nanos time);
+  packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
+  void note_sure_tie(const Dissected& frame, const Original& original);
+  void follow(const Guesses::Guess& guess, const Original& chosen, std::shared_ptr<Original> left);
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
   bool is_only_recut(const packet::Interior::Tie& tie) const;
@@ -143,6 +149,8 @@ class Reconciler {
   Twins twins_;
   uint64_t entered_ = 0;  // The serial of the next Original to enter it.
   size_t hints_in_vain_ = 0;
+  boost::circular_buffer<Nanos> sure_offsets_{16};  // As `offset_`, of the last ties that were no guesses.
+  Nanos latest_due_ = 0;  // When the leaving frame was sent, if it came as fast as any of those.
   std::deque<std::shared_ptr<Original>>
       recut_frames_;  // That have yet to enter the function after this point.
 

@@ -10,6 +10,9 @@ using packet::TieKind;
 // How many packets in a row a function may drop before the clock is needed to find the next.
 constexpr uint64_t kFarReach = 1 << 14;
 
+// A packet may cross a function this much faster than those before it, and still seem due.
+constexpr Nanos kLeastEarly = kMillisecond;
+
 Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
 
 }  // namespace
@@ -70,6 +73,39 @@ void Reconciler::enter_until(Nanos time) {
   enter_frames_until(time);
 }
 
+Interior::Timing Reconciler::timing_of(const Interior::Packet& packet) const {
+  const Nanos ahead = packet.time - latest_due_;
+  if (packet.time < last_taken_ - kOvertakenLimit) return Interior::Timing::kStale;
+  // As a stalled path drains, each packet comes sooner than the last.
+  const Nanos spread =
+      sure_offsets_.empty() ? 0 : std::ranges::max(sure_offsets_) - std::ranges::min(sure_offsets_);
+  const Nanos slack = spread > Aligner::kTolerance ? std::min(spread, kOvertakenLimit) : 0;
+  if (ahead > Aligner::kTolerance + slack) return Interior::Timing::kFarAhead;
+  if (ahead < -kClockError) return Interior::Timing::kLate;
+  return ahead > kLeastEarly ? Interior::Timing::kEarly : Interior::Timing::kDue;
+}
+
+void Reconciler::note_sure_tie(const Dissected& frame, const Original& original) {
+  const Nanos offset = original.time - frame.clock;
+  // The clock has stepped, or the path has stalled.
+  if (original.time >= last_taken_ && !sure_offsets_.empty() &&
+      offset < sure_offsets_.back() - kOvertakenLimit)
+    sure_offsets_.clear();
+  sure_offsets_.push_back(offset);
+}
+
+// The packet that was last passed on is the chosen one.
+void Reconciler::follow(const Interior::Guess& guess, const Original& chosen,
+                        std::shared_ptr<Original> left) {
+  Guesses& guesses = *place_.guesses;
+  guesses.settle(reached_ - kOvertakenLimit, std::bind_front(&Reconciler::is_gone, this));
+  guesses.note(guess, chosen, std::move(left));
+  if (!guesses.is_doubtful(guess, chosen)) return;
+  ready_.back()->doubtful = true;
+  for (const Interior::Packet* other : guess.passed_over)
+    ready_.back()->lookalikes.push_back(original_of(*other).packet.identity.digest);
+}
+
 Interior::Tie Reconciler::tie(const Dissected& frame) {
   Interior::Tie tied = interior_.leave(frame.inner, frame.digest, reached_);
   for (const Interior::Packet* entered : tied.entered)
@@ -83,11 +119,16 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   // Until the clock is known, the frame is likeliest to be of the first packets.
   const auto outside = originals_.since(entered_);
   const Nanos first = outside.empty() ? originals_.read_time() : outside.front()->time;
-  const auto due = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
+  const auto by_last_tie = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
+  // The last tie may have been a wrong guess, which must not hide a datagram's own packet.
+  latest_due_ = std::max(by_last_tie(),
+                         sure_offsets_.empty() ? kLongAgo : frame.clock + std::ranges::max(sure_offsets_));
+  const bool is_tcp = frame.inner.connection.proto == packet::kTcp;
+  const auto due = [&] { return std::max(by_last_tie(), is_tcp ? kLongAgo : latest_due_); };
   // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
   const bool takes_all = (place_.allowed & kNormalize) != 0;
   // So would any datagram. But a piece of TCP would be tied to a later segment that sends its bytes again.
-  const Nanos least_ahead = frame.inner.connection.proto == packet::kTcp ? 0 : Aligner::kTolerance;
+  const Nanos least_ahead = is_tcp ? 0 : Aligner::kTolerance;
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
     if (ahead < least_ahead) continue;
     // Only the capture before the function shows in which frames a packet went in.
@@ -144,6 +185,8 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   for (const Interior::Packet* entered : tie.entered) pass_unheard(original_of(*entered).number);
   const size_t first_passed = ready_.size();
   const bool same = tie.kind == TieKind::kSame;
+  const Original& chosen = original_of(*tie.entered.front());
+  if (chosen.of_reference && (!tie.guess || sure_offsets_.empty())) note_sure_tie(frame, chosen);
   std::vector<Left> left;
   for (const Interior::Packet* entered : tie.entered) {
     Original& given = original_of(*entered);
@@ -188,6 +231,7 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
     if (passed != first_taken) successor.merged.push_back(ready_[passed]->digested);
   }
   originals_.add(std::move(successor));
+  if (tie.guess && place_.guesses != nullptr) follow(*tie.guess, chosen, originals_.since(0).back());
   return true;
 }
 

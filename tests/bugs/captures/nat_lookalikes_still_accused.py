@@ -5,7 +5,8 @@ There are 125 packets/s. No port that it gives is a client's. There may be no fi
 --queues: it blocks nothing, and has two queues, by connection, with 1 ms of jitter.
 Control: each keepalive has its own IP id.
 """
-# Open: N822
+# Fixed: N822
+# Fixed: N822 --queues
 import random
 import sys
 from files import CONTROL, MS, START, US, main, read_pcap, tag, text, udp, verify, write_pcap

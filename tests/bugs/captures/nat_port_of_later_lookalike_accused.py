@@ -5,7 +5,7 @@ Both send the same keepalive (IP id 0) ten times, about once a second, among oth
 A's. Nothing is lost, changed or reordered, and the NAT takes 50 us. So there may be no finding.
 Control: B's own port is 5062.
 """
-# Open: N820
+# Fixed: N820
 import random
 from files import CONTROL, MS, SECOND, START, US, main, read_pcap, tag, text, udp, verify, write_pcap
 
