@@ -32,8 +32,8 @@ constexpr Likeness likeness_of(uint64_t count, uint64_t of) {
 inline constexpr size_t kMaxHabitKeys = 1 << 16;
 
 template <typename Map>
-auto* slot(Map& map, uint64_t key) {
-  return map.size() < kMaxHabitKeys || map.contains(key) ? &map[key] : nullptr;
+auto* slot(Map& map, uint64_t key, size_t most_keys = kMaxHabitKeys) {
+  return map.size() < most_keys || map.contains(key) ? &map[key] : nullptr;
 }
 
 template <typename Map>

@@ -10,6 +10,7 @@ using enum Uncovered::Field;
 constexpr size_t kLeastBody = 46;  // Ethernet pads to this.
 constexpr size_t kLeastFrame = 60;
 constexpr size_t kMaxConnectionKeys = 1 << 19;
+constexpr size_t kMaxLinkKeys = 1'800'000;  // A table then takes 32 MiB. A host has six on a routed link.
 
 // What is counted of the choices that a link makes. A split is one more choice for a host that had one.
 enum Tally : uint8_t { kChoices, kConnections, kSplits };
@@ -68,7 +69,7 @@ std::pair<Uncovered::Rest, Uncovered::Rest> likeliest_rests(const Uncovered& bef
   return plain;
 }
 
-// A whole that found no room in the table shows nothing against its part.
+// A whole that the table has forgotten shows nothing against its part.
 bool is_nearly_all(const auto& counts, uint64_t part, uint64_t whole) {
   const uint64_t all = value_of(counts, whole);
   return all == 0 || nearly_all(value_of(counts, part), all);
@@ -173,7 +174,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
 
 // Returns the new count, or 0 if it is not counted.
 uint64_t LinkHabits::count_on_link(Counts& counts, uint64_t key) const {
-  uint64_t* count = links_counted_ ? nullptr : slot(counts, key);
+  uint64_t* count = links_counted_ ? nullptr : slot(counts, key, kMaxLinkKeys);
   return count == nullptr ? 0 : ++*count;
 }
 
@@ -192,22 +193,23 @@ void LinkHabits::count_choice(const LinkChange& change) {
 }
 
 // A link chooses by host, or spreads connections over its paths. A choice that it makes only once shows
-// neither, unless it makes several.
+// neither, unless it makes several. Nor does one that found no room in the tables.
 bool LinkHabits::is_usual_choice(const LinkChange& change) const {
   const uint64_t chosen = hash_of(change.given, change.exactly);
   const uint64_t choices = value_of(choices_, hash_of(change.given, kChoices));
-  const bool only_once = value_of(on_links_, change.exactly) == 1;
+  const bool only_once = value_of(on_links_, change.exactly) <= 1;
   if (only_once && choices < kSeveral) return false;
   bool spreads = true;
   for (size_t end = 0; end < change.hosts.size(); ++end) {
-    if (is_nearly_all(of_hosts_, hash_of(chosen, end, change.hosts[end]),
-                      hash_of(change.given, end, change.hosts[end])))
+    if (nearly_all(value_of(of_hosts_, hash_of(chosen, end, change.hosts[end])),
+                   value_of(of_hosts_, hash_of(change.given, end, change.hosts[end]))))
       return true;
     spreads &= value_of(choices_, hash_of(change.given, kSplits, end)) >= kSeveral;
   }
+  const uint64_t connections = value_of(choices_, hash_of(change.given, kConnections));
   return (spreads && !only_once) ||
-         value_of(choices_, hash_of(chosen, kConnections)) * choices * kLeastShare >=
-             value_of(choices_, hash_of(change.given, kConnections));
+         (connections != 0 &&
+          value_of(choices_, hash_of(chosen, kConnections)) * choices * kLeastShare >= connections);
 }
 
 bool LinkHabits::is_habit(const LinkChange& change) const {

@@ -3,7 +3,7 @@
 
 That block may not be vouched for. Control: an early host.
 """
-# Open: N777
+# Fixed: N777
 from files import CONTROL, US, main, paced, read_pcap, tag, text, udp, verify, write_pcap
 
 HOSTS = 40000
