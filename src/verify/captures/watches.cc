@@ -54,6 +54,8 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
     const CapturedPacket& packet = placed->packet;
     ++seen_.packets;
     last_arrived_ = placed->time;
+    last_clock_ = packet.clock;
+    if (clocks_.size() < tap::kMaxRunPackets) clocks_.push_back(packet.clock);
     if (packet.killed) {
       seen_.first = std::min(seen_.first, placed->time);
       seen_.last = placed->time;
@@ -77,10 +79,38 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
   if (sent.packets != 0 || runs - runs_.size() > 1) {
     census_.miscounted(std::min(sent.first, last_arrived_), std::max(sent.last, last_arrived_));
   }
+  settle_debts({std::min(sent.first, last_arrived_), std::max(sent.last, last_arrived_), last_clock_,
+                -static_cast<int32_t>(sent.packets)});
   if (seen_.first != kForever && (spoilt_ || sent.unhealthy != 0 || sent.unhealthy_sum != 0))
     doubts_.add({Reason::kNoEvidence}, sent.first, sent.last);
   seen_ = {};
   spoilt_ = false;
+  clocks_.clear();
+}
+
+// Any packet may be the extra one. It is taken to be the first, and to be owed to the latest stretch, as
+// after a moment's reordering.
+void FirstLinkWatch::settle_debts(Debt stretch) {
+  // A surplus is only a packet that overtook the end of the run before its own.
+  while (!debts_.empty() &&
+         debts_.front().last < stretch.first - (debts_.front().packets > 0 ? kLateLimit : kOvertakenLimit))
+    debts_.pop_front();
+  size_t paid = 0;
+  while (stretch.packets != 0 && !debts_.empty() && (stretch.packets < 0) != (debts_.back().packets < 0)) {
+    Debt& debt = debts_.back();
+    const int64_t both = std::min(std::abs(stretch.packets), std::abs(debt.packets));
+    if (debt.packets > 0) {
+      paid += both;
+      const Nanos came = clocks_[std::min(paid, clocks_.size()) - 1];
+      if (came - debt.clock + debt.last - debt.first > kOvertakenLimit)
+        doubts_.add({Reason::kNoEvidence}, debt.first, debt.last);
+    }
+    const int64_t moved = debt.packets > 0 ? both : -both;
+    stretch.packets += moved;
+    debt.packets -= moved;
+    if (debt.packets == 0) debts_.pop_back();
+  }
+  if (stretch.packets != 0) debts_.push_back(stretch);
 }
 
 }  // namespace cw::verify

@@ -35,6 +35,7 @@ class FunctionWatch {
 // Without an entry capture, only the manifest's count of unhealthy packets can show that a packet was
 // undeliverable from the start. No MAC does. This doubts the runs whose killed packets it does not explain.
 // It also tells the census of the runs that arrived with more or fewer packets, or without their last.
+// And it doubts a run whose missing packet may have come too late, which only an entry could prove.
 class FirstLinkWatch {
  public:
   FirstLinkWatch(Doubts& doubts, Census& census) : doubts_(doubts), census_(census) {}
@@ -51,12 +52,25 @@ class FirstLinkWatch {
     uint32_t packets = 0;
   };
 
+  // The packets that a stretch was short of, or had too many if that is negative.
+  struct Debt {
+    Nanos first = 0;
+    Nanos last = 0;
+    Nanos clock = 0;  // Of its last packet.
+    int64_t packets = 0;
+  };
+
+  void settle_debts(Debt stretch);
+
   Doubts& doubts_;
   Census& census_;
+  std::deque<Debt> debts_;     // All have the same sign.
+  std::vector<Nanos> clocks_;  // Of the first packets since the last run ended.
   std::deque<Stretch> runs_;
   Stretch seen_;  // Since the last run ended. Its times are those of its killed packets.
   bool spoilt_ = false;
   Nanos last_arrived_ = 0;
+  Nanos last_clock_ = 0;
 };
 
 }  // namespace cw::verify

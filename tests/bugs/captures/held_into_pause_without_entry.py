@@ -3,7 +3,7 @@
 
 Its block may not be clean. Control: with `--entry`.
 """
-# Open: N686
+# Fixed: N686
 from files import CONTROL, MS, SECOND, main, paced, read_pcap, tag, text, udp, verify, write_pcap
 
 HELD, PAUSE = 1460, 1500
