@@ -1,15 +1,19 @@
 # N821: in capture files, merged UDP that is cut across a NAT reads as tampering
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real program.
 
 **How it showed.** The capture before an honest NAT held merged datagrams, and the one after it held their pieces. 1,000 sends gave 1,000 drops and 3,000 injections, also with `normalize`.
 
-**Cause.** Not proved. `segments_free` covers only TCP.
+**Cause.** `Interior` ties parts of TCP segments and of fragments, but not of datagrams. `Recut` does, but only under the same addresses and ports.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** `verify` refuses, and names the cause, if one side of a NAT holds a datagram that looks merged and the other holds its first and last parts under other ends. It goes by their bytes, so a NAT that truncates is still found.
+A NAT that may both drop and send is not refused: it was never accused, and a first version lost 75 honest chains that way. Tying the parts would be better, and was not tried.
 
-**Test.** `tests/bugs/captures/nat_before_udp_cut_accused.py`, expected to fail.
+In `random_merged.py`, seeds 1 to 400, honest chains accused went from 68 to none. Those 68 are refused, and so are 26 with a deed and merging. No chain without merging is refused, and no harmed packet is vouched for.
+Tagging is random, so it is not run in CI. Not covered: captures in which no merged datagram has both its first and its last part, of 16 bytes or more, on the other side.
 
-**Cost.** None yet.
+**Test.** `tests/bugs/captures/nat_before_udp_cut_accused.py`, in six ways. It now accepts a refusal that names the cause.
+
+**Cost.** Such captures get no verdicts, so a NAT that cuts or joins one long datagram on purpose gets a refusal in place of findings. Each side of a NAT is read up to twice more if their datagrams differ in size.

@@ -1,5 +1,6 @@
 #include "verify/captures/capture_set.h"
 
+#include "verify/captures/cut_datagrams.h"
 #include "verify/captures/steady_clock.h"
 #include "verify/captures/time_order.h"
 
@@ -184,6 +185,7 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   CaptureInput first = entry.value_or(captures.front());
   size_t compared = 0;
   if (Status surveyed = survey_all(first, captures, compared); !surveyed) return surveyed;
+  if (Status alike = check_nats(captures, recording.chain); !alike) return alike;
   const Survey& reference = surveys_.at(first.name);
   // No clock steps back time after time.
   if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
@@ -195,6 +197,26 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   Status opened = open_streams(first, captures, compared, recording);
   if (opened && needs_habits) originals_->link_habits = std::move(habits);
   return opened;
+}
+
+Status CaptureSet::check_nats(const std::vector<CaptureInput>& captures, const pb::Chain& chain) const {
+  for (size_t side = 0; side + 1 < captures.size(); ++side) {
+    const pb::Function& function = chain.functions(side / 2);
+    // Packets that cannot be tied are no finding against one that may both drop and send.
+    if ((permissions_of(function) & kNat) == 0 || (function.may_drop() && function.may_send())) continue;
+    const CaptureInput& merged = captures[side];
+    const CaptureInput& cut = captures[side ^ 1];
+    const Result<bool> is_cut =
+        is_cut_and_translated(merged, surveys_.at(merged.name), cut, surveys_.at(cut.name), digester_);
+    if (!is_cut) return is_cut.error();
+    if (*is_cut) {
+      return fail(Code::kInvalid,
+                  "{} holds merged UDP datagrams, and {} holds their parts, translated; capture both sides "
+                  "of a NAT without UDP offloads (GSO, GRO)",
+                  merged.name, cut.name);
+    }
+  }
+  return {};
 }
 
 void CaptureSet::expect_guesses(const pb::Chain& chain) {

@@ -29,6 +29,7 @@ class CaptureSet {
  private:
   Result<const Survey*> survey(CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
+  Status check_nats(const std::vector<CaptureInput>& captures, const pb::Chain& chain) const;
   void expect_guesses(const pb::Chain& chain);
   bool a_link_may_change(const CaptureInput& first, const std::vector<CaptureInput>& captures) const;
   LinkHabits read_first(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,

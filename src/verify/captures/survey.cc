@@ -177,6 +177,14 @@ bool Survey::has_datagrams_beyond(const Survey& other) const {
   return beyond >= least_habit(frames) && is_large(bytes, ip_bytes_);
 }
 
+bool Survey::has_more_of(size_t size, const Survey& other) const {
+  return value_of(datagrams_, size) > value_of(other.datagrams_, size);
+}
+
+bool Survey::has_more_of_a_size(const Survey& other) const {
+  return std::ranges::any_of(datagrams_, [&](const auto& entry) { return has_more_of(entry.first, other); });
+}
+
 bool Survey::recuts_datagrams_of(const Survey& other) const {
   return has_datagrams_beyond(other) && other.has_datagrams_beyond(*this);
 }

@@ -37,6 +37,10 @@ class Survey {
   // Whether UDP datagrams of sizes that the other lacks are a large part of each.
   bool recuts_datagrams_of(const Survey& other) const;
 
+  // Whether it has more UDP datagrams of this size than the other; and whether it has, of any size.
+  bool has_more_of(size_t size, const Survey& other) const;
+  bool has_more_of_a_size(const Survey& other) const;
+
   // Whether the capture has this chatter, or any of its kind from its sender.
   bool hears(const Dissected& chatter) const;
 

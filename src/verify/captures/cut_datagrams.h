@@ -1,0 +1,13 @@
+#pragma once
+
+#include "verify/captures/survey.h"
+
+namespace cw::verify {
+
+// Whether one capture holds a UDP datagram that looks merged, and the other its first and last parts under
+// other addresses or ports. Nothing ties those. It reads them only if their datagrams differ in size.
+Result<bool> is_cut_and_translated(const CaptureInput& merged, const Survey& of_merged,
+                                   const CaptureInput& cut, const Survey& of_cut,
+                                   const packet::Digester& digester);
+
+}  // namespace cw::verify
