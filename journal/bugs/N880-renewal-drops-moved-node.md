@@ -9,8 +9,8 @@ chains had no verdicts. Two of five ledger nodes with old disks did the same.
 
 **Cause.** A renewal left out each node that the answering replica listed on another server. That replica's state was from before the move.
 
-**Fix.** It leaves a node out only if the caller could not take it by registering: the caller's enrolment is no later than the listed one, or its certificate is of an earlier release.
-Such an old certificate can therefore still lose a node in this way. The tester's other lead, that a stale cache strips nodes too, was not tried.
+**Fix.** It leaves a node out only if the caller could not take it by registering: the caller's enrolment is no later than the listed one.
+That first fix left an earlier release's certificates out ([N922](N922-renewal-drops-node-moved-before-upgrade.md)). The tester's other lead, that a stale cache strips nodes too, was not tried.
 
 **Test.** `tests/bugs/operator/renewal_after_restore_drops_moved_node.py`. Its `--old-disks` form passes too.
 

@@ -88,8 +88,33 @@ void inspect_command(const pb::Identity& caller, std::string request, Runtime::R
   handler(std::move(request), std::move(reply));
 }
 
-// A node that the operator has moved to another server drops out of its old server's certificate. This
-// replica's state may be from before a move to the caller, so a later enrolment keeps the node.
+// A copy of group 0 holds the new keys as soon as the replica has applied an expulsion, so it is judged on
+// its way out too.
+void inspect_copy(const raft::Host& host, const pb::Identity& caller, std::string request,
+                  Runtime::Reply reply, const Runtime::Handler& handler) {
+  handler(std::move(request), [&host, caller, reply = std::move(reply)](Result<std::string> answer) {
+    const ClusterState* state = control::state_on(host);
+    const auto stands = state == nullptr ? caller : state->trust().standing(caller, io::wall_now());
+    if (!stands) return reply(stands.error());
+    if (std::ranges::count(stands->nodes(), pb::NodeSpec::GATEWAY, &pb::Identity::Node::role) == 0)
+      return reply(
+          fail(Code::kDenied, "the gateway of server '{}' was removed or has moved", caller.server()));
+    reply(std::move(answer));
+  });
+}
+
+// Whether the node is known to have left the caller's server. The replica's state may be from before a move
+// to the caller: a later enrolment shows that, and an earlier release's certificate cannot.
+bool has_left(const raft::Host& host, const ClusterState& state, const pb::Identity& caller,
+              const std::string& node) {
+  const pb::NodeRecord* known = state.node(node);
+  if (known == nullptr || known->spec().host() == caller.server()) return false;
+  if (caller.may_move()) return caller.enrolment() <= known->enrolment();
+  return !host.status(control::kControlGroup)->leader.empty() &&
+         known->restored_at() == state.settings().restored_at();
+}
+
+// A node that the operator has moved to another server drops out of its old server's certificate.
 void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const std::string& request,
                      Runtime::Reply reply, const Runtime::Handler& handler) {
   auto renewal = parse_message<pb::RenewalRequest>(request);
@@ -99,10 +124,7 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
   pb::Identity& holder = *renewal->mutable_holder() = caller;
   holder.clear_nodes();
   for (const pb::Identity::Node& node : caller.nodes()) {
-    const pb::NodeRecord* known = state->node(node.name());
-    const bool has_left = known != nullptr && known->spec().host() != caller.server() &&
-                          !(caller.may_move() && caller.enrolment() > known->enrolment());
-    if (!has_left) *holder.add_nodes() = node;
+    if (!has_left(host, *state, caller, node.name())) *holder.add_nodes() = node;
   }
   const Nanos time = state->trust().time();
   if (time == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
@@ -119,6 +141,7 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
 void inspect_control_calls(NodeGate& gate, const raft::Host& host, control::CertificateClock& clock) {
   gate.inspect(control::kSync, std::bind_front(inspect_sync, std::cref(host), std::ref(clock)));
   gate.inspect(control::kCommand, inspect_command);
+  gate.inspect(raft::kCopyMethod, std::bind_front(inspect_copy, std::cref(host)));
   gate.inspect(control::kRenew, std::bind_front(inspect_renewal, std::cref(host)));
 }
 

@@ -25,7 +25,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {verify::kExplain,        "read a round's timing", kGateway,            kVerifier},
     {raft::kDeliverMethod,    "speak Raft",            kLedger,             kLedger},
     {raft::kFindLeaderMethod, "look for a leader",     kAnyNode & ~kTap,    kLedger, Rule::kWhole, Rule::kAny},
-    {raft::kCopyMethod,       "take a backup",         kGateway,            kLedger},
+    {raft::kCopyMethod,       "take a backup",         kGateway,            kLedger, Rule::kInspected},
     {ledger::kWrite,          "write verdicts",        kVerifier,           kLedger, Rule::kInspected},
     {ledger::kReport,         "report freshness",      kVerifier,           kLedger, Rule::kInspected},
     {ledger::kReadVerdicts,   "read verdicts",         kGateway,            kLedger},
