@@ -81,8 +81,10 @@ Result<int> run_one(const RunFlags& flags, const FunctionMaker& make_function) {
   if (make_function && options->node.role == node::Role::kWitness) function = make_function(*options);
   if (!function) return function.error();
   options->linked = function->get();
-  Status status = flags.log.empty() ? Status() : log_to(flags.log);
-  if (status) status = node::run_node(*options);
+  // A tap must forward from a disk that has turned read-only.
+  if (const Status logs = flags.log.empty() ? Status() : log_to(flags.log); !logs)
+    spdlog::error("logging to standard output: {}", logs.error().message);
+  const Status status = node::run_node(*options);
   return status ? Result<int>(0) : status.error();
 }
 

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "io/files.h"
+#include "io/udp.h"
 
 namespace cw::node {
 namespace {
@@ -128,8 +129,10 @@ Result<pid_t> Child::spawn() const {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log_.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+  // A node that can have no log, as on a read-only disk, writes to the supervisor's own output.
+  const io::Descriptor log(open(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (log.get() >= 0) posix_spawn_file_actions_adddup2(&files, log.get(), STDOUT_FILENO);
+  if (log.get() >= 0) posix_spawn_file_actions_adddup2(&files, log.get(), STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
 
   // In a group of its own, so that Ctrl-C reaches only the supervisor, which then stops it.
