@@ -5,10 +5,12 @@ Each send is three datagrams of 1,200 bytes with rising IP ids. Nothing is lost 
 `verify` may refuse, if it names the cause.
 --back: the far capture is the merged one. --one: only one send is merged.
 --truncate: the NAT lets out only the first part of each, which must be found.
+--short: the last part of each send has 8 bytes.
 --gro: the entry holds the datagrams too, and only the capture before the NAT is merged.
 --normalize: the NAT has that permission too.
 Control: no capture is merged. --plain, another control: the function cuts them, but does not translate.
 """
+# Open: N821 --short
 # Fixed: N821
 # Fixed: N821 --gro
 # Fixed: N821 --normalize
@@ -23,7 +25,7 @@ PLAIN, BACK, TRUNCATE = ("--plain" in sys.argv, "--back" in sys.argv, "--truncat
 
 
 def send(n, merged, translated=False):
-    parts = [text(3 * n + k, 1200) for k in range(3)]
+    parts = [text(3 * n + k, 1200)[: 8 if k == 2 and "--short" in sys.argv else None] for k in range(3)]
     src, port = (PUBLIC, 50000) if translated else (CLIENT, 40000)
     merged = merged and not CONTROL and (n == 500 or "--one" not in sys.argv)
     parts = [b"".join(parts)] if merged else parts[:1] if TRUNCATE else parts
