@@ -6,6 +6,14 @@
 #include "node/access/identity.h"
 
 namespace cw::node {
+namespace {
+
+// Of the second in which a restarted tap must forward. It is long enough to get past a senior that is down.
+constexpr Nanos kWaitForCluster = 600 * kMillisecond;
+constexpr Nanos kTimeToSetAChain = 100 * kMicrosecond;
+constexpr Nanos kLookEvery = 2 * kMillisecond;
+
+}  // namespace
 
 Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const NodeSettings& node,
                                                Membership membership, LinkedFunction* linked) {
@@ -31,22 +39,50 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
              {.on_chain = [this](const pb::ChainRecord& record) { set_chain(record.chain()); },
               .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
               .on_trust = reviewing_peers(runtime),
+              .on_update =
+                  [this] {
+                    if (agent_.synced_at() > kLongAgo) set_first_chains();
+                  },
               .report =
                   [this](pb::NodeReport& report) {
                     report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
                   },
               .save = std::move(membership.save)}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
-  // Inline chains lose packets until they are set, and each point in the kernel takes a while to attach.
-  remembered_.emplace();
+  const Nanos started = runtime_.now();
   agent_.start(membership.cache);
-  std::vector<pb::Chain> chains = *std::exchange(remembered_, std::nullopt);
-  std::ranges::stable_partition(chains, [this](const pb::Chain& chain) { return server_->forwards(chain); });
-  for (const pb::Chain& chain : chains) set_chain(chain);
+  int64_t forwarded = 0;
+  for (const auto& [id, record] : agent_.directory().chains()) {
+    remembered_.insert(id);
+    forwarded += server_->forwards(record.chain());
+  }
+  await_cluster(forwarded > 0 ? started + kWaitForCluster - forwarded * kTimeToSetAChain : started);
 }
 
 void TapNode::set_chain(const pb::Chain& settings) {
-  remembered_ ? remembered_->push_back(settings) : server_->set_chain(settings);
+  if (!starting_) server_->set_chain(settings);
+}
+
+// An answer with no news calls no hook.
+void TapNode::await_cluster(Nanos until) {
+  if (agent_.synced_at() > kLongAgo || runtime_.now() >= until) return set_first_chains();
+  runtime_.after(kLookEvery, [this, until] { await_cluster(until); });
+}
+
+// Inline chains lose packets until they are set, and each point in the kernel takes a while to attach. If the
+// cluster's news has come only in part, two chains may claim a VNI, and the newer must get it.
+void TapNode::set_first_chains() {
+  if (!std::exchange(starting_, false)) return;
+  std::vector<const pb::ChainRecord*> records;
+  for (const auto& [id, record] : agent_.directory().chains()) records.push_back(&record);
+  std::ranges::stable_sort(records, {}, [this](const pb::ChainRecord* record) {
+    return std::pair(!server_->forwards(record->chain()), record->revision());
+  });
+  for (const pb::ChainRecord* record : records) {
+    pb::Chain chain = record->chain();
+    if (remembered_.erase(chain.id()) > 0) chain.set_remembered(true);
+    server_->set_chain(chain);
+  }
 }
 
 Status TapNode::health() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "node/access/pull_gate.h"
 #include "node/roles/service.h"
 #include "node/settings.h"
@@ -7,7 +9,8 @@
 
 namespace cw::node {
 
-// A tagger, witness or exit, which gets its chains from the cluster, or from its cache until it can.
+// A tagger, witness or exit, which gets its chains from the cluster, or from its cache until it can. The
+// cache may be from an old disk, so it forwards by that only once the cluster has had a moment to correct it.
 class TapNode final : public Service {
  public:
   // `linked` is null unless a witness's function is in this process.
@@ -22,9 +25,12 @@ class TapNode final : public Service {
 
  private:
   void set_chain(const pb::Chain& settings);
+  void await_cluster(Nanos until);
+  void set_first_chains();
 
   Runtime& runtime_;
-  std::optional<std::vector<pb::Chain>> remembered_;  // Only while the agent starts.
+  bool starting_ = true;          // It sets no chain yet.
+  std::set<ChainId> remembered_;  // Those of its cache, until then.
   const std::unique_ptr<TapServer> server_;
   control::Agent agent_;
   PullGate gate_;

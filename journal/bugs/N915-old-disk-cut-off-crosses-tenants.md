@@ -1,0 +1,13 @@
+# N915: the same as N914, with the cluster unreachable
+
+Status: open
+
+**Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
+
+**How it showed.** As [N914](N914-old-disk-crosses-tenants.md), with the only ledger paused. From 0.6 s after its start the exit sent the new tenant's packets to the former one.
+
+**Cause.** Promise 8 makes a cut-off tap forward by its disk, and nothing on a disk shows that it is old.
+
+**What was tried.** No fix in the tap is possible: an old disk and a long stop look the same to it, and packets carry only the VNI. The cluster could refuse for good to give a VNI to another tenant on an inline tap that has had it. That needs a lasting record of every such VNI, and ends the documented freeing of VNIs. It was not built.
+
+**Test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py --cut-off`, expected to fail.
