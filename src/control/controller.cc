@@ -30,6 +30,14 @@ bool may_send_on(const ClusterState& state, const std::string& tap) {
   return node != nullptr && node->spec().role() != pb::NodeSpec::EXIT;
 }
 
+// A tap that has only moved does not linger: its former process is the operator's to stop.
+Nanos last_link(const ClusterState& state, const pb::ChainRecord& record) {
+  const auto lingers = [&](const std::string& tap) {
+    return may_send_on(state, tap) && std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) == 0;
+  };
+  return std::ranges::any_of(record.departed(), lingers) ? kLastLink : 0;
+}
+
 // Its move has gone ahead of settings that have no use for it, which must not wait long in case it has died.
 bool is_to_be_replaced(const pb::ChainRecord& record, const std::string& tap) {
   return record.has_later() && std::ranges::count(taps_of(record.later()), tap, &pb::Tap::node) == 0;
@@ -102,11 +110,11 @@ bool Controller::has_arrived(const std::string& tap, const pb::ChainRecord& reco
          moved_taps(record.next(), record.chain()).contains(tap);
 }
 
-// Whether this has been asked of the record for as long as packets may stay inside its old path.
-bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now) {
+// Whether this has been asked of the record for as long as a tap that has left forwards, and `more`.
+bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more) {
   return now >=
          lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second +
-             kLingering;
+             kLingering + more;
 }
 
 void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions) {
@@ -123,7 +131,7 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
              (awaits_departed(record) && !may_send_on(state, tap));
     };
     if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;
-    if (awaits_departed(record) && !has_lingered(record, now)) continue;
+    if (awaits_departed(record) && !has_lingered(record, now, last_link(state, record))) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
     confirmed.set_chain(id);
     confirmed.set_changed_at(record.changed_at());

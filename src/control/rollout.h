@@ -60,6 +60,9 @@ inline bool awaits_departed(const pb::ChainRecord& record) {
 // A witness that has left still forwards what its function lets go within this time.
 inline constexpr Nanos kLingering = 3 * kSecond;
 
+// The last packet that it forwards may then be on the next link for this long.
+inline constexpr Nanos kLastLink = 3 * kSecond;
+
 // Those that must know the record's `changed_at` before the chain's next step. Empty if there is no step.
 NodeNames awaited_taps(const pb::ChainRecord& record);
 
