@@ -450,7 +450,7 @@ void Pairing::decide(uint8_t hop, bool blocked) {
     missing.loose = extra.position != missing.position || extra.arrived > missing.sent_by + kPrompt ||
                     next_missing_too || extra.repeats || proof_.in_doubt(hop, extra) ||
                     copies_.window(missing).group != nullptr || missing.doubt != tap::Absent::Doubt::kNone;
-    if (evidence_.layout.may_drop(hop)) mark_rivals(missing, extra);
+    evidence_.layout.may_drop(hop) ? mark_rivals(missing, extra) : loosen_later_ones(missing, extra);
     return pair({number, hop, blocked}, Missing::Fate::kAltered, hop, extra);
   }
 
@@ -498,6 +498,22 @@ void Pairing::mark_rivals(Missing& missing, const Extra& extra) {
       if (other.home && missing.home && other.home->whole_flow() == missing.home->whole_flow())
         missing.last_rival = std::max(missing.last_rival.value_or(0), other.home->number);
     }
+  }
+}
+
+// The extra packet goes to the oldest missing one that it fits, but may as well be any later one that had
+// been sent by then. The last of those are the likeliest.
+void Pairing::loosen_later_ones(Missing& missing, const Extra& extra) {
+  MissingList& list = evidence_.hops[missing.hop].missing;
+  const auto later = std::views::iota(list.open, list.end());
+  const auto unsent =
+      std::ranges::partition_point(later, [&](uint64_t each) { return list[each].sent <= extra.seen; });
+  for (const uint64_t each :
+       std::ranges::subrange(later.begin(), unsent) | std::views::reverse | std::views::take(kMostTries)) {
+    Missing& other = list[each];
+    if (other.fate == Missing::Fate::kOpen && other.tag == missing.tag &&
+        distance(other.position, extra.position) <= distance(missing.position, extra.position))
+      other.loose = missing.loose = true;
   }
 }
 

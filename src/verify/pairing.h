@@ -69,6 +69,7 @@ class Pairing {
                                        Nanos limit);
   bool has_rival(const Missing& missing, Nanos limit) const;
   void mark_rivals(Missing& missing, const Extra& extra);
+  void loosen_later_ones(Missing& missing, const Extra& extra);
   bool entered_unseen(uint8_t hop, const Extra& extra);
   void pair(Ref ref, Missing::Fate fate, uint8_t hop, Extra& extra);
 
