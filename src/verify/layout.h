@@ -29,7 +29,8 @@ constexpr Harm bypass(size_t left, size_t rejoined) {
 // The points of a chain, and their names in verdicts.
 class Layout {
  public:
-  explicit Layout(const pb::Chain& chain) : functions_(chain.functions().begin(), chain.functions().end()) {}
+  explicit Layout(const pb::Chain& chain)
+      : functions_(chain.functions().begin(), chain.functions().end()), has_changed_(chain.version() > 1) {}
 
   size_t points() const { return 2 * functions_.size() + 2; }
   size_t exit() const { return points() - 1; }
@@ -42,6 +43,11 @@ class Layout {
   bool may_rewrite(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_rewrite; }
   bool may_translate(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_translate; }
   bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
+
+  // Whether this function's witness forwards packets, and there are earlier settings that it may do so by.
+  bool may_misdirect(size_t hop) const {
+    return has_changed_ && is_function(hop) && functions_[hop / 2].steers;
+  }
 
   std::string tap_name(size_t point) const {
     return point == 0 ? "tagger" : point == exit() ? "exit" : functions_[(point - 1) / 2].name;
@@ -68,7 +74,8 @@ class Layout {
           may_send(function.may_send()),
           may_recut((permissions_of(function) & kNormalize) != 0),
           may_rewrite((permissions_of(function) & (kNat | kNormalize)) != 0),
-          may_translate((permissions_of(function) & kNat) != 0) {}
+          may_translate((permissions_of(function) & kNat) != 0),
+          steers(function.witness().points().empty()) {}
 
     std::string name;
     bool may_drop;
@@ -76,9 +83,11 @@ class Layout {
     bool may_recut;
     bool may_rewrite;
     bool may_translate;
+    bool steers;
   };
 
   std::vector<Function> functions_;
+  bool has_changed_;
 };
 
 }  // namespace cw::verify

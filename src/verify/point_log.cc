@@ -6,6 +6,7 @@ void PointLog::start(LogId log, uint64_t run, Nanos since, Nanos offset) {
   offset_ = offset;
   next_ = {static_cast<uint32_t>(lives_.size()), run};
   lives_.push_back({log, run, since});
+  if (run == 0) trouble.add_unset(through_, since);
 }
 
 PointLog::Past PointLog::count(const tap::Run& run, Nanos offset, Nanos error) {

@@ -390,10 +390,15 @@ Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
   return sent;
 }
 
-// A tagger with other settings may have sent it straight here.
-bool Proof::may_be_misdirected(uint8_t hop, const Extra& extra) const {
-  return evidence_.logs[0].restarted() &&
-         trouble(0).blind(trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen), extra.seen);
+// The point of a tap that may have had other settings, and have sent it straight here by those.
+std::optional<uint8_t> Proof::misdirected_by(uint8_t hop, const Extra& extra) const {
+  const Nanos from = trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen);
+  if (evidence_.logs[0].restarted() && trouble(0).blind(from, extra.seen)) return 0;
+  for (size_t function = 1; !Layout::is_function(hop) && function < evidence_.layout.exit(); function += 2) {
+    if (evidence_.layout.may_misdirect(function) && trouble(function + 1).unset(from, extra.seen))
+      return function + 1;
+  }
+  return std::nullopt;
 }
 
 std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
@@ -402,7 +407,8 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   if (trouble(hop).guessed(from, extra.seen)) return unknown(Reason::kNoEvidence, hop);
   if (const auto point = missed_a_part(hop, from, extra.seen); point && evidence_.layout.may_send(hop))
     return unknown(Reason::kTapOverflow, *point);
-  if (!evidence_.layout.may_send(hop) && may_be_misdirected(hop, extra)) return unknown(Reason::kTapBlind, 0);
+  if (const auto point = misdirected_by(hop, extra); point && !evidence_.layout.may_send(hop))
+    return unknown(Reason::kTapBlind, *point);
   if (inheritance(hop, extra).spend() || extra.spare) {
     return unknown(Reason::kIdenticalCopies, hop);
   }
@@ -545,7 +551,7 @@ bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
   return is_blind_to(hop, extra) || missed_a_part(hop, earliest_sent(hop, extra), extra.seen) ||
-         may_be_misdirected(hop, extra) || extra.arrived <= evidence_.old_packets_until ||
+         misdirected_by(hop, extra) || extra.arrived <= evidence_.old_packets_until ||
          inheritance(hop, extra) || excuses_.has_some_left(hop, claim_of(hop, extra));
 }
 

@@ -73,7 +73,7 @@ class Proof {
   Inheritance inheritance(uint8_t hop, const Missing& missing, size_t last_point) const;
   Inheritance inheritance(uint8_t hop, const Extra& extra) const;
   bool in_step(uint8_t hop, const Copies::Window& window, Nanos from, Nanos to) const;
-  bool may_be_misdirected(uint8_t hop, const Extra& extra) const;
+  std::optional<uint8_t> misdirected_by(uint8_t hop, const Extra& extra) const;
   std::optional<uint8_t> blind_point_on_bypass(const Missing& missing) const;
   std::optional<uint8_t> missed_a_part(uint8_t hop, Nanos from, Nanos to) const;
   std::optional<Ruling> excuse_part(uint8_t hop, Tag tag, Nanos from, Nanos to, const Trouble::Blame& blame);

@@ -140,6 +140,10 @@ void Trouble::add_blind(Nanos from, Nanos to) {
   if (to > kLongAgo) blind_.add(from - kError, to + kError);
 }
 
+void Trouble::add_unset(Nanos from, Nanos to) {
+  if (to > kLongAgo) unset_.add(from - kError, to + kError);
+}
+
 void Trouble::add_guess(Nanos from, Nanos to, bool short_of_some) {
   guessed_.add(from, to);
   if (short_of_some) guessed_short_.add(from, to);
@@ -180,7 +184,7 @@ void Trouble::forget_before(Nanos time) {
   }
   for (const Spells::Spell& spell : blind_.overlapping(kLongAgo, time - kLateLimit))
     blindness_forgotten_ = std::max(blindness_forgotten_, std::min(spell.to, time - kLateLimit));
-  blind_.forget_before(time - kLateLimit);
+  for (Spells* spells : {&blind_, &unset_}) spells->forget_before(time - kLateLimit);
   for (Spells* spells : {&unwatched_, &guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);
   stalls_.forget_before(time);

@@ -86,6 +86,9 @@ class Trouble {
   void add(const tap::Lapse& lapse, Nanos ended);
   void add_blind(Nanos from, Nanos to);
 
+  // The blindness before a log began, when the tap may have run with other settings. No flood causes it.
+  void add_unset(Nanos from, Nanos to);
+
   // An earlier point has passed merged packets unlogged, which may be cut on either side of this one. A
   // replay is given all of this budget again.
   void borrow(const tap::Lapse& lapse);
@@ -94,6 +97,7 @@ class Trouble {
   void add_guess(Nanos from, Nanos to, bool short_of_some);
 
   bool blind(Nanos from, Nanos to) const { return blind_.overlap(from, to); }
+  bool unset(Nanos from, Nanos to) const { return unset_.overlap(from, to); }
   bool unwatched(Nanos from, Nanos to) const { return unwatched_.overlap(from, to); }  // By its own word.
   bool guessed(Nanos from, Nanos to) const { return guessed_.overlap(from, to); }
   bool guessed_short(Nanos from, Nanos to) const { return guessed_short_.overlap(from, to); }
@@ -154,6 +158,7 @@ class Trouble {
   Blame blame_through(const Budget& last) const;
 
   Spells blind_;
+  Spells unset_;
   Spells unwatched_;
   Spells guessed_;
   Spells guessed_short_;
