@@ -51,7 +51,8 @@ def job():
     chain.at["f2"] = second
     with MarkedRig(chain) as rig:
         disk, old = Path(rig.folder, "chainwitness-data/state/witness-1"), Path(rig.folder, "old")
-        shutil.copytree(disk, old)
+        with rig.stopped("witness-1"):
+            shutil.copytree(disk, old)
         head, first, last = chain.toml().split("[[chain.function]]")
         Path(rig.folder, "new.toml").write_text("[[chain.function]]".join((head, last, first)))
         rig.cli("chain", "apply", "new.toml")

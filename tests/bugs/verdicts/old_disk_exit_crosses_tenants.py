@@ -39,7 +39,8 @@ def job():
         former.bind((HOST, FORMER))
         former.setblocking(False)
         disk, old = Path(rig.folder, "chainwitness-data/state/exit"), Path(rig.folder, "old")
-        shutil.copytree(disk, old)
+        with rig.stopped("exit"):
+            shutil.copytree(disk, old)
         rig.cli("chain", "remove", "web")
         text = Chain.toml(chain).replace('tenant = "t"', 'tenant = "u"').replace('"web"', '"theirs"')
         Path(rig.folder, "new.toml").write_text('[[tenant]]\nname = "u"\n' + text)

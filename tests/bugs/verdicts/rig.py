@@ -6,6 +6,7 @@ Needs root, for `unshare -n`. $CHAINWITNESS is the path of the program.
 """
 
 import collections
+import contextlib
 import heapq
 import itertools
 import json
@@ -188,6 +189,14 @@ class Rig:
 
     def pause(self, node, paused=True):
         self.nodes[node].send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def stopped(self, node):
+        """So that its disk holds still."""
+        self.pause(node)
+        os.waitpid(self.nodes[node].pid, os.WUNTRACED)
+        yield
+        self.pause(node, False)
 
     def now(self):
         return time.time() - self.began
