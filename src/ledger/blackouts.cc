@@ -5,6 +5,7 @@
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
 // the times of the blocks that passed, and is told only once the list has got so far that no such block can
 // still spoil it. A block of which some packets passed counts as up to three: its dark ends, and the rest.
+// If no verdict follows, a tick that finds the chain current shows how far the list has got.
 
 #include "ledger/incident_writer.h"
 
@@ -56,7 +57,7 @@ bool is_long_enough(const pb::Incident& blackout) {
          is_gap(blackout.first_time(), blackout.last_time(), kShortestBlackout - 1);
 }
 
-// `listed` is the end of a block that has its verdict.
+// Every block that had closed by `listed` has its verdict.
 void tell_if_proven(pb::Incident& blackout, Nanos listed) {
   if (is_long_enough(blackout) &&
       is_gap(blackout.first_time(), listed, kShortestBlackout + kLongestBlock - 1))
@@ -99,6 +100,17 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   }
   tell_if_proven(ended, verdict.last_time);
   if (is_gap(head_.blackout_ended_by(), verdict.last_time, kLongestBlock)) close_ended_blackout();
+}
+
+bool IncidentWriter::settle_blackouts(Nanos listed) {
+  const uint64_t told = meta_.incidents();
+  const auto settle = [&](pb::Incident& blackout) {
+    tell_if_proven(blackout, listed);
+    publish(blackout);
+  };
+  if (head_.has_ended_blackout()) settle(*head_.mutable_ended_blackout());
+  if (head_.has_blackout()) settle(*head_.mutable_blackout());
+  return meta_.incidents() != told;
 }
 
 void IncidentWriter::note_parts(const Verdict& verdict, uint64_t sequence) {

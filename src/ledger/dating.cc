@@ -4,6 +4,7 @@
 
 #include "ledger/clock_watch.h"
 #include "ledger/incident_writer.h"
+#include "ledger/period.h"
 
 namespace cw::ledger {
 namespace {
@@ -111,9 +112,12 @@ void note_sightings(const pb::LedgerCommand::Tick& tick, Chains& chains, Transac
       // The tick itself saves the head of a chain that it is the first to miss.
       const std::optional<Nanos> seen = is_seen(head) ? last_seen(head, meta) : std::nullopt;
       if (seen) *head.mutable_dating()->mutable_anchor() = moment(*seen, meta.clock());
-    } else if (tick.wall() != 0 && (has_news || head.has_clock()) &&
-               note_seen(bounded(tick.wall()) + bounded(clock.skew()), meta, chain)) {
-      chain.save(transaction.changes);
+    } else if (tick.wall() != 0 && (has_news || head.has_clock())) {
+      const Nanos seen = bounded(tick.wall()) + bounded(clock.skew());
+      const bool noted = note_seen(seen, meta, chain);
+      IncidentWriter incidents(id, head, transaction.meta, transaction.changes, kPageVersion);
+      if (incidents.settle_blackouts(seen - kLeastSkew - kBehindAfter) || noted)
+        chain.save(transaction.changes);
     }
   }
 }

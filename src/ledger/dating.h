@@ -21,7 +21,8 @@ inline constexpr Nanos kMostLateness = 15 * kSecond;
 bool note_date(const Verdict& verdict, uint64_t sequence, const pb::LedgerMeta& meta, pb::ChainHead& head);
 void note_date_again(const Verdict& verdict, pb::ChainHead& head);
 
-// Takes what a tick saw of the clocks, before the tick has changed anything else.
+// Takes what a tick saw of the clocks, before the tick has changed anything else. A chain whose clock it saw
+// was current, so the tick also tells the blackouts that no verdict can spoil any more.
 void note_sightings(const pb::LedgerCommand::Tick& tick, Chains& chains, Transaction& transaction);
 
 // The least that a clock which has gone unseen can show when the ledger's shows `ledger_now`, if it has run

@@ -48,6 +48,10 @@ class IncidentWriter {
   void add(const Verdict& verdict, uint64_t sequence);
   void finish();
 
+  // Tells the blackouts that were waiting only for later verdicts. `listed` is a time on the tagger's clock
+  // by which every closed block has its verdict. Returns whether the head has changed.
+  bool settle_blackouts(Nanos listed);
+
  private:
   void begin_keeping_times(const Verdict& first);
   void note_packets(const Verdict& verdict);

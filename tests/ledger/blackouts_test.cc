@@ -30,6 +30,15 @@ class Blackouts : public testing::Test, public Ledger {
     for (; from < to; from += 100) append({blocked(from, from + 100)});
   }
 
+  // By a leader to which the chain is current, or is not.
+  void look(Nanos at, bool current = true) {
+    pb::LedgerCommand command;
+    command.set_format(kFormat);
+    command.mutable_tick()->set_wall(kStart + at * kMillisecond);
+    (*command.mutable_tick()->mutable_clocks())[kChain].set_unseen_since(current ? 0 : kStart);
+    apply(command);
+  }
+
   std::vector<Span> told() {
     pb::IncidentQuery query;
     query.add_chains(kChain);
@@ -69,6 +78,28 @@ TEST_F(Blackouts, AShortOneIsToldOnceNoBlockCanSpoilIt) {
   append({passed(2200, 2300)});
   EXPECT_THAT(told(), IsEmpty());
   append({passed(2300, 3700)});
+  EXPECT_THAT(told(), ElementsAre(Span(100, 2200)));
+}
+
+TEST_F(Blackouts, OneThatNoVerdictFollowsIsToldOnceTheChainIsCurrentPastIt) {
+  append({passed(0, 100)});
+  block(100, 3100);
+  look(5000);
+  look(10'000, /*current=*/false);
+  EXPECT_THAT(told(), IsEmpty());
+  look(15'000);
+  EXPECT_THAT(told(), ElementsAre(Span(100, 3100)));
+  machine().reload();
+  append({passed(20'000, 20'100)});
+  EXPECT_THAT(told(), ElementsAre(Span(100, 3100)));
+}
+
+TEST_F(Blackouts, SilenceTellsOneThatHasEndedAndLengthensNone) {
+  append({passed(0, 100)});
+  block(100, 2200);
+  append({passed(2200, 2200)});
+  block(2200, 3000);
+  look(60'000);
   EXPECT_THAT(told(), ElementsAre(Span(100, 2200)));
 }
 
