@@ -321,6 +321,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed(),
                            std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
+  if (record.has_was() && !record.was().has_heir()) heirless_.emplace(record.was().tenant(), chain.id());
   for (const auto& former : record.given_up()) by_former_vni_.emplace(former.vni(), chain.id());
   for (const Place& place : held_places(record)) by_place_.emplace(place, chain.id());
   if (!record.given_up().empty()) releasing_.insert(chain.id());
@@ -338,6 +339,7 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_.erase(record.revision());
   if (record.lost()) orphans_.erase(chain.vni());
+  heirless_.erase({record.was().tenant(), chain.id()});
   for (const auto& former : record.given_up()) by_former_vni_.erase({former.vni(), chain.id()});
   for (const Place& place : held_places(record)) by_place_.erase({place, chain.id()});
   releasing_.erase(chain.id());

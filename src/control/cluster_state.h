@@ -66,6 +66,8 @@ class ClusterState {
   const std::set<ChainId>& awaiting() const { return awaiting_; }  // Those with awaited_taps().
   // By VNI, the chains that a restore has lost and that taps still forward.
   const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
+  // Lost chains that have not been added again, where their tenant is known.
+  const std::set<std::pair<std::string, ChainId>>& heirless() const { return heirless_; }
   const std::set<ChainId>& releasing() const { return releasing_; }  // Those that hold what they gave up.
   size_t chain_count(const std::string& tenant) const;
 
@@ -131,6 +133,7 @@ class ClusterState {
   std::set<std::pair<uint32_t, ChainId>> by_former_vni_;
   std::set<std::pair<Place, ChainId>> by_place_;
   std::map<uint32_t, ChainId> orphans_;
+  std::set<std::pair<std::string, ChainId>> heirless_;
   std::map<std::string, size_t> chain_counts_;
   std::unordered_map<std::string, Work> work_;
   std::unordered_map<std::string, HostId> host_ids_;

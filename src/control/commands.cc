@@ -123,7 +123,8 @@ bool has_role(const ClusterState& state, const std::string& name, pb::NodeSpec::
   return state.node(name) != nullptr && state.node(name)->spec().role() == role;
 }
 
-void move_chain(ClusterState& state, const Command::Move& move) {
+void move_chain(Edit edit, const Command::Move& move) {
+  ClusterState& state = edit.state;
   const pb::ChainRecord* old = state.chain(move.chain());
   if (old == nullptr || old->retired() || old->verifier() == move.verifier()) return;
   if (!has_role(state, move.verifier(), pb::NodeSpec::VERIFIER)) return;
@@ -132,7 +133,8 @@ void move_chain(ClusterState& state, const Command::Move& move) {
   if (record.group() == kControlGroup || !state.groups().contains(record.group())) return;
   record.set_verifier(move.verifier());
   record.set_verifier_address(state.node(move.verifier())->spec().rpc_address());
-  record.set_assignment(record.assignment() + 1);
+  const uint64_t least = old->group() == kControlGroup ? first_assignment(edit, record.chain()) : 0;
+  record.set_assignment(std::max(record.assignment(), least) + 1);
   state.put(std::move(record));
 }
 
@@ -175,7 +177,7 @@ void change_group(ClusterState& state, const pb::Group& group) {
 Status decide(Edit edit, const Command::Decisions& decisions) {
   ClusterState& state = edit.state;
   for (const Command::Confirmed& confirmed : decisions.confirmed()) confirm_change(edit, confirmed);
-  for (const Command::Move& move : decisions.moves()) move_chain(state, move);
+  for (const Command::Move& move : decisions.moves()) move_chain(edit, move);
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
   for (const Command::Released& released : decisions.released()) release(state, released);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);

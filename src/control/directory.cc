@@ -22,6 +22,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     const pb::Chain& chain = record.chain();
     if (record.lost()) {
       lose_chain(chain.id());
+      *lost_[chain.id()].mutable_was() = record.was();
       continue;
     }
     lost_.erase(chain.id());
@@ -95,6 +96,16 @@ std::vector<const pb::ChainRecord*> Directory::chains_of(const std::string& tena
   if (found == ids_by_tenant_.end()) return records;
   for (const ChainId id : found->second) records.push_back(find_chain(id));
   return records;
+}
+
+std::vector<ChainId> Directory::lost_chains_of(const std::string& tenant) const {
+  std::vector<ChainId> ids;
+  for (const auto& [id, record] : lost_) {
+    const pb::ChainRecord::Was& was = record.was();
+    if (!was.tenant().empty() && !was.has_heir() && (tenant.empty() || was.tenant() == tenant))
+      ids.push_back(id);
+  }
+  return ids;
 }
 
 bool Directory::is_draining(const std::string& ledger) const {

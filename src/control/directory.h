@@ -62,6 +62,9 @@ class Directory {
   // The tenant's chains, removed ones included, oldest first.
   std::vector<const pb::ChainRecord*> chains_of(const std::string& tenant) const;
 
+  // The tenant's chains that a restore has lost, and that have not been added again. All tenants' for "".
+  std::vector<ChainId> lost_chains_of(const std::string& tenant) const;
+
   // The RPC addresses of a group's replicas. Empty if the group is unknown.
   std::vector<std::string> group_addresses(uint32_t group) const;
 

@@ -46,6 +46,7 @@ pb::Tenure vni_tenure(const ClusterState& state, const pb::NodeSpec& node, const
   const pb::Chain& chain = record.chain();
   pb::Tenure tenure = tenure_of(state, record);
   tenure.set_vni(chain.vni());
+  tenure.set_name(chain.name());
   tenure.set_version(std::max(record.last_version(), chain.version()));
   if (!is_tap(node.role())) {
     tenure.set_forwards(has_inline_tap(chain));
@@ -172,6 +173,12 @@ Due due_for(const ClusterState& state, const pb::Tenure& tenure) {
                                                                                   : Due::kNothing;
 }
 
+bool names_lost_chain(const ClusterState& state, const pb::Tenure& tenure) {
+  if (tenure.restored_at() == state.settings().restored_at() || tenure.vni() == 0) return false;
+  const pb::ChainRecord* own = state.chain(tenure.chain());
+  return own == nullptr || (own->lost() && !own->has_was());
+}
+
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory) {
   if (syncs_with_leader(role)) return memory;
   pb::Memory sealed;
@@ -208,7 +215,8 @@ pb::Memory news_in(const ClusterState& state, const pb::Memory& memory) {
       *news.add_tenants() = tenant;
   }
   for (const pb::Tenure& tenure : memory.tenures()) {
-    if (due_for(state, tenure) != Due::kNothing) *news.add_tenures() = tenure;
+    if (due_for(state, tenure) != Due::kNothing || names_lost_chain(state, tenure))
+      *news.add_tenures() = tenure;
   }
   if (memory.operator_token_hash() != state.settings().operator_token_hash() &&
       memory.operator_token_as_of() > operator_token_as_of(state.settings())) {

@@ -52,6 +52,9 @@ const pb::ChainRecord* usurper_of(const ClusterState& state, const pb::Tenure& t
 // The chain that kRollOut is for, or null.
 const pb::ChainRecord* behind(const ClusterState& state, const pb::Tenure& tenure);
 
+// Whether it is the first to say whose a lost chain was. That is due whatever else is.
+bool names_lost_chain(const ClusterState& state, const pb::Tenure& tenure);
+
 // The part of a memory that may be believed from a node of that role.
 pb::Memory believed(const ClusterState& state, pb::NodeSpec::Role role, pb::Memory memory);
 

@@ -92,6 +92,40 @@ void reserve_ids(ClusterState& state, ChainId through) {
   }
 }
 
+// Makes the chain the heir of the lost ones that had its name. Returns whether there were any.
+bool inherit_losses(ClusterState& state, const pb::Chain& chain) {
+  std::vector<pb::ChainRecord> lost;
+  const auto end = state.heirless().lower_bound({chain.tenant(), chain.id()});
+  for (auto next = state.heirless().lower_bound({chain.tenant(), 0}); next != end; ++next) {
+    const pb::ChainRecord& record = *state.chain(next->second);
+    const pb::ChainRecord::Was& was = record.was();
+    if (was.name().empty() ? was.vni() == chain.vni() : was.name() == chain.name()) lost.push_back(record);
+  }
+  for (pb::ChainRecord& record : lost) {
+    record.mutable_was()->set_has_heir(true);
+    state.put(record);
+  }
+  return !lost.empty();
+}
+
+// The chain may have been added again before any node that remembers it was heard.
+void name_lost_chain(Edit edit, const pb::Tenure& tenure) {
+  ClusterState& state = edit.state;
+  reserve_ids(state, tenure.chain());
+  if (state.chain(tenure.chain()) == nullptr) return;
+  pb::ChainRecord lost = *state.chain(tenure.chain());
+  lost.mutable_was()->set_tenant(tenure.tenant());
+  lost.mutable_was()->set_name(tenure.name());
+  lost.mutable_was()->set_vni(tenure.vni());
+  state.put(std::move(lost));
+
+  const pb::ChainRecord* found = tenure.name().empty() ? state.chain_with_vni(tenure.vni())
+                                                       : state.chain(tenure.tenant(), tenure.name());
+  if (found == nullptr || found->group() == kControlGroup) return;
+  const pb::ChainRecord heir = *found;
+  if (inherit_losses(state, heir.chain())) restore_chain(edit, heir, stamp_past(edit, heir.assignment()));
+}
+
 void take_in_path(Edit edit, pb::ChainRecord record, const pb::Tenure& tenure) {
   const pb::Chain& path = tenure.path();
   pb::ChainRecord::Ran& ran = *record.mutable_ran();
@@ -108,6 +142,7 @@ void take_in_path(Edit edit, pb::ChainRecord record, const pb::Tenure& tenure) {
 
 void take_in(Edit edit, const pb::Tenure& tenure) {
   ClusterState& state = edit.state;
+  if (names_lost_chain(state, tenure)) name_lost_chain(edit, tenure);
   const Due due = due_for(state, tenure);
   if (due == Due::kRenumber) {
     pb::ChainRecord record = *state.chain(tenure.chain());
@@ -286,6 +321,11 @@ void note_caught_up(ClusterState& state, const std::string& name, Nanos restored
 
 bool awaits_groups(const ClusterState& state) {
   return std::ranges::any_of(state.groups(), [](const auto& group) { return group.second.unheard(); });
+}
+
+uint64_t first_assignment(Edit edit, const pb::Chain& chain) {
+  if (!inherit_losses(edit.state, chain)) return 0;
+  return std::max(stamp_past(edit, 0), stamp_at(edit.state.settings().restored_at()));
 }
 
 void restore_list(Edit edit, const pb::ControlCommand::Move& gone_back) {

@@ -48,6 +48,10 @@ void hear_group(Edit edit, const pb::ControlCommand::Heard& heard);
 Status check_no_orphan(const ClusterState& state, uint32_t vni, const std::string& tenant);
 void end_orphan(ClusterState& state, uint32_t vni);
 
+// The assignment from which a chain's begin. If it is the heir of a lost chain, that is a leap, so that its
+// list begins with the record of a loss.
+uint64_t first_assignment(Edit edit, const pb::Chain& chain);
+
 // Treats one chain as restored, on the word of its own verifier.
 void restore_list(Edit edit, const pb::ControlCommand::Move& gone_back);
 

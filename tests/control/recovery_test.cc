@@ -280,6 +280,32 @@ TEST_F(Recovery, TapsForwardALostChainUntilItsTenantHasItAgain) {
   EXPECT_TRUE(holds("tagger-1", 4));
 }
 
+// The leap makes the ledger begin its list with the record of a loss.
+TEST_F(Recovery, OnlyTheFirstChainWithALostOnesTenantAndNameBeginsWithALeap) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  restore();
+  ASSERT_TRUE(add_chain("other", 78, 1));
+  EXPECT_EQ(fleet_.state()->chain("other", "chain-50")->assignment(), 1);
+  ASSERT_TRUE(add_chain("acme", 79));
+  const pb::ChainRecord heir = *fleet_.state()->chain("acme", "chain-50");
+  EXPECT_GT(heir.assignment(), stamp_at(fleet_.state()->settings().restored_at()));
+  EXPECT_TRUE(fleet_.state()->heirless().empty());
+  EXPECT_THAT(add_chain("other", 77, 1).error().message, HasSubstr("still forward VNI 77"));
+}
+
+TEST_F(Recovery, AChainThatWasAddedAgainBeforeItsLossWasHeardOfLeapsThen) {
+  ASSERT_TRUE(add_chain("acme", 77));
+  for (const std::string& node : fleet_.nodes_on("server-0")) fleet_.process(node).pause();
+  fleet_.process("gateway-0").pause();
+  restore();
+  ASSERT_TRUE(add_chain("acme", 78, 1));
+  fleet_.world().run_for(5 * kSecond);
+  ASSERT_EQ(fleet_.state()->chain("acme", "chain-50")->assignment(), 1);
+  fleet_.process("gateway-0").resume();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_GT(fleet_.state()->chain("acme", "chain-50")->assignment(), kLeastLeap);
+}
+
 TEST_F(Recovery, ALostChainsLastVniIsTheOneThatIsKeptFromOthers) {
   for (const uint32_t vni : {77, 79, 78}) ASSERT_TRUE(add_chain("acme", vni));
   restore();

@@ -1,5 +1,6 @@
 #include "node/tenant/incident_feed.h"
 
+#include "base/restore_stamp.h"
 #include "ledger/period.h"
 #include "node/tenant/incident_json.h"
 #include "node/tenant/limits.h"
@@ -40,6 +41,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const control::Directory& directory = ledger_.directory();
     const std::vector<const pb::ChainRecord*> chains = chains_of(directory, query_);
     offer_settings(chains);
+    note_lost_chains(directory);
     std::map<Source, pb::IncidentQuery> groups;
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
     std::map<Source, std::set<ChainId>> retired;
@@ -74,6 +76,16 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
  private:
+  // They have no list to tell of it. Revisions leap to a restore's stamp, so a cursor shows whether it is
+  // older.
+  void note_lost_chains(const control::Directory& directory) {
+    const Nanos restored_at = directory.restored_at();
+    if (query_.chain || query_.filter.since() > restored_at ||
+        query_.cursor.at(kSettings) >= stamp_at(restored_at))
+      return;
+    for (const ChainId id : directory.lost_chains_of(query_.tenant)) page_.cut_short.insert(id);
+  }
+
   void offer_settings(const std::vector<const pb::ChainRecord*>& chains) {
     Offer& offer = offers_[kSettings];
     offer.position = query_.reached.at(kSettings);
