@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/restore_stamp.h"
 #include "ledger/protocol.h"
 
 // What the period of a VerdictFilter or an IncidentFilter means for one chain. Its verdicts are dated by its
@@ -75,11 +76,31 @@ bool has_expired(const pb::ChainHead& head, const Filter& filter) {
                                         exempts_any_before(filter.exempt(), head.oldest_sequence()));
 }
 
+// Release 0.3.0 noted a restore only by the numbers that it skipped. The chain's assignment then became the
+// restore's stamp, as did its sequence number and incident position, and has since risen by one with each
+// move.
+inline bool has_unnoted_loss(const pb::ChainHead& head) {
+  return head.skipped() != 0 && head.loss_end() == 0;
+}
+
+// No verdict that a restore has lost had this number or a later one. The list ends at `end`.
+inline uint64_t loss_end_of(const pb::ChainHead& head, uint64_t end) {
+  return has_unnoted_loss(head) ? std::min(head.assignment() + 1, end) : head.loss_end();
+}
+
+// The same for incidents' positions.
+inline uint64_t lost_incident_of(const pb::ChainHead& head) {
+  return has_unnoted_loss(head) ? std::min(head.assignment() + 1, head.last_incident())
+                                : head.lost_incident();
+}
+
 // Whether a restore may have lost some. Until the tagger is heard from, nothing says when the loss ended.
 template <typename Filter>
 bool has_lost(const pb::ChainHead& head, const Filter& filter, Age age) {
   if (head.loss_open() && is_behind(moment_of(age, 0), 0)) return true;
-  if (exempts_any_before(filter.exempt(), head.loss_end())) return true;
+  if (exempts_any_before(filter.exempt(), loss_end_of(head, UINT64_MAX))) return true;
+  if (has_unnoted_loss(head))
+    return filter.since() <= time_of_stamp(head.assignment()) + std::max<Nanos>(head.clock().skew(), 0);
   return std::ranges::any_of(head.lost(), [&](const auto& span) { return filter.since() <= span.last(); });
 }
 

@@ -197,7 +197,7 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     }
     const pb::IncidentFilter& filter = skewed ? *skewed : query.filter();
     if (head.expired_incident() > query.after() && has_expired(head, filter)) list.set_expired(true);
-    if (has_lost(head, filter, age) && query.after() < head.lost_incident()) list.set_lost(true);
+    if (has_lost(head, filter, age) && query.after() < lost_incident_of(head)) list.set_lost(true);
     if (head.last_incident() > horizon) list.set_held_back(true);
     const uint64_t last = std::min(head.last_incident(), horizon);
     newest = std::max(newest, last);

@@ -164,7 +164,8 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   const pb::ChainHead& head = chain.head();
   slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&
                     has_expired(head, query.filter()));
-  slice.set_lost(slice.from() < head.loss_end() && has_lost(head, query.filter(), slice.age()));
+  slice.set_lost(slice.from() < loss_end_of(head, chain.next_sequence()) &&
+                 has_lost(head, query.filter(), slice.age()));
   const pb::VerdictFilter& period = query.filter();
   slice.set_lost_within(overlaps_loss(head, period));
   const pb::TaggersClock seen = machine.unsaved_clock(chain, now).value_or(head.clock());

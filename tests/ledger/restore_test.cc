@@ -59,6 +59,39 @@ TEST_F(Restored, ALaterMoveOrRestartRecordsNoSecondLoss) {
   EXPECT_EQ(read_summaries(machine(), query, 0)->chains(0).verdicts(), 6);
 }
 
+TEST_F(Restored, ALossThatTheLastReleaseRecordedIsToldToReadsThatReachIt) {
+  write(claim_command(3, kStamp + 1));
+  pb::ChainHead head = machine().chain(kChain).head();
+  head.clear_loss_end();
+  head.clear_lost_incident();
+  head.clear_lost();
+  head.clear_loss_open();
+  raft::Batch changes;
+  changes.put(RowKey(Table::kHead) / kChain, head.SerializeAsString());
+  ASSERT_TRUE(store().write(changes));
+  machine().reload();
+
+  const auto lost = [&](Nanos since, uint64_t from, uint64_t after) {
+    pb::VerdictQuery verdicts;
+    verdicts.set_chain(kChain);
+    verdicts.set_limit(100);
+    verdicts.set_from(from);
+    verdicts.mutable_filter()->set_since(since);
+    pb::IncidentQuery incidents;
+    incidents.add_chains(kChain);
+    incidents.set_limit(100);
+    incidents.set_after(after);
+    incidents.mutable_filter()->set_since(since);
+    return std::pair(read_verdicts(machine(), verdicts, 0)->lost(),
+                     read_incidents(machine(), incidents, 0)->lost());
+  };
+  const Nanos restored = time_of_stamp(kStamp);
+  EXPECT_EQ(lost(restored - kSecond, 0, 0), std::pair(true, true));
+  EXPECT_EQ(lost(0, 50, 50), std::pair(true, true));
+  EXPECT_EQ(lost(restored + kSecond, 0, 0), std::pair(false, false));
+  EXPECT_EQ(lost(0, kStamp + 3, head.last_incident()), std::pair(false, false));
+}
+
 TEST_F(Restored, RetentionErasesAcrossTheSkippedNumbers) {
   for (int i = 0; i < 6; ++i) tick(kLongestTick, kSecond);
   EXPECT_THAT(sequences(), ElementsAre());
