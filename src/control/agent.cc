@@ -136,7 +136,6 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   return held->chain().version() != record.chain().version() ||
          held->chain().removed() != record.chain().removed() ||
          held->chain().evicted() != record.chain().evicted() ||
-         (record.chain().removed() && held->changed_at() != record.changed_at()) ||  // A tap has moved.
          (!is_tap(self_.role()) &&
           (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped() ||
            old_path_open(*held) != old_path_open(record)));

@@ -199,13 +199,6 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
   pb::ChainRecord record = *edit.state.chain(id);
   pb::Chain wanted = readdressed(wanted_settings(record), find_node);
-  if (record.chain().removed()) {
-    // It takes no new version, but cannot end until its verifier has heard from each tap.
-    if (!is_current(edit)) return;
-    wanted.set_key(record.chain().key());
-    *record.mutable_chain() = std::move(wanted);
-    return put_changed(edit, std::move(record));
-  }
   const bool joins = is_current(edit) && awaits_only_arrivals(edit.state, record);
   if (!record.has_next() || (joins && !record.has_later())) return save_version(edit, record, wanted);
   // A tap's new address must not queue behind settings that may wait for a dead tap, so it goes ahead.
