@@ -15,4 +15,4 @@ previous tick's time in its head, until it is current again. So the date outlast
 **Test.** `Claims.AStepInAnOutageMayHaveBeenAtAnyTimeOfIt`.
 
 **Cost.** Two writes of a head for each time that a tick finds its chain behind. If a clock comes back from an outage 5 s off, exports that end anywhere in that outage say
-`clock_stepped`. A step that is made and undone within one outage is still missed.
+`clock_stepped`. A step that is made and undone within one outage is [N942](N942-export-whole-despite-step-in-outage.md).

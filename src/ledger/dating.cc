@@ -132,6 +132,14 @@ std::optional<Nanos> reckoned_clock(const pb::ChainHead& head, const pb::LedgerM
   return head.dating().anchor().date() + passed - kLongestTick / 2;
 }
 
+// At least as much time has passed since the saving as the ledger's clock has counted.
+bool is_set_back_over(const pb::Dating& dating, const pb::LedgerMeta& meta, Nanos time) {
+  return std::ranges::any_of(dating.set_backs(), [&](const SetBack& set_back) {
+    const Nanos saved_by = bounded(meta.looked_at()) - (meta.clock() - set_back.saved()) + kLongestTick;
+    return set_back.after().date() <= time && time <= saved_by;
+  });
+}
+
 void exempt_from_since(const pb::Dating& dating, Nanos ledger_time, pb::Exempt& exempt) {
   for (const SetBack& set_back : dating.set_backs()) {
     if (set_back.saved() + kLongestTick < ledger_time) continue;

@@ -30,6 +30,9 @@ void note_sightings(const pb::LedgerCommand::Tick& tick, Chains& chains, Transac
 std::optional<Nanos> reckoned_clock(const pb::ChainHead& head, const pb::LedgerMeta& meta, Nanos ledger_now,
                                     bool retired);
 
+// Whether `time` may lie between the clock's last sighting before a set-back and the saving of that set-back.
+bool is_set_back_over(const pb::Dating& dating, const pb::LedgerMeta& meta, Nanos time);
+
 // Exempts from a period's start what follows the first set-back that was saved at `ledger_time` or later.
 void exempt_from_since(const pb::Dating& dating, Nanos ledger_time, pb::Exempt& exempt);
 

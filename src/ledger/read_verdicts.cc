@@ -1,4 +1,5 @@
 #include "ledger/clock_watch.h"
+#include "ledger/dating.h"
 #include "ledger/filter.h"
 #include "ledger/period.h"
 #include "ledger/read_plan.h"
@@ -169,8 +170,11 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
   const pb::VerdictFilter& period = query.filter();
   slice.set_lost_within(overlaps_loss(head, period));
   const pb::TaggersClock seen = machine.unsaved_clock(chain, now).value_or(head.clock());
-  slice.set_stepped((period.has_since() && is_stepped_over(seen, period.since())) ||
-                    (period.has_until() && is_stepped_over(seen, period.until())));
+  const auto is_unsure = [&](Nanos time) {
+    return is_stepped_over(seen, time) || is_set_back_over(head.dating(), machine.meta(), time);
+  };
+  slice.set_stepped((period.has_since() && is_unsure(period.since())) ||
+                    (period.has_until() && is_unsure(period.until())));
   return slice;
 }
 
