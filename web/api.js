@@ -6,7 +6,7 @@ export const BEHIND_MS = 1970;
 const LONGEST_SILENCE_MS = 1500;
 const RETRY_MS = 500;
 const REQUEST_MS = 5000;
-const CROWDED_MS = 1000;
+const CROWDED_MS = 60_000;
 const TURN_MS = 200;
 
 export const session = {
@@ -31,9 +31,8 @@ export const session = {
 
 let clockOffset = 0;
 
-// A browser has six connections to a host, for all its tabs, and a stream keeps one. So once a read has had to
-// wait, this tab's stream gives its connection back after each status.
-let crowded = false;
+// When the latest read that got no answer in time was asked for.
+let unansweredSince = -Infinity;
 
 /** By chain id. A chain is absent if its tagger's clock is the gateway's.
  * @type {Map<number | undefined, number>} */
@@ -63,10 +62,10 @@ async function request(path, query, signal) {
 /** Never gives an answer once `signal` has said stop.
  * @type {(path: string, query: Query, signal: AbortSignal) => Promise<any>} */
 async function get(path, query, signal) {
-  const waiting = setTimeout(() => (crowded = true), CROWDED_MS);
-  const response = await request(path, query, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)])).finally(
-    () => clearTimeout(waiting),
-  );
+  const [askedAt, limit] = [performance.now(), AbortSignal.timeout(REQUEST_MS)];
+  const response = await request(path, query, AbortSignal.any([signal, limit])).finally(() => {
+    if (limit.aborted) unansweredSince = askedAt;
+  });
   const answer = await response.json();
   signal.throwIfAborted();
   return answer;
@@ -140,6 +139,7 @@ async function* linesOf({body}, onBytes) {
 export async function follow(chain, last, signal, onVerdict, onComplete) {
   /** @type {Query} */
   let place = {last};
+  let crowdedUntil = -Infinity;
   while (!signal.aborted) {
     const silence = new AbortController();
     let [timer, pause] = [0, RETRY_MS];
@@ -154,7 +154,8 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
         {chain_id: chain.id, follow: true, ...place},
         AbortSignal.any([signal, silence.signal]),
       );
-      let began = performance.now();
+      const openedAt = performance.now();
+      let began = openedAt;
       for await (const line of linesOf(response, heard)) {
         if (line.error || signal.aborted) break;
         place = {cursor: (line.status ?? line).cursor};
@@ -166,7 +167,10 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
         const {elapsed_ms: elapsed, freshness} = line.status;
         began = Math.min(began, performance.now() - elapsed);
         if (freshness.age_ms !== null) onComplete(began + elapsed - freshness.age_ms);
-        if (!crowded) continue;
+        // A browser has six connections to a host, for all its tabs. If a read got none while this stream was
+        // heard throughout, the stream gives its own back after each status, for a while.
+        if (unansweredSince > openedAt - RETRY_MS) crowdedUntil = performance.now() + CROWDED_MS;
+        if (performance.now() > crowdedUntil) continue;
         pause = TURN_MS;
         break;
       }

@@ -1,12 +1,18 @@
 // The newest incidents that match a query, kept up to date, with older ones on request.
 
-import {BEHIND_MS, getIncidents, repeat} from './api.js';
+import {BEHIND_MS, getIncidents, now, repeat} from './api.js';
 
 const POLL_MS = 700;
+const MISDATED_MS = 10_000;
+
+/** @type {(incident: Incident) => number | undefined} */
+const datedBy = ({type, chain_id}) => (type === 'settings_changed' ? undefined : chain_id);
 
 export class IncidentSet {
   /** @type {Map<string, Incident>} */
   #known = new Map();
+  /** @type {WeakMap<Incident, number>} When it came, if the gateway put it in the period and its date does not. */
+  #misdated = new WeakMap();
   #cursor = '';
   #askedAt = -Infinity;
   #query;
@@ -51,7 +57,7 @@ export class IncidentSet {
   // Newest first.
   get incidents() {
     return [...this.#known.values()]
-      .filter(({type, chain_id, last_time}) => Date.parse(last_time) >= this.#span.from(type === 'settings_changed' ? undefined : chain_id))
+      .filter((each) => (this.#misdated.get(each) ?? Date.parse(each.last_time)) >= this.#span.from(datedBy(each)))
       .sort((a, b) => Date.parse(b.last_time) - Date.parse(a.last_time));
   }
 
@@ -67,9 +73,16 @@ export class IncidentSet {
   async loadOlder() {
     const answer = await getIncidents({...this.#query, last: this.#size, before: this.earlier}, this.#stop);
     for (const incident of answer.incidents) {
-      if (!this.#known.has(incident.id)) this.#known.set(incident.id, incident);
+      if (!this.#known.has(incident.id)) this.#take(incident);
     }
     this.earlier = answer.earlier;
+  }
+
+  /** @param {Incident} incident */
+  #take(incident) {
+    this.#known.set(incident.id, incident);
+    if (Date.parse(incident.last_time) < this.#span.from(datedBy(incident)) - MISDATED_MS)
+      this.#misdated.set(incident, now(datedBy(incident)));
   }
 
   // It reads on from its cursor. When that has brought too many, or a source was silent, it starts again.
@@ -87,7 +100,7 @@ export class IncidentSet {
     }
     this.expired ||= answer.expired;
     this.lost ||= !!answer.lost;
-    for (const incident of answer.incidents) this.#known.set(incident.id, incident);
+    for (const incident of answer.incidents) this.#take(incident);
     this.#cursor = answer.cursor;
     this.behind = answer.freshness.behind || answer.more;
     this.#askedAt = askedAt;

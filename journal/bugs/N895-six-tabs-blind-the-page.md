@@ -8,9 +8,10 @@ Status: fixed
 
 **Cause.** A browser has six connections to a host, for all its tabs. Each chain's view kept one for its stream, so no other read got through.
 
-**Fix.** Once a tab's read has waited for a second, its stream gives the connection back after each status, and resumes 0.2 s later. So at most five streams stay open.
+**Fix.** If a tab's read times out while its stream is heard throughout, that stream gives the connection back after each status for a minute, and resumes 0.2 s later.
+The first rule, any read of over a second and for good, made a lone tab read as behind ([N944](N944-slow-read-leaves-page-behind.md)).
 Closing only hidden tabs' streams was weighed, but leaves six windows side by side blind. To poll always would have been simpler, and changes more than a last fix should.
 
 **Test.** `test_a_sixth_stream_leaves_the_page_a_connection` in `tests/cli/page_claims_check.py`. The tester's script, with six real tabs, passes too.
 
-**Cost.** After one slow read, for any reason, a tab opens a few streams a second until it is reloaded.
+**Cost.** With six tabs, reads still stall for 5 s about once a minute, and the page says so. Such a tab opens a few streams a second.

@@ -35,6 +35,7 @@ class Claims(Browser):
         self.gap: Any = {}
         self.days_later = 0
         self.incidents_take = 0.0
+        self.streams = 0
         self.url = Gateway(self, self.answer).url
         super().setUp()
         self.resize(1440, 1330)
@@ -54,6 +55,7 @@ class Claims(Browser):
             found = [each for each in self.incidents if each["type"] in query.get("type", each["type"])]
             return page(incidents=found if token == "acme" else [], **self.gap)
         if "follow" in query:
+            self.streams += 1
             return statuses()
         if path.endswith("timing"):
             return 404, "forgotten"
@@ -171,6 +173,13 @@ class Claims(Browser):
         self.incidents_take = 0
         self.see("#answer .good h2", "No tampering")
 
+    def test_a_slow_read_costs_the_page_no_stream(self) -> None:
+        self.incidents_take = 1.5
+        self.visit("chain=web")
+        self.see("#freshness", "Current")
+        time.sleep(6)
+        self.assertLessEqual(self.streams, 3)  # A stall of this machine may cost it one.
+
     def test_a_sixth_stream_leaves_the_page_a_connection(self) -> None:
         for other in range(5):
             self.browser.execute_script(
@@ -213,6 +222,11 @@ class Claims(Browser):
         self.incidents = [incident(1, first_time=ago(7260), last_time=ago(7260))]
         self.see("#answer h2", "was harmed")
         self.press("#chains a")
+        self.see("#answer h2", "1 packet altered")
+
+    def test_what_the_gateway_puts_in_a_period_is_shown_whatever_its_date(self) -> None:
+        self.incidents = [incident(1, first_time=ago(7260), last_time=ago(7260))]
+        self.visit("chain=web")
         self.see("#answer h2", "1 packet altered")
 
     def test_the_operator_finds_a_chain_among_a_thousand_of_its_name(self) -> None:
