@@ -64,9 +64,8 @@ class IncidentPrinter {
     if (is_new || seen.gist != gist_of(incident)) show(seen);
   }
 
-  // `now` is the age of the stream, and so starts again when that reconnects.
-  void pass_time(Nanos now) {
-    now_ = now;
+  void pass_time() {
+    now_ = io::monotonic_now();
     std::erase_if(seen_,
                   [&](const auto& entry) { return is_due(entry.second) && entry.second.unshown.is_null(); });
     for (auto& [id, seen] : seen_) {
@@ -103,7 +102,7 @@ class IncidentPrinter {
     return false;
   }
 
-  bool is_due(const Seen& seen) const { return std::abs(now_ - seen.shown_at) >= kRepeatAfter; }
+  bool is_due(const Seen& seen) const { return now_ - seen.shown_at >= kRepeatAfter; }
 
   void show(Seen& seen) const {
     const Json incident = std::exchange(seen.unshown, {});
@@ -115,7 +114,7 @@ class IncidentPrinter {
   }
 
   bool json_;
-  Nanos now_ = 0;
+  Nanos now_ = io::monotonic_now();
   std::map<std::string, Seen> seen_;
   std::unordered_set<std::string> lately_;
   std::deque<const std::string*> oldest_first_;
@@ -207,7 +206,7 @@ Status follow(ApiReader& api, const http::Fields& query, IncidentPrinter& printe
       return Status();
     }
     const Json& status = line.at("status");
-    printer.pass_time(status.at("elapsed_ms").get<Nanos>() * kMillisecond);
+    printer.pass_time();
     return status.contains("cursor") ? place.save(text_at(status, "cursor"), printer) : Status();
   });
 }
