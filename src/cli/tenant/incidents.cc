@@ -213,23 +213,38 @@ Status follow(ApiReader& api, const http::Fields& query, IncidentPrinter& printe
 
 bool has_age(const Json& page) { return !page.value("/freshness/age_ms"_json_pointer, Json()).is_null(); }
 
-// Counts the incidents of the time that was waited. If a group may have been silent, `newest` loses its age.
-Result<size_t> count_waited_for(ApiReader& api, http::Fields query, const std::string& waited, Json& newest) {
-  query.erase("last");
-  query["since"] = waited;
-  size_t count = 0;
-  const auto read = api.get_all("/v1/incidents", query, [&](const Json& page) {
-    count += page.at("incidents").size();
-    return Status();
-  });
-  if (!read) return read.error();
-  if (!has_age(*read)) newest["freshness"]["age_ms"] = nullptr;
-  return count;
+// Adds earlier incidents to `page` until it has `wanted`, or all are searched. Returns false if a group is
+// silent, so that its part stays unsearched.
+Result<bool> page_back(ApiReader& api, http::Fields query, size_t wanted, Json& page) {
+  Json& found = page["incidents"];
+  for (std::string before = page.value("earlier", ""); found.size() < wanted && !before.empty();) {
+    query["before"] = before;
+    query["last"] = std::to_string(std::min<size_t>(wanted - found.size(), ledger::kMaxReadIncidents));
+    auto earlier = api.get("/v1/incidents", query);
+    if (!earlier) return earlier.error();
+    found.insert(found.begin(), (*earlier)["incidents"].begin(), (*earlier)["incidents"].end());
+    before = earlier->value("earlier", "");
+    if (before == query["before"]) return false;
+  }
+  return true;
 }
 
-// Pages backward until it has as many as were asked for, beyond those since the first run began, or has
-// searched all. Returns the first page, with all of them in it, and with no cursor if that may be past one of
-// those.
+// The incidents of the time that was waited. They are read backward, since only that shows a silent group: a
+// chain that was never heard of leaves the age unknown too. Clears `whole` if some may be missing.
+Result<Json> get_waited_for(ApiReader& api, http::Fields query, const std::string& waited, const Json& newest,
+                            bool& whole) {
+  query["since"] = waited;
+  query["last"] = std::to_string(ledger::kMaxReadIncidents);
+  auto page = api.get("/v1/incidents", query);
+  if (!page) return page;
+  const auto searched = page_back(api, query, SIZE_MAX, *page);
+  if (!searched) return searched.error();
+  if (!*searched || (has_age(newest) && !has_age(*page))) whole = false;
+  return std::move((*page)["incidents"]);
+}
+
+// Gets those since the first run began, and as many more as were asked for. Returns the first page, with all
+// of them in it, and with no cursor if that may be past one of the former.
 Result<Json> get_last(ApiReader& api, http::Fields query, const CursorFile& place) {
   std::string waited;
   if (const auto given = query.extract("waited")) waited = given.mapped();  // Only a stream may have it.
@@ -237,24 +252,26 @@ Result<Json> get_last(ApiReader& api, http::Fields query, const CursorFile& plac
   if (!newest) return newest;
   if (waited.empty() && place.is_kept() && api.age() > node::tenant::kPromptStart)
     waited = fmt::format("{}ms", ledger::kBehindAfter / kMillisecond);
-  const auto more = waited.empty() ? size_t{0} : count_waited_for(api, query, waited, *newest);
-  if (!more) return more.error();
-  const size_t wanted = std::stoul(query.at("last")) + *more;  // The gateway has found it to be a number.
+  bool whole = true;
+  Result<Json> recent = Json::array();
+  if (!waited.empty()) recent = get_waited_for(api, query, waited, *newest, whole);
+  if (!recent) return recent;
+  const size_t last = std::stoul(query.at("last"));  // The gateway has found it to be a number.
+  const auto searched = page_back(api, query, last + recent->size(), *newest);
+  if (!searched) return searched.error();
+
+  // Pages go by the order of saving, so older incidents that were saved late may have taken their room.
   Json& found = (*newest)["incidents"];
-  for (std::string before = newest->value("earlier", ""); found.size() < wanted && !before.empty();) {
-    query["before"] = before;
-    query["last"] = std::to_string(std::min<size_t>(wanted - found.size(), ledger::kMaxReadIncidents));
-    auto page = api.get("/v1/incidents", query);
-    if (!page) return page;
-    found.insert(found.begin(), (*page)["incidents"].begin(), (*page)["incidents"].end());
-    before = page->value("earlier", "");
-    if (before != query["before"]) continue;
-    (*newest)["freshness"]["age_ms"] = nullptr;  // A group is silent, so its part stays unsearched.
-    break;
+  std::set<Json> ids;
+  for (const Json& one : found) ids.insert(one.value("id", Json()));
+  for (const Json& one : *recent) {
+    if (!ids.contains(one.value("id", Json()))) found.push_back(one);
   }
   std::ranges::stable_sort(found.get_ref<Json::array_t&>(), {},
                            [](const Json& one) { return one.value("last_time", ""); });
-  if (!waited.empty() && !has_age(*newest)) newest->erase("cursor");
+  if (whole && *searched) return newest;
+  (*newest)["freshness"]["age_ms"] = nullptr;
+  if (!waited.empty()) newest->erase("cursor");
   return newest;
 }
 
