@@ -194,15 +194,16 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
     told_wait = query.contains("waited") ? age() : 0;
     return target_of(path, query);
   };
-  // The connection was so slow in coming that the gateway takes a late reader for a prompt one.
-  const auto is_misled = [&] {
-    return query.contains("last") && told_wait <= kPromptStart &&
-           client_->sent_at() - opened_at_ > kPromptStart;
+  // The request reached the gateway so late that it takes a late reader for a prompt one.
+  const auto is_misled = [&](Nanos reached_at) {
+    return query.contains("last") && told_wait <= kPromptStart && reached_at - opened_at_ > kPromptStart;
   };
   for (;; std::this_thread::sleep_for(kRetryPause)) {
-    Nanos began = kForever;  // When the gateway began the stream, at the earliest.
-    bool ended = false;      // With an error.
-    bool leaves = false;     // Of its own accord.
+    Nanos began = kForever;     // When the gateway began the stream, at the earliest.
+    Nanos begun_by = kForever;  // And at the latest.
+    bool misled = false;
+    bool ended = false;   // With an error.
+    bool leaves = false;  // Of its own accord.
     patience.begin_stream();
     Status used;
     const auto take = [&](const Json& line) -> Status {
@@ -210,16 +211,19 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       ended = line.contains("error");
       if (ended) return {};
       const Json& place = line.contains("status") ? line.at("status") : line;
+      const Nanos now = io::monotonic_now();
+      const Nanos elapsed = line.contains("status") ? place.at("elapsed_ms").get<Nanos>() * kMillisecond : 0;
+      begun_by = std::min(begun_by, now - elapsed);
+      misled = is_misled(line.contains("status") ? begun_by : client_->sent_at());
+      if (misled) return {};
       if (place.contains("cursor")) {
         query["cursor"] = place.at("cursor");
         for (const char* name : {"last", "waited"}) query.erase(name);
       }
       if (line.contains("status")) {
-        const Nanos elapsed = place.at("elapsed_ms").get<Nanos>() * kMillisecond;
         tell_gaps(place);
         // It has passed all gaps, so the next is news.
         if (!place.at("freshness").value("behind", true)) told_expiry_ = told_loss_ = false;
-        const Nanos now = io::monotonic_now();
         began = std::min(began, now - elapsed);
         const Nanos complete = complete_at(place, began + elapsed);
         notice.complete_at(complete);
@@ -230,15 +234,13 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
       return on_line(line);
     };
     const auto response = client_->stream_afresh(target, kLongestSilence, [&](std::string_view line) {
-      leaves = is_misled();
-      if (leaves) return false;
       used = guarded([&] { return take(Json::parse(line)); });
       if (used) used = flush_output();
-      return used && !leaves;
+      return used && !leaves && !misled;
     });
     if (!used) return used;
-    if (leaves && !is_misled()) client_->move_on();
-    if (leaves) continue;
+    if (leaves) client_->move_on();
+    if (leaves || misled) continue;
     Error error = fail(Code::kUnavailable, "the gateway ended the stream");
     if (!response || response->status != 200) error = response ? refusal_of(*response) : response.error();
     if (ended) error = why_refused(path, query);
