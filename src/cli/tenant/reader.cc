@@ -55,26 +55,37 @@ Nanos complete_at(const Json& answer, Nanos said_at) {
 
 // Says when a follower should try the next gateway. One that is cut off from a ledger group, or whose lines
 // come late, goes on speaking. The cause may as well be the chain's, so each move doubles the wait for the
-// next.
+// next. After a move from a gateway that knew the age, it makes one quick round past those that do not.
 class Patience {
  public:
+  explicit Patience(size_t gateways) : gateways_(gateways) {}
+
   void begin_stream() { poor_since_ = kForever; }
 
   // A search that has no place yet starts again after a move, so its wait has no limit.
-  bool runs_out(bool is_poor, bool has_place, Nanos now) {
-    if (!is_poor) *this = {};
+  bool runs_out(bool is_poor, bool has_age, bool has_place, Nanos now) {
+    if (!is_poor) *this = Patience(gateways_);
     if (!is_poor) return false;
     poor_since_ = std::min(poor_since_, now);
+    if (has_age) quick_moves_ = 0;
+    if (quick_moves_ > 0 && has_place && now - poor_since_ >= kQuickWait) {
+      --quick_moves_;
+      return true;
+    }
     if (has_place) wait_ = std::min(wait_, kLongestWait);
     if (now - poor_since_ < wait_) return false;
     wait_ *= 2;
+    quick_moves_ = has_age ? gateways_ - 1 : 0;
     return true;
   }
 
  private:
+  static constexpr Nanos kQuickWait = 300 * kMillisecond;
   static constexpr Nanos kFirstWait = 5 * kSecond;
   static constexpr Nanos kLongestWait = 30 * kSecond;
 
+  size_t gateways_;
+  size_t quick_moves_ = 0;
   Nanos poor_since_ = kForever;
   Nanos wait_ = kFirstWait;
 };
@@ -185,7 +196,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
                          const std::function<Status(const Json&)>& on_line) {
   query["follow"] = "true";
   FreshnessNotice notice;
-  Patience patience;
+  Patience patience(client_->servers());
   bool tried = false;
   Nanos told_wait = 0;  // What the gateway is told of the time since the reader was opened.
   const auto target = [&] {
@@ -229,7 +240,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
         notice.complete_at(complete);
         // It leaves only at a status, whose cursor is just past all that was handed over.
         const bool is_poor = ledger::is_behind(complete, now) || now - (began + elapsed) > kLateLine;
-        leaves = patience.runs_out(is_poor, place.contains("cursor"), now);
+        leaves = patience.runs_out(is_poor, complete != kLongAgo, place.contains("cursor"), now);
       }
       return on_line(line);
     };
