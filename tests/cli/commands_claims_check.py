@@ -115,6 +115,34 @@ class Claims(unittest.TestCase):
             self.assertIn("number 1", self.finish(answer, "incidents", "--last=0", f"--cursor-file={folder}/place")[1])
             self.assertEqual(os.listdir(folder), [kept])
 
+    def test_an_unknown_age_keeps_a_late_listing_from_its_place_only_if_a_group_is_silent(self) -> None:
+        for silent, kept in [({}, "place"), ({"earlier": "a"}, "place.start")]:
+            folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+            (folder / "place.start").write_text("2020-01-01T00:00:00Z")
+            answer = page(incidents=[], freshness=BEHIND, **silent)
+            words = ["incidents", "--last=0", f"--cursor-file={folder}/place"]
+            self.assertEqual(self.finish(lambda *_: answer, *words)[0], 0)
+            self.assertEqual(os.listdir(folder), [kept])
+
+    def test_a_follower_does_not_stay_with_a_gateway_that_knows_less_than_the_last(self) -> None:
+        def statuses(age_ms: Any, count: int) -> Iterator[Any]:
+            for began in itertools.repeat(time.monotonic(), count):
+                yield status(int((time.monotonic() - began) * 1000), freshness={"behind": True, "age_ms": age_ms})
+                time.sleep(0.1)
+
+        def cut_off(*_: Any) -> Iterator[Any]:
+            tried.set()
+            yield from statuses(None, 70)
+            yield incident(2)
+
+        tried = threading.Event()
+        sound = Gateway(self, lambda *_: [incident(1)] if tried.is_set() else statuses(60_000, 1000))
+        follower = self.start(cut_off, "incidents", "--follow", "--cursor=0", first=sound.url + ",")
+        deadline = threading.Timer(PATIENCE_S, follower.kill)
+        deadline.start()
+        self.addCleanup(deadline.cancel)
+        self.assertIn("number 1", follower.stdout.readline())
+
     def test_a_stream_whose_first_line_waited_is_not_current(self) -> None:
         def lines() -> Iterator[Any]:
             time.sleep(0.6)
