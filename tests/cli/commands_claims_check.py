@@ -124,6 +124,13 @@ class Claims(unittest.TestCase):
             self.assertEqual(self.finish(lambda *_: answer, *words)[0], 0)
             self.assertEqual(os.listdir(folder), [kept])
 
+    def test_a_late_listing_of_unknown_age_saves_no_place_if_it_may_have_changed_gateways(self) -> None:
+        folder, turns = Path(self.enterContext(tempfile.TemporaryDirectory())), itertools.count()
+        (folder / "place.start").write_text("2020-01-01T00:00:00Z")
+        answer, words = page(incidents=[], freshness=BEHIND), ["incidents", f"--cursor-file={folder}/place"]
+        self.assertEqual(self.finish(lambda *_: (503, "later") if next(turns) == 1 else answer, *words)[0], 0)
+        self.assertEqual(os.listdir(folder), ["place.start"])
+
     def test_a_follower_does_not_stay_with_a_gateway_that_knows_less_than_the_last(self) -> None:
         def statuses(age_ms: Any, count: int) -> Iterator[Any]:
             for began in itertools.repeat(time.monotonic(), count):

@@ -233,13 +233,16 @@ Result<bool> page_back(ApiReader& api, http::Fields query, size_t wanted, Json& 
 // chain that was never heard of leaves the age unknown too. Clears `whole` if some may be missing.
 Result<Json> get_waited_for(ApiReader& api, http::Fields query, const std::string& waited, const Json& newest,
                             bool& whole) {
+  const size_t failed_tries = api.failed_tries();
   query["since"] = waited;
   query["last"] = std::to_string(ledger::kMaxReadIncidents);
   auto page = api.get("/v1/incidents", query);
   if (!page) return page;
   const auto searched = page_back(api, query, SIZE_MAX, *page);
   if (!searched) return searched.error();
-  if (!*searched || (has_age(newest) && !has_age(*page))) whole = false;
+  // Another gateway may stop the feed sooner, before a chain that it has not heard of.
+  const bool may_differ = has_age(newest) || api.failed_tries() != failed_tries;
+  if (!*searched || (may_differ && !has_age(*page))) whole = false;
   return std::move((*page)["incidents"]);
 }
 

@@ -148,7 +148,11 @@ std::string ApiReader::target_of(std::string_view path, const http::Fields& quer
 
 Result<http::Response> ApiReader::ask(std::string_view path, const http::Fields& query, Nanos silence,
                                       const http::Client::LineHandler& on_line) {
-  return client_->stream_afresh([&] { return target_of(path, query); }, silence, on_line);
+  const auto target = [&] {
+    ++failed_tries_;  // Until fetch() has its answer.
+    return target_of(path, query);
+  };
+  return client_->stream_afresh(target, silence, on_line);
 }
 
 // Every gateway has had its full time, and they have been tried for long enough.
@@ -164,7 +168,10 @@ Result<std::string> ApiReader::fetch(std::string_view path, const http::Fields& 
   for (size_t tries = 1;; ++tries, std::this_thread::sleep_for(kRetryPause)) {
     const bool hasty = tries < client_->servers();
     auto response = ask(path, query, hasty ? kHastyWait : kPatientWait);
-    if (response && response->status == 200) return std::move(response->body);
+    if (response && response->status == 200) {
+      --failed_tries_;
+      return std::move(response->body);
+    }
     Error error = response ? refusal_of(*response) : response.error();
     if (is_in_vain(error, tries, began)) return error;
   }

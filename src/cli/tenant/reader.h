@@ -55,6 +55,9 @@ class ApiReader {
 
   Nanos age() const;  // Since it was opened.
 
+  // While this stays the same, fetch() and get() have kept to one gateway.
+  size_t failed_tries() const { return failed_tries_; }
+
   static bool is_less_current(const Json& page, const Json& other);
 
   // Ends a listing of so many `things`. `page` is the one that reached the newest of them.
@@ -72,6 +75,7 @@ class ApiReader {
 
   std::unique_ptr<http::Client> client_;
   Nanos opened_at_;
+  size_t failed_tries_ = 0;
   bool told_expiry_ = false;
   bool told_loss_ = false;
   bool told_replacement_ = false;
