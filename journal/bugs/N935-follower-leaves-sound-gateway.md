@@ -1,6 +1,6 @@
 # N935: a follower leaves a sound gateway for one that is cut off, and gets incidents up to 30 s late
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model).
 
@@ -9,12 +9,13 @@ after 10 to 30 s. The follower said `BEHIND` throughout, and skipped nothing.
 
 **Cause.** A regression of N899. A follower moves whenever any chain is behind, and stayed its full wait on a gateway that was worse than the one it left.
 
-**Fix.** Narrowed. After a move from a gateway that knew the age, the follower goes on from each that does not after 0.3 s, for one round.
+**Fix.** After a move from a gateway that was in touch with every group, the follower goes on from each that is not after 0.3 s, for one round.
 
-It stands if the sound gateway knows no age either, as when one of the tenant's chains was never heard of. The two gateways' statuses are then alike,
-so a fix needs a status that names a silent group. N899 was not undone, since it left a follower on the cut-off gateway for good.
+The first attempt took a known age as the only sign of that. It failed when one of the tenant's chains had never been heard of, since no gateway then
+has an age. So a status of incidents with no age now says `all_groups_answer` if no group was silent.
 
-**Test.** `tests/bugs/clients/follower_leaves_sound_gateway.py` with `--new-chain`, expected to fail. For the mended case,
+**Test.** `tests/bugs/clients/follower_leaves_sound_gateway.py` with `--new-chain`, and
 `test_a_follower_does_not_stay_with_a_gateway_that_knows_less_than_the_last` in `tests/cli/commands_claims_check.py`.
 
-**Cost.** A sound gateway that is slow to give its first age may be passed over for one round.
+**Cost.** One more member in a status. Each try of a cut-off gateway still delays incidents by about a second. A sound gateway that is slow over
+its first read may be passed over for one round.

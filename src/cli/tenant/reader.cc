@@ -55,7 +55,8 @@ Nanos complete_at(const Json& answer, Nanos said_at) {
 
 // Says when a follower should try the next gateway. One that is cut off from a ledger group, or whose lines
 // come late, goes on speaking. The cause may as well be the chain's, so each move doubles the wait for the
-// next. After a move from a gateway that knew the age, it makes one quick round past those that do not.
+// next. After a move from a gateway that was in touch with every group, it makes one quick round past those
+// that are not.
 class Patience {
  public:
   explicit Patience(size_t gateways) : gateways_(gateways) {}
@@ -63,11 +64,11 @@ class Patience {
   void begin_stream() { poor_since_ = kForever; }
 
   // A search that has no place yet starts again after a move, so its wait has no limit.
-  bool runs_out(bool is_poor, bool has_age, bool has_place, Nanos now) {
+  bool runs_out(bool is_poor, bool in_touch, bool has_place, Nanos now) {
     if (!is_poor) *this = Patience(gateways_);
     if (!is_poor) return false;
     poor_since_ = std::min(poor_since_, now);
-    if (has_age) quick_moves_ = 0;
+    if (in_touch) quick_moves_ = 0;
     if (quick_moves_ > 0 && has_place && now - poor_since_ >= kQuickWait) {
       --quick_moves_;
       return true;
@@ -75,7 +76,7 @@ class Patience {
     if (has_place) wait_ = std::min(wait_, kLongestWait);
     if (now - poor_since_ < wait_) return false;
     wait_ *= 2;
-    quick_moves_ = has_age ? gateways_ - 1 : 0;
+    quick_moves_ = in_touch ? gateways_ - 1 : 0;
     return true;
   }
 
@@ -247,7 +248,8 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
         notice.complete_at(complete);
         // It leaves only at a status, whose cursor is just past all that was handed over.
         const bool is_poor = ledger::is_behind(complete, now) || now - (began + elapsed) > kLateLine;
-        leaves = patience.runs_out(is_poor, complete != kLongAgo, place.contains("cursor"), now);
+        const bool in_touch = complete != kLongAgo || place.value("all_groups_answer", false);
+        leaves = patience.runs_out(is_poor, in_touch, place.contains("cursor"), now);
       }
       return on_line(line);
     };

@@ -28,8 +28,9 @@ void IncidentStream::end_search() {
 std::string IncidentStream::status(Nanos /*now*/) {
   const std::string cursor =
       query_.newest ? "" : fmt::format(R"("cursor":"{}",)", query_.cursor.format(cursor_key_));
-  return fmt::format(R"({}{}"expired":{})", cursor, std::exchange(lost_, false) ? R"("lost":true,)" : "",
-                     std::exchange(expired_, false));
+  const bool tells_reach = all_answered_ && complete_at_ == kLongAgo;  // An age would show it.
+  return fmt::format(R"({}{}{}"expired":{})", cursor, tells_reach ? R"("all_groups_answer":true,)" : "",
+                     std::exchange(lost_, false) ? R"("lost":true,)" : "", std::exchange(expired_, false));
 }
 
 void IncidentFollowers::add(const std::shared_ptr<IncidentStream>& stream) {
@@ -193,6 +194,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
     if (concerns(stream, source)) query.cursor.advance(source, position);
   }
   query.cursor.news_since = page.cursor.news_since;
+  stream.all_answered_ = page.silent.empty();
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;
   for (const ChainId id : page.cut_short) {

@@ -35,9 +35,10 @@ class IncidentStream final : public Stream {
   FeedQuery query_;  // Its cursor moves on as incidents are written.
   const size_t chains_;
   const Key cursor_key_;
-  const Nanos asked_at_;  // When its reader first tried, here or elsewhere.
-  bool started_ = false;  // Its first read has been answered.
-  bool reading_ = false;  // For itself.
+  const Nanos asked_at_;       // When its reader first tried, here or elsewhere.
+  bool started_ = false;       // Its first read has been answered.
+  bool reading_ = false;       // For itself.
+  bool all_answered_ = false;  // No group was silent in its latest read.
   bool expired_ = false;
   bool lost_ = false;
   std::set<ChainId> cut_short_;        // Each is told of once.
