@@ -13,7 +13,7 @@ import unittest
 from pathlib import Path
 from typing import Any, Iterator
 
-from scripted_gateway import BEHIND, CURRENT, Gateway, incident, page, status, verdict
+from scripted_gateway import BEHIND, CURRENT, Gateway, ago, incident, page, status, verdict
 from waiting import PATIENCE_S, wait_for
 
 
@@ -130,6 +130,17 @@ class Claims(unittest.TestCase):
         answer, words = page(incidents=[], freshness=BEHIND), ["incidents", f"--cursor-file={folder}/place"]
         self.assertEqual(self.finish(lambda *_: (503, "later") if next(turns) == 1 else answer, *words)[0], 0)
         self.assertEqual(os.listdir(folder), ["place.start"])
+
+    def test_a_late_listing_keeps_to_the_time_in_since(self) -> None:
+        folder, since = Path(self.enterContext(tempfile.TemporaryDirectory())), ago(30)
+        (folder / "place.start").write_text(ago(100))
+        found = [incident(1), incident(2, last_time=ago(10))]
+
+        def answer(_: str, query: Any, __: str) -> Any:
+            return page(incidents=[] if query["since"] == since else found)
+
+        words = ["incidents", "--json", "--last=0", f"--since={since}", f"--cursor-file={folder}/place"]
+        self.assertEqual([json.loads(line)["id"] for line in self.finish(answer, *words)[1].splitlines()], ["1.2"])
 
     def test_a_follower_does_not_stay_with_a_gateway_that_knows_less_than_the_last(self) -> None:
         def statuses(age_ms: Any, count: int) -> Iterator[Any]:

@@ -234,7 +234,7 @@ Result<bool> page_back(ApiReader& api, http::Fields query, size_t wanted, Json& 
 Result<Json> get_waited_for(ApiReader& api, http::Fields query, const std::string& waited, const Json& newest,
                             bool& whole) {
   const size_t failed_tries = api.failed_tries();
-  query["since"] = waited;
+  const auto since = parse_time(std::exchange(query["since"], waited));  // A duration reaches further back.
   query["last"] = std::to_string(ledger::kMaxReadIncidents);
   auto page = api.get("/v1/incidents", query);
   if (!page) return page;
@@ -243,7 +243,12 @@ Result<Json> get_waited_for(ApiReader& api, http::Fields query, const std::strin
   // Another gateway may stop the feed sooner, before a chain that it has not heard of.
   const bool may_differ = has_age(newest) || api.failed_tries() != failed_tries;
   if (!*searched || (may_differ && !has_age(*page))) whole = false;
-  return std::move((*page)["incidents"]);
+  Json found = std::move((*page)["incidents"]);
+  std::erase_if(found.get_ref<Json::array_t&>(), [&](const Json& one) {
+    const auto time = parse_time(one.value("last_time", ""));
+    return since && time && *time < *since;
+  });
+  return found;
 }
 
 // Gets those since the first run began, and as many more as were asked for. Returns the first page, with all
