@@ -5,15 +5,27 @@ import {byId, field, html, mount, note, pill, show} from './dom.js';
 import {count, counted, moment, percent} from './format.js';
 import {FreshnessBadge} from './freshness.js';
 import {listIncidents} from './incident_list.js';
+import {IncidentSet} from './incident_set.js';
+import {gapNotes, isWhole} from './proof.js';
 import {Part, go, linkToChain, route, spanOf} from './route.js';
+import {HEAVY_DROP_RATE} from './words.js';
 
 const POLL_MS = 400;
 const PAGE = 20;
 
+/** A clock that has stepped may have dated a chain's `latest` outside the period. So the gateway is also asked for
+ * this many of the period's newest incidents, in reads that keep the slighter from crowding out the graver.
+ * @type {[Query, number][]} */
+const READS = [
+  [{type: 'tampering,blackout'}, 1000],
+  [{type: 'drop', min_drop_rate: HEAVY_DROP_RATE}, 100],
+  [{type: 'drop,coverage_lost'}, 100],
+];
+
 /** @typedef {{name: string, tone: Tone, text: string, sort?: string}} Standing */
 /** @typedef {{chain: Chain, standing: Standing, time?: string, hasGaps: boolean}} Entry */
 
-/** The gravest first. Those with a `sort` hold if the chain's latest incident of that sort is in the period.
+/** The gravest first. Those with a `sort` hold if the chain has an incident of that sort in the period.
  * @satisfies {Record<string, Standing>} */
 const STANDINGS = {
   tampered: {sort: 'tampering', name: 'Tampered', tone: 'bad', text: 'Altered, injected or rerouted'},
@@ -40,16 +52,23 @@ const STANDINGS = {
 /** @type {Standing[]} */
 const ORDER = Object.values(STANDINGS);
 
-/** @type {(chain: Chain, from: number, stale: boolean) => Entry} */
-function entryOf(chain, from, stale) {
+/** @type {(incident: Incident) => string} */
+function sortOf({type, chain_drop_rate: rate = 0, contents}) {
+  if (type === 'drop' && rate >= HEAVY_DROP_RATE) return STANDINGS.heavyLoss.sort;
+  return contents === 'unknown' ? STANDINGS.unchecked.sort : type;
+}
+
+/** @type {(chain: Chain, incidents: Incident[], from: number, stale: boolean) => Entry} */
+function entryOf(chain, incidents, from, stale) {
   /** @type {(time?: string) => boolean} */
   const within = (time = '') => Date.parse(time) >= from;
+  /** @type {(standing: Standing) => string | undefined} */
+  const timeOf = ({sort = ''}) =>
+    within(chain.latest?.[sort]) ? chain.latest?.[sort] : incidents.find((each) => sortOf(each) === sort)?.last_time;
   const standing =
-    ORDER.find((each) =>
-      each === STANDINGS.behind ? stale || chain.freshness.behind : within(chain.latest?.[each.sort ?? '']),
-    ) ?? (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
-  const hasGaps = [STANDINGS.unchecked, STANDINGS.unsorted].some(({sort}) => within(chain.latest?.[sort]));
-  return {chain, standing, time: chain.latest?.[/** @type {Standing} */ (standing).sort ?? ''], hasGaps};
+    ORDER.find((each) => (each === STANDINGS.behind ? stale || chain.freshness.behind : timeOf(each))) ??
+    (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
+  return {chain, standing, time: timeOf(standing), hasGaps: [STANDINGS.unchecked, STANDINGS.unsorted].some(timeOf)};
 }
 
 /** @type {(entry: Entry) => HTMLElement} */
@@ -76,13 +95,18 @@ function chainRow({chain, standing, time}) {
   );
 }
 
-/** @type {(entries: Entry[], span: Span, stale: boolean) => HTMLElement} */
-function answer(entries, span, stale) {
+/** @type {(set: IncidentSet) => boolean} */
+const isAwaited = ({loaded, failure}) => !loaded && !failure;
+
+/** @type {(entries: Entry[], sets: IncidentSet[], span: Span, stale: boolean) => HTMLElement} */
+function answer(entries, sets, span, stale) {
   /** @type {(...standings: Standing[]) => number} */
   const having = (...standings) => entries.filter(({standing}) => standings.includes(standing)).length;
   const harmed = having(STANDINGS.tampered, STANDINGS.blackout, STANDINGS.heavyLoss);
   const behind = stale || entries.some(({chain}) => chain.freshness.behind);
-  const doubtful = behind || entries.some(({hasGaps}) => hasGaps);
+  if (harmed === 0 && !behind && sets.some(isAwaited)) return note('Waiting for the gateway…');
+  const [grave, heavy, slight] = sets;
+  const doubtful = behind || !isWhole(grave, heavy) || !slight.current || entries.some(({hasGaps}) => hasGaps);
   const all = counted(entries.length, 'chain');
   let [tone, title] = ['good', `No tampering on your ${all} in ${span.words}`];
   if (doubtful) [tone, title] = ['warn', `No tampering found in ${span.words}, but not all is known`];
@@ -107,6 +131,7 @@ function answer(entries, span, stale) {
     ),
     harmed > 0 && html('p', {}, 'Open a chain to see where and when it happened, and what to do.'),
     behind && note('This answer is behind, so more may have happened.', ''),
+    gapNotes(...sets),
   );
 }
 
@@ -119,7 +144,10 @@ export function openOverview(stop) {
   mount('overview');
   document.title = 'ChainWitness';
   const badge = new FreshnessBadge(stop);
-  const incidents = new Part(stop);
+  const [incidents, reads] = [new Part(stop), new Part(stop)];
+  /** @type {IncidentSet[]} */
+  let sets = [];
+  let awaited = false;
   /** @type {Chain[] | undefined} */
   let chains;
   let [wanted, readAt, readTook] = [PAGE, -Infinity, 0];
@@ -154,11 +182,19 @@ export function openOverview(stop) {
     if (!chains) return;
     const span = spanOf({period: route().period});
     const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
+    reads.keep([span.query], (signal) => {
+      sets = READS.map(([query, size]) => new IncidentSet(query, span, size, signal, () => awaited && draw()));
+    });
+    awaited = sets.some(isAwaited);
+    const found = Map.groupBy(
+      sets.flatMap((set) => set.incidents),
+      ({chain_id}) => chain_id,
+    );
     const entries = chains
-      .map((chain) => entryOf(chain, span.from(chain.id), stale && !chain.removed))
+      .map((chain) => entryOf(chain, found.get(chain.id) ?? [], span.from(chain.id), stale && !chain.removed))
       .filter(({chain, standing}) => !chain.removed || standing !== STANDINGS.idle);
     entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
-    show(byId('answer'), entries.length > 0 ? answer(entries, span, stale) : note('You have no chains yet.'));
+    show(byId('answer'), entries.length > 0 ? answer(entries, sets, span, stale) : note('You have no chains yet.'));
 
     const words = plain(field('chain-filter').value).split(/\s+/);
     const listed = entries.filter(({chain: {name, tenant}}) => {

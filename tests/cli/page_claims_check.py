@@ -229,6 +229,21 @@ class Claims(Browser):
         self.visit("chain=web")
         self.see("#answer h2", "1 packet altered")
 
+    def test_the_overview_ranks_a_chain_by_what_the_gateway_puts_in_the_period(self) -> None:
+        self.see("#answer .good h2", "No tampering")
+        for number, (standing, members) in enumerate(
+            [
+                ("Gaps", {"type": "coverage_lost", "reason": "tap_blind", "contents": "unknown"}),
+                ("Slight loss", {"kind": "drop", "chain_drop_rate": 0.0001}),
+                ("Heavy loss", {"kind": "drop", "chain_drop_rate": 0.1}),
+                ("Tampered", {}),
+            ]
+        ):
+            self.incidents.append(incident(number, first_time=ago(7260), last_time=ago(7260), **members))
+            self.see("#chains a", standing)
+            self.assertEqual(self.texts("#answer .good"), [])
+        self.see("#answer h2", "was harmed")
+
     def test_the_operator_finds_a_chain_among_a_thousand_of_its_name(self) -> None:
         self.chains = [chain(number, "web", f"t{number}") for number in range(1, 1003)]
         self.press("#sign-out")

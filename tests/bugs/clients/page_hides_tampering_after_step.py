@@ -5,7 +5,7 @@ slow from its start, and is put right after the deed. With --outage it is slow o
 With --earlier the deed is dated right, and the clock is slow for 5 s afterwards: only the overview is wrong then.
 Control: the clock is right. Needs libfaketime, Chromium and selenium.
 """
-# Open: N940
+# Fixed: N940
 
 import sys
 import time
