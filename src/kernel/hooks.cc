@@ -128,6 +128,7 @@ std::vector<Hooks::Hook> Hooks::mend() {
   return off;
 }
 
+// Only its primary name finds an interface, since whatever keeps two chains off one point compares names.
 Result<int> Hooks::find_interface(const std::string& name) const {
   ifreq request{};
   name.copy(request.ifr_name, sizeof request.ifr_name - 1);
@@ -135,7 +136,12 @@ Result<int> Hooks::find_interface(const std::string& name) const {
     const int type = request.ifr_hwaddr.sa_family;
     if (type != ARPHRD_ETHER && type != ARPHRD_LOOPBACK)
       return fail(Code::kInvalid, "interface {} does not carry Ethernet", name);
-    if (ioctl(changes_.get(), SIOCGIFINDEX, &request) == 0) return request.ifr_ifindex;
+    if (ioctl(changes_.get(), SIOCGIFINDEX, &request) == 0 &&
+        ioctl(changes_.get(), SIOCGIFNAME, &request) == 0) {
+      if (name == request.ifr_name) return request.ifr_ifindex;
+      return fail(Code::kInvalid, "{} is an alternative name; call the interface {}", name,
+                  std::string_view(request.ifr_name));
+    }
   }
   return fail(Code::kNotFound, "there is no interface {}", name);
 }

@@ -82,6 +82,18 @@ io::Descriptor open_netlink() {
   return io::Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
 }
 
+// Where a filter for what the interface sends may be: under clsact, any queueing discipline or any class.
+// The disciplines are found through the classes, since Linux lists them only for all interfaces at once.
+std::set<uint32_t> parents_of_filters(int netlink, int interface) {
+  constexpr uint32_t kRoot = 0;
+  std::set<uint32_t> parents{TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS), kRoot};
+  list(netlink, RTM_GETTCLASS, {.tcm_ifindex = interface}, [&](const tcmsg& each, Bytes /*settings*/) {
+    const uint32_t inner_discipline = each.tcm_info;
+    parents.insert({each.tcm_handle, TC_H_MAJ(each.tcm_handle), inner_discipline});
+  });
+  return parents;
+}
+
 }  // namespace
 
 bool has_driver(int socket, int index, std::string_view driver) {
@@ -96,9 +108,10 @@ bool has_driver(int socket, int index, std::string_view driver) {
 std::set<int> shapers_of(int interface) {
   std::set<int> devices;
   const io::Descriptor netlink = open_netlink();
-  list(netlink.get(), RTM_GETTFILTER,
-       {.tcm_ifindex = interface, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)},
-       [&](const tcmsg& /*place*/, Bytes filter) { add_redirections(filter, devices); });
+  for (const uint32_t parent : parents_of_filters(netlink.get(), interface)) {
+    list(netlink.get(), RTM_GETTFILTER, {.tcm_ifindex = interface, .tcm_parent = parent},
+         [&](const tcmsg& /*place*/, Bytes filter) { add_redirections(filter, devices); });
+  }
   std::erase_if(devices, [&](int index) { return !has_driver(netlink.get(), index, "ifb"); });
   return devices;
 }

@@ -332,6 +332,29 @@ TEST_F(WatcherTest, SeesAFrameOnceThoughAShaperGivesItBack) {
   expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
 }
 
+TEST_F(WatcherTest, SeesAFrameOnceWhereverItsShapersFilterIs) {
+  watcher->set_chain(chain(1));
+  const std::string classes =
+      "tc class add dev a parent 1: classid 1:1 htb rate 1gbit quantum 1500 && "
+      "tc filter add dev a parent 1: u32 match u32 0 0 flowid 1:1 && ";
+  const std::pair<std::string, std::string> kinds[] = {
+      {"", "1:"},
+      {classes + "tc class add dev a parent 1:1 classid 1:2 htb rate 1gbit quantum 1500 && ", "1:1"},
+      {classes + "tc qdisc add dev a parent 1:1 handle 2: htb && ", "2:"}};
+  for (const auto& [setup, parent] : kinds) {
+    SCOPED_TRACE(parent);
+    OwnNetwork::run(fmt::format(
+        "ip link add name shaper up type ifb && tc qdisc add dev a root handle 1: htb && {}"
+        "tc filter add dev a parent {} u32 match u32 0 0 action mirred egress redirect dev shaper",
+        setup, parent));
+    drain();
+    sink = {};
+    send(numbered_frame(1));
+    expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
+    OwnNetwork::run("tc qdisc del dev a root && ip link del shaper");
+  }
+}
+
 TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
   add_pair("c", "d");
   watcher->set_chain(chain(1));
@@ -391,6 +414,23 @@ TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {
     EXPECT_EQ(watcher->stats().unwatched, 0);
     watcher->remove_chain(2);
   }
+}
+
+TEST_F(WatcherTest, AnAlternativeNameTakesNoPoint) {
+  OwnNetwork::run("ip link property add dev a altname other");
+  watcher->set_chain(chain(1));
+  watcher->set_chain(chain(2, {"other:tx"}, {"a:rx"}));
+  const Nanos start = io::monotonic_now();
+  drain();
+  EXPECT_TRUE(unwatched(2, Side::kIn, start, watcher->through()));
+  EXPECT_THAT(watcher->stats().trouble, HasSubstr("other is an alternative name; call the interface a"));
+  send(numbered_frame(1));
+  expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
+
+  watcher->remove_chain(2);
+  sink = {};
+  send(numbered_frame(2));
+  expect_on_both_sides({in_vxlan(numbered_frame(2), 1)});
 }
 
 TEST_F(WatcherTest, IsBlindWithoutThePrivilege) {
