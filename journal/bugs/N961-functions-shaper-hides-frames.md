@@ -1,0 +1,16 @@
+# N961: a container's own shaper can hide its frames from an `rx` point
+
+Status: open
+
+**Found by.** A tester (a model), on the real programs.
+
+**How it showed.** A function in a container shaped what it sent on an `ifb` device, fed by a `fwd` rule of nftables. All 2,500 datagrams passed it and arrived, and all were told as `reroute`.
+Fed by a tc filter, the shaper did no harm until the filter was removed. The 92 frames that it then held read `reroute`.
+
+**Cause.** That of [N963](N963-link-injects-past-a-point.md) at `rx`: a frame that leaves `ifb` and meets no tc action skips every filter at the other end of the veth pair. The witness never learns that it missed one.
+
+**Fix.** None. N963 has what was tried. An excuse from the interface's counter would be worse here than a doubt is there: a function could earn one at will, and alter as many packets without a finding.
+
+Feed such a shaper with tc's `mirred`, and keep the filter until the shaper is empty.
+
+**Test.** `tests/bugs/kernel/functions_shaper_hides_frames.py --nft`, which is expected to fail.
