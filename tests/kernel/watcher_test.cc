@@ -334,9 +334,11 @@ TEST_F(WatcherTest, SeesAFrameOnceThoughAShaperGivesItBack) {
 
 TEST_F(WatcherTest, SeesAFrameOnceWhereverItsShapersFilterIs) {
   watcher->set_chain(chain(1));
+  // Linux lets a returning frame skip only one filter's actions, so it must be led past the inner one.
   const std::string classes =
       "tc class add dev a parent 1: classid 1:1 htb rate 1gbit quantum 1500 && "
-      "tc filter add dev a parent 1: u32 match u32 0 0 flowid 1:1 && ";
+      "tc filter add dev a parent 1: prio 1 u32 match u32 0 0 indev shaper flowid 1: && "
+      "tc filter add dev a parent 1: prio 2 u32 match u32 0 0 flowid 1:1 && ";
   const std::pair<std::string, std::string> kinds[] = {
       {"", "1:"},
       {classes + "tc class add dev a parent 1:1 classid 1:2 htb rate 1gbit quantum 1500 && ", "1:1"},
