@@ -60,7 +60,7 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
 }
 
 void TapNode::set_chain(const pb::Chain& settings) {
-  if (!starting_) server_->set_chain(settings);
+  starting_ ? server_->learn_addresses(settings) : server_->set_chain(settings);
 }
 
 // An answer with no news calls no hook.
