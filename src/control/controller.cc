@@ -30,12 +30,10 @@ bool may_send_on(const ClusterState& state, const std::string& tap) {
   return node != nullptr && node->spec().role() != pb::NodeSpec::EXIT;
 }
 
-// A tap that has only moved does not linger: its former process is the operator's to stop.
+// A moved tap's former process counts as lingering too, since the operator has that long to stop it.
 Nanos last_link(const ClusterState& state, const pb::ChainRecord& record) {
-  const auto lingers = [&](const std::string& tap) {
-    return may_send_on(state, tap) && std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) == 0;
-  };
-  return std::ranges::any_of(record.departed(), lingers) ? kLastLink : 0;
+  return std::ranges::any_of(record.departed(), std::bind_front(may_send_on, std::cref(state))) ? kLastLink
+                                                                                                : 0;
 }
 
 // Its move has gone ahead of settings that have no use for it, which must not wait long in case it has died.

@@ -594,6 +594,8 @@ TEST_F(Paths, TheAddressThatATapLeavesIsAnOldPathForAWhile) {
   move("witness-0", "fresh", "fresh:7200");
   EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().rpc_address(), "fresh:7200");
   EXPECT_TRUE(control::old_path_open(*fleet_.state()->chain(1)));
+  fleet_.world().run_for(control::kLastLink);
+  EXPECT_TRUE(control::old_path_open(*fleet_.state()->chain(1)));
   fleet_.world().run_for(2 * kSecond);
   EXPECT_TRUE(fleet_.in_step());
 }
