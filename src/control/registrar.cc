@@ -23,6 +23,8 @@ void Registrar::register_node(const pb::SyncRequest& request, SyncAnswer answer)
 }
 
 void Registrar::note_start(const std::string& tap, uint64_t life, SyncAnswer answer) {
+  // A tap in a hurry may ask both through its senior and directly.
+  if (const auto earlier = starting_.extract(tap)) earlier.mapped().answer(ask_again());
   starting_[tap] = {life, std::move(answer)};
   submit_starts();
 }

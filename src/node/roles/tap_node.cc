@@ -34,20 +34,21 @@ Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const Node
 TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership)
     : runtime_(runtime),
       server_(std::move(server)),
-      agent_(runtime, membership.self,
-             {std::move(membership.control), seniors_of(runtime.identity(), membership.self)},
-             {.on_chain = [this](const pb::ChainRecord& record) { set_chain(record.chain()); },
-              .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
-              .on_trust = reviewing_peers(runtime),
-              .on_update =
-                  [this] {
-                    if (agent_.synced_at() > kLongAgo) set_first_chains();
-                  },
-              .report =
-                  [this](pb::NodeReport& report) {
-                    report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
-                  },
-              .save = std::move(membership.save)}),
+      agent_(
+          runtime, membership.self,
+          {std::move(membership.control), seniors_of(runtime.identity(), membership.self), kWaitForCluster},
+          {.on_chain = [this](const pb::ChainRecord& record) { set_chain(record.chain()); },
+           .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
+           .on_trust = reviewing_peers(runtime),
+           .on_update =
+               [this] {
+                 if (agent_.synced_at() > kLongAgo) set_first_chains();
+               },
+           .report =
+               [this](pb::NodeReport& report) {
+                 report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
+               },
+           .save = std::move(membership.save)}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
   const Nanos started = runtime_.now();
   agent_.start(membership.cache);
