@@ -13,6 +13,17 @@ namespace {
 
 std::string account_of(const control::Principal& principal) { return "tenant " + principal.tenant; }
 
+// A stream keeps and repeats its whole cursor. So a group that only the cursor names counts as a chain too.
+size_t count_followed(const std::vector<const pb::ChainRecord*>& chains, const FeedCursor& cursor) {
+  std::set<Source> others;
+  for (const auto& [source, position] : cursor.positions) others.insert(source);
+  for (const auto& [source, time] : cursor.news_since) others.insert(source);
+  others.insert(cursor.plain.begin(), cursor.plain.end());
+  others.erase(kSettings);
+  for (const pb::ChainRecord* record : chains) others.erase(record->group());
+  return std::ranges::count(chains, false, &pb::ChainRecord::retired) + others.size();
+}
+
 }  // namespace
 
 TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
@@ -80,7 +91,8 @@ Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
                          const std::shared_ptr<http::Responder>& responder) {
   const auto principal = authenticate(request);
   if (!principal) return principal.error();
-  work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.body) * kWorkPerBodyByte);
+  work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.target) / 1024 * kWorkPerTargetKiB +
+                                      std::ssize(request.body) * kWorkPerBodyByte);
   Call call{request, responder, *principal, Params(request.query, runtime_.wall())};
   call.tenant = call.params.text("tenant").value_or(principal->tenant);
   const bool known = principal->is_operator
@@ -192,7 +204,7 @@ Status TenantApi::list_incidents(Call& call) {
   if (Status known = streams_.absence_known(); read.empty() && !known) return known;
   if (follow) {
     if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
-    const size_t chains = std::ranges::count(read, false, &pb::ChainRecord::retired);
+    const size_t chains = count_followed(read, query.cursor);
     const auto stream =
         std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains, key,
                                          runtime_.now() - std::min(waited.value_or(0), runtime_.wall()));

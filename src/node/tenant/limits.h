@@ -44,6 +44,7 @@ inline constexpr size_t kMaxWaitingBodyBytes = 64 << 10;
 
 // About what each takes of the thread.
 inline constexpr Nanos kWorkPerRequest = 10 * kMicrosecond;
+inline constexpr Nanos kWorkPerTargetKiB = 100 * kMicrosecond;  // Whole ones, which only a cursor fills.
 inline constexpr Nanos kWorkPerBodyByte = 20;
 inline constexpr Nanos kWorkPerJsonValue = 400;
 inline constexpr Nanos kWorkPerChainSearched = 200;
