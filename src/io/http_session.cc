@@ -94,7 +94,7 @@ void Session::on_bytes(std::string_view bytes) {
   if (phase_ == Phase::kClosing || (phase_ != Phase::kReading && !keep_alive_)) return;
   unparsed_.append(bytes);
   parse();
-  if (unparsed_.size() > 4 * server_->options.max_header_bytes) lose("too much was sent ahead");
+  if (unparsed_.size() > server_->options.max_header_bytes) lose("too much was sent ahead");
 }
 
 void Session::parse() {

@@ -158,6 +158,15 @@ TEST_F(HttpTest, StatesItsLimits) {
   EXPECT_THAT(exchange_raw("\x16\x03\x01 nonsense\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
+TEST_F(HttpTest, AnswersAFieldThatFillsTheHeaders) {
+  start({});
+  const size_t limit = Server::Options().max_header_bytes;
+  for (size_t size = limit - 8; size <= limit; ++size) {
+    for (const std::string& field : {"a:" + std::string(size, 'x'), std::string(size, 'x') + ":"})
+      EXPECT_THAT(exchange_raw("GET /none HTTP/1.0\r\n" + field + "\r\n\r\n"), StartsWith("HTTP/1.1 4"));
+  }
+}
+
 TEST_F(HttpTest, UnfinishedBodiesCostOnlyTheirOwnAccount) {
   router_.name_accounts([](std::string_view token) { return std::string(token); });
   start({.max_held_bytes = 1000});
