@@ -7,7 +7,7 @@ Status: open
 **How it showed.** A gateway's server was expelled under 0.3.0, and the settings still named it. After the upgrade and a new `init`, `status` sent the token to its address.
 
 **Cause.** Only this release's `server expel` and `node remove` mark a gateway as barred in the set-up folder. The folder is as unaware if the command was run elsewhere.
-The tester read in the code that it is so too if the answer to `node remove` is lost.
+The tester read in the code that it is so too if the answer to `node remove` is lost. That was [N990](N990-interrupted-removal-trusts-gateway.md).
 
 **Fix.** None. A folder that holds no mark is the same as that of a cluster which expelled nobody, and it can learn more only by asking a gateway, with the token. To bar what the first answer shows would still send it once.
 A whole fix needs gateways to prove that they are still admitted before a client speaks, which is a new protocol. The changelog now has an upgrade step: take such a gateway out of the settings, and rotate the token. That is no fix.

@@ -64,16 +64,43 @@ Result<int> bar(const std::string& data_dir, const pb::ClusterStatus& cluster, c
   return barred ? Result<int>(0) : barred.error();
 }
 
+Result<int> ask_to_remove(OperatorClient& client, const std::string& name) {
+  return client.change("DELETE", node_path(name), fmt::format("removed node '{}'", name));
+}
+
+// The answer may be lost, and a second try would find no such node. So it is barred first, unless the cluster
+// is bound to refuse, and let back only after a refusal. A folder that cannot be written delays no removal.
+Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway, const std::string& data_dir) {
+  const auto before = client.ask<pb::ClusterStatus>("GET", "status");
+  if (!before) return before.error();
+  const bool has_another = std::ranges::any_of(before->nodes(), [&](const pb::NodeStatus& node) {
+    const pb::NodeSpec& spec = node.record().spec();
+    return node.up() && spec.role() == pb::NodeSpec::GATEWAY && spec.name() != gateway.name();
+  });
+  const node::DataFolder data = node::data_folder(data_dir);
+  std::function<Status()> undo;
+  const auto bar_for_now = [&] {
+    undo = node::undo_for_bars(data);
+    return node::bar_gateways(data, *before, gateway.host(), gateway.name());
+  };
+  const bool barred = has_another && as_owner_of(data.root, bar_for_now);
+  Result<int> removed = ask_to_remove(client, gateway.name());
+  if (removed) return barred ? removed : bar(data_dir, *before, gateway.host(), gateway.name());
+  if (!barred) return removed;
+  if (removed.error().code == Code::kUnavailable) {
+    return fail(Code::kUnavailable, "{}; '{}' may have been removed, so this folder no longer uses it",
+                removed.error().message, gateway.name());
+  }
+  const Status undone = as_owner_of(data.root, undo);
+  return undone ? removed : undone.error();
+}
+
 Result<int> remove_node(OperatorClient& client, const std::string& name, const std::string& data_dir) {
-  auto before = client.ask<pb::ClusterStatus>("GET", node_path(name));
-  if (!before) return before.error();
-  const pb::NodeSpec spec = before->nodes().empty() ? pb::NodeSpec() : before->nodes(0).record().spec();
-  const bool is_gateway = spec.role() == pb::NodeSpec::GATEWAY;
-  if (is_gateway) before = client.ask<pb::ClusterStatus>("GET", "status");
-  if (!before) return before.error();
-  const Result<int> removed =
-      client.change("DELETE", node_path(name), fmt::format("removed node '{}'", name));
-  return removed && is_gateway ? bar(data_dir, *before, spec.host(), name) : removed;
+  const auto found = client.ask<pb::ClusterStatus>("GET", node_path(name));
+  if (!found) return found.error();
+  const pb::NodeSpec spec = found->nodes().empty() ? pb::NodeSpec() : found->nodes(0).record().spec();
+  return spec.role() == pb::NodeSpec::GATEWAY ? remove_gateway(client, spec, data_dir)
+                                              : ask_to_remove(client, name);
 }
 
 void add_node(CLI::App& node) {

@@ -58,7 +58,7 @@ Status bar_gateways(const DataFolder& data, const pb::ClusterStatus& cluster, co
   if (!urls) return {};
   Result<Words> marks = read_marks(data);
   if (!marks) return marks.error();
-  marks->push_back(mark_of(server, name));
+  if (std::ranges::count(*marks, mark_of(server, name)) == 0) marks->push_back(mark_of(server, name));
   if (Status marked = store(data.barred_gateways(), *marks); !marked) return marked;
 
   std::set<std::string> barred;
@@ -74,6 +74,14 @@ Status bar_gateways(const DataFolder& data, const pb::ClusterStatus& cluster, co
     std::erase_if(*urls, [&](const std::string& url) { return url.find(host) != std::string::npos; });
   }
   return store(data.gateways(), *urls);
+}
+
+std::function<Status()> undo_for_bars(const DataFolder& data) {
+  return [data, urls = io::read_words(data.gateways()), marks = read_marks(data)]() -> Status {
+    if (!urls || !marks) return {};
+    if (Status listed = store(data.gateways(), *urls); !listed) return listed;
+    return store(data.barred_gateways(), *marks);
+  };
 }
 
 Status unbar_gateways(const DataFolder& data, const std::string& server) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "node/settings.h"
 
 // The commands send the operator's token to whichever gateways the data folder lists. The settings may go on
@@ -13,6 +15,9 @@ Status list_gateways(const Settings& settings);
 // shows off the list. Does nothing in a folder that has no list.
 Status bar_gateways(const DataFolder& data, const pb::ClusterStatus& cluster, const std::string& server,
                     const std::string& name = {});
+
+// Gives a task that puts the list and the marks back as they are now.
+std::function<Status()> undo_for_bars(const DataFolder& data);
 
 // The next set-up lists the server's gateways again.
 Status unbar_gateways(const DataFolder& data, const std::string& server);
