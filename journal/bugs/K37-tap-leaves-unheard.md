@@ -8,16 +8,19 @@ Status: open
 
 **Cause.** That tap may be paused with old packets in it, and no log shows them.
 
-**Fix.** None. An honest paused tap can let them out at any time, so a time limit would accuse it. A count of what its socket holds would not do either: a tagger that is
+**Fix.** In part. An honest paused tap can let them out at any time, so a time limit would accuse it. A count of what its socket holds would not do either: a tagger that is
 cut off from the cluster goes on forwarding by its old settings, as promise 8 demands, and its log is read by nobody. So on the hop that such a tap feeds, no log can tell its packets
 from injected ones. Promise 4 sets no bound there, and each such packet keeps its block from being clean and raises an incident.
 
-What can be mended is the excuse's reach: it covers every hop, and only one or two can get old packets. The chain's record would have to keep where each departed tap sends. That was not built.
+What could be mended was the excuse's reach: it covered every hop. A chain's settings now say which hops every version has had with the same two ends.
+However old a tap's settings are, they cannot lead into such a hop from elsewhere, so it gets no excuse. Nor does a bypass of such hops alone.
 
 A developer (a model) worked through two smaller rules, and found a false `inject` in each. Sparing only links fails when a witness is replaced: the old one still sends to the function, whose output may reach the new one.
-Sparing only the hop that the tap last fed fails if it also missed an earlier change, and so sends further. A sound rule for functions is to list in the chain's record those whose witness has not changed since
-the old path opened. It needs a new field there, and was not built.
+Sparing only the hop that the tap last fed fails if it also missed an earlier change, and so sends further.
 
-**Test.** `Played.Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard`.
+The excuse is left on each hop that has ever changed, which may be more than this tap can reach. It is left on all hops of a chain from a backup or an earlier release, whose past is not known.
 
-**Cost.** None yet.
+**Test.** `tests/bugs/operator/departed_tap_excuses_every_hop.py`, `tests/verify/verdicts/old_path_test.cc` and `Rollout.AHopIsOriginalOnlyIfEveryVersionHasHadIt` show what is mended.
+`Played.Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard` shows what is left.
+
+**Cost.** One more field in a chain's settings, `original_hops`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `tests/bugs/operator/closing_chains_moved_witness_accused.py`.
 
-**Cost.** N883 is open again.
+**Cost.** N883 was open again, until it was mended in another way.

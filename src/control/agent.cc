@@ -138,7 +138,7 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
          held->chain().evicted() != record.chain().evicted() ||
          (!is_tap(self_.role()) &&
           (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped() ||
-           old_path_open(*held) != old_path_open(record)));
+           held->tap_lost() != record.tap_lost() || old_path_open(*held) != old_path_open(record)));
 }
 
 // Only a tap may act on old settings. The other roles save just where to find group 0.

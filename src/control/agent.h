@@ -17,7 +17,7 @@ using SaveCache = std::function<void(std::string cache, std::function<void(const
 // What a role hears from its agent and tells it. Each is optional, and runs with the directory up to date.
 struct AgentHooks {
   // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
-  // or `tagger_stopped` changed. A verifier gets it only after the chain's group.
+  // or a step of its rollout changed. A verifier gets it only after the chain's group.
   std::function<void(const pb::ChainRecord&)> on_chain;
   // A tap that is taken out of a chain hears this some seconds late, so that it goes on
   // forwarding what is inside its function, or on its way.

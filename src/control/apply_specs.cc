@@ -186,7 +186,7 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
       pb::ChainRecord moved = *chain;
       moved.set_verifier_address(spec.rpc_address());
       edit.state.put(std::move(moved));
-    } else if (!chain->chain().removed()) {
+    } else {
       readdress_chain(edit, id, find_node);
     }
   }

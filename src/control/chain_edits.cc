@@ -64,6 +64,7 @@ void take_effect(Edit edit, pb::ChainRecord record, pb::Chain chain, bool keep_n
   std::string what = describe_change(record.chain(), chain);
   chain.set_key(record.chain().key());
   chain.set_added_at(record.chain().added_at());
+  chain.set_original_hops(hops_kept(chain, record.chain()));
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), std::move(what));
 }
@@ -139,11 +140,22 @@ void add_chain(Edit edit, pb::Chain chain) {
   chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
   chain.set_added_at(edit.command.time());
+  if (is_current(edit)) chain.set_original_hops(all_hops(chain));
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), "chain added");
 }
 
+// Whether `other` has one of the chain's taps at another address for its verifier.
+bool has_tap_elsewhere(const pb::Chain& chain, const pb::Chain& other) {
+  const std::vector<const pb::Tap*> others = taps_of(other);
+  return std::ranges::any_of(taps_of(chain), [&](const pb::Tap* tap) {
+    const auto same = std::ranges::find(others, tap->node(), &pb::Tap::node);
+    return same != others.end() && (*same)->rpc_address() != tap->rpc_address();
+  });
+}
+
 void begin_closing(Edit edit, pb::ChainRecord record) {
+  record.set_tap_lost(is_current(edit) && has_tap_elsewhere(record.chain(), record.next()));
   record.mutable_chain()->set_removed(true);
   record.clear_next();
   record.clear_later();
@@ -199,6 +211,13 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node) {
   pb::ChainRecord record = *edit.state.chain(id);
   pb::Chain wanted = readdressed(wanted_settings(record), find_node);
+  // A removed chain takes no new version, and without one its verifier could not tell who has the new
+  // address.
+  if (record.chain().removed()) {
+    if (!is_current(edit) || !has_tap_elsewhere(record.chain(), wanted)) return;
+    record.set_tap_lost(true);
+    return edit.state.put(std::move(record));
+  }
   const bool joins = is_current(edit) && awaits_only_arrivals(edit.state, record);
   if (!record.has_next() || (joins && !record.has_later())) return save_version(edit, record, wanted);
   // A tap's new address must not queue behind settings that may wait for a dead tap, so it goes ahead.
@@ -219,6 +238,7 @@ void roll_out_from(Edit edit, pb::ChainRecord record, pb::Chain running, std::st
   running.set_added_at(record.chain().added_at());
   running.set_version(new_version(record));
   running.set_key(record.chain().key());
+  running.clear_original_hops();
   for (auto* former : {record.mutable_leaving(), record.mutable_departed()}) {
     for (const pb::Tap* tap : taps_of(running))
       former->erase(std::remove(former->begin(), former->end(), tap->node()), former->end());

@@ -26,6 +26,7 @@ void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   if (edit.command.edition() >= 1) record.set_as_of(as_of(record));
   if (record.chain().removed()) return edit.state.put(std::move(record));
   record.set_last_version(std::max<uint32_t>(record.last_version(), time_of_stamp(stamp) / kSecond));
+  record.mutable_chain()->clear_original_hops();  // Its taps may have run versions that are lost.
   give_new_key(edit, std::move(record), kRestoreNote);
 }
 

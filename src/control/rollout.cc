@@ -18,6 +18,21 @@ bool steers(const pb::Chain& chain) {
   return std::ranges::any_of(chain.functions(), forwards, &pb::Function::witness);
 }
 
+// For each hop, what is at its upper end and what that sends to.
+std::vector<std::vector<std::string>> ends_of_hops(const pb::Chain& chain) {
+  std::vector<std::vector<std::string>> hops;
+  std::string above = chain.tagger().SerializeAsString();
+  for (const pb::Function& function : chain.functions()) {
+    const std::string witness = function.witness().SerializeAsString();
+    hops.push_back({above, witness});
+    hops.push_back({witness, function.address()});
+    hops.back().insert(hops.back().end(), function.instances().begin(), function.instances().end());
+    above = witness;
+  }
+  hops.push_back({above, chain.exit().SerializeAsString()});
+  return hops;
+}
+
 }  // namespace
 
 std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
@@ -57,6 +72,19 @@ NodeNames moved_taps(const pb::Chain& chain, const pb::Chain& other) {
       names.insert(tap->node());
   }
   return names;
+}
+
+uint32_t all_hops(const pb::Chain& chain) { return (2U << (2 * chain.functions_size())) - 1; }
+
+uint32_t hops_kept(const pb::Chain& chain, const pb::Chain& before) {
+  const auto hops = ends_of_hops(chain);
+  const auto earlier = ends_of_hops(before);
+  uint32_t kept = 0;
+  for (size_t hop = 0; hop < hops.size(); ++hop) {
+    const auto same = std::ranges::find(earlier, hops[hop]);
+    if (same != earlier.end()) kept |= (before.original_hops() >> (same - earlier.begin()) & 1) << hop;
+  }
+  return kept;
 }
 
 pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next) {

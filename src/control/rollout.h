@@ -32,6 +32,10 @@ NodeNames taps_only_in(const pb::Chain& chain, const pb::Chain& other);
 // The inline taps that both have, at different addresses. Such a tap joins at one and leaves at the other.
 NodeNames moved_taps(const pb::Chain& chain, const pb::Chain& other);
 
+// Sets of hops, as in `Chain.original_hops`: all of the chain's, and those that are original in `before`.
+uint32_t all_hops(const pb::Chain& chain);
+uint32_t hops_kept(const pb::Chain& chain, const pb::Chain& before);
+
 // `chain` without the functions whose witnesses must leave before it can become `next`.
 pb::Chain without_those_that_move(pb::Chain chain, const pb::Chain& next);
 

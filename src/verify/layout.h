@@ -30,7 +30,9 @@ constexpr Harm bypass(size_t left, size_t rejoined) {
 class Layout {
  public:
   explicit Layout(const pb::Chain& chain)
-      : functions_(chain.functions().begin(), chain.functions().end()), has_changed_(chain.version() > 1) {}
+      : functions_(chain.functions().begin(), chain.functions().end()),
+        has_changed_(chain.version() > 1),
+        original_hops_(chain.original_hops()) {}
 
   size_t points() const { return 2 * functions_.size() + 2; }
   size_t exit() const { return points() - 1; }
@@ -47,6 +49,11 @@ class Layout {
   // Whether this function's witness forwards packets, and there are earlier settings that it may do so by.
   bool may_misdirect(size_t hop) const {
     return has_changed_ && is_function(hop) && functions_[hop / 2].steers;
+  }
+
+  // Whether an earlier path may begin or end its way round at one of these hops.
+  bool rewired(size_t first, size_t last) const {
+    return (~original_hops_ & ((Points{2} << last) - (Points{1} << first))) != 0;
   }
 
   std::string tap_name(size_t point) const {
@@ -88,6 +95,7 @@ class Layout {
 
   std::vector<Function> functions_;
   bool has_changed_;
+  Points original_hops_;
 };
 
 }  // namespace cw::verify

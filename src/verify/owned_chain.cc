@@ -62,6 +62,9 @@ constexpr Nanos kClaimRetry = 2 * kSecond;
 
 // How long a removed chain's last logs are waited for.
 constexpr Nanos kClosingPatience = 120 * kSecond;
+// The same once a tap has moved. It is enough for the last verdicts, should its former process still answer.
+constexpr Nanos kLostTapPatience = 10 * kSecond;
+static_assert(kLostTapPatience > kTroubleLingers + timing::kCarryLimit);
 // Readers take a retired chain's list as whole, so a read from before its last record must by then be stale.
 constexpr Nanos kClosingNotice = 2 * kSecond;
 
@@ -150,7 +153,10 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
   if (list_ && !claim_again_at_) resume();
 }
 
-void OwnedChain::wind_up() { stopped_at_ = std::min(stopped_at_, host_.runtime.now()); }
+void OwnedChain::wind_up(bool tap_lost) {
+  stopped_at_ = std::min(stopped_at_, host_.runtime.now());
+  if (tap_lost) tap_lost_at_ = std::min(tap_lost_at_, host_.runtime.now());
+}
 
 bool OwnedChain::finished() const {
   if (resting_ || !settings_.removed() || !all_saved()) return false;
@@ -161,7 +167,8 @@ bool OwnedChain::finished() const {
 void OwnedChain::watch_removal(Nanos now) {
   if (!settings_.removed()) return;
   if (!all_saved()) patient_since_ = now;
-  if (now - patient_since_ < kClosingPatience || closed() || finished()) return;
+  const Nanos patience = now - kLostTapPatience >= tap_lost_at_ ? kLostTapPatience : kClosingPatience;
+  if (now - patient_since_ < patience || closed() || finished()) return;
   set_aside();
   list_->close(settings_.version(), decided_);
   patient_since_ = now;

@@ -63,15 +63,18 @@ class OwnedChain final : private TapLink::Reader {
     resting_ = false;
   }
 
-  // The chain is removed and its tagger admits no more packets. May be repeated.
-  void wind_up();
+  // The chain is removed and its tagger admits no more packets. May be repeated. With `tap_lost` one of its
+  // taps has moved away, so its last logs are not waited for long.
+  void wind_up(bool tap_lost);
 
   // The chain is removed, and every block has a saved verdict or a record that stands for it.
   bool finished() const;
   uint64_t list_end() const { return list_->outbox().next_sequence(); }  // Only once it has.
 
   // Its taps have been silent for so long that another verifier might do better.
-  bool unreached() const { return !closed() && feeds_.unreached(host_.runtime.now()); }
+  bool unreached() const {
+    return !closed() && tap_lost_at_ == kForever && feeds_.unreached(host_.runtime.now());
+  }
 
   // Takes some milliseconds at most. A chain with more to do is heavy for a while, and decides on a side
   // thread.
@@ -191,9 +194,10 @@ class OwnedChain final : private TapLink::Reader {
   Nanos started_at_ = kLongAgo;  // Of any log.
   Nanos metered_at_ = 0;
   uint64_t metered_packets_ = 0;
-  double rate_ = 0;              // Packets a second at the exit.
-  Nanos stopped_at_ = kForever;  // No packet entered the chain after this.
-  Nanos patient_since_ = 0;      // Once it is removed, the last time that it waited for the ledger.
+  double rate_ = 0;               // Packets a second at the exit.
+  Nanos stopped_at_ = kForever;   // No packet entered the chain after this.
+  Nanos tap_lost_at_ = kForever;  // When it heard of that, and of the tagger's stop.
+  Nanos patient_since_ = 0;       // Once it is removed, the last time that it waited for the ledger.
 };
 
 }  // namespace cw::verify

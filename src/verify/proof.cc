@@ -310,7 +310,7 @@ std::optional<uint8_t> Proof::blind_point_on_bypass(const Missing& missing) cons
 }
 
 Ruling Proof::of_bypass(uint8_t hop, const Missing& missing, bool blocked) {
-  if (missing.found_at <= evidence_.old_packets_until + kClockError)
+  if (missing.found_at <= evidence_.old_path_until(hop, missing.rejoined) + kClockError)
     return unknown(Reason::kLateOrInjected, hop);
   if (trouble(hop).guessed(missing.sent, missing.passed.to)) return unknown(Reason::kNoEvidence, hop);
   if (const auto point = blind_point_on_bypass(missing)) return unknown(Reason::kTapBlind, *point);
@@ -379,7 +379,7 @@ std::optional<Ruling> Proof::excuse_for_altering(uint8_t hop, const Missing& mis
   }
   if (trouble(hop).lapsed_unlogged(missing.sent - kOvertakenLimit, limit))
     return unknown(Reason::kTapOverflow, hop);
-  if (missing.sent <= evidence_.old_packets_until) return unknown(Reason::kLateOrInjected, hop);
+  if (missing.sent <= evidence_.old_path_until(hop, hop)) return unknown(Reason::kLateOrInjected, hop);
   return std::nullopt;
 }
 
@@ -418,7 +418,7 @@ std::optional<Ruling> Proof::excuse_extra(uint8_t hop, const Extra& extra) {
   }
   if (evidence_.layout.may_send(hop)) return Ruling{.type = Ruling::Type::kPolicySend, .where = hop};
 
-  if (std::min(extra.arrived, copies_.window(hop, extra).since) <= evidence_.old_packets_until)
+  if (std::min(extra.arrived, copies_.window(hop, extra).since) <= evidence_.old_path_until(hop, hop))
     return unknown(Reason::kLateOrInjected, hop);
   return excuse_part(hop, extra.tag, from, extra.seen, {});
 }
@@ -551,7 +551,7 @@ bool Proof::in_doubt(uint8_t hop, const Missing& missing, bool blocked) const {
 
 bool Proof::in_doubt(uint8_t hop, const Extra& extra) const {
   return is_blind_to(hop, extra) || missed_a_part(hop, earliest_sent(hop, extra), extra.seen) ||
-         misdirected_by(hop, extra) || extra.arrived <= evidence_.old_packets_until ||
+         misdirected_by(hop, extra) || extra.arrived <= evidence_.old_path_until(hop, hop) ||
          inheritance(hop, extra) || excuses_.has_some_left(hop, claim_of(hop, extra));
 }
 

@@ -32,7 +32,7 @@ class VerifierService {
 
   // May be repeated, with the same or newer settings.
   void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment);
-  void wind_up(ChainId chain) { chains_.at(chain)->wind_up(); }
+  void wind_up(ChainId chain, bool tap_lost) { chains_.at(chain)->wind_up(tap_lost); }
   void expect_old_packets(ChainId chain, Nanos until) { chains_.at(chain)->expect_old_packets(until); }
   void unassign(ChainId chain);
 

@@ -98,6 +98,30 @@ TEST_F(Rollout, OldPathStaysOpenUntilAPausedWitnessHasAnsweredAndLingered) {
   EXPECT_FALSE(verifier_expects_old_packets());
 }
 
+// The paused witness has missed both changes, so it sends to the exit, past the hop that it last fed.
+TEST_F(Rollout, AHopIsOriginalOnlyIfEveryVersionHasHadIt) {
+  const auto original_hops_after = [&](std::initializer_list<const char*> witnesses) {
+    EXPECT_TRUE(change(0, [&](pb::ChainSpec& spec) {
+      pb::FunctionSpec function = spec.functions(0);
+      spec.clear_functions();
+      for (const char* witness : witnesses) {
+        function.set_name(witness);
+        function.set_witness(witness);
+        *spec.add_functions() = function;
+      }
+    }));
+    fleet_.world().run_for(20 * kSecond);
+    return held_by(fleet_.state()->chain(1)->verifier())->original_hops();
+  };
+  fleet_.process("witness-0").pause();
+  EXPECT_EQ(fleet_.state()->chain(1)->chain().original_hops(), 0b111);
+  EXPECT_EQ(original_hops_after({"witness-0", "witness-1"}), 0b00011);
+  EXPECT_EQ(original_hops_after({"witness-2", "witness-0", "witness-1"}), 0b0001000);
+  EXPECT_EQ(original_hops_after({"witness-2", "witness-1"}), 0);
+  fleet_.process("witness-0").resume();
+  EXPECT_EQ(original_hops_after({"witness-0"}), 0);
+}
+
 TEST_F(Rollout, RemovingADeadWitnessClosesTheOldPath) {
   fleet_.process("witness-0").kill();
   apply({});

@@ -35,7 +35,7 @@ control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   control::AgentHooks hooks{.on_trust = reviewing_peers(runtime_), .save = std::move(save)};
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());
-    if (record.tagger_stopped()) verifier_.wind_up(record.chain().id());
+    if (record.tagger_stopped()) verifier_.wind_up(record.chain().id(), record.tap_lost());
     verifier_.expect_old_packets(record.chain().id(), old_packets_until(record, runtime_.now()));
   };
   hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };

@@ -3,7 +3,7 @@
 node is up, so the chain must end within seconds. The tagger is paused for a second, to hold that moment.
 With --control the chain is removed once the move is done.
 """
-# Open: N883
+# Fixed: N883
 
 import signal
 import time

@@ -2,7 +2,7 @@
 """A chain is removed, and 3 s later its exit moves to another machine. Every node is up, so the chain must end within
 seconds, and the cluster be healthy. With --control the exit only restarts.
 """
-# Open: N883
+# Fixed: N883
 
 import json
 import time
