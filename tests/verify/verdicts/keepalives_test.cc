@@ -270,6 +270,11 @@ TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
       "");
 }
 
+TEST(Keepalives, Open_K43_ANewVerifierTellsNoRerouteAgain) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(wrong_stories({202289, 203119, 203133}, KeepaliveStory::kToldTwice), IsEmpty()), "");
+}
+
 TEST(Keepalives, Open_K38_K43_ADeedInAStreamIsToldOnce) {
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(wrong_stories({245, 257, 562, 1335, 3158}, KeepaliveStory::kToldTwice), IsEmpty()), "");
