@@ -1,6 +1,6 @@
 # N892: a blackout of traffic that comes in bursts over 30 s apart is never told
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,13 +8,15 @@ Status: fixed
 
 **Cause.** A pause of 30 s ended the withheld blackout, so each burst began from nothing. [N481](N481-blackout-after-quiet-untold.md) mended only the quiet before the first.
 
-**Fix.** A pause ends only a blackout that is long enough to be told. Any other goes on. That alone would join an old scan to packets that are blocked once traffic passes again,
+**Fix.** One was built in `0372eab`, and undone. A pause ends only a blackout that is long enough to be told. Any other goes on. That alone would join an old scan to packets that are blocked once traffic passes again,
 since those may be listed first. So the blackout notes when it resumed, is withheld for a block's length from then, and is dropped if a packet passed earlier.
 
 Keeping only bursts of 20 packets or more was considered. It raises fewer blackouts on scanned chains, but never tells of a dead firewall in front of a slow health check.
 
-**Test.** `Blackouts.BurstsAddUpHoweverFarApartButAFewProbesAreNone` and `Blackouts.AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain`.
-`tests/bugs/clients/blackout_of_bursts_untold.py` takes over a minute, so CI does not run it. In N481's test, the first blackout now begins at the first blocked burst.
+A tester (a model) then showed three wrong answers that it caused: a blackout named the wrong function ([N1030](N1030-blackout-blames-earlier-blocker.md)), a false one spanned
+3,200 packets that passed ([N1031](N1031-blackout-spans-lost-time.md)), and slow probes used up the one blackout that a real outage should have had. Those are worse than a
+missing incident, whose blocks still count the blocked packets rightly. Left to try: join bursts only if one function blocked both, and nothing was lost between them.
 
-**Cost.** A field in `Incident`. An idle chain gets one blackout after 20 blocked probes with no packet passed, however slowly they come. Fewer raise none.
-A blackout is dated from the first packet that was blocked since one passed, which may be an old probe.
+**Test.** `Blackouts.Open_N892_BurstsAddUpHoweverFarApart`. `tests/bugs/clients/blackout_of_bursts_untold.py` takes over a minute, so CI does not run it.
+
+**Cost.** None.

@@ -5,7 +5,6 @@
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
 // the times of the blocks that passed, and is told only once the list has got so far that no such block can
 // still spoil it. A block of which some packets passed counts as up to three: its dark ends, and the rest.
-// A pause ends one that is long enough. Any other goes on, unless a packet passed before the pause was over.
 // If no verdict follows, a tick that finds the chain current shows how far the list has got.
 
 #include "ledger/incident_writer.h"
@@ -55,14 +54,12 @@ bool has_dark_ends(const Verdict& verdict) {
 
 bool is_long_enough(const pb::Incident& blackout) {
   return blackout.packets() >= kLeastBlackoutPackets &&
-         (blackout.resumed() == 0 || blackout.last_time() >= blackout.resumed()) &&
          is_gap(blackout.first_time(), blackout.last_time(), kShortestBlackout - 1);
 }
 
 // Every block that had closed by `listed` has its verdict.
 void tell_if_proven(pb::Incident& blackout, Nanos listed) {
   if (is_long_enough(blackout) &&
-      (blackout.resumed() == 0 || is_gap(blackout.resumed(), listed, kLongestBlock - 1)) &&
       is_gap(blackout.first_time(), listed, kShortestBlackout + kLongestBlock - 1))
     blackout.set_withheld(false);
 }
@@ -77,11 +74,7 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
       is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
   if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time))) {
     if (is_long_enough(head_.blackout())) head_.clear_last_passed_time();
-    if (clock_went_back || is_long_enough(head_.blackout())) {
-      end_blackout(head_.blackout().last_time());
-    } else {
-      head_.mutable_blackout()->set_resumed(verdict.first_time);
-    }
+    end_blackout(head_.blackout().last_time());
   }
   if (clock_went_back) {
     close_ended_blackout();
