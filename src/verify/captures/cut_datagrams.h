@@ -4,8 +4,9 @@
 
 namespace cw::verify {
 
-// Whether one capture holds a UDP datagram that looks merged, and the other its first and last parts under
-// other addresses or ports. Nothing ties those. It reads them only if their datagrams differ in size.
+// Whether one capture holds a UDP datagram that looks merged, and the other its parts under other addresses
+// or ports: datagrams in a row of one connection, close in time, the first with its IP id, that make up all
+// its bytes. Nothing ties those. It reads the captures only if their datagrams differ in size.
 Result<bool> is_cut_and_translated(const CaptureInput& merged, const Survey& of_merged,
                                    const CaptureInput& cut, const Survey& of_cut,
                                    const packet::Digester& digester);
