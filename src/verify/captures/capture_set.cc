@@ -220,15 +220,15 @@ Status CaptureSet::check_nats(const std::vector<CaptureInput>& captures, const p
 }
 
 void CaptureSet::expect_guesses(const pb::Chain& chain) {
-  uint32_t must_reach = 0;
+  Guesses::Later later;
   for (int function = chain.functions_size(); function-- > 0;) {
     const size_t after = 2 * function + 1;
     const size_t point = has_entry_ ? after + 1 : after;
     const bool may_drop = chain.functions(function).may_drop();
-    must_reach |= uint32_t{1} << (point + 1);
-    if ((permissions_of(chain.functions(function)) & kNat) != 0)
-      guesses_.try_emplace(after, may_drop, must_reach);
-    must_reach = may_drop ? 0 : must_reach | uint32_t{1} << point;
+    later.all |= uint32_t{1} << (point + 1);
+    if ((permissions_of(chain.functions(function)) & kNat) != 0) guesses_.try_emplace(after, may_drop, later);
+    later.all |= uint32_t{1} << point;
+    later.after_dropper |= uint32_t{may_drop} << point;
   }
 }
 

@@ -2,7 +2,7 @@
 
 namespace cw::verify {
 
-void Guesses::note(const Guess& guess, const Original& chosen, std::shared_ptr<Original> left) {
+void Guesses::note(const Guess& guess, const Original& chosen, Original& left) {
   if (read_) return;
   std::shared_ptr<Run>& run = open_[guess.contents];
   if (!run) run = std::make_shared<Run>(Run{guess.contents});
@@ -17,8 +17,8 @@ void Guesses::note(const Guess& guess, const Original& chosen, std::shared_ptr<O
     passed_over_.push_back({original, run});
   }
   // Once nothing else holds a packet, no later point can take it.
-  while (!left_.empty() && left_.front().original.use_count() == 1) settle_oldest_left();
-  left_.push_back({std::move(left), run});
+  while (!left_.empty() && left_.front().fate.use_count() == 1) settle_oldest_left();
+  left_.push_back({left.fates.emplace_back(std::make_shared<Original::Fate>()), run, chosen.time});
   if (run->awaited == 0) open_.erase(guess.contents);
 }
 
@@ -30,7 +30,10 @@ void Guesses::settle(Nanos before, const std::function<bool(Original&)>& has_lef
   for (; !passed_over_.empty() && passed_over_.front().original->time < before; passed_over_.pop_front()) {
     const auto& [original, run] = passed_over_.front();
     if (awaited_.erase(original.get()) == 0) continue;
-    if (!has_left(*original)) note_loss(*run);
+    if (!has_left(*original)) {
+      note_loss(*run);
+      if (!may_drop_) harms_.add(run->from, run->to);
+    }
     if (--run->awaited == 0) open_.erase(run->contents);
   }
 }
@@ -41,11 +44,11 @@ void Guesses::note_loss(Run& run) {
 }
 
 void Guesses::settle_oldest_left() {
-  const auto& [original, run] = left_.front();
-  if ((original->taken & must_reach_) != must_reach_) {
-    note_loss(*run);
-    harms_.add(original->time, original->time);
-  }
+  const auto& [fate, run, time] = left_.front();
+  const uint32_t missed = later_.all & ~fate->taken;
+  const uint32_t first_missed = missed & -missed;
+  if (fate->harmed || missed != 0) note_loss(*run);
+  if (fate->harmed || (first_missed & ~later_.after_dropper) != 0) harms_.add(time, time);
   left_.pop_front();
 }
 
@@ -58,9 +61,8 @@ void Guesses::read_again() {
 bool Guesses::is_doubtful(const Guess& guess, const Original& chosen) const {
   const auto losses = losses_.find(guess.contents);
   if (!read_ || losses == losses_.end()) return false;
-  return std::ranges::any_of(losses->second.overlapping(chosen.time, chosen.time), [&](Spells::Spell run) {
-    return !may_drop_ || harms_.overlap(run.from, run.to);
-  });
+  return std::ranges::any_of(losses->second.overlapping(chosen.time, chosen.time),
+                             [&](Spells::Spell run) { return harms_.overlap(run.from, run.to); });
 }
 
 }  // namespace cw::verify

@@ -16,12 +16,17 @@ class Guesses {
  public:
   using Guess = packet::Interior::Guess;
 
-  // `must_reach` has a bit for each later point before which no function may drop.
-  Guesses(bool may_drop, uint32_t must_reach) : may_drop_(may_drop), must_reach_(must_reach) {}
+  // Each has a bit for each such point.
+  struct Later {
+    uint32_t all = 0;
+    uint32_t after_dropper = 0;  // Just after a function that may drop.
+  };
+
+  Guesses(bool may_drop, Later later) : may_drop_(may_drop), later_(later) {}
 
   // These are for the first reading. `left` is what the chosen packet goes on as.
-  void note(const Guess& guess, const Original& chosen, std::shared_ptr<Original> left);
-  void note_stranger(Nanos time);  // The function let out a packet that it may not send.
+  void note(const Guess& guess, const Original& chosen, Original& left);
+  void note_stranger(Nanos time);  // This or a later function let out a packet that it may not send.
 
   // Gives up on the packets that were passed over and are from before this time.
   void settle(Nanos before, const std::function<bool(Original&)>& has_left);
@@ -44,19 +49,25 @@ class Guesses {
     std::shared_ptr<Run> run;
   };
 
+  struct Left {
+    std::shared_ptr<Original::Fate> fate;
+    std::shared_ptr<Run> run;
+    Nanos time = 0;
+  };
+
   void note_loss(Run& run);
   void settle_oldest_left();
 
   bool may_drop_;
-  uint32_t must_reach_;
+  Later later_;
   bool read_ = false;
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Run>> open_;  // By contents.
   std::deque<Followed> passed_over_;
   boost::unordered_flat_set<const Original*> awaited_;  // Of those.
-  std::deque<Followed> left_;
+  std::deque<Left> left_;
   boost::unordered_flat_map<uint64_t, Spells> losses_;  // The runs that lost a packet, by contents.
 
-  // If the function may drop, a loss is its policy unless it is near one of these.
+  // A loss is some function's policy unless its run has one of these.
   Spells harms_;
 };
 

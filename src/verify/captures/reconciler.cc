@@ -367,6 +367,10 @@ void Reconciler::note_route(const Dissected& frame, const Dissected& original) {
 
 void Reconciler::take(const Dissected& frame, Original& original, const Original::Cover& seen) {
   original.taken |= uint32_t{1} << place_.point;
+  for (const auto& fate : original.fates) {
+    fate->taken |= uint32_t{1} << place_.point;
+    fate->harmed |= is_harmed(original, seen);
+  }
   const Dissected& first = original.packet;
   note_route(frame, first);
   pairs_[original.point].offset = first.clock - frame.clock;
@@ -423,8 +427,7 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
     if (place_.allowed != 0) note_unfinished(tie);
   }
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
-  if (place_.guesses != nullptr && tie.kind == packet::TieKind::kUnknown && !place_.may_send)
-    place_.guesses->note_stranger(time);
+  if (tie.kind == packet::TieKind::kUnknown && !place_.may_send) note_stranger(frame, time);
   if (place_.is_exit) return;
   originals_.add(
       {.packet = std::move(frame), .time = time, .number = reached_number_, .point = place_.point});

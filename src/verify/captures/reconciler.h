@@ -95,7 +95,9 @@ class Reconciler {
   void enter_until(Nanos time);
   packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
   void note_sure_tie(const Dissected& frame, const Original& original);
-  void follow(const Guesses::Guess& guess, const Original& chosen, std::shared_ptr<Original> left);
+  void follow(const Guesses::Guess& guess, const Original& chosen, Original& left, bool harmed);
+  bool is_harmed(const Original& original, const Original::Cover& seen) const;
+  void note_stranger(const Dissected& frame, Nanos time);
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
   bool is_only_recut(const packet::Interior::Tie& tie) const;

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "verify/captures/reconciler.h"
 
 // The part of a Reconciler that stands in for a witness's ties.
@@ -12,6 +14,8 @@ constexpr uint64_t kFarReach = 1 << 14;
 
 // A packet may cross a function this much faster than those before it, and still seem due.
 constexpr Nanos kLeastEarly = kMillisecond;
+
+constexpr size_t kMostCopies = 4096;
 
 Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
 
@@ -95,15 +99,33 @@ void Reconciler::note_sure_tie(const Dissected& frame, const Original& original)
 }
 
 // The packet that was last passed on is the chosen one.
-void Reconciler::follow(const Interior::Guess& guess, const Original& chosen,
-                        std::shared_ptr<Original> left) {
+void Reconciler::follow(const Interior::Guess& guess, const Original& chosen, Original& left, bool harmed) {
   Guesses& guesses = *place_.guesses;
   guesses.settle(reached_ - kOvertakenLimit, std::bind_front(&Reconciler::is_gone, this));
-  guesses.note(guess, chosen, std::move(left));
+  guesses.note(guess, chosen, left);
+  if (harmed) left.note_harm();
   if (!guesses.is_doubtful(guess, chosen)) return;
   ready_.back()->doubtful = true;
   for (const Interior::Packet* other : guess.passed_over)
     ready_.back()->lookalikes.push_back(original_of(*other).packet.identity.digest);
+}
+
+// Or overtaken for too long, or not seen whole. Ask before it is taken.
+bool Reconciler::is_harmed(const Original& original, const Original::Cover& seen) const {
+  return seen.altered || seen.doubtful || is_harm(original.packet.identity.health, seen.health) ||
+         original.time < last_taken_ - kOvertakenLimit;
+}
+
+// A packet that nobody may have sent can be a copy of a guessed one, or one that was altered and seems
+// blocked.
+void Reconciler::note_stranger(const Dissected& frame, Nanos time) {
+  for (const Original* original :
+       originals_.like(frame) | std::views::reverse | std::views::take(kMostCopies))
+    original->note_harm();
+  if (place_.guesses != nullptr) place_.guesses->note_stranger(time);
+  for (const Reconciler* earlier : place_.earlier) {
+    if (place_.may_drop && earlier->place_.guesses != nullptr) earlier->place_.guesses->note_stranger(time);
+  }
 }
 
 Interior::Tie Reconciler::tie(const Dissected& frame) {
@@ -209,8 +231,10 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
     return false;
   }
   const size_t first_taken = ready_.size();
+  bool harmed = false;
   for (const auto& [original, seen] : left) {
     const size_t taken = ready_.size();
+    harmed |= is_harmed(*original, seen);
     take(frame, *original, seen);
     if (seen.told) ready_[taken]->digested.digest = seen.told->digest;
   }
@@ -226,12 +250,15 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
                      .number = first.number,
                      .point = place_.point,
                      .of_reference = first.of_reference};
-  for (const auto& [original, seen] : left) originals_.succeed(*original, place_.point);
+  for (const auto& [original, seen] : left) {
+    originals_.succeed(*original, place_.point);
+    std::ranges::copy(std::exchange(original->fates, {}), std::back_inserter(successor.fates));
+  }
   for (size_t passed = first_passed; passed < ready_.size(); ++passed) {
     if (passed != first_taken) successor.merged.push_back(ready_[passed]->digested);
   }
   originals_.add(std::move(successor));
-  if (tie.guess && place_.guesses != nullptr) follow(*tie.guess, chosen, originals_.since(0).back());
+  if (tie.guess && place_.guesses != nullptr) follow(*tie.guess, chosen, *originals_.since(0).back(), harmed);
   return true;
 }
 
