@@ -8,12 +8,12 @@ Status: open
 
 **Cause.** `Interior` ties parts of TCP segments and of fragments, but not of datagrams. `Recut` does, but only under the same addresses and ports.
 
-**Fix.** In part. `verify` refuses, and names the cause, if one side of a NAT holds a datagram that looks merged and the other holds its first and last parts under other ends. It goes by their bytes, so a NAT that truncates is still found.
+**Fix.** In part. `verify` refuses, and names the cause, if one side of a NAT holds a datagram that looks merged and the other holds all its parts under other ends ([N950](N950-resized-udp-refused-as-merged.md), [N955](N955-merged-quic-across-a-nat.md)). It goes by their bytes, so a NAT that truncates is still found.
 A NAT that may both drop and send is not refused: it was never accused, and a first version lost 75 honest chains that way. Tying the parts would be better, and was not tried.
 
 In `random_merged.py`, seeds 1 to 400, honest chains accused went from 68 to none. Those 68 are refused, and so are 26 with a deed and merging. No chain without merging is refused, and no harmed packet is vouched for.
-Tagging is random, so it is not run in CI. Not covered: captures in which no merged datagram has both its first and its last part, of 16 bytes or more, on the other side.
+Tagging is random, so it is not run in CI. Not covered: captures in which no merged datagram has all its bytes and its IP id on the other side, as with a short snap length. Those still read as tampering.
 
-**Test.** `tests/bugs/captures/nat_before_udp_cut_accused.py`, in six ways. It now accepts a refusal that names the cause. With `--short` it shows what is not covered, and is expected to fail.
+**Test.** `tests/bugs/captures/nat_before_udp_cut_accused.py`, in seven ways. It now accepts a refusal that names the cause. With `--verdicts` it does not, and is expected to fail.
 
 **Cost.** Such captures get no verdicts, so a NAT that cuts or joins one long datagram on purpose gets a refusal in place of findings. For that reason too the bug stays open. Each side of a NAT is read up to twice more if their datagrams differ in size.

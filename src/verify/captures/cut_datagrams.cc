@@ -1,5 +1,6 @@
 #include "verify/captures/cut_datagrams.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "verify/limits.h"
@@ -19,17 +20,19 @@ struct Sum {
     for (const uint8_t byte : bytes) boost::hash_combine(hash, byte);
     size += bytes.size();
   }
-  bool operator==(const Sum&) const = default;
+  uint64_t key(uint64_t head) const { return hash_of(head, hash, size); }
 };
 
-struct Whole {
-  Sum sum;
+// Of the merged datagrams that begin alike.
+struct Wholes {
+  size_t longest = 0;
   Tag tag = 0;
 };
 
 // A connection's datagrams in a row, which may be the parts of a whole one.
 struct Begun {
-  Sum whole;
+  uint64_t head = 0;
+  size_t longest = 0;
   Sum parts;
   Tag tag = 0;
   Nanos clock = 0;
@@ -62,33 +65,37 @@ Result<bool> is_cut_and_translated(const CaptureInput& merged, const Survey& of_
                                    const CaptureInput& cut, const Survey& of_cut,
                                    const packet::Digester& digester) {
   if (!of_merged.has_more_of_a_size(of_cut) || !of_cut.has_more_of_a_size(of_merged)) return false;
-  boost::unordered_flat_map<uint64_t, Whole> by_head;
+  boost::unordered_flat_map<uint64_t, Wholes> by_head;
+  boost::unordered_flat_set<uint64_t> wholes;
   Status read = for_each_datagram(merged, digester, [&](const Dissected& frame) {
     const std::optional<uint64_t> head = head_of(frame, of_merged, of_cut);
-    if (Whole* whole = head && looks_merged(frame) ? slot(by_head, *head) : nullptr) {
-      *whole = {.tag = frame.tag};
-      whole->sum.add(payload_of(frame));
-    }
+    if (!head || !looks_merged(frame) || wholes.size() == kMaxHabitKeys) return;
+    Sum sum;
+    sum.add(payload_of(frame));
+    wholes.insert(sum.key(*head));
+    Wholes& like = by_head[*head];
+    like = {std::max(like.longest, sum.size), frame.tag};
   });
   if (!read) return read.error();
-  if (by_head.empty()) return false;
+  if (wholes.empty()) return false;
 
   std::deque<Begun> begun;
   bool found = false;
   read = for_each_datagram(cut, digester, [&](const Dissected& frame) {
     if (found) return;
     std::erase_if(begun, [&](const Begun& each) {
-      return each.parts.size >= each.whole.size || std::abs(frame.clock - each.clock) > kClockError;
+      return each.parts.size >= each.longest || std::abs(frame.clock - each.clock) > kClockError;
     });
-    const std::optional<uint64_t> head = head_of(frame, of_cut, of_merged);
-    if (const auto whole = head ? by_head.find(*head) : by_head.end();
-        whole != by_head.end() && payload_of(frame).size() < whole->second.sum.size &&
-        frame.tag != whole->second.tag && begun.size() < kMostBegun)
-      begun.push_back({.whole = whole->second.sum, .tag = frame.tag, .clock = frame.clock});
     for (Begun& each : begun) {
-      if (each.tag == frame.tag) each.parts.add(payload_of(frame));
-      found |= each.parts == each.whole;
+      if (each.tag != frame.tag || payload_of(frame).empty()) continue;
+      each.parts.add(payload_of(frame));
+      found |= wholes.contains(each.parts.key(each.head));
     }
+    const std::optional<uint64_t> head = head_of(frame, of_cut, of_merged);
+    const auto like = head ? by_head.find(*head) : by_head.end();
+    if (like == by_head.end() || like->second.tag == frame.tag || begun.size() == kMostBegun) return;
+    begun.push_back({.head = *head, .longest = like->second.longest, .tag = frame.tag, .clock = frame.clock});
+    begun.back().parts.add(payload_of(frame));
   });
   if (!read) return read.error();
   return found;
