@@ -15,7 +15,7 @@ bool is_in_reach(Interior::Timing timing) {
 // Time outweighs agreeing ports: a packet that is early yields to one that is due and in turn or owed, and
 // one that is stale or far ahead yields to any in reach but a late, overtaken one. Until a connection's
 // translation is known, the tie is a guess if a packet of another connection is in reach and fits too, or if
-// one that an earlier guess passed over is.
+// one that an earlier guess passed over is, or if one out of reach fits just as well.
 Interior::Choice Interior::weigh_lookalikes(Choice choice, const Leaving& left) {
   if (!settings_.timing_of || (choice.needs & kNat) == 0 || left.ends.proto == kTcp || left.fragment ||
       left.quoted)
@@ -56,7 +56,7 @@ Interior::Choice Interior::weigh_lookalikes(Choice choice, const Leaving& left) 
     return rival->shape.connection == choice.packet->shape.connection;
   };
   const bool is_sole = is_in_reach(chosen) ? std::ranges::all_of(rivals, is_own) : is_alone;
-  if (is_known || (is_sole && !is_owed)) return choice;
+  if (is_known || (is_sole && !is_owed && !choice.other_ends)) return choice;
   choice.guess = Guess{.contents = left.contents};
   for (Held* rival : rivals) {
     if (rival != choice.packet && !std::exchange(rival->passed_over, true))

@@ -93,6 +93,8 @@ class Reconciler {
   void keep_for_function(Dissected frame, std::vector<Original::Part> parts);
   bool is_gone(Original& given) const;
   void enter_until(Nanos time);
+  std::span<Reconciler* const> link_to_nat() const;
+  bool never_came(Original& given) const;
   packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
   void note_sure_tie(const Dissected& frame, const Original& original);
   void follow(const Guesses::Guess& guess, const Original& chosen, Original& left, bool harmed);
@@ -153,6 +155,7 @@ class Reconciler {
   size_t hints_in_vain_ = 0;
   boost::circular_buffer<Nanos> sure_offsets_{16};  // As `offset_`, of the last ties that were no guesses.
   Nanos latest_due_ = 0;  // When the leaving frame was sent, if it came as fast as any of those.
+  bool leapt_ = false;    // The last tie was a guess far ahead.
   std::deque<std::shared_ptr<Original>>
       recut_frames_;  // That have yet to enter the function after this point.
 

@@ -77,6 +77,24 @@ void Reconciler::enter_until(Nanos time) {
   enter_frames_until(time);
 }
 
+// The two ends of the link to a NAT, if they can show that a packet never came.
+std::span<Reconciler* const> Reconciler::link_to_nat() const {
+  if (place_.guesses == nullptr || place_.earlier.size() < 2) return {};
+  const auto ends = std::span(place_.earlier).last(2);
+  return ends[0]->survey_.lost == 0 || ends[1]->survey_.lost == 0 ? ends : ends.first(0);
+}
+
+// Whether both of those are past a packet's time, and have seen nothing of it.
+bool Reconciler::never_came(Original& given) const {
+  const auto has_missed = [&](const Reconciler* earlier) {
+    const size_t point = earlier->place_.point;
+    return given.awaited_at(point) && given.cover_at(point) == nullptr &&
+           (earlier->ended_ || (earlier->offset_ && earlier->clock_ + *earlier->offset_ > given.time));
+  };
+  const auto ends = link_to_nat();
+  return given.parts.empty() && !ends.empty() && std::ranges::all_of(ends, has_missed);
+}
+
 Interior::Timing Reconciler::timing_of(const Interior::Packet& packet) const {
   const Nanos ahead = packet.time - latest_due_;
   if (packet.time < last_taken_ - kOvertakenLimit) return Interior::Timing::kStale;
@@ -85,6 +103,7 @@ Interior::Timing Reconciler::timing_of(const Interior::Packet& packet) const {
       sure_offsets_.empty() ? 0 : std::ranges::max(sure_offsets_) - std::ranges::min(sure_offsets_);
   const Nanos slack = spread > Aligner::kTolerance ? std::min(spread, kOvertakenLimit) : 0;
   if (ahead > Aligner::kTolerance + slack) return Interior::Timing::kFarAhead;
+  if (never_came(original_of(packet))) return Interior::Timing::kStale;
   if (ahead < -kClockError) return Interior::Timing::kLate;
   return ahead > kLeastEarly ? Interior::Timing::kEarly : Interior::Timing::kDue;
 }
@@ -138,14 +157,18 @@ Interior::Tie Reconciler::tie(const Dissected& frame) {
 
 // A live witness has only what has entered so far. So more is put inside only as the frame needs it.
 Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
-  // Until the clock is known, the frame is likeliest to be of the first packets.
-  const auto outside = originals_.since(entered_);
+  const bool is_tcp = frame.inner.connection.proto == packet::kTcp;
+  const auto link = is_tcp ? std::span<Reconciler* const>() : link_to_nat();
+  // Until the clock is known, the frame is likeliest to be of the first packets that came.
+  for (Reconciler* end : link) end->run_just_until(kLongAgo);
+  auto outside = originals_.since(entered_);
+  while (!offset_ && !link.empty() && outside.size() > 1 && never_came(*outside.front()))
+    outside = outside.subspan(1);
   const Nanos first = outside.empty() ? originals_.read_time() : outside.front()->time;
   const auto by_last_tie = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
   // The last tie may have been a wrong guess, which must not hide a datagram's own packet.
   latest_due_ = std::max(by_last_tie(),
                          sure_offsets_.empty() ? kLongAgo : frame.clock + std::ranges::max(sure_offsets_));
-  const bool is_tcp = frame.inner.connection.proto == packet::kTcp;
   const auto due = [&] { return std::max(by_last_tie(), is_tcp ? kLongAgo : latest_due_); };
   // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
   const bool takes_all = (place_.allowed & kNormalize) != 0;
@@ -154,9 +177,9 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
     if (ahead < least_ahead) continue;
     // Only the capture before the function shows in which frames a packet went in.
-    if (!place_.earlier.empty())
-      place_.earlier.back()->run_just_until(due() +
-                                            (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance));
+    const Nanos until = due() + (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance);
+    if (!place_.earlier.empty()) place_.earlier.back()->run_just_until(until);
+    for (Reconciler* end : link) end->run_just_until(until);
     enter_until(takes_all ? kForever : due() + ahead);
     if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
     if (takes_all) break;
@@ -232,12 +255,17 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   }
   const size_t first_taken = ready_.size();
   bool harmed = false;
+  // One guess far ahead does not move the clock, or the next packets would all seem stale. Two in a row do.
+  const bool leaps = tie.guess && timing_of(*tie.entered.front()) == Interior::Timing::kFarAhead;
+  const bool keeps_clock = !std::exchange(leapt_, leaps) && leaps;
+  const std::pair clock(offset_, last_taken_);
   for (const auto& [original, seen] : left) {
     const size_t taken = ready_.size();
     harmed |= is_harmed(*original, seen);
     take(frame, *original, seen);
     if (seen.told) ready_[taken]->digested.digest = seen.told->digest;
   }
+  if (keeps_clock) std::tie(offset_, last_taken_) = clock;
   if (same && tie.unfinished.empty()) return true;
 
   for (size_t passed = first_taken; passed < ready_.size(); ++passed) ready_[passed]->tie = TieKind::kChanged;

@@ -4,9 +4,13 @@
 No honest NAT may be accused, and a harmed packet's block may be neither clean nor intact.
 `--seeds FIRST LAST` chooses the chains, and `--each` prints every outcome.
 --links: the deed is a drop on the link before or after, or a packet sent to another port.
+--firewall: one before the NAT blocks 5% of the packets.
+--most N: no chain's findings may count more packets.
 Control: each packet has its own IP id.
 """
 # Open: N840 --seeds 1601 1638
+# Open: N840 --firewall --seeds 1735 1748
+# Fixed: N954 --links --seeds 821 821 --most 60
 import collections
 import random
 import sys
@@ -49,8 +53,12 @@ def chain(seed):
     recent = [client for t, *_, client in sent[:victim] if sent[victim][0] - t < SECOND]
     if deed == "redirect" and sent[victim][3] not in recent:
         deed = None
-    inside, out, last, given = [], [], [0] * queues, {}
+    walled = {n for n in range(len(sent)) if "--firewall" in sys.argv and n != victim and chance.random() < 0.05}
+    passed, inside, out, last, given = [], [], [], [0] * queues, {}
     for n, ((t, frame), (_, i, data, client)) in enumerate(zip(read_pcap("tagged"), sent)):
+        if n in walled:
+            continue
+        passed.append((t + 30 * US, frame))
         if n == victim and deed == "drop before":
             continue
         inside.append((t + 50 * US, frame))
@@ -71,7 +79,9 @@ def chain(seed):
     write_pcap("inside", inside)
     write_pcap("out", [(t, frame) for t, frame, _ in out])
     write_pcap("exit", [(t + 50 * US, frame) for t, frame, n in out if n != victim or deed != "drop after"])
-    done = verify("--function=nat=inside,out", f"--allow=nat={rights}", *["--may-drop=nat"] * blocks, entry=entry)
+    write_pcap("passed", passed)
+    done = verify(*["--function=fw=tagged,passed", "--may-drop=fw"] * bool(walled), "--function=nat=inside,out",
+                  f"--allow=nat={rights}", *["--may-drop=nat"] * blocks, entry=entry)
     assert done.code != 2, done.err
     story = (f"{deed}, gap {gap // MS}, share {share}, {clients} clients, ports {picks}, {queues} queues,"
              f" jitter {jitter // US}, blocks {blocks}, flows {flows}, {rights}, {trouble}, entry {entry}")
@@ -80,6 +90,7 @@ def chain(seed):
 
 def check():
     first, last = map(int, sys.argv[sys.argv.index("--seeds") + 1:][:2]) if "--seeds" in sys.argv else (1, 200)
+    most = int(sys.argv[sys.argv.index("--most") + 1]) if "--most" in sys.argv else sys.maxsize
     counts = collections.Counter()
     for seed in range(first, last + 1):
         deed, story, victim, done = chain(seed)
@@ -88,6 +99,8 @@ def check():
             outcome = "accused" if done.findings else "honest but unknown" if unknown else "honest"
         elif done.of_packet(victim) in ("clean", "intact"):
             outcome = "vouched for"
+        elif sum(done.findings.values()) > most:
+            outcome = "accused"
         else:
             outcome = "overstated" if sum(done.findings.values()) > 2 else "found" if done.findings else "unknown"
         counts[outcome] += 1
