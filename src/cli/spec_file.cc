@@ -82,6 +82,7 @@ Result<int> remove_listed(OperatorClient& client, const std::string& path, Liste
   what == Listed::kChains ? specs->clear_tenants() : specs->clear_chains();
 
   pb::ChangeAnswer total;
+  std::set<std::string> waiting_for;
   for (const pb::ApplySpecs& batch : split_into_batches(*specs)) {
     const pb::Removal removal = removal_of(batch);
     const auto answer = client.ask<pb::ChangeAnswer>("POST", "remove", &removal);
@@ -89,11 +90,13 @@ Result<int> remove_listed(OperatorClient& client, const std::string& path, Liste
     if (!answer)
       return fail(answer.error().code, "{} (after {} were removed)", answer.error().message, total.removed());
     total.set_removed(total.removed() + answer->removed());
+    waiting_for.insert(answer->waiting_for().begin(), answer->waiting_for().end());
   }
+  total.mutable_waiting_for()->Assign(waiting_for.begin(), waiting_for.end());
   client.print(total,
                fmt::format("{}: {} removed, {} not there\n", what == Listed::kChains ? "chains" : "tenants",
                            total.removed(), specs->chains_size() + specs->tenants_size() - total.removed()));
-  return 0;
+  return exit_code_of(total);
 }
 
 std::shared_ptr<std::optional<std::string>> add_file_instead(CLI::App& command, const std::string& name) {

@@ -62,6 +62,20 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   return {};
 }
 
+// A removal is in effect only once the chain's tagger has heard of it.
+void await_removals_after(Edit edit, uint64_t revision) {
+  for (const ChainId id : edit.state.closing()) {
+    if (edit.state.chain(id)->changed_at() > revision) edit.result.add_waiting(id);
+  }
+}
+
+Status remove_one(Edit edit, const pb::ChainName& chain) {
+  const uint64_t before = edit.state.revision();
+  if (Status removed = remove_chain(edit, chain); !removed) return removed;
+  await_removals_after(edit, before);
+  return {};
+}
+
 // After these checks, a name can fail only by being absent.
 Status remove_many(Edit edit, const pb::Removal& removal) {
   for (const pb::ChainName& chain : removal.chains()) {
@@ -70,10 +84,12 @@ Status remove_many(Edit edit, const pb::Removal& removal) {
   for (const std::string& tenant : removal.tenants()) {
     if (Status empty = check_no_chains(edit.state, tenant); !empty) return empty;
   }
+  const uint64_t before = edit.state.revision();
   uint32_t removed = 0;
   for (const pb::ChainName& chain : removal.chains()) removed += remove_chain(edit, chain) ? 1 : 0;
   for (const std::string& tenant : removal.tenants()) removed += remove_tenant(edit.state, tenant) ? 1 : 0;
   edit.result.set_removed(removed);
+  await_removals_after(edit, before);
   return {};
 }
 
@@ -206,7 +222,7 @@ Status dispatch(Edit edit) {
     case Command::kApply:
       return apply_specs(edit, command.apply());
     case Command::kRemoveChain:
-      return remove_chain(edit, command.remove_chain());
+      return remove_one(edit, command.remove_chain());
     case Command::kRemove:
       return remove_many(edit, command.remove());
     case Command::kRotateKey:

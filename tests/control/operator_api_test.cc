@@ -169,6 +169,16 @@ TEST_F(OperatorApi, InsertionIsAnsweredOnceInEffectOrNamesTheTapThatItWaitsFor) 
   EXPECT_EQ(json({"GET", "chains"})["chains"][0]["waiting_for"][0], "witness-2");
 }
 
+TEST_F(OperatorApi, RemovalIsAnsweredOnceInEffectOrNamesTheTagger) {
+  EXPECT_TRUE(json({"DELETE", "chains/chain-0"})["waiting_for"].empty());
+  EXPECT_TRUE(fleet_.state()->chain(1)->tagger_stopped());
+  const std::string tagger = fleet_.state()->chain(2)->chain().tagger().node();
+  fleet_.process(tagger).kill();
+  EXPECT_EQ(
+      json({"POST", "remove", R"({"chains": [{"tenant": "acme", "name": "chain-1"}]})"})["waiting_for"][0],
+      tagger);
+}
+
 TEST_F(OperatorApi, ListsManyChainsInPages) {
   pb::ApplySpecs specs;
   for (int i = 0; i < 600; ++i) *specs.add_chains() = chain_spec(i, i % 3);

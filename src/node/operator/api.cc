@@ -269,18 +269,18 @@ void OperatorApi::submit(Change change, Responder responder) {
 
 void OperatorApi::answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
                                     Responder responder) {
-  control::NodeNames joining;
+  control::NodeNames awaited;
   for (const ChainId id : result.waiting()) {
     const pb::ChainRecord* record = agent_.directory().find_chain(id);
-    if (record != nullptr && record->has_next()) joining.merge(control::awaited_taps(*record));
+    if (record != nullptr) awaited.merge(waiting_for(*record));
   }
   const bool known = agent_.directory().revision() >= result.revision();
-  if ((known && joining.empty()) || runtime_.now() >= deadline) {
+  if ((known && awaited.empty()) || runtime_.now() >= deadline) {
     if (!known && !result.waiting().empty()) {
       return responder->respond(
           http::error_response(503, "the change is saved, but may not yet be in effect"));
     }
-    answer.mutable_waiting_for()->Assign(joining.begin(), joining.end());
+    answer.mutable_waiting_for()->Assign(awaited.begin(), awaited.end());
     return responder->respond(response_for(answer));
   }
   runtime_.after(result.waiting().empty() ? kCatchUpStep : kRolloutStep,

@@ -14,6 +14,12 @@ constexpr std::string_view kForGood = "forever";
 
 }  // namespace
 
+control::NodeNames waiting_for(const pb::ChainRecord& record) {
+  const bool closing = record.chain().removed() && !record.retired();
+  if (closing && !record.tagger_stopped()) return {record.chain().tagger().node()};
+  return record.has_next() ? control::awaited_taps(record) : control::NodeNames();
+}
+
 pb::ChainList list_chains(const control::Directory& directory, const std::string& tenant, ChainId after,
                           bool with_removed) {
   pb::ChainList list;
@@ -28,8 +34,7 @@ pb::ChainList list_chains(const control::Directory& directory, const std::string
     pb::ChainInfo& info = *list.add_chains();
     info.set_id(chain.id());
     *info.mutable_spec() = control::spec_of(control::wanted_settings(record));
-    for (const std::string& tap : record.has_next() ? control::awaited_taps(record) : control::NodeNames())
-      info.add_waiting_for(tap);
+    for (const std::string& tap : waiting_for(record)) info.add_waiting_for(tap);
     info.set_version(chain.version());
     info.set_verifier(record.verifier());
     info.set_group(record.group());

@@ -36,7 +36,7 @@ def scene(f):
     assert wait(lambda: any(v["verdict"] == "clean" for v in f.verdicts()), 30)
     f.stop("tagger", kill=True)
     if "--live" not in sys.argv:
-        f.operator("chain", "remove", "web")
+        assert "saved, but not in effect" in f.operator("chain", "remove", "web", check=False).stderr
     f.stop("witness")
     if not CONTROL:
         f.nodes["witness"]["host"] = "127.0.4.2"

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An inline tagger moves to another machine, and its chain is removed while the move waits for it to confirm. Every
-node is up, so the chain must end within seconds. The tagger is paused for a second, to hold that moment.
+node is up, so the chain must end within seconds. The tagger is paused, to hold that moment.
 With --control the chain is removed once the move is done.
 """
 # Fixed: N883
@@ -28,7 +28,7 @@ def scene(f):
         time.sleep(1)
         caught = waits()
         if caught and not CONTROL:
-            f.operator("chain", "remove", "web")
+            assert "saved, but not in effect" in f.operator("chain", "remove", "web", check=False).stderr
         f.processes["tagger"].send_signal(signal.SIGCONT)
         if caught:
             break
