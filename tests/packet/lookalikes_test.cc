@@ -1,5 +1,9 @@
-#include <boost/crc.hpp>
+#include <gtest/gtest-spi.h>
 
+#include <boost/crc.hpp>
+#include <map>
+
+#include "lab/traffic/random.h"
 #include "tests/packet/played_function.h"
 
 // Which packet became which, where several look alike or the witness lacks some state.
@@ -52,6 +56,55 @@ TEST(Lookalikes, AWrongGuessDoesNotMakeARefusedPacketOfItsTwin) {
                                                           .tcp_flags = kTcpAck}));
   EXPECT_EQ(function.leave(bare(kInner, 1, 200 - 7)).kind, kForgotten);
   EXPECT_EQ(function.leave(bare(kInner, 1, 200 - 7)).kind, kRefused);
+}
+
+Frame keepalive(const Connection& ends, uint16_t port) {
+  return lab::build_frame({.connection = from_port(udp(ends), port), .payload = stream(0, 4)});
+}
+
+bool vouches_for(const Interior::Tie& tie, uint16_t port) {
+  return is_allowed(tie) && tie.entered[0]->identity.connection.src_port == port;
+}
+
+// New connections send one payload up to three times, and a NAT that keeps their ports drops each one's last.
+TEST(Lookalikes, ADroppedKeepaliveIsNotTakenForAnotherConnections) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    lab::Random random(seed);
+    std::multimap<Nanos, std::pair<uint16_t, bool>> sent;  // The port, and whether it is dropped.
+    Nanos when = 10 * kSecond;
+    const int fewest = seed % 2 == 0 ? 1 : 2;
+    for (uint16_t port = 1000; port < 1300; ++port) {
+      when += static_cast<Nanos>(random.below(seed % 3 == 0 ? 2 * kMillisecond : 80 * kMillisecond));
+      const Nanos gap = 30 * kMillisecond + static_cast<Nanos>(random.below(370 * kMillisecond));
+      for (int nth = 0, copies = fewest + static_cast<int>(random.below(2)); nth < copies; ++nth)
+        sent.insert({when + nth * gap, {port, nth + 1 == copies}});
+    }
+    Function function(seed % 5 == 0 ? kNat | kNormalize : kNat);
+    size_t wrong = 0;
+    for (const auto& [time, packet] : sent) {
+      const auto [port, dropped] = packet;
+      function.now = time;
+      function.enter(keepalive(kInner, port));
+      if (!dropped) wrong += !vouches_for(function.leave(keepalive(kOuter, port)), port);
+    }
+    EXPECT_EQ(wrong, 0) << seed;
+  }
+}
+
+TEST(Lookalikes, ABurstIsTiedInOrderThoughTheNatGivesOutPortsOfPacketsFarBehind) {
+  Function function(kNat);
+  for (uint16_t port = 1000; port < 1300; ++port) function.enter(keepalive(kInner, port));
+  for (uint16_t port = 1000; port < 1200; ++port)
+    EXPECT_TRUE(vouches_for(function.leave(keepalive(kOuter, port + 100)), port)) << port;
+}
+
+TEST(Lookalikes, Open_N974_NorIsADroppedKeepaliveVouchedForIfTheNatChangesPorts) {
+  Function function(kNat);
+  function.now = 10 * kSecond;
+  function.enter(keepalive(kInner, 1000));
+  function.now += 100 * kMillisecond;
+  const Interior::Tie tie = function.pass(keepalive(kInner, 1001), keepalive(kOuter, 50000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches_for(tie, 1000)), "");
 }
 
 TEST(Lookalikes, TheFirstPacketsAreNotExcusedWhateverTheClockSays) {
