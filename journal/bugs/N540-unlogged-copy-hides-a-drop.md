@@ -15,7 +15,7 @@ That first account was half right. There were two ways. A run's sum took the cop
 
 **Fix.** For 650 ms after the tagger let packets pass unlogged, each arrival at the next point is timed against its packet's sending, by both taps' details (`stand_ins.h`).
 One that came first makes the block `tap_blind` or `tap_overflow`. Pairing a missing packet with an arrival from before it was sent makes it `identical_copies`. The drop itself gets no finding.
-A copy that arrives after the logged one was sent needs no rule: what left the chain is then as if the unlogged copy had been lost, which its own record allows.
+A copy that arrives after the logged one was sent seemed to need no rule (see [N970](N970-unlogged-twin-arrives-later.md)): what left the chain is then as if the unlogged copy had been lost, which its own record allows.
 Runs of a flood (over 100,000 packets a second) are timed only for 50 ms after blindness, and not after an overflow of the tagger's ring.
 Going by the start of the arrival's run in the pairing failed: it spoilt a reordered packet's block. And calling every such block `identical_copies` failed the simulator's audit, since some hold no copy.
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "verify/shed_claims.h"
+#include "verify/stand_ins.h"
 
 namespace cw::verify {
 namespace {
@@ -176,9 +177,8 @@ void Assembler::deal(const Entry& entry, std::span<const Trace> traces) {
   spread_flood(segment, traces);
   for (auto& list = parts_.evidence.stand_ins; !list.empty() && list.front().first <= segment.run;
        list.pop()) {
-    const bool blind = parts_.evidence.logs[0].trouble.blind(segment.first - kStallLimit, segment.last);
     parts_.notebook.of(block_of(list.front().second).home)
-        .add({.reason = blind ? Reason::kTapBlind : Reason::kTapOverflow, .where = 0}, std::nullopt);
+        .add(stand_in_ruling(segment.first, segment.last, parts_.evidence), std::nullopt);
   }
 
   const auto backwards = traces | std::views::reverse;

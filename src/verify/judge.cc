@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "verify/look_back.h"
+#include "verify/stand_ins.h"
 
 namespace cw::verify {
 namespace {
@@ -304,7 +305,7 @@ bool Judge::tell_unlisted(Round& round, Sitting& sitting) {
 }
 
 bool Judge::decide_round(Round& round, Sitting& sitting) {
-  if (!settled(round.reach, sitting)) return false;
+  if (!settled(evidence_.logs[0].trouble.wake.inside_until(round.start, round.reach), sitting)) return false;
   // A later copy may yet turn out to have been taken for one of its packets.
   if (sitting.progress.dealt <= look_ahead(evidence_, round.reach)) return false;
   if (!saved(round.log, round.first_number + round.blocks.size())) skip_lost_blocks(round, sitting);
@@ -348,6 +349,15 @@ void Judge::doubt_unwatched(const Round& round, const ClosedBlock& block) {
     notebook_.of(block.home).add({.reason = Reason::kTapOverflow, .where = exit}, std::nullopt);
 }
 
+void Judge::doubt_stand_ins(const Round& round, const ClosedBlock& block, Nanos reach) {
+  const Nanos first = block.closed.first + round.offset;
+  const auto tag = block.home.flow == kPoolFlow ? std::nullopt : std::optional(block.closed.tag);
+  if (!met_stand_in(tag, first, reach, evidence_)) return;
+  Notes& notes = notebook_.of(block.home);
+  if (!notes.has_findings() && !notes.has_excuse())
+    notes.add(stand_in_ruling(first, reach, evidence_), std::nullopt);
+}
+
 bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Sitting& sitting) {
   // No more carriers can come once the tagger's log has ended.
   const Progress progress =
@@ -361,6 +371,7 @@ bool Judge::decide_block(const Round& round, ClosedBlock& block, Nanos reach, Si
   const bool over = !round.carry->may_confirm(block.home.flow);
 
   doubt_unwatched(round, block);
+  doubt_stand_ins(round, block, reach);
   Notes* notes = notebook_.find(block.home.serial);
   const bool differs = notes != nullptr && (notes->has_findings() || notes->has_excuse());
   SumCheck::Result sums = SumCheck::Result::kAgree;

@@ -103,6 +103,7 @@ class Judge {
   void doubt_repeats(Notes& notes) const;
   void doubt_unblocked(Notes& notes) const;
   void doubt_unwatched(const Round& round, const ClosedBlock& block);
+  void doubt_stand_ins(const Round& round, const ClosedBlock& block, Nanos reach);
   void tell(Verdict verdict, Sitting& sitting);
   void tell_gaps(Sitting& sitting);
   void tell_strays(Sitting& sitting);

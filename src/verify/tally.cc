@@ -1,6 +1,7 @@
 #include "verify/tally.h"
 
 #include "verify/shed_claims.h"
+#include "verify/stand_ins.h"
 
 namespace cw::verify {
 namespace {
@@ -110,6 +111,10 @@ void Tally::tell_missing(uint8_t hop, bool blocked) {
       if (found && missing.fate != Missing::Fate::kLost)
         place(*missing.home, missing.rejoined + 1, missing.found_in, missing.found_run_last);
     }
+    note_in_wake(missing, blocked, evidence_);
+    if (may_have_late_stand_in(missing, evidence_))
+      note_homes(missing, stand_in_ruling(missing.sent, missing.found_at, evidence_), std::nullopt,
+                 missing.found_at);
     // It came too late for the function that lowered its TTL to be held to its death.
     if (missing.lowered && missing.found_dead && missing.fate == Missing::Fate::kArrived)
       note_homes(missing, {.reason = Reason::kNoEvidence}, std::nullopt, missing.found_at);

@@ -168,6 +168,15 @@ std::optional<Nanos> Trouble::unsure_until(Nanos from, Nanos to) const {
   return until;
 }
 
+std::optional<Nanos> Trouble::unlogged_until(Nanos from, Nanos to) const {
+  std::optional<Nanos> until;
+  for (const Spells* spells : {&blind_, &unlogged_}) {
+    if (const auto found = spells->overlapping(from, to); !found.empty())
+      until = std::max(until.value_or(kLongAgo), found.back().to - kError);
+  }
+  return until;
+}
+
 Nanos Trouble::last_lapse_by(Nanos time) const {
   Nanos last = kLongAgo;
   for (const Spells* spells : {&overflows_, &unlogged_, &send_failures_}) {
@@ -188,6 +197,7 @@ void Trouble::forget_before(Nanos time) {
   for (Spells* spells : {&unwatched_, &guessed_, &guessed_short_, &overflows_, &unlogged_, &send_failures_})
     spells->forget_before(time);
   stalls_.forget_before(time);
+  wake.forget_before(time);
   const auto kept = std::ranges::lower_bound(budgets_, time, {}, &Budget::to);
   // A finding at the end of a long overload may still be about a packet from its start.
   if (kept != budgets_.begin()) {

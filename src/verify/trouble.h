@@ -12,6 +12,7 @@
 #include "verify/spells.h"
 #include "verify/stalls.h"
 #include "verify/trace_stream.h"
+#include "verify/wake.h"
 
 namespace cw::verify {
 
@@ -120,11 +121,14 @@ class Trouble {
   bool forgot(Nanos from) const { return from < forgotten_; }
 
   // The budgets of that time, spent or not, those that end first coming first.
-  auto budgets(Nanos from, Nanos to) {
-    const auto first = std::ranges::lower_bound(budgets_, from, {}, &Budget::to);
-    const auto last = std::ranges::upper_bound(first, budgets_.end(), to + longest_, {}, &Budget::to);
+  static auto budgets_of(auto& trouble, Nanos from, Nanos to) {
+    auto& all = trouble.budgets_;
+    const auto first = std::ranges::lower_bound(all, from, {}, &Budget::to);
+    const auto last = std::ranges::upper_bound(first, all.end(), to + trouble.longest_, {}, &Budget::to);
     return std::span(first, last) | std::views::filter([to](const Budget& each) { return each.from <= to; });
   }
+  auto budgets(Nanos from, Nanos to) { return budgets_of(*this, from, to); }
+  auto budgets(Nanos from, Nanos to) const { return budgets_of(*this, from, to); }
 
   // When the wait for a packet that was logged at `time` ends. It begins once the tap has sent the packet,
   // and begins anew after a stall that interrupts it. It does so only once, so stall after stall holds
@@ -137,6 +141,9 @@ class Trouble {
   // The end of the last blindness or guess that began in this time or lasted into it.
   std::optional<Nanos> unsure_until(Nanos from, Nanos to) const;
 
+  // The same for passed_unlogged().
+  std::optional<Nanos> unlogged_until(Nanos from, Nanos to) const;
+
   // The end of the last lapse with a budget that began by this time.
   Nanos last_lapse_by(Nanos time) const;
 
@@ -147,6 +154,8 @@ class Trouble {
   void owe(const Debt& debt, Nanos offset);
 
   void forget_before(Nanos time);
+
+  Wake wake;  // Only the tagger has one.
 
  private:
   struct Owed {

@@ -1,0 +1,16 @@
+# N975: an unlogged copy can still hide a logged one's drop
+
+Status: open
+
+**Found by.** A developer (a model), in played chains. It is what remains of [N970](N970-unlogged-twin-arrives-later.md) and [N973](N973-unlogged-twin-takes-the-drop.md), whose lost scripts may have shown one of these cases.
+
+**How it showed.** The dropped copy's block is vouched for in three cases. A quick first link holds the unlogged copy until the logged one is sent. Or the unlogged one follows the dropped one so soon that it does not seem late, as 1 and 20 ms did.
+Or a function with `may_drop` holds both for over 600 ms while others pass, and the drop after it is told as a stray.
+
+**Cause.** In the first two, the logs are those of a link that lost the unlogged copy and delivered the logged one, and the block's bytes did all arrive. In the third, the block has its verdict before the drop.
+
+**Fix.** None. Doubting every block beside an unlogged packet that never showed mended the second case, but `verify_tests` objected that it spoils blocks without cause. For the first, every block after a restart would be unknown. A longer wait would make verdicts late.
+
+**Test.** Three tests named `StandIns.Open_N975_*`, expected to fail.
+
+**Cost.** None.
