@@ -74,6 +74,11 @@ bool note_seen(Nanos seen, const pb::LedgerMeta& meta, ChainList& chain) {
   return true;
 }
 
+// At least as much time has passed since the saving as the ledger's clock has counted.
+Nanos saved_by(const SetBack& set_back, const pb::LedgerMeta& meta) {
+  return bounded(meta.looked_at()) - (meta.clock() - set_back.saved()) + kLongestTick;
+}
+
 }  // namespace
 
 bool note_date(const Verdict& verdict, uint64_t sequence, const pb::LedgerMeta& meta, pb::ChainHead& head) {
@@ -132,12 +137,14 @@ std::optional<Nanos> reckoned_clock(const pb::ChainHead& head, const pb::LedgerM
   return head.dating().anchor().date() + passed - kLongestTick / 2;
 }
 
-// At least as much time has passed since the saving as the ledger's clock has counted.
 bool is_set_back_over(const pb::Dating& dating, const pb::LedgerMeta& meta, Nanos time) {
   return std::ranges::any_of(dating.set_backs(), [&](const SetBack& set_back) {
-    const Nanos saved_by = bounded(meta.looked_at()) - (meta.clock() - set_back.saved()) + kLongestTick;
-    return set_back.after().date() <= time && time <= saved_by;
+    return set_back.after().date() <= time && time <= saved_by(set_back, meta);
   });
+}
+
+bool lies_within(const SetBack& set_back, const pb::LedgerMeta& meta, Nanos since, Nanos until) {
+  return since < set_back.after().date() && saved_by(set_back, meta) < until;
 }
 
 void exempt_from_since(const pb::Dating& dating, Nanos ledger_time, pb::Exempt& exempt) {

@@ -33,6 +33,9 @@ std::optional<Nanos> reckoned_clock(const pb::ChainHead& head, const pb::LedgerM
 // Whether `time` may lie between the clock's last sighting before a set-back and the saving of that set-back.
 bool is_set_back_over(const pb::Dating& dating, const pb::LedgerMeta& meta, Nanos time);
 
+// Whether the set-back surely came within the period.
+bool lies_within(const pb::Dating::SetBack& set_back, const pb::LedgerMeta& meta, Nanos since, Nanos until);
+
 // Exempts from a period's start what follows the first set-back that was saved at `ledger_time` or later.
 void exempt_from_since(const pb::Dating& dating, Nanos ledger_time, pb::Exempt& exempt);
 

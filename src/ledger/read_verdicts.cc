@@ -140,6 +140,32 @@ class Walk {
   pb::VerdictSlice slice_;
 };
 
+// Whether a step of the tagger's clock within the period may have dated some of its verdicts outside it,
+// among those that the read passed over before its first match.
+bool skips_misdated(const pb::VerdictQuery& query, const pb::VerdictSlice& slice,
+                    const pb::TaggersClock& clock, const pb::Dating& dating, const pb::LedgerMeta& meta) {
+  const auto& found = slice.sequences();
+  const uint64_t from = query.backward() && !found.empty() ? *found.rbegin() + 1 : slice.from();
+  const uint64_t to = !query.backward() && !found.empty() ? *found.begin() : slice.to();
+  if (from >= to) return false;
+  const Nanos since = query.filter().since();
+  const Nanos until = query.filter().has_until() ? query.filter().until() : kForever;
+  const auto borders_them = [&](const pb::Dating::SetBack& set_back) {
+    return lies_within(set_back, meta, since, until) && set_back.first_sequence() <= to &&
+           from <= set_back.last_sequence();
+  };
+  if (std::ranges::any_of(dating.set_backs(), borders_them)) return true;
+
+  // A step leaves no set-back in a list that is older than where it lands. So no match precedes it.
+  const auto leaves_period = [&](const pb::TaggersClock::Step& step) {
+    const Nanos left = bounded(step.noticed()) - bounded(step.by());
+    return step.by() <= -kLeastStep && bounded(step.noticed()) - kMostLateness < since && since < left &&
+           left <= until && !is_set_back_over(dating, meta, left);
+  };
+  return (!query.backward() || found.empty()) && from == slice.oldest_sequence() &&
+         std::ranges::any_of(clock.steps(), leaves_period);
+}
+
 }  // namespace
 
 Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& asked, Nanos now) {
@@ -174,7 +200,8 @@ Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::Verdict
     return is_stepped_over(seen, time) || is_set_back_over(head.dating(), machine.meta(), time);
   };
   slice.set_stepped((period.has_since() && is_unsure(period.since())) ||
-                    (period.has_until() && is_unsure(period.until())));
+                    (period.has_until() && is_unsure(period.until())) ||
+                    skips_misdated(query, slice, seen, head.dating(), machine.meta()));
   return slice;
 }
 

@@ -75,9 +75,9 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   void find_last(const VerdictRange& range) {
+    stepped_ |= range.stepped;
     if (!query_.has_to()) {
       complete_until_ = whole_until(range);
-      stepped_ = range.stepped;
       *query_.mutable_filter() = period_ = ledger::on_taggers_clock(order_.period, range.skew);
     }
     if (range.verdicts.empty() && range.more) {
@@ -90,6 +90,7 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   void find_first(const VerdictRange& range) {
+    stepped_ |= range.stepped;
     expired_ |= range.expired;
     lost_ |= range.lost_within;
     query_.set_from(range.verdicts.empty() ? range.to : range.verdicts.front().sequence);

@@ -427,6 +427,32 @@ TEST_F(Claims, AnExportTellsOfAStepOfTheClockOverItsEnd) {
     EXPECT_THAT(shortfalls(period(since, until)), IsEmpty()) << since << " " << until;
 }
 
+class WrongSpell : public Claims, public testing::WithParamInterface<std::tuple<int, bool, bool>> {};
+
+TEST_P(WrongSpell, AnExportAroundItHoldsItsVerdictsOrSaysSo) {
+  const auto [skew, earlier, later] = GetParam();
+  set_taggers_clock(0);
+  world.run_for(30 * kSecond);
+  const Nanos start = wall();
+  const auto around = [&](int seconds) {
+    return fmt::format("since={}&until={}", format_time(start - seconds * kSecond),
+                       format_time(start + seconds * kSecond));
+  };
+  if (earlier) save(kWeb, {at(wall(), clean(2, 0))});
+  set_taggers_clock(skew * kSecond);
+  world.run_for(10 * kSecond);
+  save(kWeb, {at(wall() + skew * kSecond, tampered(3, 0, Kind::kModify))});
+  set_taggers_clock(0);
+  world.run_for(20 * kSecond);
+  if (later) save(kWeb, {at(wall(), clean(4, 0))});
+  world.run_for(400 * kSecond);
+  EXPECT_THAT(shortfalls(around(100)), SizeIs(earlier && later ? 0 : 1));
+  EXPECT_THAT(shortfalls(around(400)), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Claims, WrongSpell,
+                         testing::Combine(testing::Values(-300, 300), testing::Bool(), testing::Bool()));
+
 TEST_F(Claims, ADurationStaysOnTheTaggersClockOnceTheChainHasNoVerifier) {
   constexpr Nanos kSkew = -300 * kSecond;
   set_taggers_clock(kSkew);
