@@ -1,5 +1,5 @@
 // A blackout is a time in which packets were blocked and none passed, on a chain that has passed some
-// since its last blackout.
+// before. A pause in the blocked packets ends it, and those that follow may make another.
 //
 // Blocks are listed as they close, and those of different flows overlap. So a packet that passed is heard of
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
@@ -72,10 +72,8 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
   const bool clock_went_back =
       is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
-  if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time))) {
-    if (is_long_enough(head_.blackout())) head_.clear_last_passed_time();
+  if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time)))
     end_blackout(head_.blackout().last_time());
-  }
   if (clock_went_back) {
     close_ended_blackout();
     head_.clear_dark_from();

@@ -120,13 +120,13 @@ TEST_F(Blackouts, ReachIntoTheBlocksAtTheirEnds) {
   EXPECT_THAT(told(), ElementsAre(Span(500, 2600)));
 }
 
-TEST_F(Blackouts, OneIsToldHoweverLongTheChainWasQuietButNoSecondUntilAPacketPasses) {
+TEST_F(Blackouts, OneIsToldHoweverLongTheChainWasQuietAndWhateverWasToldBefore) {
   append({passed(0, 100), blocked(40'000, 40'100)});
   block(100'000, 104'000);
   block(200'000, 204'000);
   append({passed(300'000, 300'100)});
   block(400'000, 404'000);
-  EXPECT_THAT(told(), ElementsAre(Span(100'000, 104'000), Span(400'000, 404'000)));
+  EXPECT_THAT(told(), ElementsAre(Span(100'000, 104'000), Span(200'000, 204'000), Span(400'000, 404'000)));
 }
 
 TEST_F(Blackouts, Open_N892_BurstsAddUpHoweverFarApart) {
