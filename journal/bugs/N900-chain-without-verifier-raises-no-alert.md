@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** Only a chain's own verifier counted it.
 
 **Fix.** Each gateway reports the chains that have no verifier as its `chainwitness_chains_behind`, so `VerdictsBehind` fires with its rule unchanged.
+[N1041](N1041-dead-verifier-raises-no-behind-alert.md) later moved the count to group 0's leader.
 
 **Test.** `tests/bugs/clients/chain_without_verifier_raises_no_alert.py`.
 

@@ -127,4 +127,10 @@ void LedgerRole::tick() {
   keep_replicas(host_, agent_.directory(), agent_.self());
 }
 
+std::optional<uint64_t> LedgerRole::unowned_chains() const {
+  const ClusterState* state = state_on(host_);
+  if (state == nullptr || !host_.leads(kControlGroup)) return std::nullopt;
+  return make_status(*state, roster_, /*taps=*/{}, /*node=*/"", runtime_.now()).unowned_chains();
+}
+
 }  // namespace cw::control

@@ -37,6 +37,9 @@ class LedgerRole {
   CertificateClock& certificate_clock() { return certificate_clock_; }
   const Agent& agent() const { return agent_; }
 
+  // How many chains have no verifier that is up. Only group 0's leader knows.
+  std::optional<uint64_t> unowned_chains() const;
+
  private:
   raft::HostOptions host_options(const Options& options);
   AgentHooks agent_hooks(const Options& options);

@@ -21,11 +21,6 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
 void GatewayNode::report(io::Metrics& metrics) {
   metrics.gauge("chainwitness_chains", "The chains that this node serves.",
                 agent_.directory().chains().size());
-  const auto has_no_verifier = [](const auto& chain) {
-    return !chain.second.retired() && chain.second.verifier().empty();
-  };
-  metrics.gauge("chainwitness_chains_behind", "Chains that get no verdicts, for want of a verifier.",
-                std::ranges::count_if(agent_.directory().chains(), has_no_verifier));
   const TenantApi::Stats stats = tenant_api_.stats();
   metrics.counter("chainwitness_api_requests_total", "Requests to read verdicts.", stats.requests);
   metrics.counter("chainwitness_api_denied_total", "Those refused for want of a valid token.", stats.denied);

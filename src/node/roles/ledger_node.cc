@@ -97,6 +97,8 @@ Status LedgerNode::health() {
 
 void LedgerNode::report(io::Metrics& metrics) {
   metrics.gauge("chainwitness_store_failed", "1 while the disk is full.", !host().health());
+  if (const auto unowned = role_.unowned_chains())
+    metrics.gauge("chainwitness_chains_behind", "Chains with no verifier that is up.", *unowned);
   for (const raft::GroupId group : host().groups()) {
     if (const auto replica = host().status(group)) report_replica(*replica, metrics);
     for (const Kind kind : {Kind::kDrop, Kind::kModify, Kind::kInject, Kind::kReroute}) {
