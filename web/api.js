@@ -1,5 +1,7 @@
 // The gateway's API. The token stays in this tab, and travels only in the Authorization header.
 
+import {announceFollowing, otherFollowers} from './tabs.js';
+
 // Verdicts that are complete only up to longer ago than this are behind.
 export const BEHIND_MS = 1970;
 
@@ -8,6 +10,8 @@ const RETRY_MS = 500;
 const REQUEST_MS = 5000;
 const CROWDED_MS = 60_000;
 const TURN_MS = 200;
+const CONNECTIONS = 6; // A browser's to one host, for all its tabs.
+const STREAM_MS = 300_000; // Clocks drift apart, so a stream's is compared with the browser's for no longer.
 
 export const session = {
   get token() {
@@ -167,11 +171,13 @@ export async function follow(chain, last, signal, onVerdict, onComplete) {
         const {elapsed_ms: elapsed, freshness} = line.status;
         began = Math.min(began, performance.now() - elapsed);
         if (freshness.age_ms !== null) onComplete(began + elapsed - freshness.age_ms);
-        // A browser has six connections to a host, for all its tabs. If a read got none while this stream was
-        // heard throughout, the stream gives its own back after each status, for a while.
+        // The stream gives its connection back after each status if streams would take them all. It also does for
+        // a while if a read got none though this stream was heard throughout.
+        announceFollowing();
         if (unansweredSince > openedAt - RETRY_MS) crowdedUntil = performance.now() + CROWDED_MS;
-        if (performance.now() > crowdedUntil) continue;
-        pause = TURN_MS;
+        const crowded = otherFollowers() + 1 >= CONNECTIONS || performance.now() < crowdedUntil;
+        if (!crowded && performance.now() - openedAt < STREAM_MS) continue;
+        pause = crowded ? TURN_MS : 0;
         break;
       }
     } catch {

@@ -1,9 +1,9 @@
 // The newest incidents that match a query, kept up to date, with older ones on request.
 
-import {BEHIND_MS, getIncidents, now, repeat} from './api.js';
+import {BEHIND_MS, getIncidents, repeat} from './api.js';
 
 const POLL_MS = 700;
-const MISDATED_MS = 10_000;
+const REVIEW_MS = 10_000;
 
 /** @type {(incident: Incident) => number | undefined} */
 const datedBy = ({type, chain_id}) => (type === 'settings_changed' ? undefined : chain_id);
@@ -11,10 +11,9 @@ const datedBy = ({type, chain_id}) => (type === 'settings_changed' ? undefined :
 export class IncidentSet {
   /** @type {Map<string, Incident>} */
   #known = new Map();
-  /** @type {WeakMap<Incident, number>} When it came, if the gateway put it in the period and its date does not. */
-  #misdated = new WeakMap();
   #cursor = '';
   #askedAt = -Infinity;
+  #begunAt = -Infinity;
   #query;
   #span;
   #size;
@@ -56,9 +55,7 @@ export class IncidentSet {
 
   // Newest first.
   get incidents() {
-    return [...this.#known.values()]
-      .filter((each) => (this.#misdated.get(each) ?? Date.parse(each.last_time)) >= this.#span.from(datedBy(each)))
-      .sort((a, b) => Date.parse(b.last_time) - Date.parse(a.last_time));
+    return [...this.#known.values()].sort((a, b) => Date.parse(b.last_time) - Date.parse(a.last_time));
   }
 
   // Whether it lacks no recent incident.
@@ -73,34 +70,36 @@ export class IncidentSet {
   async loadOlder() {
     const answer = await getIncidents({...this.#query, last: this.#size, before: this.earlier}, this.#stop);
     for (const incident of answer.incidents) {
-      if (!this.#known.has(incident.id)) this.#take(incident);
+      if (!this.#known.has(incident.id)) this.#known.set(incident.id, incident);
     }
     this.earlier = answer.earlier;
   }
 
-  /** @param {Incident} incident */
-  #take(incident) {
-    this.#known.set(incident.id, incident);
-    if (Date.parse(incident.last_time) < this.#span.from(datedBy(incident)) - MISDATED_MS)
-      this.#misdated.set(incident, now(datedBy(incident)));
+  // A wrong clock may have dated an incident, so only the gateway can say that it has left the period.
+  #needsReview() {
+    return (
+      performance.now() - this.#begunAt > REVIEW_MS &&
+      [...this.#known.values()].some((each) => Date.parse(each.last_time) < this.#span.from(datedBy(each)))
+    );
   }
 
-  // It reads on from its cursor. When that has brought too many, or a source was silent, it starts again.
+  // It reads on from its cursor. It starts again when it has too many, some seem too old, or a source was silent.
   // An answer that is behind removes nothing.
   async #refresh() {
     const crowded = this.#known.size > 2 * this.#size;
-    const afresh = !this.loaded || (!this.pinned && (this.behind || crowded));
+    const afresh = !this.loaded || (!this.pinned && (this.behind || crowded || this.#needsReview()));
     const place = afresh ? {last: this.#size} : {cursor: this.#cursor, limit: 1000};
     const askedAt = performance.now();
     const answer = await getIncidents({...this.#query, ...place}, this.#stop);
     if (afresh && (!this.loaded || !answer.freshness.behind)) {
       this.#known.clear();
+      this.#begunAt = askedAt;
       this.earlier = answer.earlier;
       this.expired = this.lost = false;
     }
     this.expired ||= answer.expired;
     this.lost ||= !!answer.lost;
-    for (const incident of answer.incidents) this.#take(incident);
+    for (const incident of answer.incidents) this.#known.set(incident.id, incident);
     this.#cursor = answer.cursor;
     this.behind = answer.freshness.behind || answer.more;
     this.#askedAt = askedAt;

@@ -14,4 +14,4 @@ Closing only hidden tabs' streams was weighed, but leaves six windows side by si
 
 **Test.** `test_a_sixth_stream_leaves_the_page_a_connection` in `tests/cli/page_claims_check.py`. The tester's script, with six real tabs, passes too.
 
-**Cost.** With six tabs, reads still stall for 5 s about once a minute, and the page says so. Such a tab opens a few streams a second.
+**Cost.** With six tabs, each opens a few streams a second. Their reads still stalled about once a minute, until [N1040](N1040-six-tabs-stall-each-minute.md).

@@ -194,6 +194,15 @@ class Claims(Browser):
         self.see("#answer h2", "1 packet altered")
         self.see("#freshness", "Current")
 
+    def test_a_stream_is_renewed_before_the_clocks_drift_apart(self) -> None:
+        self.visit("chain=web")
+        self.see("#freshness", "Current")
+        streams = self.streams
+        self.browser.execute_script("let now = performance.now.bind(performance); performance.now = () => now() + 4e5")
+        time.sleep(3)
+        self.see("#freshness", "Current")
+        self.assertGreater(self.streams, streams)
+
     def test_an_erased_or_lost_time_is_not_green(self) -> None:
         for gap, words in [("expired", "erased"), ("lost", "restore")]:
             self.gap = {gap: True}
@@ -228,6 +237,18 @@ class Claims(Browser):
         self.incidents = [incident(1, first_time=ago(7260), last_time=ago(7260))]
         self.visit("chain=web")
         self.see("#answer h2", "1 packet altered")
+
+    def test_an_incident_leaves_the_view_only_when_the_gateway_says(self) -> None:
+        self.incidents = [incident(1)]
+        self.verdicts = [verdict(0)]
+        self.visit("chain=web")
+        self.see("#answer h2", "1 packet altered")
+        self.days_later = 1
+        self.chains[0]["last_time"] = ago(-86400)
+        time.sleep(8)
+        self.see("#answer h2", "1 packet altered")
+        self.incidents = []
+        self.see("#answer .good h2", "No tampering")
 
     def test_the_overview_ranks_a_chain_by_what_the_gateway_puts_in_the_period(self) -> None:
         self.see("#answer .good h2", "No tampering")

@@ -1,0 +1,16 @@
+# N1040: six tabs lose their reads each minute
+
+Status: fixed
+
+**Found by.** A tester (a model), on the real programs.
+
+**How it showed.** Six windows showed a chain of a healthy cluster. About once a minute the answer was behind, for 8 s in one run.
+
+**Cause.** A regression of [N944](N944-slow-read-leaves-page-behind.md). The streams took all six connections back after a minute, and gave way again only once a read had timed out.
+
+**Fix.** Tabs that follow a chain tell each other so on a `BroadcastChannel`, by a random number alone. A stream gives way for as long as its tab hears five others. The rule of the timeout stays, for connections that something else holds.
+To give way for good after one timeout would have brought N944 back.
+
+**Test.** `tests/bugs/clients/six_tabs_stall_each_minute.py`. It has to outlast that minute.
+
+**Cost.** With six tabs or more, each opens a few streams a second. On a slow link they then read as behind at times.
