@@ -257,6 +257,10 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
   if (!edit.state.awaiting().contains(confirmed.chain())) return;
   pb::ChainRecord record = *edit.state.chain(confirmed.chain());
   if (record.changed_at() != confirmed.changed_at()) return;
+  if (confirmed.exit_is_next()) {
+    record.set_exit_may_learn(record.next().version());
+    return put_changed(edit, std::move(record));
+  }
   if (record.has_next() && is_current(edit) && must_leave_first(record, record.next()))
     return make_way(edit, std::move(record));
   if (record.has_next()) {

@@ -36,6 +36,13 @@ Nanos last_link(const ClusterState& state, const pb::ChainRecord& record) {
                                                                                                 : 0;
 }
 
+// Whether the tap last said that it still forwards the chain, or one that it left no later. A pause prolongs
+// that.
+bool still_lingers(const Roster& roster, const std::string& tap, const pb::ChainRecord& record) {
+  const Roster::Entry* heard = roster.find(tap);
+  return heard != nullptr && heard->lingers_from && *heard->lingers_from < record.changed_at();
+}
+
 // Its move has gone ahead of settings that have no use for it, which must not wait long in case it has died.
 bool is_to_be_replaced(const pb::ChainRecord& record, const std::string& tap) {
   return record.has_later() && std::ranges::count(taps_of(record.later()), tap, &pb::Tap::node) == 0;
@@ -108,11 +115,13 @@ bool Controller::has_arrived(const std::string& tap, const pb::ChainRecord& reco
          moved_taps(record.next(), record.chain()).contains(tap);
 }
 
+Nanos& Controller::lingering_since(const pb::ChainRecord& record, Nanos now) {
+  return lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second;
+}
+
 // Whether this has been asked of the record for as long as a tap that has left forwards, and `more`.
 bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more) {
-  return now >=
-         lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second +
-             kLingering + more;
+  return now >= lingering_since(record, now) + kLingering + more;
 }
 
 void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions) {
@@ -129,10 +138,18 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
              (awaits_departed(record) && !may_send_on(state, tap));
     };
     if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;
+    const auto still_sends = [&](const std::string& tap) {
+      return may_send_on(state, tap) && still_lingers(roster_, tap, record);
+    };
+    if (awaits_departed(record) && std::ranges::any_of(record.departed(), still_sends)) {
+      Nanos& since = lingering_since(record, now);
+      since = std::max(since, now + kTick - kLingering);
+    }
     if (awaits_departed(record) && !has_lingered(record, now, last_link(state, record))) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
     confirmed.set_chain(id);
     confirmed.set_changed_at(record.changed_at());
+    confirmed.set_exit_is_next(exit_must_wait(record));
     if (decisions.confirmed_size() == kMostChainSteps) return;
   }
 }

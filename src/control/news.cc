@@ -15,6 +15,7 @@ using Changes = std::map<uint64_t, ChainId>;
 
 // If not, the tap is only to keep what it has.
 bool is_on_a_path(const pb::ChainRecord& record, const std::string& tap) {
+  if (tap == record.next().exit().node() && exit_must_wait(record)) return false;
   return std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) > 0 ||
          joining_taps(record).contains(tap);
 }

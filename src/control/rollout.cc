@@ -33,6 +33,10 @@ std::vector<std::vector<std::string>> ends_of_hops(const pb::Chain& chain) {
   return hops;
 }
 
+bool awaits_only_exit(const pb::ChainRecord& record) {
+  return record.exit_may_learn() != 0 && record.exit_may_learn() == record.next().version();
+}
+
 }  // namespace
 
 std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
@@ -120,7 +124,14 @@ NodeNames joining_taps(const pb::ChainRecord& record) {
   return joining;
 }
 
+bool exit_must_wait(const pb::ChainRecord& record) {
+  const pb::Tap& exit = record.next().exit();
+  return joining_taps(record).size() > 1 && forwards(exit) && exit.node() != record.chain().exit().node() &&
+         !awaits_only_exit(record);
+}
+
 NodeNames awaited_taps(const pb::ChainRecord& record) {
+  if (awaits_only_exit(record)) return {record.next().exit().node()};
   if (awaits_departed(record)) return {record.departed().begin(), record.departed().end()};
   if (record.has_next()) {
     if (NodeNames joining = joining_taps(record); !joining.empty()) return joining;

@@ -48,8 +48,12 @@ inline const pb::Chain& wanted_settings(const pb::ChainRecord& record) {
   return record.has_next() ? record.next() : record.chain();
 }
 
-// Those that are to learn the waiting settings now.
+// Those that are to learn the waiting settings before these take effect.
 NodeNames joining_taps(const pb::ChainRecord& record);
+
+// A new inline exit delivers whatever reaches it, and nobody reads its log until the change takes effect. So
+// it learns last, when nothing else can hold the change up. This says whether its turn is yet to come.
+bool exit_must_wait(const pb::ChainRecord& record);
 
 // Whether a tap outside the chain's path may still hold packets of it.
 inline bool old_path_open(const pb::ChainRecord& record) {

@@ -213,6 +213,30 @@ TEST_F(Rollout, TheOldTaggerServesUntilTheNewOneHasConfirmed) {
   EXPECT_NE(held_by("tagger-1"), nullptr);
 }
 
+TEST_F(Rollout, ANewExitLearnsOnlyWhenNothingElseHoldsTheChangeUp) {
+  isolate("witness-1");
+  apply({"witness-1"}, "exit-2");
+  ASSERT_FALSE(loses_packets_within(20 * kSecond));
+  EXPECT_EQ(held_by("exit-2"), nullptr);
+  heal();
+  ASSERT_TRUE(fleet_.world().run_until([&] { return held_by("exit-2") != nullptr; }, 8 * kSecond));
+  isolate("witness-1");
+  ASSERT_FALSE(loses_packets_within(kSecond));
+  EXPECT_EQ(route(), "witness-1 exit-2 ");
+}
+
+TEST_F(Rollout, OldPathStaysOpenForAWitnessThatIsPausedWhileItLingers) {
+  apply({});
+  fleet_.world().run_for(kSecond);
+  fleet_.process("witness-0").pause();
+  fleet_.world().run_for(30 * kSecond);
+  fleet_.process("witness-0").resume();
+  fleet_.world().run_for(control::kLastLink);
+  EXPECT_TRUE(verifier_expects_old_packets());
+  fleet_.world().run_for(2 * kSecond);
+  EXPECT_FALSE(verifier_expects_old_packets());
+}
+
 TEST_F(Rollout, AWitnessIsNotSafeToStopWhileItLingers) {
   fleet_.drain("witness-0");
   apply({});
