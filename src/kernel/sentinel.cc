@@ -26,6 +26,7 @@ void hasten_thread(const std::string& name) {
 Sentinel::Sentinel(PauseFlag& flag, io::Descriptor nudge) : flag_(flag), nudge_(std::move(nudge)) {
   flag_ = {.fd = nudge_.get(), .events = POLLIN, .awake = POLLIN};
   thread_ = std::thread([this] { run(); });
+  started_.wait();  // A thread that is stopped before its first sleep leaves the flag up.
 }
 
 Sentinel::~Sentinel() {
@@ -47,6 +48,7 @@ void Sentinel::run() {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   hasten_thread("cw-sentinel");
+  started_.count_down();
   while (!closing_) {
     poll(reinterpret_cast<pollfd*>(&flag_), 1, -1);
     eventfd_t nudges = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <latch>
 #include <thread>
 
 #include "io/udp.h"
@@ -29,6 +30,7 @@ class Sentinel {
   PauseFlag& flag_;
   io::Descriptor nudge_;
   std::atomic<bool> closing_ = false;
+  std::latch started_{1};
   std::thread thread_;
 };
 
