@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/restore_stamp.h"
 #include "control/token.h"
 
 namespace cw::control {
@@ -106,6 +107,20 @@ std::vector<ChainId> Directory::lost_chains_of(const std::string& tenant) const 
       ids.push_back(id);
   }
   return ids;
+}
+
+bool Directory::took_name_of(ChainId lost, ChainId earlier) const {
+  if (lost < earlier || !is_lost(lost) || !chains_.contains(earlier)) return false;
+  const pb::ChainRecord::Was& was = lost_.at(lost).was();
+  const pb::Chain& chain = chains_.at(earlier).chain();
+  return was.tenant() == chain.tenant() && was.name() == chain.name();
+}
+
+bool Directory::hides_loss(const pb::ChainRecord& record) const {
+  return record.retired() && record.assignment() < stamp_at(restored_at()) &&
+         std::ranges::any_of(
+             lost_chains_of(record.chain().tenant()),
+             [&](ChainId lost) { return took_name_of(lost, record.chain().id()); });
 }
 
 bool Directory::is_draining(const std::string& ledger) const {

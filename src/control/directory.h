@@ -65,6 +65,14 @@ class Directory {
   // The tenant's chains that a restore has lost, and that have not been added again. All tenants' for "".
   std::vector<ChainId> lost_chains_of(const std::string& tenant) const;
 
+  bool is_lost(ChainId id) const { return lost_.contains(id); }
+
+  // Whether a restore has lost the first, which had replaced the second.
+  bool took_name_of(ChainId lost, ChainId earlier) const;
+
+  // Whether a restore gave this chain its name back, and its list does not tell of that restore.
+  bool hides_loss(const pb::ChainRecord& record) const;
+
   // The RPC addresses of a group's replicas. Empty if the group is unknown.
   std::vector<std::string> group_addresses(uint32_t group) const;
 

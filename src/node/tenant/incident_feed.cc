@@ -80,10 +80,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   // older.
   void note_lost_chains(const control::Directory& directory) {
     const Nanos restored_at = directory.restored_at();
-    if (query_.chain || query_.filter.since() > restored_at ||
-        query_.cursor.at(kSettings) >= stamp_at(restored_at))
-      return;
-    for (const ChainId id : directory.lost_chains_of(query_.tenant)) page_.cut_short.insert(id);
+    if (query_.filter.since() > restored_at || query_.cursor.at(kSettings) >= stamp_at(restored_at)) return;
+    for (const ChainId id : directory.lost_chains_of(query_.tenant)) {
+      if (!query_.chain || (query_.heirs && directory.took_name_of(id, *query_.chain)))
+        page_.cut_short.insert(id);
+    }
   }
 
   void offer_settings(const std::vector<const pb::ChainRecord*>& chains) {

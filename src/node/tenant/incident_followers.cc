@@ -174,6 +174,10 @@ void IncidentFollowers::reach_back(const std::shared_ptr<IncidentStream>& stream
 
 void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream& stream) const {
   FeedQuery& query = stream.query_;
+  // Its reader asks again, and so learns what the name means now.
+  if (query.chain && ledger_.directory().is_lost(*query.chain))
+    return stream.end(
+        fail(Code::kUnavailable, "the cluster was restored from a backup that lacks this chain"));
   std::set<ChainId> own;
   if (query.chain) {
     for (const pb::ChainRecord* record : chains_of(ledger_.directory(), query))
@@ -198,7 +202,9 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;
   for (const ChainId id : page.cut_short) {
-    if (!query.chain || own.contains(id)) stream.lost_ |= stream.cut_short_.insert(id).second;
+    if (!query.chain || own.contains(id) ||
+        (query.heirs && ledger_.directory().took_name_of(id, *query.chain)))
+      stream.lost_ |= stream.cut_short_.insert(id).second;
   }
   if (page.more) return;
   if (page.silent.empty()) query.filter = ledger::for_news(query.filter);
