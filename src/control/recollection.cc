@@ -8,6 +8,14 @@
 namespace cw::control {
 namespace {
 
+constexpr size_t kMostDisplaced = 4000;
+
+// Only a chain that a restore brought back can be in a backup of another history. Such a chain's version has
+// leapt to the restore's second.
+bool was_restored(const pb::Tenure& tenure) {
+  return tenure.restored_at() != 0 && tenure.version() >= tenure.restored_at() / kSecond;
+}
+
 template <typename Map, typename List>
 void add_page(const Map& records, size_t first, List& list) {
   auto next = std::next(records.begin(), std::min(first, records.size()));
@@ -89,13 +97,16 @@ bool Recollection::learn(const pb::Tenure& tenure) {
          held.forwards() != tenure.forwards();
 }
 
-// Only a chain that a restore brought back can be in a backup of another history. Such a chain's version has
-// leapt to the restore's second.
+// The oldest chains are the likeliest to be in the backup, and so the first to be forgotten.
 void Recollection::displace(pb::Tenure tenure) {
-  if (tenure.restored_at() == 0 || tenure.version() < tenure.restored_at() / kSecond) return;
+  if (tenure.vni() == 0) return;
   tenure.set_displaced(true);
   pb::Tenure& held = displaced_[tenure.chain()];
   if (tenure.version() > held.version()) held = std::move(tenure);
+  if (displaced_.size() <= kMostDisplaced) return;
+  const auto oldest =
+      std::ranges::find_if(displaced_, [](const auto& each) { return !was_restored(each.second); });
+  if (oldest != displaced_.end()) displaced_.erase(oldest);
 }
 
 // A tap is told which chains to keep. A gateway sees that one has retired, and that all its taps have heard.

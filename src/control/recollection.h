@@ -40,7 +40,7 @@ class Recollection {
   // latest, under `true`.
   using Subject = std::tuple<uint32_t, std::string, std::string>;
   std::map<std::pair<Subject, bool>, pb::Tenure> tenures_;
-  std::map<uint32_t, pb::Tenure> displaced_;  // Each restored chain's last, once another has taken its VNI.
+  std::map<uint32_t, pb::Tenure> displaced_;  // Each chain's last, once another has taken its VNI.
   Nanos telling_of_ = 0;                      // The restore for which
   std::optional<size_t> page_;                // it is telling this page.
 };
