@@ -246,6 +246,7 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (pb::Chain& chain : chains) {
     end_orphan(edit.state, chain.vni());
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+    if (old == nullptr) skip_unheard_ids(edit);
     save_chain(edit, old, std::move(chain));
   }
   return {};

@@ -10,6 +10,7 @@ namespace cw::control {
 namespace {
 
 constexpr ChainId kMostIds = 2'000'000;  // Twice what a cluster may give out.
+constexpr ChainId kUnheardIds = 1000;
 constexpr const char* kRestoreNote = "the cluster was restored from a backup";
 
 uint64_t stamp_past(Edit edit, uint64_t highest) {
@@ -318,6 +319,19 @@ void note_caught_up(ClusterState& state, const std::string& name, Nanos restored
   pb::NodeRecord node = *state.node(name);
   node.set_caught_up(restored_at);
   state.put(std::move(node));
+}
+
+void skip_unheard_ids(Edit edit) {
+  ClusterState& state = edit.state;
+  const Nanos restored_at = state.settings().restored_at();
+  if (edit.command.edition() < 1 || restored_at == 0) return;
+  const pb::ChainRecord* last = state.chain(state.chains().size());
+  if (last != nullptr && !last->history().empty() && last->history(0).revision() >= stamp_at(restored_at))
+    return;
+  const auto is_unheard = [&](const auto& node) {
+    return is_tap(node.second.spec().role()) && !has_caught_up(state, node.second);
+  };
+  if (std::ranges::any_of(state.nodes(), is_unheard)) reserve_ids(state, state.chains().size() + kUnheardIds);
 }
 
 bool awaits_groups(const ClusterState& state) {

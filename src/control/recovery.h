@@ -37,6 +37,10 @@ inline bool has_caught_up(const ClusterState& state, const pb::NodeRecord& node)
 }
 void note_caught_up(ClusterState& state, const std::string& name, Nanos restored_at);
 
+// Before a chain is added. A tap that has not been heard since a restore may run chains whose ids nobody else
+// knows, so the first new chain leaves room for those.
+void skip_unheard_ids(Edit edit);
+
 // The group's record as hear_group() would leave it, or nothing if it would leave it alone.
 std::optional<pb::Group> group_once_heard(const ClusterState& state, const pb::ControlCommand::Heard& heard);
 

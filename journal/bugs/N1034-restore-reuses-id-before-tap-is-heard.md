@@ -1,0 +1,18 @@
+# N1034: a lost chain's id is given again before its taps are heard
+
+Status: fixed
+
+**Found by.** A tester (a model), on the real programs.
+
+**How it showed.** The ledgers' and the gateway's disks were lost, and a backup was restored while the edge server was off. A chain that was then added took a lost chain's id.
+A cursor that had been `tampered` was now `clean`, with no `lost`. If the new chain was another tenant's, the lost chain's packets stopped.
+
+**Cause.** Ids went on from the highest that any node had told of. When the taps returned, their memory of that id was taken to be of the new chain.
+
+**Fix.** While any tap has not caught up with a restore, the first new chain skips 1,000 ids. They are kept as lost, so a late tap finds its chain's id unused, and the loss is told as in N896.
+Waiting for every tap was rejected, since one dead server would stop all new chains. Ids index an array, so they cannot leap to the time as other names do.
+
+**Test.** `tests/bugs/operator/restore_reuses_id_before_tap_is_heard.py`, also with `--other`.
+
+**Cost.** Up to 1,000 empty records after a restore, even when no id was in doubt. They count against the limit of chains ever added.
+An id can still be given again if absent taps alone know of more than 1,000 later ids. That takes so many chains since the backup, or a second such loss of disks after an earlier skip, with the same backup.
