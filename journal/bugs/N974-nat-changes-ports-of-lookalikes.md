@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by.** A developer (a model), in a played function, while fixing [N972](N972-nat-among-many-lookalikes.md).
+**Found by.** A developer (a model), in a played function, while trying to fix [N972](N972-nat-among-many-lookalikes.md), which is open too. There the NAT keeps ports, and it takes more than 16 lookalikes. Here two suffice.
 
 **How it showed.** Two new connections sent the same payload with the same IP id. The NAT blocked the first, and gave the second a new port. The witness tied that to the first. So harm to it further on goes to the wrong block, and its own may be clean.
 

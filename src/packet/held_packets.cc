@@ -112,8 +112,6 @@ uint64_t HeldPackets::key_of(By by, const Keyed& shape, bool of_fragment) const 
     }
     case By::kOptions:
       return combined(key_of(By::kNumbers, shape), shape.edits);
-    case By::kPorts:
-      return combined(shape.contents, shape.seq, shape.ack, shape.ends.src_port, shape.ends.dest_port);
     case By::kBoth:
       return key_of_both(shape, shape.connection, shape.seq, shape.ack);
     case By::kSender:

@@ -80,7 +80,6 @@ class HeldPackets {
     kContents,
     kNumbers,  // And the contents.
     kOptions,  // And the contents and the numbers.
-    kPorts,    // And the contents and TCP's numbers.
     kBoth,     // The connection, the contents and the numbers.
     kSender,   // What sender_of() gives.
 

@@ -216,7 +216,6 @@ class Interior {
   Nanos surely_left_ = kLongAgo;   // When the latest packet entered that no lookalike can have left for.
   Nanos unknown_left_ = kLongAgo;  // When the last one left that was like none inside.
   Nanos stalled_until_ = kLongAgo;
-  int ports_kept_ = 0;  // By the latest packets that left whole and translated, less those that changed them.
   std::shared_ptr<Translations> shared_translations_;
   Translations& translations_ = *shared_translations_;
   HeldPackets held_;

@@ -8,7 +8,6 @@ namespace cw::packet {
 namespace {
 
 constexpr size_t kMostRivals = 16;
-constexpr int kPortsRecalled = 8;
 constexpr size_t kMostNamed = 24;
 constexpr size_t kNamingBytes = 128;
 
@@ -26,10 +25,6 @@ int likeness(const Shape& a, const Shape& b) {
                         ours.dest_port == theirs.dest_port,
                         a.vlans == b.vlans};
   return static_cast<int>(std::ranges::count(same, true));
-}
-
-bool same_ports(const Shape& a, const Shape& b) {
-  return a.ends.src_port == b.ends.src_port && a.ends.dest_port == b.ends.dest_port;
 }
 
 }  // namespace
@@ -83,15 +78,9 @@ std::optional<Interior::Choice> Interior::choose_whole(const Leaving& left) {
           return weigh(packet, left, best) || (best && best->allowed && ++rivals > kMostRivals);
         },
         is_needed ? SIZE_MAX : kGlance);
-    // The right one may be among those that were not looked at. Ports find it, if the NAT keeps them. Where
-    // it does not, they agree by chance, and a caller that knows the timing has a better guide.
-    if (rivals > kMostRivals && best->fit != Fit::kKnown) {
-      if (ports_kept_ > 0 && !settings_.timing_of && !same_ports(best->packet->shape, left))
-        held_.each(
-            By::kPorts, held_.key_of(By::kPorts, left),
-            [&](Held& packet) { return weigh(packet, left, best); }, kGlance);
-      best->other_ends |= best->fit != Fit::kKnown && best->packet != held_.next();
-    }
+    // The right one may be among those that were not looked at.
+    if (rivals > kMostRivals && best->fit != Fit::kKnown && best->packet != held_.next())
+      best->other_ends = true;
     return best && best->allowed && (best->needs == 0 || best->fit > Fit::kUnsure);
   };
 
@@ -151,9 +140,6 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   if ((choice.other_ends || choice.other_numbers) && packet.shape.is_mere_lookalike(left))
     forgotten_.add(packet);
   if (choice.other_ends && left.fragment && !left.follows) leave_in_place_of_try(packet);
-  if ((choice.needs & kNat) != 0)
-    ports_kept_ =
-        std::clamp(ports_kept_ + (same_ports(packet.shape, left) ? 1 : -1), -kPortsRecalled, kPortsRecalled);
   if (may_hold_unseen(left.time)) weigh_unseen(choice, left);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};

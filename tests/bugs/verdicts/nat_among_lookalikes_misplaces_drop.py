@@ -4,7 +4,7 @@ each burst's last, and the next link drops that. Its block must be neither clean
 With --control each keepalive has a payload of its own.
 """
 
-# Fixed: N972
+# Open: N972
 
 import os
 
