@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "verify/clock_slips.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -21,8 +22,10 @@ class TapClock {
     // A wide sample may hide a great jump, which no later one would show once it has replaced the bounds.
     const bool is_near = low >= low_ - drift - kSmallJump && high <= high_ + drift + kSmallJump;
     const bool jumped = known_ && !overlaps && !is_near;
+    const bool slipped = known_ && !overlaps && is_near;
+    if (slipped) slips_.add(answered, std::max(high - low_, high_ - low));
     // Other taps' times were placed before a small jump, and ours must still compare with them.
-    blur_ = known_ && !overlaps && is_near ? 2 * kSmallJump : std::max<Nanos>(blur_ - drift, 0);
+    blur_ = slipped ? 2 * kSmallJump : std::max<Nanos>(blur_ - drift, 0);
     low_ = overlaps ? std::max(low, low_ - drift) : low;
     high_ = overlaps ? std::min(high, high_ + drift) : high;
     sampled_ = answered;
@@ -40,6 +43,9 @@ class TapClock {
   Nanos offset() const { return low_ + half_width(); }
   Nanos error() const { return half_width() + blur_; }
 
+  // How much further out an old time may be, which offset() has placed here.
+  Nanos slip_since(Nanos time) const { return slips_.since(time); }
+
  private:
   static constexpr Nanos kSmallJump = 10 * kMillisecond;
   static constexpr int kTries = 24;
@@ -52,6 +58,7 @@ class TapClock {
   Nanos sampled_ = 0;
   int rough_samples_ = 0;
   bool known_ = false;
+  ClockSlips slips_;
 };
 
 }  // namespace cw::verify

@@ -100,8 +100,10 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos placing_error() const { return clock_.error(); }  // Of those that it places now.
   Nanos worst_error() const { return std::max(clock_error(), placing_error()); }
 
-  // How much further out a time may be that it has placed here.
-  Nanos sleep_error(Nanos time) const { return woke_ && time < *woke_ + clock_.offset() ? kSleepError : 0; }
+  // How much further out a time may be that it has placed here, for the sleeps and slips since.
+  Nanos sleep_error(Nanos time) const {
+    return clock_.slip_since(time) + (woke_ && time < *woke_ + clock_.offset() ? kSleepError : 0);
+  }
 
   Nanos doubt_until() const { return doubt_until_; }  // The tap's clock or ours last stood still before this.
   Nanos last_heard() const { return last_heard_; }

@@ -48,6 +48,40 @@ TEST(Sleeps, AVeryShortOneStaysInTheErrorForAWhile) {
   EXPECT_LT(clock.error(), kMillisecond);
 }
 
+TEST(Sleeps, TheSmallJumpsOfASlewedClockAddUp) {
+  for (const Nanos per_mille : {-80, -15, 3, 15, 80}) {
+    constexpr Nanos kEnd = 1500 * kSecond;
+    const auto theirs = [&](Nanos time) { return time + time / 1000 * per_mille; };
+    verify::TapClock clock;
+    for (Nanos now = 0; now <= kEnd; now += 100 * kMillisecond)
+      ASSERT_TRUE(clock.observe(now - 200 * kMicrosecond, theirs(now), now));
+    for (Nanos time = 0; time < kEnd; time += 7 * kSecond) {
+      const Nanos placed = theirs(time) + clock.offset();
+      const Nanos drift = (kEnd - placed) / verify::TapClock::kDriftDivisor;
+      ASSERT_LE(std::abs(placed - time), clock.error() + clock.slip_since(placed) + drift) << per_mille;
+    }
+    EXPECT_LT(clock.slip_since(kEnd - 100 * kMillisecond), verify::kClockError / 2);
+  }
+}
+
+// The exit's long pause makes the verifier read the logs again.
+TEST(Sleeps, ASlewedClockInABacklogNeitherAccusesNorHidesADrop) {
+  for (const double ppm : {-20'000, -7000, 3000, 15'000}) {
+    for (const size_t place : {0, 1, 3}) {
+      PlayedChain chain;
+      chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+        return hop == 2 && PlayedChain::serial(datagram) == 500;
+      };
+      chain.tap(place).set_drift(ppm);
+      chain.world.after(2 * kSecond, [&] { chain.tap(PlayedChain::kExit).pause(); });
+      chain.world.after(32 * kSecond, [&] { chain.tap(PlayedChain::kExit).resume(); });
+      chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 20 * kMillisecond, 34 * kSecond);
+      EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop firewall>ids", 1)))
+          << ppm << " " << place;
+    }
+  }
+}
+
 TEST(Sleeps, AVerifierThatWakesDoesNotCountFromWhatItHadDecided) {
   Rig rig({.rate = 500});
   rig.run_traffic(5 * kSecond);
