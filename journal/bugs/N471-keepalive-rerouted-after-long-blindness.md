@@ -14,6 +14,9 @@ the one before. The last was left over, and was taken for a copy that had been l
 **Tried** by a developer (a model). A replay that takes no arrival for free passes the test, which bears the cause out. But it accuses a link with a quick lane, in both `TwoLanes` tests.
 A replay that does not trust the checkpoint's word that the hop was in step still fails. Neither was kept.
 
-**Test.** `SlowIds.Open_N471_NorIfTheLastOwnerPairedACopyWrongly`.
+**Since** the fixes of [N1020](N1020-dropped-retry-after-restart-clean.md) and [N1021](N1021-retries-after-new-key-accuse-others.md), its one story has no finding, nor has any of the 5,200 from seed 20,001.
+Nobody has traced why, so the cause may remain. No story is known that shows it.
+
+**Test.** `SlowIds.NorIfTheLastOwnerPairedACopyWrongly`.
 
 **Cost.** None.

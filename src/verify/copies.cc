@@ -19,13 +19,26 @@ void note_crowd(CopyGroup& group, const Copies::Sent& sent) {
   crowd.most = std::max<uint64_t>(crowd.most, group.inside.size());
 }
 
+// Until when a missing packet may be in its hop. Its own limit is shorter if a blind tap may have missed it.
+Nanos held_until(const Evidence& evidence, const Missing& missing) {
+  const Nanos stalled = evidence.deadline(missing.hop, missing.sent_by, kStallLimit);
+  if (missing.overtaken == kForever) return stalled;
+  return std::min(stalled, evidence.deadline(missing.hop, missing.overtaken, kOvertakenLimit));
+}
+
+// Whether it came too late, if the packets that seemed to overtake it did.
+bool may_be_late(const Evidence& evidence, const Missing& missing) {
+  return missing.fate == Missing::Fate::kArrived && missing.maybe_overtaken != kForever &&
+         missing.found_at > evidence.deadline(missing.hop, missing.maybe_overtaken, kOvertakenLimit);
+}
+
 }  // namespace
 
 Nanos Copies::open_until(const CopyGroup& group) const {
   Nanos until = group.until;
   for (const Ref ref : group.awaited) {
     if (const Missing* missing = evidence_.find(ref))
-      until = std::max(until, evidence_.limit(ref.hop, *missing, false));
+      until = std::max(until, held_until(evidence_, *missing));
   }
   return until;
 }
@@ -34,7 +47,7 @@ Nanos Copies::open_until(const CopyGroup& group) const {
 void Copies::keep_open_for(CopyGroup& group, Ref missing) const {
   const auto limit = [&](Ref ref) {
     const Missing* each = evidence_.find(ref);
-    return each != nullptr ? evidence_.limit(ref.hop, *each, false) : kLongAgo;
+    return each != nullptr ? held_until(evidence_, *each) : kLongAgo;
   };
   auto same = group.awaited | std::views::filter([&](Ref each) { return each.hop == missing.hop; });
   if (std::ranges::distance(same) < 2) return group.awaited.push_back(missing);
@@ -65,9 +78,12 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   }
   const std::shared_ptr<CopyGroup> group = groups.back();
   if (group->packets > 0) note_repeat(sent.digest, group->last_run, sent.run, sent.last_seen);
+  Nanos waited_until = group->packets > 0 ? group->until : kForever;
   for (const Ref ref : group->awaited) {
-    if (const Missing* missing = evidence_.find(ref))
-      group->longest = std::max(group->longest, evidence_.limit(ref.hop, *missing, false) - missing->sent);
+    const Missing* missing = evidence_.find(ref);
+    if (missing == nullptr) continue;
+    group->longest = std::max(group->longest, held_until(evidence_, *missing) - missing->sent);
+    waited_until = std::max(waited_until, evidence_.limit(ref.hop, *missing, false));
   }
   if (sent.time > group->until + kReach) group->unbroken_since = sent.time;
   group->endless |= sent.time - group->first_sent > kLongestCopies + group->longest;
@@ -80,6 +96,8 @@ std::shared_ptr<CopyGroup> Copies::add(const Sent& sent) {
   watching_until_ = std::max(watching_until_, group->until);
   note_connection(*group);
   add_block(group, {sent.home, sent.time});
+  // The earlier blocks did not wait for this copy, so no range may reach back to them.
+  if (sent.time > waited_until) group->blocks.erase(group->blocks.begin(), group->blocks.end() - 1);
   if (const auto found = group->packets == 1 ? found_.find(sent.digest) : found_.end();
       found != found_.end() && std::max(sent.time, now_) <= found->second.until) {
     for (const CopyGroup::Block& block : found->second.blocks) add_suspect(group, block);
@@ -139,6 +157,8 @@ void Copies::add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Blo
 
 void Copies::note_found(const Missing& missing) {
   if (!missing.home || missing.foreign || missing.home->serial == Home::kNobody) return;
+  if (may_be_late(evidence_, missing))
+    notebook_.of(*missing.home).add({.reason = Reason::kTapBlind, .where = missing.hop}, std::nullopt);
   if (missing.group && missing.group->endless) return;
   std::vector<CopyGroup::Block> blocks{{*missing.home, missing.sent}};
   if (missing.group) {

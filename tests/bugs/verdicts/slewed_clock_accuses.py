@@ -1,7 +1,7 @@
 """A witness's clock is slewed by 1.5% while the exit is away for 30 s. Untouched packets read `drop` and `inject`.
 
 chrony slews at up to 8.3% by default. The verifier takes each poll's few milliseconds for a small jump, and forgets
-them. When it reads the logs again, it places the witness's old runs by the present offset, as if it had drifted by 0.1%.
+them. When it reads the logs again, it places the witness's old runs by the present offset, allowing 0.1% for drift.
 
 The exit is paused. With `--cut-off` it forwards but cannot be called, and only one verifier runs.
 With `--control` the clock is slewed by 0.05%, as ntpd would.

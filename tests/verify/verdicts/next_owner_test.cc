@@ -143,9 +143,8 @@ TEST(SlowIds, NorIfOldPacketsMeetAWitnessesRestart) {
   for (const uint64_t seed : {785, 881}) EXPECT_FALSE(accuses_slow(kIds, 950 * kMillisecond, seed)) << seed;
 }
 
-TEST(SlowIds, Open_N471_NorIfTheLastOwnerPairedACopyWrongly) {
-  const bool accused = accuses_slow(kIds, 950 * kMillisecond, 20371);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accused), "");
+TEST(SlowIds, NorIfTheLastOwnerPairedACopyWrongly) {
+  EXPECT_FALSE(accuses_slow(kIds, 950 * kMillisecond, 20371));
 }
 
 TEST(OldPath, ThatClosedLongAgoOnAnIdleChainExcusesNothingUnderANewOwner) {
