@@ -31,6 +31,7 @@ class Layout {
  public:
   explicit Layout(const pb::Chain& chain)
       : functions_(chain.functions().begin(), chain.functions().end()),
+        tagger_steers_(chain.tagger().points().empty()),
         has_changed_(chain.version() > 1),
         original_hops_(chain.original_hops()) {}
 
@@ -46,9 +47,12 @@ class Layout {
   bool may_translate(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_translate; }
   bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
 
-  // Whether this function's witness forwards packets, and there are earlier settings that it may do so by.
-  bool may_misdirect(size_t hop) const {
-    return has_changed_ && is_function(hop) && functions_[hop / 2].steers;
+  // Whether earlier settings may have the tap at this point send into that hop, or by another way into its
+  // own. They would differ at both hops, and lead from a link to a link or from a function to a function.
+  bool may_misdirect(size_t point, size_t hop) const {
+    return has_changed_ && rewired(point, point) && rewired(hop, hop) &&
+           is_function(point) == is_function(hop) &&
+           (point == 0 ? tagger_steers_ : functions_[(point - 1) / 2].steers);
   }
 
   // Whether an earlier path may begin or end its way round at one of these hops.
@@ -94,6 +98,7 @@ class Layout {
   };
 
   std::vector<Function> functions_;
+  bool tagger_steers_;
   bool has_changed_;
   Points original_hops_;
 };

@@ -8,12 +8,6 @@ namespace {
 
 constexpr Nanos kGroupPatience = 8 * kSecond;  // Several elections.
 
-// Until when packets of an earlier path may turn up on the chain's present one.
-Nanos old_packets_until(const pb::ChainRecord& record, Nanos now) {
-  if (control::old_path_open(record)) return kForever;
-  return record.old_path_version() == record.chain().version() ? now : kLongAgo;
-}
-
 }  // namespace
 
 VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify::SideThreads::Pool threads,
@@ -36,14 +30,27 @@ control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());
     if (record.tagger_stopped()) verifier_.wind_up(record.chain().id(), record.tap_lost());
-    verifier_.expect_old_packets(record.chain().id(), old_packets_until(record, runtime_.now()));
+    verifier_.expect_old_packets(record.chain().id(), old_packets_until(record));
   };
-  hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };
+  hooks.on_chain_gone = [this](ChainId id) {
+    verifier_.unassign(id);
+    closings_.erase(id);
+  };
   hooks.on_group = [this](const pb::Group& group) {
     groups_.set_members(group.id(), agent_.directory().group_addresses(group.id()));
   };
   hooks.report = [this](pb::NodeReport& report) { report_load(report); };
   return hooks;
+}
+
+// Until when packets of an earlier path may turn up on the chain's present one.
+Nanos VerifierNode::old_packets_until(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  if (control::old_path_open(record)) return kForever;
+  if (record.old_path_version() != chain.version()) return kLongAgo;
+  Closing& closing = closings_[chain.id()];
+  if (closing.version != chain.version()) closing = {chain.version(), runtime_.now()};
+  return closing.heard_at;
 }
 
 void VerifierNode::report_load(pb::NodeReport& report) const {

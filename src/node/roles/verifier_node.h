@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/loss_watch.h"
 #include "ledger/sink.h"
 #include "node/access/node_gate.h"
@@ -19,7 +21,14 @@ class VerifierNode final : public Service {
   void report(io::Metrics& metrics) override;
 
  private:
+  // When this node first heard that the old path of a chain's version had closed.
+  struct Closing {
+    uint32_t version = 0;
+    Nanos heard_at = 0;
+  };
+
   control::AgentHooks hooks(control::SaveCache save);
+  Nanos old_packets_until(const pb::ChainRecord& record);
   void report_load(pb::NodeReport& report) const;
 
   GatedRuntime& runtime_;
@@ -27,6 +36,7 @@ class VerifierNode final : public Service {
   ledger::Sink sink_;
   ledger::LossWatch loss_watch_{sink_};
   verify::VerifierService verifier_;
+  std::map<ChainId, Closing> closings_;
   control::Agent agent_;
   NodeGate gate_;
 };

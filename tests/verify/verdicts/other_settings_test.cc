@@ -6,6 +6,9 @@ namespace {
 
 class OtherSettings : public testing::Test {
  protected:
+  explicit OtherSettings(uint32_t original_hops = 0)
+      : chain(1, {}, [=](pb::Chain& settings) { settings.set_original_hops(original_hops); }) {}
+
   void change_settings() {
     Random random(1);
     chain.rotate_key(random);
@@ -39,6 +42,23 @@ TEST_F(OtherSettings, ExcuseNothingOnceItsLogHasBegunAndALinksLimitIsOver) {
 }
 
 TEST_F(OtherSettings, DoNotExistIfTheChainHasNeverChanged) {
+  EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
+}
+
+template <size_t Hop>
+struct WithOriginalHop : OtherSettings {
+  WithOriginalHop() : OtherSettings(1U << Hop) {}
+};
+using WitnessWithTheSameNextHop = WithOriginalHop<2>;
+using LinkWithTheSameEnds = WithOriginalHop<PlayedChain::kLastLink>;
+
+TEST_F(WitnessWithTheSameNextHop, ExcusesNothingOnOtherLinks) {
+  change_settings();
+  EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
+}
+
+TEST_F(LinkWithTheSameEnds, IsExcusedByNoOtherWitness) {
+  change_settings();
   EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
 }
 
