@@ -1,6 +1,6 @@
 # N1005: a waiting change keeps an old path open without limit
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A chain has one step under way at a time, and waiting settings come before the closing of the old path (`awaits_departed`).
 
-**Fix.** None yet. The old path's steps need a confirmation of their own. Withdrawing the change ends the excuse.
+**Fix.** A developer (a model) gave the old path's steps a confirmation of their own, which leaves the waiting settings alone (`Controller::may_old_path_step`). A tap that cannot save has the same effect for another cause: [N1016](N1016-read-only-disk-excuses-injections.md).
 
-**Test.** `tests/bugs/verdicts/waiting_change_excuses_tampering.py`.
+**Test.** `tests/bugs/verdicts/waiting_change_excuses_tampering.py`, and `Rollout.OldPathTakesItsStepsWhileAnotherChangeWaits`.
+
+**Cost.** A new field in a command. Each further change starts the 6 s again.

@@ -1,6 +1,6 @@
 # N1015: a verifier outage just after a tap has left excuses tampering for its whole length
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The chain's record says that the old path has closed, but not when. Without a checkpoint from after the closing, a new owner dates it by its own start.
 
-**Fix.** None. The fix of [N1006](N1006-removal-reopens-old-path.md) helps only a verifier that heard in time. A date in the record would not do, since a wall clock that steps could then accuse untouched packets. A developer (a model) designed, but did not build, another way: the replica that answers a verifier tells the closing's age by its steady clock.
+**Fix.** A developer (a model) had each replica note when it saw the closing, and tell a verifier its age by the steady clock (`ClosingAges`). A date in the record would not do, since a wall clock that steps could then accuse untouched packets.
 
 **Test.** `tests/bugs/verdicts/failover_reopens_old_path.py`.
+
+**Cost.** A new field in a verifier's news. A replica that did not run at the closing, or has restarted since, tells no age. A verifier that asks such a one still dates the closing by its own start: [N1017](N1017-cluster-outage-prolongs-old-path.md).

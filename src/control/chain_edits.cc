@@ -261,9 +261,8 @@ void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed) {
     record.set_exit_may_learn(record.next().version());
     return put_changed(edit, std::move(record));
   }
-  if (record.has_next() && is_current(edit) && must_leave_first(record, record.next()))
-    return make_way(edit, std::move(record));
-  if (record.has_next()) {
+  if (record.has_next() && !confirmed.old_path_only()) {
+    if (is_current(edit) && must_leave_first(record, record.next())) return make_way(edit, std::move(record));
     take_effect(edit, record, record.next());
     if (record.has_later()) change_chain(edit, *edit.state.chain(confirmed.chain()), record.later());
     return;

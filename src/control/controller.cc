@@ -124,6 +124,34 @@ bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now, Nanos mo
   return now >= lingering_since(record, now) + kLingering + more;
 }
 
+bool Controller::may_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now) {
+  const auto has_heard = [&](const std::string& tap) {
+    return knows(tap, record) || has_arrived(tap, record) ||
+           (is_to_be_replaced(record, tap) && has_lingered(record, now)) ||
+           (awaits_departed(record) && !may_send_on(state, tap));
+  };
+  if (!std::ranges::all_of(awaited_taps(record), has_heard)) return false;
+  const auto still_sends = [&](const std::string& tap) {
+    return may_send_on(state, tap) && still_lingers(roster_, tap, record);
+  };
+  if (awaits_departed(record) && std::ranges::any_of(record.departed(), still_sends)) {
+    Nanos& since = lingering_since(record, now);
+    since = std::max(since, now + kTick - kLingering);
+  }
+  return !awaits_departed(record) || has_lingered(record, now, last_link(state, record));
+}
+
+// An open path excuses tampering, so it must not queue behind settings that may wait for a dead tap. A
+// witness that changes its place leaves as a part of those settings' own steps.
+bool Controller::may_old_path_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now) {
+  if (!record.has_next() || !old_path_open(record)) return false;
+  if (!record.leaving().empty() && must_leave_first(record, record.next())) return false;
+  pb::ChainRecord running = record;
+  running.clear_next();
+  running.clear_later();
+  return may_step(state, running, now);
+}
+
 void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions) {
   std::erase_if(lingering_since_, [&](const auto& entry) {
     const auto [id, changed_at] = entry.first;
@@ -132,24 +160,13 @@ void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions
   });
   for (const ChainId id : state.awaiting()) {
     const pb::ChainRecord& record = *state.chain(id);
-    const auto has_heard = [&](const std::string& tap) {
-      return knows(tap, record) || has_arrived(tap, record) ||
-             (is_to_be_replaced(record, tap) && has_lingered(record, now)) ||
-             (awaits_departed(record) && !may_send_on(state, tap));
-    };
-    if (!std::ranges::all_of(awaited_taps(record), has_heard)) continue;
-    const auto still_sends = [&](const std::string& tap) {
-      return may_send_on(state, tap) && still_lingers(roster_, tap, record);
-    };
-    if (awaits_departed(record) && std::ranges::any_of(record.departed(), still_sends)) {
-      Nanos& since = lingering_since(record, now);
-      since = std::max(since, now + kTick - kLingering);
-    }
-    if (awaits_departed(record) && !has_lingered(record, now, last_link(state, record))) continue;
+    const bool whole = may_step(state, record, now);
+    if (!whole && !may_old_path_step(state, record, now)) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
     confirmed.set_chain(id);
     confirmed.set_changed_at(record.changed_at());
-    confirmed.set_exit_is_next(exit_must_wait(record));
+    confirmed.set_exit_is_next(whole && exit_must_wait(record));
+    confirmed.set_old_path_only(!whole);
     if (decisions.confirmed_size() == kMostChainSteps) return;
   }
 }

@@ -25,6 +25,8 @@ class Controller {
   Nanos& lingering_since(const pb::ChainRecord& record, Nanos now);
   bool has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more = 0);
   void release(const ClusterState& state, Nanos now, Decisions& decisions);
+  bool may_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now);
+  bool may_old_path_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now);
   void confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions);
   void retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void propose(Decisions decisions);

@@ -122,6 +122,25 @@ TEST_F(Rollout, AHopIsOriginalOnlyIfEveryVersionHasHadIt) {
   EXPECT_EQ(original_hops_after({"witness-0"}), 0);
 }
 
+TEST_F(Rollout, OldPathTakesItsStepsWhileAnotherChangeWaits) {
+  fleet_.process("witness-1").pause();
+  fleet_.process("witness-0").pause();
+  fleet_.process("tagger-0").pause();
+  apply({});
+  apply({"witness-1"});
+  fleet_.process("tagger-0").resume();
+  ASSERT_FALSE(loses_packets_within(20 * kSecond));
+  fleet_.process("witness-0").resume();
+  fleet_.world().run_for(control::kLingering);
+  EXPECT_TRUE(verifier_expects_old_packets());
+  fleet_.world().run_for(8 * kSecond);
+  EXPECT_FALSE(verifier_expects_old_packets());
+  EXPECT_EQ(route(), "exit-0 ");
+  fleet_.process("witness-1").resume();
+  ASSERT_FALSE(loses_packets_within(8 * kSecond));
+  EXPECT_EQ(route(), "witness-1 exit-0 ");
+}
+
 TEST_F(Rollout, RemovingADeadWitnessClosesTheOldPath) {
   fleet_.process("witness-0").kill();
   apply({});

@@ -49,8 +49,9 @@ Nanos VerifierNode::old_packets_until(const pb::ChainRecord& record) {
   if (control::old_path_open(record)) return kForever;
   if (record.old_path_version() != chain.version()) return kLongAgo;
   Closing& closing = closings_[chain.id()];
-  if (closing.version != chain.version()) closing = {chain.version(), runtime_.now()};
-  return closing.heard_at;
+  if (closing.version != chain.version()) closing = {.version = chain.version()};
+  closing.by = std::min(closing.by, runtime_.now() - record.old_path_closed_for());
+  return closing.by;
 }
 
 void VerifierNode::report_load(pb::NodeReport& report) const {

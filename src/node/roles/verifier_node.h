@@ -21,10 +21,10 @@ class VerifierNode final : public Service {
   void report(io::Metrics& metrics) override;
 
  private:
-  // When this node first heard that the old path of a chain's version had closed.
+  // The earliest time by which the old path of a chain's version is known to have closed.
   struct Closing {
     uint32_t version = 0;
-    Nanos heard_at = 0;
+    Nanos by = kForever;
   };
 
   control::AgentHooks hooks(control::SaveCache save);

@@ -1,16 +1,19 @@
 """A function is taken out, and 4 s later the verifiers are down for 14 s. No tap has any trouble.
 
 Links inject and reroute long after the old path has closed. The next owner dates that closing by its own start, so its
-whole replay gives no finding. With `--control` the change is a new key.
+whole replay gives no finding. With `--control` the change is a new key. `--ledger-too` stops the ledger node as well.
 """
 
-# Open: N1015
+# Fixed: N1015
+# Open: N1017 --ledger-too
 
 import os
+import sys
 
 from rig import CONTROL, Chain, Rig, findings, main, need, outcomes, udp
 
 END = 24
+DOWN = ["verifier-1", "verifier-2"] + (["ledger"] if "--ledger-too" in sys.argv else [])
 
 
 def job():
@@ -23,9 +26,9 @@ def job():
     with Rig(chain) as rig:
         rig.cli(*("chain rotate-key web" if CONTROL else "chain remove-function web f2").split())
         rig.background(chain, 100, END)
-        for verifier in "verifier-1", "verifier-2":
-            rig.later(4, rig.kill, verifier)
-            rig.later(18, rig.start, verifier)
+        for node in DOWN:
+            rig.later(4, rig.kill, node)
+            rig.later(18, rig.start, node)
         for when in range(11, 16):
             rig.later(when, rig.send, chain, udp(5000, os.urandom(8) + b"forged"), len(chain.functions))
             rig.later(when, rig.send, chain, udp(6000, os.urandom(8) + b"round the firewall"))

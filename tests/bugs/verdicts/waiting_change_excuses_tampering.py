@@ -4,7 +4,7 @@ The chain runs on, and the witness that left has answered. Yet for as long as th
 gets a finding. With `--late` the insertion comes after 4.5 s, and with `--control` after 9 s.
 """
 
-# Open: N1005
+# Fixed: N1005
 
 import os
 import sys
