@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/kernel/root_shaper_logs_twice.py`, and `WatcherTest.SeesAFrameOnceWhereverItsShapersFilterIs` for a root qdisc, a class and an inner qdisc.
 
 **Cost.** At each change of a watched interface, one or two more netlink requests for each of its classes. Still only `mirred` is recognised.
+A tester (a model) measured 5.6 s of CPU for 100 class changes among 3,000 HTB classes, against 0.3 s before.
+The fix also widened [N1062](N1062-shared-shaper-hides-frames.md), which is open.

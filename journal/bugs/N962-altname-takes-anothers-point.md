@@ -15,3 +15,4 @@ Comparing indexes in the tap would not do: the controller knows none, and the tw
 **Test.** `tests/bugs/kernel/altname_takes_anothers_point.py` and `WatcherTest.AnAlternativeNameTakesNoPoint`.
 
 **Cost.** A chain that used an alternative name, and shared it with nobody, is `unverifiable` until its settings give the primary one.
+A tester (a model) confirmed this: a lone chain whose exit had such a name read clean before the fix, and all `tap_blind` after it. The changelog tells operators to change the name.
