@@ -16,7 +16,9 @@ Error refusal(const http::Response& response) {
   const auto body = nlohmann::json::parse(response.body, nullptr, false);
   const Code code = response.status == 503 ? Code::kUnavailable : Code::kInvalid;
   if (body.is_object() && body.contains("error") && body["error"].is_string()) return {code, body["error"]};
-  return fail(code, "the gateway answered with status {}", response.status);
+  // A proxy's failure does not show that the cluster refused.
+  return fail(response.status >= 500 ? Code::kUnavailable : code, "the gateway answered with status {}",
+              response.status);
 }
 
 }  // namespace

@@ -62,10 +62,15 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   return {};
 }
 
-// A removal is in effect only once the chain's tagger has heard of it.
-void await_removals_after(Edit edit, uint64_t revision) {
+// A removal is in effect only once the chain's tagger has heard of it. So a list waits too for those of its
+// chains that an earlier command removed.
+void await_removals_after(Edit edit, uint64_t revision, const pb::Removal& list = {}) {
+  std::set<std::pair<std::string_view, std::string_view>> listed;
+  for (const pb::ChainName& chain : list.chains()) listed.emplace(chain.tenant(), chain.name());
   for (const ChainId id : edit.state.closing()) {
-    if (edit.state.chain(id)->changed_at() > revision) edit.result.add_waiting(id);
+    const pb::ChainRecord& record = *edit.state.chain(id);
+    if (record.changed_at() > revision || listed.contains({record.chain().tenant(), record.chain().name()}))
+      edit.result.add_waiting(id);
   }
 }
 
@@ -89,7 +94,7 @@ Status remove_many(Edit edit, const pb::Removal& removal) {
   for (const pb::ChainName& chain : removal.chains()) removed += remove_chain(edit, chain) ? 1 : 0;
   for (const std::string& tenant : removal.tenants()) removed += remove_tenant(edit.state, tenant) ? 1 : 0;
   edit.result.set_removed(removed);
-  await_removals_after(edit, before);
+  await_removals_after(edit, before, removal);
   return {};
 }
 
