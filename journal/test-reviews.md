@@ -281,3 +281,29 @@ always took the way out, and now has `--no-way-out` to show N784. Two stand: `AP
 
 **A wait for a new leader** was said to have failed in 3 of 8 runs of a script with a skewed ledger clock. A developer (a model) could not repeat it, and did not have that script. In 32 clusters, with clocks up to 30 days off and stepping in half of them,
 a leader was killed, stopped or drained 192 times, and `status` showed the next within 1.9 s each time. The two `skewed_ledgers_*` scripts passed 12 of 12 runs. Elections read no wall clock.
+
+# From `856011d` on
+
+Another reviewer, also a model, who wrote none of them, read every change to an existing file under tests/ and lab/, up to `UPTO`. Its own two changes only put earlier text back.
+
+## Made strict again
+
+**`follower_leaves_sound_gateway.py`** gave a follower that had moved 20 s more, in the commit that fixed N935. That changed a failing test's limit, and the bug was a delay of 10 to 30 s.
+The first limit is back. It passed 27 of 27 runs, most of them eight at once on three cores.
+
+**`AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain`** went when N892's fix was undone. It passes without that fix, and is back.
+
+## Rightly changed
+
+| Change | Judgement |
+|---|---|
+| `nat_before_udp_cut_accused.py` accepts a refusal | That was weaker, until `--verdicts` brought the old assertion back as an open test. Five of its seven `Fixed` cases show only a refusal, so N821 is rightly open. |
+| `Blackouts.OneIsToldHoweverLong...` wants a third blackout | The old test demanded N1032. The manual already said "however long ago", and sets no limit of one. The input is the same, and the list is exact. |
+| `Open_N472` | The same 600 arrivals, list of 256 and assertion. The flag says what that length used to mean. It shows an edited checkpoint, not 4,096 real overtakers. |
+| `long_cursors_pass_stream_limit.py` replaces `cursor_keeps_others_groups.py` | The old one demanded a remedy that would repeat incidents. The new one opens 1,000 streams without the fix and 500 with it. Neither measures the stall, or the charge for a long target. |
+| `closing_chains_moved_witness_accused.py` and `removal_forgets_waiting_move.py` expect "not in effect" | The removal now takes 6 s, but neither misses its moment. With its own fix taken out, each failed 3 of 3 runs on its own assertion. |
+| `TheAddressThatATapLeavesIsAnOldPathForAWhile` | The old limit demanded N1004. The path must now be open after 3 s, and closed within the same 2 s after that. |
+| A tap is stopped while its disk is copied (`cc20f8b`) | That mends the harness, before any traffic. The assertions are the same. |
+| `Open_N892` has bursts of 100 packets, not 6 | That is the case that was found. The smaller bursts came and went with the undone fix. |
+| `SeesAFrameOnceWhereverItsShapersFilterIs` has one more filter | Its own set-up made the frame loop. It still wants exactly one. |
+| The tests of N686, N777, N781 to N783, N820, N822, N883 and N940 no longer expect to fail | The same inputs and assertions. |

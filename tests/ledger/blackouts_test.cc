@@ -140,6 +140,16 @@ TEST_F(Blackouts, Open_N892_BurstsAddUpHoweverFarApart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told().size(), 1U), "Which is: 0");
 }
 
+TEST_F(Blackouts, AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain) {
+  append({passed(0, 100), blocked(40'000, 40'100)});
+  append({blocked(100'100, 100'200)});
+  append({passed(100'300, 100'400)});
+  append({passed(100'000, 101'400, 4)});
+  append({passed(101'400, 102'900), blocked(140'000, 140'100), passed(200'000, 201'500)});
+  look(300'000);
+  EXPECT_THAT(told(), IsEmpty());
+}
+
 TEST_F(Blackouts, OnlyABlockOfKnownContentsShowsThatTrafficWasPassing) {
   Verdict blind = passed(0, 100);
   blind.outcome = Outcome::kUnverifiable;

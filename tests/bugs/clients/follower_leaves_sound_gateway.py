@@ -59,8 +59,6 @@ def body(cluster):
     send(lambda n: packet(100, n, act=MODIFY * (n == 10)), 100, 1)
     wait_for(lambda: read_all(token, "/v1/incidents?type=tampering", "incidents", API[1]), 20, "the tampering")
     time.sleep(3)
-    if not is_connected(pager, API[0]):  # It has left, and may take its time.
-        wait_for(lambda: out, 20, "its line")
     return not out, f"the other gateway has the tampering, and the pager has printed {len(out)}"
 
 

@@ -1,0 +1,17 @@
+# N1051: bytes that a function adds after the IP packet read clean
+
+Status: open
+
+**Found by.** A reviewer (a model), who was asked to hold a sentence of the manual against the brief, and then showed it on the real programs.
+
+**How it showed.** A function with no permissions added 200 bytes after one IP packet, or after each. The exit delivered them, and the blocks were clean. On a link the same deed reads `modify`.
+
+`1fc3c3d` had added this to what the manual lets any function do. No clause of the brief allows it: a function is trusted "only to do what the chain's settings allow it", and by promise 3 an altered block does not pass.
+A router must lower the TTL and rewrite Ethernet headers, but needs no trailer. The IP packet is unharmed, and a receiver's IP stack ignores the rest. Yet the function can pass data to whoever reads the frames further on.
+
+**Cause.** The digest ends at the IP packet's stated length. The trailer's length is in the envelope, which `same_packet` compares only across a link. Its contents are in neither.
+
+**Fix.** None was tried, as the bug was recognised too late to test one. The length shares one keyed hash with the Ethernet addresses, which a function may change, so a verifier cannot compare it alone.
+Left to try: give the length bits of its own in the envelope, and let no function raise it. That changes the taps' protocol, and a function that honestly adds a trailer would need a permission.
+
+**Test.** `tests/bugs/verdicts/function_appends_trailer_clean.py`, expected to fail. It uses inline taps. Kernel taps were not tried, nor were capture files, whose manual allows the same.
