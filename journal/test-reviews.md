@@ -284,7 +284,7 @@ a leader was killed, stopped or drained 192 times, and `status` showed the next 
 
 # From `856011d` on
 
-Another reviewer, also a model, who wrote none of them, read every change to an existing file under tests/ and lab/, up to `UPTO`. Its own two changes only put earlier text back.
+Another reviewer, also a model, who wrote none of them, read every change to an existing file under tests/ and lab/, up to `9591690`. Its own three changes only put earlier checks back.
 
 ## Made strict again
 
@@ -292,6 +292,8 @@ Another reviewer, also a model, who wrote none of them, read every change to an 
 The first limit is back. It passed 27 of 27 runs, most of them eight at once on three cores.
 
 **`AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain`** went when N892's fix was undone. It passes without that fix, and is back.
+
+**`TapsForwardALostChainUntilItsTenantHasItAgain`** took any id for the new chain once N1034 let ids skip, even the lost chain's. It wants a higher one again.
 
 ## Rightly changed
 
@@ -306,4 +308,6 @@ The first limit is back. It passed 27 of 27 runs, most of them eight at once on 
 | A tap is stopped while its disk is copied (`cc20f8b`) | That mends the harness, before any traffic. The assertions are the same. |
 | `Open_N892` has bursts of 100 packets, not 6 | That is the case that was found. The smaller bursts came and went with the undone fix. |
 | `SeesAFrameOnceWhereverItsShapersFilterIs` has one more filter | Its own set-up made the frame loop. It still wants exactly one. |
-| The tests of N686, N777, N781 to N783, N820, N822, N883 and N940 no longer expect to fail | The same inputs and assertions. |
+| The tests of N686, N777, N781 to N783, N820, N822, N883, N940, N1005 and N1015 no longer expect to fail | The same inputs and assertions. |
+| N972's two tests expect to fail | Its fix was undone. The inputs are the same. |
+| `Open_N471` no longer expects to fail | The same seed and assertion, but nobody traced why it passes. So it does not show the bug gone. N471 stays open, with no test that shows it. |

@@ -277,7 +277,9 @@ TEST_F(Recovery, TapsForwardALostChainUntilItsTenantHasItAgain) {
   EXPECT_THAT(add_chain("other", 77, 1).error().message, HasSubstr("still forward VNI 77 for tenant 'acme'"));
   ASSERT_TRUE(add_chain("acme", 77, 1));
   for (const char* tap : {"tagger-0", "witness-0", "exit-0"}) EXPECT_FALSE(holds(tap, 3)) << tap;
-  EXPECT_TRUE(holds("tagger-1", fleet_.state()->chain_with_vni(77)->chain().id()));
+  const ChainId heir = fleet_.state()->chain_with_vni(77)->chain().id();
+  EXPECT_GT(heir, 3);
+  EXPECT_TRUE(holds("tagger-1", heir));
 }
 
 // The leap makes the ledger begin its list with the record of a loss.
