@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A tap that holds cached chains back and has no answer after 0.2 s asks up to three replicas as well, 70 ms apart, and stays with the first that answers. It returns to its senior as usual. A replica that gets the same tap's start twice now answers both calls. The developer (a model) rejected asking only when the senior is silent: a senior that has itself just started may be waiting for the paused replica.
 
-If group 0 cannot answer in time, as while it elects a leader, [N915](N915-old-disk-cut-off-crosses-tenants.md) remains. So it does for a tap with thousands of inline chains, whose wait is shorter.
+If group 0 cannot answer in time, as while it elects a leader, [N915](N915-old-disk-cut-off-crosses-tenants.md) remains. A tap with thousands of inline chains waited too little, which is [N1073](N1073-old-disk-with-many-chains-crosses-tenants.md).
 
 **Test.** `tests/bugs/verdicts/old_disk_behind_paused_verifier_crosses_tenants.py` and `tests/bugs/operator/old_disk_and_one_paused_ledger_cross_tenants.py`.
 

@@ -1,6 +1,6 @@
 # N1002: a restarted tap with a named next hop misses its second
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause.** The fix of [N914](N914-old-disk-crosses-tenants.md) holds the cached chains back for 0.6 s, and their names were looked up only when they were set.
 
-**Fix.** A developer (a model) made the look-ups begin as soon as the tap has read or heard of a chain, so they run during the wait.
+**What was tried.** A developer (a model) made the look-ups run during the wait. A stale name in the cache then held the current one up for 10 s, [N1071](N1071-restart-waits-for-former-name.md). That was worse, so the fix was undone. A sound one needs look-ups that run side by side, and that end when no chain uses the name.
 
-**Test.** `tests/bugs/operator/restart_looks_up_names_late.py`.
-
-**Cost.** A tap may look up a name from its cache that the cluster then replaces, as it did before N914.
+**Test.** `tests/bugs/operator/restart_looks_up_names_late.py`, expected to fail.

@@ -1,6 +1,6 @@
 # N1003: a witness that is paused after it has left gives false `inject`
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause.** The controller closed the old path 6 s after the witness had confirmed, and took it on trust that the witness had stopped forwarding after 3 s.
 
-**Fix.** A tap's heartbeat says whether it still forwards chains that it has left, and it reports at once when it stops. The last link's 3 s count from then. The developer (a model) rejected a deadline in the data thread, which would have dropped those packets.
+**What was tried.** A developer (a model) had a tap's heartbeat say whether it still forwards chains that it has left, and kept the old path open until it said no. A witness that was stopped in those 3 s then excused forgeries for good, [N1070](N1070-stopped-after-leaving-excuses-forgeries.md). That was worse, so the fix was undone: the controller cannot tell a paused tap from a dead one. A deadline in the tap's data thread was rejected, since it would drop those packets.
 
-**Test.** `tests/bugs/verdicts/paused_after_leaving_accuses.py` and `Rollout.OldPathStaysOpenForAWitnessThatIsPausedWhileItLingers`.
-
-**Cost.** A tagger or witness that is stopped for good within its last 3 s looks like a paused one. It now keeps the old path open until `node remove`, as one that is stopped just before the change does (K37). Heartbeats have a new field.
+**Test.** `tests/bugs/verdicts/paused_after_leaving_accuses.py`, expected to fail.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/restore_stamp.h"
 #include "base/version.h"
@@ -50,10 +49,6 @@ pb::SyncRequest Agent::request() const {
   request.mutable_report()->set_version(std::string(version()));
   recollection_.add_to(request);
   if (saved_) request.mutable_report()->set_saved(*saved_);
-  if (!lingering_.empty()) {
-    request.mutable_report()->set_lingers_from(
-        std::ranges::min(lingering_ | std::views::values | std::views::transform(&Lingering::held_at)));
-  }
   request.mutable_report()->set_disk_full(!disk_);
   request.mutable_report()->set_has_chains(is_tap(self_.role()) && !directory_.chains().empty());
   if (is_tap(self_.role()) && recollection_.restored_at() != 0) {
@@ -98,14 +93,12 @@ void Agent::learn(const pb::SyncUpdate& update) {
   for (const pb::ChainRecord& record : update.chains()) {
     if (is_news(record)) news.push_back(&record);
   }
-  const uint64_t before = directory_.revision();
   const std::vector<pb::Chain> gone = directory_.apply(update);
 
   if (hooks_.on_group) std::ranges::for_each(update.groups(), hooks_.on_group);
-  for (const pb::Chain& chain : gone) let_go(chain, before);
+  for (const pb::Chain& chain : gone) let_go(chain);
   for (const pb::ChainRecord* record : news) {
-    std::erase_if(lingering_,
-                  [&](const auto& entry) { return entry.second.chain.id() == record->chain().id(); });
+    std::erase_if(lingering_, [&](const auto& entry) { return entry.second.id() == record->chain().id(); });
     end_lingering(record->chain().vni());
     if (hooks_.on_chain) hooks_.on_chain(*record);
   }
@@ -120,24 +113,21 @@ bool Agent::learn_trust(const pb::SyncUpdate& update) {
   return changed;
 }
 
-void Agent::let_go(const pb::Chain& chain, uint64_t held_at) {
+void Agent::let_go(const pb::Chain& chain) {
   if (!hooks_.on_chain_gone) return;
   const bool tags_in_kernel = self_.role() == pb::NodeSpec::TAGGER && !chain.tagger().points().empty();
   if (!is_tap(self_.role()) || tags_in_kernel || chain.removed()) return hooks_.on_chain_gone(chain.id());
   end_lingering(chain.vni());
-  lingering_[chain.vni()] = {chain, held_at};
+  lingering_[chain.vni()] = chain;
   runtime_.after(kLingering, [this, vni = chain.vni(), id = chain.id(), version = chain.version()] {
     const auto found = lingering_.find(vni);
-    if (found == lingering_.end() || found->second.chain.id() != id ||
-        found->second.chain.version() != version)
-      return;
-    end_lingering(vni);
-    uplink_.report_now();
+    if (found != lingering_.end() && found->second.id() == id && found->second.version() == version)
+      end_lingering(vni);
   });
 }
 
 void Agent::end_lingering(uint32_t vni) {
-  if (const auto held = lingering_.extract(vni)) hooks_.on_chain_gone(held.mapped().chain.id());
+  if (const auto held = lingering_.extract(vni)) hooks_.on_chain_gone(held.mapped().id());
 }
 
 bool Agent::is_news(const pb::ChainRecord& record) const {

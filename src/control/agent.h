@@ -60,16 +60,11 @@ class Agent {
   void expect_news() { uplink_.expect_news(); }
 
  private:
-  struct Lingering {
-    pb::Chain chain;
-    uint64_t held_at = 0;  // The last revision at which the tap had it.
-  };
-
   pb::SyncRequest request() const;
   void on_update(const pb::SyncUpdate& update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
-  void let_go(const pb::Chain& chain, uint64_t held_at);
+  void let_go(const pb::Chain& chain);
   void end_lingering(uint32_t vni);
   bool is_news(const pb::ChainRecord& record) const;
   void save(uint64_t revision_before);
@@ -81,7 +76,7 @@ class Agent {
   const uint64_t life_;
   Directory directory_;
   Recollection recollection_{directory_.trust()};
-  std::map<uint32_t, Lingering> lingering_;  // By VNI.
+  std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
   std::optional<uint64_t> saved_;  // As in NodeReport.

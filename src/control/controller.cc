@@ -36,13 +36,6 @@ Nanos last_link(const ClusterState& state, const pb::ChainRecord& record) {
                                                                                                 : 0;
 }
 
-// Whether the tap last said that it still forwards the chain, or one that it left no later. A pause prolongs
-// that.
-bool still_lingers(const Roster& roster, const std::string& tap, const pb::ChainRecord& record) {
-  const Roster::Entry* heard = roster.find(tap);
-  return heard != nullptr && heard->lingers_from && *heard->lingers_from < record.changed_at();
-}
-
 // Its move has gone ahead of settings that have no use for it, which must not wait long in case it has died.
 bool is_to_be_replaced(const pb::ChainRecord& record, const std::string& tap) {
   return record.has_later() && std::ranges::count(taps_of(record.later()), tap, &pb::Tap::node) == 0;
@@ -115,13 +108,11 @@ bool Controller::has_arrived(const std::string& tap, const pb::ChainRecord& reco
          moved_taps(record.next(), record.chain()).contains(tap);
 }
 
-Nanos& Controller::lingering_since(const pb::ChainRecord& record, Nanos now) {
-  return lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second;
-}
-
 // Whether this has been asked of the record for as long as a tap that has left forwards, and `more`.
 bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more) {
-  return now >= lingering_since(record, now) + kLingering + more;
+  return now >=
+         lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second +
+             kLingering + more;
 }
 
 bool Controller::may_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now) {
@@ -131,13 +122,6 @@ bool Controller::may_step(const ClusterState& state, const pb::ChainRecord& reco
            (awaits_departed(record) && !may_send_on(state, tap));
   };
   if (!std::ranges::all_of(awaited_taps(record), has_heard)) return false;
-  const auto still_sends = [&](const std::string& tap) {
-    return may_send_on(state, tap) && still_lingers(roster_, tap, record);
-  };
-  if (awaits_departed(record) && std::ranges::any_of(record.departed(), still_sends)) {
-    Nanos& since = lingering_since(record, now);
-    since = std::max(since, now + kTick - kLingering);
-  }
   return !awaits_departed(record) || has_lingered(record, now, last_link(state, record));
 }
 

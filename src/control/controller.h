@@ -22,7 +22,6 @@ class Controller {
   Decisions decide(const ClusterState& state, Nanos now);
   bool has_arrived(const std::string& tap, const pb::ChainRecord& record) const;
   bool knows(const std::string& tap, const pb::ChainRecord& record) const;
-  Nanos& lingering_since(const pb::ChainRecord& record, Nanos now);
   bool has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more = 0);
   void release(const ClusterState& state, Nanos now, Decisions& decisions);
   bool may_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now);

@@ -36,7 +36,6 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.heard_at = now;
   entry.revision = report.has_saved() ? std::min(revision, report.saved()) : revision;
   entry.running = revision;
-  entry.lingers_from = report.has_lingers_from() ? std::optional(report.lingers_from()) : std::nullopt;
   entry.max_lag_ms = report.max_lag_ms();
   entry.version = report.version();
   entry.unwatched = report.unwatched();

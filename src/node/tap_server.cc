@@ -99,14 +99,12 @@ std::vector<std::string> TapServer::addresses_in(const pb::Chain& settings) cons
   return place.instances;
 }
 
-void TapServer::learn_addresses(const pb::Chain& settings) {
-  for (const std::string& address : addresses_in(settings)) learn_address(address);
-}
-
 void TapServer::set_chain(const pb::Chain& settings) {
-  learn_addresses(settings);
-  const bool awaits_name = std::ranges::any_of(
-      addresses_in(settings), [this](const std::string& address) { return unanswered_.contains(address); });
+  bool awaits_name = false;
+  for (const std::string& address : addresses_in(settings)) {
+    learn_address(address);
+    awaits_name |= unanswered_.contains(address);
+  }
   if (const auto old = vnis_.find(settings.id());
       awaits_name && old != vnis_.end() && old->second == settings.vni()) {
     awaiting_names_[settings.id()] = settings;

@@ -41,9 +41,6 @@ class TapServer {
 
   bool forwards(const pb::Chain& settings) const;  // Whether they make it an inline tap.
 
-  // Begins to look up the names that it would send to. set_chain() does so too.
-  void learn_addresses(const pb::Chain& settings);
-
   // These return at once, and take effect in order. A chain that gives this node no place is ignored.
   //
   // A chain that it forwards keeps its old settings while a new name in these is first looked up. They take

@@ -244,15 +244,12 @@ TEST_F(Rollout, ANewExitLearnsOnlyWhenNothingElseHoldsTheChangeUp) {
   EXPECT_EQ(route(), "witness-1 exit-2 ");
 }
 
-TEST_F(Rollout, OldPathStaysOpenForAWitnessThatIsPausedWhileItLingers) {
+TEST_F(Rollout, OldPathClosesThoughAWitnessFallsSilentAfterConfirming) {
   apply({});
   fleet_.world().run_for(kSecond);
-  fleet_.process("witness-0").pause();
-  fleet_.world().run_for(30 * kSecond);
-  fleet_.process("witness-0").resume();
-  fleet_.world().run_for(control::kLastLink);
+  isolate("witness-0");
   EXPECT_TRUE(verifier_expects_old_packets());
-  fleet_.world().run_for(2 * kSecond);
+  fleet_.world().run_for(control::kLingering + control::kLastLink + kSecond);
   EXPECT_FALSE(verifier_expects_old_packets());
 }
 

@@ -11,6 +11,8 @@ namespace {
 // Of the second in which a restarted tap must forward. It is long enough to get past a senior that is down.
 constexpr Nanos kWaitForCluster = 600 * kMillisecond;
 constexpr Nanos kTimeToSetAChain = 100 * kMicrosecond;
+// However many chains it has, there is time to ask every replica that Uplink asks aside.
+constexpr Nanos kLeastWait = 400 * kMillisecond;
 constexpr Nanos kLookEvery = 2 * kMillisecond;
 
 }  // namespace
@@ -57,11 +59,13 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
     remembered_.insert(id);
     forwarded += server_->forwards(record.chain());
   }
-  await_cluster(forwarded > 0 ? started + kWaitForCluster - forwarded * kTimeToSetAChain : started);
+  const Nanos until =
+      std::max(started + kWaitForCluster - forwarded * kTimeToSetAChain, runtime_.now() + kLeastWait);
+  await_cluster(forwarded > 0 ? until : started);
 }
 
 void TapNode::set_chain(const pb::Chain& settings) {
-  starting_ ? server_->learn_addresses(settings) : server_->set_chain(settings);
+  if (!starting_) server_->set_chain(settings);
 }
 
 // An answer with no news calls no hook.

@@ -1,16 +1,16 @@
-"""A function is taken out of a chain. Its witness confirms that, and is then paused for 8 s while it still forwards.
+"""A function is taken out of a chain. Its witness confirms that, and is then paused for 9 s while it still forwards.
 
 On waking it sends on what its function let go meanwhile, and those untouched packets read `inject`.
 With `--control` the pause begins just before the change.
 """
 
-# Fixed: N1003
+# Open: N1003
 
 import os
 
 from rig import CONTROL, Chain, Rig, findings, main, need, outcomes, udp
 
-FUNCTION_S, RATE, END = 1.5, 100, 15
+FUNCTION_S, RATE, END = 2.5, 100, 17
 
 
 def job():
@@ -25,8 +25,8 @@ def job():
     with Rig(chain) as rig:
         rig.stream(chain, RATE, 0, END, make)
         rig.later(3, rig.cli_aside, "chain", "remove-function", "web", "f2")
-        rig.later(2.9 if CONTROL else 3.8, rig.pause, "witness-2")
-        rig.later(11.8, rig.pause, "witness-2", False)
+        rig.later(2.9 if CONTROL else 4.5, rig.pause, "witness-2")
+        rig.later(13.5, rig.pause, "witness-2", False)
         rig.run(END + 6)
         rows = rig.verdicts(chain)
     need(any(row["settings_version"] > 1 for row in rows), "the chain did not change")
