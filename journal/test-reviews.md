@@ -311,3 +311,6 @@ The first limit is back. It passed 27 of 27 runs, most of them eight at once on 
 | The tests of N686, N777, N781 to N783, N820, N822, N883, N940, N1005 and N1015 no longer expect to fail | The same inputs and assertions. |
 | N972's two tests expect to fail | Its fix was undone. The inputs are the same. |
 | `Open_N471` no longer expects to fail | The same seed and assertion, but nobody traced why it passes. So it does not show the bug gone. N471 stays open, with no test that shows it. |
+
+Another developer (a model), who wrote none of them, read those three tightenings and the tests changed in `3b73013`. The tightenings only add assertions or take a wait out. `paused_after_leaving_accuses.py` has wider times, so that
+the reopened N1003 always shows, and the same assertion. `Rollout.OldPathClosesThoughAWitnessFallsSilentAfterConfirming` replaces the test of the rule that was undone.

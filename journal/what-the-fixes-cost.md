@@ -30,4 +30,6 @@ At `0bce7ca` they gave 15,900 (15,200 to 16,000), against 29,100 (28,800 to 30,1
 
 At `f6617cd` they gave 15,800 (15,500 to 16,400), against 28,900 (28,600 to 30,200). Timely coverage was 99.97% or more, and 99.93% by chain, against 100% for both. No run had a wrong verdict or lost a packet.
 
-On the same kind of machine, 219 of the kernel programs' 232 tests passed at `f6617cd`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
+At `a553c74` they gave 16,500 (16,300 to 17,200), against 30,700 (29,200 to 30,900). Timely coverage was 99.76% or more, and 99.42% by chain, against 100% for both. No run had a wrong verdict or lost a packet.
+
+On the same kind of machine, 222 of the kernel programs' 235 tests passed at `a553c74`, and the other 13 skipped themselves. Linux 6.1 was not tried, since the round has no virtual machines ([K54](bugs/K54-kernels-not-tried.md)).
