@@ -12,7 +12,8 @@ Status: open
 A NAT that may both drop and send is not refused: it was never accused, and a first version lost 75 honest chains that way. Tying the parts would be better, and was not tried.
 
 In `random_merged.py`, seeds 1 to 400, honest chains accused went from 68 to none. Those 68 are refused, and so are 26 with a deed and merging. No chain without merging is refused, and no harmed packet is vouched for.
-Tagging is random, so it is not run in CI. Not covered: captures in which no merged datagram has all its bytes and its IP id on the other side, as with a short snap length. Those still read as tampering.
+Tagging is random, so it is not run in CI. Not covered: captures in which no merged datagram has all its parts, in order, on the other side, and those snapped within the first 16 bytes of payload. Those still read as tampering.
+Other snap lengths, new IP ids and slow parts are covered by [N1080](N1080-snapped-merged-udp-across-a-nat.md), [N1081](N1081-merged-udp-with-new-ip-ids.md) and [N1082](N1082-merged-udp-leaves-a-nat-slowly.md).
 
 **Test.** `tests/bugs/captures/nat_before_udp_cut_accused.py`, in seven ways. It now accepts a refusal that names the cause. With `--verdicts` it does not, and is expected to fail.
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `tests/bugs/captures/resized_udp_refused_as_merged.py`, plain and with `--honest`.
 
-**Cost.** Captures with no whole set of parts are no longer refused, and read as tampering, as they did before that refusal. A short snap length does that, and so does a NAT that renews IP ids. See [N821](N821-merged-udp-cut-across-a-nat.md).
+**Cost.** Captures with no whole set of parts are no longer refused, and read as tampering, as they did before that refusal. A short snap length, a NAT that renews IP ids and slow parts did that too, until N1080, N1081 and N1082 eased this rule. See [N821](N821-merged-udp-cut-across-a-nat.md).

@@ -206,8 +206,9 @@ Status CaptureSet::check_nats(const std::vector<CaptureInput>& captures, const p
     if ((permissions_of(function) & kNat) == 0 || (function.may_drop() && function.may_send())) continue;
     const CaptureInput& merged = captures[side];
     const CaptureInput& cut = captures[side ^ 1];
-    const Result<bool> is_cut =
-        is_cut_and_translated(merged, surveys_.at(merged.name), cut, surveys_.at(cut.name), digester_);
+    const bool keeps_ids = (permissions_of(function) & kNormalize) == 0;
+    const Result<bool> is_cut = is_cut_and_translated(merged, surveys_.at(merged.name), cut,
+                                                      surveys_.at(cut.name), keeps_ids, digester_);
     if (!is_cut) return is_cut.error();
     if (*is_cut) {
       return fail(Code::kInvalid,
