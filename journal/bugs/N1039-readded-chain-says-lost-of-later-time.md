@@ -1,6 +1,6 @@
 # N1039: a chain that is added again says `lost` of a time after its return
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -9,8 +9,7 @@ Status: fixed
 **Cause.** The fix of N896. A lost span reaches on to the next verdict, to allow for the tagger's clock. In a restored list that is a `settings_changed` record, which comes at once.
 A new list has none, so the span reached through its first block, however late.
 
-**Fix.** In a list that begins with the loss, blocks stretch the span by no more than the tagger's clock is ahead. If the ledger has not yet seen that clock, it keeps the wider span.
+**Fix.** None. One was tried and undone: in a list that begins with the loss, blocks stretched the span by no more than the tagger's clock was ahead.
+The ledger does not always know that skew, so the span could miss the lost time, and a loss went untold ([N1120](N1120-slow-ledgers-shrink-heirs-loss.md), [N1121](N1121-unheard-fast-tagger-shrinks-heirs-loss.md)).
 
 **Test.** `tests/bugs/clients/readded_chain_says_lost_of_later_time.py`.
-
-**Cost.** None known.

@@ -44,11 +44,8 @@ void note_lost_span(const Verdict& verdict, pb::ChainHead& head) {
   }
   if (!head.loss_open()) return;
   pb::TaggersClock::Span& span = *head.mutable_lost()->rbegin();
-  Nanos reach = verdict.last_time;
-  if (span.first() == 0 && !closes_log(verdict) && head.has_clock())
-    reach = std::min(reach, span.last() + head.clock().skew());
   span.set_first(std::min(span.first(), verdict.first_time));
-  span.set_last(std::max(span.last(), reach));
+  span.set_last(std::max(span.last(), verdict.last_time));
   head.set_loss_open(!closes_log(verdict) && (verdict.packets == 0 || verdict.flow == kStrayFlow));
 }
 

@@ -12,8 +12,7 @@ bool follows_restore(const pb::ChainHead& head, uint64_t assignment);
 void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
 
 // For each verdict of a chain. That record ends by the ledger's clock, but periods are read on the tagger's.
-// So the span reaches on to the first block, or end of a log, that follows it. A list that begins with the
-// record has no log to end, and may idle for long. Its span grows only by what the tagger's clock is ahead.
+// So the span reaches on to the first block, or end of a log, that follows it.
 void note_lost_span(const Verdict& verdict, pb::ChainHead& head);
 
 // The first command of a leader that restored disks have elected (raft::HostOptions).

@@ -3,7 +3,7 @@
 A period that begins 10 s after the chain is back has lost nothing, and must not say so.
 Control: the chain is added before the backup.
 """
-# Fixed: N1039
+# Open: N1039
 
 import time
 
