@@ -12,7 +12,8 @@ inline constexpr uint32_t kFormat = 1;
 
 // Which rules a command was given under. Stored logs are applied again after an upgrade, so a change to what
 // a command does holds only from its edition on. Edition 0 is all that came before the field.
-inline constexpr uint32_t kEdition = 1;
+// Edition 2 skips chain ids after a restore (skip_unheard_ids).
+inline constexpr uint32_t kEdition = 2;
 
 // Served by group 0's replicas.
 inline constexpr Method kSync = 60;      // SyncRequest -> SyncUpdate

@@ -324,7 +324,7 @@ void note_caught_up(ClusterState& state, const std::string& name, Nanos restored
 void skip_unheard_ids(Edit edit) {
   ClusterState& state = edit.state;
   const Nanos restored_at = state.settings().restored_at();
-  if (edit.command.edition() < 1 || restored_at == 0) return;
+  if (edit.command.edition() < 2 || restored_at == 0) return;
   const pb::ChainRecord* last = state.chain(state.chains().size());
   if (last != nullptr && !last->history().empty() && last->history(0).revision() >= stamp_at(restored_at))
     return;

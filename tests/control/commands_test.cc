@@ -6,6 +6,7 @@
 #include "control/directory.h"
 #include "control/limits.h"
 #include "control/news.h"
+#include "control/protocol.h"
 #include "control/seed.h"
 #include "control/token.h"
 #include "raft/memory_store.h"
@@ -269,6 +270,22 @@ TEST_F(Commands, ChainsGetDistinctKeysAndARepeatedRotationCountsOnce) {
   EXPECT_EQ(web().version(), 2);
   keys.insert(web().key());
   EXPECT_EQ(keys.size(), 4);
+}
+
+TEST_F(Commands, AStoredCommandOfAnEarlierEditionSkipsNoIdsAfterARestore) {
+  pb::ClusterSettings settings = state_.settings();
+  settings.set_restored_at(1'800'000'000 * kSecond);
+  state_.put(settings);
+  const auto id_under = [&](uint32_t edition) {
+    const uint32_t vni = 10 + edition;
+    Command command = stamped(apply({chain(fmt::format("chain-{}", vni), vni)}));
+    command.set_edition(edition);
+    EXPECT_EQ(execute(state_, command).error(), "");
+    return state_.chains().size();
+  };
+  EXPECT_EQ(id_under(0), 2);
+  EXPECT_EQ(id_under(1), 3);
+  EXPECT_EQ(id_under(kEdition), 1004);
 }
 
 TEST_F(Commands, HistoryIsBounded) {
