@@ -16,3 +16,4 @@ Waiting for every tap was rejected, since one dead server would stop all new cha
 
 **Cost.** Up to 1,000 empty records after a restore, even when no id was in doubt. They count against the limit of chains ever added.
 An id can still be given again if absent taps alone know of more than 1,000 later ids. That takes so many chains since the backup, or a second such loss of disks after an earlier skip, with the same backup.
+It remains for a server that joined after the backup: [N1124](N1124-restore-reuses-id-of-later-servers-chain.md).

@@ -14,3 +14,4 @@ A period that takes in the wrong dates is whole. Adding those verdicts to the na
 **Test.** `tests/bugs/clients/wider_export_drops_its_warning.py`, and `Claims/WrongSpell.AnExportAroundItHoldsItsVerdictsOrSaysSo` for slow and fast clocks.
 
 **Cost.** A whole export can say INCOMPLETE if its period holds a step back before its first verdict or after its last. A verdict that is over 15 s late counts as such a step.
+See also [N1125](N1125-export-whole-just-after-outage.md) and [N1126](N1126-small-step-spoils-far-export.md).

@@ -15,3 +15,4 @@ Saying `lost` of the earlier chain itself was rejected: its list is whole, and i
 **Test.** `tests/bugs/clients/restore_hides_loss_behind_old_name.py`.
 
 **Cost.** The earlier chain is read by its id, as it was before the restore. A memory from an earlier release has no name, and causes no refusal.
+It remains on the page: [N1123](N1123-page-hides-loss-behind-old-name.md).

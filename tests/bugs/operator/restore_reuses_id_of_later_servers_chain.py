@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""After a backup, a second edge server joins, and a chain on it gets a finding. In a power cut the ledgers' and the
+gateway's disks are lost. The backup is restored, and another tenant's chain is added before that server is back.
+
+The backup does not list its taps, so no ids are skipped (N1034). The lost chain's id must not go to the other tenant,
+and its packets must still flow. Control: the server returns before the chain is added.
+"""
+# Open: N1124
+
+import shutil
+import time
+
+from fleet import CONTROL, LEDGERS, main, wait
+
+CENTRE, LATER = [*LEDGERS, "gateway"], ["tagger-2", "exit-2"]
+HOST = "127.0.2.2"
+
+
+def scene(f):
+    def add(tenant, name, vni, tagger, exit, port):
+        taps = ["--tagger", tagger, "--exit", exit, "--egress", f"127.0.0.1:{port}"]
+        f.operator("chain", "add", name, "--tenant", tenant, "--vni", vni, *taps)
+        return wait(lambda: f.page(name).get("chain_id"), 10)
+
+    f.boot()
+    f.operator("tenant", "add", "other")
+    time.sleep(3)
+    f.operator("backup", "backup.cwb")
+    f.nodes |= {name: dict(role=name[:-2], host=HOST) for name in LATER}
+    f.install(f.init(), *LATER)
+    f.start(*LATER)
+    time.sleep(3)
+    lost = add("acme", "shop", 101, *LATER, 9000)
+    f.tagger = (HOST, 7100)
+    f.traffic(vnis=(101,), rate=100)
+    assert wait(lambda: f.verdicts("shop"), 10) and f.arrived
+
+    f.stop(kill=True)
+    for node in CENTRE:
+        shutil.rmtree(f.folder(node))
+        f.install(f.root / "bundles-1", node)
+    for node in LEDGERS:
+        f.on(node, "restore", "backup.cwb")
+    f.start(*CENTRE, "tagger", "exit", "verifier", *LATER * CONTROL)
+    assert f.healthy(), f.status()
+    time.sleep(15)
+    new = add("other", "mail", 102, "tagger", "exit", 9001)
+    if not CONTROL:
+        f.start(*LATER)
+    time.sleep(8)
+    before = f.arrived
+    time.sleep(2)
+    return new == lost, f"the ids are {lost} and {new}; {f.arrived - before} of the lost chain's 200 packets arrived"
+
+
+main(scene)
