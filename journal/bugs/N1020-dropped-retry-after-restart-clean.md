@@ -16,3 +16,4 @@ The first attempt failed `Histories.OfTwoEvents`. A group now outlives its first
 **Test.** `tests/bugs/verdicts/dropped_retry_after_restart_clean.py`, also with `--exit`, and `SlowHops.ARetryThatIsDroppedAfterARestartIsNotVouchedFor`.
 
 **Cost.** The retry of a packet that a dead tap lost shares its excuse, and reads `identical_copies`, until 400 ms after other packets cross again. With no other traffic that lasts 3 s from the lost packet. It was 400 ms.
+So a drop of that retry gets no finding, [N1102](N1102-dropped-retry-after-restart-untold.md). The fix does not cover a new key, [N1104](N1104-dropped-retry-after-new-key-clean.md).

@@ -15,6 +15,7 @@ the one before. The last was left over, and was taken for a copy that had been l
 A replay that does not trust the checkpoint's word that the hop was in step still fails. Neither was kept.
 
 **Since** the fixes of [N1020](N1020-dropped-retry-after-restart-clean.md) and [N1021](N1021-retries-after-new-key-accuse-others.md), its one story has no finding, nor has any of the 5,200 from seed 20,001.
+N1021's fix was then undone. The one story still has no finding; the 5,200 were not run again.
 Nobody has traced why, so the cause may remain. No story is known that shows it.
 
 **Test.** `SlowIds.NorIfTheLastOwnerPairedACopyWrongly`.

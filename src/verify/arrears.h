@@ -15,7 +15,6 @@ class Arrears {
 
   bool empty() const { return owed_.empty(); }
   bool has(Digest digest) const { return owed_.contains(digest); }
-  bool has_other_than(Digest digest) const { return owed_.size() > owed_.count(digest); }
 
   // The hop has just listed a missing packet.
   void add() {

@@ -26,12 +26,6 @@ Nanos held_until(const Evidence& evidence, const Missing& missing) {
   return std::min(stalled, evidence.deadline(missing.hop, missing.overtaken, kOvertakenLimit));
 }
 
-// Whether it came too late, if the packets that seemed to overtake it did.
-bool may_be_late(const Evidence& evidence, const Missing& missing) {
-  return missing.fate == Missing::Fate::kArrived && missing.maybe_overtaken != kForever &&
-         missing.found_at > evidence.deadline(missing.hop, missing.maybe_overtaken, kOvertakenLimit);
-}
-
 }  // namespace
 
 Nanos Copies::open_until(const CopyGroup& group) const {
@@ -157,8 +151,6 @@ void Copies::add_suspect(const std::shared_ptr<CopyGroup>& group, CopyGroup::Blo
 
 void Copies::note_found(const Missing& missing) {
   if (!missing.home || missing.foreign || missing.home->serial == Home::kNobody) return;
-  if (may_be_late(evidence_, missing))
-    notebook_.of(*missing.home).add({.reason = Reason::kTapBlind, .where = missing.hop}, std::nullopt);
   if (missing.group && missing.group->endless) return;
   std::vector<CopyGroup::Block> blocks{{*missing.home, missing.sent}};
   if (missing.group) {

@@ -62,12 +62,6 @@ inline bool same_packet(const auto& sent, const auto& arrived, bool across_link)
          (is_routed || !is_harm(sent.health, arrived.health));
 }
 
-// A count of the packets that crossed a hop while an earlier one was missing. It wraps round.
-struct Overtakers {
-  uint32_t all = 0;
-  uint32_t sure = 0;  // The others may have been given an older copy's arrival.
-};
-
 // A packet that passed the upper end, and was not among the next at the lower.
 struct Missing {
   enum class Fate : uint8_t {
@@ -87,16 +81,15 @@ struct Missing {
   RunId run;
   Nanos sent = 0;
   Nanos sent_by = 0;
-  uint64_t position = 0;  // How many packets crossed the hop ahead of it.
-  Overtakers overtakers;  // And how many of those count as overtaking. See Hop::overtake().
+  uint64_t position = 0;    // How many packets crossed the hop ahead of it.
+  uint64_t overtakers = 0;  // And how many of those count as overtaking. See Hop::overtake().
   Nanos overtaken = kForever;
-  Nanos maybe_overtaken = kForever;  // If it seemed to be before that was sure.
 
   // It stands for a batch in the hop's Shed, and has no digest. It has the last packet's tag, connection,
   // position and home.
   bool shed = false;
+  uint64_t first_position = 0;
   std::optional<uint8_t> shed_at;  // Its other half is in the Shed of that hop.
-  uint64_t first_position = 0;     // Of its batch.
 
   Nanos earliest_arrival = kLongAgo;  // No copy that came before this can have been taken for it.
   uint8_t hop = 0;

@@ -19,8 +19,6 @@ constexpr uint64_t kFurthestFree = UINT16_MAX;
 // A stray copy of a repeated packet looks like an overtaker. It must not turn a whole stall into drops.
 constexpr size_t kMostOvertakers = 3;
 
-constexpr uint64_t kFlushingRow = 64;
-
 // A run is part of a flood only if it has so many packets, so close together. It needs to lose so many for
 // them to be shed.
 constexpr uint32_t kDenseCount = tap::kMaxRunPackets / 2;
@@ -169,14 +167,11 @@ PointLog::Seam Hop::seam() {
 // Looks at each trace that no run has taken, once none can any more.
 void Hop::find_spares() {
   const TraceStream& below = ends_.below;
-  if (!loose_.has_spares() && old_copies_.empty()) return;
+  if (!loose_.has_spares()) return;
   for (looked_at_ = std::max(looked_at_, below.head()); looked_at_ < below.end(); ++looked_at_) {
     if (below[looked_at_].is(Trace::kTaken)) continue;
     if (below.seen_by(looked_at_) >= ends_.up.cursor_time()) return;
-    const Trace& trace = below[looked_at_];
-    if ((loose_.has_spares() && loose_.take_spare(trace, below.seen(looked_at_))) ||
-        (!trace.is(Trace::kSpokenFor) && old_copies_.take(trace.digest)))
-      leftovers_.note_spare(looked_at_);
+    if (loose_.take_spare(below[looked_at_], below.seen(looked_at_))) leftovers_.note_spare(looked_at_);
   }
 }
 
@@ -192,7 +187,6 @@ bool Hop::match_run() {
   loose_.begin_run(run);
   recent_.advance(run.first);
   quick_.advance(run.first);
-  old_copies_.advance(run.first);
   arrears_.expire(matcher_ ? kLongAgo : run.first);
 
   // A count and a marker say too little once anything is left over.
@@ -455,43 +449,14 @@ void Hop::overtake(Digest digest, Nanos seen) {
   overtaken_ = std::max(overtaken_, missing.begin());
   while (overtaken_ < missing.end() && missing[overtaken_].overtaken != kForever) ++overtaken_;
   if (overtaken_ == missing.end()) return;
-  const bool sure = !may_be_old_copy(digest);
-  if (!sure) old_copies_.note(digest, ends_.run().last);
   // A keepalive counts once, since the hop may only be delivering copies that it held before.
   const bool own_kind = missing[overtaken_].digest == digest && !loose_.lately_blind();
   if (!own_kind && std::ranges::count(last_overtakers_, digest) > 0) return;
-  last_overtakers_.at(overtakers_.all++ % last_overtakers_.size()) = digest;
-  overtakers_.sure += sure;
-  const auto mark = [&](uint64_t& next, uint32_t Overtakers::* count, Nanos Missing::* time) {
-    const size_t needed =
-        missing.end() - next < kMostOvertakers && !loose_.lately_blind() ? 1 : kMostOvertakers;
-    for (; next < missing.end() && overtakers_.*count - missing[next].overtakers.*count >= needed; ++next)
-      missing[next].*time = seen;
-  };
-  if (sure) mark(overtaken_, &Overtakers::sure, &Missing::overtaken);
-  maybe_overtaken_ = std::max(maybe_overtaken_, overtaken_);
-  if (!sure || maybe_overtaken_ > overtaken_)
-    mark(maybe_overtaken_, &Overtakers::all, &Missing::maybe_overtaken);
-}
-
-// A slow hop still holds packets from when a tap was blind, which nobody awaits. A retry that takes such an
-// arrival seems to pass all that the hop owes, and leaves its own arrival to the next retry.
-bool Hop::may_be_old_copy(Digest digest) const {
-  if (!arrears_.has_other_than(digest)) return false;
-  const PointLog::Entry& run = ends_.run();
-  const Nanos since = std::max(run.first - kStallLimit, flushed_until_);
-  const auto was_blind = [&](const PointLog& log) { return log.trouble.blind(since, run.last); };
-  return old_copies_.contains(digest) ||
-         (loose_.lately_blind() && !is_packed(run) && (was_blind(ends_.up) || was_blind(ends_.down)));
-}
-
-// So many packets in a row are not all retries, so the hop has let out what it held before them.
-void Hop::note_flushing() {
-  const MissingList& missing = differences_.missing;
-  const bool broken = row_.missing != missing.end();
-  if (!broken && found_ < row_.found + kFlushingRow) return;
-  if (!broken) flushed_until_ = row_.began;
-  row_ = {ends_.run().last, found_, missing.end()};
+  last_overtakers_.at(overtakers_++ % last_overtakers_.size()) = digest;
+  const size_t needed =
+      missing.end() - overtaken_ < kMostOvertakers && !loose_.lately_blind() ? 1 : kMostOvertakers;
+  for (; overtaken_ < missing.end() && overtakers_ >= missing[overtaken_].overtakers + needed; ++overtaken_)
+    missing[overtaken_].overtaken = seen;
 }
 
 void Hop::shed(const tap::Detail& detail, const DetailTimes& times, Shed::Batch& batch) {
@@ -566,7 +531,6 @@ void Hop::end_run(Certainty certainty, bool in_order) {
   const PointLog::Entry& run = ends_.run();
   TraceStream& above = ends_.above;
   last_run_ = {run.last, std::nullopt};
-  note_flushing();
   if (is_packed(run)) dense_until_ = run.lasted_until + kDenseLingers;
   if (above.end() > above.closed()) last_run_.digest = above[above.end() - 1].digest;
   const MissingList& missing = differences_.missing;

@@ -61,8 +61,6 @@ class Hop {
   void push_trace(const Missing& missing, Ref ref);
   void lose(Missing missing, bool blocked, bool replaced = false);
   void overtake(Digest digest, Nanos seen);
-  bool may_be_old_copy(Digest digest) const;
-  void note_flushing();
   bool is_in_order(const RunMatcher& matcher) const;
   void end_run(Certainty certainty, bool in_order = false);
 
@@ -101,20 +99,10 @@ class Hop {
 
   Nanos dense_until_ = kLongAgo;
 
-  uint64_t found_ = 0;     // The packets of all runs so far that were found below.
-  Overtakers overtakers_;  // Those of them that came while one was missing, and repeat no recent one.
+  uint64_t found_ = 0;       // The packets of all runs so far that were found below.
+  uint64_t overtakers_ = 0;  // Those of them that came while one was missing, and repeat no recent one.
   std::array<Digest, 16> last_overtakers_{};
-  uint64_t overtaken_ = 0;          // The first missing packet that nothing has overtaken.
-  uint64_t maybe_overtaken_ = 0;    // And that nothing seems to have.
-  StreamSet old_copies_;            // See may_be_old_copy(). Each has one arrival to spare.
-  Nanos flushed_until_ = kLongAgo;  // See note_flushing().
-
-  // Where the latest row of runs with no missing packet began.
-  struct {
-    Nanos began = kLongAgo;
-    uint64_t found = 0;
-    uint64_t missing = 0;
-  } row_;
+  uint64_t overtaken_ = 0;  // The first missing packet that nothing has overtaken.
 };
 
 }  // namespace cw::verify
