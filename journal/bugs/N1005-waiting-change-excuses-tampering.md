@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A chain has one step under way at a time, and waiting settings come before the closing of the old path (`awaits_departed`).
 
-**Fix.** A developer (a model) gave the old path's steps a confirmation of their own, which leaves the waiting settings alone (`Controller::may_old_path_step`). A tap that cannot save has the same effect for another cause: [N1016](N1016-read-only-disk-excuses-injections.md).
+**Fix.** A developer (a model) gave the old path's steps a confirmation of their own, which leaves the waiting settings alone (`Controller::may_old_path_step`). A tap that cannot save has the same effect for another cause: [N1016](N1016-read-only-disk-excuses-injections.md). So has a waiting change that brings the leaving witness back: [N1112](N1112-returning-function-keeps-old-path-open.md).
 
 **Test.** `tests/bugs/verdicts/waiting_change_excuses_tampering.py`, and `Rollout.OldPathTakesItsStepsWhileAnotherChangeWaits`.
 

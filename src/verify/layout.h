@@ -31,7 +31,6 @@ class Layout {
  public:
   explicit Layout(const pb::Chain& chain)
       : functions_(chain.functions().begin(), chain.functions().end()),
-        tagger_steers_(chain.tagger().points().empty()),
         has_changed_(chain.version() > 1),
         original_hops_(chain.original_hops()) {}
 
@@ -47,12 +46,11 @@ class Layout {
   bool may_translate(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_translate; }
   bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
 
-  // Whether earlier settings may have the tap at this point send into that hop, or by another way into its
-  // own. They would differ at both hops, and lead from a link to a link or from a function to a function.
-  bool may_misdirect(size_t point, size_t hop) const {
-    return has_changed_ && rewired(point, point) && rewired(hop, hop) &&
-           is_function(point) == is_function(hop) &&
-           (point == 0 ? tagger_steers_ : functions_[(point - 1) / 2].steers);
+  // Whether this function's witness forwards packets, and earlier settings may have it send into that link.
+  // They would differ both there and at its own next link.
+  bool may_misdirect(size_t hop, size_t link) const {
+    return has_changed_ && is_function(hop) && functions_[hop / 2].steers && rewired(hop + 1, hop + 1) &&
+           rewired(link, link);
   }
 
   // Whether an earlier path may begin or end its way round at one of these hops.
@@ -98,7 +96,6 @@ class Layout {
   };
 
   std::vector<Function> functions_;
-  bool tagger_steers_;
   bool has_changed_;
   Points original_hops_;
 };

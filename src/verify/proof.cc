@@ -394,11 +394,9 @@ Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
 std::optional<uint8_t> Proof::misdirected_by(uint8_t hop, const Extra& extra) const {
   const Nanos from = trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen);
   if (evidence_.logs[0].restarted() && trouble(0).blind(from, extra.seen)) return 0;
-  // Another way keeps no order with this hop, so what has overtaken the packet says nothing of its age.
-  const Nanos by_another_way = trouble(hop + 1).stalled_from(extra.arrived - kStallLimit, extra.seen);
-  for (size_t point = 0; point < evidence_.layout.exit(); ++point) {
-    if (evidence_.layout.may_misdirect(point, hop) && trouble(point).unset(by_another_way, extra.seen))
-      return point;
+  for (size_t function = 1; !Layout::is_function(hop) && function < evidence_.layout.exit(); function += 2) {
+    if (evidence_.layout.may_misdirect(function, hop) && trouble(function + 1).unset(from, extra.seen))
+      return function + 1;
   }
   return std::nullopt;
 }

@@ -4,7 +4,7 @@ The cut-off witness goes on feeding its former function, which answers to the se
 the packets read `inject` at that function. With `--control` no witness is cut off.
 """
 
-# Fixed: N1008
+# Open: N1008
 
 import os
 import struct

@@ -5,8 +5,8 @@ With `--address` a slow function is replaced by a quick one at another address, 
 With `--control` the new way takes as long as the old.
 """
 
-# Fixed: N1009
-# Fixed: N1009 --address
+# Open: N1009
+# Open: N1009 --address
 
 import os
 import struct
