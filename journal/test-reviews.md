@@ -314,3 +314,4 @@ The first limit is back. It passed 27 of 27 runs, most of them eight at once on 
 
 Another developer (a model), who wrote none of them, read those three tightenings and the tests changed in `3b73013`. The tightenings only add assertions or take a wait out. `paused_after_leaving_accuses.py` has wider times, so that
 the reopened N1003 always shows, and the same assertion. `Rollout.OldPathClosesThoughAWitnessFallsSilentAfterConfirming` replaces the test of the rule that was undone.
+In `0161140` and `51e3a8d`, the tests of undone fixes became expected failures with the same cases.
