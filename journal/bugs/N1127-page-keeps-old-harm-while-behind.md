@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried. The fix of N1036 stays, since a page that forgets a tampering is worse.
 
-**Test.** `tests/bugs/clients/page_keeps_old_harm_while_behind.py`, with `REPRO_SECONDS=500`. It takes 6 minutes, so it is not in CI.
+**Test.** `tests/bugs/clients/page_keeps_old_harm_while_behind.py`, with `REPRO_SECONDS=500`. It takes 6 minutes, so it is not in CI. `test_Open_N1127_…` in `tests/cli/page_claims_check.py` shows it there, with scripted answers.

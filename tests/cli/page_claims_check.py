@@ -250,6 +250,18 @@ class Claims(Browser):
         self.incidents = []
         self.see("#answer .good h2", "No tampering")
 
+    def test_Open_N1127_an_incident_leaves_the_view_while_answers_are_behind(self) -> None:
+        self.incidents = [incident(1)]
+        self.visit("chain=web")
+        self.see("#answer h2", "1 packet altered")
+        self.gap = {"freshness": BEHIND}
+        self.days_later = 1
+        self.chains[0]["last_time"] = ago(-86400)
+        self.incidents = []
+        time.sleep(15)
+        with self.assertRaises(AssertionError):  # Expected to fail.
+            self.assertNotIn("1 packet altered", self.all_shown())
+
     def test_the_overview_ranks_a_chain_by_what_the_gateway_puts_in_the_period(self) -> None:
         self.see("#answer .good h2", "No tampering")
         for number, (standing, members) in enumerate(
