@@ -1,6 +1,6 @@
 # F111: The first of several identical packets is led round a function, and its block is clean
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model).
 
@@ -12,6 +12,9 @@ above, and the first seemed to have left before the second came. The two formed 
 **Fix.** When a packet is missing, every block with a copy in the same witness's run is suspect, whatever the hops chose. A round waits
 until such packets have been dealt. [two-gates.md](../two-gates.md) has the options. A fixed wait of 250 ms came first, and made a quiet
 chain's verdict wait for a later blocked packet, past 2 s.
+
+**What is left.** In one run of the first tester's script at `e747bdd`, on a busy machine, 1 of 4,450 rerouted packets lay in a clean block. Its finding was in the next block.
+The cause is not traced, and no test shows it every time.
 
 **Test.** `Vouching.TheBlockOfAReroutedCopyIsNotVouchedFor`, which fails on the old code.
 

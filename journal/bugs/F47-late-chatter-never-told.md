@@ -1,6 +1,6 @@
 # F47: A function's forged ARP reply or router advertisement that leaves the exit late is never told
 
-Status: fixed
+Status: open
 
 **Found by.** A tester (a model).
 
@@ -12,6 +12,9 @@ its late arrival then only closed that record.
 **Fix.** `Chatter` remembers each such packet for 33 s, with the ruling that it would get. Any packet that had been missing and leaves the
 exit is looked up there. If 65,536 are remembered, the next is told at once, so a flood hides nothing. The test also showed a late packet
 being taken for the altered form of a later one; see [K46](K46-held-packet-reads-inject.md).
+
+**What is left.** The first tester's script still fails at times. Behind a firewall that held them for 0.12 s, 11 of 12 forgeries were told in 2 of 5 runs at `e747bdd`, and in 1 of 4 at `f3d8b7f`.
+The slow link's were all told. The cause is not traced, and no further fix was tried.
 
 **Test.** `PlayedHops.AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves`, which fails on the old code.
 

@@ -1,0 +1,16 @@
+# N1130: after a change of settings, a harmed keepalive on a slow link reads clean or intact
+
+Status: open
+
+**Found by.** A tester (a model), on the real programs.
+
+**How it showed.** The first link took 2.4 s, in order. From 2.5 to 21 s after a new key or settings, seven harmed copies' blocks were vouched for: one clean, six intact. In the example that was read, the finding was two blocks later.
+All six changed chains were hit, and none of four others. Exits and verifiers were killed in the same run. Without the delay, or without the changes and kills, no verdict was wrong. `f3d8b7f` does the same.
+
+**Cause.** Not traced. Copies that are on the link at the change probably leave the stream out of step for good. [N1104](N1104-dropped-retry-after-new-key-clean.md) may be a form of it.
+
+**Fix.** None was tried. It was found too late for a change to be tested.
+
+**Test.** None yet. The tester used an adapted `live_check`, with seed 910451.
+
+**Cost.** None.
