@@ -17,6 +17,7 @@ being taken for the altered form of a later one; see [K46](K46-held-packet-reads
 The slow link's were all told. The cause is not traced, and no further fix was tried.
 
 **Test.** `PlayedHops.AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves`, which fails on the old code.
+`tests/bugs/verdicts/late_chatter_sometimes_untold.py` is expected to fail: by the moment at which they forge, about a third of its chains miss exactly one.
 
 **Cost.** The checkpoint stays 3 s behind such a packet. The memory is not in the checkpoint, so one that a link holds for longer than that,
 across a change of verifier, is not told.

@@ -11,6 +11,6 @@ All six changed chains were hit, and none of four others. Exits and verifiers we
 
 **Fix.** None was tried. It was found too late for a change to be tested.
 
-**Test.** None yet. The tester used an adapted `live_check`, with seed 910451.
+**Test.** `tests/bugs/verdicts/keepalive_after_new_key_clean.py`, expected to fail, needs only the new key. A keepalive with no other traffic shows it even without one (`--lone --control`).
 
 **Cost.** None.
