@@ -35,7 +35,7 @@ first that the earlier captures have too (N267).
 
 ## What the checks found
 
-`tests/verify/captures/random_test.cc` sends random traffic with repeats and silences through two functions, with stalls of up
+`tests/captures/random_test.cc` sends random traffic with repeats and silences through two functions, with stalls of up
 to 5 s, 1% reordering, and a different drifting, stepping clock on each of six captures. Half the chains have one
 tampered packet. The findings must be exactly that one.
 

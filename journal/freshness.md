@@ -49,7 +49,7 @@ under 150 ms old. In `bench reads`, with 5,000 followers on a shared machine, no
 
 ## What the checks found
 
-The storms (`tests/node/tenant/follow_test.cc`) hold every status against the simulator's true time while replicas and
+The storms (`tests/gateway/follow_test.cc`) hold every status against the simulator's true time while replicas and
 gateways die, pause and are cut off. They found no fault in the design. Planting faults found a gap in the storms:
 a stream that took the ledger's freshness before it had caught up passed all 40, because catching up takes a
 millisecond there. That case now has its own test.

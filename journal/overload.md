@@ -88,7 +88,7 @@ ran at nine times the usual weight against the next tap, and sent that one small
 | Nothing is shed while the tap is within 5 ms, and the tap sleeps as usual | What is lost is then the excess, whatever the share. |
 | The share follows the sum of the ground lost, and rises when ground is gained | A first version took a step from each spell's own pace. Short spells mostly fall while the tap runs, so it shed too little and the socket overflowed. |
 
-`tests/node/flood_guard_overload_test.cc` models a tap that gets its core 4 ms at a time. It leaves out the spinning and the cost of a message, so it flatters
+`tests/tapd/flood_guard_overload_test.cc` models a tap that gets its core 4 ms at a time. It leaves out the spinning and the cost of a message, so it flatters
 the old guard. These are 10 s at each load in turn.
 
 | Load | Lost, %: before | After | Packets of chains that lost any in the same half second, %: before | After |

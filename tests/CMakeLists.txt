@@ -11,16 +11,16 @@ else()
 endif()
 
 # These start real clusters.
-set(cluster_folders access cli faults live node)
+set(cluster_folders access cli faults live setup tapd)
 # These have simulations that take a minute, so they start early too.
 set(slow_folders control raft verdicts)
 # These need only the lab's models.
-set(model_folders captures fuzz io kernel packet raft verdicts)
+set(model_folders captures fuzz kernel net os packet permit raft store verdicts)
 # These are named after a library, and need the whole lab.
-set(lab_folders cli control)
+set(lab_folders access cli control gateway setup tap tapd)
 
 # The folders mirror src/, and lab/ mirrors the lab. Each that holds *_test.cc files is one program, named after the
-# last part of its path: node/access is access_tests. A folder named after a library links that library alone; any
+# last part of its path: verify/verdicts is verdicts_tests. A folder named after a library links that library alone; any
 # other links the lab or its models.
 file(GLOB_RECURSE test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cc)
 list(TRANSFORM test_files REPLACE "/[^/]*$" "" OUTPUT_VARIABLE paths)
@@ -57,8 +57,6 @@ if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
   target_link_libraries(fuzzer cw_models -fsanitize=fuzzer)
 endif()
 
-target_link_libraries(node_tests cw_lab)
-target_link_libraries(tap_tests cw_lab)
 add_dependencies(captures_tests chainwitness)
 add_dependencies(live_tests chainwitness-lab)
 
@@ -76,7 +74,7 @@ cluster_script(RealFunctionsInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/real.sh $
 cluster_script(ReleasedDataOpensWhole
                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
 cluster_script(LedgersAreRestored
-               /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/node/recovery_check.py ${CMAKE_BINARY_DIR})
+               /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/setup/recovery_check.py ${CMAKE_BINARY_DIR})
 
 # See bugs/README.md.
 file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)

@@ -1,4 +1,4 @@
-# Puts the page and the API's description into the program, for src/node/tenant/web_page.cc.
+# Puts the page and the API's description into the program, for src/gateway/tenant/web_page.cc.
 file(GLOB files CONFIGURE_DEPENDS *.html *.css *.js *.svg ../docs/openapi.json ../docs/verdict.schema.json)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 foreach(file ${files})

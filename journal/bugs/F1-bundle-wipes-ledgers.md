@@ -12,7 +12,7 @@ installed by copying that folder never used those stores up, so the upgrade's bu
 `CURRENT` and manifest over the live ones.
 
 **Fix.** No set-up folder or bundle holds a store any more. `init` writes a seed file, with a hash, and a ledger node makes its
-store from that only if it has none (`src/node/founding.h`). Stores that an earlier release left in a set-up folder are never
+store from that only if it has none (`src/setup/founding.h`). Stores that an earlier release left in a set-up folder are never
 copied. `init` refuses a `--bundles` folder that still holds one.
 
 We first thought of keeping the stores and guessing better whether the cluster had run. Nothing in the set-up folder shows that,

@@ -15,7 +15,7 @@ blocks read `tap_overflow`, though no packet was lost.
 
 **Fix.** A packet is excused only by one that it can have been made of. A trace that is given up leaves a hash of all that the permissions do not let
 change. A copy that is given up leaves marks of its connection and stretch of the stream, or of its datagram's length and checksum
-(`src/packet/given_up.h`). Searches among fragments go by that length and checksum too.
+(`src/permit/given_up.h`). Searches among fragments go by that length and checksum too.
 
 We weighed giving up the flood's own packets first, but they are what made the excuse. A Bloom filter would bound the memory, but cannot spend an
 excuse. Hashes of each 64 bytes would hold pieces to their contents, at about a third of the copies' size. What is left is

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A connection that the witness did not remember was taken for a new one.
 
-**Fix.** A connection of two or more packets leaves two hashes when it is pushed out: of itself, and of its translation (`src/packet/pushed_out.h`).
+**Fix.** A connection of two or more packets leaves two hashes when it is pushed out: of itself, and of its translation (`src/permit/pushed_out.h`).
 If it goes on in that way it is clean, and otherwise that packet is of unknown contents. Past 2 million such connections, every translated packet that
 may be of one is unknown. Doubting every unknown connection once the table had overflowed would have cost each busy NAT its clean blocks.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only the length of IP options and extension headers is compared. TCP options in a reset or a quote are not compared at all.
 
-**Fix.** Each option of an answer and of its quote must be one that the dropped packet had, with the same bytes (`src/packet/echoed_options.h`). Whoever answers writes into a few:
+**Fix.** Each option of an answer and of its quote must be one that the dropped packet had, with the same bytes (`src/permit/echoed_options.h`). Whoever answers writes into a few:
 recorded and source routes, timestamps, and a reset's signature or multipath option. Those may have other contents, if the packet had one as long. A function with `normalize` may
 choose TCP options anyway. A late error about a fragment is in doubt unless its options are the same.
 

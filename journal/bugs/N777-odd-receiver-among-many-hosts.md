@@ -13,6 +13,6 @@ with over about 10,000 hosts. So the tables now hold about 300,000 hosts. Below 
 
 Not changed: the table of connections begins anew when it is full, and then shows nothing against the up to 1,024 packets that wait to be judged. Their change must still be the link's habit.
 
-**Test.** `tests/bugs/captures/odd_receiver_among_many_hosts.py`, and `LinkHabits.*` in `tests/verify/captures/uncovered_test.cc`.
+**Test.** `tests/bugs/captures/odd_receiver_among_many_hosts.py`, and `LinkHabits.*` in `tests/captures/uncovered_test.cc`.
 
 **Cost.** Up to 32 MiB for each of three tables, in captures with that many hosts. Past the cap, a block with a packet to a rare next hop is unknown.

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "io/clock.h"
 #include "lab/ledger/rig.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 

@@ -5,15 +5,15 @@
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "cli/commands.h"
-#include "io/clock.h"
-#include "io/http_client.h"
-#include "io/http_server.h"
+#include "gateway/tenant/api.h"
+#include "gateway/tenant/limits.h"
 #include "lab/check/histogram.h"
 #include "lab/ledger/directory.h"
 #include "lab/ledger/follower_crowd.h"
 #include "lab/ledger/rig.h"
-#include "node/tenant/api.h"
-#include "node/tenant/limits.h"
+#include "net/http_client.h"
+#include "net/http_server.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 namespace {

@@ -5,14 +5,14 @@
 
 #include "base/wire.h"
 #include "cli/commands.h"
-#include "io/authority.h"
-#include "io/files.h"
-#include "io/net_runtime.h"
-#include "io/rocks_store.h"
-#include "io/temp_folder.h"
 #include "lab/traffic/random.h"
+#include "net/authority.h"
+#include "net/net_runtime.h"
+#include "os/files.h"
+#include "os/temp_folder.h"
 #include "raft/group_client.h"
 #include "raft/host.h"
+#include "store/rocks_store.h"
 
 namespace cw::lab {
 namespace {

@@ -6,12 +6,12 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "io/authority.h"
-#include "io/channel.h"
-#include "io/files.h"
-#include "io/net_runtime.h"
-#include "io/temp_folder.h"
 #include "lab/bench/heap.h"
+#include "net/authority.h"
+#include "net/channel.h"
+#include "net/net_runtime.h"
+#include "os/files.h"
+#include "os/temp_folder.h"
 
 namespace cw::lab {
 namespace {

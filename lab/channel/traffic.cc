@@ -1,8 +1,8 @@
 #include "lab/channel/traffic.h"
 
-#include "io/capture.h"
+#include "captures/capture.h"
+#include "captures/steady_clock.h"
 #include "packet/bytes.h"
-#include "verify/captures/steady_clock.h"
 
 namespace cw::lab::channel {
 

@@ -4,13 +4,13 @@
 
 #include <ranges>
 
+#include "access/pull_gate.h"
 #include "control/groups.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/seed.h"
 #include "control/token.h"
 #include "lab/fleet/fleet.h"
-#include "node/access/pull_gate.h"
 #include "node/roles/gateway_node.h"
 #include "node/roles/verifier_node.h"
 #include "packet/vxlan.h"

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "io/http.h"
 #include "lab/cluster_sim/record.h"
+#include "net/http.h"
 
 namespace cw::cluster_sim {
 

@@ -1,7 +1,7 @@
 #include "lab/commands/capture_command.h"
 
+#include "captures/capture.h"
 #include "cli/commands.h"
-#include "io/capture.h"
 #include "lab/traffic/frame.h"
 
 namespace cw::lab {

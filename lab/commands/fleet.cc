@@ -4,7 +4,6 @@
 #include <sstream>
 
 #include "base/text.h"
-#include "io/files.h"
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
 #include "lab/faults/second_readers.h"
@@ -13,6 +12,7 @@
 #include "lab/live/planned_kills.h"
 #include "lab/live/testbed.h"
 #include "lab/live/verdict_log.h"
+#include "os/files.h"
 
 namespace cw::lab {
 namespace {

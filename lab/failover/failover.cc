@@ -3,12 +3,12 @@
 #include <future>
 #include <set>
 
-#include "io/clock.h"
 #include "lab/failover/played_tap.h"
 #include "lab/failover/recorder.h"
 #include "lab/faults/tenant_client.h"
 #include "lab/live/founding.h"
 #include "lab/live/station_runner.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 namespace {

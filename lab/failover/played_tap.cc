@@ -1,6 +1,6 @@
 #include "lab/failover/played_tap.h"
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 

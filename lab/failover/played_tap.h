@@ -3,8 +3,8 @@
 #include <atomic>
 #include <thread>
 
-#include "io/net_runtime.h"
 #include "lab/failover/tape.h"
+#include "net/net_runtime.h"
 #include "tap/pull_service.h"
 
 namespace cw::lab {

@@ -5,7 +5,7 @@
 
 #include "base/text.h"
 #include "base/verdict_text.h"
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 namespace {

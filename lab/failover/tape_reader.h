@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "io/http_client.h"
 #include "lab/check/histogram.h"
 #include "lab/failover/verdict_list.h"
+#include "net/http_client.h"
 
 namespace cw::lab {
 

@@ -2,11 +2,11 @@
 
 #include "cli/operator_client.h"
 #include "control/agent.h"
-#include "io/files.h"
-#include "io/net_runtime.h"
 #include "lab/faults/tenant_client.h"
 #include "lab/live/cost_meter.h"
 #include "lab/live/station_runner.h"
+#include "net/net_runtime.h"
+#include "os/files.h"
 
 namespace cw::lab {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "io/temp_folder.h"
 #include "lab/live/plan.h"
-#include "node/supervisor.h"
+#include "os/temp_folder.h"
+#include "setup/supervisor.h"
 
 namespace cw::lab {
 

@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/files.h"
-#include "io/free_ports.h"
-#include "io/http_client.h"
 #include "lab/live/station_runner.h"
+#include "net/http_client.h"
+#include "os/files.h"
+#include "os/free_ports.h"
 
 namespace cw::lab {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "node/child.h"
-#include "node/settings.h"
+#include "setup/child.h"
+#include "setup/settings.h"
 
 namespace cw::lab {
 

@@ -4,7 +4,7 @@
 
 #include "lab/faults/tenant_client.h"
 #include "lab/live/station_runner.h"
-#include "node/setup.h"
+#include "setup/setup.h"
 
 namespace cw::lab {
 namespace {

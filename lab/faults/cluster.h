@@ -6,7 +6,7 @@
 #include "lab/faults/provoker.h"
 #include "lab/faults/relay.h"
 #include "lab/live/network.h"
-#include "node/supervisor.h"
+#include "setup/supervisor.h"
 
 namespace cw::lab {
 

@@ -5,9 +5,9 @@
 
 #include <fstream>
 
-#include "io/temp_folder.h"
 #include "lab/live/station_runner.h"
-#include "node/setup.h"
+#include "os/temp_folder.h"
+#include "setup/setup.h"
 
 namespace cw::lab {
 namespace {

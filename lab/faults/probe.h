@@ -4,8 +4,8 @@
 #include <functional>
 #include <thread>
 
-#include "io/udp_sender.h"
 #include "lab/live/network.h"
+#include "os/udp_sender.h"
 
 namespace cw::lab {
 

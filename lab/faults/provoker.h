@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "io/udp_sender.h"
 #include "lab/live/plan.h"
+#include "os/udp_sender.h"
 
 namespace cw::lab {
 

@@ -8,7 +8,7 @@
 #include <bit>
 #include <filesystem>
 
-#include "io/udp.h"
+#include "os/udp.h"
 
 namespace cw::lab {
 

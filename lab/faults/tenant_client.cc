@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "io/files.h"
 #include "lab/live/station_runner.h"
+#include "os/files.h"
 
 namespace cw::lab {
 namespace {

@@ -1,11 +1,11 @@
 #include "lab/faults/trial.h"
 
 #include "base/verdict_text.h"
-#include "io/temp_folder.h"
 #include "lab/faults/drill.h"
 #include "lab/live/cost_meter.h"
 #include "lab/live/deed_log.h"
 #include "lab/live/verdict_log.h"
+#include "os/temp_folder.h"
 
 namespace cw::lab {
 namespace {

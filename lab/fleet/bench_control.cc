@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "io/net_runtime.h"
 #include "lab/fleet/connection_count.h"
 #include "lab/fleet/fleet.h"
+#include "net/net_runtime.h"
 
 namespace cw::fleet {
 namespace {

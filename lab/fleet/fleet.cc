@@ -2,13 +2,13 @@
 
 #include <cstdlib>
 
+#include "access/identity.h"
 #include "control/groups.h"
 #include "control/protocol.h"
 #include "control/seed.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
-#include "io/authority.h"
-#include "node/access/identity.h"
+#include "net/authority.h"
 
 namespace cw::fleet {
 namespace {

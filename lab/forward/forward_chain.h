@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "io/udp.h"
 #include "lab/forward/links.h"
+#include "os/udp.h"
 
 namespace cw::lab {
 

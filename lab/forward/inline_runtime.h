@@ -4,7 +4,7 @@
 #include <random>
 
 #include "base/runtime.h"
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <random>
 
-#include "io/udp_sender.h"
+#include "os/udp_sender.h"
 #include "packet/vxlan.h"
 
 namespace cw::lab {

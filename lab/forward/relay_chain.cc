@@ -1,8 +1,8 @@
 #include <optional>
 
-#include "io/udp_sender.h"
 #include "lab/forward/forward_chain.h"
 #include "lab/forward/trailer.h"
+#include "os/udp_sender.h"
 
 // The two chains that ChainWitness is compared with. They use the same sockets and batching as its taps.
 namespace cw::lab {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <deque>
 
-#include "io/udp_sender.h"
+#include "os/udp_sender.h"
 
 namespace cw::lab {
 

@@ -3,7 +3,7 @@
 #include "base/runtime.h"
 #include "base/verdict_sink.h"
 #include "chain.pb.h"
-#include "node/linked_function.h"
+#include "tapd/linked_function.h"
 
 // What the forwarding benchmarks put in place of functions, the ledger and the controller.
 namespace cw::lab {

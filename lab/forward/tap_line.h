@@ -4,7 +4,7 @@
 
 #include "lab/forward/inline_runtime.h"
 #include "lab/forward/stand_ins.h"
-#include "node/tap_server.h"
+#include "tapd/tap_server.h"
 #include "verify/service.h"
 
 namespace cw::lab {

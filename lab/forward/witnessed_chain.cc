@@ -1,7 +1,7 @@
 #include "lab/forward/forward_chain.h"
 #include "lab/forward/inline_runtime.h"
 #include "lab/forward/slow_link.h"
-#include "node/tap_pump.h"
+#include "tapd/tap_pump.h"
 #include "verify/service.h"
 
 namespace cw::lab {

@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/authority.h"
-#include "io/clock.h"
-#include "io/files.h"
-#include "io/rocks_store.h"
 #include "ledger/reads.h"
+#include "net/authority.h"
+#include "os/clock.h"
+#include "os/files.h"
 #include "raft/seed.h"
+#include "store/rocks_store.h"
 
 namespace cw::lab {
 namespace {

@@ -3,11 +3,11 @@
 #include <future>
 #include <thread>
 
-#include "io/net_runtime.h"
-#include "io/temp_folder.h"
 #include "lab/ledger/workload.h"
 #include "ledger/service.h"
 #include "ledger/sink.h"
+#include "net/net_runtime.h"
+#include "os/temp_folder.h"
 
 namespace cw::lab {
 

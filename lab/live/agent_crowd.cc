@@ -2,11 +2,11 @@
 
 #include <future>
 
+#include "access/identity.h"
 #include "control/agent.h"
-#include "io/files.h"
-#include "io/net_runtime.h"
 #include "lab/live/founding.h"
-#include "node/access/identity.h"
+#include "net/net_runtime.h"
+#include "os/files.h"
 
 namespace cw::lab {
 namespace {

@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "base/text.h"
-#include "io/clock.h"
-#include "io/http_client.h"
+#include "net/http_client.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 namespace {

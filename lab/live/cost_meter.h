@@ -2,9 +2,9 @@
 
 #include <sys/types.h>
 
-#include "io/udp.h"
 #include "lab/live/summary.h"
-#include "node/settings.h"
+#include "os/udp.h"
+#include "setup/settings.h"
 
 namespace cw::lab {
 

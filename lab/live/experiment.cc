@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "control.pb.h"
-#include "io/files.h"
+#include "os/files.h"
 
 namespace cw::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/verdict.h"
-#include "io/http_client.h"
+#include "net/http_client.h"
 
 namespace cw::lab {
 

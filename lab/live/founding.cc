@@ -1,9 +1,9 @@
 #include "lab/live/founding.h"
 
 #include "cli/operator_client.h"
-#include "io/files.h"
 #include "lab/live/station_runner.h"
-#include "node/setup.h"
+#include "os/files.h"
+#include "setup/setup.h"
 
 namespace cw::lab {
 namespace {

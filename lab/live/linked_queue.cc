@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/files.h"
 #include "lab/station/station.h"
 #include "lab/traffic/frame.h"
+#include "os/files.h"
 #include "packet/vxlan.h"
 
 namespace cw::lab {

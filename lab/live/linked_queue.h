@@ -5,8 +5,8 @@
 
 #include "base/result.h"
 #include "lab/path/function.h"
-#include "node/data_folder.h"
-#include "node/linked_function.h"
+#include "setup/data_folder.h"
+#include "tapd/linked_function.h"
 
 // The lab's firewall, IDS or DPI as a process of its own, which links its witness.
 namespace cw::lab {

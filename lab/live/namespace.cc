@@ -8,8 +8,8 @@
 #include <future>
 
 #include "base/text.h"
-#include "io/files.h"
-#include "io/temp_folder.h"
+#include "os/files.h"
+#include "os/temp_folder.h"
 
 namespace cw::lab {
 namespace {

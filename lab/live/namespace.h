@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "io/udp.h"
+#include "os/udp.h"
 
 namespace cw::lab {
 

@@ -4,10 +4,10 @@
 
 #include "base/point.h"
 #include "base/text.h"
-#include "io/free_ports.h"
 #include "lab/live/placement.h"
 #include "lab/live/veths.h"
 #include "lab/live/wires.h"
+#include "os/free_ports.h"
 
 namespace cw::lab {
 namespace {

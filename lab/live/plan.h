@@ -6,7 +6,7 @@
 #include "base/text.h"
 #include "chain.pb.h"
 #include "lab/live/station_runner.h"
-#include "node/settings.h"
+#include "setup/settings.h"
 
 namespace cw::lab {
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "io/clock.h"
 #include "lab/live/shifts.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 namespace {

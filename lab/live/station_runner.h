@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "io/host.h"
-#include "io/udp_sender.h"
 #include "lab/station/station.h"
+#include "os/host.h"
+#include "os/udp_sender.h"
 
 namespace cw::lab {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "io/temp_folder.h"
 #include "lab/live/deed_log.h"
 #include "lab/live/experiment.h"
-#include "node/supervisor.h"
+#include "os/temp_folder.h"
+#include "setup/supervisor.h"
 
 namespace cw::lab {
 

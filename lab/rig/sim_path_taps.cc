@@ -1,7 +1,7 @@
 // What befalls a simulated chain's packets at its taps, and what the taps' lapses allow for.
-#include "io/udp.h"
 #include "lab/rig/sim_path.h"
 #include "lab/traffic/frame.h"
+#include "os/udp.h"
 
 namespace cw::lab {
 namespace {

@@ -1,6 +1,6 @@
 #include "lab/rig/sim_tap.h"
 
-#include "node/tap_pump.h"
+#include "tapd/tap_pump.h"
 
 namespace cw::lab {
 

@@ -4,7 +4,6 @@
 #include <queue>
 #include <set>
 
-#include "io/udp.h"
 #include "lab/check/connection_ids.h"
 #include "lab/check/histogram.h"
 #include "lab/path/path.h"
@@ -13,6 +12,7 @@
 #include "lab/traffic/mix.h"
 #include "lab/traffic/recording.h"
 #include "lab/traffic/repeater.h"
+#include "os/udp.h"
 #include "packet/vxlan.h"
 
 namespace cw::lab {

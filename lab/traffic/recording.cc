@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "io/capture.h"
+#include "captures/capture.h"
 
 namespace cw::lab {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "lab/traffic/packet_builder.h"
 #include "packet/bytes.h"
-#include "packet/change.h"
+#include "permit/change.h"
 
 // What real functions do to untagged Ethernet frames.
 namespace cw::lab {

@@ -8,7 +8,7 @@
 
 namespace cw {
 
-// What a function may do to packets, as a set of bits. packet/change.h says what each allows.
+// What a function may do to packets, as a set of bits. permit/change.h says what each allows.
 using Permissions = uint8_t;
 inline constexpr Permissions kNat = 1;
 inline constexpr Permissions kNormalize = 2;

@@ -6,7 +6,7 @@
 #include "cli/operator_commands.h"
 #include "cli/spec_file.h"
 #include "control/chain_settings.h"
-#include "node/chain_file.h"
+#include "setup/chain_file.h"
 
 namespace cw::cli {
 namespace {

@@ -7,9 +7,9 @@
 #include "cli/up.h"
 #include "control/drain.h"
 #include "control/protocol.h"
-#include "node/certificates.h"
-#include "node/gateway_list.h"
-#include "node/settings_file.h"
+#include "setup/certificates.h"
+#include "setup/gateway_list.h"
+#include "setup/settings_file.h"
 
 namespace cw::cli {
 namespace {

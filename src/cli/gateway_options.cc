@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "io/files.h"
+#include "os/files.h"
 
 namespace cw::cli {
 namespace {

@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <optional>
 
-#include "io/http_client.h"
-#include "node/data_folder.h"
+#include "net/http_client.h"
+#include "setup/data_folder.h"
 
 namespace cw::cli {
 

@@ -1,7 +1,7 @@
 #include "cli/keygen.h"
 
 #include "cli/commands.h"
-#include "io/key_file.h"
+#include "os/key_file.h"
 
 namespace cw::cli {
 

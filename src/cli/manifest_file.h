@@ -5,10 +5,10 @@
 #include <string>
 
 #include "base/key.h"
+#include "captures/entry_seal.h"
 #include "chain.pb.h"
-#include "io/draft_file.h"
+#include "os/draft_file.h"
 #include "tap/run_codec.h"
-#include "verify/captures/entry_seal.h"
 
 // The file that `tag` writes for `verify`: a tagger's log, in the format of docs/timing.md. Its times are
 // those of a verify::SteadyClock that reads the input; each round's wall offset turns them into the tagged

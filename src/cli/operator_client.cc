@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "node/operator/proto_json.h"
+#include "gateway/operator/proto_json.h"
 
 namespace cw::cli {
 namespace {

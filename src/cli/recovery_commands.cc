@@ -9,12 +9,12 @@
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 #include "cli/up.h"
-#include "io/clock.h"
-#include "node/recovery/backup_file.h"
-#include "node/recovery/restore.h"
-#include "node/recovery/token_reset.h"
-#include "node/recovery/write_offs.h"
-#include "node/settings_file.h"
+#include "os/clock.h"
+#include "setup/recovery/backup_file.h"
+#include "setup/recovery/restore.h"
+#include "setup/recovery/token_reset.h"
+#include "setup/recovery/write_offs.h"
+#include "setup/settings_file.h"
 
 namespace cw::cli {
 namespace {

@@ -9,8 +9,8 @@
 
 #include "cli/commands.h"
 #include "cli/up.h"
-#include "node/node_keys.h"
-#include "node/settings_file.h"
+#include "setup/node_keys.h"
+#include "setup/settings_file.h"
 
 namespace cw::cli {
 namespace {

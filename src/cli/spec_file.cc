@@ -3,7 +3,7 @@
 #include <set>
 
 #include "control/spec_rules.h"
-#include "node/chain_file.h"
+#include "setup/chain_file.h"
 
 namespace cw::cli {
 namespace {

@@ -5,8 +5,8 @@
 #include "cli/operator_commands.h"
 #include "control/health.h"
 #include "control/spec_rules.h"
-#include "node/founding.h"
-#include "node/operator/listings.h"
+#include "gateway/operator/listings.h"
+#include "setup/founding.h"
 
 namespace cw::cli {
 namespace {

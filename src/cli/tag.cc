@@ -3,16 +3,16 @@
 #include <filesystem>
 
 #include "base/text.h"
+#include "captures/capture.h"
+#include "captures/capture_set.h"
+#include "captures/steady_clock.h"
 #include "cli/commands.h"
 #include "cli/manifest_file.h"
 #include "cli/tag_index.h"
-#include "io/capture.h"
-#include "io/key_file.h"
+#include "os/key_file.h"
 #include "packet/bytes.h"
 #include "tap/tagger_replay.h"
 #include "tap/tagger_settings.h"
-#include "verify/captures/capture_set.h"
-#include "verify/captures/steady_clock.h"
 
 namespace cw::cli {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/result.h"
 #include "base/verdict.h"
-#include "io/capture.h"
-#include "verify/captures/survey.h"
+#include "captures/capture.h"
+#include "captures/survey.h"
 
 namespace cw::cli {
 

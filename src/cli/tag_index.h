@@ -3,8 +3,8 @@
 #include <fstream>
 #include <span>
 
-#include "io/draft_file.h"
-#include "verify/captures/block_map.h"
+#include "captures/block_map.h"
+#include "os/draft_file.h"
 
 namespace cw::cli {
 

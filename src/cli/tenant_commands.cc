@@ -4,7 +4,7 @@
 #include "cli/operator_commands.h"
 #include "cli/spec_file.h"
 #include "control/token.h"
-#include "io/files.h"
+#include "os/files.h"
 
 namespace cw::cli {
 namespace {

@@ -9,11 +9,11 @@
 #include <cstring>
 
 #include "cli/commands.h"
-#include "io/files.h"
-#include "io/free_ports.h"
-#include "node/settings_file.h"
-#include "node/setup.h"
-#include "node/supervisor.h"
+#include "os/files.h"
+#include "os/free_ports.h"
+#include "setup/settings_file.h"
+#include "setup/setup.h"
+#include "setup/supervisor.h"
 
 namespace cw::cli {
 namespace {

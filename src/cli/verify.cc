@@ -8,11 +8,11 @@
 
 #include "base/permissions.h"
 #include "base/verdict_text.h"
+#include "captures/capture.h"
+#include "captures/capture_set.h"
 #include "cli/commands.h"
 #include "cli/manifest_file.h"
-#include "io/capture.h"
-#include "io/key_file.h"
-#include "verify/captures/capture_set.h"
+#include "os/key_file.h"
 
 namespace cw::cli {
 namespace {

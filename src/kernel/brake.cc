@@ -9,9 +9,9 @@
 
 #include <algorithm>
 
-#include "io/clock.h"
 #include "kernel/pace.h"
 #include "kernel/programs/gate_layout.h"
+#include "os/clock.h"
 
 namespace cw::kernel {
 namespace {

@@ -6,7 +6,7 @@
 #include <system_error>
 #include <thread>
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace cw::kernel {
 namespace {

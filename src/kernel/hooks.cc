@@ -10,9 +10,9 @@
 #include <algorithm>
 #include <system_error>
 
-#include "io/clock.h"
 #include "kernel/programs/layout.h"
 #include "kernel/shapers.h"
+#include "os/clock.h"
 
 namespace cw::kernel {
 namespace {

@@ -5,9 +5,9 @@
 
 #include "base/point.h"
 #include "base/time.h"
-#include "io/udp.h"
 #include "kernel/program.h"
 #include "kernel/tc_filter.h"
+#include "os/udp.h"
 
 namespace cw::kernel {
 

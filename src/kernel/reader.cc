@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace cw::kernel {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace cw::kernel {
 

@@ -4,8 +4,8 @@
 #include <latch>
 #include <thread>
 
-#include "io/udp.h"
 #include "kernel/programs/gate_layout.h"
+#include "os/udp.h"
 
 namespace cw::kernel {
 

@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "io/udp.h"
+#include "os/udp.h"
 #include "packet/bytes.h"
 
 namespace cw::kernel {

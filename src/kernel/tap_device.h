@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/result.h"
-#include "io/udp.h"
 #include "kernel/program.h"
 #include "kernel/programs/layout.h"
+#include "os/udp.h"
 
 namespace cw::kernel {
 

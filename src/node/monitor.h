@@ -1,9 +1,9 @@
 #pragma once
 
-#include "io/http.h"
-#include "io/net_runtime.h"
+#include "net/http.h"
+#include "net/net_runtime.h"
 #include "node/roles/service.h"
-#include "node/settings.h"
+#include "setup/settings.h"
 
 namespace cw::node {
 

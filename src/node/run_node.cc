@@ -3,21 +3,21 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include "io/host.h"
-#include "io/http_server.h"
-#include "io/rocks_store.h"
-#include "io/thread_pool.h"
-#include "node/access/identity.h"
-#include "node/access/renewal.h"
-#include "node/cache_file.h"
-#include "node/founding.h"
+#include "access/identity.h"
+#include "net/http_server.h"
+#include "net/thread_pool.h"
 #include "node/monitor.h"
-#include "node/recovery/token_reset.h"
-#include "node/recovery/write_offs.h"
 #include "node/roles/gateway_node.h"
 #include "node/roles/ledger_node.h"
 #include "node/roles/tap_node.h"
 #include "node/roles/verifier_node.h"
+#include "os/host.h"
+#include "setup/cache_file.h"
+#include "setup/founding.h"
+#include "setup/recovery/token_reset.h"
+#include "setup/recovery/write_offs.h"
+#include "setup/renewal.h"
+#include "store/rocks_store.h"
 
 namespace cw::node {
 namespace {

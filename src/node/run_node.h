@@ -1,7 +1,7 @@
 #pragma once
 
-#include "node/linked_function.h"
-#include "node/settings.h"
+#include "setup/settings.h"
+#include "tapd/linked_function.h"
 
 namespace cw::node {
 

@@ -4,7 +4,7 @@
 
 #include "base/permissions.h"
 #include "packet/field_code.h"
-#include "packet/tie.h"
+#include "permit/tie.h"
 
 namespace cw::tap {
 

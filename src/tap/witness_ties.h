@@ -1,6 +1,6 @@
 #pragma once
 
-#include "packet/interior.h"
+#include "permit/interior.h"
 #include "tap/ties.h"
 
 namespace cw::tap {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "packet/interior.h"
+#include "permit/interior.h"
 
 namespace cw::verify {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "packet/recent_table.h"
+#include "permit/recent_table.h"
 #include "tap/ties.h"
 #include "verify/copy_names.h"
 #include "verify/harmed_pieces.h"

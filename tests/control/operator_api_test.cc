@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
-#include "node/chain_file.h"
-#include "node/operator/proto_json.h"
+#include "gateway/operator/proto_json.h"
 #include "node/roles/gateway_node.h"
+#include "setup/chain_file.h"
 #include "tests/control/fixture.h"
 
 namespace cw::fleet {

@@ -2,7 +2,7 @@
 
 #include "control/certificate_clock.h"
 #include "control/protocol.h"
-#include "io/authority.h"
+#include "net/authority.h"
 #include "tests/control/fixture.h"
 
 namespace cw::fleet {

@@ -1,11 +1,11 @@
 #include "tests/fuzz/ledger_commands.h"
 
 #include "base/verdict_text.h"
+#include "gateway/tenant/incident_json.h"
 #include "ledger/command.h"
 #include "ledger/patch.h"
 #include "ledger/reads.h"
 #include "ledger/write_check.h"
-#include "node/tenant/incident_json.h"
 #include "raft/memory_store.h"
 #include "tests/fuzz/targets.h"
 

@@ -3,14 +3,14 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "captures/driver.h"
 #include "cli/manifest_file.h"
-#include "io/files.h"
+#include "os/files.h"
 #include "tap/pull.h"
 #include "tap/tagger_replay.h"
 #include "tap/tagger_settings.h"
 #include "tests/fuzz/ledger_commands.h"
 #include "tests/packet/frames.h"
-#include "verify/captures/driver.h"
 
 namespace cw::test {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "kernel/program.h"
 #include "kernel/tc_filter.h"
-#include "tests/io/own_network.h"
+#include "tests/os/own_network.h"
 
 namespace cw::kernel {
 

@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include "io/clock.h"
+#include "os/clock.h"
 #include "tests/kernel/recording_sink.h"
 
 namespace cw::kernel {

@@ -1,9 +1,9 @@
 // A tagger whose batches are regrouped by size, as the live sender does.
 #include <gtest/gtest.h>
 
-#include "io/size_grouper.h"
 #include "lab/forward/stand_ins.h"
 #include "lab/traffic/frame.h"
+#include "os/size_grouper.h"
 
 namespace cw::tap {
 namespace {

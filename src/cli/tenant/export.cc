@@ -5,9 +5,9 @@
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
-#include "io/draft_file.h"
-#include "io/files.h"
-#include "node/tenant/export_format.h"
+#include "gateway/tenant/export_format.h"
+#include "os/draft_file.h"
+#include "os/files.h"
 
 namespace cw::cli {
 namespace {

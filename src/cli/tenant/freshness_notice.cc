@@ -1,8 +1,8 @@
 #include "cli/tenant/freshness_notice.h"
 
 #include "base/text.h"
-#include "io/clock.h"
 #include "ledger/protocol.h"
+#include "os/clock.h"
 
 namespace cw::cli {
 

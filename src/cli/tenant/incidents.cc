@@ -12,10 +12,10 @@
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
-#include "io/clock.h"
-#include "io/files.h"
+#include "gateway/tenant/limits.h"
 #include "ledger/protocol.h"
-#include "node/tenant/limits.h"
+#include "os/clock.h"
+#include "os/files.h"
 
 namespace cw::cli {
 namespace {

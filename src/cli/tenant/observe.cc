@@ -4,9 +4,9 @@
 #include "cli/tenant/commands.h"
 #include "cli/tenant/reader.h"
 #include "cli/tenant/verdict_printer.h"
-#include "io/clock.h"
+#include "gateway/tenant/limits.h"
 #include "ledger/protocol.h"
-#include "node/tenant/limits.h"
+#include "os/clock.h"
 
 namespace cw::cli {
 namespace {

@@ -8,9 +8,9 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/tenant/freshness_notice.h"
-#include "io/clock.h"
+#include "gateway/tenant/limits.h"
 #include "ledger/protocol.h"
-#include "node/tenant/limits.h"
+#include "os/clock.h"
 
 namespace cw::cli {
 namespace {

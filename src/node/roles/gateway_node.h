@@ -1,11 +1,11 @@
 #pragma once
 
+#include "access/node_gate.h"
 #include "control/pulse.h"
-#include "io/http.h"
-#include "node/access/node_gate.h"
-#include "node/operator/api.h"
+#include "gateway/operator/api.h"
+#include "gateway/tenant/api.h"
+#include "net/http.h"
 #include "node/roles/service.h"
-#include "node/tenant/api.h"
 
 namespace cw::node {
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "access/control_calls.h"
+#include "access/verdict_writes.h"
 #include "base/verdict_text.h"
 #include "control/protocol.h"
 #include "control/recovery.h"
 #include "ledger/restore.h"
-#include "node/access/control_calls.h"
-#include "node/access/verdict_writes.h"
 
 namespace cw::node {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "access/node_gate.h"
 #include "control/ledger_role.h"
 #include "ledger/service.h"
-#include "node/access/node_gate.h"
 #include "node/roles/service.h"
 
 namespace cw::node {

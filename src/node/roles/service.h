@@ -2,8 +2,8 @@
 
 #include "base/gate.h"
 #include "control/agent.h"
-#include "io/http.h"
-#include "io/metrics.h"
+#include "net/http.h"
+#include "net/metrics.h"
 
 namespace cw::node {
 

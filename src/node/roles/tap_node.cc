@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "access/identity.h"
 #include "base/text.h"
-#include "node/access/identity.h"
 
 namespace cw::node {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "node/access/pull_gate.h"
+#include "access/pull_gate.h"
 #include "node/roles/service.h"
-#include "node/settings.h"
-#include "node/tap_server.h"
+#include "setup/settings.h"
+#include "tapd/tap_server.h"
 
 namespace cw::node {
 

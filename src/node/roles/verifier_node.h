@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "access/node_gate.h"
 #include "ledger/loss_watch.h"
 #include "ledger/sink.h"
-#include "node/access/node_gate.h"
 #include "node/roles/service.h"
 #include "verify/service.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/files.h"
+#include "os/files.h"
 #include "tests/fuzz/lying_tap.h"
 #include "tests/fuzz/targets.h"
 

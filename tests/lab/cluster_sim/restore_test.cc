@@ -9,10 +9,10 @@
 #include "lab/cluster_sim/cluster.h"
 #include "lab/fleet/fleet.h"
 #include "ledger/reads.h"
-#include "node/recovery/backup_loader.h"
 #include "raft/layout.h"
 #include "raft/members.h"
 #include "raft/restore_mark.h"
+#include "setup/recovery/backup_loader.h"
 
 namespace cw::cluster_sim {
 namespace {

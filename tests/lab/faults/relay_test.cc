@@ -7,7 +7,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "io/free_ports.h"
+#include "os/free_ports.h"
 
 namespace cw::lab {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "io/files.h"
-#include "io/temp_folder.h"
+#include "os/files.h"
+#include "os/temp_folder.h"
 
 namespace cw::lab {
 namespace {

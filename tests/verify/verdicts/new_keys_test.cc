@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "lab/traffic/packet_builder.h"
-#include "packet/change.h"
+#include "permit/change.h"
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {

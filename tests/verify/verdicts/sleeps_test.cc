@@ -1,5 +1,5 @@
 // Clocks that stand still, as they do while a machine is suspended.
-#include "io/sleep_watch.h"
+#include "os/sleep_watch.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
 #include "verify/tap_clock.h"

@@ -1,0 +1,161 @@
+#include "captures/dissection.h"
+
+#include <zlib.h>
+
+#include "packet/bytes.h"
+
+namespace cw::verify {
+namespace {
+
+using packet::Link;
+using packet::load;
+using packet::Parsed;
+using packet::Wrap;
+
+constexpr size_t kMaxTrailer = 64;
+constexpr size_t kLeastSegment = 256;
+
+uint64_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
+
+// A frame that is not IP may state no length, and one that was sent cut short states too long a one, which
+// its check sequence may just fill. So a check sequence is told by being right.
+Bytes without_check_sequence(Bytes frame) {
+  constexpr size_t kSize = 4;
+  if (frame.size() < packet::kEthernetSize + kSize) return frame;
+  const Bytes rest = frame.first(frame.size() - kSize);
+  return crc32_z(0, rest.data(), rest.size()) == load<uint32_t>(&frame[rest.size()]) ? rest : frame;
+}
+
+uint64_t vantage_of(const packet::CapturedFrame& frame) {
+  constexpr uint8_t kOutgoing = 4;
+  const Bytes bytes = frame.bytes;
+  uint64_t place = 0;
+  if (frame.link == Link::kSll && bytes.size() > 1) place = bytes[1] == kOutgoing ? 1 : 0;
+  if (frame.link == Link::kSll2 && bytes.size() > 10)
+    place = hash_of(load<uint32_t>(&bytes[4]), bytes[10] == kOutgoing);
+  if (frame.link == Link::kNflog) {
+    const Bytes header = packet::nflog_attribute(bytes, packet::kNflogHeader);
+    if (header.size() > 2) place = hash_of(load<uint16_t>(&bytes[2]), header[2]);  // The group and the hook.
+  }
+  return hash_of(frame.interface, place);
+}
+
+// Whether the capture's end falls inside the packet, and not in padding or a trailer.
+bool ends_inside(const Parsed& packet) {
+  constexpr size_t kArpSize = 28;
+  if (packet.connection.family != 0) return packet.cut || length_field(packet) == 0;
+  return packet.ether_type != packet::kEtherLlc &&
+         (packet.ether_type != packet::kEtherArp || packet.body.size() < kArpSize);
+}
+
+}  // namespace
+
+Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester& digester)
+    : bytes(frame.bytes.begin(), frame.bytes.end()),
+      vantage(vantage_of(frame)),
+      clock(frame.time),
+      lost_before(frame.lost_before) {
+  const Bytes sent = frame.link == Link::kEthernet ? without_check_sequence(bytes) : Bytes(bytes);
+  packet::Layers layers = packet::layers_of(packet::parse(sent, frame.link));
+  vitals = Vitals::of(layers.back());
+  mend_length(layers, frame.link);
+  outer = inner = layers.back();
+
+  // Netfilter's log and a switch's mirror cut a packet before it is captured, and some tools lose its wire
+  // size.
+  bool cut_by_copying = frame.link == Link::kNflog;
+  for (auto layer = layers.begin(); layer + 1 != layers.end(); ++layer) {
+    const Wrap wrap = wrap_of(*layer);
+    if (wrap == Wrap::kLink) continue;
+    wraps.push_back(wrap_between(layer->connection, wrap));
+    wrapping = hash_of(wrapping, wraps.back());
+    cut_by_copying |= wrap == Wrap::kMirror;
+    if (wrap == Wrap::kMirror) continue;
+    if (tunnels.empty()) outer = *layer;
+    const auto is_ip = [](const Parsed& each) { return each.connection.family != 0; };
+    add_tunnel(*layer, *std::find_if(layer + 1, layers.end() - 1, is_ip), digester);
+  }
+  const bool ends_early = frame.wire_size > bytes.size() || frame.fills_snap_length;
+  snapped = (ends_early && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut) ||
+            (frame.link == Link::kNflog && inner.connection.family == 0 && ends_inside(inner));
+  const bool says_ip = inner.ether_type == packet::kEtherIpv4 || inner.ether_type == packet::kEtherIpv6;
+  opaque = snapped && (wrap_of(inner) != Wrap::kNone ||
+                       (inner.connection.family == 0 && (says_ip || inner.body.empty())));
+
+  const packet::Digested digested = digester.digest(inner);
+  digest = digested.digest;
+  tag = digested.tag;
+  chatter = digested.chatter;
+  if (inner.link_source != nullptr) sender = hash_bytes({inner.link_source, packet::kLinkAddressSize});
+}
+
+// A frame that is left for an offload to cut may state the length of one segment, or, over 64 KiB of IPv6,
+// have an option that the segments will not.
+void Dissected::mend_length(packet::Layers& layers, Link link) {
+  const Parsed& packet = layers.back();
+  if (packet.body.empty() || link == Link::kNflog) return;
+  const size_t start = packet.body.data() - bytes.data();
+  const Bytes rest = Bytes(bytes).subspan(start + packet.body.size());
+  if (rest.size() > kMaxTrailer) tail = hash_bytes(rest);
+  if (layers.size() > 1 || packet.checksum == 0) return;
+
+  constexpr uint8_t kJumboOption[] = {packet::kTcp, 0, 0xc2, 4};
+  constexpr size_t kOptionSize = 8;
+  const size_t segment = packet.body.size() - packet.payload;
+  const size_t size = packet.body.size() + rest.size();
+  const bool ipv4 = packet.connection.family == 4;
+  uint8_t* body = &bytes[start];
+  if (!ipv4 && packet.body.size() > UINT16_MAX && body[6] == 0 &&
+      std::ranges::equal(kJumboOption, packet.body.subspan(packet::kIpv6Size, sizeof kJumboOption))) {
+    body[6] = packet::kTcp;
+    const auto option = bytes.begin() + start + packet::kIpv6Size;
+    bytes.erase(option, option + kOptionSize);
+  } else if (tail != 0 && segment >= kLeastSegment && rest.size() % segment == 0 && size <= UINT16_MAX) {
+    partial = true;
+    packet::store_be16(body + (ipv4 ? 2 : 4), ipv4 ? size : size - packet::kIpv6Size);
+    if (packet.connection.proto == packet::kUdp)
+      packet::store_be16(body + packet.transport + 4, size - packet.transport);
+  } else {
+    return;
+  }
+  layers = {packet::parse(bytes, link)};
+}
+
+bool looks_merged(const Dissected& frame) {
+  return is_oversized(frame.inner) || frame.partial ||
+         std::ranges::count(frame.vitals.checksums, Checksum::kUnfinished) != 0;
+}
+
+void Dissected::add_tunnel(const Parsed& tunnel, const Parsed& inside, const packet::Digester& digester) {
+  Vitals state = Vitals::of(tunnel);
+  state.of_tunnel = true;
+  // Linux sums a tunnel's packet as it will be once the checksum inside is filled in.
+  Checksum& checksum = state.checksums[Vitals::kTransport];
+  if (checksum == Checksum::kWrong && vitals.checksums[Vitals::kTransport] == Checksum::kUnfinished)
+    checksum = Checksum::kUnfinished;
+
+  std::vector<uint8_t> header(tunnel.body.data(), inside.body.data());
+  const Bytes trailer = tunnel.body.subspan(header.size() + inside.body.size());
+  Parsed around = tunnel;
+  around.body = header;
+  if (has_gre_checksum(tunnel)) packet::store<uint16_t>(&header[tunnel.transport + 4], 0);
+  const uint64_t whole = hash_of(digester.digest(around).digest, hash_bytes(trailer));
+  if (tunnel.connection.family == 4) packet::store<uint16_t>(&header[2], 0);
+  packet::store<uint16_t>(&header[4], 0);
+  if (tunnel.connection.proto == packet::kUdp) packet::store<uint16_t>(&header[tunnel.transport + 4], 0);
+  tunnels.push_back({wraps.back(), digester.digest(around).digest, whole, state});
+}
+
+Digest Dissected::digest_of_first(size_t size, const packet::Digester& digester) const {
+  const Bytes first = inner.body.first(std::min(size, inner.body.size()));
+  if (inner.connection.family == 0) return hash_bytes(first);
+  if (first.size() == inner.body.size() && !inner.cut) return digest;
+  // Half a checksum would not be known for one, and so would be covered.
+  const size_t checksum = inner.transport + (inner.connection.proto == packet::kTcp   ? 16
+                                             : inner.connection.proto == packet::kUdp ? 6
+                                                                                      : 2);
+  const size_t kept = first.size() == checksum + 1 ? checksum : first.size();
+  return digester.digest(packet::parse_body(first.first(kept), inner.ether_type)).digest;
+}
+
+}  // namespace cw::verify

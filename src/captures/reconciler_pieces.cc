@@ -1,0 +1,177 @@
+#include "captures/reconciler.h"
+
+// The part of a Reconciler that takes frames which hold pieces of originals.
+namespace cw::verify {
+namespace {
+
+using Cover = Original::Cover;
+
+// So many packets may wait behind an original that has begun to arrive.
+constexpr size_t kMaxWaitingBehind = 1 << 16;
+
+bool holds(const Cover& cover, const Cover& part) {
+  return std::ranges::all_of(part.ranges, [&](const auto& wanted) {
+    uint32_t held = 0;
+    for (const auto& [from, to] : cover.ranges)
+      held += std::clamp(to, wanted.first, wanted.second) - std::clamp(from, wanted.first, wanted.second);
+    return held == wanted.second - wanted.first;
+  });
+}
+
+// Whether each of the frames that made `cover` is all in `part`, or not at all.
+bool keeps_frames_whole(const Cover& cover, const Cover& part) {
+  uint32_t kept = 0;
+  for (const auto& range : cover.ranges)
+    kept += holds(part, {.ranges = {range}}) ? range.second - range.first : 0;
+  return kept == part.size;
+}
+
+}  // namespace
+
+std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
+  std::vector<Piece> pieces = recut_.pieces_of(frame, whereabouts_of(frame), reached_ - kOvertakenLimit);
+  for (Piece& piece : pieces) {
+    if (piece.original == nullptr) continue;
+    const Dissected& original = piece.original->packet;
+    // A fragment of a tunnel's packet has that tunnel's headers among its bytes, which were compared.
+    const bool tunnel_is_cut = frame.inner.fragment != original.inner.fragment &&
+                               (frame.inner.fragment ? frame : original).inner.connection.src ==
+                                   (frame.inner.fragment ? original : frame).outer.connection.src &&
+                               !(frame.inner.fragment ? original : frame).tunnels.empty();
+    const Likeness around = tunnel_is_cut ? Likeness::kSame : fit(frame, *piece.original, false);
+    piece.altered |= around == Likeness::kChanged;
+    // Cutting or joining a datagram changes what its receiver gets, unless an offload did it.
+    const bool datagram_is_cut =
+        frame.inner.connection.proto == packet::kUdp && !frame.inner.fragment && !original.inner.fragment;
+    piece.doubtful =
+        around == Likeness::kDoubtful || (datagram_is_cut && !pairs_[piece.original->point].recuts_datagrams);
+  }
+  return pieces;
+}
+
+Whereabouts Reconciler::whereabouts_of(const Dissected& frame) const {
+  return {offset_ ? std::optional(frame.clock + *offset_) : std::nullopt, last_taken_};
+}
+
+// A part of one packet may equal the whole of another, which was sent again.
+Reconciler::Match Reconciler::match(const Dissected& frame) const {
+  Original* whole = find(frame);
+  if (whole == nullptr) return {nullptr, pieces_of(frame)};
+  const Whereabouts where = whereabouts_of(frame);
+  const bool is_plain = !reconciles_ && where.place_of(whole->time) == Whereabouts::Place::kOnTime;
+  if (is_plain || frame.inner.connection.proto != packet::kTcp) return {whole};
+  std::vector<Piece> pieces = pieces_of(frame);
+  const auto is_likelier = [&](const Piece& piece) {
+    return piece.original != nullptr && !piece.altered && piece.id_misfit == 0 &&
+           where.rank_of(piece.original->time) < where.rank_of(whole->time);
+  };
+  if (pieces.empty() || !std::ranges::all_of(pieces, is_likelier)) return {whole};
+  return {nullptr, std::move(pieces)};
+}
+
+void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) {
+  std::vector<Original::Part> parts;
+  most_merged_ = std::max(most_merged_, pieces.size());
+  const bool merged = pieces.size() > 1 && !frame.inner.fragment;
+  for (const Piece& piece : pieces) {
+    if (piece.original == nullptr) {
+      pass_left_over(frame, &piece - pieces.data());
+      if (place_.before_change) parts.push_back({.left_over = ready_.back()->digested});
+      continue;
+    }
+    Original& original = *piece.original;
+    const bool begins = original.cover_at(place_.point) == nullptr;
+    if (begins) original.covers.push_back({.point = place_.point, .fragment_id = piece.fragment_id});
+    Cover& cover = *original.cover_at(place_.point);
+    cover.ranges.emplace_back(piece.from, piece.to);
+    cover.size += piece.to - piece.from;
+    cover.altered |= piece.altered;
+    cover.doubtful |= piece.doubtful || frame.snapped;
+    note_health(frame, original, merged ? Offloads::Cut::kMerged : Offloads::Cut::kOther, cover);
+    note_uncovered(frame, original, false);
+    cover.last_clock = clock_;
+    if (place_.before_change)
+      parts.push_back({originals_.since(original.serial).front(), piece.from, piece.to, piece.size});
+    if (cover.size == piece.size) {
+      cover.settled |= begins;
+      take(frame, original, cover);
+    } else if (begins) {
+      begun_.push_back({originals_.since(original.serial).front(), given_ + ready_.size(), clock_,
+                        all_lost_ - frame.lost_before});
+      ready_.emplace_back();
+    }
+  }
+  if (place_.before_change) keep_for_function(std::move(frame), std::move(parts));
+}
+
+void Reconciler::settle_begun() {
+  for (; !begun_.empty(); begun_.pop_front()) {
+    const Begun& begun = begun_.front();
+    if (begun.original->awaited_at(place_.point) && !ended_ && ready_.size() < kMaxWaitingBehind &&
+        reached_ <= begun.original->time + kOvertakenLimit)
+      return;
+    ready_[begun.place - given_] = settle(begun);
+  }
+}
+
+// What the point before has of the original, once it has settled that.
+const Cover* Reconciler::cover_before(Original& original) {
+  if (place_.earlier.empty()) return nullptr;
+  Reconciler& previous = *place_.earlier.back();
+  previous.run_until(original.time);
+  const auto cover = [&] { return original.cover_at(previous.place_.point); };
+  while (cover() != nullptr && !cover()->settled && previous.step()) {
+  }
+  return cover();
+}
+
+// An original that never came whole is missing, which may be a function's policy. So whatever did come is
+// passed on as a packet of its own, unless its loss says all.
+std::optional<CapturedPacket> Reconciler::settle(const Begun& begun) {
+  Original& original = *begun.original;
+  const bool whole = !original.awaited_at(place_.point);
+  const bool prompt =
+      whole && original.cover_at(place_.point)->last_clock - begun.clock < kOvertakenLimit / 2;
+  const Cover* before = prompt ? nullptr : cover_before(original);
+  Cover& ours = *original.cover_at(place_.point);
+  ours.settled = true;
+  ours.lossy = survey_.gaps.lost != 0 || all_lost_ != begun.lost || (ended_ && survey_.gaps.cut_off);
+
+  CapturedPacket part{.digested = original.packet.identity, .clock = begun.clock};
+  const auto tell = [&](Cover::Told told, bool doubtful) {
+    ours.told = told;
+    part.digested.digest = told.digest;
+    part.digested.health = ours.health;
+    part.doubtful = doubtful || ours.doubtful;
+    part.part_of = original.packet.identity.digest;
+    return part;
+  };
+  const Cover::Told as_new{other_than(part.digested.digest, hash_of(ours.size, ours.altered)), ours.size};
+  const std::optional<Cover::Told> told = before != nullptr ? before->told : std::nullopt;
+  if (whole) return told ? std::optional(tell(*told, false)) : std::nullopt;
+
+  const bool whole_before = !original.awaited_at(place_.point - 1);
+  const bool within = whole_before || (before != nullptr && (before->lossy || holds(*before, ours)));
+  if (ours.altered || !within) return tell(as_new, true);
+  if (told && (ours.size >= told->size || ours.lossy)) return tell(*told, ours.lossy);
+  const bool shrank = whole_before || ours.size < before->size;
+  if (!place_.may_drop || !shrank) return told ? std::optional(tell(as_new, true)) : std::nullopt;
+  if (ours.lossy) {
+    tell(as_new, true);
+    ours.told.reset();
+    part.only_doubt = true;
+    return part;
+  }
+  // The function may drop any of the frames that it was given, and a merged one may stand for several.
+  const bool dropped_frames = before != nullptr && keeps_frames_whole(*before, ours);
+  if (dropped_frames || looks_merged(original.packet)) part.tie = packet::TieKind::kPiece;
+  return tell(as_new, !dropped_frames);
+}
+
+void Reconciler::pass_left_over(const Dissected& frame, size_t part) {
+  packet::Digested packet = frame.identity;
+  packet.digest = other_than(frame.digest, part + 1);
+  pass(packet, false, false);
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,320 @@
+#include <ranges>
+
+#include "captures/reconciler.h"
+
+// The part of a Reconciler that stands in for a witness's ties.
+namespace cw::verify {
+namespace {
+
+using packet::Interior;
+using packet::TieKind;
+
+// How many packets in a row a function may drop before the clock is needed to find the next.
+constexpr uint64_t kFarReach = 1 << 14;
+
+// A packet may cross a function this much faster than those before it, and still seem due.
+constexpr Nanos kLeastEarly = kMillisecond;
+
+constexpr size_t kMostCopies = 4096;
+
+Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
+
+}  // namespace
+
+// Segments that were only merged go in as they were, since any function may give them back in other frames.
+void Reconciler::keep_for_function(Dissected frame, std::vector<Original::Part> parts) {
+  const auto is_whole = [](const Original::Part& part) {
+    return part.of != nullptr && part.to - part.from == part.size && !part.of->packet.inner.fragment;
+  };
+  if (frame.inner.connection.proto == packet::kTcp && std::ranges::all_of(parts, is_whole)) return;
+  for (const Original::Part& part : parts) {
+    if (part.of != nullptr) part.of->cover_at(place_.point)->as_frames = true;
+  }
+  const Original& first =
+      *std::ranges::find_if(parts, [](const auto& part) { return part.of != nullptr; })->of;
+  frame.identity = first.packet.identity;
+  recut_frames_.push_back(std::make_shared<Original>(Original{.packet = std::move(frame),
+                                                              .time = first.time,
+                                                              .number = first.number,
+                                                              .point = place_.point,
+                                                              .parts = std::move(parts)}));
+}
+
+// A packet that came to the function recut is inside only as those frames.
+bool Reconciler::is_gone(Original& given) const {
+  if (given.parts.empty()) {
+    const Original::Cover* before = given.cover_at(place_.point - 1);
+    return !given.awaited_at(place_.point) || (before != nullptr && before->as_frames);
+  }
+  return std::ranges::any_of(given.parts, [&](const Original::Part& part) {
+    if (part.of == nullptr) return false;
+    const Original::Cover* cover = part.of->cover_at(place_.point);
+    return !part.of->awaited_at(place_.point) || (cover != nullptr && cover->overlaps(part.from, part.to));
+  });
+}
+
+// All that the function may have been given is taken to be inside. The verifier sees what never entered.
+void Reconciler::enter_until(Nanos time) {
+  const auto enter = [&](const std::shared_ptr<Original>& original) {
+    if (is_gone(*original)) return;
+    const auto given = std::make_shared<Given>(Given{original, original});
+    const Dissected& packet = original->packet;
+    interior_.enter({given, packet.inner, packet.digest, packet.identity, original->time});
+    twins_.add(given);
+  };
+  const auto enter_frames_until = [&](Nanos until) {
+    if (place_.earlier.empty()) return;
+    for (auto& frames = place_.earlier.back()->recut_frames_;
+         !frames.empty() && frames.front()->time <= until; frames.pop_front())
+      enter(frames.front());
+  };
+  for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
+    if (original->point == 0 && original->time > time) break;
+    enter_frames_until(original->time);
+    enter(original);
+    entered_ = original->serial + 1;
+  }
+  enter_frames_until(time);
+}
+
+// The two ends of the link to a NAT, if they can show that a packet never came.
+std::span<Reconciler* const> Reconciler::link_to_nat() const {
+  if (place_.guesses == nullptr || place_.earlier.size() < 2) return {};
+  const auto ends = std::span(place_.earlier).last(2);
+  return ends[0]->survey_.lost == 0 || ends[1]->survey_.lost == 0 ? ends : ends.first(0);
+}
+
+// Whether both of those are past a packet's time, and have seen nothing of it.
+bool Reconciler::never_came(Original& given) const {
+  const auto has_missed = [&](const Reconciler* earlier) {
+    const size_t point = earlier->place_.point;
+    return given.awaited_at(point) && given.cover_at(point) == nullptr &&
+           (earlier->ended_ || (earlier->offset_ && earlier->clock_ + *earlier->offset_ > given.time));
+  };
+  const auto ends = link_to_nat();
+  return given.parts.empty() && !ends.empty() && std::ranges::all_of(ends, has_missed);
+}
+
+Interior::Timing Reconciler::timing_of(const Interior::Packet& packet) const {
+  const Nanos ahead = packet.time - latest_due_;
+  if (packet.time < last_taken_ - kOvertakenLimit) return Interior::Timing::kStale;
+  // As a stalled path drains, each packet comes sooner than the last.
+  const Nanos spread =
+      sure_offsets_.empty() ? 0 : std::ranges::max(sure_offsets_) - std::ranges::min(sure_offsets_);
+  const Nanos slack = spread > Aligner::kTolerance ? std::min(spread, kOvertakenLimit) : 0;
+  if (ahead > Aligner::kTolerance + slack) return Interior::Timing::kFarAhead;
+  if (never_came(original_of(packet))) return Interior::Timing::kStale;
+  if (ahead < -kClockError) return Interior::Timing::kLate;
+  return ahead > kLeastEarly ? Interior::Timing::kEarly : Interior::Timing::kDue;
+}
+
+void Reconciler::note_sure_tie(const Dissected& frame, const Original& original) {
+  const Nanos offset = original.time - frame.clock;
+  // The clock has stepped, or the path has stalled.
+  if (original.time >= last_taken_ && !sure_offsets_.empty() &&
+      offset < sure_offsets_.back() - kOvertakenLimit)
+    sure_offsets_.clear();
+  sure_offsets_.push_back(offset);
+}
+
+// The packet that was last passed on is the chosen one.
+void Reconciler::follow(const Interior::Guess& guess, const Original& chosen, Original& left, bool harmed) {
+  Guesses& guesses = *place_.guesses;
+  guesses.settle(reached_ - kOvertakenLimit, std::bind_front(&Reconciler::is_gone, this));
+  guesses.note(guess, chosen, left);
+  if (harmed) left.note_harm();
+  if (!guesses.is_doubtful(guess, chosen)) return;
+  ready_.back()->doubtful = true;
+  for (const Interior::Packet* other : guess.passed_over)
+    ready_.back()->lookalikes.push_back(original_of(*other).packet.identity.digest);
+}
+
+// Or overtaken for too long, or not seen whole. Ask before it is taken.
+bool Reconciler::is_harmed(const Original& original, const Original::Cover& seen) const {
+  return seen.altered || seen.doubtful || is_harm(original.packet.identity.health, seen.health) ||
+         original.time < last_taken_ - kOvertakenLimit;
+}
+
+// A packet that nobody may have sent can be a copy of a guessed one, or one that was altered and seems
+// blocked.
+void Reconciler::note_stranger(const Dissected& frame, Nanos time) {
+  for (const Original* original :
+       originals_.like(frame) | std::views::reverse | std::views::take(kMostCopies))
+    original->note_harm();
+  if (place_.guesses != nullptr) place_.guesses->note_stranger(time);
+  for (const Reconciler* earlier : place_.earlier) {
+    if (place_.may_drop && earlier->place_.guesses != nullptr) earlier->place_.guesses->note_stranger(time);
+  }
+}
+
+Interior::Tie Reconciler::tie(const Dissected& frame) {
+  Interior::Tie tied = interior_.leave(frame.inner, frame.digest, reached_);
+  for (const Interior::Packet* entered : tied.entered)
+    twins_.put_likeliest_in(Given::of(*entered), whereabouts_of(frame),
+                            std::bind_front(&Reconciler::is_gone, this));
+  return tied;
+}
+
+// A live witness has only what has entered so far. So more is put inside only as the frame needs it.
+Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
+  const bool is_tcp = frame.inner.connection.proto == packet::kTcp;
+  const auto link = is_tcp ? std::span<Reconciler* const>() : link_to_nat();
+  // Until the clock is known, the frame is likeliest to be of the first packets that came.
+  for (Reconciler* end : link) end->run_just_until(kLongAgo);
+  auto outside = originals_.since(entered_);
+  while (!offset_ && !link.empty() && outside.size() > 1 && never_came(*outside.front()))
+    outside = outside.subspan(1);
+  const Nanos first = outside.empty() ? originals_.read_time() : outside.front()->time;
+  const auto by_last_tie = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
+  // The last tie may have been a wrong guess, which must not hide a datagram's own packet.
+  latest_due_ = std::max(by_last_tie(),
+                         sure_offsets_.empty() ? kLongAgo : frame.clock + std::ranges::max(sure_offsets_));
+  const auto due = [&] { return std::max(by_last_tie(), is_tcp ? kLongAgo : latest_due_); };
+  // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
+  const bool takes_all = (place_.allowed & kNormalize) != 0;
+  // So would any datagram. But a piece of TCP would be tied to a later segment that sends its bytes again.
+  const Nanos least_ahead = is_tcp ? 0 : Aligner::kTolerance;
+  for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
+    if (ahead < least_ahead) continue;
+    // Only the capture before the function shows in which frames a packet went in.
+    const Nanos until = due() + (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance);
+    if (!place_.earlier.empty()) place_.earlier.back()->run_just_until(until);
+    for (Reconciler* end : link) end->run_just_until(until);
+    enter_until(takes_all ? kForever : due() + ahead);
+    if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
+    if (takes_all) break;
+  }
+  read_through(reached_number_ + kFarReach);
+  // It may be a packet that an earlier capture was the first to hold.
+  for (Reconciler* earlier : place_.earlier) earlier->run_until(due());
+  enter_until(kForever);
+  return tie(frame);
+}
+
+// Whether it is a frame that left as it entered, of packets that the function has not changed.
+bool Reconciler::is_only_recut(const Interior::Tie& tie) const {
+  if (tie.kind != TieKind::kSame || tie.entered.empty()) return false;
+  const std::vector<Original::Part>& parts = original_of(*tie.entered.front()).parts;
+  return !parts.empty() && std::ranges::none_of(parts, [&](const Original::Part& part) {
+    const Original::Cover* cover = part.of != nullptr ? part.of->cover_at(place_.point) : nullptr;
+    return cover != nullptr && cover->changed;
+  });
+}
+
+// `given` is a frame with parts. It adds the packets that this completes.
+void Reconciler::note_left(const Original& given, const Original::Cover& seen, std::vector<Left>& left) {
+  for (const Original::Part& part : given.parts) {
+    if (part.of == nullptr) {
+      pass(part.left_over, false, false);
+      continue;
+    }
+    Original& original = *part.of;
+    const Original::Cover before = *cover_before(original);
+    if (original.cover_at(place_.point) == nullptr)
+      original.covers.push_back({.point = place_.point, .settled = true});
+    Original::Cover& cover = *original.cover_at(place_.point);
+    cover.ranges.emplace_back(part.from, part.to);
+    cover.size += part.to - part.from;
+    cover.changed = true;
+    cover.add_harm(seen);
+    cover.add_harm(before);
+    // If only some of it came this far, that was passed on as a packet of its own.
+    if (original.awaited_at(given.point)) cover.told = before.told;
+    if (cover.size == (cover.told ? cover.told->size : part.size)) left.emplace_back(&original, cover);
+  }
+}
+
+// False if it completes none of the packets that entered. `tie` then says what it is instead.
+bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
+  if (tie.kind == TieKind::kUnknown || tie.entered.empty()) return false;
+  for (const Interior::Packet* entered : tie.entered) pass_unheard(original_of(*entered).number);
+  const size_t first_passed = ready_.size();
+  const bool same = tie.kind == TieKind::kSame;
+  const Original& chosen = original_of(*tie.entered.front());
+  if (chosen.of_reference && (!tie.guess || sure_offsets_.empty())) note_sure_tie(frame, chosen);
+  std::vector<Left> left;
+  for (const Interior::Packet* entered : tie.entered) {
+    Original& given = original_of(*entered);
+    const Likeness around = fit(frame, given, same);
+    Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
+                         .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};
+    using enum Offloads::Cut;
+    note_health(frame, given, same ? kAsItWas : tie.entered.size() > 1 ? kMerged : kOther, seen);
+    if (given.parts.empty()) {
+      note_uncovered(frame, given, same);
+      left.emplace_back(&given, seen);
+    } else {
+      note_left(given, seen, left);
+      tie.unfinished.push_back(entered);
+    }
+  }
+  if (left.empty()) {
+    tie.kind = TieKind::kPiece;
+    tie.like = &tie.entered.front()->identity;
+    return false;
+  }
+  const size_t first_taken = ready_.size();
+  bool harmed = false;
+  // One guess far ahead does not move the clock, or the next packets would all seem stale. Two in a row do.
+  const bool leaps = tie.guess && timing_of(*tie.entered.front()) == Interior::Timing::kFarAhead;
+  const bool keeps_clock = !std::exchange(leapt_, leaps) && leaps;
+  const std::pair clock(offset_, last_taken_);
+  for (const auto& [original, seen] : left) {
+    const size_t taken = ready_.size();
+    harmed |= is_harmed(*original, seen);
+    take(frame, *original, seen);
+    if (seen.told) ready_[taken]->digested.digest = seen.told->digest;
+  }
+  if (keeps_clock) std::tie(offset_, last_taken_) = clock;
+  if (same && tie.unfinished.empty()) return true;
+
+  for (size_t passed = first_taken; passed < ready_.size(); ++passed) ready_[passed]->tie = TieKind::kChanged;
+  note_unfinished(tie);
+  const Original& first = *left.front().first;
+  frame.identity = ready_[first_taken]->digested;
+  frame.identity.health = first.packet.identity.health;
+  Original successor{.packet = std::move(frame),
+                     .time = first.time,
+                     .number = first.number,
+                     .point = place_.point,
+                     .of_reference = first.of_reference};
+  for (const auto& [original, seen] : left) {
+    originals_.succeed(*original, place_.point);
+    std::ranges::copy(std::exchange(original->fates, {}), std::back_inserter(successor.fates));
+  }
+  for (size_t passed = first_passed; passed < ready_.size(); ++passed) {
+    if (passed != first_taken) successor.merged.push_back(ready_[passed]->digested);
+  }
+  originals_.add(std::move(successor));
+  if (tie.guess && place_.guesses != nullptr) follow(*tie.guess, chosen, *originals_.since(0).back(), harmed);
+  return true;
+}
+
+// On the packet that was last passed on.
+void Reconciler::note_unfinished(const Interior::Tie& tie) {
+  std::optional<CapturedPacket>& passed = ready_.back();
+  for (const Interior::Packet* entered : tie.unfinished) {
+    const std::vector<Original::Part>& parts = original_of(*entered).parts;
+    if (parts.empty()) passed->unfinished.push_back(original_of(*entered).packet.identity.digest);
+    for (const Original::Part& part : parts) {
+      if (part.of != nullptr && part.of->awaited_at(place_.point))
+        passed->unfinished.push_back(part.of->packet.identity.digest);
+    }
+  }
+}
+
+void Reconciler::name_as_sent(Dissected& frame, const Interior::Tie& tie) {
+  const auto alias_in = [&](const Reconciler& point) {
+    const auto alias = point.known_as_.find(frame.identity.tag);
+    return alias == point.known_as_.end() ? nullptr : &alias->second;
+  };
+  const packet::Digested* like = tie.like != nullptr ? tie.like : alias_in(*this);
+  for (const Reconciler* earlier : place_.earlier) {
+    if (like == nullptr && earlier->place_.allowed != 0) like = alias_in(*earlier);
+  }
+  if (like == nullptr) return;
+  frame.identity.tag = like->tag;
+  frame.identity.connection = like->connection;
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "captures/doubles.h"
+#include "captures/forms.h"
+#include "captures/offloads.h"
+#include "captures/wrappings.h"
+
+namespace cw::verify {
+
+// A capture that can be read from its start many times.
+struct CaptureInput {
+  std::string name;  // For errors and warnings.
+  std::function<Result<std::unique_ptr<packet::FrameReader>>()> open;
+};
+
+// Reads it once. The frame's bytes last for the call.
+Result<packet::CaptureGaps> for_each_frame(const CaptureInput& input,
+                                           const std::function<void(const packet::CapturedFrame&)>& visit);
+
+// How a capture was made, as a first reading of all of it shows.
+class Survey {
+ public:
+  // If the file's frames were cut at a length that it does not state, `input` is made to say so.
+  static Result<Survey> of(CaptureInput& input, const packet::Digester& digester);
+
+  // Whether next to no packet has the TTL that those of its addresses have in the other.
+  bool is_routed_from(const Survey& other) const;
+
+  // Whether nearly every frame has a long tail, which is then a trailer.
+  bool has_trailers() const { return nearly_all(tails, frames); }
+
+  // Whether UDP datagrams of sizes that the other lacks are a large part of each.
+  bool recuts_datagrams_of(const Survey& other) const;
+
+  // Whether it has more UDP datagrams of this size than the other; and whether it has, of any size.
+  bool has_more_of(size_t size, const Survey& other) const;
+  bool has_more_of_a_size(const Survey& other) const;
+
+  // Whether the capture has this chatter, or any of its kind from its sender.
+  bool hears(const Dissected& chatter) const;
+
+  // Whether both have chatter of one subnet, and none from the same sender.
+  bool on_another_subnet_than(const Survey& other) const;
+
+  // Whether it holds many fragments of a tunnel that the other does not have.
+  bool has_tunnel_fragments_beyond(const Survey& other) const;
+
+  // A form that much of this capture has and the other has nowhere, and in which packets cannot be compared.
+  std::optional<std::string_view> form_beyond(const Survey& other) const;
+
+  // Whether this capture has many more frames in that Form than the other; and whether either has, in any.
+  bool has_many_more(uint64_t form, const Survey& other) const;
+  bool differs_in_forms_from(const Survey& other) const;
+
+  uint64_t frames = 0;
+  packet::CaptureGaps gaps;
+  uint64_t lost = 0;  // All that it says it missed, whether or not it says when.
+  uint64_t snapped = 0;
+  size_t shortest_snapped = SIZE_MAX;  // The fewest bytes that it kept of an innermost IP packet.
+  uint64_t opaque = 0;
+  std::set<size_t> opaque_sizes;  // How much it kept of the outermost packet of opaque frames.
+  std::set<int> unknown_link_types;
+  bool cooked_v1 = false;
+  uint64_t tails = 0;
+  uint64_t uncovered_sum = 0;  // Equal in two captures if each packet has the same Uncovered parts in both.
+  uint64_t cut_twice = 0;      // TCP segments that it also holds, from another vantage, at another length.
+  Nanos disorder = 0;          // The most by which a frame's time is before an earlier frame's.
+  uint64_t falls = 0;  // How often the time falls by more than SteadyClock takes for a frame out of place.
+  Depths depths;
+  Offloads offloads;
+  Wrappings wrappings;
+
+ private:
+  // The longest frames of one interface or mirror.
+  struct Longest {
+    size_t size = 0;
+    bool cut = false;  // Some are shorter than their IP length, and the file does not say why.
+  };
+
+  struct FormCount {
+    std::string_view name;
+    uint64_t frames = 0;
+  };
+
+  struct Segment {
+    uint64_t start = 0;  // A hash of its connection and sequence number.
+    uint64_t vantage = 0;
+    size_t size = 0;
+  };
+
+  using Hashes = boost::unordered_flat_set<uint64_t>;
+  using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
+
+  static Result<Survey> read(const CaptureInput& input, const packet::Digester& digester);
+  void note(const packet::CapturedFrame& captured, const Dissected& frame);
+  void note_segment(const Dissected& frame);
+  bool has_datagrams_beyond(const Survey& other) const;
+
+  std::vector<Segment> segments_ = std::vector<Segment>(4096);  // Recent ones, by `start`.
+  Counts tunnel_fragments_;                                     // By wrapping.
+  Counts ttls_;                                                 // By addresses and TTL.
+  Counts datagrams_;                                            // By size.
+  uint64_t ip_bytes_ = 0;
+  boost::unordered_flat_map<uint64_t, Longest> longest_;
+  boost::unordered_flat_map<uint64_t, FormCount> forms_;
+  Hashes link_chatter_;  // Senders and digests.
+  Hashes subnet_chatter_;
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,234 @@
+#include "captures/uncovered.h"
+
+#include "packet/bytes.h"
+
+namespace cw::verify {
+namespace {
+
+using enum Uncovered::Field;
+
+constexpr size_t kLeastBody = 46;  // Ethernet pads to this.
+constexpr size_t kLeastFrame = 60;
+constexpr size_t kMaxConnectionKeys = 1 << 19;
+constexpr size_t kMaxLinkKeys = 1'800'000;  // A table then takes 32 MiB. A host has six on a routed link.
+
+// What is counted of the choices that a link makes. A split is one more choice for a host that had one.
+enum Tally : uint8_t { kChoices, kConnections, kSplits };
+
+constexpr uint64_t kSeveral = 4;
+
+// Spreading connections over paths by a hash gives each path at least this part of an even share.
+constexpr uint64_t kLeastShare = 4;
+
+uint32_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
+
+// A capture before the card has no padding, and one after it has zeros.
+uint32_t hash_but_zeros(Bytes bytes) {
+  while (!bytes.empty() && bytes.back() == 0) bytes = bytes.first(bytes.size() - 1);
+  return hash_bytes(bytes);
+}
+
+uint32_t traffic_class(const packet::Parsed& packet) {
+  return packet.connection.family == 4 ? packet.body[1] : packet::load_be16(packet.body.data()) >> 4 & 0xff;
+}
+
+// Of an Ethernet header: its VLAN tags with their priorities, its MPLS labels and its PPPoE session.
+uint32_t hash_labels(Bytes header) {
+  size_t hash = 0;
+  for (size_t at = 2 * packet::kLinkAddressSize; at + 4 <= header.size(); at += 4) {
+    const uint16_t type = packet::load_be16(&header[at]);
+    if (type == 0x8847 || type == 0x8848) {
+      for (at += 2; at + 4 <= header.size(); at += 4) {
+        boost::hash_combine(hash, packet::load_be32(&header[at]) >> 8);
+        if ((header[at + 2] & 1) != 0) break;
+      }
+    } else if (type == 0x8864 && at + 6 <= header.size()) {
+      boost::hash_combine(hash, packet::load_be16(&header[at + 4]));
+    }
+    if (type != 0x8100 && type != 0x88a8 && type != 0x9100) break;
+    boost::hash_combine(hash, packet::load_be32(&header[at]));
+  }
+  return hash;
+}
+
+Uncovered::Rest divide(Bytes rest, size_t size, size_t least) {
+  const size_t padding = std::min(rest.size(), least - std::min(least, size));
+  return {size < least ? std::optional(hash_but_zeros(rest.first(padding))) : std::nullopt,
+          hash_but_zeros(rest.subspan(padding)), static_cast<uint32_t>(rest.size() - padding)};
+}
+
+// The first two that agree on the padding.
+std::pair<Uncovered::Rest, Uncovered::Rest> likeliest_rests(const Uncovered& before, const Uncovered& after) {
+  const std::pair plain(before.rests->front(), after.rests->front());
+  if (!plain.first.padding || !plain.second.padding) return plain;
+  for (const Uncovered::Rest& to : *after.rests) {
+    for (const Uncovered::Rest& from : *before.rests) {
+      if (from.padding.value_or(hash_bytes({})) == to.padding.value_or(hash_bytes({}))) return {from, to};
+    }
+  }
+  return plain;
+}
+
+// A whole that the table has forgotten shows nothing against its part.
+bool is_nearly_all(const auto& counts, uint64_t part, uint64_t whole) {
+  const uint64_t all = value_of(counts, whole);
+  return all == 0 || nearly_all(value_of(counts, part), all);
+}
+
+}  // namespace
+
+Uncovered Uncovered::of(const Dissected& frame, bool whole) {
+  Uncovered parts;
+  auto& values = parts.values;
+  const packet::Parsed& inner = frame.inner;
+  if (inner.connection.family != 0) {
+    values[kTtl] = inner.ttl;
+    values[kDscp] = traffic_class(inner) >> 2;
+    values[kEcn] = traffic_class(inner) & 3;
+  }
+  if (!frame.tunnels.empty()) {
+    values[kTunnelTtl] = frame.outer.ttl;
+    values[kTunnelClass] = traffic_class(frame.outer);
+  }
+  values[kVlans] = hash_of(inner.connection.vlans, frame.outer.connection.vlans);
+  const Bytes bytes = frame.bytes;
+  constexpr size_t kAddress = packet::kLinkAddressSize;
+  const bool has_receiver = bytes.size() > kAddress && frame.outer.link_source == &bytes[kAddress];
+  parts.sender = frame.sender;
+  parts.receiver = hash_bytes(bytes.first(has_receiver ? kAddress : 0));
+  values[kSender] = values[kReceiver] = hash_of(parts.sender, parts.receiver);
+  parts.source = hash_of(frame.outer.connection.src);
+  parts.destination = hash_of(frame.outer.connection.dest);
+
+  const Bytes body = frame.outer.body;
+  if (!whole || frame.snapped || body.empty()) return parts;
+  const size_t start = body.data() - bytes.data();
+  const Bytes rest = bytes.subspan(start + body.size());
+  parts.labels = hash_labels(bytes.first(has_receiver ? start : 0));
+  values[kHeaders] = hash_bytes(bytes.first(start));
+  parts.rests = {divide(rest, body.size(), kLeastBody), divide(rest, start + body.size(), kLeastFrame)};
+  return parts;
+}
+
+uint64_t Uncovered::hash() const {
+  return hash_of(values, rests ? hash_of(rests->front().padding, rests->front().trailer) : 0);
+}
+
+// A TTL is lowered by some number, which the other direction shows as a rise. A mark or a VLAN becomes some
+// other. The rest is rewritten or not, and what it becomes may differ from one connection to the next.
+void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncovered& after,
+                      std::vector<LinkChange>& changes) {
+  if (in_connections_.size() > kMaxConnectionKeys) in_connections_.clear();
+  const auto count = [&](uint64_t key) {
+    count_on_link(on_links_, key);
+    ++in_connections_[hash_of(key, tag)];
+  };
+  if (!links_counted_) ++on_links_[link];
+  const auto note_field = [&](size_t field, std::optional<uint32_t> from, std::optional<uint32_t> to,
+                              uint64_t given, uint64_t choice) {
+    if (!from || !to) return;
+    const bool is_mark = field >= kDscp && field <= kVlans;
+    const uint64_t place = hash_of(link, field);
+    const uint64_t like = hash_of(place, is_mark ? *from : 0);
+    count(like);
+    Results& results = results_.try_emplace(place, Results{*to}).first->second;
+    results.vary |= results.first != *to;
+    if (from == to) return;
+    const uint64_t how = hash_of(like, is_mark               ? *to
+                                       : field <= kTunnelTtl ? std::max(*from, *to) - std::min(*from, *to)
+                                                             : 0);
+    const LinkChange change{link,
+                            tag,
+                            is_mark || field == kPadding ? place : 0,
+                            like,
+                            how,
+                            hash_of(how, choice),
+                            hash_of(how, given, 0),
+                            {field == kReceiver ? after.destination : after.source,
+                             field == kSender ? after.source : after.destination}};
+    changes.push_back(change);
+    count(how);
+    count(change.exactly);
+    count_choice(change);
+  };
+  for (size_t field = 0; field < kPadding; ++field) {
+    const std::optional<uint32_t> from = before.values[field];
+    const std::optional<uint32_t> to = after.values[field];
+    if (field == kSender) {
+      note_field(field, from, to, before.sender, before.sender == after.sender ? 0 : after.sender);
+    } else if (field == kReceiver) {
+      note_field(field, from, to, before.receiver, before.receiver == after.receiver ? 0 : after.receiver);
+    } else if (field == kHeaders) {
+      // A switch may take a frame's priority from its DSCP.
+      note_field(field, from, to, hash_of(before.labels, after.values[kDscp]),
+                 before.labels == after.labels ? 0 : after.labels);
+    } else {
+      note_field(field, from, to, 0, field <= kTunnelTtl && from < to ? 1 : 0);
+    }
+  }
+  if (!before.rests || !after.rests) return;
+  const auto [from, to] = likeliest_rests(before, after);
+  note_field(kPadding, from.padding, to.padding, 0, 0);
+  note_field(kTrailer, from.trailer, to.trailer, from.trailer_size, to.trailer_size);
+}
+
+// Returns the new count, or 0 if it is not counted.
+uint64_t LinkHabits::count_on_link(Counts& counts, uint64_t key) const {
+  uint64_t* count = links_counted_ ? nullptr : slot(counts, key, kMaxLinkKeys);
+  return count == nullptr ? 0 : ++*count;
+}
+
+void LinkHabits::count_choice(const LinkChange& change) {
+  const uint64_t chosen = hash_of(change.given, change.exactly);
+  if (++in_connections_[hash_of(change.given, change.tag)] == 1)
+    count_on_link(choices_, hash_of(change.given, kConnections));
+  if (++in_connections_[hash_of(change.given, change.exactly, change.tag)] == 1 &&
+      count_on_link(choices_, hash_of(chosen, kConnections)) == 1)
+    count_on_link(choices_, hash_of(change.given, kChoices));
+  for (size_t end = 0; end < change.hosts.size(); ++end) {
+    const uint64_t all = count_on_link(of_hosts_, hash_of(change.given, end, change.hosts[end]));
+    if (count_on_link(of_hosts_, hash_of(chosen, end, change.hosts[end])) == 1 && all > 1)
+      count_on_link(choices_, hash_of(change.given, kSplits, end));
+  }
+}
+
+// A link chooses by host, or spreads connections over its paths. A choice that it makes only once shows
+// neither, unless it makes several. Nor does one that found no room in the tables.
+bool LinkHabits::is_usual_choice(const LinkChange& change) const {
+  const uint64_t chosen = hash_of(change.given, change.exactly);
+  const uint64_t choices = value_of(choices_, hash_of(change.given, kChoices));
+  const bool only_once = value_of(on_links_, change.exactly) <= 1;
+  if (only_once && choices < kSeveral) return false;
+  bool spreads = true;
+  for (size_t end = 0; end < change.hosts.size(); ++end) {
+    if (nearly_all(value_of(of_hosts_, hash_of(chosen, end, change.hosts[end])),
+                   value_of(of_hosts_, hash_of(change.given, end, change.hosts[end]))))
+      return true;
+    spreads &= value_of(choices_, hash_of(change.given, kSplits, end)) >= kSeveral;
+  }
+  const uint64_t connections = value_of(choices_, hash_of(change.given, kConnections));
+  return (spreads && !only_once) ||
+         (connections != 0 &&
+          value_of(choices_, hash_of(chosen, kConnections)) * choices * kLeastShare >= connections);
+}
+
+bool LinkHabits::is_habit(const LinkChange& change) const {
+  if (const auto results = results_.find(change.resettable);
+      results != results_.end() && !results->second.vary)
+    return true;
+  const auto on_link = [&](uint64_t key) {
+    const uint64_t changed = value_of(on_links_, key);
+    return changed >= least_habit(value_of(on_links_, change.link)) &&
+           is_large(changed, value_of(on_links_, change.like));
+  };
+  const auto nearly_all_of = [&](uint64_t part, uint64_t whole) {
+    return is_nearly_all(in_connections_, part, whole);
+  };
+  const Tag tag = change.tag;
+  return on_link(change.how) && nearly_all_of(hash_of(change.how, tag), hash_of(change.like, tag)) &&
+         (on_link(change.exactly) ||
+          (nearly_all_of(hash_of(change.given, change.exactly, tag), hash_of(change.given, tag)) &&
+           is_usual_choice(change)));
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "captures/captured_packet.h"
+#include "captures/dissection.h"
+
+namespace cw::verify {
+
+// The parts of a frame that no digest covers, but for its checksums. A function may change them freely.
+struct Uncovered {
+  enum Field : uint8_t {
+    kTtl,
+    kTunnelTtl,
+    kDscp,
+    kEcn,
+    kTunnelClass,
+    kVlans,
+    kSender,  // Both of these hold both addresses, and differ in which one is the link's choice.
+    kReceiver,
+    kHeaders,
+    kPadding,
+    kTrailer
+  };
+
+  // Unless it is `whole`, the frame is compared with one of another length.
+  static Uncovered of(const Dissected& frame, bool whole);
+
+  // One way to divide what follows the packet.
+  struct Rest {
+    std::optional<uint32_t> padding;
+    uint32_t trailer = 0;
+    uint32_t trailer_size = 0;
+
+    bool operator==(const Rest&) const = default;
+  };
+
+  std::array<std::optional<uint32_t>, kPadding> values;  // Of the fields that it has, before kPadding.
+
+  uint32_t labels = 0;  // The part of kHeaders that is the same throughout a connection.
+  uint32_t sender = 0;
+  uint32_t receiver = 0;
+  uint32_t source = 0;  // These two are the outermost IP addresses.
+  uint32_t destination = 0;
+
+  // A short frame is padded either before it gets its tags, or after.
+  std::optional<std::array<Rest, 2>> rests;
+
+  uint64_t hash() const;
+  bool operator==(const Uncovered&) const = default;
+};
+
+// What each link does to those parts. An honest one changes them too, so no change is a finding. But one that
+// is not the link's habit keeps its block from being clean.
+class LinkHabits {
+ public:
+  // Counts a packet at the two ends of a link, and adds what differs to `changes`.
+  void note(size_t link, Tag tag, const Uncovered& before, const Uncovered& after,
+            std::vector<LinkChange>& changes);
+
+  // Keeps the counts of a first reading of the whole captures, which later packets no longer add to.
+  void read_again() {
+    links_counted_ = true;
+    in_connections_.clear();
+  }
+
+  // Whether it befell nearly all like packets of its connection, and many and a tenth of the link's; or else
+  // every packet leaves the link with that value.
+  bool is_habit(const LinkChange& change) const;
+
+ private:
+  using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
+
+  // What one field held at the end of one link.
+  struct Results {
+    uint32_t first = 0;
+    bool vary = false;
+  };
+
+  uint64_t count_on_link(Counts& counts, uint64_t key) const;
+  void count_choice(const LinkChange& change);
+  bool is_usual_choice(const LinkChange& change) const;
+
+  boost::unordered_flat_map<uint64_t, Results> results_;
+  bool links_counted_ = false;
+  Counts on_links_;
+  Counts choices_;
+  Counts of_hosts_;
+  Counts in_connections_;  // It begins anew when it is full.
+};
+
+}  // namespace cw::verify

@@ -1,0 +1,316 @@
+#include "gateway/operator/api.h"
+
+#include <charconv>
+
+#include "control/protocol.h"
+#include "control/rollout.h"
+#include "control/token.h"
+#include "gateway/operator/listings.h"
+#include "gateway/operator/proto_json.h"
+#include "gateway/tenant/params.h"
+#include "raft.pb.h"
+
+namespace cw::node {
+namespace {
+
+using http::Request;
+
+constexpr Nanos kStaleAfter = 5 * kSecond;  // Beyond this the operator's token may have been rotated unseen.
+constexpr Nanos kCatchUpLimit = 2 * kSecond;
+constexpr Nanos kCatchUpStep = 2 * kMillisecond;
+constexpr Nanos kRolloutLimit = 6 * kSecond;  // Enough for a new tap to give up on a replica that hangs.
+constexpr Nanos kRolloutStep = 20 * kMillisecond;
+
+std::string route(std::string_view path) { return fmt::format("/v1/operator/{}", path); }
+
+http::Response response_for(const Error& error) {
+  switch (error.code) {
+    case Code::kInvalid:
+    case Code::kLimit:
+      return http::error_response(400, error.message);
+    case Code::kNotFound:
+      return http::error_response(404, error.message);
+    case Code::kConflict:
+      return http::error_response(409, error.message);
+    default:
+      return http::error_response(503, error.message);
+  }
+}
+
+http::Response response_for(const google::protobuf::Message& body) {
+  return {.body = to_json(body) + "\n", .headers = {{"Cache-Control", "no-store"}}};
+}
+
+std::string query(const Request& request, std::string_view name) {
+  const auto found = request.query.find(name);
+  return found == request.query.end() ? "" : found->second;
+}
+
+// A misspelt `tenant` must not turn into another tenant's chain.
+Status check_request(const Request& request) {
+  for (const auto& [name, value] : request.query) {
+    if (name == "tenant" || name == "before" || name == "after" || name == "removed" || name == "unseen")
+      continue;
+    return fail(Code::kInvalid, "there is no parameter '{}'", name);
+  }
+  for (const http::Fields* fields : {&request.params, &request.query}) {
+    for (const auto& [name, value] : *fields) {
+      if (!is_utf8(value)) {
+        return fail(Code::kInvalid, "the {} is not valid UTF-8", name);
+      }
+    }
+  }
+  return {};
+}
+
+pb::ChainName chain_name(const Request& request) {
+  pb::ChainName name;
+  name.set_tenant(query(request, "tenant"));
+  name.set_name(request.params.at("chain"));
+  return name;
+}
+
+Result<ChainId> after_of(const Request& request) {
+  const std::string text = query(request, "after");
+  ChainId after = 0;
+  const auto parsed = std::from_chars(text.data(), text.data() + text.size(), after);
+  if (text.empty() || (parsed.ec == std::errc() && parsed.ptr == text.data() + text.size())) return after;
+  return fail(Code::kInvalid, "`after` must be a chain's id");
+}
+
+void give_token(pb::TenantSpec& tenant, std::map<std::string, std::string>& tokens) {
+  const std::string& token = tokens[tenant.name()] = control::new_token();
+  tenant.set_token_hash(control::hash_token(token));
+}
+
+}  // namespace
+
+OperatorApi::OperatorApi(Runtime& runtime, const control::Agent& agent)
+    : runtime_(runtime), agent_(agent), groups_(runtime), client_(runtime, groups_) {}
+
+void OperatorApi::add_routes(http::Router& router) {
+  add_chain_routes(router);
+  add_tenant_routes(router);
+  add_cluster_routes(router);
+}
+
+http::Handler OperatorApi::guarded(http::Handler handler) {
+  return [this, handler = std::move(handler)](Request request, const Responder& responder) {
+    const control::Directory& directory = agent_.directory();
+    if (!directory.loaded() || agent_.synced_at() < runtime_.now() - kStaleAfter) {
+      return responder->respond(http::error_response(
+          503,
+          "this gateway cannot reach the cluster's controller; are most of group 0's ledger nodes up? "
+          "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
+    }
+    const auto principal = directory.authenticate(request.bearer_token());
+    if (!principal) return responder->respond(http::error_response(401, "the token is missing or unknown"));
+    if (!principal->is_operator) {
+      return responder->respond(http::error_response(403, "this needs the operator's token, not a tenant's"));
+    }
+    if (const Status checked = check_request(request); !checked) {
+      return responder->respond(response_for(checked.error()));
+    }
+    groups_.set_members(control::kControlGroup, directory.group_addresses(control::kControlGroup));
+    handler(std::move(request), responder);
+  };
+}
+
+http::Handler OperatorApi::changing(std::function<Status(const Request&, Change&)> prepare) {
+  return guarded([this, prepare = std::move(prepare)](const Request& request, const Responder& responder) {
+    Change change;
+    const Status prepared = prepare(request, change);
+    prepared ? submit(std::move(change), responder) : responder->respond(response_for(prepared.error()));
+  });
+}
+
+void OperatorApi::add_chain_routes(http::Router& router) {
+  router.add(
+      "GET", route("chains"), guarded([this](const Request& request, const Responder& responder) {
+        const control::Directory& directory = agent_.directory();
+        const std::string tenant = query(request, "tenant");
+        if (!tenant.empty() && !directory.tenants().contains(tenant)) {
+          return responder->respond(response_for(fail(Code::kNotFound, "there is no tenant '{}'", tenant)));
+        }
+        const Result<ChainId> after = after_of(request);
+        if (!after) return responder->respond(response_for(after.error()));
+        responder->respond(
+            response_for(list_chains(directory, tenant, *after, query(request, "removed") == "true")));
+      }));
+  router.add("POST", route("apply"), changing([](const Request& request, Change& change) -> Status {
+               pb::ApplySpecs& specs = *change.command.mutable_apply();
+               if (Status parsed = from_json(request.body, specs); !parsed) return parsed;
+               if (!specs.nodes().empty())
+                 return fail(Code::kInvalid, "nodes register themselves when they start");
+               for (pb::TenantSpec& tenant : *specs.mutable_tenants()) give_token(tenant, change.tokens);
+               return {};
+             }));
+  router.add("POST", route("remove"), changing([](const Request& request, Change& change) {
+               return from_json(request.body, *change.command.mutable_remove());
+             }));
+  router.add("DELETE", route("chains/{chain}"), changing([](const Request& request, Change& change) {
+               *change.command.mutable_remove_chain() = chain_name(request);
+               return Status();
+             }));
+  router.add("POST", route("chains/{chain}/rotate-key"), changing([](const Request& request, Change& change) {
+               *change.command.mutable_rotate_key() = chain_name(request);
+               return Status();
+             }));
+  router.add("POST", route("chains/{chain}/functions"), changing([](const Request& request, Change& change) {
+               auto& insertion = *change.command.mutable_insert_function();
+               *insertion.mutable_chain() = chain_name(request);
+               insertion.set_before(query(request, "before"));
+               return from_json(request.body, *insertion.mutable_function());
+             }));
+  router.add("DELETE", route("chains/{chain}/functions/{function}"),
+             changing([](const Request& request, Change& change) {
+               auto& removal = *change.command.mutable_remove_function();
+               *removal.mutable_chain() = chain_name(request);
+               removal.set_function(request.params.at("function"));
+               return Status();
+             }));
+}
+
+void OperatorApi::add_tenant_routes(http::Router& router) {
+  router.add("GET", route("tenants"), guarded([this](const Request&, const Responder& responder) {
+               responder->respond(response_for(list_tenants(agent_.directory())));
+             }));
+  router.add("DELETE", route("tenants/{tenant}"), changing([](const Request& request, Change& change) {
+               change.command.set_remove_tenant(request.params.at("tenant"));
+               return Status();
+             }));
+  router.add("POST", route("tenants/{tenant}/rotate-token"),
+             changing([](const Request& request, Change& change) {
+               change.command.mutable_rotate_token()->set_name(request.params.at("tenant"));
+               give_token(*change.command.mutable_rotate_token(), change.tokens);
+               return Status();
+             }));
+  // The caller makes the operator's new token, so that a lost answer cannot lock it out.
+  router.add("PUT", route("token"), changing([](const Request& request, Change& change) {
+               pb::OperatorToken token;
+               Status parsed = from_json(request.body, token);
+               change.command.set_rotate_operator_token(token.sha256());
+               return parsed;
+             }));
+}
+
+void OperatorApi::add_cluster_routes(http::Router& router) {
+  router.add("GET", route("retention"), guarded([this](const Request&, const Responder& responder) {
+               pb::Retention body;
+               body.set_retention(format_retention(agent_.directory().retention()));
+               responder->respond(response_for(body));
+             }));
+  router.add("PUT", route("retention"), changing([](const Request& request, Change& change) -> Status {
+               pb::Retention body;
+               if (Status parsed = from_json(request.body, body); !parsed) return parsed;
+               const Result<Nanos> retention = parse_retention(body.retention());
+               if (!retention) return retention.error();
+               change.command.set_set_retention(*retention);
+               return {};
+             }));
+  router.add("GET", route("backup/{group}/{copy}/{piece}"),
+             guarded([this](const Request& request, const Responder& responder) {
+               copy_piece(request, responder);
+             }));
+  router.add("GET", route("status"),
+             guarded([this](const Request&, const Responder& responder) { show_status("", responder); }));
+  router.add("GET", route("nodes/{node}"),
+             guarded([this](const Request& request, const Responder& responder) {
+               show_status(request.params.at("node"), responder);
+             }));
+  router.add("DELETE", route("nodes/{node}"), changing([](const Request& request, Change& change) {
+               change.command.set_expel_node(request.params.at("node"));
+               return Status();
+             }));
+  router.add("POST", route("servers/{server}/expel"), changing([](const Request& request, Change& change) {
+               change.command.set_expel_server(request.params.at("server"));
+               change.command.set_unseen(query(request, "unseen") == "true");
+               return Status();
+             }));
+  router.add("POST", route("admit"), changing([](const Request& request, Change& change) {
+               return from_json(request.body, *change.command.mutable_admit());
+             }));
+  router.add("POST", route("nodes/{node}/drain"), changing([](const Request& request, Change& change) {
+               change.command.set_drain_node(request.params.at("node"));
+               return Status();
+             }));
+  router.add("POST", route("nodes/{node}/undrain"), changing([](const Request& request, Change& change) {
+               change.command.set_undrain_node(request.params.at("node"));
+               return Status();
+             }));
+}
+
+void OperatorApi::submit(Change change, Responder responder) {
+  const bool rotates = change.command.has_rotate_token();
+  client_.submit(
+      std::move(change.command), [this, rotates, tokens = std::move(change.tokens),
+                                  responder = std::move(responder)](const Result<pb::ControlResult>& result) {
+        if (!result) {
+          Error error = result.error();
+          if (error.code == Code::kUnavailable) error.message += "; the change may or may not have been made";
+          return responder->respond(response_for(error));
+        }
+        pb::ChangeAnswer answer;
+        answer.set_added(result->added());
+        answer.set_changed(result->changed());
+        answer.set_unchanged(result->unchanged());
+        answer.set_removed(result->removed());
+        const std::set<std::string> made(result->new_tenants().begin(), result->new_tenants().end());
+        for (const auto& [tenant, token] : tokens) {
+          if (!rotates && !made.contains(tenant)) continue;
+          pb::NewToken& shown = *answer.add_tokens();
+          shown.set_tenant(tenant);
+          shown.set_token(token);
+        }
+        const Nanos patience = result->waiting().empty() ? kCatchUpLimit : kRolloutLimit;
+        answer_when_known(*result, runtime_.now() + patience, std::move(answer), responder);
+      });
+}
+
+void OperatorApi::answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
+                                    Responder responder) {
+  control::NodeNames awaited;
+  for (const ChainId id : result.waiting()) {
+    const pb::ChainRecord* record = agent_.directory().find_chain(id);
+    if (record != nullptr) awaited.merge(waiting_for(*record));
+  }
+  const bool known = agent_.directory().revision() >= result.revision();
+  if ((known && awaited.empty()) || runtime_.now() >= deadline) {
+    if (!known && !result.waiting().empty()) {
+      return responder->respond(
+          http::error_response(503, "the change is saved, but may not yet be in effect"));
+    }
+    answer.mutable_waiting_for()->Assign(awaited.begin(), awaited.end());
+    return responder->respond(response_for(answer));
+  }
+  runtime_.after(result.waiting().empty() ? kCatchUpStep : kRolloutStep,
+                 [=, this, answer = std::move(answer), responder = std::move(responder)] {
+                   answer_when_known(result, deadline, answer, responder);
+                 });
+}
+
+void OperatorApi::copy_piece(const Request& request, Responder responder) {
+  const auto group =
+      tenant::parse_count(request.params.at("group"), 0, agent_.directory().groups().size() - 1);
+  const auto copy = tenant::parse_count(request.params.at("copy"), 0, UINT64_MAX);
+  const auto piece = tenant::parse_count(request.params.at("piece"), 0, UINT64_MAX);
+  for (const auto* number : {&group, &copy, &piece}) {
+    if (!*number) return responder->respond(response_for(number->error()));
+  }
+  raft::pb::ChunkRequest asked;
+  asked.set_transfer(*copy);
+  asked.set_number(*piece);
+  groups_.set_members(*group, agent_.directory().group_addresses(*group));
+  raft::call<raft::pb::Chunk>(
+      groups_, *group, raft::kCopyMethod, asked, [responder = std::move(responder)](const auto& chunk) {
+        responder->respond(chunk ? response_for(*chunk) : response_for(chunk.error()));
+      });
+}
+
+void OperatorApi::show_status(const std::string& node, Responder responder) {
+  client_.status(node, [responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
+    responder->respond(status ? response_for(*status) : response_for(status.error()));
+  });
+}
+
+}  // namespace cw::node

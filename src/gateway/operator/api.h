@@ -1,0 +1,45 @@
+#pragma once
+
+#include "control/agent.h"
+#include "control/client.h"
+#include "net/http.h"
+#include "operator.pb.h"
+
+namespace cw::node {
+
+// The gateway's endpoints under /v1/operator, which take the operator's token and no other. A change is
+// answered once this gateway's own directory shows it. It must last until the runtime has stopped.
+class OperatorApi {
+ public:
+  OperatorApi(Runtime& runtime, const control::Agent& agent);
+
+  void add_routes(http::Router& router);
+
+ private:
+  using Responder = std::shared_ptr<http::Responder>;
+
+  // A command, and the tokens to show if it makes or re-keys their tenants.
+  struct Change {
+    pb::ControlCommand command;
+    std::map<std::string, std::string> tokens;
+  };
+
+  http::Handler guarded(http::Handler handler);
+  http::Handler changing(std::function<Status(const http::Request&, Change&)> prepare);
+  void add_chain_routes(http::Router& router);
+  void add_tenant_routes(http::Router& router);
+  void add_cluster_routes(http::Router& router);
+
+  void submit(Change change, Responder responder);
+  void answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
+                         Responder responder);
+  void copy_piece(const http::Request& request, Responder responder);
+  void show_status(const std::string& node, Responder responder);
+
+  Runtime& runtime_;
+  const control::Agent& agent_;
+  raft::GroupClient groups_;
+  control::Client client_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,71 @@
+#include "gateway/operator/listings.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "control/chain_settings.h"
+#include "control/rollout.h"
+
+namespace cw::node {
+namespace {
+
+constexpr int kPageChains = 500;  // Few enough that tenants' reads hardly wait behind a page.
+constexpr std::string_view kForGood = "forever";
+
+}  // namespace
+
+control::NodeNames waiting_for(const pb::ChainRecord& record) {
+  const bool closing = record.chain().removed() && !record.retired();
+  if (closing && !record.tagger_stopped()) return {record.chain().tagger().node()};
+  return record.has_next() ? control::awaited_taps(record) : control::NodeNames();
+}
+
+pb::ChainList list_chains(const control::Directory& directory, const std::string& tenant, ChainId after,
+                          bool with_removed) {
+  pb::ChainList list;
+  for (auto next = directory.chains().upper_bound(after); next != directory.chains().end(); ++next) {
+    const pb::ChainRecord& record = next->second;
+    const pb::Chain& chain = record.chain();
+    if ((!tenant.empty() && chain.tenant() != tenant) || (chain.removed() && !with_removed)) continue;
+    if (list.chains_size() == kPageChains) {
+      list.set_next(list.chains().rbegin()->id());
+      break;
+    }
+    pb::ChainInfo& info = *list.add_chains();
+    info.set_id(chain.id());
+    *info.mutable_spec() = control::spec_of(control::wanted_settings(record));
+    for (const std::string& tap : waiting_for(record)) info.add_waiting_for(tap);
+    info.set_version(chain.version());
+    info.set_verifier(record.verifier());
+    info.set_group(record.group());
+    info.set_removed(chain.removed());
+  }
+  return list;
+}
+
+pb::TenantList list_tenants(const control::Directory& directory) {
+  pb::TenantList list;
+  for (const auto& [name, record] : directory.tenants()) {
+    if (record.removed()) continue;
+    pb::TenantList::Tenant& tenant = *list.add_tenants();
+    tenant.set_name(name);
+    tenant.set_chains(std::ranges::count_if(
+        directory.chains_of(name), [](const pb::ChainRecord* chain) { return !chain->chain().removed(); }));
+  }
+  return list;
+}
+
+std::string format_retention(Nanos retention) {
+  return retention == 0 ? std::string(kForGood) : format_duration(retention);
+}
+
+// "0" could mean either nothing or everything, so it means neither.
+Result<Nanos> parse_retention(std::string_view text) {
+  if (text == kForGood) return 0;
+  Result<Nanos> retention = parse_duration(text);
+  if (retention && *retention > 0) return retention;
+  return fail(Code::kInvalid, "the retention time must be like \"30d\" or \"{}\", not \"{}\"", kForGood,
+              text);
+}
+
+}  // namespace cw::node

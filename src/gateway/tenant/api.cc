@@ -1,0 +1,241 @@
+#include "gateway/tenant/api.h"
+
+#include "base/text.h"
+#include "gateway/tenant/limits.h"
+#include "gateway/tenant/overview.h"
+#include "gateway/tenant/web_page.h"
+
+namespace cw::node {
+
+using namespace tenant;
+
+namespace {
+
+std::string account_of(const control::Principal& principal) { return "tenant " + principal.tenant; }
+
+// A stream keeps and repeats its whole cursor. So a group that only the cursor names counts as a chain too.
+size_t count_followed(const std::vector<const pb::ChainRecord*>& chains, const FeedCursor& cursor) {
+  std::set<Source> others;
+  for (const auto& [source, position] : cursor.positions) others.insert(source);
+  for (const auto& [source, time] : cursor.news_since) others.insert(source);
+  others.insert(cursor.plain.begin(), cursor.plain.end());
+  others.erase(kSettings);
+  for (const pb::ChainRecord* record : chains) others.erase(record->group());
+  return std::ranges::count(chains, false, &pb::ChainRecord::retired) + others.size();
+}
+
+}  // namespace
+
+TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
+    : runtime_(runtime),
+      directory_(directory),
+      work_(runtime),
+      ledger_(runtime, directory, work_),
+      streams_(runtime, directory, synced_at),
+      followers_(ledger_),
+      incidents_(ledger_, std::move(synced_at)),
+      incident_followers_(ledger_, incidents_) {}
+
+void TenantApi::add_routes(http::Router& router) {
+  const auto add = [&](const char* method, std::string_view pattern, Endpoint endpoint) {
+    router.add(method, pattern, [this, endpoint](http::Request request, const auto& responder) {
+      if (const Status admitted = admit(endpoint, std::move(request), responder); !admitted)
+        respond(*responder, admitted.error());
+    });
+  };
+  add("GET", "/v1/chains", &TenantApi::list_chains);
+  add("GET", "/v1/chains/{chain}/flows", &TenantApi::list_flows);
+  add("GET", "/v1/chains/{chain}/verdicts", &TenantApi::list_verdicts);
+  add("GET", "/v1/chains/{chain}/connection", &TenantApi::look_up_connection);
+  add("GET", "/v1/chains/{chain}/verdicts/{sequence}/timing", &TenantApi::explain_timing);
+  add("GET", "/v1/chains/{chain}/export", &TenantApi::export_verdicts);
+  add("GET", "/v1/signer", &TenantApi::show_signer);
+  add("POST", "/v1/follow", &TenantApi::follow_chains);
+  add("GET", "/v1/incidents", &TenantApi::list_incidents);
+  add_web_page(router);
+  router.name_accounts([this](std::string_view token) {
+    const auto principal = directory_.authenticate(token);
+    return principal ? account_of(*principal) : "";
+  });
+}
+
+TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.denied, streams_.size()}; }
+
+Result<control::Principal> TenantApi::authenticate(const http::Request& request) {
+  if (Status known = streams_.tokens_known(); !known) return known.error();
+  if (auto principal = directory_.authenticate(request.bearer_token())) return std::move(*principal);
+  if (Status known = streams_.absence_known(); !known && !request.bearer_token().empty())
+    return known.error();
+  ++stats_.denied;
+  return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
+}
+
+Status TenantApi::admit(Endpoint endpoint, http::Request request,
+                        const std::shared_ptr<http::Responder>& responder) {
+  ++stats_.requests;
+  const auto principal = authenticate(request);
+  if (!principal) return principal.error();
+  if (Status room = responder->charge_to(account_of(*principal)); !room) return room;
+  if (work_.has_turn(principal->tenant)) return handle(endpoint, request, responder);
+  if (request.body.size() > kMaxWaitingBodyBytes)
+    return fail(Code::kLimit, "this tenant has used its share of the gateway for the moment; try again");
+  return work_.wait_turn(principal->tenant, [this, endpoint, request = std::move(request), responder] {
+    if (responder->closed()) return;
+    if (const Status handled = handle(endpoint, request, responder); !handled)
+      respond(*responder, handled.error());
+  });
+}
+
+// The token may have been withdrawn while the request waited.
+Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
+                         const std::shared_ptr<http::Responder>& responder) {
+  const auto principal = authenticate(request);
+  if (!principal) return principal.error();
+  work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.target) / 1024 * kWorkPerTargetKiB +
+                                      std::ssize(request.body) * kWorkPerBodyByte);
+  Call call{request, responder, *principal, Params(request.query, runtime_.wall())};
+  call.tenant = call.params.text("tenant").value_or(principal->tenant);
+  const bool known = principal->is_operator
+                         ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
+                         : call.tenant == principal->tenant;
+  Status handled = known ? (this->*endpoint)(call)
+                         : fail(Code::kNotFound, "this token reads no tenant named '{}'", call.tenant);
+  if (handled || handled.error().code != Code::kNotFound) return handled;
+  const Status absent = streams_.absence_known();
+  return absent ? handled : absent;
+}
+
+// Another tenant's chain and a chain that does not exist get the same answer.
+Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::string& name,
+                                       std::optional<ChainId> id, std::string_view cursor) const {
+  const auto of_cursor = parse_count(cursor.substr(0, cursor.find('.')), 1, UINT32_MAX);
+  const pb::ChainRecord* named = directory_.find_chain(id.value_or(of_cursor ? *of_cursor : 0));
+  if (named != nullptr && named->chain().name() == name &&
+      (tenant.empty() || named->chain().tenant() == tenant))
+    return ChainRef::of(*named);
+  if (id) return fail(Code::kNotFound, "there is no chain named '{}' with the id {}", name, *id);
+  if (Status known = streams_.absence_known(); of_cursor && !known) return known.error();
+
+  const pb::ChainRecord* found = directory_.find_chain(tenant, name);
+  if (tenant.empty()) {
+    for (const auto& [candidate, record] : directory_.tenants()) {
+      const pb::ChainRecord* chain = directory_.find_chain(candidate, name);
+      if (chain == nullptr) continue;
+      if (found != nullptr)
+        return fail(Code::kInvalid, "several tenants have a chain '{}'; name the tenant", name);
+      found = chain;
+    }
+  }
+  if (found == nullptr) return fail(Code::kNotFound, "there is no chain named '{}'", name);
+  if (directory_.hides_loss(*found)) {
+    return fail(Code::kNotFound,
+                "the cluster was restored from a backup that lacks the latest chain named '{}'; an earlier "
+                "one has the id {}",
+                name, found->chain().id());
+  }
+  return ChainRef::of(*found);
+}
+
+Result<ChainRef> TenantApi::placed_chain(Call& call) const {
+  const http::Fields& query = call.request.query;
+  const std::string& name = call.request.params.at("chain");
+  const auto cursor = query.find(query.contains("cursor") ? "cursor" : "before");
+  auto chain = find_chain(call.tenant, name, call.params.count("chain_id", 1, UINT32_MAX),
+                          cursor == query.end() ? "" : cursor->second);
+  if (chain && chain->group == 0) return fail(Code::kUnavailable, "chain '{}' has no verifier yet", name);
+  return chain;
+}
+
+Status TenantApi::list_chains(Call& call) {
+  const bool with_replaced = call.params.flag("replaced");
+  uint64_t after = call.params.count("cursor", 0, UINT32_MAX).value_or(0);
+  const uint64_t limit = call.params.count("limit", 1, kMaxListedChains).value_or(kMaxListedChains);
+  const std::string part_of_name = call.params.text("name_contains").value_or("");
+  const auto name = call.params.text("name");
+  if (Status valid = call.params.status(); !valid) return valid;
+
+  std::vector<const pb::ChainRecord*> page;
+  bool more = false;
+  const std::vector<const pb::ChainRecord*> all = chains_of(directory_, call.tenant);
+  for (const pb::ChainRecord* record : all) {
+    const pb::Chain& chain = record->chain();
+    if (chain.id() <= after || chain.name().find(part_of_name) == std::string::npos) continue;
+    if (!with_replaced && replacement_of(directory_, chain.id())) continue;
+    if (name && chain.name() != *name) continue;
+    more = page.size() == limit;
+    if (more) break;
+    page.push_back(record);
+    after = chain.id();
+  }
+  if (Status known = streams_.absence_known(); page.empty() && !known) return known;
+  work_.charge(call.principal.tenant,
+               std::ssize(all) * kWorkPerChainSearched + std::ssize(page) * kWorkPerChainListed);
+  read_overview(
+      ledger_, call.share(), page, streams_.synced_at(),
+      [after, more, all_tenants = call.tenant.empty(), responder = call.responder](Result<Json> overview) {
+        if (!overview) return respond(*responder, overview.error());
+        overview->update({{"cursor", std::to_string(after)}, {"more", more}, {"all_tenants", all_tenants}});
+        respond(*responder, *overview);
+      });
+  return {};
+}
+
+Status TenantApi::list_incidents(Call& call) {
+  const auto secret = Key::from_bytes(directory_.export_key());
+  if (!secret) return fail(Code::kUnavailable, "the cluster has yet to make its key for cursors; try again");
+  const Key key = secret->derive("cursors");
+  const auto& groups = directory_.groups();
+  FeedQuery query = FeedQuery::from(call.params, key, groups.empty() ? 0 : groups.rbegin()->first);
+  query.tenant = call.tenant;
+  const auto name = call.params.text("chain");
+  const auto id = call.params.count("chain_id", 1, UINT32_MAX);
+  if (id && !name) return fail(Code::kInvalid, "chain_id needs the chain's name too");
+  const bool follow = call.params.flag("follow");
+  const auto waited = call.params.get("waited", parse_duration);
+  if (waited && !(follow && query.newest)) return fail(Code::kInvalid, "waited goes with follow and last");
+  if (Status valid = call.params.status(); !valid) return valid;
+  if (name) {
+    // A reader that began by name stays with the name, and so misses nothing of the old chain or the new.
+    const ChainId began_with = query.chain.value_or(query.before ? query.before->chain : query.cursor.chain);
+    const auto chain = find_chain(call.tenant, *name, id, std::to_string(began_with));
+    if (!chain) return chain.error();
+    if (query.chain && *query.chain != chain->id)
+      return fail(Code::kInvalid, "that id is not of an incident of chain '{}'", *name);
+    query.heirs = !id && !query.chain;
+    query.chain = chain->id;
+  }
+  query.cursor.chain = query.heirs ? *query.chain : 0;
+  const std::vector<const pb::ChainRecord*> read = chains_of(directory_, query);
+  work_.charge(call.principal.tenant, std::ssize(read) * kWorkPerChainSearched);
+  if (Status known = streams_.absence_known(); read.empty() && !known) return known;
+  if (follow) {
+    if (query.before) return fail(Code::kInvalid, "a stream has no end, so it takes no 'before'");
+    const size_t chains = count_followed(read, query.cursor);
+    const auto stream =
+        std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains, key,
+                                         runtime_.now() - std::min(waited.value_or(0), runtime_.wall()));
+    if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+    incident_followers_.add(stream);
+    return {};
+  }
+  incidents_.read(
+      call.share(), query,
+      [this, key, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
+        if (!page) return respond(*responder, page.error());
+        if (!page->answered && !page->silent.empty())
+          return respond(*responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
+        Json answer{{"incidents", Json::array()},
+                    {"cursor", page->cursor.format(key)},
+                    {"more", page->more},
+                    {"expired", page->expired},
+                    {"freshness", freshness_json(page->complete_at, runtime_.now())}};
+        for (const FeedItem& item : page->items)
+          answer["incidents"].push_back(incidents_.json_of(item, share));
+        if (page->lost || !page->cut_short.empty()) answer["lost"] = true;
+        if (page->earlier) answer["earlier"] = page->earlier->format(key);
+        respond(*responder, answer);
+      });
+  return {};
+}
+
+}  // namespace cw::node

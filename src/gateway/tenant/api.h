@@ -1,0 +1,85 @@
+#pragma once
+
+#include "gateway/tenant/followers.h"
+#include "gateway/tenant/incident_followers.h"
+
+namespace cw::node {
+namespace tenant {
+
+// A tenant's exports count themselves by holding copies of these, however they come to end.
+struct ExportPlaces {
+  std::shared_ptr<int> asked = std::make_shared<int>();
+  std::shared_ptr<int> running = std::make_shared<int>();
+};
+
+}  // namespace tenant
+
+// Everything that a tenant reads: docs/api.md. It does no I/O of its own, so the simulator runs it too. It
+// must last until the runtime has stopped.
+class TenantApi {
+ public:
+  struct Stats {
+    uint64_t requests = 0;
+    uint64_t denied = 0;  // For want of a valid token.
+    uint64_t streams = 0;
+  };
+
+  // `synced_at` gives when the directory was last known to be current, as control::Agent does.
+  TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at);
+
+  void add_routes(http::Router& router);
+  Stats stats() const;
+
+ private:
+  // A request whose token is good.
+  struct Call {
+    const http::Request& request;
+    std::shared_ptr<http::Responder> responder;
+    control::Principal principal;
+    tenant::Params params;
+    std::string tenant;  // Whose chains it asks about. Empty for the operator, unless it names one.
+
+    tenant::Share share(bool streams = false) const { return {principal.tenant, streams}; }
+    std::string token() const { return std::string(request.bearer_token()); }
+  };
+
+  // Each either fails, or sees to the response.
+  using Endpoint = Status (TenantApi::*)(Call&);
+  Status list_chains(Call& call);
+  Status list_flows(Call& call);
+  Status list_verdicts(Call& call);
+  Status look_up_connection(Call& call);
+  Status explain_timing(Call& call);
+  Status export_verdicts(Call& call);
+  Status show_signer(Call& call);
+  Status follow_chains(Call& call);
+  Status list_incidents(Call& call);
+
+  Status admit(Endpoint endpoint, http::Request request, const std::shared_ptr<http::Responder>& responder);
+  Status handle(Endpoint endpoint, const http::Request& request,
+                const std::shared_ptr<http::Responder>& responder);
+  Result<control::Principal> authenticate(const http::Request& request);
+
+  // Of the chains that have had the name: the one with `id`, else the one that `cursor` is of, else the
+  // newest.
+  Result<tenant::ChainRef> find_chain(const std::string& tenant, const std::string& name,
+                                      std::optional<ChainId> id, std::string_view cursor = {}) const;
+  // The chain that the request's path and parameters name.
+  Result<tenant::ChainRef> placed_chain(Call& call) const;
+  Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
+  void follow_from_last(const std::shared_ptr<tenant::VerdictStream>& stream, pb::VerdictQuery query);
+
+  Runtime& runtime_;
+  const control::Directory& directory_;
+  tenant::WorkShares work_;
+  tenant::LedgerAccess ledger_;
+  tenant::Streams streams_;
+  tenant::Followers followers_;
+  tenant::IncidentFeed incidents_;
+  tenant::IncidentFollowers incident_followers_;
+  std::map<std::string, size_t> explanations_under_way_;  // By tenant.
+  std::map<std::string, tenant::ExportPlaces> exports_;   // By tenant.
+  Stats stats_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,268 @@
+#include "gateway/tenant/incident_feed.h"
+
+#include "base/restore_stamp.h"
+#include "gateway/tenant/incident_json.h"
+#include "gateway/tenant/limits.h"
+#include "ledger/period.h"
+
+namespace cw::node::tenant {
+namespace {
+
+bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
+  const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
+  return !query.filter.has_first_sequence() &&
+         query.revision.value_or(change.revision()) == change.revision() &&
+         matches(query.filter, ledger::IncidentType::kSettingsChanged, shown, shown);
+}
+
+// What one source has for a read.
+struct Offer {
+  std::deque<FeedItem> items;  // In the direction of the read.
+  bool more = false;           // Beyond the items.
+  uint64_t position = 0;       // Both as in pb::IncidentList.
+  uint64_t earlier = 0;
+  bool reached_end = false;  // `position` is the source's last.
+};
+
+// One read of the feed, while its groups answer.
+class Gathering : public std::enable_shared_from_this<Gathering> {
+ public:
+  Gathering(LedgerAccess& ledger, Share share, FeedQuery query, Nanos synced_at, IncidentFeed::Done done)
+      : ledger_(ledger),
+        share_(std::move(share)),
+        query_(std::move(query)),
+        synced_at_(synced_at),
+        began_(ledger.runtime().wall()),
+        deadline_(ledger.runtime().now() + kLongestSearch),
+        done_(std::move(done)),
+        page_{.cursor = query_.cursor, .ends_read_at = ledger.runtime().now(), .complete_at = synced_at} {}
+
+  void start() {
+    const control::Directory& directory = ledger_.directory();
+    const std::vector<const pb::ChainRecord*> chains = chains_of(directory, query_);
+    offer_settings(chains);
+    note_lost_chains(directory);
+    std::map<Source, pb::IncidentQuery> groups;
+    std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
+    std::map<Source, std::set<ChainId>> retired;
+    for (const pb::ChainRecord* record : chains) {
+      if (record->retired()) retired[record->group()].insert(record->chain().id());
+      if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
+      if (record->list_end() != 0) list_ends_[record->chain().id()] = record->list_end();
+      if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
+    }
+    if (!unplaced.empty()) page_.complete_at = kLongAgo;
+
+    waiting_ = groups.size() + 1;
+    for (auto& [group, asked] : groups) {
+      asked.mutable_chains()->Add(unplaced.begin(), unplaced.end());
+      if (!query_.chain || query_.heirs) asked.set_known_through(directory.chains_known_through());
+      asked.set_after(query_.cursor.at(group));
+      if (query_.before) asked.set_through(query_.before->at(group));
+      asked.set_plain(
+          std::max(query_.cursor.plain_at(group), query_.before ? query_.before->plain_at(group) : 0));
+      if (const auto news = query_.cursor.news_since.find(group); news != query_.cursor.news_since.end())
+        asked.set_news_since(news->second - ledger::kBehindAfter);
+      asked.set_tenant(query_.tenant);
+      asked.set_newest(query_.newest);
+      asked.set_limit(query_.limit);
+      *asked.mutable_filter() = query_.filter;
+      ledger::name_retired(retired[group], *asked.mutable_filter());
+      if (query_.revision) asked.mutable_filter()->set_types(bit_of(ledger::IncidentType::kSettingsChanged));
+      offers_[group] = {.more = query_.newest, .earlier = query_.before ? asked.through() : INT64_MAX};
+      ask(group, std::make_shared<pb::IncidentQuery>(std::move(asked)), true);
+    }
+    ledger_.runtime().after(0, [self = shared_from_this()] { self->finish_one(); });
+  }
+
+ private:
+  // They have no list to tell of it. Revisions leap to a restore's stamp, so a cursor shows whether it is
+  // older.
+  void note_lost_chains(const control::Directory& directory) {
+    const Nanos restored_at = directory.restored_at();
+    if (query_.filter.since() > restored_at || query_.cursor.at(kSettings) >= stamp_at(restored_at)) return;
+    for (const ChainId id : directory.lost_chains_of(query_.tenant)) {
+      if (!query_.chain || (query_.heirs && directory.took_name_of(id, *query_.chain)))
+        page_.cut_short.insert(id);
+    }
+  }
+
+  void offer_settings(const std::vector<const pb::ChainRecord*>& chains) {
+    Offer& offer = offers_[kSettings];
+    offer.position = query_.reached.at(kSettings);
+    const uint64_t after = query_.cursor.at(kSettings);
+    const uint64_t through = query_.before ? query_.before->at(kSettings) : UINT64_MAX;
+    std::vector<std::tuple<uint64_t, ChainId, const pb::SettingsChange*>> found;  // No two share a revision.
+    for (const pb::ChainRecord* record : chains) {
+      for (const pb::SettingsChange& change : record->history()) {
+        if (change.revision() > ledger_.directory().whole_revision()) break;  // An earlier one may yet come.
+        offer.position = std::max(offer.position, change.revision());
+        if (change.revision() > after && change.revision() <= through && wanted(query_, change))
+          found.emplace_back(change.revision(), record->chain().id(), &change);
+      }
+    }
+    // One past the limit is never taken, and so shows where to go on.
+    const auto end = found.begin() + std::min<ptrdiff_t>(std::ssize(found), query_.limit + 1);
+    std::ranges::partial_sort(found, end,
+                              [&](const auto& a, const auto& b) { return query_.newest ? b < a : a < b; });
+    for (const auto& [revision, chain, change] : std::span(found.begin(), end))
+      offer.items.push_back({kSettings, revision, chain, change->time(), *change});
+  }
+
+  void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
+    asked->set_wall(ledger_.runtime().wall());
+    ledger_.read<pb::IncidentList>(share_, group, ledger::kReadIncidents, *asked,
+                                   [this, alive = shared_from_this(), group, asked, first](
+                                       Result<pb::IncidentList> list, Nanos asked_at) {
+                                     if (!list) return give_up(group, list.error());
+                                     take(group, *asked, *list, first);
+                                     if (first) page_.ends_read_at = ledger_.runtime().now();
+                                     const bool again = list->more() && asked->limit() > 0 &&
+                                                        ledger_.runtime().now() < deadline_;
+                                     if (query_.newest ? first : !again)
+                                       note_freshness(*asked, *list, asked_at);
+                                     again ? ask(group, asked, false) : finish_one();
+                                   });
+  }
+
+  void give_up(Source group, const Error& error) {
+    page_.complete_at = kLongAgo;
+    page_.silent.insert(group);
+    page_.ends_read_at = ledger_.runtime().now();
+    if (query_.newest && query_.limit == 0) page_.cursor.news_since.try_emplace(group, began_);
+    if (error.code != Code::kUnavailable) status_ = error;
+    finish_one();
+  }
+
+  // Also makes `asked` go on from the answer.
+  void take(Source group, pb::IncidentQuery& asked, pb::IncidentList& list, bool first) {
+    Offer& offer = offers_.at(group);
+    offer.more = list.more();
+    offer.earlier = list.earlier();
+    offer.reached_end = !list.held_back() && (query_.newest || !list.more());
+    if (first || !query_.newest) offer.position = list.position();
+    if (!list.more()) offer.position = std::max(offer.position, query_.reached.at(group));
+    page_.answered = true;
+    page_.expired |= list.expired();
+    page_.lost |= list.lost();
+    for (int i = 0; i < std::min(asked.chains_size(), list.next_sequences_size()); ++i) {
+      const auto end = list_ends_.find(asked.chains(i));
+      if (end != list_ends_.end() && end->second > list.next_sequences(i)) page_.cut_short.insert(end->first);
+    }
+    asked.set_limit(asked.limit() - std::min<uint32_t>(asked.limit(), list.incidents_size()));
+    query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
+    for (pb::Incident& incident : *list.mutable_incidents()) {
+      if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
+      const ledger::Skew skew = ledger::skew_of(list, incident.chain());
+      FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident),
+                    skew};
+      offer.items.push_back(std::move(item));
+    }
+  }
+
+  void note_freshness(const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at) {
+    const Nanos at_best = list.held_back() ? kLongAgo : synced_at_;
+    for (int i = 0; i < std::min(asked.chains_size(), list.ages_size()); ++i) {
+      const Nanos at = std::min(at_best, ledger_.complete_at(asked.chains(i), list.ages(i), asked_at));
+      page_.complete_at = std::min(page_.complete_at, at);
+      if (share_.streams) page_.chain_complete_at[asked.chains(i)] = at;
+    }
+  }
+
+  void finish_one() {
+    if (--waiting_ > 0) return;
+    if (!status_) return done_(status_.error());
+    while (page_.items.size() < query_.limit && take_next()) {
+    }
+    std::ranges::sort(page_.items, {}, [](const FeedItem& item) {
+      return std::tuple(item.last_time, item.source, item.position);
+    });
+    for (const auto& [source, offer] : offers_) note_place(source, offer);
+    done_(std::move(page_));
+  }
+
+  // Each source gives up its items in order, so that one position says which were taken. A group that is
+  // still searching back may have newer ones than any that are left.
+  bool take_next() {
+    std::deque<FeedItem>* best = nullptr;
+    for (auto& [source, offer] : offers_) {
+      if (query_.newest && offer.items.empty() && offer.more && !page_.silent.contains(source)) return false;
+      if (offer.items.empty()) continue;
+      if (best == nullptr || (offer.items.front().last_time > best->front().last_time) == query_.newest)
+        best = &offer.items;
+    }
+    if (best == nullptr) return false;
+    page_.items.push_back(std::move(best->front()));
+    best->pop_front();
+    return true;
+  }
+
+  void note_place(Source source, const Offer& offer) {
+    const bool left = !offer.items.empty();
+    page_.cursor.advance(source, left && !query_.newest ? offer.items.front().position - 1 : offer.position);
+    if (offer.reached_end && (!left || query_.newest)) page_.cursor.news_since.erase(source);
+    if (!left && !offer.more) return;
+    page_.more = !query_.newest;
+    if (!query_.newest) return;
+    if (!page_.earlier) page_.earlier = FeedCursor{.chain = query_.cursor.chain};
+    page_.earlier->advance(source, left ? offer.items.front().position : offer.earlier);
+    if (query_.before && page_.earlier->at(source) == query_.before->plain_at(source))
+      page_.earlier->plain.insert(source);
+  }
+
+  LedgerAccess& ledger_;
+  const Share share_;
+  const FeedQuery query_;
+  const Nanos synced_at_;
+  const Nanos began_;  // On the wall clock.
+  const Nanos deadline_;
+  const IncidentFeed::Done done_;
+  std::map<Source, Offer> offers_;
+  std::map<ChainId, uint64_t> list_ends_;  // As they were known before the read.
+  size_t waiting_ = 0;
+  Status status_;
+  FeedPage page_;
+};
+
+}  // namespace
+
+bool FeedItem::matches(const FeedQuery& query) const {
+  const auto* incident = std::get_if<pb::Incident>(&what);
+  if (incident == nullptr) return wanted(query, std::get<pb::SettingsChange>(what));
+  if (query.revision) return false;
+  return skew.is_none() ? ledger::matches(query.filter, *incident)
+                        : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
+}
+
+std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,
+                                              const std::string& tenant) {
+  if (!tenant.empty()) return directory.chains_of(tenant);
+  std::vector<const pb::ChainRecord*> all;
+  for (const auto& [id, record] : directory.chains()) all.push_back(&record);
+  return all;
+}
+
+std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory, const FeedQuery& query) {
+  if (!query.chain) return chains_of(directory, query.tenant);
+  const pb::ChainRecord* record = directory.find_chain(*query.chain);
+  if (record == nullptr || (!query.tenant.empty() && record->chain().tenant() != query.tenant)) return {};
+  if (!query.heirs || !replacement_of(directory, *query.chain)) return {record};
+  std::vector<const pb::ChainRecord*> line = directory.chains_of(record->chain().tenant());
+  std::erase_if(line, [&](const pb::ChainRecord* other) {
+    return other->chain().id() < *query.chain || other->chain().name() != record->chain().name();
+  });
+  return line;
+}
+
+void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
+  std::make_shared<Gathering>(ledger_, share, query, synced_at_(), std::move(done))->start();
+}
+
+Json IncidentFeed::json_of(const FeedItem& item, const Share& reader) const {
+  const pb::Chain& chain = ledger_.directory().find_chain(item.chain)->chain();
+  Json json = std::visit([&](const auto& what) { return incident_json(chain, what); }, item.what);
+  if (reader.is_operator()) json["tenant"] = chain.tenant();
+  return json;
+}
+
+}  // namespace cw::node::tenant

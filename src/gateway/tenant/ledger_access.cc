@@ -1,0 +1,81 @@
+#include "gateway/tenant/ledger_access.h"
+
+#include "gateway/tenant/limits.h"
+
+namespace cw::node::tenant {
+namespace {
+
+constexpr Nanos kReadTimeout = 1500 * kMillisecond;
+
+}  // namespace
+
+// No verifier vouches for a retired chain, but it is retired only once its list is whole.
+Nanos LedgerAccess::complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const {
+  if (age == ledger::kUnknownAge || age * kMillisecond > ledger::kBehindAfter / 2) {
+    const pb::ChainRecord* record = directory_.find_chain(chain);
+    if (record != nullptr && record->retired()) return asked_at;
+  }
+  return ledger::moment_of(age, asked_at);
+}
+
+bool LedgerAccess::has_room(const Share& share, uint32_t group) const {
+  const auto lane = lanes_.find({share, group});
+  return lane == lanes_.end() || lane->second.waiting.size() < kReadsWaiting;
+}
+
+void LedgerAccess::submit(const LaneId& id, Read read) {
+  if (!has_room(id.first, id.second)) {
+    return refuse(
+        std::move(read),
+        fail(Code::kLimit, "too many of this tenant's reads are waiting; the limit is {}", kReadsWaiting));
+  }
+  lanes_[id].waiting.push_back(std::move(read));
+  start_next(id);
+}
+
+void LedgerAccess::start_next(const LaneId& id) {
+  Lane& lane = lanes_.at(id);
+  if (lane.under_way == kReadsAtOnce || lane.waiting.empty()) return;
+  Read read = std::move(lane.waiting.front());
+  lane.waiting.pop_front();
+  ++lane.under_way;
+  read.done = [this, id, &lane, done = std::move(read.done)](Result<std::string> answer, Nanos asked_at) {
+    --lane.under_way;
+    if (answer && !id.first.streams) work_.charge(id.first.tenant, std::ssize(*answer) * kWorkPerLedgerByte);
+    // The queue would otherwise take a timeout for each of its reads.
+    if (!answer && answer.error().code == Code::kUnavailable) {
+      for (Read& waiting : std::exchange(lane.waiting, {})) refuse(std::move(waiting), answer.error());
+    }
+    start_next(id);
+    if (lane.under_way == 0) lanes_.erase(id);
+    done(std::move(answer), asked_at);
+  };
+  send(id.second, std::move(read));
+}
+
+void LedgerAccess::send(uint32_t group, Read read) {
+  const auto known = directory_.groups().find(group);
+  if (group == 0 || known == directory_.groups().end()) {
+    return refuse(std::move(read), fail(Code::kUnavailable, "the chain has no place in the ledger yet"));
+  }
+  const auto [revision, is_new] = group_revisions_.try_emplace(group);
+  if (std::exchange(revision->second, known->second.revision()) != known->second.revision() || is_new) {
+    groups_.set_members(group, directory_.group_addresses(group));
+  }
+  groups_.call(group, read.method, std::move(read.query),
+               [done = std::move(read.done), asked_at = runtime_.now()](Result<std::string> answer) {
+                 // The cause names the cluster's nodes, which are none of a tenant's business.
+                 if (!answer && answer.error().code == Code::kUnavailable) {
+                   answer = fail(Code::kUnavailable, "the ledger does not answer; try again");
+                 }
+                 done(std::move(answer), asked_at);
+               },
+               {.timeout = kReadTimeout});
+}
+
+void LedgerAccess::refuse(Read read, Error error) {
+  runtime_.after(
+      0, [this, done = std::move(read.done), error = std::move(error)] { done(error, runtime_.now()); });
+}
+
+}  // namespace cw::node::tenant

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+
+#include "control/directory.h"
+#include "gateway/tenant/work_shares.h"
+#include "ledger/protocol.h"
+#include "raft/group_client.h"
+
+namespace cw::node::tenant {
+
+// A chain as a request holds it, since pointers into the directory do not last.
+struct ChainRef {
+  ChainId id = 0;
+  uint32_t group = 0;
+  std::string name;
+
+  static ChainRef of(const pb::ChainRecord& record) {
+    return {record.chain().id(), record.group(), record.chain().name()};
+  }
+};
+
+// Whose share of a group a read uses. Streams have their own, so that they cannot crowd out requests.
+struct Share {
+  std::string tenant;
+  bool streams = false;
+
+  bool is_operator() const { return tenant.empty(); }
+  auto operator<=>(const Share&) const = default;
+};
+
+// Reads from the verdict groups' leaders. Each share has a few reads of a group under way and a queue behind
+// them, so however much one tenant asks for, another's read waits for at most those few.
+class LedgerAccess {
+ public:
+  // `asked_at` is when the read left, on the runtime's clock. Ages in the answer count from no earlier.
+  template <typename Answer>
+  using Done = std::function<void(Result<Answer> answer, Nanos asked_at)>;
+
+  LedgerAccess(Runtime& runtime, const control::Directory& directory, WorkShares& work)
+      : runtime_(runtime), directory_(directory), work_(work), groups_(runtime) {}
+
+  Runtime& runtime() const { return runtime_; }
+  const control::Directory& directory() const { return directory_; }
+
+  // `done` runs later. Fails with kLimit if the share's queue is full.
+  template <typename Answer, typename Query>
+  void read(const Share& share, uint32_t group, Method method, const Query& query, Done<Answer> done) {
+    submit({share, group}, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
+  }
+
+  // For reads that the gateway makes on behalf of all tenants.
+  template <typename Answer, typename Query>
+  void read_now(uint32_t group, Method method, const Query& query, Done<Answer> done) {
+    send(group, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
+  }
+
+  // The moment up to which a chain's verdicts are complete, from the age in an answer.
+  Nanos complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const;
+
+  bool has_room(const Share& share, uint32_t group) const;
+
+ private:
+  using LaneId = std::pair<Share, uint32_t>;
+  struct Read {
+    Method method = 0;
+    std::string query;
+    Done<std::string> done;
+  };
+  struct Lane {
+    size_t under_way = 0;
+    std::deque<Read> waiting;
+  };
+
+  template <typename Answer>
+  static Done<std::string> parsing(Done<Answer> done) {
+    return [done = std::move(done)](const Result<std::string>& bytes, Nanos asked_at) {
+      done(bytes ? parse_message<Answer>(*bytes) : bytes.error(), asked_at);
+    };
+  }
+
+  void submit(const LaneId& id, Read read);
+  void start_next(const LaneId& id);
+  void send(uint32_t group, Read read);
+  void refuse(Read read, Error error);
+
+  Runtime& runtime_;
+  const control::Directory& directory_;
+  WorkShares& work_;
+  raft::GroupClient groups_;
+  std::map<uint32_t, uint64_t> group_revisions_;  // As `groups_` knows them.
+  std::map<LaneId, Lane> lanes_;
+};
+
+}  // namespace cw::node::tenant

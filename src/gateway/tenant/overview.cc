@@ -1,0 +1,114 @@
+#include "gateway/tenant/overview.h"
+
+#include "base/permissions.h"
+#include "base/text.h"
+
+namespace cw::node::tenant {
+namespace {
+
+Json settings_json(const pb::Chain& chain) {
+  Json functions = Json::array();
+  for (const pb::Function& function : chain.functions()) {
+    functions.push_back({{"name", function.name()},
+                         {"may_drop", function.may_drop()},
+                         {"may_send", function.may_send()},
+                         {"allow", permission_names(permissions_of(function))}});
+  }
+  return {{"id", chain.id()},
+          {"name", chain.name()},
+          {"tenant", chain.tenant()},
+          {"functions", std::move(functions)},
+          {"settings_version", chain.version()},
+          {"removed", chain.removed()}};
+}
+
+Json latest_json(const pb::LatestIncidents& latest) {
+  Json json = Json::object();
+  const auto add = [&](const char* sort, Nanos time) {
+    if (time != 0) json[sort] = format_time(time);
+  };
+  add("tampering", latest.tampering());
+  add("drop", latest.drop());
+  add("heavy_drop", latest.heavy_drop());
+  add("blackout", latest.blackout());
+  add("coverage_lost", latest.coverage_lost());
+  add("contents_unknown", latest.contents_unknown());
+  add("unsorted", latest.unsorted());
+  return json;
+}
+
+struct Overview {
+  struct Row {
+    Json json;
+    Nanos complete_at = kLongAgo;
+  };
+
+  LedgerAccess& ledger;
+  Nanos synced_at;
+  std::function<void(Result<Json>)> done;
+  std::map<ChainId, Row> rows;
+  Status status;
+  size_t waiting = 0;
+  Status silence;  // Until any group has answered.
+  bool answered = false;
+
+  void add(const pb::SummaryQuery& asked, const pb::SummaryList& list, Nanos asked_at) {
+    for (int i = 0; i < std::min(asked.chains_size(), list.chains_size()); ++i) {
+      const pb::SummaryList::Summary& summary = list.chains(i);
+      Row& row = rows.at(asked.chains(i));
+      row.json["verdicts"] = summary.verdicts();
+      if (summary.last_time() != 0) row.json["last_time"] = format_time(summary.last_time());
+      row.json["total"] = coverage_json(summary.total());
+      row.json["recent"] = coverage_json(summary.recent());
+      if (summary.skew() != 0) row.json["clock_skew_ms"] = summary.skew() / kMillisecond;
+      row.json["latest"] = latest_json(summary.latest());
+      row.complete_at = ledger.complete_at(asked.chains(i), summary.age(), asked_at);
+    }
+  }
+
+  void finish_one() {
+    if (--waiting > 0) return;
+    if (!status) return done(status.error());
+    if (!silence && !answered) return done(silence.error());
+    const Nanos now = ledger.runtime().now();
+    Nanos least_complete = synced_at;
+    Json chains = Json::array();
+    for (auto& [id, row] : rows) {
+      least_complete = std::min(least_complete, row.complete_at);
+      row.json["freshness"] = freshness_json(row.complete_at, now);
+      chains.push_back(std::move(row.json));
+    }
+    done(Json{{"chains", std::move(chains)},
+              {"time", format_time(ledger.runtime().wall())},
+              {"freshness", freshness_json(least_complete, now)}});
+  }
+};
+
+}  // namespace
+
+void read_overview(LedgerAccess& ledger, const Share& share,
+                   const std::vector<const pb::ChainRecord*>& chains, Nanos synced_at,
+                   std::function<void(Result<Json>)> done) {
+  const auto overview = std::make_shared<Overview>(Overview{ledger, synced_at, std::move(done)});
+  std::map<uint32_t, pb::SummaryQuery> groups;
+  for (const pb::ChainRecord* record : chains) {
+    overview->rows[record->chain().id()].json = settings_json(record->chain());
+    groups[record->group()].add_chains(record->chain().id());
+  }
+  overview->waiting = groups.size() + 1;
+  for (auto& [group, asked] : groups) {
+    asked.set_wall(ledger.runtime().wall());
+    ledger.read<pb::SummaryList>(share, group, ledger::kReadSummaries, asked,
+                                 [overview, asked, placed = group != 0](const auto& list, Nanos asked_at) {
+                                   if (list) overview->add(asked, *list, asked_at);
+                                   overview->answered |= static_cast<bool>(list);
+                                   if (!list && placed) overview->silence = list.error();
+                                   if (!list && list.error().code == Code::kLimit)
+                                     overview->status = list.error();
+                                   overview->finish_one();
+                                 });
+  }
+  overview->finish_one();
+}
+
+}  // namespace cw::node::tenant

@@ -1,0 +1,34 @@
+#include "os/host.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/ip/address.hpp>
+
+namespace cw::io {
+
+bool is_loopback(const std::string& host) {
+  return is_ip_address(host) ? boost::asio::ip::make_address(host).is_loopback() : host == "localhost";
+}
+
+bool is_host(const std::string& host) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '.' || c == '_'; };
+  return (!host.empty() && host.size() <= 253 && std::ranges::all_of(host, allowed)) || is_ip_address(host);
+}
+
+bool is_ip_address(const std::string& host) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
+
+size_t physical_memory() { return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)); }
+
+}  // namespace cw::io

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <memory>
+
+#include "permit/change.h"
+#include "permit/keyed_hash.h"
+#include "permit/pushed_out.h"
+#include "permit/recent_table.h"
+
+namespace cw::packet {
+
+// How well a change agrees with what the function has done so far.
+enum class Fit : uint8_t {
+  kBreaks,
+  kUnsure,  // It breaks the rule unless the function, or the witness, has lost track of the connection.
+  kNew,
+  kKnown,
+};
+
+// How a function has been changing each connection, which is how it must go on: the same addresses and ports,
+// their inverse on the way back, and the same offset to the sequence numbers. Each VLAN has its own.
+//
+// A SYN begins anew, and so does a connection that has been silent for as long as a NAT may remember it.
+class Translations {
+ public:
+  static constexpr Nanos kTcpMemory = 110 * kSecond;
+  static constexpr Nanos kOtherMemory = 25 * kSecond;
+  static constexpr Nanos kShortestMemory = 2 * kSecond;  // Some NATs may have forgotten by then.
+
+  // One direction of a connection.
+  struct Way {
+    Connection entered;  // Both have their VLANs.
+    Connection left;
+    Digested packet;  // One of its packets.
+    std::optional<uint32_t> seq_offset;
+    std::optional<uint32_t> ack_offset;
+    Nanos since = kLongAgo;  // When a SYN replaced an earlier way.
+    Nanos used = 0;
+    bool is_stream = false;     // It has had several packets.
+    bool guessed_ends = false;  // They were all mere lookalikes.
+    uint8_t endings = 0;        // kTcpFin and kTcpRst, if any had them.
+
+    // The rest is for the caller.
+    Nanos proved = kForever;  // When one left changed that can have been no lookalike.
+    bool guessed = false;     // The offsets may be those between two lookalikes.
+    uint32_t unseen = 0;  // So many bytes may be inside still, since unseen lookalikes left in their place.
+    uint64_t look = 0;    // Of the last packet that left.
+    uint64_t last_told = 0;  // Its acknowledgement and signals.
+
+    Connection source() const { return with_vlans(entered, {}); }
+    bool knows_offsets() const { return seq_offset && ack_offset && !guessed; }
+  };
+
+  // `earlier` are those of the function's last settings, which ended at `since`. They may be null. What goes
+  // against them is kUnsure, since packets may have passed unseen in between.
+  Translations(const KeyedHash& hash, std::shared_ptr<Translations> earlier, Nanos since);
+  Translations(const Translations&) = delete;
+  Translations& operator=(const Translations&) = delete;
+
+  // `time` is when the packet entered.
+  Fit fit(const Header& entered, const Header& left, Nanos time) const;
+  Fit fit(const Shape& entered, const Shape& left, Nanos time) const;
+
+  // For a packet that keeps its ends and numbers: kBreaks if its TCP stream has been shifted so far, or if
+  // any NAT would have translated it. kUnsure if only some would, and else kNew. `bytes` is the packet, if it
+  // is whole.
+  Fit fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes = nullptr) const;
+
+  // How a TCP segment's numbers agree with the offsets that its direction had under earlier settings. kNew if
+  // those say nothing, or if that direction has been seen since.
+  Fit fit_earlier_offsets(const Header& entered, const Header& left, Nanos time) const;
+
+  bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
+
+  // For a packet that no way leads to: the connection that it would be of, as an answer or else as it is.
+  Connection likely_source(const Header& left, Nanos time) const;
+
+  // These return what lasts until the next change. A packet from before its connection began anew teaches
+  // nothing.
+  Way* learn(const Header& entered, const Digested& packet, const Header& left, Nanos time);
+  const Way* way_to(const Connection& left, Vlans vlans, Nanos time) const;
+  void spend_unseen(const Way& way, uint32_t bytes);
+  void forget_offsets(const Way& way);
+
+  // So many packets have passed unseen by this time, and each may have been a SYN.
+  void missed(uint64_t packets, Nanos time);
+
+  // If one of those may have begun this connection anew, takes its offsets for guesses and returns true.
+  bool doubt_offsets(const Way& way);
+
+ private:
+  Way& put(const Way& way, Nanos time);
+  const Way* way_by(uint64_t entered, Nanos time) const;
+  const Way* opposite_of(const Connection& ends, Vlans vlans, Nanos time) const;
+  Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
+
+  KeyedHash hash_;
+  std::shared_ptr<Translations> earlier_;
+  Nanos since_;
+  RecentTable<Way> ways_{kTcpMemory};                 // By the connection that enters.
+  RecentTable<uint64_t> sources_{kTcpMemory};         // Their keys, by the one that leaves.
+  RecentTable<uint64_t> tagged_sources_{kTcpMemory};  // The same without its VLANs, if it has any.
+  PushedOut tcp_pushed_out_{kTcpMemory, hash_};
+  PushedOut others_pushed_out_{kOtherMemory, hash_};
+  Nanos missed_at_ = kLongAgo;
+  uint64_t unseen_starts_ = 0;  // In either direction.
+};
+
+}  // namespace cw::packet

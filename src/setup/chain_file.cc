@@ -1,0 +1,126 @@
+#include "setup/chain_file.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "control/chain_settings.h"
+#include "control/limits.h"
+#include "control/spec_rules.h"
+
+namespace cw::node {
+namespace {
+
+pb::FunctionSpec read_function(io::TomlReader& table) {
+  pb::FunctionSpec function;
+  function.set_name(table.required_text("name"));
+  function.set_witness(table.required_text("witness"));
+  function.set_address(table.text("address").value_or(""));
+  function.set_via(table.text("via").value_or(""));
+  function.set_may_drop(table.flag("may_drop").value_or(false));
+  function.set_may_send(table.flag("may_send").value_or(false));
+  for (std::string& name : table.texts("allow")) function.add_allow(std::move(name));
+  for (std::string& address : table.texts("instances")) function.add_instances(std::move(address));
+  for (std::string& point : table.texts("enters")) function.add_enters(std::move(point));
+  for (std::string& point : table.texts("leaves")) function.add_leaves(std::move(point));
+  return function;
+}
+
+void read_tuning(io::TomlReader& table, pb::ChainSpec& chain) {
+  const auto flows = control::parse_policy(table.text("flows").value_or("auto"));
+  flows ? chain.set_flows(*flows) : table.reject("flows", flows.error().message);
+  if (const auto delay = table.duration("max_delay")) control::set_max_delay(chain, *delay);
+  if (const auto bits = table.integer("mac_bits", control::kMacBits.least, control::kMacBits.most)) {
+    chain.set_mac_bits(*bits);
+  }
+  if (const auto lanes = table.integer("own_lanes", control::kOwnLanes.least, control::kOwnLanes.most)) {
+    chain.set_own_lanes(*lanes);
+  }
+}
+
+pb::ChainSpec read_chain(io::TomlReader& table) {
+  pb::ChainSpec chain;
+  chain.set_tenant(table.required_text("tenant"));
+  chain.set_name(table.required_text("name"));
+  chain.set_vni(table.integer("vni", 1, control::kMaxVni).value_or(0));
+  chain.set_tagger(table.required_text("tagger"));
+  chain.set_exit(table.required_text("exit"));
+  chain.set_exit_via(table.text("exit_via").value_or(""));
+  for (std::string& point : table.texts("tagger_at")) chain.add_tagger_at(std::move(point));
+  for (std::string& point : table.texts("exit_at")) chain.add_exit_at(std::move(point));
+  chain.set_egress_address(chain.exit_at().empty() ? table.required_text("egress")
+                                                   : table.text("egress").value_or(""));
+  read_tuning(table, chain);
+  for (io::TomlReader& function : table.tables("function")) *chain.add_functions() = read_function(function);
+  if (const Status checked = control::check_chain(chain); !checked) table.reject("", checked.error().message);
+  return chain;
+}
+
+// A JSON string is also a TOML string.
+std::string quote(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void write_text(std::string& out, std::string_view key, std::string_view value) {
+  if (!value.empty()) out += fmt::format("{} = {}\n", key, quote(value));
+}
+
+void write_texts(std::string& out, std::string_view key, const auto& values) {
+  if (!values.empty()) out += fmt::format("{} = {}\n", key, quote(std::vector(values.begin(), values.end())));
+}
+
+void write_chain(std::string& out, const pb::ChainSpec& chain) {
+  out += "\n[[chain]]\n";
+  write_text(out, "tenant", chain.tenant());
+  write_text(out, "name", chain.name());
+  out += fmt::format("vni = {}\n", chain.vni());
+  write_text(out, "tagger", chain.tagger());
+  write_texts(out, "tagger_at", chain.tagger_at());
+  write_text(out, "exit", chain.exit());
+  write_texts(out, "exit_at", chain.exit_at());
+  write_text(out, "exit_via", chain.exit_via());
+  write_text(out, "egress", chain.egress_address());
+  write_text(out, "flows", control::policy_name(chain.flows()));
+  if (chain.has_max_delay_us())
+    write_text(out, "max_delay", format_duration(chain.max_delay_us() * kMicrosecond));
+  if (chain.has_mac_bits()) out += fmt::format("mac_bits = {}\n", chain.mac_bits());
+  if (chain.has_own_lanes()) out += fmt::format("own_lanes = {}\n", chain.own_lanes());
+  for (const pb::FunctionSpec& function : chain.functions()) {
+    out += "\n[[chain.function]]\n";
+    write_text(out, "name", function.name());
+    write_text(out, "witness", function.witness());
+    write_text(out, "address", function.address());
+    write_text(out, "via", function.via());
+    if (function.may_drop()) out += "may_drop = true\n";
+    if (function.may_send()) out += "may_send = true\n";
+    write_texts(out, "allow", function.allow());
+    write_texts(out, "instances", function.instances());
+    write_texts(out, "enters", function.enters());
+    write_texts(out, "leaves", function.leaves());
+  }
+}
+
+}  // namespace
+
+pb::ApplySpecs read_specs(io::TomlReader& file) {
+  pb::ApplySpecs specs;
+  for (io::TomlReader& table : file.tables("tenant")) {
+    const std::string name = table.required_text("name");
+    if (const Status named = control::check_name("tenant", name); !named)
+      table.reject("name", named.error().message);
+    specs.add_tenants()->set_name(name);
+  }
+  for (io::TomlReader& table : file.tables("chain")) *specs.add_chains() = read_chain(table);
+  return specs;
+}
+
+std::string write_specs(const pb::ApplySpecs& specs) {
+  std::string out;
+  for (const pb::TenantSpec& tenant : specs.tenants()) {
+    out += "\n[[tenant]]\n";
+    write_text(out, "name", tenant.name());
+  }
+  for (const pb::ChainSpec& chain : specs.chains()) write_chain(out, chain);
+  return out;
+}
+
+}  // namespace cw::node

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "control.pb.h"
+#include "os/toml_reader.h"
+
+namespace cw::node {
+
+// Reads the [[tenant]] and [[chain]] tables of a settings file or a chain file, as docs/operations.md gives
+// them. Tenants come without token hashes. Faults are left in `file`, for its finish().
+pb::ApplySpecs read_specs(io::TomlReader& file);
+
+// The tables that read_specs reads.
+std::string write_specs(const pb::ApplySpecs& specs);
+
+}  // namespace cw::node

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "setup/settings.h"
+
+// The commands send the operator's token to whichever gateways the data folder lists. The settings may go on
+// naming one that the cluster has put out, so the folder keeps a mark of that, which every set-up heeds.
+namespace cw::node {
+
+// Lists the settings' gateways, without those that are barred.
+Status list_gateways(const Settings& settings);
+
+// Bars one gateway of the server, or with no name all that it may ever have. It takes those that `cluster`
+// shows off the list. Does nothing in a folder that has no list.
+Status bar_gateways(const DataFolder& data, const pb::ClusterStatus& cluster, const std::string& server,
+                    const std::string& name = {});
+
+// Gives a task that puts the list and the marks back as they are now.
+std::function<Status()> undo_for_bars(const DataFolder& data);
+
+// The next set-up lists the server's gateways again.
+Status unbar_gateways(const DataFolder& data, const std::string& server);
+
+}  // namespace cw::node

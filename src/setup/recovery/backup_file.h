@@ -1,0 +1,49 @@
+#pragma once
+
+#include <sodium.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "os/draft_file.h"
+#include "raft.pb.h"
+#include "raft/types.h"
+
+// A backup on disk. docs/backup.md has the format.
+namespace cw::node {
+
+class BackupWriter {
+ public:
+  // The file has no name until it is finished, and only its owner may read it.
+  Status open(const std::filesystem::path& path, Nanos made_at);
+
+  // A chunk numbered 0 begins its group again.
+  Status add(raft::GroupId group, const raft::pb::Chunk& chunk);
+  // Gives the file's size.
+  Result<uint64_t> finish();
+
+ private:
+  Status write(std::string_view bytes);
+
+  io::DraftFile draft_{""};
+  std::ofstream out_;
+  crypto_generichash_state sum_{};
+};
+
+using ChunkVisitor = std::function<Status(raft::GroupId group, const raft::pb::Chunk& chunk)>;
+
+// Opening is apart from reading, so that one user can open what another could not.
+class BackupReader {
+ public:
+  Status open(const std::filesystem::path& path);
+
+  // Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read
+  // once with no visitor first.
+  Result<Nanos> read(const ChunkVisitor& visit = {});
+
+ private:
+  std::filesystem::path path_;
+  std::ifstream in_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "setup/certificates.h"
+
+namespace cw::node {
+
+// Makes what the data folder lacks. The first call makes the certificate authority, the tokens and the
+// founders' seeds (founding.h); no later call makes those again, so a lost disk is never mistaken for a new
+// cluster. Every call brings the certificates up to date. One that is cut short is mended by the next.
+Status set_up(const Settings& settings, Reissue reissue = Reissue::kStale);
+
+// Whether every node in the settings has what it needs to start, even if set_up() has failed.
+bool can_start(const Settings& settings);
+
+// Whether the tenants, chains, groups, replicas or retention differ from those that the cluster was made
+// with. Such a change has no effect.
+bool founding_changed(const Settings& settings);
+
+// Writes `folder`/HOST for each host: a data folder with only that machine's nodes and keys, and no token.
+// Only a ledger node gets the authority's key, and its seed while the set-up folder has that. No bundle has a
+// store. Call set_up() first.
+Status write_bundles(const Settings& settings, const std::filesystem::path& folder);
+
+}  // namespace cw::node

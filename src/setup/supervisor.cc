@@ -1,0 +1,129 @@
+#include "setup/supervisor.h"
+
+#include <unistd.h>
+
+#include <map>
+
+#include "base/text.h"
+#include "net/http_client.h"
+#include "os/clock.h"
+#include "os/files.h"
+#include "setup/child.h"
+#include "setup/node_keys.h"
+
+namespace cw::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> command_for(const fs::path& program, const Settings& settings,
+                                     const NodeSettings& node) {
+  std::vector<std::string> words{program, "run", node.name};
+  const auto add = [&](std::string_view flag, const auto& value) {
+    words.push_back(fmt::format("{}={}", flag, value));
+  };
+  add("--role", role_name(node.role));
+  add("--host", node.host);
+  add("--port", node.port);
+  for_each_changed_key(node, [&](const auto& key, const auto& value) { add(key.flag(), value); });
+  for (const std::string& address : settings.control) add("--control", address);
+  add("--data-dir", fs::absolute(settings.data.root).string());
+  add("--log", fs::absolute(settings.data.log(node.name)).string());
+  add("--parent", getpid());
+  return words;
+}
+
+// Asks the process `pid`, and not another cluster's that has the same port.
+Status ask_health(const NodeSettings& node, pid_t pid) {
+  const std::string host = node.listen == "0.0.0.0" ? "127.0.0.1" : node.listen == "::" ? "::1" : node.listen;
+  auto client = http::Client::open(
+      {.urls = {"http://" + format_host_port({host, node.metrics_port})}, .timeout = 2 * kSecond});
+  if (!client) return client.error();
+  auto health = (*client)->request("GET", "/healthz");
+  if (!health) return health.error();
+  if (health->headers["x-process"] != std::to_string(pid)) {
+    return fail(Code::kUnavailable, "another process has port {}", node.metrics_port);
+  }
+  return health->status == 200 ? Status() : Error{Code::kUnavailable, std::string(trim(health->body))};
+}
+
+class ProcessSupervisor final : public Supervisor {
+ public:
+  ~ProcessSupervisor() override {
+    for (auto& [name, member] : members_) member.child->stop();
+  }
+
+  void add(const fs::path& program, const Settings& settings, const NodeSettings& node) {
+    auto child = std::make_unique<Child>(command_for(program, settings, node), settings.data.log(node.name));
+    members_.emplace(node.name, Member{node, std::move(child)});
+  }
+
+  Status wait_ready(Nanos timeout) override {
+    const Nanos deadline = io::monotonic_now() + timeout;
+    for (const auto& [name, member] : members_) {
+      for (Status health; !(health = ask_health(member.node, member.child->pid()));) {
+        if (Status running = check_running(); !running) return running;
+        if (io::monotonic_now() > deadline) {
+          return fail(Code::kUnavailable, "{} is not ready: {}", name, health.error().message);
+        }
+        std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      }
+    }
+    return {};
+  }
+
+  bool all_failing() const override {
+    return std::ranges::none_of(members_,
+                                [](const auto& named) { return bool(named.second.child->trouble()); });
+  }
+
+  void kill(const std::string& node) override { child(node).kill(); }
+  void restart(const std::string& node) override { child(node).restart(); }
+  void signal(const std::string& node, int number) override { child(node).signal(number); }
+  pid_t pid(const std::string& node) const override { return child(node).pid(); }
+
+  double cpu_seconds() const override {
+    double total = 0;
+    for (const auto& [name, member] : members_) total += member.child->cpu_seconds();
+    return total;
+  }
+
+ private:
+  struct Member {
+    NodeSettings node;
+    std::unique_ptr<Child> child;
+  };
+
+  Child& child(const std::string& node) const { return *members_.at(node).child; }
+
+  Status check_running() const {
+    for (const auto& [name, member] : members_) {
+      const Status running = member.child->trouble();
+      if (!running) return fail(Code::kIo, "{} cannot start. It {}", name, running.error().message);
+    }
+    return {};
+  }
+
+  std::map<std::string, Member> members_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Supervisor>> Supervisor::start(const Settings& settings, const Options& options) {
+  for (const std::string& host : options.hosts) {
+    if (std::ranges::find(settings.nodes, host, &NodeSettings::host) != settings.nodes.end()) continue;
+    return fail(Code::kNotFound, "no node in the settings has the host \"{}\"", host);
+  }
+  if (Status made = io::make_folders(settings.data.log("any").parent_path()); !made) return made.error();
+  const fs::path program = options.program.empty()
+                               ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness")
+                               : options.program;
+  auto supervisor = std::make_unique<ProcessSupervisor>();
+  for (const NodeSettings& node : settings.nodes) {
+    const bool chosen = options.hosts.empty() || std::ranges::count(options.hosts, node.host) > 0;
+    if (chosen) supervisor->add(program, settings, node);
+  }
+  return {std::move(supervisor)};
+}
+
+}  // namespace cw::node

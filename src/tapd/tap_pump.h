@@ -1,0 +1,130 @@
+#pragma once
+
+#include <map>
+
+#include "kernel/watcher.h"
+#include "os/sleep_watch.h"
+#include "os/udp_sender.h"
+#include "tap/tap.h"
+#include "tapd/flood_guard.h"
+#include "tapd/function_link.h"
+#include "tapd/linked_function.h"
+#include "tapd/unmerger.h"
+
+namespace cw::node {
+
+struct PumpStats {
+  uint64_t sent = 0;
+  uint64_t sent_messages = 0;  // What the kernel was given; one may hold many datagrams.
+  uint64_t send_failures = 0;
+  uint64_t overflows = 0;  // Messages that a full socket dropped.
+  uint64_t discarded = 0;  // Datagrams that the kernel dropped for a wrong checksum.
+  uint64_t strangers = 0;  // Datagrams at the return port that were not from their chain's function.
+  uint64_t shed = 0;       // Packets of the busiest tenants, in a flood.
+  uint64_t stalls = 0;     // Turns that sent a packet over kStallLimit late.
+  uint64_t turns = 0;
+  kernel::WatcherStats kernel;
+};
+
+// Moves datagrams between a tap and its sockets, and gives it those that the kernel has watched. It records a
+// lapse for each of its own losses and stalls before a pull can pass it. For one thread.
+class TapPump : private tap::Outlet, private kernel::Sink {
+ public:
+  static constexpr Nanos kStallLimit = tap::kLeastStall;
+
+  struct Turn {
+    size_t packets = 0;   // From the sockets.
+    bool drained = true;  // Nothing was left waiting, and the thread may sleep.
+  };
+
+  // `sockets` has the one for kIn, and a witness's for kOut if it has one, which must tell origins.
+  // `linked` may be null, and so may `watcher` if no chain puts this tap in the kernel.
+  TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
+          std::unique_ptr<kernel::Watcher> watcher = nullptr);
+
+  // Takes in one batch and what has come back from functions, does what is due, and sends.
+  Turn turn();
+
+  // It has passed if a pull has left the ring half read, since the kernel may not wake anyone for the rest.
+  Nanos next_deadline() const {
+    const Nanos next_drain = watcher_ != nullptr ? watcher_->next_drain() : kForever;
+    const Nanos next_look = sleeps_.looked_at() + kSecond;  // A sleep is excused from the last look on.
+    return ring_drained_ ? std::min({tap_->next_deadline(), linked_deadline_, next_drain, next_look}) : 0;
+  }
+
+  // Until an address is given here, sending to it fails.
+  void set_endpoint(const std::string& address, const io::Endpoint& endpoint);
+  Status set_chain(const pb::Chain& settings);
+  void remove_chain(ChainId id);
+  Result<tap::PullAnswer> pull(const tap::Pull& pull);
+
+  tap::TapStats tap_stats() const;
+  PumpStats stats() const;
+
+ private:
+  // One side's socket, and what has been done on that side since it last sent.
+  struct Port {
+    Port(tap::Side side, io::UdpSender sender) : side(side), sender(std::move(sender)) {}
+
+    tap::Side side;
+    io::UdpSender sender;
+    io::UdpSocket* socket = nullptr;
+    Nanos oldest = kForever;             // The earliest time that was logged, or due.
+    std::map<ChainId, uint64_t> unsent;  // Datagrams, by chain.
+  };
+
+  struct Way {
+    Port* port = nullptr;  // Null leads to the linked function.
+    io::Endpoint endpoint;
+    FunctionLink link;  // If it leads to a function.
+  };
+
+  Route route(tap::Side side, const std::string& address) override;
+  void send(Route route, uint64_t order, Bytes datagram) override;
+  void send_dated(Route route, Bytes datagram, Nanos logged) override;
+  bool sends_trains() const override { return true; }
+  void set_schedule(ChainId chain, const timing::Schedule& schedule) override;
+
+  void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
+  void add_lapse(const tap::Lapse& lapse) override { tap_->add_lapse(lapse); }
+  bool may_take(uint32_t note) override;
+
+  void watch_for_sleep();
+  bool drain_ring();
+  void catch_up_with_ring();
+  size_t receive(Port& port);
+  bool from_stranger(const io::Datagram& datagram);
+  void shed_flood(Nanos now);
+  void run_linked();
+  void flush(Port& port);
+  void report(tap::Side side, const io::UdpSocket::Overflow& overflow);
+  void note_unsent(tap::Side side, Bytes datagram);
+  Port& port(tap::Side side) { return ports_[static_cast<size_t>(side)]; }
+
+  tap::Role role_;
+  std::vector<io::UdpSocket> sockets_;
+  std::vector<Port> ports_;
+  std::unique_ptr<tap::Tap> tap_;
+  std::unique_ptr<kernel::Watcher> watcher_;
+  std::map<std::string, io::Endpoint> endpoints_;
+  std::map<std::pair<std::string, tap::Side>, Route> routes_;
+  std::vector<Way> ways_;  // By route.
+  std::vector<tap::Arrival> arrivals_;
+  FloodGuard guard_;
+  Unmerger unmerger_;
+  io::SleepWatch sleeps_;
+  std::optional<Nanos> woke_;
+  ChainId changing_ = 0;  // Its settings are being changed, so its VNI may no longer name it.
+
+  LinkedFunction* linked_;
+  Nanos linked_deadline_ = kForever;
+  std::vector<Bytes> entered_;
+  std::vector<Bytes> leaving_;
+
+  bool ring_drained_ = true;
+  bool at_held_frame_ = false;  // The ring's last drain stopped there.
+  bool in_trains_ = false;      // The batch in hand came in messages that are worth sending on as they are.
+  PumpStats stats_;
+};
+
+}  // namespace cw::node

@@ -1,0 +1,252 @@
+#include "tapd/tap_server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <future>
+#include <system_error>
+
+#include "base/text.h"
+namespace cw::node {
+namespace {
+
+// Waiting for a core is jitter. This gives a data thread nine times an ordinary thread's weight.
+constexpr int kForwardingPriority = 10;
+
+constexpr Nanos kJobsAtOnce = 100 * kMicrosecond;
+constexpr Nanos kLookUpRetry = kSecond;
+constexpr Nanos kLookUpRefresh = 30 * kSecond;
+
+// A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets. The
+// tagger's also comes out of each carrier's hold, which on a fast flow must stay under a millisecond.
+//
+// Each of a tagger's turns makes a message for each size of packet, and every later hop pays by the message.
+// So a tagger under strain turns less often.
+io::Pacer::Ticks ticks_for(const TapServerOptions& options) {
+  constexpr Nanos kShortest = 100 * kMicrosecond;
+  if (options.tick > 0) return {options.tick, options.tick};
+  if (options.role == tap::Role::kTagger) return {kShortest, 200 * kMicrosecond, 600 * kMicrosecond};
+  return {kShortest, (options.role == tap::Role::kWitness ? 150 : 600) * kMicrosecond};
+}
+
+bool is_numeric(const std::string& address) {
+  const Result<HostPort> parsed = parse_host_port(address);
+  return parsed && parse_ip(parsed->host);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapServerOptions& options) {
+  std::vector<std::string> addresses{options.packet_listen};
+  if (options.role == tap::Role::kWitness && options.linked == nullptr) {
+    addresses.push_back(options.return_listen);
+  }
+  std::vector<io::UdpSocket> sockets;
+  for (const std::string& address : addresses) {
+    Result<io::UdpSocket> socket = io::UdpSocket::open(address);
+    if (!socket) return socket.error();
+    sockets.push_back(std::move(*socket));
+  }
+  if (sockets.size() > 1) {
+    if (const Status told = sockets.back().tell_origins(); !told) return told.error();
+  }
+  io::Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (wake.get() < 0)
+    return fail(Code::kIo, "cannot make an eventfd: {}", std::system_category().message(errno));
+  auto watcher =
+      kernel::Watcher::open({.role = options.role, .node = options.node, .ring_bytes = options.ring_bytes});
+  if (!watcher) return watcher.error();
+  return std::unique_ptr<TapServer>(
+      new TapServer(runtime, options, std::move(sockets), std::move(*watcher), std::move(wake)));
+}
+
+TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
+                     std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake)
+    : runtime_(runtime),
+      role_(options.role),
+      node_(options.node),
+      pacer_(ticks_for(options)),
+      wake_(std::move(wake)) {
+  for (const io::UdpSocket& socket : sockets) {
+    endpoints_.push_back(socket.local());
+    fds_.push_back(socket.fd());
+  }
+  fds_.push_back(watcher->fd());
+  pump_ = std::make_unique<TapPump>(
+      tap::TapOptions{role_, node_, runtime.random(), options.log_bytes, pacer_.tick()}, std::move(sockets),
+      options.linked, std::move(watcher));
+  thread_ = std::thread([this] { forward(); });
+  runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
+    reply(serve_pull(request));
+  });
+}
+
+TapServer::~TapServer() {
+  post([this](TapPump& /*pump*/) { stopping_ = true; });
+  thread_.join();
+}
+
+bool TapServer::forwards(const pb::Chain& settings) const {
+  const auto place = tap::find_place(settings, role_, node_);
+  return place && place->points[0].empty();
+}
+
+// Where it sends the chain's packets.
+std::vector<std::string> TapServer::addresses_in(const pb::Chain& settings) const {
+  if (!forwards(settings)) return {};
+  tap::Place place = *tap::find_place(settings, role_, node_);
+  place.instances.push_back(place.next_address);
+  return place.instances;
+}
+
+void TapServer::set_chain(const pb::Chain& settings) {
+  bool awaits_name = false;
+  for (const std::string& address : addresses_in(settings)) {
+    learn_address(address);
+    awaits_name |= unanswered_.contains(address);
+  }
+  if (const auto old = vnis_.find(settings.id());
+      awaits_name && old != vnis_.end() && old->second == settings.vni()) {
+    awaiting_names_[settings.id()] = settings;
+    return;
+  }
+  awaiting_names_.erase(settings.id());
+  vnis_.erase(settings.id());
+  if (forwards(settings)) vnis_[settings.id()] = settings.vni();
+  post([this, settings, gone = std::exchange(gone_, {})](TapPump& pump) {
+    for (const ChainId id : gone) pump.remove_chain(id);
+    // A hold and the tick that ends it must fit in max_delay together.
+    const Nanos max_delay = settings.max_delay_us() * kMicrosecond;
+    if (role_ == tap::Role::kTagger) pacer_.limit_ticks(max_delay / 2, max_delay / 5);
+    if (const Status status = pump.set_chain(settings); !status) spdlog::error("{}", status.error().message);
+  });
+}
+
+// A chain that takes over the VNI is set next. Both go in one job, or packets in between would find no chain.
+void TapServer::remove_chain(ChainId id) {
+  awaiting_names_.erase(id);
+  vnis_.erase(id);
+  gone_.push_back(id);
+  runtime_.after(0, [this] {
+    if (gone_.empty()) return;
+    post([gone = std::exchange(gone_, {})](TapPump& pump) {
+      for (const ChainId id : gone) pump.remove_chain(id);
+    });
+  });
+}
+
+void TapServer::learn_address(const std::string& address) {
+  if (address.empty() || !known_addresses_.insert(address).second) return;
+  if (!is_numeric(address)) {
+    unanswered_.insert(address);
+    return look_up(address);
+  }
+  const Result<io::Endpoint> endpoint = io::Endpoint::resolve(address);
+  if (endpoint)
+    post([address, endpoint = *endpoint](TapPump& pump) { pump.set_endpoint(address, endpoint); });
+}
+
+// A name server may be slow or down, and the name may move, so this runs aside and again and again.
+void TapServer::look_up(const std::string& address) {
+  auto found = std::make_shared<Result<io::Endpoint>>();
+  runtime_.offload([address, found] { *found = io::Endpoint::resolve(address); },
+                   [this, address, found] {
+                     if (*found) {
+                       post([address, found](TapPump& pump) { pump.set_endpoint(address, **found); });
+                     } else {
+                       spdlog::warn("{}", found->error().message);
+                     }
+                     if (unanswered_.erase(address) > 0) {
+                       for (const auto& [id, settings] : std::exchange(awaiting_names_, {}))
+                         set_chain(settings);
+                     }
+                     runtime_.after(*found ? kLookUpRefresh : kLookUpRetry,
+                                    [this, address] { look_up(address); });
+                   });
+}
+
+Result<std::string> TapServer::serve_pull(const std::string& request) {
+  const Result<tap::Pull> pull = tap::decode_pull(request);
+  if (!pull) return pull.error();
+  Result<tap::PullAnswer> answer;
+  run_and_wait([&](TapPump& pump) { answer = pump.pull(*pull); });
+  if (!answer) return answer.error();
+
+  std::string bytes = tap::encode(*answer);
+  size_t feed_bytes = 0;
+  if (role_ == tap::Role::kExit) {
+    answer->news.clear();
+    feed_bytes = bytes.size() - tap::encode(*answer).size();
+  }
+  ++served_.pulls;
+  served_.feed_bytes += feed_bytes;
+  served_.other_bytes += request.size() + bytes.size() - feed_bytes;
+  return bytes;
+}
+
+TapServerStats TapServer::stats() {
+  TapServerStats stats = served_;
+  run_and_wait([&](TapPump& pump) {
+    stats.tap = pump.tap_stats();
+    stats.pump = pump.stats();
+  });
+  return stats;
+}
+
+void TapServer::post(Job job) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
+  if (!has_jobs_.exchange(true)) eventfd_write(wake_.get(), 1);
+}
+
+// Handing a job over and back takes two wake-ups, which cost more than a quiet tap's whole pull.
+bool TapServer::run_while_asleep(const Job& job) {
+  const std::unique_lock lock(pump_mutex_, std::try_to_lock);
+  if (!lock || has_jobs_) return false;
+  job(*pump_);
+  if (pump_->next_deadline() < asleep_until_) post([](TapPump& /*pump*/) {});
+  return true;
+}
+
+void TapServer::run_and_wait(const Job& job) {
+  if (run_while_asleep(job)) return;
+  auto done = std::make_shared<std::promise<void>>();
+  post([&job, done](TapPump& pump) {
+    job(pump);
+    done->set_value();
+  });
+  done->get_future().wait();
+}
+
+// Jobs and turns alternate, so that neither a burst of settings nor a flood holds up the other.
+void TapServer::forward() {
+  pthread_setname_np(pthread_self(), "cw-data");
+  io::sharpen_timers();
+  io::raise_priority(kForwardingPriority);
+  std::unique_lock lock(pump_mutex_);
+  while (!stopping_) {
+    const TapPump::Turn turn = pump_->turn();
+    const Nanos jobs_until = io::monotonic_now() + kJobsAtOnce;
+    while (has_jobs_ && io::monotonic_now() < jobs_until) run_next_job();
+    if (!turn.drained || stopping_) continue;
+    const Nanos deadline = asleep_until_ = pump_->next_deadline();
+    if (!pacer_.ticking()) lock.unlock();
+    pacer_.wait(turn.packets, deadline, fds_, wake_.get());
+    if (!lock) lock.lock();
+  }
+}
+
+void TapServer::run_next_job() {
+  std::unique_lock lock(mutex_);
+  const Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  if (jobs_.empty()) {
+    has_jobs_ = false;
+    eventfd_t ignored = 0;
+    eventfd_read(wake_.get(), &ignored);
+  }
+  lock.unlock();
+  job(*pump_);
+}
+
+}  // namespace cw::node

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/runtime.h"
+#include "os/pacer.h"
+#include "tapd/tap_pump.h"
+
+namespace cw::node {
+
+struct TapServerOptions {
+  tap::Role role = tap::Role::kExit;
+  std::string node;                  // As the chains' settings name this tap.
+  std::string packet_listen;         // "host:port", for VXLAN from the hop before. Port 0 picks a free one.
+  std::string return_listen;         // Witness only: for VXLAN back from functions. Unused with `linked`.
+  LinkedFunction* linked = nullptr;  // Witness only. Must outlive the server.
+  size_t log_bytes = tap::kDefaultLogBytes;
+  size_t ring_bytes = kernel::WatcherOptions().ring_bytes;
+  Nanos tick = 0;  // How long packets gather on a busy tap. 0 suits it to the load.
+};
+
+struct TapServerStats {
+  tap::TapStats tap;
+  PumpStats pump;
+  uint64_t pulls = 0;
+  uint64_t feed_bytes = 0;   // In answers to pulls: an exit's sightings,
+  uint64_t other_bytes = 0;  // and all else, with the pulls themselves.
+};
+
+// A live tagger, witness or exit. One thread owns the sockets, the ring and the logs, and forwards whatever
+// happens to the rest of the cluster. The runtime's thread hands it pulls, and does their encoding.
+//
+// Call it on the runtime's thread. A runtime has one tap at most, and must stop before the tap goes.
+class TapServer {
+ public:
+  static Result<std::unique_ptr<TapServer>> open(Runtime& runtime, const TapServerOptions& options);
+  ~TapServer();
+
+  bool forwards(const pb::Chain& settings) const;  // Whether they make it an inline tap.
+
+  // These return at once, and take effect in order. A chain that gives this node no place is ignored.
+  //
+  // A chain that it forwards keeps its old settings while a new name in these is first looked up. They take
+  // effect before any work that is offloaded later is done, such as saving them.
+  void set_chain(const pb::Chain& settings);
+  void remove_chain(ChainId id);
+
+  TapServerStats stats();
+  const io::Endpoint& packet_endpoint() const { return endpoints_.front(); }
+  const io::Endpoint& return_endpoint() const { return endpoints_.back(); }
+
+ private:
+  using Job = std::function<void(TapPump&)>;
+
+  TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
+            std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake);
+
+  Result<std::string> serve_pull(const std::string& request);
+  std::vector<std::string> addresses_in(const pb::Chain& settings) const;
+  void learn_address(const std::string& address);
+  void look_up(const std::string& address);
+  void post(Job job);
+  bool run_while_asleep(const Job& job);
+  void run_and_wait(const Job& job);
+
+  void forward();
+  void run_next_job();
+
+  Runtime& runtime_;
+  const tap::Role role_;
+  const std::string node_;
+  std::vector<io::Endpoint> endpoints_;
+  std::vector<int> fds_;  // The sockets' and the watcher's.
+  std::set<std::string> known_addresses_;
+  std::set<std::string> unanswered_;  // Those whose first look-up is under way.
+  std::map<ChainId, uint32_t> vnis_;  // Of the chains that it forwards.
+  std::map<ChainId, pb::Chain> awaiting_names_;
+  std::vector<ChainId> gone_;  // Removed, but not yet posted.
+  TapServerStats served_;
+
+  // The data thread lets go of these only while it sleeps for want of packets.
+  std::mutex pump_mutex_;
+  std::unique_ptr<TapPump> pump_;
+  Nanos asleep_until_ = kForever;
+
+  // The data thread's alone.
+  io::Pacer pacer_;
+  bool stopping_ = false;
+
+  io::Descriptor wake_;  // Can be read while there are jobs.
+  std::mutex mutex_;
+  std::deque<Job> jobs_;
+  std::atomic<bool> has_jobs_ = false;
+  std::thread thread_;
+};
+
+}  // namespace cw::node

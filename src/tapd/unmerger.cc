@@ -1,0 +1,151 @@
+#include "tapd/unmerger.h"
+
+#include <algorithm>
+
+#include "packet/offload.h"
+
+namespace cw::node {
+namespace {
+
+using packet::kVxlanSize;
+using packet::Parsed;
+
+constexpr size_t kEthernetMtu = 1500;
+constexpr size_t kSafeMtu = 1280;  // For segments of unknown size. TCP may be cut anywhere.
+constexpr size_t kMarkSize = sizeof(uint64_t);
+constexpr int kMostSizes = 8;  // That are tried for packets which begin alike.
+
+bool is_tcp(const Parsed& packet) { return packet.connection.proto == packet::kTcp; }
+
+// Empty unless an offload could merge or cut the packet.
+Bytes data_of(const Parsed& packet) {
+  const bool is_known = (is_tcp(packet) || packet.connection.proto == packet::kUdp) && packet.checksum != 0;
+  return is_known ? packet.body.subspan(packet.payload) : Bytes();
+}
+
+// Of the packet that has `size` bytes of this one's data from `offset` on.
+uint64_t mark_of(const Parsed& packet, size_t offset, size_t size) {
+  if (is_tcp(packet)) {
+    const uint8_t* numbers = &packet.body[packet.transport + 4];
+    return (packet::load_be32(numbers) + offset) << 32 | packet::load_be32(numbers + 4);
+  }
+  uint64_t mark = 0;
+  std::memcpy(&mark, &data_of(packet)[offset], std::min(size, kMarkSize));
+  return mark;
+}
+
+// In one sound packet of 65,535, the checksum is what an offload would have been left.
+bool has_right_checksum(const Parsed& packet) {
+  return packet::fold(packet::sum_words(packet.body.subspan(packet.transport)) + sum_pseudo_header(packet)) ==
+         packet::kRightSum;
+}
+
+}  // namespace
+
+void Unmerger::Chain::forget_before(Nanos time) {
+  for (; !noted.empty() && (noted.size() > kMostNoted || noted.front().time < time); ++first) {
+    if (first < indexed_end) index.erase(entry_of(first));
+    noted.pop_front();
+  }
+}
+
+void Unmerger::Chain::index_the_rest() {
+  for (indexed_end = std::max(indexed_end, first); indexed_end < first + noted.size(); ++indexed_end)
+    index.insert(entry_of(indexed_end));
+}
+
+Unmerger::Entry Unmerger::Chain::entry_of(uint64_t number) const {
+  const Noted& packet = noted[number - first];
+  return {packet.is_tcp, packet.mark, packet.size, number};
+}
+
+// Of those with this mark that are longest, and no longer than `size`.
+std::optional<Unmerger::Entry> Unmerger::Chain::newest(bool is_tcp, uint64_t mark, uint32_t size) const {
+  const auto after = index.upper_bound({is_tcp, mark, size, UINT64_MAX});
+  if (after == index.begin() || *std::prev(after) < Entry{is_tcp, mark, 0, 0}) return std::nullopt;
+  return *std::prev(after);
+}
+
+void Unmerger::note(const tap::Arrival& arrival) {
+  if (arrival.time > swept_ + kMemory) {
+    swept_ = arrival.time;
+    erase_if(chains_, [&](const auto& each) { return each.second->noted.back().time + kMemory < swept_; });
+  }
+  const Parsed packet = packet::parse(arrival.datagram.subspan(kVxlanSize));
+  const size_t size = data_of(packet).size();
+  if (size == 0) return;
+  std::unique_ptr<Chain>& chain = chains_[*packet::read_vxlan(arrival.datagram)];
+  if (!chain) chain = std::make_unique<Chain>();
+  chain->noted.push_back({mark_of(packet, 0, size), arrival.time, static_cast<uint32_t>(size),
+                          static_cast<uint16_t>(fragment_of(packet).id), is_tcp(packet)});
+  chain->forget_before(arrival.time - kMemory);
+}
+
+// The notes that it finds are used up, whether or not the others follow.
+std::optional<Unmerger::Cut> Unmerger::take_parts(Chain& chain, const Parsed& merged, uint32_t size) {
+  const size_t total = data_of(merged).size();
+  std::array<uint16_t, 2> ids{};
+  for (size_t offset = 0; offset < total; offset += size) {
+    const uint32_t length = std::min<size_t>(size, total - offset);
+    const std::optional<Entry> part = chain.newest(is_tcp(merged), mark_of(merged, offset, length), length);
+    if (!part || std::get<2>(*part) != length) return std::nullopt;
+    if (offset <= size) ids[offset / size] = chain.noted[std::get<3>(*part) - chain.first].id;
+    chain.index.erase(*part);
+  }
+  return Cut{size, ids[0] == ids[1]};
+}
+
+// The newest note that begins as the frame does says what its size was. But a datagram, or a segment with a
+// right checksum, is whole if it ever went in so.
+std::optional<Unmerger::Cut> Unmerger::as_noted(Chain& chain, const Parsed& merged, bool may_be_sound) {
+  chain.index_the_rest();
+  const uint32_t total = data_of(merged).size();
+  boost::container::small_vector<std::pair<uint64_t, uint32_t>, 4> sizes;  // After their notes' numbers.
+  for (size_t marked = std::min<size_t>(kMarkSize, total); marked > 0;
+       marked = is_tcp(merged) ? 0 : marked - 1) {
+    uint32_t most = total;
+    for (int tries = 0; tries < kMostSizes; ++tries) {
+      const std::optional<Entry> entry = chain.newest(is_tcp(merged), mark_of(merged, 0, marked), most);
+      if (!entry) break;
+      const uint32_t size = std::get<2>(*entry);
+      if (size == total && (may_be_sound || !is_tcp(merged))) return Cut();
+      sizes.emplace_back(std::get<3>(*entry), size);
+      most = size - 1;
+    }
+  }
+  std::ranges::sort(sizes, std::greater());
+  for (const auto& [number, size] : sizes) {
+    if (size == total) return Cut();
+    if (const std::optional<Cut> cut = take_parts(chain, merged, size)) return cut;
+  }
+  return std::nullopt;
+}
+
+Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
+  const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
+  if (!vni || (chains_.empty() && arrival.datagram.size() <= kEthernetMtu)) return {};
+  const Parsed packet = packet::parse(arrival.datagram.subspan(kVxlanSize));
+  if (data_of(packet).empty() || !packet::awaits_offload(packet)) return {};
+  const bool may_be_sound = has_right_checksum(packet);
+  if (const auto chain = chains_.find(*vni); chain != chains_.end()) {
+    if (const std::optional<Cut> cut = as_noted(*chain->second, packet, may_be_sound)) return *cut;
+  }
+  const bool is_long = is_tcp(packet) && packet.body.size() > kEthernetMtu && packet.payload < kSafeMtu / 2;
+  return {is_long && !may_be_sound ? kSafeMtu - packet.payload : 0};
+}
+
+void Unmerger::cut(std::vector<tap::Arrival>& arrivals) {
+  cutter_.clear();
+  result_.clear();
+  for (const tap::Arrival& arrival : arrivals) {
+    const Cut cut = find_cut(arrival);
+    auto segmenter = cut.size == 0 ? std::nullopt
+                                   : packet::Segmenter::of(arrival.datagram.subspan(kVxlanSize), cut.size,
+                                                           packet::Segmenter::Layer::kOutermost);
+    if (segmenter && cut.one_id) segmenter->keep_ip_id();
+    segmenter ? cutter_.cut(arrival, *segmenter, result_) : result_.push_back(arrival);
+  }
+  arrivals.swap(result_);
+}
+
+}  // namespace cw::node

@@ -1,0 +1,160 @@
+#include "lab/traffic/random.h"
+#include "tests/captures/fixture.h"
+
+// Which of several identical packets a capture holds, when its clock or the manifest does not simply say.
+namespace cw::test {
+namespace {
+
+using testing::AnyOf;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr Nanos kPeriod = 700 * kMillisecond;
+
+Trace without(Trace trace, size_t index) {
+  trace.erase(trace.begin() + static_cast<ptrdiff_t>(index));
+  return trace;
+}
+
+Trace stepped(Trace trace, size_t from, Nanos by) {
+  shift(trace, from, by);
+  return trace;
+}
+
+Trace stalled(Trace trace, size_t from, Nanos by) {
+  const Nanos until = trace[from].time + by;
+  for (size_t index = from; index < trace.size(); ++index)
+    trace[index].time = std::max(trace[index].time, until + static_cast<Nanos>(index) * kMicrosecond);
+  return trace;
+}
+
+class Keepalives : public CaptureTest {
+ protected:
+  // Packets 20 to 23 are the same.
+  Trace tag_four_copies() {
+    Trace input;
+    for (int i = 0; i < 40; ++i) input.push_back(made_up(kStart + i * kPeriod, i / 4 == 5 ? 20 : i));
+    return tag(input);
+  }
+
+  // At random times. So many in ten are one keepalive.
+  Trace tag_sparse(int tenths, uint64_t seed) {
+    lab::Random random(seed);
+    Trace input;
+    for (Nanos time = kStart; input.size() < 700; time += random.exponential(30 * kMillisecond))
+      input.push_back(made_up(time, std::cmp_less(random.bits() % 10, tenths) ? 0 : input.size() + 1));
+    verify_options_.entry.clear();
+    return tag(input);
+  }
+};
+
+TEST_F(Keepalives, WithoutAnEntryUntouchedOnesAreClean) {
+  for (const int tenths : {5, 9, 10}) {
+    const Trace sent = tag_sparse(tenths, 1);
+    const Verified verified = verify(sent, {{"ids", sent, sent}});
+    EXPECT_THAT(verified.findings(), IsEmpty()) << tenths;
+    EXPECT_GT(verified.clean_share(sent), 0.9) << tenths;
+  }
+}
+
+TEST_F(Keepalives, WithoutAnEntryNothingOnTheFirstLinkAccusesTheFunction) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const Trace sent = tag_sparse(seed % 2 == 0 ? 9 : 10, seed);
+    const size_t at = 50 * seed;
+    for (const Trace& in : {stepped(sent, at, 2 * kSecond), stalled(sent, at, kSecond), without(sent, at)})
+      EXPECT_THAT(verify(in, {{"ids", in, in}}).findings(), IsEmpty()) << seed;
+  }
+}
+
+TEST_F(Keepalives, WithoutAnEntryAFunctionThatDropsOneIsFound) {
+  const Trace sent = tag_sparse(10, 1);
+  const Trace out = without(sent, 300);
+  const Verified verified = verify(out, {{"ids", sent, out}});
+  EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at ids", 1)));
+  EXPECT_THAT(verified.of(sent[300].block), AnyOf("tampered", "unknown"));
+}
+
+TEST_F(Keepalives, AClockStepsBesideABlockedOne) {
+  verify_options_.may_drop = {"firewall"};
+  const Trace sent = tag_four_copies();
+  for (size_t blocked = 20; blocked < 24; ++blocked) {
+    const Trace out = without(sent, blocked);
+    for (size_t at = 19; at < 25; ++at) {
+      const Trace odd = stepped(out, at, 2 * kSecond);
+      EXPECT_THAT(verify(out, {{"firewall", sent, odd}}).findings(), IsEmpty()) << blocked << " " << at;
+      EXPECT_THAT(verify(odd, {{"firewall", sent, out}}).findings(), IsEmpty()) << blocked << " " << at;
+    }
+  }
+}
+
+TEST_F(Keepalives, AClockStepsBesideTheBlockedFirstOfThree) {
+  Trace input;
+  for (int i = 0; i < 40; ++i) input.push_back(made_up(kStart + i * kPeriod, i == 21 || i == 22 ? 20 : i));
+  const Trace sent = tag(input);
+  const Trace out = without(sent, 20);
+  verify_options_.may_drop = {"firewall"};
+  EXPECT_THAT(verify(out, {{"firewall", sent, stepped(out, 20, 2 * kSecond)}}).findings(), IsEmpty());
+}
+
+TEST_F(Keepalives, TheLastLinkStallsBesideABlockedOne) {
+  verify_options_.may_drop = {"firewall"};
+  const Trace sent = tag_four_copies();
+  for (size_t blocked = 20; blocked < 24; ++blocked) {
+    const Trace out = without(sent, blocked);
+    for (size_t at = 19; at < 25; ++at) {
+      EXPECT_THAT(verify(stalled(out, at, 3 * kSecond), {{"firewall", sent, out}}).findings(), IsEmpty())
+          << blocked << " " << at;
+    }
+  }
+}
+
+TEST_F(Keepalives, ADropBesideAStepIsToldOfItsOwnBlock) {
+  const Trace sent = tag_four_copies();
+  const Verified verified = verify(stepped(without(sent, 20), 20, 2 * kSecond));
+  EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
+  EXPECT_EQ(verified.of(sent[20].block), "tampered");
+}
+
+TEST_F(Keepalives, OneThatGoesRoundAFunctionAndComesEarlyIsRerouted) {
+  const Trace sent = tag_four_copies();
+  const Trace in = without(sent, 21);
+  Trace exit = sent;
+  exit[21].time -= 30 * kMillisecond;
+  EXPECT_THAT(verify(exit, {{"firewall", in, in}}).findings(), ElementsAre(Pair("reroute at firewall", 1)));
+}
+
+TEST_F(Keepalives, ADropInAStallLeavesItsBlockUnvouched) {
+  const Trace sent = tag_four_copies();
+  const Verified verified = verify(stalled(without(sent, 20), 20, 3 * kSecond));
+  EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
+  EXPECT_THAT(verified.of(sent[20].block), AnyOf("tampered", "unknown"));
+  const Verdict& told = *std::ranges::find(verified.verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_LE(told.block - told.blocks_before,
+            std::stoull(sent[20].block.substr(sent[20].block.find(',') + 1)));
+  EXPECT_THAT(verified.of(sent[10].block), AnyOf("clean", "intact"));
+}
+
+TEST_F(Keepalives, AClockStepsByTheirPeriodBesideABlockedOne) {
+  verify_options_.may_drop = {"firewall"};
+  const Trace sent = tag_four_copies();
+  const Trace out = without(sent, 23);
+  const Verified verified = verify(out, {{"firewall", sent, stepped(out, 20, kPeriod)}});
+  EXPECT_THAT(verified.findings(), IsEmpty());
+}
+
+TEST_F(Keepalives, OneOfTenASecondIsBlockedAndTheExitsClockIsALittleOff) {
+  constexpr std::string_view kPattern = ".k.k..k.k....k.....k...k.k.k.kkkkk..k..kkkk..k.k.kkkkk..kk..";
+  Trace input;
+  for (size_t i = 0; i < kPattern.size(); ++i)
+    input.push_back(
+        made_up(kStart + static_cast<Nanos>(i) * 100 * kMillisecond, kPattern[i] == 'k' ? 0 : i + 1));
+  const Trace sent = tag(input);
+  const Trace out = without(sent, 29);
+  verify_options_.may_drop = {"firewall"};
+  const Verified verified = verify(stepped(out, 20, -5 * kMillisecond), {{"firewall", sent, out}});
+  EXPECT_THAT(verified.findings(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace cw::test

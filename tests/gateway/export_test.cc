@@ -1,0 +1,145 @@
+#include <sstream>
+
+#include "base/text.h"
+#include "gateway/tenant/export_format.h"
+#include "tests/gateway/fixture.h"
+
+namespace cw::node::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Lines = std::vector<std::string>;
+
+const Key kSigning = *Key::from_bytes(std::string(Key::kSize, 's'));
+
+std::string fault_of(const Lines& lines, const Key& secret = kSigning) {
+  size_t at = 0;
+  const auto next = [&](std::string& line) {
+    if (at == lines.size()) return false;
+    line = lines[at++];
+    return true;
+  };
+  const auto summary = tenant::check_export(next, tenant::signer_of(secret));
+  return summary ? "none" : summary.error().message;
+}
+
+Lines lines_of(const std::string& text) {
+  Lines lines;
+  std::istringstream in(text);
+  for (std::string line; std::getline(in, line);) lines.push_back(line);
+  return lines;
+}
+
+// Five verdicts, one a second. The third is tampered, and the fourth is dated long before the rest.
+class Exports : public testing::Test, public Cluster {
+ protected:
+  Exports() {
+    pb::SyncUpdate update;
+    update.mutable_settings()->set_export_key(kSigning.to_bytes());
+    directory.apply(update);
+    std::vector<Verdict> verdicts{clean(0, 0), clean(0, 1), tampered(0, 2), clean(0, 3), clean(0, 4)};
+    for (Verdict& verdict : verdicts) verdict.first_time = verdict.last_time = time_of(verdict.block);
+    verdicts[3].first_time = verdicts[3].last_time = kSecond;
+    save(kWeb, verdicts);
+  }
+
+  static Nanos time_of(uint64_t block) { return static_cast<Nanos>(1000 + block) * kSecond; }
+
+  std::shared_ptr<Exchange> ask(const std::string& query = "", const std::string& token = "acme") {
+    auto answer = send("/v1/chains/web/export?" + query, token);
+    world.run_for(kSecond);
+    return answer;
+  }
+
+  Lines whole() { return lines_of(ask()->text); }
+};
+
+TEST_F(Exports, HoldEveryVerdictFromThePeriodsFirstToItsLast) {
+  const auto answer = ask("since=" + format_time(time_of(2)));
+  EXPECT_THAT(column(answer->lines_with("sequence"), "sequence"), ElementsAre(2, 3, 4));
+  EXPECT_EQ(fault_of(lines_of(answer->text)), "none");
+  EXPECT_TRUE(answer->lines[0]["export"]["complete_until"].is_string());
+}
+
+TEST_F(Exports, OfAnEmptyPeriodAreSignedToo) {
+  const Lines lines = lines_of(ask("since=" + format_time(time_of(9)))->text);
+  EXPECT_EQ(lines.size(), 2);
+  EXPECT_EQ(fault_of(lines), "none");
+}
+
+TEST_F(Exports, GoOnOverManyPagesAsTheClientReads) {
+  std::vector<Verdict> more;
+  for (uint64_t block = 5; block < 2500; ++block) more.push_back(clean(0, block));
+  save(kWeb, more);
+  const auto answer = send("/v1/chains/web/export");
+  answer->reading = false;
+  world.run_for(kSecond);
+  EXPECT_EQ(answer->lines.size(), 1);
+  answer->start_reading();
+  world.run_for(kSecond);
+  EXPECT_EQ(answer->lines.size(), 2502);
+  EXPECT_EQ(fault_of(lines_of(answer->text)), "none");
+}
+
+TEST_F(Exports, TakeNoFilterAndNoOtherTenantsChain) {
+  EXPECT_EQ(ask("verdict=clean")->status, 400);
+  EXPECT_EQ(ask("since=1m&until=1h")->status, 400);
+  EXPECT_EQ(ask("chain_id=1", "zeta")->status, 404);
+}
+
+TEST_F(Exports, AreRefusedWithTheCauseOfEachChange) {
+  const auto after = [lines = whole()](const std::function<void(Lines&)>& change) {
+    Lines changed = lines;
+    change(changed);
+    return fault_of(changed);
+  };
+  const auto swap_text = [](std::string& line, std::string_view from, std::string_view to) {
+    line.replace(line.find(from), from.size(), to);
+  };
+  EXPECT_EQ(after([&](Lines& l) { swap_text(l[3], "tampered", "clean"); }), "line 4 was edited");
+  EXPECT_THAT(after([&](Lines& l) { swap_text(l[0], "acme", "zeta"); }), HasSubstr("the header, was edited"));
+  EXPECT_THAT(after([](Lines& l) { l.erase(l.begin()); }), HasSubstr("header was removed"));
+  EXPECT_THAT(after([](Lines& l) { l.erase(l.begin() + 1); }), HasSubstr("removed before line 2"));
+  EXPECT_THAT(after([](Lines& l) { l.erase(l.begin() + 3); }), HasSubstr("lacks verdict 2"));
+  EXPECT_THAT(after([](Lines& l) { l.erase(l.begin() + 5); }), HasSubstr("lacks verdict 4"));
+  EXPECT_THAT(after([](Lines& l) { std::swap(l[2], l[4]); }),
+              HasSubstr("reordered: line 5 belongs before line 3"));
+  EXPECT_THAT(after([](Lines& l) { l[3] = l[2]; }), HasSubstr("line 4 is repeated"));
+  EXPECT_THAT(after([](Lines& l) { l.resize(4); }), HasSubstr("cut off after line 4"));
+  EXPECT_THAT(after([](Lines& l) { l.back().resize(30); }), HasSubstr("cut off in line 7"));
+  EXPECT_THAT(after([](Lines& l) { l.push_back(l[1]); }), HasSubstr("added after the seal"));
+  EXPECT_THAT(after([](Lines& l) { l[0].insert(0, "\xff\xfe"); }), HasSubstr("UTF-16"));
+  EXPECT_THAT(fault_of(whole(), Key()), HasSubstr("wrong signer"));
+}
+
+TEST_F(Exports, AreRefusedIfAnyOneByteChanges) {
+  const Lines lines = whole();
+  for (size_t line = 0; line < lines.size(); ++line) {
+    for (size_t at = 0; at < lines[line].size(); ++at) {
+      Lines changed = lines;
+      changed[line][at] ^= 1;
+      ASSERT_NE(fault_of(changed), "none") << line << " " << at;
+    }
+  }
+}
+
+TEST_F(Exports, AreRefusedIfAnotherKeyLinksAndSealsThemAgain) {
+  tenant::ExportWriter writer((Key()));
+  std::string text;
+  for (const std::string& line : whole()) {
+    if (!line.starts_with(R"({"seal)")) writer.add(line.substr(0, line.rfind(R"(,"link")")) + '}', text);
+  }
+  EXPECT_THAT(fault_of(lines_of(text + writer.seal())), HasSubstr("not its signer's"));
+}
+
+TEST_F(Exports, SurviveAnEditorsLineEndsAndByteOrderMark) {
+  Lines lines = whole();
+  lines.emplace_back();
+  for (std::string& line : lines) line += '\r';
+  lines[0].insert(0, "\xef\xbb\xbf");
+  EXPECT_EQ(fault_of(lines), "none");
+}
+
+}  // namespace
+}  // namespace cw::node::test

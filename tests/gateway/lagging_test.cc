@@ -1,0 +1,103 @@
+#include "tests/gateway/fixture.h"
+
+namespace cw::node::test {
+namespace {
+
+// A gateway whose directory trails the cluster.
+class Lagging : public testing::Test, public Cluster {
+ protected:
+  static constexpr ChainId kNew = 5;
+
+  // Reads on from the last call, and gives the chain of each incident.
+  std::vector<Json> read_on(const std::string& type) {
+    answer_ = get(fmt::format("/v1/incidents?type={}&cursor={}", type, cursor_))->body;
+    cursor_ = answer_["cursor"];
+    return column(answer_["incidents"], "chain");
+  }
+
+  void lose_coverage(ChainId chain) { save(chain, {{.log = 1, .reason = Reason::kTimingNoise}}); }
+
+  // A chain whose settings changed at `revision`.
+  void learn_of_change(ChainId chain, uint64_t revision, uint64_t through, bool more) {
+    pb::SyncUpdate update;
+    update.set_revision(through);
+    update.set_more(more);
+    (*update.add_chains() = *directory.directory().find_chain(chain)).add_history()->set_revision(revision);
+    directory.apply(update);
+  }
+
+  std::string cursor_ = "0";
+  Json answer_;
+};
+
+TEST_F(Lagging, SkipsNoIncidentOfAChainThatItHasNotHeardOf) {
+  lose_coverage(kNew);
+  lose_coverage(kWeb);
+  EXPECT_THAT(read_on("coverage_lost"), testing::IsEmpty());
+  EXPECT_EQ(answer_["freshness"]["behind"], true);
+  directory.add_chain(kNew, "acme", "new", group_of(kNew));
+  EXPECT_THAT(read_on("coverage_lost"), testing::UnorderedElementsAre("new", "web"));
+}
+
+TEST_F(Lagging, AnotherTenantsNewChainDoesNotHoldUpTheFeed) {
+  pb::LedgerCommand claim =
+      Ledger().claim_command(1, 0, kNew);  // With its tenant, as a ledger node's gate adds.
+  (*claim.mutable_tenants())[kNew] = tenant_at_ledger[kNew] = "stranger";
+  leader(1)->program<Replica>()->host.propose(1, claim.SerializeAsString(), [](const auto&) {});
+  lose_coverage(kNew);
+  lose_coverage(kWeb);
+  EXPECT_THAT(read_on("coverage_lost"), testing::ElementsAre("web"));
+}
+
+TEST_F(Lagging, SkipsNoIncidentOfAChainWhoseGroupItHasNotHeardOf) {
+  directory.add_chain(kNew, "acme", "new", 0);
+  lose_coverage(kNew);
+  lose_coverage(kWeb);
+  std::vector<Json> chains = read_on("coverage_lost");
+  directory.add_chain(kNew, "acme", "new", group_of(kNew));
+  std::ranges::copy(read_on("coverage_lost"), std::back_inserter(chains));
+  EXPECT_THAT(chains, testing::UnorderedElementsAre("new", "web"));
+}
+
+TEST_F(Lagging, SkipsNoChangeOfSettingsThatIsInALaterPage) {
+  learn_of_change(kWeb, 110, 110, true);
+  std::vector<Json> chains = read_on("settings_changed");
+  learn_of_change(kVoice, 105, 200, false);
+  std::ranges::copy(read_on("settings_changed"), std::back_inserter(chains));
+  EXPECT_THAT(chains, testing::UnorderedElementsAre("voice", "web"));
+}
+
+TEST_F(Lagging, DeniesNothingThatMayBeNew) {
+  directory.set_tenant("idle", "idle");
+  claim(kWeb);
+  claim(kVoice);
+  const auto statuses = [&] {
+    return std::vector{
+        get("/v1/chains", "new")->status,       get("/v1/chains/new/verdicts")->status,
+        get("/v1/incidents?chain=new")->status, get("/v1/chains/web/verdicts?cursor=9.0")->status,
+        get("/v1/chains", "idle")->status,      get("/v1/incidents", "idle")->status};
+  };
+  EXPECT_THAT(statuses(), testing::ElementsAre(401, 404, 404, 400, 200, 200));
+  EXPECT_EQ(get("/v1/chains")->body["freshness"]["behind"], false);
+  cut_off_at = gateway(0).now();
+  world.run_for(2 * kSecond);
+  EXPECT_THAT(statuses(), testing::Each(503));
+  EXPECT_EQ(get("/v1/chains")->body["freshness"]["behind"], true);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 200);
+}
+
+TEST_F(Lagging, TrustsTheTokensThatItKnowsForThirtySecondsOnly) {
+  const auto stream = send("/v1/chains/web/verdicts?follow=true");
+  cut_off_at = gateway(0).now();
+  world.run_for(29 * kSecond);
+  EXPECT_EQ(get("/v1/chains")->status, 200);
+  EXPECT_FALSE(stream->ended);
+  world.run_for(1200 * kMillisecond);
+  EXPECT_EQ(get("/v1/chains")->status, 503);
+  EXPECT_TRUE(stream->ended);
+  cut_off_at.reset();
+  EXPECT_EQ(get("/v1/chains")->status, 200);
+}
+
+}  // namespace
+}  // namespace cw::node::test

@@ -1,0 +1,178 @@
+// Holds reads by a duration to when each block really was, through steps of the tagger's clock and outages.
+
+#include <gtest/gtest-spi.h>
+
+#include <random>
+
+#include "tests/gateway/fixture.h"
+
+namespace cw::node::test {
+namespace {
+
+using testing::IsSubsetOf;
+using testing::IsSupersetOf;
+using testing::SizeIs;
+
+// Each block is a finding of a flow of its own, so it is an incident too.
+class History : public Cluster {
+ public:
+  explicit History(uint64_t seed = 1) : Cluster(seed) {
+    claim(kWeb);
+    tell_clock();
+    world.run_for(6 * kSecond);
+  }
+
+  void step_clock(Nanos error) {
+    error_ = error;
+    if (!down_) tell_clock();
+  }
+
+  void add_block() {
+    Verdict& verdict = backlog_.emplace_back(tampered(kFirstOwnFlow + times_.size(), 0, Kind::kModify));
+    times_.push_back(wall());
+    verdict.first_time = verdict.last_time = (wall() + error_) / kMicrosecond * kMicrosecond;
+    if (!down_) save(kWeb, std::exchange(backlog_, {}));
+  }
+
+  void begin_outage() {
+    if (!std::exchange(down_, true)) complete_at[kWeb] = [last = verifier().now()](Nanos) { return last; };
+  }
+
+  void end_outage() {
+    down_ = false;
+    tell_clock();
+    // In one append, the incidents of over 32 flows would be joined.
+    for (const Verdict& verdict : std::exchange(backlog_, {})) save(kWeb, {verdict});
+    complete_at.clear();
+    world.run_for(kSecond);
+  }
+
+  // The sequence numbers of the blocks from so many seconds ago.
+  std::vector<Json> between(int since, int until) {
+    std::vector<Json> sequences;
+    for (size_t i = 0; i < times_.size(); ++i) {
+      if (times_[i] >= wall() - since * kSecond && times_[i] <= wall() - until * kSecond)
+        sequences.emplace_back(i);
+    }
+    return sequences;
+  }
+
+  // The same, by each kind of read.
+  std::vector<std::vector<Json>> read(int since, int until) {
+    std::vector<std::vector<Json>> reads;
+    for (const char* page : {"limit", "last"}) {
+      const std::string query = fmt::format("?since={}s&until={}s&{}=1000", since, until, page);
+      reads.push_back(column(get("/v1/chains/web/verdicts" + query)->body["verdicts"], "sequence"));
+      reads.emplace_back();
+      for (const Json& id : column(get("/v1/incidents" + query + "&chain=web")->body["incidents"], "id"))
+        reads.back().emplace_back(std::stoi(id.get<std::string>().substr(2)));
+    }
+    return reads;
+  }
+
+  // A block every few seconds. `between_blocks` runs when the clock may step.
+  void wander(std::mt19937_64& random, const std::function<void()>& between_blocks) {
+    for (uint64_t left = 5 + random() % 20; left > 0; --left) {
+      if (random() % 8 == 0) begin_outage();
+      between_blocks();
+      world.run_for(static_cast<Nanos>(500 + random() % 6000) * kMillisecond);
+      add_block();
+    }
+    end_outage();
+    if (random() % 4 != 0) return;
+    leader(1)->restart();
+    world.run_for(8 * kSecond);
+  }
+
+ private:
+  Nanos wall() { return gateway(0).wall(); }
+
+  void tell_clock() {
+    sink().watch_clock(kWeb, [offset = wall() + error_ - verifier().now()] { return offset; });
+  }
+
+  Nanos error_ = 0;
+  bool down_ = false;
+  std::vector<Nanos> times_;
+  std::vector<Verdict> backlog_;
+};
+
+class Periods : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Periods, HoldEveryBlockOfTheirTimeWhateverTheClockDid) {
+  std::mt19937_64 random(GetParam());
+  History history(GetParam());
+  for (int round = 0; round < 6; ++round) {
+    history.wander(random, [&] {
+      constexpr std::array kErrors{0, 0, 0, 300, -300, 3600, -3600};
+      if (random() % 6 == 0) history.step_clock(kErrors[random() % kErrors.size()] * kSecond);
+    });
+    for (int i = 0; i < 5; ++i) {
+      const int until = static_cast<int>(random() % 60);
+      const int since = until + static_cast<int>(random() % 120);
+      const std::vector<Json> due = history.between(since - 2, until + 2);
+      for (const auto& found : history.read(since, until))
+        ASSERT_THAT(found, IsSupersetOf(due)) << "round " << round << ", " << since << " to " << until;
+    }
+  }
+}
+
+TEST_P(Periods, HoldNoOtherWhileTheClocksAreRight) {
+  std::mt19937_64 random(GetParam());
+  History history(GetParam());
+  for (int round = 0; round < 6; ++round) {
+    history.wander(random, [] {});
+    const int until = static_cast<int>(random() % 30);
+    const int since = until + static_cast<int>(random() % 60);
+    const std::vector<Json> allowed = history.between(since + 1, until - 1);
+    for (const auto& found : history.read(since, until)) ASSERT_THAT(found, IsSubsetOf(allowed));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Periods, testing::Range<uint64_t>(1, 9));
+
+TEST(Period, HoldsTheOnlyBlockOfAChainThatAnUnseenClockDated) {
+  for (const Nanos error : {3600 * kSecond, -3600 * kSecond}) {
+    History history;
+    history.begin_outage();
+    history.world.run_for(60 * kSecond);
+    history.step_clock(error);
+    history.add_block();
+    history.step_clock(0);
+    history.world.run_for(60 * kSecond);
+    history.end_outage();
+    for (int i = 0; i < 3; ++i) {
+      EXPECT_THAT(history.read(300, 30), testing::Each(SizeIs(1))) << error;
+      history.world.run_for(10 * kSecond);
+    }
+  }
+}
+
+TEST(Period, IsExactAgainOnceTheWrongClockIsOutsideIt) {
+  History history;
+  history.add_block();
+  history.step_clock(-3600 * kSecond);
+  history.add_block();
+  history.step_clock(0);
+  for (int i = 0; i < 10; ++i) {
+    history.world.run_for(10 * kSecond);
+    history.add_block();
+  }
+  EXPECT_THAT(history.read(45, 15), testing::Each(testing::ElementsAre(7, 8, 9)));
+}
+
+// The date lies within the outage, as that of a block which was saved late would.
+TEST(Period, Open_N850_HoldsALoneBlockThatWasDatedBackByLessThanTheOutage) {
+  History history;
+  history.begin_outage();
+  history.world.run_for(400 * kSecond);
+  history.step_clock(-300 * kSecond);
+  history.add_block();
+  history.step_clock(0);
+  history.end_outage();
+  const size_t found = history.read(60, 0).front().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "found");
+}
+
+}  // namespace
+}  // namespace cw::node::test

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "lab/traffic/rewrite.h"
+#include "permit/interior.h"
+
+// Frames for the tests of an Interior, and a function whose both sides they play.
+namespace cw::packet::played {
+
+using lab::Frame;
+using lab::icmp_error;
+using lab::kIpAt;
+using lab::make_connection;
+using lab::with_ends;
+using lab::with_ip_id;
+using lab::with_last_byte_flipped;
+using enum TieKind;
+
+inline const Connection kInner = make_connection(kTcp, "10.0.0.5", 40000, "198.51.100.9", 443);
+inline const Connection kOuter = make_connection(kTcp, "203.0.113.1", 50000, "198.51.100.9", 443);
+
+inline Connection udp(Connection ends) {
+  ends.proto = kUdp;
+  return ends;
+}
+
+inline Connection from_port(Connection ends, uint16_t port) {
+  ends.src_port = port;
+  return ends;
+}
+
+inline Bytes stream(size_t from, size_t size) {
+  static const std::vector<uint8_t> kBytes = [] {
+    std::vector<uint8_t> bytes(8000);
+    for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = i * i / 7;
+    return bytes;
+  }();
+  return Bytes(kBytes).subspan(from, size);
+}
+
+inline Frame segment(const Connection& ends, uint32_t from, size_t size, uint32_t offset = 0,
+                     uint8_t flags = kTcpAck) {
+  return lab::build_frame({.connection = ends,
+                           .payload = stream(from, size),
+                           .tcp_seq = 1000 + from + offset,
+                           .tcp_ack = 77,
+                           .tcp_flags = flags});
+}
+
+inline Frame reset(const Connection& ends, uint32_t seq, uint32_t ack = 0) {
+  return lab::build_frame(
+      {.connection = ends, .tcp_seq = seq, .tcp_ack = ack, .tcp_flags = kTcpRst | kTcpAck});
+}
+
+inline Frame with_mss(const Frame& frame, uint16_t mss) {
+  return lab::rewritten(frame, [&](Frame& bytes) {
+    bytes.insert(bytes.begin() + kIpAt + 40,
+                 {2, 4, static_cast<uint8_t>(mss >> 8), static_cast<uint8_t>(mss)});
+    bytes[kIpAt + 32] = 6 << 4;
+    store_be16(&bytes[kIpAt + 2], bytes.size() - kIpAt);
+  });
+}
+
+inline std::vector<Frame> fragments(const Connection& ends, size_t piece, uint16_t id = 9) {
+  return lab::build_fragments({.connection = ends, .payload = stream(0, 4000), .ip_id = id}, piece);
+}
+
+struct Function {
+  explicit Function(Permissions allowed) : Function(Interior::Settings{.allowed = allowed}) {}
+  explicit Function(Interior::Settings settings) : interior(Digester(Key{}), std::move(settings)) {}
+
+  void enter(const Frame& frame) {
+    const auto copy = std::make_shared<Frame>(frame);
+    const Digested packet = digester.digest(frame);
+    interior.enter({copy, parse(*copy), packet.digest, packet, now});
+  }
+  Interior::Tie leave(const Frame& frame) {
+    return interior.leave(parse(frame), digester.digest(frame).digest, now);
+  }
+  Interior::Tie pass(const Frame& in, const Frame& out) {
+    enter(in);
+    return leave(out);
+  }
+
+  // How many of the first have left whole, and how many of the second are not allowed.
+  std::pair<size_t, size_t> recut(const std::vector<Frame>& in, const std::vector<Frame>& out) {
+    for (const Frame& frame : in) enter(frame);
+    std::pair<size_t, size_t> counts;
+    for (const Frame& frame : out) {
+      const Interior::Tie tie = leave(frame);
+      const size_t altered = std::ranges::count(tie.entered, true, &Interior::Packet::altered);
+      counts.first += std::ranges::count_if(
+          tie.entered, [](const Interior::Packet* each) { return !each->altered && !each->doubtful; });
+      counts.second += tie.kind == kUnknown || altered > 0;
+    }
+    return counts;
+  }
+
+  Digester digester{Key{}};
+  Interior interior;
+  Nanos now = kSecond;
+};
+
+using Counts = std::pair<size_t, size_t>;
+
+// It is neither allowed nor accused.
+inline bool is_in_doubt(const Interior::Tie& tie) {
+  return tie.kind == kForgotten || std::ranges::any_of(tie.entered, &Interior::Packet::doubtful);
+}
+
+inline bool is_allowed(const Interior::Tie& tie) {
+  return (tie.kind == kSame || tie.kind == kChanged) && !is_in_doubt(tie) &&
+         std::ranges::none_of(tie.entered, &Interior::Packet::altered);
+}
+
+}  // namespace cw::packet::played

@@ -1,0 +1,150 @@
+#include <gmock/gmock.h>
+
+#include "tapd/tap_pump.h"
+#include "tests/kernel/privilege.h"
+#include "tests/kernel/recording_sink.h"
+
+namespace cw::node {
+namespace {
+
+using kernel::Packet;
+using tap::Side;
+
+constexpr uint32_t kVni = 77;
+constexpr uint16_t kEnters = 5001;
+constexpr uint16_t kLeaves = 5002;
+constexpr uint16_t kInline = 5003;
+
+// A witness in the kernel. The test sends on loopback what enters its function, and what leaves.
+class WatchedPumpTest : public kernel::InOwnNetwork {
+ protected:
+  void SetUp() override {
+    InOwnNetwork::SetUp();
+    if (IsSkipped() || HasFailure()) return;
+    std::vector<io::UdpSocket> sockets;
+    for (const char* address : {"127.0.0.1:5003", "127.0.0.1:5004"})
+      sockets.push_back(std::move(*io::UdpSocket::open(address)));
+    ASSERT_TRUE(sockets.back().tell_origins());
+    pump.emplace(tap::TapOptions{tap::Role::kWitness, "tap", 1}, std::move(sockets), nullptr,
+                 std::move(*kernel::Watcher::open({.role = tap::Role::kWitness, .node = "tap"})));
+    own.emplace(std::move(*io::UdpSocket::open("127.0.0.1:0")));
+
+    chain.set_id(1);
+    chain.set_vni(kVni);
+    chain.set_key(std::string(Key::kSize, 'k'));
+    pb::Function& function = *chain.add_functions();
+    function.set_may_drop(true);
+    function.mutable_witness()->set_node("tap");
+    function.mutable_witness()->add_points("lo:tx:5001 from 127.0.0.1 to 127.0.0.1 mac 00:00:00:00:00:00");
+    function.mutable_witness()->add_return_points("lo:tx:5002");
+  }
+
+  void start() {
+    chain.set_version(1);
+    ASSERT_TRUE(pump->set_chain(chain));
+    pull({.subscribe = {{.key = {1, 0, Side::kIn}}, {.key = {1, 0, Side::kOut}}}});
+  }
+
+  void send(uint16_t port, const Packet& frame, const char* host = "127.0.0.1") {
+    io::UdpSender sender(*own);
+    sender.add(*io::Endpoint::resolve(fmt::format("{}:{}", host, port)), kernel::in_vxlan(frame, kVni));
+    sender.flush();
+  }
+
+  // Returns the time up to which both logs are complete.
+  Nanos pull(tap::Pull request = {}) {
+    request.sequence = sequence++;
+    const tap::PullAnswer answer = *pump->pull(request);
+    Nanos through = answer.through;
+    for (const tap::News& news : answer.news) {
+      through = std::min(through, news.through.value_or(kForever));
+      for (const tap::Run& run : news.runs) {
+        logged[static_cast<size_t>(news.key.side)] += run.count;
+        for (const tap::Absent& each : run.absent) {
+          doubts.push_back(each.doubt);
+          envelopes.push_back(each.envelope);
+        }
+      }
+    }
+    EXPECT_THAT(answer.lapses, testing::IsEmpty());
+    return through;
+  }
+
+  void pull_until_complete() {
+    const Nanos now = io::monotonic_now();
+    while (pull() < now) ASSERT_LT(io::monotonic_now(), now + 60 * kSecond);
+  }
+
+  std::optional<TapPump> pump;
+  std::optional<io::UdpSocket> own;
+  pb::Chain chain;
+  uint64_t sequence = 0;
+  std::array<size_t, 2> logged{};
+  std::vector<tap::Absent::Doubt> doubts;
+  std::vector<Envelope> envelopes;  // Of those absent.
+};
+
+TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
+  start();
+  for (uint16_t number = 0; number < 5000; ++number) {
+    send(kEnters, kernel::numbered_frame(number));
+    if (number % 1000 != 0) send(kLeaves, kernel::numbered_frame(number));
+  }
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::ElementsAre(5000, 4995));
+  EXPECT_EQ(doubts, std::vector(5, tap::Absent::Doubt::kNone));
+  EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
+}
+
+// The verifier takes an envelope that differs from the last tap's for the link's change.
+TEST_F(WatchedPumpTest, AReaddressedPacketEntersWithAnotherEnvelope) {
+  start();
+  send(kEnters, kernel::numbered_frame(1));
+  send(kEnters, kernel::numbered_frame(2));
+  send(kEnters, kernel::numbered_frame(3), "127.0.0.2");
+  pull_until_complete();
+  ASSERT_EQ(envelopes.size(), 3);
+  EXPECT_EQ(envelopes[1], envelopes[0]);
+  EXPECT_NE(envelopes[2], envelopes[0]);
+}
+
+// A pull takes turns on another thread, and may use up the one wake-up that the kernel gives.
+TEST_F(WatchedPumpTest, ItsNextTurnIsDueWhileTheRingIsHalfRead) {
+  start();
+  for (size_t number = 0; number <= kernel::Reader::kBatch; ++number)
+    send(kEnters, kernel::numbered_frame(number));
+  EXPECT_FALSE(pump->turn().drained);
+  EXPECT_LE(pump->next_deadline(), io::monotonic_now());
+  const Nanos half_read = io::monotonic_now();
+  while (!pump->turn().drained) {
+  }
+  // What is left is the look that an idle watcher takes now and then.
+  EXPECT_GT(pump->next_deadline(), half_read + 50 * kMillisecond);
+}
+
+TEST_F(WatchedPumpTest, ItsSocketTakesNothingForSuchAChain) {
+  start();
+  send(kInline, kernel::numbered_frame(1));
+  for (const Nanos limit = io::monotonic_now() + 60 * kSecond; pump->tap_stats().unknown_vni == 0;
+       pump->turn())
+    ASSERT_LT(io::monotonic_now(), limit);
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::ElementsAre(0, 0));
+}
+
+TEST_F(WatchedPumpTest, APlainPointAnywhereOnTheChainLeavesChatterOut) {
+  chain.mutable_exit()->add_points("eth0:rx");
+  start();
+  for (const uint8_t ttl : {1, 2}) {
+    const Packet report(8);
+    send(kLeaves, lab::build_frame({.connection = lab::make_connection(2, "192.0.2.1", 0, "224.0.0.22", 0),
+                                    .payload = report,
+                                    .ttl = ttl}));
+  }
+  send(kLeaves, kernel::numbered_frame(1));
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace cw::node
