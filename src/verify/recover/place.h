@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/verdict.h"
+#include "base/wire.h"
+
+namespace cw::recover {
+
+// Where a chain's next owner goes on reading its logs, and what of them the saved core has had.
+struct Place {
+  struct Point {
+    LogId log = 0;
+    uint64_t run = 0;  // The log is read from here.
+
+    // The core has had all before this packet of this run.
+    uint64_t next_run = 0;
+    uint32_t next_packet = 0;
+
+    // On the tap's clock: the core's present, to within `error`, and the end of the last lapse that it has had.
+    Nanos now = 0;
+    Nanos error = 0;
+    std::optional<Nanos> lapses_until;
+
+    bool operator==(const Point&) const = default;
+  };
+
+  std::vector<Point> points;  // Empty to read every log from its oldest run.
+  int64_t first_sent = 0;     // The core's place for the first packet of the tagger's `run`.
+  int64_t next_sent = 0;      // And for the first that it has not had.
+
+  // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
+  bool cursors_only = true;
+
+  void write(Writer& out) const;
+  static Place read(Reader& in);  // Fails `in` at nonsense.
+
+  bool operator==(const Place&) const = default;
+};
+
+}  // namespace cw::recover

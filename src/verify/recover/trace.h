@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "packet/sighting.h"
+
+namespace cw::recover {
+
+// A packet as one point saw it, and when it left the chain. The time is a guess, and only serves to read MACs.
+struct Trace {
+  enum Flag : uint8_t {
+    kMissing = 1,  // It has no exit time.
+    kChanged = 2,  // A function further on changed it as allowed.
+
+    // The rest are for the recovery alone.
+    kAwaited = 4,  // With kMissing: it may yet get one. `exit_time` is its ticket in ExitTimes.
+    kTaken = 8,    // No run of the point above can have it any more.
+    kRepeat = 16,  // It closely follows an identical packet.
+  };
+
+  Digest digest = 0;
+  Nanos exit_time = 0;  // On the exit's own clock.
+  Envelope envelope = 0;
+  Tag tag = 0;
+  Health health = Health::kHealthy;
+  uint8_t flags = 0;
+
+  bool is(uint8_t any) const { return (flags & any) != 0; }
+  bool delivered() const { return !is(kMissing); }
+};
+static_assert(sizeof(Trace) == 32);
+
+}  // namespace cw::recover
