@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/health.h"
 #include "base/time.h"
 
 namespace cw {
@@ -13,21 +14,6 @@ inline constexpr Digest kDigestMask = (Digest{1} << (8 * kDigestBytes)) - 1;
 
 // A keyed hash of a packet's connection.
 using Tag = uint32_t;
-
-// The state of the fields that the digest leaves out, from best to worst.
-enum class Health : uint8_t {
-  kHealthy,
-  kWeak,    // A TTL of 2 to 8, or a checksum that a cut-off capture does not let us check.
-  kDead,    // A TTL of 0 or 1.
-  kSpoilt,  // A wrong checksum, whatever the TTL.
-};
-
-// Whether one hop that does this has modified the packet. Honest routers can take a weak packet to dead.
-constexpr bool is_harm(Health before, Health after) {
-  return after == Health::kSpoilt ? before != after : after == Health::kDead && before == Health::kHealthy;
-}
-
-constexpr bool is_mending(Health before, Health after) { return before >= Health::kDead && after < before; }
 
 // What a function may change in a packet and a live link may not. From the top it has 38 keyed bits of the
 // headers around the IP packet (packet/enveloper.h), two flags, 8 bits of DSCP and ECN, and 8 of TTL. It is 0

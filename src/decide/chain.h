@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "decide/limits.h"
+
+// The shape of a chain, in one direction. A chain with two directions has two cores.
+namespace cw::decide {
+
+// What an honest hop may do besides passing each packet on unchanged. The default is a link's: nothing.
+struct Rules {
+  static constexpr uint8_t kAnyTtl = 255;
+
+  bool may_drop = false;
+  bool may_send = false;
+  bool may_answer = false;  // It makes packets that its witness marks as Sighting::kOwn.
+  bool rewrites = false;    // It keeps only a packet's family, and may cut and join packets.
+
+  uint64_t envelope = ~uint64_t{0};  // The bits of the envelope that it must keep.
+  uint8_t ttl_fall = 0;              // By how much it may lower the TTL. With kAnyTtl it may set any.
+
+  // With `may_drop`: a packet that it has held this long counts as blocked. At most kStallLimit.
+  Nanos patience = kStallLimit;
+};
+
+// Points are numbered from the tagger, 0. Hop h is all that leads to point h + 1.
+struct Hop {
+  enum Kind : uint8_t {
+    kLink,      // Any instance above may send to any instance below.
+    kFunction,  // From point h. Each instance is a hop of its own, which keeps any envelope and TTL.
+    kMirror,    // A link that gets a copy. Nothing leaves its point, and no packet can be led round it.
+  };
+
+  Kind kind = kLink;
+  Rules rules;
+  std::vector<int> from;  // The points that send into it, none past h. If empty, point h alone.
+};
+
+inline constexpr size_t kMostHops = 32;
+using Chain = std::vector<Hop>;
+
+// A link, and for each of `functions` that function and another link. So function i is hop 2 i + 1.
+Chain plain_chain(std::span<const Rules> functions);
+
+}  // namespace cw::decide

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "decide/chain.h"
+#include "decide/input.h"
+#include "decide/output.h"
+
+namespace cw::decide {
+
+// Decides what befell the packets of one direction of a chain, by the rules of docs/deciding.md. It reads no
+// clock and does no I/O, and its output does not depend on how the logs are split between calls.
+//
+//   Core core(plain_chain(functions), start);
+//   for each source:  core.add(source, sightings), core.add(gap), core.reach(source, time)
+//   core.advance(out);
+//
+// To change the rules or the path at some time, give this core a gap from then on at every source, reach
+// kForever, and tell all that it puts out. Then go on with a new core, which starts from a gap.
+class Core {
+ public:
+  // Instance 0 of every point has joined, and nothing was inside the chain at `start`.
+  Core(const Chain& chain, Nanos start, Caps caps = {});
+  Core(Core&&) noexcept;
+  Core& operator=(Core&&) noexcept;
+  ~Core();
+
+  // A source gets no packet before `from`, which is past now(). It may join again, and its places go on.
+  void join(Source source, Nanos from);
+  // It gets none after `until`, and all its sightings and gaps have been added.
+  void leave(Source source, Nanos until);
+
+  // Appends to a source's log. Bounds never fall along a log, nor back to what was reached: one that would is
+  // raised.
+  void add(Source source, std::span<const Sighting> sightings);
+  // Gaps come in any order. One that begins before now() counts from now().
+  void add(const Gap& gap);
+
+  // Promises that the source has no more sightings with lo <= `through`, and no more gaps with from <=
+  // `through`. A silent source holds up the others. To go on without it, give it a gap up to `through`, again
+  // and again.
+  void reach(Source source, Nanos through);
+
+  // Decides as far as all sources have reached. Idle time costs nothing, and after kForever all is decided.
+  void advance(Output& out);
+
+  // All sightings with lo <= now(), and all gaps with from <= now(), have been taken in.
+  Nanos now() const;
+  // How many of a source's sightings that is, and how many have been added.
+  Place taken(Source source) const;
+  Place added(Source source) const;
+
+  // All of a tagger's packets before this place are decided. Most later ones are too, as `is_decided` says.
+  Place decided(Source tagger) const;
+  bool is_decided(Source tagger, Place place) const;
+  // Nothing more will be put out about an extra packet whose `hi` is before this time.
+  Nanos told_through() const;
+  // Nothing more will be put out at all, unless more is added.
+  bool idle() const;
+  // About how much memory it holds.
+  size_t bytes() const;
+
+  // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
+  // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one
+  // would. If that would take more than `most_bytes`, old blocked, missing and extra packets are left out, as
+  // if the caps were lower. The packets inside the chain never are, so the result may still be longer.
+  std::string save(size_t most_bytes = SIZE_MAX) const;
+  // `now` is the saved core's now(), on the caller's timeline. Refuses bytes that no core of this chain
+  // saved.
+  static Result<Core> load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps = {});
+
+  // For a new key, once the taps have logged under both for kKeyOverlap. `rename` gets each name that the
+  // core holds, added or taken in. It maps each field by itself, and leaves alone one that it does not know,
+  // such as 0.
+  void rename(const std::function<void(Names&)>& rename);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cw::decide

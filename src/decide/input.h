@@ -1,0 +1,84 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/health.h"
+#include "base/time.h"
+
+// What the taps' logs tell the core. All times are on one timeline, within 100 years of its zero.
+namespace cw::decide {
+
+// One instance's log at one point. Both points of a function's instance have the same `instance`.
+struct Source {
+  uint8_t point = 0;
+  uint8_t instance = 0;
+
+  auto operator<=>(const Source&) const = default;
+};
+
+// Counts a source's sightings from 0, in the order in which they were added.
+using Place = int64_t;
+
+// The keyed hashes by which packets are compared.
+struct Names {
+  uint64_t digest = 0;      // Of all that no hop may change, unless it rewrites.
+  uint64_t family = 0;      // Of what a hop that rewrites may not change. Without one, the digest again.
+  uint64_t envelope = 0;    // What only Rules::envelope protects. It holds neither the TTL nor padding.
+  uint32_t connection = 0;  // An altered packet is told as such only if this is unchanged.
+
+  bool operator==(const Names&) const = default;
+};
+
+// One packet at one source. It is an exit of the hop above, and an entry of those below.
+struct Sighting : Names {
+  enum Role : uint8_t {
+    kWhole,  // It stands for a packet that entered, or is its last piece.
+    kPiece,  // It holds bytes of a packet that has yet to leave whole.
+    kOwn,    // The function may make it, as with an answer to a packet that it rejects.
+  };
+
+  // It passed between these times, whatever the error of its tap's clock, and a stall of that tap.
+  Nanos lo = 0;
+  Nanos hi = 0;
+
+  // The hops that it enters, as its tap's selectors say: bit i is hop `point + i`. Bits for hops that do not
+  // start at this point are ignored. If none is left, it enters the first that does, mirrors apart.
+  uint32_t route = 1;
+
+  uint8_t ttl = 0;
+  Health health = Health::kHealthy;  // No hop may harm it.
+
+  // The rest comes from a witness's ties. A packet that leaves a function has one sighting for each tie.
+  Role role = kWhole;
+  bool again = false;  // It is the packet of the sighting before, which was joined from several.
+  uint64_t was = 0;  // If not 0, the class that it entered in: a family, or a digest if nothing is rewritten.
+};
+
+// The caller's own note of why there was a gap. It comes back with all that the gap explains.
+using Cause = uint16_t;
+inline constexpr Cause kOverCap = 0xffff;  // The core's own: see Caps.
+
+// A time in which one source's log is not the whole truth about up to `count` packets.
+//
+// A standstill is kUnlogged at every source, and a change of path at every source that it touches. A core
+// that starts in the middle of traffic needs the same, with `forgot`. Gaps may overlap, or be given twice.
+struct Gap {
+  static constexpr uint32_t kUnbounded = UINT32_MAX;
+
+  enum Kind : uint8_t {
+    kUnlogged,  // They passed and are not in the log: the tap was blind, shed them, or lost its log.
+    kRefused,   // They came, and were neither logged nor passed on: it overflowed, or is inline and was dead.
+    kUnsent,    // They were logged and not passed on.
+  };
+
+  Source source;
+  Kind kind = kUnlogged;
+  Nanos from = 0;
+  Nanos to = 0;
+  uint32_t count = kUnbounded;  // A proven upper bound. The smaller it is, the less the gap hides.
+  Cause cause = 0;
+  bool forgot = false;  // kUnlogged only: what was blocked or lost below, before it, is not known either.
+};
+
+}  // namespace cw::decide

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+// The limits of docs/deciding.md.
+namespace cw::decide {
+
+// An honest hop lets a packet out within this time...
+inline constexpr Nanos kStallLimit = 3 * kSecond;
+// ...and within this time after the third different later packet has come out.
+inline constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
+inline constexpr int kOvertakers = 3;
+
+// A blocked or lost packet that turns up within this time is known for what it is.
+inline constexpr Nanos kLateLimit = 30 * kSecond;
+
+// Identical packets that have not all come out by their limit, and within this time, are of unknown fate.
+inline constexpr Nanos kLongestCopies = kSecond;
+
+// A packet that turns up below a link which still owes it is a reroute after this time.
+inline constexpr Nanos kDetourWait = 600 * kMillisecond;
+
+// The core holds no name for longer than this after it was last seen.
+inline constexpr Nanos kKeyOverlap = 40 * kSecond;
+
+// The core moves in steps of this length, so each limit may be up to one step longer.
+inline constexpr Nanos kTick = 50 * kMillisecond;
+
+// What one core may hold. Past a cap it says less, and nothing false. The defaults come to about 200 MB.
+struct Caps {
+  size_t inside = 400'000;  // Packets that are inside hops. More are of unknown fate, as in a gap.
+  size_t recalled =
+      300'000;              // Packets in one list of those that may yet come out. More excuse extra packets.
+  size_t halves = 100'000;  // Missing and extra packets of the last 36 s. More make findings into sequels.
+};
+
+}  // namespace cw::decide

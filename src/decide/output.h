@@ -1,0 +1,107 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/verdict.h"
+#include "decide/input.h"
+
+// What the core concludes.
+namespace cw::decide {
+
+// A packet of a tagger's.
+struct Packet {
+  Source source;
+  Place place = 0;
+  uint32_t connection = 0;
+
+  bool operator==(const Packet&) const = default;
+};
+
+// A sighting at any source.
+struct Seen {
+  Source source;
+  uint32_t connection = 0;
+  Nanos lo = 0;
+  Nanos hi = 0;
+
+  bool operator==(const Seen&) const = default;
+};
+
+// From best to worst. A packet that rests on several others has the worst of their fates.
+enum class Fate : uint8_t {
+  kVouched,  // It passed every hop of its route unharmed or was blocked, or an identical copy did in its
+             // place.
+  kSilent,   // A function that may drop kept it, and let nothing else out meanwhile.
+  kCopies,   // It is among identical packets that did not all come out, or not in time.
+  kGap,      // A gap hides what became of it.
+  kMissing,  // It did not come out whole. That is tampering only where a finding or sequel names it.
+};
+
+// A packet that is not vouched for.
+struct Doubt {
+  Packet packet;
+  Fate fate = Fate::kGap;
+  int hop = 0;
+  Cause cause = 0;  // With kGap.
+
+  bool operator==(const Doubt&) const = default;
+};
+
+// No honest history fits the logs without a deed such as this one. It is about one packet.
+struct Finding {
+  struct Other {
+    Kind kind = Kind::kDrop;
+    int hop = 0;
+
+    bool operator==(const Other&) const = default;
+  };
+
+  Kind kind = Kind::kDrop;
+  int hop = 0;
+  int last_hop = 0;           // Of a reroute, the hop that it came out of. Otherwise `hop`.
+  std::vector<Other> others;  // The other deeds that would have left the same logs: the `or` list.
+
+  // The likeliest packet of the tagger's, if it is not yet decided. None for an injection.
+  std::optional<Packet> packet;
+  bool sure = false;  // It has no copies and no gap is near, so it can be no other packet.
+
+  Seen seen;       // The entry that is missing if one is known, and else the exit that is extra.
+  Nanos from = 0;  // The range: the deed was done between these times.
+  Nanos to = 0;
+
+  bool operator==(const Finding&) const = default;
+};
+
+// A packet that a function with `may_drop` kept. Among copies, it is the likeliest.
+struct Blocked {
+  int hop = 0;
+  std::optional<Packet> packet;
+
+  bool operator==(const Blocked&) const = default;
+};
+
+// A packet that left a hop and is not known to have entered it.
+struct Extra {
+  int hop = 0;
+  Seen seen;
+  Cause cause = 0;      // If it is excused: by which gap...
+  bool forgot = false;  // ...and whether only because that gap forgot what was blocked or lost.
+
+  bool operator==(const Extra&) const = default;
+};
+
+// Core::advance appends to these lists, and the caller empties them. All that names a packet comes no later
+// than the call in which that packet is decided. A decided packet with no doubt is vouched for.
+struct Output {
+  std::vector<Doubt> doubts;      // At most one for a packet, in no order.
+  std::vector<Finding> findings;  // Never more than there were deeds.
+  std::vector<Finding> sequels;   // As well proven, but each may be more of a deed that has had its finding.
+  std::vector<Blocked> blocked;
+  std::vector<Extra> sent;     // By a function with `may_send`. Those marked kOwn are not listed.
+  std::vector<Extra> excused;  // Each may have entered in a gap.
+
+  bool operator==(const Output&) const = default;
+};
+
+}  // namespace cw::decide
