@@ -55,7 +55,7 @@ void PlayedTap::play(const Tape::Frame& frame) {
       auto [question, details, sums] = std::move(*evidence++);
       const std::vector<Sighting> sightings = std::exchange(run.sightings, {});
       tap::PackedPackets packets;
-      for (const auto& [sighting, connection] : details) packets.add(sighting, connection);
+      for (const tap::Detail& detail : details) packets.add(detail.sighting, detail.connection);
       if (details.empty()) {
         for (const Sighting& sighting : sightings) packets.add(sighting, {});
       }

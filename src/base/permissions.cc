@@ -7,7 +7,8 @@
 namespace cw {
 namespace {
 
-constexpr auto kNames = std::to_array<std::string_view>({"nat", "normalize", "reject"});  // By bit.
+constexpr auto kNames =
+    std::to_array<std::string_view>({"nat", "normalize", "reject", "link_talk", "trailer"});  // By bit.
 
 }  // namespace
 

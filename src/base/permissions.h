@@ -13,7 +13,11 @@ using Permissions = uint8_t;
 inline constexpr Permissions kNat = 1;
 inline constexpr Permissions kNormalize = 2;
 inline constexpr Permissions kReject = 4;
-inline constexpr Permissions kAllPermissions = kNat | kNormalize | kReject;
+inline constexpr Permissions kLinkTalk = 8;
+inline constexpr Permissions kTrailer = 16;
+inline constexpr Permissions kRewrites = kNat | kNormalize;
+inline constexpr Permissions kPacketPermissions = kRewrites | kReject;  // Those that concern IP packets.
+inline constexpr Permissions kAllPermissions = kPacketPermissions | kLinkTalk | kTrailer;
 
 Result<Permissions> parse_permission(std::string_view name);
 std::vector<std::string> permission_names(Permissions permissions);

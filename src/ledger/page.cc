@@ -203,7 +203,7 @@ void PageReader::read_findings(std::vector<Finding>& findings) {
     Finding finding;
     const uint64_t byte = in_.fixed(1);
     finding.kind = static_cast<Kind>(byte & kKindMask);
-    finding.explained_by = byte >> kExplainedShift & kAllPermissions;
+    finding.explained_by = byte >> kExplainedShift & kPacketPermissions;
     finding.packets = in_.varint();
     finding.where = read_place();
     if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in_);

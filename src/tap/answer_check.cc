@@ -56,8 +56,7 @@ bool could_be_logged(const Run& run, Role role, Side side, Nanos earliest, Nanos
     return false;
   }
   const bool entering = role == Role::kWitness && side == Side::kIn;
-  const bool leaving = role == Role::kWitness && side == Side::kOut;
-  if ((!entering && !run.absent.empty()) || (!leaving && !(run.returned.empty() && run.ties.empty())) ||
+  if ((!entering && !run.absent.empty()) || (role != Role::kWitness && !run.ties.empty()) ||
       run.sightings.size() != (role == Role::kExit ? run.count : 0)) {
     return false;
   }

@@ -83,6 +83,9 @@ struct LogStart {
   Nanos since = 0;      // Every packet of the chain that the tap handled after this is in `run` or later.
   uint64_t blocks = 0;  // How many a tagger closed in the runs before.
 
+  // The reader has had all of the log of the settings before, and no packet is missing between the two.
+  bool continues = false;
+
   bool operator==(const LogStart&) const = default;
 };
 

@@ -7,7 +7,7 @@
 namespace cw::tap {
 namespace {
 
-constexpr uint8_t kVersion = 3;
+constexpr uint8_t kVersion = 4;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
 enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2 };
@@ -141,7 +141,7 @@ Lapse read_lapse(Reader& in, Nanos now) {
 // The receipt for `entered` less its absent packets, with its two times later by a nibble of
 // milliseconds each.
 Run mirror(const Run& entered, uint8_t lags) {
-  Run run{.count = entered.count};
+  Run run{.count = entered.count, .link_talk = entered.link_talk};
   run.first = wrapping_add(entered.first, (lags >> 4) * kMillisecond);
   run.last = wrapping_add(entered.last, (lags & 15) * kMillisecond);
   run.sum = entered.sum;
@@ -186,7 +186,7 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
   if (flags & kNewFunction) out.fixed(news.key.function, 1);
   if (news.start) {
     out.fixed(news.start->log, sizeof(LogId));
-    out.varint(news.start->settings_version);
+    out.varint(uint64_t{news.start->settings_version} << 1 | (news.start->continues ? 1 : 0));
     out.varint(news.start->run);
     write_time(out, news.start->since, now);
     out.varint(news.start->blocks);
@@ -210,7 +210,9 @@ News read_news(Reader& in, size_t& room, RunCodec& codec, const News& before, Na
   if (flags & kHasStart) {
     LogStart& start = news.start.emplace();
     start.log = in.fixed(sizeof(LogId));
-    start.settings_version = in.varint();
+    const uint64_t version = in.varint();
+    start.settings_version = version >> 1;
+    start.continues = (version & 1) != 0;
     start.run = in.varint();
     start.since = read_time(in, now);
     start.blocks = in.varint();

@@ -75,6 +75,7 @@ struct Closed {
   uint32_t packets = 0;
   Nanos first = 0;
   Nanos last = 0;
+  bool mixed = false;  // Some are not of the connection that it was opened for, but have the same tag.
 
   bool operator==(const Closed&) const = default;
 };
@@ -152,10 +153,12 @@ struct Run {
   Sum envelopes = 0;               // Of witness_term() or tagger_term(), under kSumMask. An exit's is 0.
   std::optional<Envelope> header;  // Witness, kIn only: the envelopes under kHeaderMask, if they agree.
 
+  uint32_t link_talk = 0;  // Frames that passed unlogged since the run before, as the chain allows.
+
   std::vector<Absent> absent;  // Witness, kIn only; by rising index.
   std::vector<Digest>
       returned;       // Witness, kOut only: those that were listed as absent, and have left after all.
-  Ties ties;          // Witness, kOut only.
+  Ties ties;          // Witness only.
   Manifest manifest;  // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.
 
@@ -170,10 +173,23 @@ inline size_t weight_of(const Run& run) {
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }
 
+// For so long after a new key, a tap also names each packet by the key before.
+inline constexpr Nanos kKeyOverlap = 40 * kSecond;
+
+// All that a chain's key decides in a sighting.
+struct KeyedName {
+  Digest digest = 0;
+  Tag tag = 0;
+  Envelope envelope = 0;
+
+  bool operator==(const KeyedName&) const = default;
+};
+
 // One packet of a run in full, as a tap gives it on request.
 struct Detail {
   Sighting sighting;
   Connection connection;
+  std::optional<KeyedName> former;  // By the key before. A run has it for all its packets or for none.
 
   bool operator==(const Detail&) const = default;
 };

@@ -28,6 +28,8 @@ enum RunFlag : uint32_t {
   kHasTies = 1 << 14,
   kHasSeat = 1 << 15,
   kHasGuests = 1 << 16,
+  kHasLinkTalk = 1 << 17,
+  kHasMixed = 1 << 18,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -44,7 +46,10 @@ uint32_t flags_of(const Run& run) {
          flag(run.unhealthy != 0, kHasUnhealthy) | flag(run.manifest.arrivals.has_value(), kHasArrivals) |
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished) |
          flag(run.manifest.round && run.manifest.round->seat, kHasSeat) |
-         flag(run.manifest.round && !run.manifest.round->guests.empty(), kHasGuests);
+         flag(run.manifest.round && !run.manifest.round->guests.empty(), kHasGuests) |
+         flag(run.link_talk != 0, kHasLinkTalk) |
+         flag(run.manifest.round && std::ranges::any_of(run.manifest.round->blocks, &Closed::mixed),
+              kHasMixed);
 }
 
 // A time as a count of units before or after another. The wrong way round it is still exact, only long.
@@ -217,6 +222,37 @@ std::vector<Seat> read_guests(Reader& in) {
   return guests;
 }
 
+void write_mixed(Writer& out, const std::vector<Closed>& blocks) {
+  out.varint(std::ranges::count_if(blocks, &Closed::mixed));
+  for (size_t place = 0; place < blocks.size(); ++place) {
+    if (blocks[place].mixed) out.varint(place);
+  }
+}
+
+void read_mixed(Reader& in, std::vector<Closed>& blocks) {
+  for (size_t left = read_length(in, blocks.size()); left > 0; --left) {
+    const uint64_t place = in.varint();
+    if (place >= blocks.size()) return in.fail();
+    blocks[place].mixed = true;
+  }
+}
+
+void write_former_names(Writer& out, const std::vector<Detail>& details) {
+  for (const Detail& detail : details) {
+    out.fixed(detail.former->digest, kDigestBytes);
+    out.fixed(detail.former->tag, kTagBytes);
+  }
+  write_envelopes_of(out, details, [](const Detail& detail) { return detail.former->envelope; });
+}
+
+void read_former_names(Reader& in, std::vector<Detail>& details) {
+  for (Detail& detail : details) {
+    detail.former = KeyedName{.digest = in.fixed(kDigestBytes)};
+    detail.former->tag = in.fixed(kTagBytes);
+  }
+  read_envelopes_of(in, details, [](Detail& detail) -> Envelope& { return detail.former->envelope; });
+}
+
 // The hot path of the exit's feed, so it fills a buffer and appends that once.
 void write_sightings(Writer& out, const Run& run) {
   constexpr size_t kMostBytes = 10 + sizeof(Digest) + kTagBytes;
@@ -284,6 +320,8 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasRound) write(out, *run.manifest.round, run.last);
   if (flags & kHasSeat) out.fixed(*run.manifest.round->seat, sizeof(Seat));
   if (flags & kHasGuests) write_guests(out, run.manifest.round->guests);
+  if (flags & kHasMixed) write_mixed(out, run.manifest.round->blocks);
+  if (flags & kHasLinkTalk) out.varint(run.link_talk);
   if (flags & kHasSightings) write_sightings(out, run);
 }
 
@@ -319,7 +357,9 @@ Run RunCodec::read(Reader& in) {
     run.manifest.round->unfinished = (flags & kUnfinished) != 0;
     if (flags & kHasSeat) run.manifest.round->seat = in.fixed(sizeof(Seat));
     if (flags & kHasGuests) run.manifest.round->guests = read_guests(in);
+    if (flags & kHasMixed) read_mixed(in, run.manifest.round->blocks);
   }
+  if (flags & kHasLinkTalk) run.link_talk = in.varint();
   if (flags & kHasSightings) read_sightings(in, run);
   const auto has_lane = [](const Opened& opened) { return opened.own_lane.has_value(); };
   if (!legacy_ && ((flags & kHasRecalled) != 0 || std::ranges::any_of(run.manifest.opened, has_lane)))
@@ -357,10 +397,12 @@ void RunCodec::write(Writer& out, const std::vector<Detail>& details) const {
   out.varint(details.size());
   if (details.empty()) return;
   Nanos time = details.front().sighting.time;
+  const bool has_former = details.front().former.has_value();
+  out.fixed(has_former ? 1 : 0, 1);
   out.varint(units_between(time, now_));
   boost::unordered_flat_map<Tag, size_t> last_seen;
   for (size_t i = 0; i < details.size(); ++i) {
-    const auto& [sighting, connection] = details[i];
+    const auto& [sighting, connection, former] = details[i];
     const size_t earlier = std::exchange(last_seen.try_emplace(sighting.tag, i).first->second, i);
     const size_t back = details[earlier].connection == connection ? i - earlier : 0;
     out.varint(back << 2 | static_cast<uint8_t>(sighting.health));
@@ -371,15 +413,17 @@ void RunCodec::write(Writer& out, const std::vector<Detail>& details) const {
     cw::write(out, connection);
   }
   write_envelopes_of(out, details, [](const Detail& detail) { return detail.sighting.envelope; });
+  if (has_former) write_former_names(out, details);
 }
 
 std::vector<Detail> RunCodec::read_details(Reader& in) const {
   const size_t count = read_length(in, kMaxRunPackets);
   if (count == 0) return {};
   std::vector<Detail> details(count);
+  const bool has_former = in.fixed(1) != 0;
   Nanos time = units_before(now_, in.varint());
   for (size_t i = 0; i < count && in.ok(); ++i) {
-    auto& [sighting, connection] = details[i];
+    auto& [sighting, connection, former] = details[i];
     const uint64_t head = in.varint();
     sighting.health = health_in(head);
     sighting.time = time = units_after(time, in.varint());
@@ -396,6 +440,7 @@ std::vector<Detail> RunCodec::read_details(Reader& in) const {
     }
   }
   read_envelopes_of(in, details, [](Detail& detail) -> Envelope& { return detail.sighting.envelope; });
+  if (has_former) read_former_names(in, details);
   return details;
 }
 

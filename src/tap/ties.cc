@@ -9,7 +9,9 @@ namespace {
 
 constexpr size_t kMostCompared = 128;
 constexpr int kLacksShift = 3;
-constexpr int kRestBits = 2;
+
+enum Part : uint8_t { kDigestRest = 1, kTagRest = 2, kFamily = 4, kTrailerUse = 8 };
+constexpr int kPartBits = 4;
 
 // A bit for each value that is not 0.
 uint64_t present(const auto& values) {
@@ -67,9 +69,12 @@ void Ties::write(Writer& out) const {
   out.varint(shared_.size());
   for (const Edit& edit : shared_) {
     out.fixed(static_cast<uint8_t>(edit.kind) | edit.lacks << kLacksShift, 1);
-    out.varint(present(edit.difference) << kRestBits | present(std::array{edit.rest.digest, edit.rest.tag}));
+    out.varint(
+        present(edit.difference) << kPartBits |
+        present(std::array<uint64_t, kPartBits>{edit.rest.digest, edit.rest.tag, edit.family, edit.trailer}));
     if (edit.rest.digest != 0) out.fixed(edit.rest.digest, kDigestBytes);
     if (edit.rest.tag != 0) out.fixed(edit.rest.tag, sizeof(Tag));
+    if (edit.family != 0) out.fixed(edit.family, kDigestBytes);
     write_present(out, edit.difference);
   }
   out.varint(ties_.size());
@@ -92,9 +97,11 @@ Ties Ties::read(Reader& in, uint32_t run_count, size_t most) {
     edit.lacks = byte >> kLacksShift;
     if (edit.kind > packet::TieKind::kChatter || edit.lacks > kAllPermissions) in.fail();
     const uint64_t bits = in.varint();
-    if ((bits & 1) != 0) edit.rest.digest = in.fixed(kDigestBytes);
-    if ((bits & 2) != 0) edit.rest.tag = in.fixed(sizeof(Tag));
-    read_present(in, bits >> kRestBits, std::span(edit.difference).first(kShared));
+    if ((bits & kDigestRest) != 0) edit.rest.digest = in.fixed(kDigestBytes);
+    if ((bits & kTagRest) != 0) edit.rest.tag = in.fixed(sizeof(Tag));
+    if ((bits & kFamily) != 0) edit.family = in.fixed(kDigestBytes);
+    edit.trailer = (bits & kTrailerUse) != 0;
+    read_present(in, bits >> kPartBits, std::span(edit.difference).first(kShared));
   }
   uint64_t packet = 0;
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {

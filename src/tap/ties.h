@@ -18,11 +18,17 @@ struct Edit {
   // that may have entered unseen, as the witness restarted.
   packet::FieldCode::Shift rest;
 
+  // The name that it shares with the lookalikes for which it may be taken; 0 if that is the entered digest.
+  Digest family = 0;
+
+  bool trailer = false;  // The function has added or changed bytes after the IP packet, as it is allowed to.
+
   bool operator==(const Edit&) const = default;
 };
 
-// The edits of one run of a witness's kOut log. A packet has none if it left as it entered, and several if
-// it holds parts of several that entered. Those of kPiece then come last.
+// The edits of one run of a witness's log. On kOut a packet needs none if it left as it entered, and has
+// several if it holds parts of several that entered. Those of kPiece then come last. On kIn they only give
+// families.
 //
 // A link may reorder a run's packets unnoticed, so each is named by its rank: its place by rising digest.
 class Ties {

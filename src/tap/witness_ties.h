@@ -51,8 +51,6 @@ class WitnessTies {
   void forget(Nanos time) { interior_.forget(time); }
 
  private:
-  static constexpr Permissions kRewrites = kNat | kNormalize;
-
   Permissions rewrites_;
   packet::FieldCode code_;
   packet::Interior interior_;

@@ -88,7 +88,7 @@ TEST(Errors, AQuoteOfAMergedFrameRunsIntoItsNextSegments) {
 }
 
 TEST(Errors, AQuoteHoldsNoOtherConnectionsBytes) {
-  Function function(kAllPermissions);
+  Function function(kPacketPermissions);
   function.enter(segment(kInner, 0, 200));
   function.enter(segment(from_port(kInner, 1), 200, 400));
   EXPECT_EQ(function.leave(error_about(segment(kInner, 0, 600))).kind, kUnknown);
@@ -444,7 +444,7 @@ TEST(AtomicFragments, NoFunctionMayPutTheirHeaderOn) {
   for (const Connection& ends : {kSix, tcp}) {
     const Frame plain = segment(ends, 0, 40);
     for (const uint8_t id : {0, 7})
-      EXPECT_EQ(Function(kAllPermissions).pass(plain, atomic(plain, id)).kind, kUnknown);
+      EXPECT_EQ(Function(kPacketPermissions).pass(plain, atomic(plain, id)).kind, kUnknown);
     EXPECT_TRUE(is_allowed(Function(kNormalize).pass(atomic(plain, 7), atomic(plain, 8))));
   }
 }

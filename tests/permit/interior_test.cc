@@ -32,7 +32,7 @@ TEST(Permissions, EachAllowsOnlyItsOwnChanges) {
       {query, set(query, 3, 0x55), std::nullopt}  // The flow label.
   };
   for (size_t i = 0; const auto& [in, out, needs] : cases) {
-    for (Permissions allowed = 0; allowed <= kAllPermissions; ++allowed) {
+    for (Permissions allowed = 0; allowed <= kPacketPermissions; ++allowed) {
       SCOPED_TRACE(fmt::format("case {}, allowed {}", i, allowed));
       Function function(allowed);
       const Interior::Tie tie = function.pass(in, out);
@@ -49,7 +49,7 @@ TEST(Permissions, AllowNoByteButTheirOwnAndThoseOfAnyRouter) {
   std::vector<size_t> allowed;
   for (size_t at = 0; at < in.size() - kIpAt; ++at) {
     const Frame out = lab::rewritten(translated, [&](Frame& bytes) { bytes[kIpAt + at] ^= 0x10; });
-    if (Function(kAllPermissions).pass(in, out).kind != kUnknown) allowed.push_back(at);
+    if (Function(kPacketPermissions).pass(in, out).kind != kUnknown) allowed.push_back(at);
   }
   // DSCP, the id, the TTL, the checksum and the addresses. The ports, the two numbers, the checksum and the
   // option.

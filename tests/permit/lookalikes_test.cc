@@ -22,7 +22,7 @@ Connection name_of(const Interior::Tie& tie, const Connection& as_it_left) {
 }
 
 TEST(Lookalikes, AForgeryIsNotNamedAfterAStrangersBlockedPacket) {
-  for (Permissions allowed = 0; allowed <= kAllPermissions; ++allowed) {
+  for (Permissions allowed = 0; allowed <= kPacketPermissions; ++allowed) {
     for (const bool has_data : {false, true}) {
       SCOPED_TRACE(fmt::format("allowed {}, data {}", allowed, has_data));
       const Connection outer = (allowed & kNat) != 0 ? kOuter : kInner;
@@ -271,7 +271,7 @@ TEST(Lookalikes, AResetDoesNotMoveOnToAPacketThatCameAfterIt) {
 }
 
 TEST(Lookalikes, AResetToTheReceiverIsTranslatedLikeItsConnection) {
-  Function function(kAllPermissions);
+  Function function(kPacketPermissions);
   function.pass(segment(kInner, 0, 100), segment(kOuter, 0, 100, 5));
   EXPECT_EQ(function.pass(segment(kInner, 100, 100), reset(kOuter, 1105)).kind, kAnswer);
 }

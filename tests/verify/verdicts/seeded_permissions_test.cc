@@ -21,7 +21,7 @@ enum class Deed : uint8_t {
   kLinkGoesAround
 };
 
-std::vector<std::string> names_of(uint64_t seed) { return permission_names(seed % (kAllPermissions + 1)); }
+std::vector<std::string> names_of(uint64_t seed) { return permission_names(seed % (kPacketPermissions + 1)); }
 
 class Story {
  public:
@@ -34,7 +34,7 @@ class Story {
                  settings.mutable_functions(0)->mutable_witness()->add_return_points("firewall:rx");
                }),
         random_(seed),
-        firewall_(seed % (kAllPermissions + 1), seed + 1),
+        firewall_(seed % (kPacketPermissions + 1), seed + 1),
         deed_(deed) {
     constexpr std::array kDelays{50 * kMicrosecond, 5 * kMillisecond, 150 * kMillisecond};
     delay_ = kDelays[random_.below(kDelays.size())];
@@ -169,7 +169,7 @@ class SeededPermissions : public testing::TestWithParam<int> {
       return text != nullptr ? std::stoull(text) : otherwise;
     };
     for (uint64_t turn = 0; turn < setting("CW_SEEDS", 10); ++turn) {
-      const uint64_t seed = (setting("CW_FIRST_SEED", 0) + turn) * (kAllPermissions + 1) + GetParam();
+      const uint64_t seed = (setting("CW_FIRST_SEED", 0) + turn) * (kPacketPermissions + 1) + GetParam();
       SCOPED_TRACE(fmt::format("seed {}", seed));
       check(seed);
     }
@@ -186,7 +186,7 @@ TEST_P(SeededPermissions, AnHonestFunctionGetsNoFinding) {
 
 TEST_P(SeededPermissions, OneDeedLeavesNoBlockCleanThatItHarmed) {
   each_seed([](uint64_t seed) {
-    const auto deed = static_cast<Deed>(1 + seed / (kAllPermissions + 1) % 5);
+    const auto deed = static_cast<Deed>(1 + seed / (kPacketPermissions + 1) % 5);
     Story story(seed, deed);
     ASSERT_THAT(story.harmed, testing::Not(testing::IsEmpty()));
     EXPECT_THAT(story.blocks_vouched_for(), testing::IsEmpty()) << "deed " << static_cast<int>(deed);
@@ -196,7 +196,7 @@ TEST_P(SeededPermissions, OneDeedLeavesNoBlockCleanThatItHarmed) {
 
 TEST_P(SeededPermissions, AWitnessThatMissesPacketsAccusesNobody) {
   each_seed([](uint64_t seed) {
-    const double missed = std::array{0.0005, 0.005, 0.05}.at(seed / (kAllPermissions + 1) % 3);
+    const double missed = std::array{0.0005, 0.005, 0.05}.at(seed / (kPacketPermissions + 1) % 3);
     Story story(seed, Deed::kNone, missed);
     EXPECT_THAT(story.findings, testing::IsEmpty());
     EXPECT_TRUE(missed < 0.001 ? story.clean_share() > 0.05 : story.clean_share() < 0.9)
@@ -206,13 +206,13 @@ TEST_P(SeededPermissions, AWitnessThatMissesPacketsAccusesNobody) {
 
 TEST_P(SeededPermissions, AWitnessThatMissesPacketsLeavesNoHarmedBlockClean) {
   each_seed([](uint64_t seed) {
-    const auto deed = static_cast<Deed>(1 + seed / (kAllPermissions + 1) % 5);
+    const auto deed = static_cast<Deed>(1 + seed / (kPacketPermissions + 1) % 5);
     EXPECT_THAT(Story(seed, deed, 0.002).blocks_vouched_for(), testing::IsEmpty())
         << "deed " << static_cast<int>(deed);
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(EachSet, SeededPermissions, testing::Range(0, kAllPermissions + 1));
+INSTANTIATE_TEST_SUITE_P(EachSet, SeededPermissions, testing::Range(0, kPacketPermissions + 1));
 
 // A bare ACK overtakes its connection's SYN, while the function has rejected one of two later ones.
 TEST(SeededStories, AnHonestNormalizerThatRejectsOneOfTwinsGetsNoFinding) {

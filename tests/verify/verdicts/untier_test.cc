@@ -72,7 +72,8 @@ class Untying : public testing::Test {
   packet::Digester digester_{Key{}};
   packet::FieldCode code_{Key{}};
   tap::Logs logs_{tap::Role::kWitness, 1};
-  tap::Witness witness_{logs_, {.chain = 1, .version = 1, .may_drop = true, .allowed = kAllPermissions}, 0};
+  tap::Witness witness_{
+      logs_, {.chain = 1, .version = 1, .may_drop = true, .allowed = kPacketPermissions}, 0};
   Nanos now_ = kSecond;
 };
 
