@@ -1,0 +1,235 @@
+#include "verify/recover/rebuilder.h"
+
+#include <ranges>
+
+#include "verify/limits.h"
+#include "verify/recover/sums.h"
+
+namespace cw::recover {
+namespace {
+
+using Asked = PointLog::Asked;
+
+constexpr size_t kMostReadAhead = 128;
+
+// A shorter run's bounds are nearly as good as its packets' own.
+constexpr Nanos kBriefRun = 5 * kMillisecond;
+
+// For the exit time of a packet that is listed as absent, at a function that has been quick.
+constexpr Nanos kBlockedWait = 100 * kMillisecond;
+
+// How many traces a search without details passes over.
+constexpr uint64_t kFarReach = 8 * tap::kMaxRunPackets;
+
+bool is_repeat(const Trace& trace) { return trace.is(Trace::kRepeat); }
+
+Trace missing(const auto& packet) {
+  return {.digest = packet.digest,
+          .envelope = packet.envelope,
+          .tag = packet.tag,
+          .health = packet.health,
+          .flags = Trace::kMissing};
+}
+
+}  // namespace
+
+Rebuilder::Result Rebuilder::rebuild(PointLog& log, bool in_full, std::vector<Trace>& traces) {
+  PointLog::Run& run = log.runs().front();
+  if (run.for_sum == Asked::kWaiting || run.for_details == Asked::kWaiting) return Result::kWaitsForTap;
+  // A tap lets a run's details go before its sum.
+  if (run.for_details == Asked::kGone || run.for_sum == Asked::kGone) return without_details(log, traces);
+
+  const Fit fit = in_full ? Fit::kDiffers : guess(run, traces);
+  const bool is_brief = run.summary.last - run.summary.first <= kBriefRun;
+  if (fit == Fit::kWhole && (is_brief || std::ranges::none_of(traces, is_repeat))) {
+    take_guess(run, traces);
+    read_ahead_ /= 2;
+    return Result::kSummed;
+  }
+  if (run.for_details == Asked::kAnswered) {
+    take_details(run, traces);
+    read_ahead_ = std::min(2 * read_ahead_ + 1, kMostReadAhead);
+    return Result::kFetched;
+  }
+  if (fit == Fit::kShort && !found_none_ && below.through < run.bounds().hi + kGuessWait)
+    return Result::kWaitsForBelow;
+  ask(log);
+  return Result::kWaitsForTap;
+}
+
+// One round trip for each run would be slower than they come.
+void Rebuilder::ask(PointLog& log) {
+  for (PointLog::Run& run : log.runs() | std::views::take(1 + read_ahead_)) log.ask_details(run);
+}
+
+// What the runs before passed over is either this run's, early, or extra.
+Rebuilder::Fit Rebuilder::guess(const PointLog::Run& run, std::vector<Trace>& traces) {
+  const uint64_t after = awaited.after_taken();
+  const uint64_t first = std::max(below.head(), after - std::min(after, Awaited::kReach));
+  Fit fit = try_from(first, run, traces);
+  if (fit == Fit::kDiffers && after > first) fit = try_from(after, run, traces);
+  return fit;
+}
+
+Rebuilder::Fit Rebuilder::try_from(uint64_t place, const PointLog::Run& run, std::vector<Trace>& traces) {
+  if (place + run.passed() > below.end()) return Fit::kShort;
+  traces.clear();
+  guess_begin_ = place;
+  for (; place < below.end() && traces.size() < run.passed(); ++place) {
+    if (!below[place].is(Trace::kTaken)) traces.push_back(below[place]);
+  }
+  guess_end_ = place;
+  if (traces.size() < run.passed()) return Fit::kShort;
+  const bool adds_up =
+      point_ == 0 ? adds_up_at_tagger(run, traces) : adds_up_at_witness(run.summary, traces, point_ % 2 == 1);
+  return adds_up ? Fit::kWhole : Fit::kDiffers;
+}
+
+void Rebuilder::take_guess(const PointLog::Run& run, std::vector<Trace>& traces) {
+  found_none_ = false;
+  if (guess_end_ > guess_begin_) {
+    for (uint64_t place = guess_begin_; place < guess_end_; ++place) below[place].flags |= Trace::kTaken;
+    awaited.overtake(below, guess_end_);
+    if (traces.back().delivered()) delay_ = traces.back().exit_time - run.summary.last;
+    prompt_ = true;
+  }
+  if (!run.summary.absent.empty()) add_absent(run, traces);
+}
+
+// Those that no packet of the run overtook may only be slow.
+void Rebuilder::add_absent(const PointLog::Run& run, std::vector<Trace>& traces) {
+  const std::vector<tap::Absent>& list = run.summary.absent;
+  const Nanos sent = run.bounds().hi;
+  size_t passed = traces.size();
+  traces.resize(run.summary.count);
+  for (size_t before = list.size(); before-- > 0;) {
+    const size_t kept = list[before].index - before;
+    std::move_backward(&traces[0] + kept, &traces[0] + passed, &traces[0] + passed + before + 1);
+    passed = kept;
+  }
+  repeats_.expect(list.size());
+  for (size_t before = 0; before < list.size(); ++before) {
+    Trace& trace = traces[list[before].index] = missing(list[before]);
+    repeats_.note(trace, sent);
+    if (list[before].index - before == run.passed()) await(trace, sent, prompt_);
+  }
+  awaited.search(below, true);
+}
+
+void Rebuilder::await(Trace& trace, Nanos sent, bool likely_blocked) {
+  const Nanos due = sent + (likely_blocked ? kBlockedWait : verify::kStallLimit);
+  trace.exit_time = static_cast<Nanos>(awaited.add(trace.digest, sent, due) << 8 | point_);
+  trace.flags |= Trace::kAwaited;
+}
+
+void Rebuilder::take_details(const PointLog::Run& run, std::vector<Trace>& traces) {
+  const auto time_of = [&](size_t index) { return run.details[index].sighting.time + run.offset + run.error; };
+  traces.clear();
+  auto absent = run.summary.absent.begin();
+  for (size_t index = 0; index < run.details.size(); ++index) {
+    const bool is_absent = absent != run.summary.absent.end() && absent->index == index;
+    absent += is_absent ? 1 : 0;
+    await(traces.emplace_back(missing(run.details[index].sighting)), time_of(index), is_absent && prompt_);
+  }
+  awaited.search(below, true);
+
+  found_none_ = true;
+  for (size_t index = 0; index < traces.size(); ++index) {
+    if (redeem(traces[index])) {
+      found_none_ = false;
+    } else {
+      repeats_.expect(traces.size());
+      repeats_.note(traces[index], time_of(index));
+    }
+  }
+}
+
+bool Rebuilder::redeem(Trace& trace) const {
+  const Trace* found = awaited.found(static_cast<uint64_t>(trace.exit_time) >> 8);
+  if (found == nullptr) return false;
+  trace.exit_time = found->exit_time;
+  trace.flags = found->flags | (trace.flags & (Trace::kChanged | Trace::kRepeat));
+  return true;
+}
+
+void Rebuilder::catch_up(Nanos time) {
+  awaited.search(below, false);
+  if (awaited.pass(below, time)) prompt_ = false;
+}
+
+// The tap has let the details go, so the sums are all there is. They may wait for as long as a hop may take.
+Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Trace>& traces) {
+  const PointLog::Run& run = log.runs().front();
+  const bool unchecked = run.for_sum == Asked::kGone;
+  Fit fit = guess(run, traces);
+  if (const auto place = fit == Fit::kWhole || unchecked ? std::nullopt : find_by_sum(run)) {
+    fit = try_from(*place, run, traces);
+  }
+  if (fit == Fit::kWhole) {
+    take_guess(run, traces);
+    return unchecked ? Result::kUnchecked : Result::kSummed;
+  }
+  if (below.through < run.bounds().hi + verify::kStallLimit && below.end() < awaited.after_taken() + kFarReach)
+    return Result::kWaitsForBelow;
+  traces.clear();
+  if (point_ == 0) cut_by_marker(log, traces);
+  return Result::kLost;
+}
+
+// After a run that was lost, nothing says where the next one's traces begin.
+std::optional<uint64_t> Rebuilder::find_by_sum(const PointLog::Run& run) const {
+  const auto term = [&](uint64_t place) { return point_ == 0 ? tap::mac_term(below[place]) : below[place].digest; };
+  tap::Sum wanted = point_ == 0 ? run.sum : run.summary.sum;
+  for (const tap::Absent& absent : run.summary.absent) wanted -= absent.digest;
+  const uint64_t from = awaited.after_taken();
+  for (uint64_t place = from; place < std::min(below.end(), from + kFarReach); ++place) {
+    wanted -= term(place);
+    if (place + 1 < from + run.passed()) continue;
+    if ((wanted & tap::kSumMask) == 0) return place + 1 - run.passed();
+    wanted += term(place + 1 - run.passed());
+  }
+  return std::nullopt;
+}
+
+// Takes the traces up to the one that has the run's marker, or failing that, those that came in its time.
+void Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
+  const PointLog::Run& run = log.runs().front();
+  const size_t count = run.summary.count;
+  std::vector<uint64_t> places;
+  for (uint64_t place = below.head(); place < below.end() && places.size() < kFarReach; ++place) {
+    if (below.segment_of(place).lo > run.bounds().hi + verify::kStallLimit) break;
+    if (!below[place].is(Trace::kTaken)) places.push_back(place);
+  }
+  const auto ends = [&](size_t length, const PointLog::Run& which) {
+    return length <= places.size() &&
+           tap::marker_of(below[places[length - 1]].digest) == which.summary.manifest.marker;
+  };
+  const auto distance = [&](size_t length) { return std::max(length, count) - std::min(length, count); };
+  size_t marked = 0;
+  for (size_t length = 1; length <= places.size(); ++length) {
+    if (ends(length, run) && (marked == 0 || distance(length) < distance(marked))) marked = length;
+  }
+
+  if (marked == 0) {
+    const auto too_late = [&](uint64_t place) {
+      return delay_ && below[place].delivered() ? below[place].exit_time > run.summary.last + *delay_ + kMillisecond
+                                                : below.segment_of(place).lo > run.bounds().hi;
+    };
+    places.erase(std::ranges::find_if(places, too_late), places.end());
+  } else if (log.runs().size() > 1 && ends(count + log.runs()[1].summary.count, log.runs()[1])) {
+    // Nothing is missing or extra by the end of the next run, so the marker only changed places.
+    if (marked > count) places[count - 1] = places[marked - 1];
+    places.resize(count);
+  } else {
+    places.resize(marked);
+  }
+  // The next run would take a surplus at the end, and so pass it on for ever.
+  if (places.size() > count) places.erase(places.begin(), places.end() - static_cast<ptrdiff_t>(count));
+  for (const uint64_t place : places) {
+    traces.push_back(below[place]);
+    below[place].flags |= Trace::kTaken;
+  }
+  if (!places.empty()) awaited.overtake(below, places.back() + 1);
+}
+
+}  // namespace cw::recover

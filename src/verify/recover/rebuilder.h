@@ -1,0 +1,65 @@
+#pragma once
+
+#include "verify/recover/awaited.h"
+#include "verify/recover/point_log.h"
+#include "verify/recover/repeats.h"
+
+namespace cw::recover {
+
+// Learns which packets each run of one point held. This is decompression: the run is guessed to be the next
+// packets of the point below, and its sums say whether it is. If not, it is fetched in full from its tap.
+class Rebuilder {
+ public:
+  // A run waits this long for its packets to reach the point below. Then fetching it is quicker.
+  static constexpr Nanos kGuessWait = 300 * kMillisecond;
+
+  enum class Result : uint8_t {
+    kWaitsForBelow,
+    kWaitsForTap,
+    kSummed,     // The traces are its packets, in some order.
+    kFetched,    // They are in the order of its details.
+    kUnchecked,  // They fit a tagger's manifest, and the tagger has no more to say.
+    kLost,       // They are at most a likely part of a tagger's run.
+  };
+
+  explicit Rebuilder(uint8_t point) : point_(point) {}
+
+  // For the log's first run, which has packets. With `in_full` it does not guess while the run can be fetched.
+  Result rebuild(PointLog& log, bool in_full, std::vector<Trace>& traces);
+
+  // Follows the traces that have come. No run to come has a packet from before `time`.
+  void catch_up(Nanos time);
+
+  static uint8_t point_of_ticket(const Trace& trace) { return trace.exit_time & 0xff; }
+
+  // Gives a trace with one of this point's tickets what was found below. Returns false if that is yet to come.
+  bool redeem(Trace& trace) const;
+
+  Stream below;
+  Awaited awaited;
+
+ private:
+  enum class Fit : uint8_t { kWhole, kDiffers, kShort };
+
+  Fit guess(const PointLog::Run& run, std::vector<Trace>& traces);
+  Fit try_from(uint64_t place, const PointLog::Run& run, std::vector<Trace>& traces);
+  Result without_details(const PointLog& log, std::vector<Trace>& traces);
+  std::optional<uint64_t> find_by_sum(const PointLog::Run& run) const;
+  void cut_by_marker(const PointLog& log, std::vector<Trace>& traces);
+  void take_guess(const PointLog::Run& run, std::vector<Trace>& traces);
+  void take_details(const PointLog::Run& run, std::vector<Trace>& traces);
+  void add_absent(const PointLog::Run& run, std::vector<Trace>& traces);
+  void await(Trace& trace, Nanos sent, bool likely_blocked);
+  void ask(PointLog& log);
+
+  uint8_t point_;
+  uint64_t guess_begin_ = 0;  // The free traces between these are the last guess.
+  uint64_t guess_end_ = 0;
+  size_t read_ahead_ = 0;       // Grows while run after run has to be fetched.
+  bool found_none_ = false;     // Of the last run's packets.
+  bool prompt_ = false;  // No trace has been left over since a guess last held.
+  std::optional<Nanos> delay_;  // From the tagger's clock to the exit's, for the last packet of a run.
+  Repeats repeats_;             // Among the packets that get no further.
+};
+
+}  // namespace cw::recover

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "verify/recover/point_log.h"
+#include "verify/recover/trace.h"
+
+// Whether some packets, in any order, are those of a run. Sums are keyed and have 48 bits, so a yes is proof.
+namespace cw::recover {
+
+// `packets` are all but those that the run lists as absent. If they are as they left a function, it tries the
+// usual changes to their envelopes, and on a yes has undone them.
+bool adds_up_at_witness(const tap::Run& run, std::span<Trace> packets, bool crossed_function);
+
+// Without the tagger's answer about its sum, a yes says only that they fit the manifest.
+bool adds_up_at_tagger(const PointLog::Run& run, std::span<const Trace> packets);
+
+}  // namespace cw::recover
