@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/verdict.h"
@@ -14,21 +13,19 @@ struct Place {
     LogId log = 0;
     uint64_t run = 0;  // The log is read from here.
 
-    // The core has had all before this packet of this run.
+    // The core has had the runs before this one, and so many of this one's sightings.
     uint64_t next_run = 0;
-    uint32_t next_packet = 0;
+    uint32_t next_sighting = 0;
 
-    // On the tap's clock: the core's present, to within `error`, and the end of the last lapse that it has had.
+    // The core's present, in whole milliseconds on the tap's clock.
     Nanos now = 0;
     Nanos error = 0;
-    std::optional<Nanos> lapses_until;
 
     bool operator==(const Point&) const = default;
   };
 
   std::vector<Point> points;  // Empty to read every log from its oldest run.
   int64_t first_sent = 0;     // The core's place for the first packet of the tagger's `run`.
-  int64_t next_sent = 0;      // And for the first that it has not had.
 
   // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
   bool cursors_only = true;

@@ -7,10 +7,11 @@ constexpr uint64_t kMostSums = 2048;  // In one question.
 
 }  // namespace
 
-void PointLog::start(const tap::LogStart& start, Nanos offset) {
-  next_ = {static_cast<uint32_t>(lives_.size()), start.run};
+void PointLog::start(const tap::LogStart& start, Nanos offset, Nanos error) {
+  lives_.push_back({start, offset, error, through_, next_.number});
+  next_ = {static_cast<uint32_t>(lives_.size() - 1), start.run};
   offset_ = offset;
-  lives_.push_back({start, offset});
+  error_ = error;
 }
 
 void PointLog::add(tap::Run&& run, Nanos offset, Nanos error) {

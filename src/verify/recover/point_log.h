@@ -46,9 +46,15 @@ class PointLog {
   struct Life {
     tap::LogStart start;
     Nanos offset = 0;
+    Nanos error = 0;
+    Nanos after = kLongAgo;  // The life before was complete up to this, and ended before that run.
+    uint64_t after_run = 0;
+
+    Nanos since() const { return start.since <= kLongAgo ? kLongAgo : start.since + offset; }
+    Nanos since_at_most() const { return start.since <= kLongAgo ? kLongAgo : since() + error; }
   };
 
-  void start(const tap::LogStart& start, Nanos offset);
+  void start(const tap::LogStart& start, Nanos offset, Nanos error);
   void add(tap::Run&& run, Nanos offset, Nanos error);
   void progress(Nanos through, Nanos error);
 

@@ -1,0 +1,64 @@
+#include "verify/recover/given.h"
+
+namespace cw::recover {
+namespace {
+
+using Asked = PointLog::Asked;
+
+// Runs of a flood are shorter than their clock's error, so a time may lie in many.
+constexpr size_t kMostAskedForAName = 8;
+
+}  // namespace
+
+void Given::forget_before(Nanos time) {
+  const Run* kept = reaching(time);
+  if (kept != runs_.begin()) runs_.pop((kept == nullptr ? runs_.end() : kept) - runs_.begin());
+}
+
+const Given::Run* Given::holding(decide::Place place) const {
+  const Run* run = std::ranges::upper_bound(runs_, place, {}, &Run::end);
+  return run == runs_.end() ? nullptr : run;
+}
+
+const Given::Run* Given::reaching(Nanos time) const {
+  const Run* run = std::ranges::lower_bound(runs_, time, {}, [](const Run& each) { return each.bounds.hi; });
+  return run == runs_.end() ? nullptr : run;
+}
+
+const Given::Run* Given::from(RunId id) const {
+  const Run* run = std::ranges::lower_bound(runs_, id, {}, &Run::id);
+  return run == runs_.end() ? nullptr : run;
+}
+
+void Given::remember(const tap::Detail& packet, Nanos time) {
+  connections_.put(packet.sighting.tag, packet.connection, time);
+}
+
+std::optional<std::optional<Connection>> Given::name(Tag tag, Bounds time, PointLog& log) {
+  if (const Connection* known = connections_.find(tag)) return *known;
+  const Run* first = reaching(time.hi);
+  bool waits = false;
+  for (size_t index = first == nullptr ? runs_.size() : first - runs_.begin(), asked = 0;
+       index < runs_.size() && runs_[index].bounds.lo <= time.lo && asked < kMostAskedForAName; ++index) {
+    Run& run = runs_[index];
+    if (run.end == run.place) continue;
+    ++asked;
+    if (run.for_names == Asked::kNot) log.ask_details(run.id);
+    run.for_names = std::max(run.for_names, Asked::kWaiting);
+    waits |= run.for_names == Asked::kWaiting;
+  }
+  if (waits) return std::nullopt;
+  return std::optional<Connection>();
+}
+
+void Given::answer(const tap::Evidence& evidence, const PointLog& log) {
+  for (uint32_t life = 0; life < log.lives().size(); ++life) {
+    const RunId id{life, evidence.question.run};
+    Run* run = std::ranges::lower_bound(runs_, id, {}, &Run::id);
+    if (log.log_of(id) != evidence.question.log || run == runs_.end() || run->id != id) continue;
+    run->for_names = Asked::kAnswered;
+    for (const tap::Detail& packet : evidence.details) remember(packet, run->bounds.hi);
+  }
+}
+
+}  // namespace cw::recover

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "decide/core.h"
+#include "permit/recent_table.h"
+#include "verify/recover/point_log.h"
+
+namespace cw::recover {
+
+// What the core has been given of one source's log. It leads from the core's places and times back to the runs, so
+// that a checkpoint can say where to go on, and a finding which connection it is about.
+class Given {
+ public:
+  struct Run {
+    RunId id;
+    Bounds bounds;
+    decide::Place place = 0;  // Of its first sighting, and after its last.
+    decide::Place end = 0;
+    PointLog::Asked for_names = PointLog::Asked::kNot;
+  };
+
+  void add(const Run& run) { runs_.push(run); }
+  void forget_before(Nanos time);
+  std::optional<RunId> oldest() const { return runs_.empty() ? std::nullopt : std::optional(runs_.front().id); }
+
+  // The run that has the sighting at this place, or the first that may have a packet of that time or later. Null
+  // if it is yet to be given.
+  const Run* holding(decide::Place place) const;
+  const Run* reaching(Nanos time) const;
+  const Run* from(RunId id) const;
+
+  void remember(const tap::Detail& packet, Nanos time);
+
+  // As Recovery::name().
+  std::optional<std::optional<Connection>> name(Tag tag, Bounds time, PointLog& log);
+  void answer(const tap::Evidence& evidence, const PointLog& log);
+
+ private:
+  verify::Fifo<Run> runs_;
+  packet::RecentTable<Connection> connections_{decide::kStallLimit};  // By their tags.
+};
+
+}  // namespace cw::recover

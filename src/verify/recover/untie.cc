@@ -1,0 +1,86 @@
+#include "verify/recover/untie.h"
+
+#include <algorithm>
+
+namespace cw::recover {
+namespace {
+
+using decide::Sighting;
+using packet::FieldCode;
+using packet::TieKind;
+
+// Digests have 56 bits, so no packet that entered is of a class with this one.
+constexpr uint64_t kNoClass = uint64_t{1} << 62;
+
+// Pairs of a packet's place in the run and one of its ties, in that order.
+std::vector<std::pair<uint32_t, uint32_t>> by_place(const tap::Ties& ties, std::span<const Trace> traces) {
+  std::vector<Digest> digests(traces.size());
+  std::ranges::transform(traces, digests.begin(), &Trace::digest);
+  const std::vector<uint32_t> places = tap::Ties::by_rank(digests);
+  std::vector<std::pair<uint32_t, uint32_t>> tied(ties.size());
+  for (uint32_t tie = 0; tie < ties.size(); ++tie) tied[tie] = {places[ties.packet(tie)], tie};
+  std::ranges::sort(tied);
+  return tied;
+}
+
+void add_tied(const tap::Edit& edit, const FieldCode& code, Trace trace, Sighting sighting, Packets& packets) {
+  const FieldCode::Shift shift = code.shift_of(edit.difference, edit.rest);
+  switch (edit.kind) {
+    case TieKind::kChanged:
+      trace.digest = FieldCode::shifted_digest(trace.digest, shift.digest);
+      trace.tag = FieldCode::shifted_tag(trace.tag, shift.tag);
+      trace.flags |= Trace::kChanged;
+      [[fallthrough]];
+    case TieKind::kSame:
+      sighting.was = edit.family != 0 ? edit.family : trace.digest;
+      packets.traces.push_back(trace);
+      break;
+    case TieKind::kPiece:
+      sighting.role = Sighting::kPiece;
+      sighting.was = edit.family != 0 ? edit.family : edit.rest.digest;
+      break;
+    case TieKind::kAnswer:
+    case TieKind::kChatter:
+    case TieKind::kForgotten:
+      sighting.role = Sighting::kOwn;
+      break;
+    case TieKind::kRefused:
+      sighting.was = kNoClass | trace.digest;
+      [[fallthrough]];
+    case TieKind::kUnknown:
+      // It takes the connection that it seems to be of, so that it reads as that one's packet, altered.
+      sighting.connection = FieldCode::shifted_tag(trace.tag, shift.tag);
+      packets.traces.push_back(trace);
+      break;
+  }
+  if (edit.kind == TieKind::kForgotten || edit.lacks != 0)
+    packets.remarks.push_back({packets.sightings.size(), edit.kind, edit.lacks});
+  packets.sightings.push_back(sighting);
+}
+
+}  // namespace
+
+void name_families(const tap::Ties& ties, Packets& packets) {
+  for (const auto& [place, tie] : by_place(ties, packets.traces)) {
+    if (const Digest family = ties.edit(tie).family) packets.sightings[place].family = family;
+  }
+}
+
+void untie(const tap::Ties& ties, const FieldCode& code, Packets& packets) {
+  const auto tied = by_place(ties, packets.traces);
+  const Packets left = std::exchange(packets, {});
+  packets.traces.reserve(left.traces.size());
+  packets.sightings.reserve(left.traces.size());
+  auto next = tied.begin();
+  for (uint32_t place = 0; place < left.traces.size(); ++place) {
+    Sighting sighting = left.sightings[place];
+    if (next == tied.end() || next->first != place) {
+      packets.traces.push_back(left.traces[place]);
+      packets.sightings.push_back(sighting);
+    }
+    for (; next != tied.end() && next->first == place; ++next, sighting.again = true)
+      add_tied(ties.edit(next->second), code, left.traces[place], sighting, packets);
+  }
+}
+
+}  // namespace cw::recover

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "decide/input.h"
+#include "tap/ties.h"
+#include "verify/recover/trace.h"
+
+namespace cw::recover {
+
+// What a witness says of a packet that left its function as it may not have, or as the witness cannot check.
+struct Remark {
+  size_t sighting = 0;
+  packet::TieKind kind = packet::TieKind::kUnknown;
+  Permissions lacks = 0;
+};
+
+// A run's packets, as the core and as the point above need them. They begin with one sighting for each trace.
+struct Packets {
+  std::vector<Trace> traces;
+  std::vector<decide::Sighting> sightings;
+  std::vector<Remark> remarks;
+};
+
+// Reads the ties of a run that entered a function. They name families.
+void name_families(const tap::Ties& ties, Packets& packets);
+
+// Reads the ties of a run that left a function. The sightings stay as the packets left, and say what each stands
+// for. The traces become the packets that entered, as far as the witness knows them.
+void untie(const tap::Ties& ties, const packet::FieldCode& code, Packets& packets);
+
+}  // namespace cw::recover
