@@ -9,7 +9,8 @@ constexpr Nanos kOvertakenWait = 50 * kMillisecond;
 // Once the last packet has been found, the search for those that it overtook ends after so many others.
 constexpr uint64_t kStragglerReach = 64;
 
-// A copy is taken only for one of the next few packets, or a lost one would take each next copy's time for ever.
+// A copy is taken only for one of the next few packets, or a lost one would take each next copy's time for
+// ever.
 constexpr uint64_t kCopyReach = 3;
 
 constexpr Trace kLost{.flags = Trace::kMissing};

@@ -30,8 +30,8 @@ class Awaited {
   // Returns whether any trace was left over.
   bool pass(Stream& below, Nanos time);
 
-  // The trace that was found, which may be awaited further down in turn. Its flags are kMissing if none was, and
-  // it is null while one may be.
+  // The trace that was found, which may be awaited further down in turn. Its flags are kMissing if none was,
+  // and it is null while one may be.
   const Trace* found(uint64_t ticket) const;
 
   void forget_before(Nanos time);  // No trace that is still needed has a ticket from before then.

@@ -17,8 +17,8 @@ struct Cause {
   }
 };
 
-// Puts every trouble of a chain's taps as a gap, and keeps those until the core takes them. docs/recovering.md has
-// the table. Times are on the timeline, and widened by their errors.
+// Puts every trouble of a chain's taps as a gap, and keeps those until the core takes them.
+// docs/recovering.md has the table. Times are on the timeline, and widened by their errors.
 class Gaps {
  public:
   explicit Gaps(const pb::Chain& chain);
@@ -30,6 +30,11 @@ class Gaps {
 
   // Nothing says what passed the point in that time. With `forgot`, nor what had been blocked or lost before.
   void add_blind(size_t point, Bounds time, Reason reason = Reason::kTapBlind, bool forgot = false);
+
+  // Nothing says that what the point logged in that time went on.
+  void add_unsent(size_t point, Bounds time, Reason reason) {
+    add(point, decide::Gap::kUnsent, time, decide::Gap::kUnbounded, reason);
+  }
 
   // The point's first log of the chain began then.
   void add_first_start(size_t point, Nanos since);

@@ -11,12 +11,17 @@ constexpr size_t kMostAskedForAName = 8;
 }  // namespace
 
 void Given::forget_before(Nanos time) {
-  const Run* kept = reaching(time);
-  if (kept != runs_.begin()) runs_.pop((kept == nullptr ? runs_.end() : kept) - runs_.begin());
+  while (!runs_.empty() && runs_.front().bounds.hi < time) runs_.pop();
 }
 
-const Given::Run* Given::holding(decide::Place place) const {
-  const Run* run = std::ranges::upper_bound(runs_, place, {}, &Run::end);
+void Given::forget_before(RunId id) {
+  while (!runs_.empty() && runs_.front().id < id) runs_.pop();
+}
+
+const Given::Run* Given::first_not_in(decide::Place taken, Nanos now) const {
+  const Run* run = std::ranges::find_if(runs_, [&](const Run& each) {
+    return each.end > taken || (each.place == taken && each.end == taken && each.bounds.lo > now);
+  });
   return run == runs_.end() ? nullptr : run;
 }
 

@@ -6,8 +6,8 @@
 
 namespace cw::recover {
 
-// What the core has been given of one source's log. It leads from the core's places and times back to the runs, so
-// that a checkpoint can say where to go on, and a finding which connection it is about.
+// What the core has been given of one source's log. It leads from the core's places and times back to the
+// runs, so that a checkpoint can say where to go on, and a finding which connection it is about.
 class Given {
  public:
   struct Run {
@@ -20,11 +20,11 @@ class Given {
 
   void add(const Run& run) { runs_.push(run); }
   void forget_before(Nanos time);
-  std::optional<RunId> oldest() const { return runs_.empty() ? std::nullopt : std::optional(runs_.front().id); }
+  void forget_before(RunId id);
 
-  // The run that has the sighting at this place, or the first that may have a packet of that time or later. Null
-  // if it is yet to be given.
-  const Run* holding(decide::Place place) const;
+  // Each gives the first such run, or null if that is yet to be given: one that is not wholly in a core which
+  // has taken so many sightings by `now`; one that may have a packet of `time` or later; one from `id` on.
+  const Run* first_not_in(decide::Place taken, Nanos now) const;
   const Run* reaching(Nanos time) const;
   const Run* from(RunId id) const;
 

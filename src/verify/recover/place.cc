@@ -54,7 +54,8 @@ Place Place::read(Reader& in) {
     point.next_sighting = next_sighting;
     point.now = before + read_time(in);
     point.error = read_time(in);
-    if (next_sighting > tap::kMaxListed || point.error < 0 || std::abs(point.now) > kFarthestMs * kMillisecond)
+    if (next_sighting > tap::kMaxListed || point.error < 0 ||
+        std::abs(point.now) > kFarthestMs * kMillisecond)
       in.fail();
     before = in.ok() ? point.now : 0;
   }

@@ -67,7 +67,9 @@ void PointLog::ask_details(Run& run) {
 // A log may have several lives, if it overran, but no run is in two.
 std::span<PointLog::Run> PointLog::find(LogId log, uint64_t first, uint64_t count) {
   for (uint32_t life = cursor().life; life < lives_.size(); ++life) {
-    const auto from = [&](uint64_t run) { return std::ranges::lower_bound(runs_, RunId{life, run}, {}, &Run::id); };
+    const auto from = [&](uint64_t run) {
+      return std::ranges::lower_bound(runs_, RunId{life, run}, {}, &Run::id);
+    };
     const std::span found(from(first), from(first + count));
     if (lives_[life].start.log == log && !found.empty()) return found;
   }

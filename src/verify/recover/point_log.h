@@ -20,7 +20,8 @@ struct Bounds {
   Nanos hi = kLongAgo;
 };
 
-// What has been read of one tap's log and not yet recovered: its runs, and what the tap has answered about them.
+// What has been read of one tap's log and not yet recovered: its runs, and what the tap has answered about
+// them.
 class PointLog {
  public:
   enum class Asked : uint8_t { kNot, kWaiting, kAnswered, kGone };
@@ -57,6 +58,7 @@ class PointLog {
   void start(const tap::LogStart& start, Nanos offset, Nanos error);
   void add(tap::Run&& run, Nanos offset, Nanos error);
   void progress(Nanos through, Nanos error);
+  void set_offset(Nanos offset) { offset_ = offset; }
 
   const std::vector<Life>& lives() const { return lives_; }
   LogId log_of(RunId id) const { return lives_[id.life].start.log; }

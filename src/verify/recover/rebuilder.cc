@@ -123,7 +123,9 @@ void Rebuilder::await(Trace& trace, Nanos sent, bool likely_blocked) {
 }
 
 void Rebuilder::take_details(const PointLog::Run& run, std::vector<Trace>& traces) {
-  const auto time_of = [&](size_t index) { return run.details[index].sighting.time + run.offset + run.error; };
+  const auto time_of = [&](size_t index) {
+    return run.details[index].sighting.time + run.offset + run.error;
+  };
   traces.clear();
   auto absent = run.summary.absent.begin();
   for (size_t index = 0; index < run.details.size(); ++index) {
@@ -169,7 +171,8 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
     take_guess(run, traces);
     return unchecked ? Result::kUnchecked : Result::kSummed;
   }
-  if (below.through < run.bounds().hi + verify::kStallLimit && below.end() < awaited.after_taken() + kFarReach)
+  if (below.through < run.bounds().hi + verify::kStallLimit &&
+      below.end() < awaited.after_taken() + kFarReach)
     return Result::kWaitsForBelow;
   traces.clear();
   if (point_ == 0) cut_by_marker(log, traces);
@@ -178,7 +181,9 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
 
 // After a run that was lost, nothing says where the next one's traces begin.
 std::optional<uint64_t> Rebuilder::find_by_sum(const PointLog::Run& run) const {
-  const auto term = [&](uint64_t place) { return point_ == 0 ? tap::mac_term(below[place]) : below[place].digest; };
+  const auto term = [&](uint64_t place) {
+    return point_ == 0 ? tap::mac_term(below[place]) : below[place].digest;
+  };
   tap::Sum wanted = point_ == 0 ? run.sum : run.summary.sum;
   for (const tap::Absent& absent : run.summary.absent) wanted -= absent.digest;
   const uint64_t from = awaited.after_taken();
@@ -212,8 +217,9 @@ void Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
 
   if (marked == 0) {
     const auto too_late = [&](uint64_t place) {
-      return delay_ && below[place].delivered() ? below[place].exit_time > run.summary.last + *delay_ + kMillisecond
-                                                : below.segment_of(place).lo > run.bounds().hi;
+      return delay_ && below[place].delivered()
+                 ? below[place].exit_time > run.summary.last + *delay_ + kMillisecond
+                 : below.segment_of(place).lo > run.bounds().hi;
     };
     places.erase(std::ranges::find_if(places, too_late), places.end());
   } else if (log.runs().size() > 1 && ends(count + log.runs()[1].summary.count, log.runs()[1])) {

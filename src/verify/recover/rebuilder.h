@@ -24,7 +24,8 @@ class Rebuilder {
 
   explicit Rebuilder(uint8_t point) : point_(point) {}
 
-  // For the log's first run, which has packets. With `in_full` it does not guess while the run can be fetched.
+  // For the log's first run, which has packets. With `in_full` it does not guess while the run can be
+  // fetched.
   Result rebuild(PointLog& log, bool in_full, std::vector<Trace>& traces);
 
   // Follows the traces that have come. No run to come has a packet from before `time`.
@@ -32,7 +33,8 @@ class Rebuilder {
 
   static uint8_t point_of_ticket(const Trace& trace) { return trace.exit_time & 0xff; }
 
-  // Gives a trace with one of this point's tickets what was found below. Returns false if that is yet to come.
+  // Gives a trace with one of this point's tickets what was found below. Returns false if that is yet to
+  // come.
   bool redeem(Trace& trace) const;
 
   Stream below;
@@ -57,7 +59,7 @@ class Rebuilder {
   uint64_t guess_end_ = 0;
   size_t read_ahead_ = 0;       // Grows while run after run has to be fetched.
   bool found_none_ = false;     // Of the last run's packets.
-  bool prompt_ = false;  // No trace has been left over since a guess last held.
+  bool prompt_ = false;         // No trace has been left over since a guess last held.
   std::optional<Nanos> delay_;  // From the tagger's clock to the exit's, for the last packet of a run.
   Repeats repeats_;             // Among the packets that get no further.
 };

@@ -2,29 +2,24 @@
 
 #include <memory>
 
-#include "chain.pb.h"
-#include "tap/pull.h"
-#include "verify/fifo.h"
+#include "verify/recover/gaps.h"
+#include "verify/recover/given.h"
 #include "verify/recover/place.h"
-#include "verify/recover/trace.h"
-
-namespace cw::decide {
-class Core;
-}
+#include "verify/recover/rebuilder.h"
+#include "verify/recover/untie.h"
 
 namespace cw::recover {
 
 // One run of the tagger's log, or the start of a log.
 struct SentRun {
-  static constexpr int64_t kNoPlace = -1;
-
   enum class Certainty : uint8_t {
     kProven,     // By the tagger's sum, or in full.
     kUnchecked,  // Files only: the tagger has no sums, and these packets fit its count and marker.
     kGuessed,    // The traces are the likeliest, and may be too few. The core has a gap for the run.
   };
 
-  // If set, this is no run: the log is read from `run` on, after so many blocks, and since `first` on the timeline.
+  // If set, this is no run: the log is read from `run` on, after so many blocks, and since `first` on the
+  // timeline.
   LogId new_log = 0;
   uint64_t blocks_before = 0;
 
@@ -39,9 +34,10 @@ struct SentRun {
   std::vector<Trace> traces;
   Certainty certainty = Certainty::kProven;
 
-  // Its packets are the core's `count` sightings of point 0 from here on, in any order. kNoPlace only in a replay
-  // that could not read the tagger from its cursor, for runs that the saved core has had.
-  int64_t place = kNoPlace;
+  decide::Place place =
+      0;  // Its packets are the core's `count` sightings of point 0 from here on, in any order.
+
+  Nanos earliest() const { return first + offset - error; }
 };
 
 // A time for which part of a log was never read. Only that log may have shown an injection.
@@ -51,14 +47,8 @@ struct LostLog {
   Nanos to = 0;
 };
 
-// What decide::Gap::cause holds.
-struct Cause {
-  uint8_t point = 0;
-  Reason reason = Reason::kNone;
-
-  uint16_t packed() const { return point << 8 | static_cast<uint8_t>(reason); }
-  static Cause unpack(uint16_t cause) { return {static_cast<uint8_t>(cause >> 8), static_cast<Reason>(cause & 0xff)}; }
-};
+// The chain as the core sees it.
+decide::Chain shape_of(const pb::Chain& chain);
 
 // Turns a chain's logs into sightings and gaps for the deciding core, and into traces for the MACs. It judges
 // nothing, does no I/O and reads no clock.
@@ -73,6 +63,7 @@ class Recovery {
     bool had_owner = false;
     Reason lost_because = Reason::kTapBlind;  // For the gaps of that loss.
 
+    Nanos began = kLongAgo;        // Now, on the timeline.
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
     Place saved;
   };
@@ -89,19 +80,19 @@ class Recovery {
   };
 
   Recovery(const pb::Chain& chain, Options options);
-  ~Recovery();
 
-  void start(size_t point, const tap::LogStart& start, Nanos offset);
+  void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t point, tap::Run&& run, Nanos offset, Nanos error);
   void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error);  // It ignores other chains'.
   void progress(size_t point, Nanos through, Nanos error);
-  void expect_old_packets(Nanos until);
+  void set_offset(size_t point, Nanos offset);  // As it is now. That of an idle log's last run has drifted.
+  void expect_old_packets(Nanos until) { old_packets_until_ = until; }
 
   std::vector<Question> take_questions();
   void answer(size_t point, tap::Evidence evidence);  // Not for questions about shares.
 
-  // Call it until it gives a time, which takes a start from every point, and only then advance(). If the saved core
-  // then fails to load, call it once more with `core_lost`.
+  // Call it until it gives a time, which takes a start from every point, and only then advance(). If the
+  // saved core then fails to load, call it once more with `core_lost`.
   std::optional<Start> begin(bool core_lost = false);
 
   // Gives the core what can be recovered, some thousands of packets at most. Returns whether there is more.
@@ -110,23 +101,31 @@ class Recovery {
   Nanos through() const;  // The core has had all sightings and gaps that begin by then.
 
   // The tagger's log in order. A run is here no later than the core has it. The caller pops.
-  verify::Fifo<SentRun>& sent();
+  verify::Fifo<SentRun>& sent() { return sent_; }
 
   // Fills in exit times. Returns false while some may still come, unless it is told to do without them.
   bool settle(SentRun& run, bool at_once);
 
   // No run that is yet to be put in sent() has a packet from before this, on the timeline.
-  Nanos sent_through() const;
+  Nanos sent_through() const { return sources_.front().log.cursor_time(); }
 
-  // Knows those of all packets that went missing on a hop or were extra, by the time that through() has passed
-  // them by the hop's limit, unless the tap no longer had them.
-  std::optional<Connection> connection(Tag tag) const;
+  // The connection of a packet that the core saw at that point, with these bounds. It gives nothing while a
+  // question for it is open, and an empty connection if the tap no longer knows.
+  std::optional<std::optional<Connection>> name(size_t point, Tag tag, Nanos lo, Nanos hi);
 
-  std::vector<LostLog> take_lost_logs();  // Runs that could not be recovered. Starts show the other losses.
+  // What would have allowed the function of that hop to do what it has lately done to this connection, if
+  // anything.
+  Permissions lacks(size_t hop, Tag tag) const;
 
-  // For a core that is saved at `now`, and a replay that reads the tagger from that run of that life, which was
-  // sent no earlier than `sent`. Neither may ever fall.
-  Place place(Nanos now, uint32_t life, uint64_t run, Nanos sent);
+  // These give what the core has passed at `now`, since a replay goes on from there.
+  std::vector<LostLog> take_lost_logs(
+      Nanos now);  // Runs that could not be recovered. Starts show the other losses.
+  std::vector<decide::Extra> take_unchecked(
+      Nanos now);  // Packets that left a function whose witness could not check them.
+
+  // For this core as it is, and a replay that reads the tagger from that run of that life, which was sent no
+  // earlier than `sent`.
+  Place place(const decide::Core& core, uint32_t life, uint64_t run, Nanos sent);
 
   uint64_t oldest_needed(size_t point) const;  // The oldest run that a question may still name.
   bool idle() const;                           // Only new runs and lapses can give the core anything.
@@ -134,8 +133,66 @@ class Recovery {
   size_t bytes_held() const;
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  // One log. A point with several instances would have one for each.
+  struct Source {
+    explicit Source(uint8_t point) : id{point}, rebuilder(point) {}
+
+    decide::Source id;
+    PointLog log;
+    Rebuilder rebuilder;  // The exit needs none.
+    Given given;
+    Nanos latest = kLongAgo;  // The highest bound so far.
+    RunId read_from;          // By the last place().
+    bool waits_for_below = false;
+    bool held_back = false;  // It could have gone on.
+
+    // In a replay, the saved core has had the runs before this one, and so many of its sightings.
+    RunId first_new;
+    size_t sightings_had = 0;
+  };
+
+  struct Remarked {
+    Permissions lacks = 0;
+    Tag left_as = 0;
+  };
+
+  std::optional<Nanos> resume();
+  std::optional<Nanos> start_anew(bool lost);
+  bool work_on(Source& source, Nanos lead, decide::Core& core);
+  Rebuilder::Result recover(Source& source);
+  void give_run(Source& source, Rebuilder::Result result, decide::Core& core);
+  Bounds bounds_of(const Source& source, Nanos first, Nanos last) const;
+  void sight(Source& source, Rebuilder::Result result);
+  void read_ties(const Source& source, bool is_new);
+  void lose_run(const Source& source, Bounds bounds);
+  void note_sent_starts();
+  void note_sent(Rebuilder::Result result);
+  Nanos through(const Source& source) const;
+  static std::pair<RunId, size_t> first_not_taken(const Source& source, const decide::Core& core);
+  void forget();
+
+  Options options_;
+  Key key_;
+  Nanos max_delay_;
+  std::vector<bool> may_drop_;   // By the point above the function.
+  std::vector<Source> sources_;  // By point.
+  Gaps gaps_;
+  Repeats repeats_;                          // At the exit.
+  std::unique_ptr<packet::FieldCode> code_;  // From the first tie on.
+  packet::RecentTable<Remarked> remarks_{2 * decide::kStallLimit};
+  Packets packets_;  // Of the run at hand.
+
+  Nanos start_ = kLongAgo;  // Of the core, and how far it had come at the last advance().
+  Nanos now_ = kLongAgo;
+  Nanos seam_error_ = 0;  // By which a saved core's times may be out, on this timeline.
+  Nanos old_packets_until_ = kLongAgo;
+  Nanos old_packets_given_ = kLongAgo;
+
+  verify::Fifo<SentRun> sent_;
+  uint32_t sent_lives_ = 0;
+  decide::Place next_sent_ = 0;
+  std::vector<LostLog> lost_logs_;
+  std::vector<decide::Extra> unchecked_;
 };
 
 }  // namespace cw::recover

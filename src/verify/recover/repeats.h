@@ -8,8 +8,8 @@
 
 namespace cw::recover {
 
-// Flags the packets that closely follow an identical one. Under their runs' bounds a stream of those would never
-// seem to leave a hop, so their runs are fetched for each packet's own time.
+// Flags the packets that closely follow an identical one. Under their runs' bounds a stream of those would
+// never seem to leave a hop, so their runs are fetched for each packet's own time.
 //
 // It overlooks about one in eight, which only puts off a stream's vouching by a run.
 class Repeats {
@@ -30,7 +30,8 @@ class Repeats {
   void note(Trace& trace, Nanos time) {
     const Slot now{static_cast<uint32_t>(trace.digest), static_cast<uint32_t>(time >> kTimeShift)};
     const Slot last = std::exchange(slots_[now.digest & (slots_.size() - 1)], now);
-    if (last.digest == now.digest && now.time - last.time <= kWindow >> kTimeShift) trace.flags |= Trace::kRepeat;
+    if (last.digest == now.digest && now.time - last.time <= kWindow >> kTimeShift)
+      trace.flags |= Trace::kRepeat;
   }
 
   size_t bytes() const { return slots_.size() * sizeof(Slot); }

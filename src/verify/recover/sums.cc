@@ -15,7 +15,8 @@ struct Rewrite {
 
   Trace undo(Trace packet) const {
     if (header) packet.envelope = (packet.envelope & ~kHeaderMask) | *header;
-    if (const Envelope ttl = packet.envelope & kTtlMask; ttl != 0 && ttl != kTtlMask) packet.envelope += ttl_drop;
+    if (const Envelope ttl = packet.envelope & kTtlMask; ttl != 0 && ttl != kTtlMask)
+      packet.envelope += ttl_drop;
     return packet;
   }
 };
@@ -48,7 +49,8 @@ bool adds_up_at_witness(const tap::Run& run, std::span<Trace> packets, bool cros
   if (sums_to(packets, envelopes, [](const Trace& packet) { return tap::witness_term(packet); })) return true;
   if (!crossed_function) return false;
   for (const Rewrite rewrite : {Rewrite{run.header, 1}, Rewrite{run.header, 0}}) {
-    if (!sums_to(packets, envelopes, [&](const Trace& each) { return tap::witness_term(rewrite.undo(each)); }))
+    if (!sums_to(packets, envelopes,
+                 [&](const Trace& each) { return tap::witness_term(rewrite.undo(each)); }))
       continue;
     for (Trace& packet : packets) packet = rewrite.undo(packet);
     return true;
@@ -62,7 +64,8 @@ bool adds_up_at_tagger(const PointLog::Run& run, std::span<const Trace> packets)
   if (run.for_sum == PointLog::Asked::kAnswered)
     return sums_to(packets, run.sum, [](const Trace& packet) { return tap::mac_term(packet); });
   return tap::marker_of(packets.back().digest) == summary.manifest.marker &&
-         (summary.sum == 0 || sums_to(packets, summary.sum, [](const Trace& packet) { return packet.tag; })) &&
+         (summary.sum == 0 ||
+          sums_to(packets, summary.sum, [](const Trace& packet) { return packet.tag; })) &&
          sums_to(packets, summary.envelopes, [](const Trace& packet) { return tap::tagger_term(packet); });
 }
 

@@ -6,7 +6,8 @@
 
 namespace cw::recover {
 
-// A packet as one point saw it, and when it left the chain. The time is a guess, and only serves to read MACs.
+// A packet as one point saw it, and when it left the chain. The time is a guess, and only serves to read
+// MACs.
 struct Trace {
   enum Flag : uint8_t {
     kMissing = 1,  // It has no exit time.

@@ -23,7 +23,8 @@ std::vector<std::pair<uint32_t, uint32_t>> by_place(const tap::Ties& ties, std::
   return tied;
 }
 
-void add_tied(const tap::Edit& edit, const FieldCode& code, Trace trace, Sighting sighting, Packets& packets) {
+void add_tied(const tap::Edit& edit, const FieldCode& code, Trace trace, Sighting sighting,
+              Packets& packets) {
   const FieldCode::Shift shift = code.shift_of(edit.difference, edit.rest);
   switch (edit.kind) {
     case TieKind::kChanged:
@@ -53,8 +54,8 @@ void add_tied(const tap::Edit& edit, const FieldCode& code, Trace trace, Sightin
       packets.traces.push_back(trace);
       break;
   }
-  if (edit.kind == TieKind::kForgotten || edit.lacks != 0)
-    packets.remarks.push_back({packets.sightings.size(), edit.kind, edit.lacks});
+  if (edit.kind == TieKind::kForgotten || edit.kind == TieKind::kUnknown || edit.kind == TieKind::kRefused)
+    packets.remarks.push_back({packets.sightings.size(), edit.kind, edit.lacks, trace.tag});
   packets.sightings.push_back(sighting);
 }
 

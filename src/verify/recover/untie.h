@@ -11,6 +11,7 @@ struct Remark {
   size_t sighting = 0;
   packet::TieKind kind = packet::TieKind::kUnknown;
   Permissions lacks = 0;
+  Tag left_as = 0;  // Its sighting may have that of the connection which it seems to be of.
 };
 
 // A run's packets, as the core and as the point above need them. They begin with one sighting for each trace.
@@ -23,8 +24,8 @@ struct Packets {
 // Reads the ties of a run that entered a function. They name families.
 void name_families(const tap::Ties& ties, Packets& packets);
 
-// Reads the ties of a run that left a function. The sightings stay as the packets left, and say what each stands
-// for. The traces become the packets that entered, as far as the witness knows them.
+// Reads the ties of a run that left a function. The sightings stay as the packets left, and say what each
+// stands for. The traces become the packets that entered, as far as the witness knows them.
 void untie(const tap::Ties& ties, const packet::FieldCode& code, Packets& packets);
 
 }  // namespace cw::recover

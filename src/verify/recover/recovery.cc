@@ -1,0 +1,491 @@
+#include "verify/recover/recovery.h"
+
+#include <ranges>
+
+#include "tap/log.h"
+
+namespace cw::recover {
+namespace {
+
+using Result = Rebuilder::Result;
+
+constexpr size_t kPacketsAtOnce = 4096;  // Of each point.
+
+// A point is recovered no further ahead of the others, so a backlog waits as runs and not in the core.
+constexpr Nanos kLead = kSecond;
+
+// A saved core's packets have all left their hops so long after it.
+constexpr Nanos kSeam = decide::kStallLimit + 2 * tap::kMaxRunTime;
+constexpr Nanos kDriftDivisor = 1000;
+
+// A finding is named by runs that are so far behind the core at most, and a replay begins with them.
+constexpr Nanos kNamesReach = decide::kStallLimit + kSecond;
+constexpr Nanos kLongestReplay = 10 * kSecond;
+
+// A function that may drop is awaited so long on a quiet chain, where nothing overtakes.
+constexpr Nanos kPatience = 1200 * kMillisecond;
+
+// Digests have 56 bits, so no packet has this one.
+constexpr uint64_t kNoPacket = uint64_t{1} << 63;
+
+uint64_t remark_key(size_t hop, Tag tag) { return uint64_t{tag} << 8 | hop; }
+
+decide::Sighting sighting_of(const Trace& trace, Bounds bounds) {
+  const Envelope envelope = padded(trace.envelope);
+  decide::Sighting sighting{
+      {trace.digest, trace.digest, envelope & ~kTtlMask, trace.tag}, bounds.lo, bounds.hi};
+  sighting.ttl = envelope & kTtlMask;
+  sighting.health = trace.health;
+  return sighting;
+}
+
+template <typename T>
+std::vector<T> take_if(std::vector<T>& items, const auto& is_due) {
+  const auto due = std::ranges::stable_partition(items, std::not_fn(is_due));
+  std::vector<T> taken(due.begin(), due.end());
+  items.erase(due.begin(), due.end());
+  return taken;
+}
+
+}  // namespace
+
+decide::Chain shape_of(const pb::Chain& chain) {
+  std::vector<decide::Rules> functions;
+  for (const pb::Function& function : chain.functions()) {
+    const Permissions allowed = permissions_of(function);
+    functions.push_back({.may_drop = function.may_drop(),
+                         .may_send = function.may_send(),
+                         .may_answer = function.allow_size() > 0,
+                         .rewrites = (allowed & (kNat | kNormalize)) != 0,
+                         .patience = kPatience});
+  }
+  return decide::plain_chain(functions);
+}
+
+Recovery::Recovery(const pb::Chain& chain, Options options)
+    : options_(std::move(options)),
+      key_(*Key::from_bytes(chain.key())),
+      max_delay_(chain.max_delay_us() * kMicrosecond),
+      may_drop_(2 * chain.functions_size() + 2),
+      gaps_(chain) {
+  for (int function = 0; function < chain.functions_size(); ++function)
+    may_drop_[2 * function + 1] = chain.functions(function).may_drop();
+  sources_.reserve(may_drop_.size());
+  while (sources_.size() < may_drop_.size()) sources_.emplace_back(sources_.size());
+  if (options_.saved.points.size() != sources_.size()) options_.saved = {};
+}
+
+void Recovery::start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error) {
+  PointLog& log = sources_[point].log;
+  log.start(start, offset, error);
+  const PointLog::Life& life = log.lives().back();
+  if (log.lives().size() > 1)
+    gaps_.add_blind(point, {life.after, std::max(life.after, life.since_at_most())});
+}
+
+void Recovery::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
+  sources_[point].log.add(std::move(run), offset, error);
+}
+
+void Recovery::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
+  if (!gaps_.concerns(point, lapse)) return;
+  const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
+  if (lapse.kind == tap::Lapse::Kind::kStall) return sources_[point].log.stalls.add(time.lo, time.hi);
+  gaps_.add(point, lapse, time);
+}
+
+void Recovery::progress(size_t point, Nanos through, Nanos error) {
+  sources_[point].log.progress(through, error);
+}
+
+void Recovery::set_offset(size_t point, Nanos offset) { sources_[point].log.set_offset(offset); }
+
+std::vector<Recovery::Question> Recovery::take_questions() {
+  std::vector<Question> questions;
+  for (Source& source : sources_) {
+    for (const tap::Question& question : source.log.take_questions())
+      questions.push_back({source.id.point, question});
+  }
+  return questions;
+}
+
+void Recovery::answer(size_t point, tap::Evidence evidence) {
+  Source& source = sources_[point];
+  if (!source.log.answer(evidence) && evidence.question.sums == 0) source.given.answer(evidence, source.log);
+}
+
+std::optional<Recovery::Start> Recovery::begin(bool core_lost) {
+  if (std::ranges::any_of(sources_, [](const Source& each) { return each.log.lives().empty(); }))
+    return std::nullopt;
+  const bool has_core = !options_.saved.cursors_only;
+  const std::optional<Nanos> resumed = has_core && !core_lost ? resume() : std::nullopt;
+  const std::optional<Nanos> time = resumed ? resumed : start_anew(has_core);
+  if (!time) return std::nullopt;
+  for (size_t point = 0; options_.doubt_until > *time && point < sources_.size(); ++point)
+    gaps_.add_blind(point, {*time, options_.doubt_until});
+  start_ = now_ = *time;
+  return Start{*time, resumed.has_value()};
+}
+
+// Each tap that still has its log says when the core was saved. One whose clock has stood still says too
+// late.
+std::optional<Nanos> Recovery::resume() {
+  const std::vector<Place::Point>& saved = options_.saved.points;
+  const auto first_life = [&](size_t point) { return sources_[point].log.lives().front(); };
+  const auto goes_on = [&](size_t point) {
+    return first_life(point).start.log == saved[point].log &&
+           first_life(point).start.run <= saved[point].next_run;
+  };
+  // The core's places for the tagger's packets are counted from its cursor.
+  if (goes_on(0) && first_life(0).start.run != saved[0].run) return std::nullopt;
+
+  Bounds now{kForever, kLongAgo};
+  for (size_t point = 0; point < sources_.size(); ++point) {
+    const PointLog::Life life = first_life(point);
+    const Nanos said = saved[point].now + life.offset;
+    if (life.start.log != saved[point].log || said >= now.lo) continue;
+    now = {said, said + saved[point].error + life.error};
+  }
+  if (now.lo == kForever) return std::nullopt;
+  seam_error_ = now.hi - now.lo + (std::max(options_.began, now.lo) - now.lo) / kDriftDivisor;
+
+  for (Source& source : sources_) {
+    const size_t point = source.id.point;
+    if (goes_on(point)) {
+      source.first_new = {0, saved[point].next_run};
+      source.sightings_had = saved[point].next_sighting;
+    } else {
+      gaps_.add_blind(point, {kLongAgo, first_life(point).since_at_most()});
+    }
+  }
+  next_sent_ = goes_on(0) ? options_.saved.first_sent : -1;
+  return now.lo;
+}
+
+// `lost` says that a saved core cannot go on. The logs may then show again what it had told.
+std::optional<Nanos> Recovery::start_anew(bool lost) {
+  Nanos time = kForever;
+  for (const Source& source : sources_) {
+    const PointLog::Life& life = source.log.lives().front();
+    time = std::min(time,
+                    life.since() > kLongAgo ? life.since() - life.error - kSecond : source.log.cursor_time());
+  }
+  if (time <= kLongAgo) return std::nullopt;
+
+  seam_error_ = 0;
+  next_sent_ = 0;
+  for (Source& source : sources_) {
+    const size_t point = source.id.point;
+    const PointLog::Life& life = source.log.lives().front();
+    source.first_new = {};
+    source.sightings_had = 0;
+    const bool again = lost && life.start.log == options_.saved.points[point].log;
+    if (again) options_.doubt_until = std::max(options_.doubt_until, options_.began);
+    if (options_.had_owner || lost) {
+      // Under new settings, a packet that the old ones lost has had its finding on a path of its own.
+      const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
+      gaps_.add_blind(point, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
+                      options_.lost_because, forgot);
+    } else if (life.start.run > 0 || (options_.live && tap::follows_another(life.start.log))) {
+      gaps_.add_blind(point, {kLongAgo, life.since_at_most()});
+    } else {
+      gaps_.add_first_start(point, life.since_at_most());
+    }
+  }
+  return time == kForever ? 0 : time;
+}
+
+bool Recovery::advance(decide::Core& core) {
+  now_ = core.now();
+  if (next_sent_ < 0) next_sent_ = core.added({});
+  sources_.front().log.ask_sums();
+
+  bool moved = false;
+  const Nanos lead = through() + kLead;
+  for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
+
+  const Nanos old_until = std::min(old_packets_until_, through());
+  for (size_t point = 0; old_until > old_packets_given_ && point < sources_.size(); ++point)
+    gaps_.add_blind(point, {old_packets_given_, old_until}, Reason::kSettingsChanged);
+  old_packets_given_ = std::max(old_packets_given_, old_until);
+  gaps_.give(core, start_, seam_error_, [&](size_t point) -> const PointLog& { return sources_[point].log; });
+  for (const Source& source : sources_) core.reach(source.id, through(source));
+  forget();
+  return moved && std::ranges::any_of(sources_, &Source::held_back);
+}
+
+// Returns whether it did anything that may let another call do more.
+bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
+  PointLog& log = source.log;
+  Source* above = source.id.point > 0 ? &sources_[source.id.point - 1] : nullptr;
+  const bool waited = std::exchange(source.waits_for_below, false);
+  size_t packets = 0;
+  bool moved = false;
+  for (source.held_back = false;; moved = true) {
+    if (source.id.point == 0) note_sent_starts();
+    source.rebuilder.catch_up(log.cursor_time());
+    if (log.runs().empty()) break;
+    const bool is_wanted =
+        log.cursor_time() <= lead || waited || (above != nullptr && above->waits_for_below);
+    source.held_back = packets >= kPacketsAtOnce || !is_wanted;
+    if (source.held_back) break;
+    const Result result = recover(source);
+    source.waits_for_below = result == Result::kWaitsForBelow;
+    if (result == Result::kWaitsForBelow || result == Result::kWaitsForTap) break;
+    packets += log.runs().front().summary.count + 1;
+    give_run(source, result, core);
+    log.pop();
+  }
+  if (above != nullptr) above->rebuilder.below.through = log.cursor_time();
+  return moved || (source.waits_for_below && !waited);
+}
+
+Result Recovery::recover(Source& source) {
+  const PointLog::Run& run = source.log.runs().front();
+  packets_.traces.clear();
+  if (run.summary.count == 0) return Result::kSummed;
+  if (&source != &sources_.back()) {
+    // Only the tap's own order says which of a run's sightings the saved core has had.
+    const bool in_full = run.id == source.first_new && source.sightings_had > 0;
+    const Result result = source.rebuilder.rebuild(source.log, in_full, packets_.traces);
+    const bool is_unproven =
+        (result == Result::kUnchecked && options_.live) || (result == Result::kSummed && in_full);
+    return is_unproven ? Result::kLost : result;
+  }
+  repeats_.expect(run.summary.count);
+  for (const Sighting& packet : run.summary.sightings) {
+    repeats_.note(packets_.traces.emplace_back(
+                      Trace{packet.digest, packet.time, packet.envelope, packet.tag, packet.health}),
+                  packet.time);
+  }
+  return Result::kFetched;
+}
+
+void Recovery::give_run(Source& source, Result result, decide::Core& core) {
+  const PointLog::Run& run = source.log.runs().front();
+  const size_t point = source.id.point;
+  const bool is_new = run.id >= source.first_new;
+  Bounds bounds = bounds_of(source, run.summary.first, run.summary.last);
+  bounds.hi = source.latest = std::max(source.latest, bounds.hi);
+
+  sight(source, result);
+  if (result == Result::kLost && is_new) lose_run(source, bounds);
+  if (result != Result::kLost && !run.summary.ties.empty()) read_ties(source, is_new);
+
+  const auto count = std::ssize(packets_.sightings);
+  const auto had = !is_new                      ? count
+                   : run.id == source.first_new ? std::min<ptrdiff_t>(source.sightings_had, count)
+                                                : 0;
+  const decide::Place place = point == 0 ? next_sent_ : core.added(source.id) - had;
+  if (had < count) core.add(source.id, std::span(packets_.sightings).subspan(had));
+  source.given.add({run.id, bounds, place, place + count});
+
+  if (point > 0) return sources_[point - 1].rebuilder.below.append(packets_.traces, bounds.lo, bounds.hi);
+  note_sent(result);
+}
+
+// For packets of the source's first run.
+Bounds Recovery::bounds_of(const Source& source, Nanos first, Nanos last) const {
+  const PointLog::Run& run = source.log.runs().front();
+  Bounds bounds = source.log.stalled(run.place(first, last));
+  bounds.lo = std::max(bounds.lo, run.after + 1);
+  bounds.hi = std::max(bounds.hi + (source.id.point == 0 ? max_delay_ : 0), bounds.lo);
+  const Nanos seam = bounds.lo <= start_ + kSeam + seam_error_ ? seam_error_ : 0;
+  return {bounds.lo - seam, bounds.hi + seam};
+}
+
+void Recovery::sight(Source& source, Result result) {
+  const PointLog::Run& run = source.log.runs().front();
+  const std::vector<Trace>& traces = packets_.traces;
+  std::vector<decide::Sighting>& sightings = packets_.sightings;
+  sightings.clear();
+  const Bounds whole = bounds_of(source, run.summary.first, run.summary.last);
+  if (result == Result::kLost) {
+    // The tagger's packets keep their places, so that each is answered for.
+    while (source.id.point == 0 && sightings.size() < run.summary.count)
+      sightings.push_back(sighting_of({.digest = kNoPacket | (next_sent_ + sightings.size())}, whole));
+  } else if (result != Result::kFetched) {
+    for (const Trace& trace : traces) sightings.push_back(sighting_of(trace, whole));
+  } else {
+    for (size_t index = 0; index < traces.size(); ++index) {
+      const Nanos time = run.details.empty() ? traces[index].exit_time : run.details[index].sighting.time;
+      sightings.push_back(sighting_of(traces[index], bounds_of(source, time, time)));
+      if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
+    }
+  }
+}
+
+void Recovery::read_ties(const Source& source, bool is_new) {
+  const tap::Ties& ties = source.log.runs().front().summary.ties;
+  if (source.id.point % 2 == 1) return name_families(ties, packets_);
+  if (!code_) code_ = std::make_unique<packet::FieldCode>(key_);
+  untie(ties, *code_, packets_);
+  const int hop = source.id.point - 1;
+  for (const Remark& remark : std::exchange(packets_.remarks, {})) {
+    const decide::Sighting& seen = packets_.sightings[remark.sighting];
+    remarks_.put(remark_key(hop, seen.connection), {remark.lacks, remark.left_as}, seen.hi);
+    if (remark.kind != packet::TieKind::kForgotten || !is_new || seen.lo <= start_) continue;
+    unchecked_.push_back({.hop = hop,
+                          .seen = {source.id, seen.connection, seen.lo, seen.hi},
+                          .cause = Cause{source.id.point, Reason::kTapOverflow}.packed()});
+  }
+}
+
+void Recovery::lose_run(const Source& source, Bounds bounds) {
+  const size_t point = source.id.point;
+  gaps_.add_blind(point, bounds, point == 0 ? Reason::kNoEvidence : Reason::kTapBlind);
+  if (point == 0) return gaps_.add_unsent(point, bounds, Reason::kNoEvidence);
+  const auto last = std::ranges::find(lost_logs_, point, &LostLog::point);
+  if (last == lost_logs_.end()) return lost_logs_.push_back({point, bounds.lo, bounds.hi});
+  last->to = bounds.hi;
+}
+
+void Recovery::note_sent_starts() {
+  const PointLog& log = sources_.front().log;
+  for (; sent_lives_ <= log.cursor().life; ++sent_lives_) {
+    const PointLog::Life& life = log.lives()[sent_lives_];
+    sent_.push({.new_log = life.start.log,
+                .blocks_before = life.start.blocks,
+                .life = sent_lives_,
+                .run = life.start.run,
+                .first = life.since(),
+                .place = next_sent_});
+  }
+}
+
+void Recovery::note_sent(Result result) {
+  PointLog::Run& run = sources_.front().log.runs().front();
+  using enum SentRun::Certainty;
+  sent_.push({.life = run.id.life,
+              .run = run.id.number,
+              .count = run.summary.count,
+              .first = run.summary.first,
+              .last = run.summary.last,
+              .offset = run.offset,
+              .error = run.error,
+              .manifest = std::move(run.summary.manifest),
+              .traces = packets_.traces,
+              .certainty = result == Result::kLost        ? kGuessed
+                           : result == Result::kUnchecked ? kUnchecked
+                                                          : kProven,
+              .place = next_sent_});
+  next_sent_ += run.summary.count;
+}
+
+Nanos Recovery::through(const Source& source) const {
+  const Nanos time = source.log.cursor_time();
+  return time > kLongAgo && time <= start_ + kSeam + seam_error_ ? time - seam_error_ : time;
+}
+
+Nanos Recovery::through() const {
+  Nanos least = kForever;
+  for (const Source& source : sources_) least = std::min(least, through(source));
+  return least;
+}
+
+bool Recovery::settle(SentRun& run, bool at_once) {
+  for (Trace& trace : run.traces) {
+    while (trace.is(Trace::kAwaited)) {
+      if (sources_[Rebuilder::point_of_ticket(trace)].rebuilder.redeem(trace)) continue;
+      if (!at_once) return false;
+      trace.flags &= ~Trace::kAwaited;
+    }
+  }
+  return true;
+}
+
+std::optional<std::optional<Connection>> Recovery::name(size_t point, Tag tag, Nanos lo, Nanos hi) {
+  const Remarked* remark = point > 0 ? remarks_.find(remark_key(point - 1, tag)) : nullptr;
+  Source& source = sources_[point];
+  return source.given.name(remark != nullptr ? remark->left_as : tag, {lo, hi}, source.log);
+}
+
+Permissions Recovery::lacks(size_t hop, Tag tag) const {
+  const Remarked* remark = remarks_.find(remark_key(hop, tag));
+  return remark != nullptr ? remark->lacks : 0;
+}
+
+std::vector<LostLog> Recovery::take_lost_logs(Nanos now) {
+  return take_if(lost_logs_, [&](const LostLog& lost) { return lost.from <= now; });
+}
+
+std::vector<decide::Extra> Recovery::take_unchecked(Nanos now) {
+  return take_if(unchecked_, [&](const decide::Extra& extra) { return extra.seen.lo <= now; });
+}
+
+Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nanos sent) {
+  Place place{.cursors_only = false};
+  const Nanos seam = core.now() <= start_ + kSeam ? seam_error_ : 0;
+  for (Source& source : sources_) {
+    const PointLog& log = source.log;
+    const auto [next, sightings] = first_not_taken(source, core);
+    const Given::Run* reaching = source.given.reaching(std::min(sent, core.now() - kNamesReach));
+    const RunId wanted = source.id.point == 0 ? RunId{life, run} : reaching != nullptr ? reaching->id : next;
+    const RunId earliest{next.life, log.lives()[next.life].start.run};
+    source.read_from = std::min(std::max({wanted, source.read_from, earliest}), next);
+    const Nanos offset = next.life + 1 == log.lives().size() ? log.offset() : log.lives()[next.life].offset;
+    place.points.push_back({.log = log.log_of(next),
+                            .run = source.read_from.number,
+                            .next_run = next.number,
+                            .next_sighting = static_cast<uint32_t>(sightings),
+                            .now = tap::floor_to(core.now() - offset, kMillisecond),
+                            .error = tap::ceil_to(log.error() + seam, kMillisecond) + kMillisecond});
+  }
+  const Given::Run* first = sources_.front().given.from(sources_.front().read_from);
+  place.first_sent = first != nullptr ? first->place : next_sent_ < 0 ? core.added({}) : next_sent_;
+  return place;
+}
+
+// A saved core lacks the gaps that begin after its present, so a replay must meet their causes again.
+std::pair<RunId, size_t> Recovery::first_not_taken(const Source& source, const decide::Core& core) {
+  const decide::Place taken = core.taken(source.id);
+  const Given::Run* run = source.given.first_not_in(taken, core.now());
+  std::pair<RunId, size_t> next{source.log.cursor(), 0};
+  if (run != nullptr) next = {run->id, std::max<decide::Place>(taken - run->place, 0)};
+  while (next.first.life > 0 && next.second == 0) {
+    const PointLog::Life& life = source.log.lives()[next.first.life];
+    if (next.first.number > life.start.run || life.after < core.now()) break;
+    next.first = {next.first.life - 1, life.after_run};
+  }
+  return std::max(next, std::pair(source.first_new, source.sightings_had));
+}
+
+void Recovery::forget() {
+  const Nanos unsettled = std::min(through(), sent_.empty() ? kForever : sent_.front().earliest());
+  for (Source& source : sources_) {
+    source.rebuilder.awaited.forget_before(unsettled);
+    source.log.stalls.forget_before(now_ - kLongestReplay);
+    if (source.id.point > 0 || !options_.live) source.given.forget_before(now_ - kLongestReplay);
+    source.given.forget_before(source.read_from);
+  }
+}
+
+uint64_t Recovery::oldest_needed(size_t point) const {
+  const Source& source = sources_[point];
+  const Given::Run* named = source.given.reaching(now_ - kNamesReach);
+  return (named != nullptr ? named->id : source.log.cursor()).number;
+}
+
+bool Recovery::idle() const {
+  return gaps_.empty() && lost_logs_.empty() && unchecked_.empty() &&
+         sent_lives_ == sources_.front().log.lives().size() &&
+         std::ranges::all_of(sources_, [](const Source& source) { return source.log.runs().empty(); });
+}
+
+size_t Recovery::backlog() const {
+  size_t packets = sources_.back().log.packets();
+  for (const Source& source : sources_)
+    packets +=
+        source.rebuilder.below.size() + source.log.runs().size() * sizeof(PointLog::Run) / sizeof(Trace);
+  return packets;
+}
+
+// Queues have as much again of room to grow.
+size_t Recovery::bytes_held() const {
+  size_t bytes = backlog() * sizeof(Trace);
+  for (const Source& source : sources_) bytes += source.rebuilder.awaited.bytes();
+  for (const SentRun& run : sent_) bytes += run.traces.size() * sizeof(Trace);
+  return 2 * bytes;
+}
+
+}  // namespace cw::recover
