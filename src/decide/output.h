@@ -53,6 +53,7 @@ struct Finding {
   struct Other {
     Kind kind = Kind::kDrop;
     int hop = 0;
+    int last_hop = 0;
 
     bool operator==(const Other&) const = default;
   };
@@ -64,7 +65,9 @@ struct Finding {
 
   // The likeliest packet of the tagger's, if it is not yet decided. None for an injection.
   std::optional<Packet> packet;
-  bool sure = false;  // It has no copies and no gap is near, so it can be no other packet.
+  bool sure =
+      false;  // It has no copies and no gap is near, so it can be no other packet. The kind may be open.
+  bool named = false;  // Every packet that it may be is of `seen.connection`.
 
   Seen seen;       // The entry that is missing if one is known, and else the exit that is extra.
   Nanos from = 0;  // The range: the deed was done between these times.
@@ -73,7 +76,7 @@ struct Finding {
   bool operator==(const Finding&) const = default;
 };
 
-// A packet that a function with `may_drop` kept. Among copies, it is the likeliest.
+// A packet that a function with `may_drop` kept, and that is not kSilent. Among copies, it is the likeliest.
 struct Blocked {
   int hop = 0;
   std::optional<Packet> packet;
@@ -98,7 +101,7 @@ struct Output {
   std::vector<Finding> findings;  // Never more than there were deeds.
   std::vector<Finding> sequels;   // As well proven, but each may be more of a deed that has had its finding.
   std::vector<Blocked> blocked;
-  std::vector<Extra> sent;     // By a function with `may_send`. Those marked kOwn are not listed.
+  std::vector<Extra> sent;     // By a function with `may_send`. Or marked kOwn, by any.
   std::vector<Extra> excused;  // Each may have entered in a gap.
 
   bool operator==(const Output&) const = default;

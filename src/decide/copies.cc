@@ -1,0 +1,82 @@
+#include "decide/copies.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace cw::decide {
+
+void Copies::add(const Sighting& entry, Id id, bool ttl_counts) {
+  if (entered++ == 0) {
+    names = entry;
+    source = source_of(id);
+    least_ttl = most_ttl = entry.ttl;
+    health = entry.health;
+    born = entry.lo;
+  }
+  mixed |= source_of(id) != source;
+  shared |= entry.connection != names.connection;
+  least_ttl = std::min(least_ttl, entry.ttl);
+  most_ttl = std::max(most_ttl, entry.ttl);
+  spoilt |= entry.health != health || (ttl_counts && least_ttl != most_ttl);
+  health = std::max(health, entry.health);
+  entries.push_back(
+      {id, entry.lo, entries.empty() ? entry.hi : std::max(entry.hi, entries.back().hi), entry.connection});
+}
+
+void Copies::trim() {
+  assert(may <= must && must <= size() && open <= size());
+  const uint32_t passed = std::min(may, open);
+  entries.erase(entries.begin(), entries.begin() + passed);
+  for (uint32_t* mark : {&must, &may, &open, &credited, &traced}) *mark -= std::min(*mark, passed);
+  const Nanos oldest = open < size() ? entries[open].lo : kForever;
+  exits.erase(exits.begin(), std::ranges::lower_bound(exits, oldest, {}, &Exit::hi));
+}
+
+void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
+  // Nearly all are one packet that has only entered.
+  bool is_plain = entered == 1 && left == 0 && size() == 1 && must + may + open + credited + traced == 0 &&
+                  exits.empty() && suspects == 0 && health == Health::kHealthy;
+  bool has_ttl = most_ttl != 0;
+  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early);
+  archive.names(names);
+  if (has_ttl) archive.number(least_ttl);
+  if (has_ttl) archive.number(most_ttl);
+  size_t count = size();
+  if (is_plain) count = entered = 1;
+  if (!is_plain) {
+    archive.count(count);
+    for (uint32_t* mark : {&must, &may, &open, &credited, &traced})
+      archive.number(*mark, static_cast<uint32_t>(count));
+  }
+  archive.require(may <= must && std::min(may, open) < count);
+  entries.resize(count);
+  for (size_t i = 0; i < count; ++i) {
+    i < open ? fates.transfer_id(archive, entries[i].id) : fates.transfer_hold(archive, entries[i].id);
+    archive.bounds(entries[i].lo, entries[i].hi);
+    if (shared) archive.number(entries[i].connection);
+    if (!shared) entries[i].connection = names.connection;
+  }
+  if (!archive.ok()) return;
+  if (!mixed) source = source_of(entries.front().id);
+  if (is_plain) born = entries.front().lo;
+  if (is_plain) return;
+  archive.number(health, Health::kSpoilt);
+  for (int64_t* each : {&entered, &left}) archive.number(*each, kLastPlace);
+  for (Nanos* time : {&born, &suspect_from, &suspect_until}) archive.time(*time);
+  archive.number(suspects);
+  suspicion.transfer(archive, hops);
+  archive.list(exits, [&](Exit& exit) {
+    bool is_settled = exit.id == Id::kNone;
+    archive.flags(is_settled);
+    is_settled ? exit.ending.transfer(archive, hops) : fates.transfer_id(archive, exit.id);
+    archive.time(exit.hi);
+  });
+}
+
+void Claim::transfer(Archive& archive, Fates& fates, size_t hops) {
+  archive.list(entries, [&](Id& id) { fates.transfer_hold(archive, id); });
+  archive.list(exits, [&](Id& id) { fates.transfer_id(archive, id); });
+  ending.transfer(archive, hops);
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "decide/fates.h"
+
+namespace cw::decide {
+
+template <typename T>
+using Few = boost::container::small_vector<T, 1>;
+
+// A class: the packets in one hop that it cannot tell apart, since it last held none of them.
+struct Copies {
+  struct Entry {
+    Id id = Id::kNone;
+    Nanos lo = 0;
+    Nanos hi = 0;  // Never falls along the list.
+    uint32_t connection = 0;
+  };
+  struct Exit {
+    Id id = Id::kNone;  // None once `ending` is known.
+    Nanos hi = 0;
+    Ending ending;
+  };
+
+  Names names;  // The first entry's.
+  Source source;
+  uint8_t least_ttl = 0;
+  uint8_t most_ttl = 0;
+  Health health = Health::kHealthy;  // The worst.
+
+  // Oldest first. Each mark is the start of a suffix, and `may` <= `must`.
+  Few<Entry> entries;
+  uint32_t must = 0;      // The fewest that an honest hop can still owe.
+  uint32_t may = 0;       // The most that it can still hold.
+  uint32_t open = 0;      // Those with no claim yet.
+  uint32_t credited = 0;  // Those that the function below has not been told to expect.
+  uint32_t traced = 0;    // Those that have given no finding its name.
+  Few<Exit> exits;        // Those that may be of open entries.
+
+  int64_t entered = 0;
+  int64_t left = 0;
+  Nanos born = 0;
+
+  // Until when packets turned up that may be these, altered or led round, and the gap that excused them.
+  Nanos suspect_from = kLongAgo;
+  Nanos suspect_until = kLongAgo;
+  uint32_t suspects = 0;
+  Ending suspicion;
+
+  bool mixed = false;   // They came from several sources.
+  bool shared = false;  // They are of several connections.
+  bool spoilt =
+      false;  // A count cannot vouch for them: one is overdue, or a harmed one could pass for another.
+  bool early = false;  // One came out in a shadow, too soon to be vouched for.
+
+  uint32_t size() const { return entries.size(); }
+
+  void add(const Sighting& entry, Id id, bool ttl_counts);
+  // Lets go of the entries that all marks have passed, and the exits that no open entry can have been.
+  void trim();
+  void transfer(Archive& archive, Fates& fates, size_t hops);
+};
+
+// These entries are vouched for if all these exits are.
+struct Claim {
+  Few<Id> entries;
+  Few<Id> exits;
+  Ending ending;  // The worst of the exits that are settled, and no longer listed.
+
+  void transfer(Archive& archive, Fates& fates, size_t hops);
+};
+
+}  // namespace cw::decide

@@ -1,0 +1,280 @@
+// How a hop takes in gaps, entries and exits. counter_limits.cc has what it does as time passes.
+#include "decide/counter.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace cw::decide {
+namespace {
+
+void extend(Nanos& until, Nanos to) { until = std::max(until, to); }
+
+}  // namespace
+
+Counter::Counter(int hop, const Hop& shape, size_t hops)
+    : hop_(hop), hops_(hops), kind_(shape.kind), rules_(shape.rules) {
+  if (kind_ == Hop::kFunction) {
+    rules_.envelope = 0;
+    rules_.ttl_fall = Rules::kAnyTtl;
+  }
+  rules_.patience = rules_.may_drop ? std::min(rules_.patience, kStallLimit) : kStallLimit;
+}
+
+// The name is keyed, so nobody can make up for it with an envelope.
+uint64_t Counter::key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const {
+  constexpr uint64_t kOdd = 0x9e37'79b9'7f4a'7c15;
+  return name + ((envelope & rules_.envelope) * kOdd + (rules_.ttl_fall == 0 ? ttl : 0)) * kOdd;
+}
+
+Lane& Counter::lane_of(Source source) {
+  const auto lane = std::ranges::find(lanes_, source, &Lane::source);
+  return lane != lanes_.end() ? *lane : lanes_.emplace_back(source);
+}
+
+Half Counter::half_of(const Names& names, uint8_t ttl, Seen seen) const {
+  Half half{.hop = hop_, .names = names, .ttl = rules_.ttl_fall == 0 ? ttl : uint8_t{0}, .seen = seen};
+  half.names.envelope &= rules_.envelope;
+  half.names.connection = seen.connection;
+  return half;
+}
+
+Nanos Counter::shadow_until() const {
+  Nanos until = kLongAgo;
+  for (const Lane& lane : lanes_) extend(until, lane.shadow.until());
+  return until;
+}
+
+// A gap's count is so many halves that can make up for those of the other kind.
+void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
+  if (gap.from - kStallLimit > std::max(shadow_until(), exit_gap_until_)) gaps_from_ = gap.from;
+  if (gap.count == Gap::kUnbounded || gap.count == 0) return;
+  tick.teller.add({.hop = hop_, .extra = extra, .budget = gap.count, .from = gap.from, .to = reach},
+                  tick.fates);
+}
+
+void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
+  note_gap(gap, false, gap.to + kStallLimit, tick);
+  lane_of(gap.source).shadow.add(gap);
+  if (!gap.forgot) return;
+  extend(forgot_until_, gap.to + kStallLimit + kLateLimit);
+  forgot_cause_ = gap.cause;
+}
+
+void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
+  note_gap(gap, true, gap.to, tick);
+  if (gap.to >= exit_gap_until_) exit_gap_cause_ = gap.cause;
+  extend(exit_gap_until_, gap.to);
+  if (gap.count == Gap::kUnbounded) extend(unbounded_exit_gap_until_, gap.to);
+}
+
+void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
+  if (tick.room <= 0) {
+    tick.fates.worsen(id, ending(Fate::kGap, kOverCap));
+    return add_entry_gap({.source = source_of(id),
+                          .from = entry.lo,
+                          .to = entry.hi,
+                          .cause = kOverCap,
+                          .forgot = rules_.may_drop},
+                         tick);
+  }
+  --tick.room;
+  ++inside_;
+  tick.fates.hold(id);
+  const bool ttl_counts = rules_.ttl_fall != Rules::kAnyTtl;
+  classes_[key_of(name_of(entry), entry.envelope, entry.ttl)].add(entry, id, ttl_counts);
+  busiest_ = std::max(busiest_, classes_.size());
+}
+
+bool Counter::is_harmed(const Copies& copies, const Sighting& exit) const {
+  if (is_harm(copies.health, exit.health)) return true;
+  return rules_.ttl_fall != Rules::kAnyTtl &&
+         (exit.ttl > copies.most_ttl || exit.ttl + rules_.ttl_fall < copies.least_ttl);
+}
+
+Counter::Excuse Counter::shadow_over(const Sighting& exit, const Tick& tick) const {
+  Excuse excuse;
+  for (const Lane& lane : lanes_) {
+    if (exit.lo > lane.shadow.until()) continue;
+    if (kind_ != Hop::kFunction && !tick.may_have_passed(lane.source(), exit)) continue;
+    excuse = {true, excuse.unbounded || exit.lo <= lane.shadow.unbounded_until(), lane.shadow.cause()};
+  }
+  return excuse;
+}
+
+void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
+  last_exit_ = exit.hi;
+  if (exit.role == Sighting::kOwn) {
+    return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
+  }
+  const uint64_t name = exit.was != 0 ? exit.was : name_of(exit);
+  const auto found = classes_.find(key_of(name, exit.envelope, exit.ttl));
+  const bool harmed = found != classes_.end() && is_harmed(found->second, exit);
+  Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
+  if (copies != nullptr) {
+    if (copies->open < copies->size()) copies->exits.push_back({id, exit.hi});
+    if (copies->must < copies->size()) tick.fates.set_above(id, copies->entries[copies->must].id);
+  }
+  if (exit.role == Sighting::kPiece && !harmed) return;
+
+  if (copies != nullptr) {
+    // The fewest owed: an entry that may have left unlogged needs no exit, and leaves this one to the next.
+    uint32_t& must = copies->must;
+    while (must < copies->size() && copies->entries[must].lo <= exit_gap_until_) ++must;
+    if (must < copies->size()) ++must;
+  }
+
+  // The most held: an exit that may be of a packet that is not on the list takes none that is.
+  const Excuse shadow = shadow_over(exit, tick);
+  const bool unlisted = shadow.holds || (rules_.may_drop && exit.lo <= forgot_until_);
+  const bool was_recalled = !harmed && recall_.has(name);
+  if (was_recalled && !unlisted) recall_.take(name);
+  if (copies != nullptr && (unlisted || was_recalled) && copies->left < copies->entered) {
+    take_none(found, exit, id, was_recalled, tick);
+  } else if (copies != nullptr && !unlisted && !was_recalled && copies->may < copies->size()) {
+    take_oldest(found, exit, id, tick);
+  } else if (!was_recalled || shadow.holds) {
+    // Copies that touch a gap cannot be counted against it.
+    add_stranger(exit, id, copies, harmed,
+                 {shadow.holds, shadow.unbounded || copies != nullptr || was_recalled, shadow.cause}, tick);
+  }
+}
+
+void Counter::take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick) {
+  Copies& copies = found->second;
+  // Whichever entry this was, it came no earlier than the first. But a function's own packet proves nothing.
+  if (++copies.left == 1 && !copies.mixed && (rules_.may_drop || !rules_.may_send)) {
+    lane_of(copies.source).add_overtaker(source_of(id).instance, copies.born, exit.hi, true);
+  }
+  if (++copies.may < copies.size()) return;
+  claim(copies, copies.size(), ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
+  erase(found);
+}
+
+// This is no cut. But once as many have left as have entered, the hop owes none, and they need only be
+// recalled.
+void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bool was_recalled, Tick& tick) {
+  Copies& copies = found->second;
+  Ending outcome = ending(copies.spoilt ? Fate::kCopies : Fate::kVouched);
+  for (const Lane& lane : lanes_) {
+    if (!copies.mixed && lane.source() != copies.source) continue;
+    copies.early |= exit.lo <= lane.shadow.unvouched_until();
+    if (copies.early) outcome.worsen(ending(Fate::kGap, lane.shadow.cause()));
+  }
+  // Where blocking is allowed, the recalled one may as well be the one that was blocked.
+  copies.early |= was_recalled && !rules_.may_drop;
+  if (copies.early) outcome.worsen(ending(Fate::kCopies));
+
+  if (++copies.left == 1 && !copies.mixed && !was_recalled) {
+    Lane& lane = lane_of(copies.source);
+    const bool is_own = rules_.may_send && !rules_.may_drop;
+    lane.shadow.add_overtaker(copies.born, exit.hi,
+                              !is_branched_ && !is_own && exit.lo > std::max(forgot_until_, shed_until_));
+    if (!copies.early && !is_own) lane.add_overtaker(source_of(id).instance, copies.born, exit.hi, false);
+  }
+  if (copies.left < copies.entered || copies.must < copies.size()) return;
+  for (uint32_t i = copies.may; i < copies.size(); ++i)
+    recall_.add(name_of(copies.names), copies.entries[i].hi, tick.now);
+  claim(copies, copies.size(), outcome, tick);
+  erase(found);
+}
+
+void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
+                           Tick& tick) {
+  const Seen seen{source_of(id), exit.connection, exit.lo, exit.hi};
+  if (rules_.may_send) return tick.out.sent.push_back({hop_, seen});
+  if (shadow.holds) {
+    for (Lane& lane : lanes_) lane.shadow.add_stranger();
+  }
+  Stranger stranger{half_of(exit, exit.ttl, seen)};
+  if (exit.was != 0) (rules_.rewrites ? stranger.names.family : stranger.names.digest) = exit.was;
+  stranger.extra = true;
+  stranger.from = copies == nullptr ? exit.lo : std::min(copies->born, exit.lo);
+  stranger.to = exit.hi;
+  stranger.lone = copies == nullptr;
+  stranger.harmed = harmed;
+  stranger.near_gap = shadow.holds;
+  stranger.excused = shadow.holds && shadow.unbounded;
+  stranger.cause = shadow.cause;
+  if (!stranger.excused && exit.lo <= std::max(forgot_until_, shed_until_)) {
+    stranger.excused = stranger.forgot = true;
+    stranger.is_deed = !rules_.may_drop && !shadow.holds && exit.lo > shed_until_;
+    stranger.cause = exit.lo <= forgot_until_ ? forgot_cause_ : kOverCap;
+  }
+  tick.strangers.push_back(stranger);
+}
+
+// Settles the open entries before `end`. If they have not failed already, they rest on the class's exits.
+void Counter::claim(Copies& copies, uint32_t end, Ending ending, Tick& tick) {
+  if (end <= copies.open) return;
+  const auto entries = std::span(copies.entries.data(), end).subspan(std::exchange(copies.open, end));
+  if (ending.fate != Fate::kVouched) {
+    for (const Copies::Entry& entry : entries) tick.fates.release(entry.id, ending, tick.out);
+    return;
+  }
+  Claim& claim = claims_.emplace_back();
+  for (const Copies::Entry& entry : entries) claim.entries.push_back(entry.id);
+  for (const Copies::Exit& exit : copies.exits) {
+    if (exit.id != Id::kNone) claim.exits.push_back(exit.id);
+    claim.ending.worsen(exit.ending);
+  }
+}
+
+void Counter::erase(Classes::iterator found) {
+  assert(found->second.open == found->second.size());
+  inside_ -= found->second.size();
+  classes_.erase(found);
+}
+
+void Counter::resolve(Fates& fates, Output& out) {
+  std::erase_if(claims_, [&](Claim& claim) {
+    const auto settled = std::ranges::remove_if(claim.exits, [&](Id exit) {
+      const std::optional<Ending> ending = fates.ending(exit);
+      if (ending) claim.ending.worsen(*ending);
+      return ending.has_value();
+    });
+    claim.exits.erase(settled.begin(), settled.end());
+    if (!claim.exits.empty()) return false;
+    if (claim.ending.fate == Fate::kMissing && claim.entries.size() > 1) claim.ending.fate = Fate::kCopies;
+    for (const Id entry : claim.entries) fates.release(entry, claim.ending, out);
+    return true;
+  });
+  for (auto& [key, copies] : classes_) {
+    for (Copies::Exit& exit : copies.exits) {
+      if (exit.id == Id::kNone) continue;
+      if (const std::optional<Ending> ending = fates.ending(exit.id)) exit = {Id::kNone, exit.hi, *ending};
+    }
+  }
+}
+
+void Counter::credit(const std::function<void(const Names&, Nanos)>& expect) {
+  std::vector<std::pair<const Copies::Entry*, const Names*>> credits;
+  for (auto& [key, copies] : classes_) {
+    uint32_t& next = copies.credited = std::max(copies.credited, copies.may);
+    for (; next < copies.size() && copies.entries[next].lo <= exit_gap_until_; ++next) {
+      credits.emplace_back(&copies.entries[next], &copies.names);
+    }
+  }
+  std::ranges::sort(credits, {}, [](const auto& credit) { return credit.first->id; });
+  for (const auto& [entry, names] : credits) expect(*names, entry->hi);
+}
+
+void Counter::expect(const Names& names, Nanos by, bool is_watched, Nanos now) {
+  if (rules_.may_drop) return recall_.add(name_of(names), by, now);
+  if (is_watched) return expected_.add(name_of(names), by, now);
+  extend(opaque_until_, by + 2 * kStallLimit);
+}
+
+void Counter::expect_any(Nanos until) {
+  extend(opaque_until_, until + kStallLimit);
+  if (!rules_.may_drop || until + kLateLimit <= forgot_until_) return;
+  forgot_until_ = until + kLateLimit;
+  forgot_cause_ = lanes_.front().shadow.cause();
+}
+
+bool Counter::may_pass_on(const Sighting& packet) const {
+  if (rules_.may_send || rules_.may_answer || rules_.rewrites) return true;
+  return packet.lo <= std::max({opaque_until_, forgot_until_ + kStallLimit, shed_until_ + kStallLimit}) ||
+         classes_.contains(packet.digest) || recall_.has(packet.digest) || expected_.has(packet.digest);
+}
+
+}  // namespace cw::decide

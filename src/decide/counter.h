@@ -1,0 +1,143 @@
+#pragma once
+
+#include "decide/copies.h"
+#include "decide/deadlines.h"
+#include "decide/recall.h"
+#include "decide/teller.h"
+
+namespace cw::decide {
+
+// What the hops of a chain share during a tick.
+struct Tick {
+  Nanos now = 0;
+  Fates& fates;
+  Teller& teller;
+  Output& out;
+  std::vector<Stranger>& strangers;  // This tick's.
+  int64_t room = 0;                  // For how many more packets inside.
+  // Whether that packet can be one that this source let pass unlogged.
+  std::function<bool(Source, const Sighting&)> may_have_passed;
+};
+
+// Counts the packets that enter and leave one link, or one instance of a function.
+//
+// An exit that leaves its class with no packet that may still be inside is a cut. As many have then left as
+// can have entered, so if one was lost the hop has added another. That alone vouches. An entry that is
+// overdue although every exit took the oldest, or an exit with none left to take, fits no honest history.
+// That alone accuses.
+//
+// In each tick the calls come in the order in which they are declared.
+class Counter {
+ public:
+  Counter(int hop, const Hop& shape, size_t hops);
+
+  // Packets may have entered from the gap's source unlogged, or have left unlogged.
+  void add_entry_gap(const Gap& gap, Tick& tick);
+  void add_exit_gap(const Gap& gap, Tick& tick);
+
+  // These come in the order of the entry's `lo` and the exit's `hi`. A joined packet has the id of its first
+  // tie.
+  void enter(const Sighting& entry, Id id, Tick& tick);
+  void leave(const Sighting& exit, Id id, Tick& tick);
+
+  // Calls `expect` once for each entry that may leave unlogged, with its names and its `hi`.
+  void credit(const std::function<void(const Names&, Nanos)>& expect);
+  // A function may get that packet unlogged. Unless `is_watched`, the link below does not ask what it may
+  // pass on.
+  void expect(const Names& names, Nanos by, bool is_watched, Nanos now);
+  // Packets that are not known may have entered unlogged until then.
+  void expect_any(Nanos until);
+  bool may_pass_on(const Sighting& packet) const;
+
+  // Marks the classes that this tick's strangers may have come from. `own` are those of this instance.
+  void trace(std::span<Stranger> own, std::span<Stranger> below);
+
+  // Applies the limits. No exit that is yet to be read came before `bound`, or will come but at `instances`.
+  void sweep(Nanos bound, std::span<const uint8_t> instances, bool is_watched, Tick& tick);
+  void look(Outlook& outlook) const;
+
+  // Settles the entries whose exits are settled.
+  void resolve(Fates& fates, Output& out);
+  // Keeps at most so many in each list of recalled packets.
+  void shed(size_t most);
+
+  // Whether several sources send into it, or it sends to several.
+  void set_branched(bool is_branched) { is_branched_ = is_branched; }
+
+  Nanos shadow_until() const;
+  Nanos entry_gap_end() const { return lanes_.empty() ? kLongAgo : lanes_.front().shadow.gap_end(); }
+  bool idle() const { return classes_.empty(); }
+  // Whether a new one would do the same, when no exit is left that came before `bound`.
+  bool is_blank(Nanos bound) const;
+  size_t inside() const { return inside_; }
+  size_t recalled() const { return std::max(recall_.size(), expected_.size()); }
+  size_t bytes() const;
+  void rename(const std::function<void(Names&)>& rename);
+  void transfer(Archive& archive, Fates& fates, Nanos now);
+
+ private:
+  using Classes = boost::unordered_flat_map<uint64_t, Copies>;
+
+  // Why an exit may be a packet that entered unlogged.
+  struct Excuse {
+    bool holds = false;
+    bool unbounded = false;
+    Cause cause = 0;
+  };
+
+  uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
+  uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
+  Lane& lane_of(Source source);
+  Half half_of(const Names& names, uint8_t ttl, Seen seen) const;
+  Half half_of(const Copies& copies, uint32_t index, Nanos to) const;
+  void note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick);
+
+  bool is_harmed(const Copies& copies, const Sighting& exit) const;
+  Excuse shadow_over(const Sighting& exit, const Tick& tick) const;
+  void take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick);
+  void take_none(Classes::iterator found, const Sighting& exit, Id id, bool was_recalled, Tick& tick);
+  void add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
+                    Tick& tick);
+  void claim(Copies& copies, uint32_t end, Ending ending, Tick& tick);
+  void erase(Classes::iterator found);
+
+  struct Limits {
+    Nanos overdue = 0;
+    Nanos likely_overdue = 0;
+  };
+  Limits limits_of(const Copies& copies, Nanos bound);
+  bool has_work(const Copies& copies, Limits limits, Nanos now) const;
+  void expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick);
+  void expire_kept(Copies& copies, Limits limits, Tick& tick);
+  bool give_clue(Copies& copies, uint32_t index, Tick& tick);
+  Ending ending(Fate fate, Cause cause = 0) const { return {fate, static_cast<uint8_t>(hop_), cause}; }
+
+  int hop_;
+  size_t hops_;
+  Hop::Kind kind_;
+  Rules rules_;
+
+  Classes classes_;
+  size_t inside_ = 0;   // Their entries.
+  size_t busiest_ = 0;  // The most classes in this tick.
+  std::vector<Claim> claims_;
+  std::vector<Lane> lanes_;
+  bool is_branched_ = false;
+  Nanos last_exit_ = kLongAgo;
+
+  // With `may_drop`, what it has blocked. At any hop, entries whose seeming exits may have been other
+  // packets.
+  Recall recall_;
+  Recall expected_;  // What a function without `may_drop` may pass on unlogged.
+
+  Nanos gaps_from_ = kLongAgo;
+  Nanos exit_gap_until_ = kLongAgo;
+  Nanos unbounded_exit_gap_until_ = kLongAgo;
+  Cause exit_gap_cause_ = 0;
+  Nanos forgot_until_ = kLongAgo;  // Until then a packet may come out that a gap has made it forget...
+  Cause forgot_cause_ = 0;
+  Nanos shed_until_ = kLongAgo;    // ...or that it had no room for.
+  Nanos opaque_until_ = kLongAgo;  // Until then it may pass on what it does not expect.
+};
+
+}  // namespace cw::decide

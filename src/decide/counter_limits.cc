@@ -1,0 +1,214 @@
+// What a hop does as time passes: it gives up on entries, and finds those that turned up elsewhere.
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "decide/counter.h"
+
+namespace cw::decide {
+namespace {
+
+// A blocked packet may return this long after it entered, and then takes its time on the link below.
+constexpr Nanos kBlockedKept = kLateLimit + kStallLimit;
+// What a function was to get by some time has passed it and the link below this much later.
+constexpr Nanos kExpectedKept = 2 * kStallLimit;
+
+}  // namespace
+
+// A function that may drop leaves no missing half when its packet is altered or led round it. So a packet
+// that it seems to have kept is suspect if a stranger of its connection has come out, or its bytes are extra
+// further down.
+//
+// A stranger whose bytes a link above has not let out was led round, or copied round. Neither needs 3 s to
+// prove.
+void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
+  if (!rules_.may_drop && kind_ != Hop::kLink) return;
+  boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_name;
+  for (Stranger& stranger : below) {
+    if (rules_.may_drop && recall_.has(name_of(stranger.names))) {
+      stranger.clue = Half::kBlocked;
+      stranger.clue_hop = hop_;
+    }
+    if (rules_.may_drop || !stranger.near_gap) by_name[name_of(stranger.names)].push_back(&stranger);
+  }
+  const auto connection_of = [&](const Names& names) { return rules_.rewrites ? 0 : names.connection; };
+  boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_connection;
+  for (Stranger& stranger : rules_.may_drop ? own : std::span<Stranger>()) {
+    std::vector<Stranger*>& latest = by_connection[connection_of(stranger.names)];
+    latest = {&stranger};
+  }
+  if (by_name.empty() && by_connection.empty()) return;
+
+  const Nanos gaps_until = std::max(shadow_until(), exit_gap_until_);
+  for (auto& [key, copies] : classes_) {
+    if (!rules_.may_drop && (copies.left >= copies.entered || copies.born <= gaps_until)) continue;
+    for (const auto& [index, name] :
+         {std::pair(&by_name, name_of(copies.names)), {&by_connection, connection_of(copies.names)}}) {
+      const auto found = index->find(name);
+      if (found == index->end()) continue;
+      for (Stranger* stranger : found->second) {
+        if (!rules_.may_drop && stranger->is_deed) stranger->excused = false;
+        if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
+        copies.suspect_until = std::max(copies.suspect_until, stranger->to);
+        copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, stranger->cause)
+                                                                        : ending(Fate::kMissing));
+      }
+    }
+  }
+}
+
+Half Counter::half_of(const Copies& copies, uint32_t index, Nanos to) const {
+  const Copies::Entry& entry = copies.entries[index];
+  Half half =
+      half_of(copies.names, copies.least_ttl, {source_of(entry.id), entry.connection, entry.lo, entry.hi});
+  half.from = copies.born;
+  half.to = to;
+  half.lone = copies.entered == 1;
+  half.named = !copies.shared;
+  half.entry = entry.id;
+  return half;
+}
+
+bool Counter::give_clue(Copies& copies, uint32_t index, Tick& tick) {
+  if (copies.suspects == 0 || copies.entries[index].lo > copies.suspect_until) return false;
+  return tick.teller.add_clue(half_of(copies, index, tick.now), !rules_.may_drop, tick.fates);
+}
+
+// Copies from several sources have no common order, so only the longest limit holds for them.
+Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound) {
+  if (copies.mixed) return {bound - rules_.patience, bound - rules_.patience};
+  const Lane& lane = lane_of(copies.source);
+  const Nanos likely = std::max(lane.likely_overdue(), bound - rules_.patience);
+  // A function that may drop is accused of nothing by its limit.
+  return {rules_.may_drop ? likely : std::max(lane.overdue(), bound - rules_.patience), likely};
+}
+
+bool Counter::has_work(const Copies& copies, Limits limits, Nanos now) const {
+  if (copies.may > 0 || copies.entries.front().hi < limits.overdue) return true;
+  if (copies.open == copies.size()) return false;
+  const Copies::Entry& oldest = copies.entries[copies.open];
+  if (oldest.hi < limits.likely_overdue && oldest.lo <= exit_gap_until_) return true;
+  return copies.suspects > 0 && copies.suspect_from + kDetourWait < now;
+}
+
+// Limits never fall along a class, so no other way of giving exits to entries leaves fewer overdue.
+void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick) {
+  const auto before = [&](Nanos time) -> uint32_t {
+    return std::ranges::lower_bound(copies.entries, time, {}, &Copies::Entry::hi) - copies.entries.begin();
+  };
+  const auto in_gap = [&](uint32_t index) { return copies.entries[index].lo <= exit_gap_until_; };
+  const Ending lost = ending(copies.entered == 1 ? Fate::kMissing : Fate::kCopies);
+  const uint32_t overdue = before(limits.overdue);
+
+  if (copies.left == 0 && copies.suspects > 0 &&
+      (copies.suspect_from + kDetourWait < tick.now || (overdue > 0 && in_gap(0)))) {
+    while (copies.traced < copies.size() && give_clue(copies, copies.traced, tick)) ++copies.traced;
+    claim(copies, copies.traced, lost, tick);
+    copies.suspects = 0;
+  }
+  for (; copies.must < overdue; ++copies.must) {
+    Half half = half_of(copies, copies.must, bound);
+    half.near_gap = in_gap(copies.must);
+    half.shown = copies.must < copies.traced;
+    if (half.near_gap) half.to = tick.now;
+    // Copies that touch a gap cannot be counted against it.
+    if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
+    tick.teller.add(half, tick.fates);
+  }
+  for (; copies.may < overdue; ++copies.may) {
+    copies.spoilt = true;
+    if (kind_ == Hop::kFunction && in_gap(copies.may))
+      expect(copies.names, copies.entries[copies.may].hi, is_watched, tick.now);
+  }
+
+  // An entry waits for a cut until its limit, and for kLongestCopies if there can be one.
+  const uint32_t likely = before(limits.likely_overdue);
+  uint32_t hidden = copies.open;
+  while (hidden < likely && in_gap(hidden)) ++hidden;
+  claim(copies, hidden, ending(Fate::kGap, exit_gap_cause_), tick);
+  claim(copies, copies.spoilt ? overdue : std::min(overdue, before(tick.now - kLongestCopies)), lost, tick);
+}
+
+// A function that may drop owes nothing. An entry with no cut rests on every exit that may have been it.
+void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
+  uint32_t due = 0;
+  for (; due < copies.size() && copies.entries[due].hi < limits.overdue; ++due) {
+    const Copies::Entry& entry = copies.entries[due];
+    Ending fate;
+    if (entry.lo <= exit_gap_until_) {
+      fate = ending(Fate::kGap, exit_gap_cause_);
+    } else if (copies.suspects > 0 && entry.lo <= copies.suspect_until) {
+      fate = copies.suspicion;
+      if (due >= copies.must) give_clue(copies, due, tick);
+    } else if (last_exit_ < entry.lo) {
+      fate = ending(Fate::kSilent);
+    } else if (due >= copies.must) {
+      tick.teller.add_blocked(hop_, entry.id, tick.fates);
+    }
+    if (due >= copies.may) recall_.add(name_of(copies.names), entry.hi, tick.now);
+    if (fate.fate == Fate::kVouched) continue;
+    claim(copies, due, ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
+    claim(copies, due + 1, fate, tick);
+  }
+  claim(copies, due, ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
+  copies.may = std::max(copies.may, due);
+  copies.must = std::max(copies.must, due);
+}
+
+void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_watched, Tick& tick) {
+  Nanos all_overdue = bound - kStallLimit;
+  for (Lane& lane : lanes_) lane.advance(bound, instances);
+  if (!is_branched_ && !lanes_.empty()) all_overdue = std::max(all_overdue, lanes_.front().overdue());
+
+  // In the order of their entries, so that nothing depends on the map's.
+  std::vector<std::pair<Id, uint64_t>> due;
+  for (const auto& [key, copies] : classes_) {
+    if (has_work(copies, limits_of(copies, bound), tick.now))
+      due.emplace_back(copies.entries.front().id, key);
+  }
+  std::ranges::sort(due);
+  for (const auto& [id, key] : due) {
+    const auto found = classes_.find(key);
+    Copies& copies = found->second;
+    const Limits limits = limits_of(copies, bound);
+    rules_.may_drop ? expire_kept(copies, limits, tick) : expire(copies, limits, bound, is_watched, tick);
+    inside_ -= copies.size();
+    copies.trim();
+    inside_ += copies.size();
+    if (copies.size() == 0) erase(found);
+  }
+  constexpr size_t kSparse = 64;  // Each tick looks at all of the map.
+  if (classes_.bucket_count() > kSparse * (std::exchange(busiest_, 0) + classes_.size() + kSparse))
+    classes_.rehash(0);
+
+  // The link below asks what this may have passed on, for as long as that link may hold it.
+  const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit : 0;
+  recall_.expire(rules_.may_drop ? bound - kBlockedKept : all_overdue - below);
+  expected_.expire(bound - kExpectedKept - kSecond);
+}
+
+void Counter::shed(size_t most) {
+  const Nanos last = recall_.shed(most);
+  if (last != kLongAgo)
+    shed_until_ = std::max(shed_until_, last + (rules_.may_drop ? kLateLimit : kStallLimit));
+  const Nanos last_expected = expected_.shed(most);
+  if (last_expected != kLongAgo) opaque_until_ = std::max(opaque_until_, last_expected + kExpectedKept);
+}
+
+void Counter::look(Outlook& outlook) const {
+  outlook.entry_gap = std::max(outlook.entry_gap, shadow_until());
+  outlook.exit_gap = std::max(outlook.exit_gap, exit_gap_until_);
+  if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
+  for (const auto& [key, copies] : classes_) {
+    const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;
+    if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, owed);
+    if (copies.suspects > 0) outlook.traced = std::min(outlook.traced, owed);
+    if (copies.entered == 1) continue;
+    for (const uint64_t name :
+         {copies.names.digest, uint64_t{rules_.rewrites ? 0 : copies.names.connection}}) {
+      Nanos& since = outlook.streams.try_emplace(name, copies.born).first->second;
+      since = std::min(since, copies.born);
+    }
+  }
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,73 @@
+// A hop's state as a whole: its size, its names and its saved form.
+#include <algorithm>
+
+#include "decide/counter.h"
+
+namespace cw::decide {
+
+bool Counter::is_blank(Nanos bound) const {
+  // A finding's `or` list looks back this far.
+  const Nanos marks = std::max({shadow_until(), exit_gap_until_, forgot_until_, shed_until_, opaque_until_});
+  return classes_.empty() && claims_.empty() && recalled() == 0 && marks + kLateLimit < bound;
+}
+
+size_t Counter::bytes() const {
+  return classes_.bucket_count() * sizeof(Classes::value_type) + inside_ * sizeof(Copies::Entry) +
+         claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes();
+}
+
+void Counter::rename(const std::function<void(Names&)>& rename) {
+  const auto renamed = [&](Names names) { return rename(names), names; };
+  Classes old = std::exchange(classes_, {});
+  for (auto& [old_key, copies] : old) {
+    rename(copies.names);
+    for (Copies::Entry& entry : copies.entries)
+      entry.connection = renamed({.connection = entry.connection}).connection;
+    // Two classes that get one name are kept apart. No exit finds the second, as if it had been dropped.
+    uint64_t key = key_of(name_of(copies.names), copies.names.envelope, copies.least_ttl);
+    while (classes_.contains(key)) ++key;
+    classes_.emplace(key, std::move(copies));
+  }
+  for (Recall* recall : {&recall_, &expected_}) {
+    recall->rename([&](uint64_t name) { return name_of(renamed({name, name})); });
+  }
+}
+
+void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
+  bool has_gaps = gaps_from_ != kLongAgo || opaque_until_ != kLongAgo || shed_until_ != kLongAgo;
+  archive.flags(has_gaps);
+  if (has_gaps) {
+    for (Nanos* time : {&gaps_from_, &exit_gap_until_, &unbounded_exit_gap_until_, &forgot_until_,
+                        &shed_until_, &opaque_until_}) {
+      archive.time(*time);
+    }
+    archive.number(exit_gap_cause_);
+    archive.number(forgot_cause_);
+  }
+  archive.time(last_exit_);
+  archive.list(lanes_, [&](Lane& lane) { lane.transfer(archive); });
+  recall_.transfer(archive, now);
+  expected_.transfer(archive, now);
+  archive.list(claims_, [&](Claim& claim) {
+    claim.transfer(archive, fates, hops_);
+    // So no claim rests on itself.
+    for (const Id id : claim.entries) archive.require(source_of(id).point <= hop_);
+    for (const Id id : claim.exits) archive.require(source_of(id).point == hop_ + 1);
+  });
+
+  std::vector<Copies> list;
+  for (const auto& [key, copies] : classes_) list.push_back(copies);
+  std::ranges::sort(list, {}, [](const Copies& copies) { return copies.entries.front().id; });
+  archive.list(list, [&](Copies& copies) {
+    copies.transfer(archive, fates, hops_);
+    if (!archive.reading() || !archive.ok()) return;
+    for (const Copies::Entry& entry : copies.entries) archive.require(source_of(entry.id).point <= hop_);
+    for (const Copies::Exit& exit : copies.exits) archive.require(source_of(exit.id).point > hop_);
+    archive.require(std::ranges::is_sorted(copies.entries, {}, &Copies::Entry::hi));
+    inside_ += copies.size();
+    const uint64_t key = key_of(name_of(copies.names), copies.names.envelope, copies.least_ttl);
+    archive.require(classes_.emplace(key, copies).second);
+  });
+}
+
+}  // namespace cw::decide

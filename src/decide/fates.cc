@@ -1,0 +1,166 @@
+#include "decide/fates.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace cw::decide {
+
+void Ending::transfer(Archive& archive, size_t hops) {
+  archive.number(fate, Fate::kMissing);
+  if (fate == Fate::kVouched) return;
+  archive.number(hop, static_cast<uint8_t>(hops - 1));
+  archive.number(cause);
+}
+
+Id Fates::open(Source source, uint32_t connection) {
+  std::vector<Track>& instances = tracks_[source.point];
+  if (instances.size() <= source.instance) instances.resize(source.instance + 1);
+  Track& track = instances[source.instance];
+  track.cells.push_back({.connection = connection, .holds = 1, .read = source.point == 0});
+  return id_of(source, track.first + track.cells.size() - 1);
+}
+
+const Fates::Track* Fates::track_of(Source source) const {
+  if (source.point >= tracks_.size() || source.instance >= tracks_[source.point].size()) return nullptr;
+  return &tracks_[source.point][source.instance];
+}
+
+const Fates::Cell* Fates::find(Id id) const {
+  const Track* track = track_of(source_of(id));
+  if (track == nullptr) return nullptr;
+  const size_t index = place_of(id) - track->first;
+  return index < track->cells.size() ? &track->cells[index] : nullptr;
+}
+
+bool Fates::hold(Id id) {
+  Cell* cell = find(id);
+  if (cell == nullptr || cell->holds == 0) return false;
+  ++cell->holds;
+  return true;
+}
+
+void Fates::release(Id id, const Ending& ending, Output& out) {
+  Cell* cell = find(id);
+  assert(cell != nullptr && cell->holds > 0);
+  cell->ending.worsen(ending);
+  if (--cell->holds > 0 || source_of(id).point > 0 || cell->ending.fate == Fate::kVouched) return;
+  const Packet packet{source_of(id), place_of(id), cell->connection};
+  out.doubts.push_back({packet, cell->ending.fate, cell->ending.hop, cell->ending.cause});
+}
+
+void Fates::set_above(Id id, Id above) {
+  Cell* cell = find(id);
+  if (cell == nullptr) return;
+  cell->read = true;
+  if (cell->above == Id::kNone) cell->above = above;
+}
+
+void Fates::worsen(Id id, const Ending& ending) {
+  if (Cell* cell = find(id)) cell->ending.worsen(ending);
+}
+
+std::optional<Ending> Fates::ending(Id id) const {
+  const Cell* cell = find(id);
+  if (cell == nullptr) return Ending{Fate::kGap, 0, kOverCap};
+  return cell->holds == 0 ? std::optional(cell->ending) : std::nullopt;
+}
+
+bool Fates::find_packet(Id id, std::optional<Packet>& packet) const {
+  packet.reset();
+  for (const Cell* cell = find(id); cell != nullptr && cell->holds > 0; cell = find(id)) {
+    if (source_of(id).point == 0) packet = {source_of(id), place_of(id), cell->connection};
+    if (!cell->read) return false;
+    if (source_of(cell->above).point >= source_of(id).point) break;
+    id = cell->above;
+  }
+  return true;
+}
+
+Place Fates::first_unsettled(Source source) const {
+  assert(source.point ==
+         0);  // Only there is each sighting read, so that trimming has left no settled one first.
+  const Track* track = track_of(source);
+  return track == nullptr ? 0 : track->first;
+}
+
+Place Fates::end(Source source) const {
+  const Track* track = track_of(source);
+  return track == nullptr ? 0 : track->first + track->cells.size();
+}
+
+void Fates::trim() {
+  for (std::vector<Track>& instances : tracks_) {
+    for (Track& track : instances) {
+      const size_t done = std::ranges::find_if_not(track.cells, &Cell::is_done) - track.cells.begin();
+      track.first += done;
+      pop(track.cells, done);
+    }
+  }
+}
+
+size_t Fates::bytes() const {
+  size_t bytes = 0;
+  for (const std::vector<Track>& instances : tracks_) {
+    for (const Track& track : instances) bytes += track.cells.capacity() * sizeof(Cell);
+  }
+  return bytes;
+}
+
+void Fates::rename(const std::function<void(Names&)>& rename) {
+  for (Track& track : tracks_.front()) {
+    for (Cell& cell : track.cells) {
+      Names names{.connection = cell.connection};
+      rename(names);
+      cell.connection = names.connection;
+    }
+  }
+}
+
+void Fates::transfer(Archive& archive, size_t most_places) {
+  last_transferred_ = {};
+  for (size_t point = 0; point < tracks_.size(); ++point) {
+    archive.list(tracks_[point], [&](Track& track) { transfer(archive, track, point == 0, most_places); });
+    archive.require(tracks_[point].size() <= UINT8_MAX + 1);
+  }
+}
+
+// Only the cells that are not done are listed, each after the number of those that were left out.
+void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& most_places) {
+  size_t size = track.cells.size();
+  archive.number(track.first, kLastPlace / 2);
+  archive.number(size, most_places);
+  most_places -= std::min(size, most_places);
+  track.cells.resize(size);
+  for (size_t next = 0; next < size && archive.ok(); ++next) {
+    const auto rest = track.cells.begin() + next;
+    size_t done = archive.reading() ? 0 : std::find_if_not(rest, track.cells.end(), [](const Cell& cell) {
+                                            return cell.is_done();
+                                          }) - rest;
+    archive.number(done, size - next);
+    if ((next += done) == size) break;
+    Cell& cell = track.cells[next];
+    bool has_above = cell.above != Id::kNone;
+    bool has_ending = cell.ending.fate != Fate::kVouched;
+    archive.flags(cell.read, has_above, has_ending);
+    archive.require(cell.read || !is_tagger);
+    if (has_above) transfer_id(archive, cell.above);
+    if (has_ending) cell.ending.transfer(archive, tracks_.size() - 1);
+    if (is_tagger) archive.number(cell.connection);
+  }
+}
+
+void Fates::transfer_id(Archive& archive, Id& id) {
+  uint64_t bits = static_cast<uint64_t>(id);
+  archive.near(bits, static_cast<uint64_t>(last_transferred_));
+  last_transferred_ = id = Id{bits};
+}
+
+void Fates::transfer_hold(Archive& archive, Id& id) {
+  transfer_id(archive, id);
+  if (!archive.reading()) return;
+  Cell* cell = find(id);
+  archive.require(cell != nullptr);
+  if (cell != nullptr) ++cell->holds;
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "decide/archive.h"
+#include "decide/output.h"
+#include "decide/queue.h"
+
+namespace cw::decide {
+
+// Names a sighting. Ids are in the order of point, instance and place.
+enum class Id : uint64_t { kNone = ~uint64_t{0} };
+
+inline constexpr int kPlaceBits = 48;
+inline constexpr Place kLastPlace = (Place{1} << kPlaceBits) - 1;
+
+inline Id id_of(Source source, Place place) {
+  return Id{(uint64_t{source.point} << 8 | source.instance) << kPlaceBits | place};
+}
+inline Source source_of(Id id) {
+  const uint64_t bits = static_cast<uint64_t>(id) >> kPlaceBits;
+  return {static_cast<uint8_t>(bits >> 8), static_cast<uint8_t>(bits)};
+}
+inline Place place_of(Id id) { return static_cast<Place>(id) & kLastPlace; }
+
+// What became of a sighting from there on.
+struct Ending {
+  Fate fate = Fate::kVouched;
+  uint8_t hop = 0;
+  Cause cause = 0;
+
+  void worsen(const Ending& other) {
+    if (other.fate > fate) *this = other;
+  }
+  void transfer(Archive& archive, size_t hops);
+};
+
+// The endings of all sightings that have been taken in. A sighting is settled once nothing holds it: each hop
+// that it entered holds it until that hop knows, and so does a finding that is yet to name it.
+class Fates {
+ public:
+  explicit Fates(size_t points) : tracks_(points) {}
+
+  // Takes in a source's next sighting, held once.
+  Id open(Source source, uint32_t connection);
+
+  // Holds it once more, unless it is settled. Returns whether it did.
+  bool hold(Id id);
+  // Undoes one hold. A tagger's packet that is thereby settled and not vouched for is put out.
+  void release(Id id, const Ending& ending, Output& out);
+
+  // The hop above has read it as an exit. `above` is a guess at its entry, and serves only to name findings.
+  void set_above(Id id, Id above);
+  void worsen(Id id, const Ending& ending);
+
+  // Its ending, once it is settled. One that has been trimmed is in a gap, so copy it in the tick that
+  // settles it.
+  std::optional<Ending> ending(Id id) const;
+
+  // Follows the guesses up to a tagger's packet that is not settled. Returns false if a hop has yet to read
+  // one.
+  bool find_packet(Id id, std::optional<Packet>& packet) const;
+
+  Place first_unsettled(Source source) const;
+  Place end(Source source) const;
+
+  // Forgets the sightings that are settled and read.
+  void trim();
+  size_t bytes() const;
+  void rename(const std::function<void(Names&)>& rename);
+
+  // No hold is saved. Each holder renews its own as it is read back, with `transfer_hold`.
+  void transfer(Archive& archive, size_t most_places);
+  void transfer_hold(Archive& archive, Id& id);
+  void transfer_id(Archive& archive, Id& id);
+
+ private:
+  struct Cell {
+    Id above = Id::kNone;
+    uint32_t connection = 0;
+    uint32_t holds = 0;
+    Ending ending;
+    bool read = true;
+
+    bool is_done() const { return holds == 0 && read; }
+  };
+  struct Track {
+    Queue<Cell> cells;
+    Place first = 0;
+  };
+
+  const Track* track_of(Source source) const;
+  const Cell* find(Id id) const;
+  Cell* find(Id id) { return const_cast<Cell*>(std::as_const(*this).find(id)); }
+  void transfer(Archive& archive, Track& track, bool is_tagger, size_t& most_places);
+
+  std::vector<std::vector<Track>> tracks_;  // By point and instance.
+  Id last_transferred_{};
+};
+
+}  // namespace cw::decide

@@ -1,0 +1,86 @@
+#include "decide/log.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace cw::decide {
+
+void Log::join(Nanos from) {
+  if (std::exchange(until_, kForever) != kForever) reach(from - 1);
+}
+
+// A log is in the order of time, so the bounds before a sighting are as true of it as its own.
+void Log::add(std::span<const Sighting> sightings) {
+  for (Sighting sighting : sightings) {
+    sighting.lo = lo_ = std::max({sighting.lo, lo_, through_ + 1});
+    sighting.hi = hi_ = std::max({sighting.hi, hi_, lo_});
+    sightings_.push_back(sighting);
+  }
+}
+
+Log::Batch Log::take_entries(Nanos now) {
+  const size_t begin = taken_;
+  while (taken_ < sightings_.size() && sightings_[taken_].lo <= now) ++taken_;
+  return {source_, first_ + static_cast<Place>(begin), {sightings_.data() + begin, taken_ - begin}};
+}
+
+Log::Batch Log::read_exits(Nanos now) {
+  assert(read_ == 0);
+  while (read_ < taken_ && (source_.point == 0 || sightings_[read_].hi <= now)) ++read_;
+  return {source_, first_, {sightings_.data(), read_}};
+}
+
+void Log::trim() {
+  pop(sightings_, read_);
+  first_ += read_;
+  taken_ -= std::exchange(read_, 0);
+}
+
+Nanos Log::unread_from(Nanos now) const { return read_ < taken_ ? std::min(now, sightings_[read_].lo) : now; }
+
+Nanos Log::next_due() const {
+  return std::min(taken_ < sightings_.size() ? sightings_[taken_].lo : kForever,
+                  taken_ > 0 ? sightings_.front().hi : kForever);
+}
+
+void Log::rename(const std::function<void(Names&)>& rename) {
+  for (Sighting& sighting : sightings_) {
+    rename(sighting);
+    if (sighting.was == 0) continue;
+    Names was{sighting.was, sighting.was};
+    rename(was);
+    sighting.was = was.family != sighting.was ? was.family : was.digest;
+  }
+}
+
+void Log::transfer(Archive& archive, Nanos now, Place taken) {
+  bool is_new = from_ > now;
+  bool leaves = until_ != kForever;
+  archive.flags(is_new, leaves);
+  if (is_new) archive.time(from_);
+  if (leaves) archive.time(until_);
+  archive.count(taken_);
+  archive.require(static_cast<Place>(taken_) <= taken);
+  if (!archive.ok()) return;
+  if (archive.reading()) {
+    sightings_.resize(taken_);
+    first_ = taken - static_cast<Place>(taken_);
+    through_ = is_new ? std::max(now, from_ - 1) : now;
+  }
+  for (size_t i = 0; i < taken_; ++i) {
+    Sighting& sighting = sightings_[i];
+    bool is_tied = sighting.was != 0 || sighting.role != Sighting::kWhole;
+    bool is_unwell = sighting.health != Health::kHealthy;
+    bool has_ttl = sighting.ttl != 0;
+    archive.flags(sighting.again, is_tied, is_unwell, has_ttl);
+    archive.names(sighting);
+    archive.bounds(sighting.lo, sighting.hi);
+    if (is_tied) archive.name(sighting.was);
+    if (is_tied) archive.number(sighting.role, Sighting::kOwn);
+    if (is_unwell) archive.number(sighting.health, Health::kSpoilt);
+    if (has_ttl) archive.number(sighting.ttl);
+    if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
+  }
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,239 @@
+#include "decide/matching.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace cw::decide {
+namespace {
+
+constexpr int64_t kWorkPerHalf = 32;
+constexpr int64_t kMostWork = 200'000;
+constexpr int64_t kGlance = 64;  // What a look for a free mate may always spend.
+
+// No half comes later than this after one that it fits, unless it is of a stream that did not drain.
+constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;
+
+}  // namespace
+
+Matching::Matching(const Chain& chain) : work_(kMostWork) {
+  for (const Hop& hop : chain)
+    shapes_.push_back({hop.from.front(), hop.rules.rewrites, hop.kind == Hop::kMirror});
+}
+
+bool Matching::same_bytes(const Half& a, const Half& b) const {
+  const bool rewritten = shapes_[a.hop].rewrites || shapes_[b.hop].rewrites;
+  return a.names.digest == b.names.digest || (rewritten && a.names.family == b.names.family);
+}
+
+// Whether one deed can leave both, or none if either is a gap's count.
+bool Matching::fit(const Half& a, const Half& b) const {
+  assert(a.extra != b.extra);
+  const Half& missing = a.extra ? b : a;
+  const Half& extra = a.extra ? a : b;
+  const bool same_hop = a.hop == b.hop;
+  if (extra.to < missing.from) return false;
+  if (a.budget > 0 || b.budget > 0) return same_hop && (a.near_gap || b.near_gap) && extra.from <= missing.to;
+  const bool reaches = same_hop || (extra.hop >= shapes_[missing.hop].top && !shapes_[missing.hop].mirror);
+  if (reaches && same_bytes(a, b)) return extra.from <= missing.to + kLateLimit;
+  return same_hop && (shapes_[a.hop].rewrites || a.names.connection == b.names.connection) &&
+         extra.from <= missing.to;
+}
+
+bool Matching::is_near_forgotten(const Half& half) const {
+  return half.from <= forgotten_to_[!half.extra] + (half.extra ? kLateLimit : 0);
+}
+
+// The best kind of mate comes first. That changes only the names of findings.
+template <typename Each>
+void Matching::for_keys(const Half& half, Each each) const {
+  const uint64_t hop = ~uint64_t{0} - (uint64_t{2} * half.hop << 32);
+  if (half.budget == 0) {
+    each(Key{half.names.digest, kLateLimit});
+    if (half.names.family != half.names.digest) each(Key{half.names.family, kLateLimit});
+    each(Key{hop - (shapes_[half.hop].rewrites ? 0 : half.names.connection)});
+  }
+  if (half.budget > 0 || half.near_gap) each(Key{hop - (uint64_t{1} << 32)});
+}
+
+// The first half on a shelf that fits and is accepted. Each one looked at takes one from `work`, down to -1.
+template <typename Each>
+Matching::Number Matching::find(const Half& half, Shelf shelf, int64_t& work, Each accept) const {
+  Number found = kNone;
+  for_keys(half, [&](Key key) {
+    const Listing first{key.key, !half.extra, shelf, half.from - (half.extra ? key.lag : 0)};
+    for (auto at = index_.lower_bound(first); found == kNone && at != index_.end(); ++at) {
+      if (at->key != first.key || at->extra != first.extra || at->shelf != shelf) break;
+      if (work < 0 || --work < 0) break;
+      if (fit(half, nodes_.at(at->number).half) && accept(at->number)) found = at->number;
+    }
+  });
+  return found;
+}
+
+void Matching::list(Number number, const Half& half, Shelf shelf, bool listed) {
+  for_keys(half, [&](Key key) {
+    const Listing listing{key.key, half.extra, shelf, half.to, number};
+    if (listed) index_.insert(listing);
+    if (!listed) index_.erase(listing);
+  });
+}
+
+void Matching::list(Number number, const Node& node, bool listed) {
+  list(number, node.half, node.is_free() ? kFree : kTaken, listed);
+  if (node.is_free()) free_[node.half.extra] += listed ? 1 : -1;
+  if (node.wants_clue) list(number, node.half, kWantsClue, listed);
+}
+
+void Matching::set_mates(Number number, Number mate, int change) {
+  Node& node = nodes_.at(number);
+  list(number, node, false);
+  node.mates += change;
+  if (node.half.budget == 0) node.mate = change > 0 ? mate : kNone;
+  list(number, node, true);
+}
+
+void Matching::pair(Number a, Number b, int change) {
+  set_mates(a, b, change);
+  set_mates(b, a, change);
+}
+
+Matching::Number Matching::add(const Half& half, News& news) {
+  const Number number = ++last_;
+  list(number, nodes_[number] = {.half = half}, true);
+  work_ = std::min(kMostWork, std::max(work_ + kWorkPerHalf, kGlance));
+  // A gap comes before all that it pays for, so it has nothing to look for.
+  news = half.budget > 0 ? News::kMatched : search(number);
+  return number;
+}
+
+// Looks, breadth first, for a path that ends at a free half, and on which every second step is a pair.
+Matching::News Matching::search(Number start) {
+  struct Step {
+    Number seeker = kNone;
+    Number loses = kNone;  // The mate that it would give up...
+    size_t to = 0;         // ...to this step's seeker.
+  };
+  std::vector<Step> steps{{start}};
+  const auto is_new = [&](Number number) { return std::exchange(nodes_.at(number).visited, start) != start; };
+  is_new(start);
+  bool proven = true;
+  for (size_t at = 0; at < steps.size() && work_ >= 0; ++at) {
+    const Half& seeker = nodes_.at(steps[at].seeker).half;
+    proven &= !is_near_forgotten(seeker);
+    if (free_[!seeker.extra] == 0) break;
+    if (Number mate = find(seeker, kFree, work_, [](Number) { return true; }); mate != kNone) {
+      for (; at > 0; mate = steps[at].loses, at = steps[at].to) {
+        pair(steps[at].seeker, steps[at].loses, -1);
+        pair(steps[at].seeker, mate, 1);
+      }
+      pair(start, mate, 1);
+      return News::kMatched;
+    }
+    find(seeker, kTaken, work_, [&](Number taken) {
+      if (!is_new(taken)) return false;
+      const auto follow = [&](Number rival) {
+        if (nodes_.contains(rival) && is_new(rival)) steps.push_back({rival, taken, at});
+        return false;
+      };
+      const Node& node = nodes_.at(taken);
+      proven &= !is_near_forgotten(node.half) || (node.half.budget == 0 && node.mate != kForgotten);
+      if (node.half.budget == 0) return follow(node.mate);
+      find(node.half, kTaken, work_,
+           [&](Number user) { return nodes_.at(user).mate == taken && follow(user); });
+      return false;
+    });
+  }
+  return proven && work_ >= 0 ? News::kNewDeed : News::kUnproven;
+}
+
+Matching::Number Matching::mate_of(Number number) const {
+  const Number mate = nodes_.at(number).mate;
+  return contains(mate) ? mate : kNone;
+}
+
+void Matching::want_clue(Number number, bool wanted) {
+  Node& node = nodes_.at(number);
+  if (std::exchange(node.wants_clue, wanted) != wanted) list(number, node.half, kWantsClue, wanted);
+}
+
+Matching::Number Matching::find_wanting(const Half& missing) const {
+  int64_t work = kGlance;
+  return find(missing, kWantsClue, work, [](Number) { return true; });
+}
+
+void Matching::forget(Nanos now, size_t most, Number keep) {
+  while (!nodes_.empty() && nodes_.begin()->first < keep) {
+    const auto& [number, node] = *nodes_.begin();
+    if (nodes_.size() <= most && node.half.to + kKept > now) break;
+    Nanos& forgotten_to = forgotten_to_[node.half.extra];
+    forgotten_to = std::max(forgotten_to, node.half.to);
+    const auto mate = nodes_.find(node.mate);
+    if (mate != nodes_.end() && mate->second.half.budget == 0) mate->second.mate = kForgotten;
+    list(number, node, false);
+    nodes_.erase(nodes_.begin());
+  }
+}
+
+size_t Matching::bytes() const {
+  constexpr size_t kLinks = 4 * sizeof(void*);
+  return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks);
+}
+
+void Matching::rename(const std::function<void(Names&)>& rename) {
+  for (auto& [number, node] : nodes_) {
+    list(number, node, false);
+    rename(node.half.names);
+    node.half.seen.connection = node.half.names.connection;
+    list(number, node, true);
+  }
+}
+
+// The halves are numbered without a hole, up to `last_`. Their entries are the teller's to transfer.
+void Matching::transfer(Archive& archive) {
+  size_t count = nodes_.size();
+  int64_t spent = kMostWork - work_;
+  archive.number(last_, kForgotten / 2);
+  archive.count(count);
+  archive.require(count <= last_);
+  archive.number(spent, kMostWork + 1);
+  work_ = kMostWork - spent;
+  for (Nanos& to : forgotten_to_) archive.time(to);
+  const int last_hop = static_cast<int>(shapes_.size()) - 1;
+  for (Number number = last_ - count + 1; number <= last_ && archive.ok(); ++number) {
+    Node& node = nodes_[number];
+    Half& half = node.half;
+    bool is_gap = half.budget > 0;
+    bool is_matched = node.mates > 0;
+    archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named);
+    archive.number(half.hop, last_hop);
+    archive.time(half.from);
+    archive.time(half.to);
+    if (is_gap) {
+      archive.number(half.budget);
+      archive.number(node.mates, half.budget);
+      archive.require(half.budget > 0 && !half.near_gap);
+    } else {
+      node.mates = is_matched;
+      if (is_matched) archive.near(node.mate, number);
+      archive.names(half.names);
+      archive.number(half.ttl);
+      archive.number(half.seen.source.point, static_cast<uint8_t>(last_hop + 1));
+      archive.number(half.seen.source.instance);
+      archive.bounds(half.seen.lo, half.seen.hi);
+      half.seen.connection = half.names.connection;
+    }
+    if (archive.reading()) list(number, node, true);
+  }
+  if (!archive.reading() || !archive.ok()) return;
+  std::map<Number, uint32_t> users;
+  for (const auto& [number, node] : nodes_) {
+    archive.require(node.mate <= last_ || node.mate == kForgotten);
+    const auto mate = nodes_.find(node.mate);
+    if (mate == nodes_.end()) continue;
+    const Node& other = mate->second;
+    archive.require(other.half.extra != node.half.extra && ++users[node.mate] <= other.mates);
+    archive.require(other.half.budget > 0 || other.mate == number);
+  }
+}
+
+}  // namespace cw::decide

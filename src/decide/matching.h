@@ -1,0 +1,113 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "decide/chain.h"
+#include "decide/half.h"
+
+namespace cw::decide {
+
+// Matches missing halves with extra ones, so that no deed is told twice.
+//
+// A deed leaves at most one half of each kind, and those two fit. So there were at least as many deeds as
+// halves, less the pairs of a largest matching. That bound grows by one just when a new half cannot enlarge
+// the matching.
+class Matching {
+ public:
+  using Number = uint64_t;  // Counts the halves.
+  static constexpr Number kNone = 0;
+
+  enum class News : uint8_t {
+    kNewDeed,   // It is proven that there was one more deed.
+    kMatched,   // The matching has grown.
+    kUnproven,  // The search ran out of time, or came near a half that is forgotten.
+  };
+
+  // `chain` has each hop's `from` filled in and sorted.
+  explicit Matching(const Chain& chain);
+
+  // Returns the half's number.
+  Number add(const Half& half, News& news);
+
+  Half& operator[](Number number) { return nodes_.at(number).half; }
+  const Half& operator[](Number number) const { return nodes_.at(number).half; }
+  bool contains(Number number) const { return nodes_.contains(number); }
+  // The half's mate, unless that is forgotten.
+  Number mate_of(Number number) const;
+
+  // Whether both may be one packet.
+  bool same_bytes(const Half& a, const Half& b) const;
+
+  // Lists an extra half as wanting a clue, or takes it off the list.
+  void want_clue(Number number, bool wanted);
+  bool wants_clue(Number number) const { return nodes_.at(number).wants_clue; }
+  // One on that list which fits `missing`.
+  Number find_wanting(const Half& missing) const;
+
+  // Forgets the oldest halves, short of `keep`, while they can fit no new one or there are more than `most`.
+  void forget(Nanos now, size_t most, Number keep);
+
+  size_t size() const { return nodes_.size(); }
+  size_t bytes() const;
+  void rename(const std::function<void(Names&)>& rename);
+  void transfer(Archive& archive);
+
+ private:
+  static constexpr Number kForgotten = ~Number{0};
+
+  struct Node {
+    Half half;
+    Number mate = kNone;  // A gap's count has none. Its mates point to it...
+    uint32_t mates = 0;   // ...and all are counted here.
+    bool wants_clue = false;
+    uint64_t visited = 0;
+
+    bool is_free() const { return mates < std::max(half.budget, 1U); }
+  };
+
+  // Halves that fit share a key. The index lists each half under all of its keys, in the order of `to`.
+  enum Shelf : uint8_t { kFree, kTaken, kWantsClue };
+  struct Listing {
+    uint64_t key = 0;
+    bool extra = false;
+    Shelf shelf = kFree;
+    Nanos to = 0;
+    Number number = kNone;
+
+    auto operator<=>(const Listing&) const = default;
+  };
+  struct Key {
+    uint64_t key = 0;
+    Nanos lag = 0;  // How long after its missing half an extra one may come.
+  };
+  struct Shape {
+    int top = 0;  // The first hop at which a packet that is missing here can turn up.
+    bool rewrites = false;
+    bool mirror = false;
+  };
+
+  bool fit(const Half& a, const Half& b) const;
+  bool is_near_forgotten(const Half& half) const;
+  template <typename Each>
+  void for_keys(const Half& half, Each each) const;
+  template <typename Each>
+  Number find(const Half& half, Shelf shelf, int64_t& work, Each accept) const;
+  void list(Number number, const Half& half, Shelf shelf, bool listed);
+  void list(Number number, const Node& node, bool listed);
+  void set_mates(Number number, Number mate, int change);
+  void pair(Number a, Number b, int change);
+  News search(Number start);
+
+  std::vector<Shape> shapes_;
+  std::map<Number, Node> nodes_;
+  std::set<Listing> index_;
+  Number last_ = kNone;
+  std::array<size_t, 2> free_{};                           // By `extra`.
+  std::array<Nanos, 2> forgotten_to_{kLongAgo, kLongAgo};  // The latest `to` of any that is forgotten.
+  int64_t work_;  // What searches may still spend. Each half earns some, so that a flood costs linear time.
+};
+
+}  // namespace cw::decide

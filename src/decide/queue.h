@@ -1,0 +1,20 @@
+#pragma once
+
+#include <boost/container/devector.hpp>
+
+namespace cw::decide {
+
+// First in, first out, in one block of memory. In a steady state it allocates nothing.
+template <typename T>
+using Queue = boost::container::devector<T>;
+
+// Takes `count` items off the front, and gives back what a flood has left unused.
+template <typename T>
+void pop(Queue<T>& queue, size_t count) {
+  constexpr size_t kSlack = 256;
+  const size_t held = queue.size();
+  queue.erase(queue.begin(), queue.begin() + count);
+  if (queue.capacity() > 16 * held + kSlack) queue.shrink_to_fit();
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,86 @@
+#include "decide/recall.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+#include "decide/limits.h"
+
+namespace cw::decide {
+
+void Recall::add(uint64_t name, Nanos time, Nanos now) {
+  const Nanos past = (time - now) % kTick;
+  time += past > 0 ? kTick - past : -past;
+  items_.push_back({name, items_.empty() ? time : std::max(time, items_.back().time)});
+  ++counts_[name].items;
+}
+
+uint32_t Recall::find(uint64_t name) const {
+  const auto found = counts_.find(name);
+  return found == counts_.end() ? 0 : found->second.items - found->second.taken;
+}
+
+bool Recall::take(uint64_t name) {
+  if (!has(name)) return false;
+  ++counts_[name].taken;
+  return true;
+}
+
+void Recall::forget(size_t count) {
+  for (size_t i = 0; i < count; ++i) {
+    const auto found = counts_.find(items_[i].name);
+    assert(found != counts_.end());
+    if (found->second.taken > 0) --found->second.taken;
+    if (--found->second.items == 0) counts_.erase(found);
+  }
+  pop(items_, count);
+  if (count > 0 && counts_.empty()) counts_.rehash(0);
+}
+
+void Recall::expire(Nanos time) {
+  forget(std::ranges::lower_bound(items_, time, {}, &Item::time) - items_.begin());
+}
+
+Nanos Recall::shed(size_t most) {
+  if (items_.size() <= most) return kLongAgo;
+  const size_t count = items_.size() - most;
+  const Nanos last = items_[count - 1].time;
+  forget(count);
+  return last;
+}
+
+size_t Recall::bytes() const {
+  return items_.capacity() * sizeof(Item) + counts_.bucket_count() * (sizeof(uint64_t) + sizeof(Count));
+}
+
+void Recall::rename(const std::function<uint64_t(uint64_t)>& renamed) {
+  for (Item& item : items_) item.name = renamed(item.name);
+  for (const auto& [name, count] : std::exchange(counts_, {})) {
+    Count& sum = counts_[renamed(name)];
+    sum = {sum.items + count.items, sum.taken + count.taken};
+  }
+}
+
+// The counts are rebuilt from the items, and then each name that has had any taken says how many.
+void Recall::transfer(Archive& archive, Nanos now) {
+  Nanos before = now;
+  archive.list(items_, [&](Item& item) {
+    archive.name(item.name);
+    archive.tick(item.time, before);
+    archive.require(&item == &items_.front() || item.time >= before);
+    before = item.time;
+    if (archive.reading()) ++counts_[item.name].items;
+  });
+  std::vector<uint64_t> taken;
+  for (const auto& [name, count] : counts_) {
+    if (count.taken > 0) taken.push_back(name);
+  }
+  archive.list(taken, [&](uint64_t& name) {
+    archive.name(name);
+    Count& count = counts_[name];
+    archive.require(count.items > 0);
+    archive.number(count.taken, count.items);
+  });
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+
+#include "decide/archive.h"
+#include "decide/queue.h"
+
+namespace cw::decide {
+
+// Counts the packets, by name, that may yet come out of a hop although it owes none of them.
+class Recall {
+ public:
+  // It entered by `time`, which is rounded up to a tick of the grid that `now` is on.
+  void add(uint64_t name, Nanos time, Nanos now);
+
+  bool has(uint64_t name) const { return !counts_.empty() && find(name) > 0; }
+  // Takes the oldest of that name, if there is one.
+  bool take(uint64_t name);
+
+  // Forgets those that entered before `time`, which can no longer come out.
+  void expire(Nanos time);
+  // Forgets the oldest of more than `most`, although they still can. Returns when the last of those entered.
+  Nanos shed(size_t most);
+
+  size_t size() const { return items_.size(); }
+  size_t bytes() const;
+  void rename(const std::function<uint64_t(uint64_t)>& renamed);
+  void transfer(Archive& archive, Nanos now);
+
+ private:
+  struct Item {
+    uint64_t name = 0;
+    Nanos time = 0;
+  };
+  // Of a name's items, the oldest `taken` only wait to be popped.
+  struct Count {
+    uint32_t items = 0;
+    uint32_t taken = 0;
+  };
+
+  uint32_t find(uint64_t name) const;
+  void forget(size_t count);
+
+  Queue<Item> items_;  // Their times never fall.
+  boost::unordered_flat_map<uint64_t, Count> counts_;
+};
+
+}  // namespace cw::decide

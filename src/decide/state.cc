@@ -1,0 +1,340 @@
+#include "decide/state.h"
+
+#include <algorithm>
+#include <cassert>
+#include <ranges>
+
+namespace cw::decide {
+namespace {
+
+Chain completed(Chain chain) {
+  assert(!chain.empty() && chain.size() <= kMostHops);
+  for (int hop = 0; hop < std::ssize(chain); ++hop) {
+    std::vector<int>& from = chain[hop].from;
+    if (from.empty()) from = {hop};
+    std::ranges::sort(from);
+    assert(from.front() >= 0 && from.back() <= hop);
+    assert(chain[hop].kind != Hop::kFunction || from.front() == hop);
+  }
+  return chain;
+}
+
+}  // namespace
+
+Core::State::State(Chain chain, Nanos start, Caps caps)
+    : now(start),
+      fates(chain.size() + 1),
+      chain_(completed(std::move(chain))),
+      caps_(caps),
+      hops_below_(chain_.size() + 1),
+      teller_(chain_) {
+  for (int hop = 0; hop < std::ssize(chain_); ++hop) {
+    for (const int point : chain_[hop].from) hops_below_[point] |= 1U << (hop - point);
+  }
+  for (size_t point = 0; point <= chain_.size(); ++point) join({static_cast<uint8_t>(point)}, start + 1);
+}
+
+Core::State::Where Core::State::where(int hop, uint8_t instance) const {
+  return {hop, chain_[hop].kind == Hop::kFunction ? instance : 0};
+}
+
+Counter& Core::State::counter(int hop, uint8_t instance) {
+  return counters_.try_emplace(where(hop, instance), hop, chain_[hop], chain_.size()).first->second;
+}
+
+auto Core::State::sources_at(int point) const {
+  const uint8_t at = point;
+  return std::ranges::subrange(logs.lower_bound({at, 0}), logs.upper_bound({at, UINT8_MAX}));
+}
+
+bool Core::State::has_siblings(int point) const { return std::ranges::distance(sources_at(point)) > 1; }
+
+Log& Core::State::log(Source source) {
+  assert(logs.contains(source));
+  return logs.at(source);
+}
+
+void Core::State::join(Source source, Nanos from) {
+  assert(source.point <= chain_.size());
+  from = std::max(from, now + 1);
+  logs.try_emplace(source, source, from).first->second.join(from);
+  if (source.point > 0) counter(source.point - 1, source.instance);
+  if (source.point < chain_.size()) counter(source.point, source.instance);
+}
+
+void Core::State::add(Gap gap) {
+  assert(logs.contains(gap.source));
+  gap.to = std::min(gap.to, kForever);
+  gaps_.emplace(gap.from, gap);
+}
+
+uint32_t Core::State::hops_entered(int point, const Sighting& sighting) const {
+  if (sighting.again) return 0;
+  uint32_t below = hops_below_[point];
+  if ((sighting.route & below) != 0) return sighting.route & below;
+  while (below != 0 && chain_[point + std::countr_zero(below)].kind == Hop::kMirror) below &= below - 1;
+  return below & -below;
+}
+
+Nanos Core::State::unread_from(Where where) const {
+  Nanos from = now;
+  for (const auto& [source, log] : sources_at(where.first + 1)) {
+    if (this->where(where.first, source.instance) == where) from = std::min(from, log.unread_from(now));
+  }
+  return from;
+}
+
+// When a tick next has more to do than to forget.
+Nanos Core::State::next_work() const {
+  if (!teller_.idle() || !std::ranges::all_of(counters_ | std::views::values, &Counter::idle)) return now;
+  Nanos next = gaps_.empty() ? kForever : gaps_.begin()->first;
+  for (const auto& [source, log] : logs) next = std::min(next, log.next_due());
+  return std::max(next, now);
+}
+
+void Core::State::advance(Output& out) {
+  Nanos through = kForever;
+  for (const auto& [source, log] : logs) through = std::min(through, log.through());
+  while (now + kTick <= through) {
+    // One empty tick forgets all that many would.
+    const __int128 idle_ticks = (__int128{std::min(next_work(), through)} - now) / kTick - 2;
+    if (idle_ticks > 0) now = static_cast<Nanos>(now + idle_ticks * kTick);
+    step(out);
+  }
+}
+
+void Core::State::step(Output& out) {
+  now += kTick;
+  Tick tick{now, fates, teller_, out, strangers_, static_cast<int64_t>(caps_.inside)};
+  // What passed one blind instance of several was seen on its way there, so the link below need not excuse
+  // more.
+  tick.may_have_passed = [this](Source source, const Sighting& packet) {
+    if (source.point == 0 || chain_[source.point - 1].kind != Hop::kFunction || !has_siblings(source.point))
+      return true;
+    return counter(source.point - 1, source.instance).may_pass_on(packet);
+  };
+  for (const auto& [where, counter] : counters_) tick.room -= static_cast<int64_t>(counter.inside());
+
+  for (; !gaps_.empty() && gaps_.begin()->first <= now; gaps_.erase(gaps_.begin()))
+    admit(gaps_.begin()->second, tick);
+  gather();
+  for (auto& [where, counter] : counters_) {
+    count(where, counter, tick);
+    warn_function_below(where.first, counter);
+  }
+  for (const Log::Batch& batch : entries_) {
+    for (size_t i = 0; i < batch.sightings.size(); ++i)
+      fates.release(id_of(batch.source, batch.first + i), {}, out);
+  }
+  trace_strangers(out);
+  sweep(tick);
+  tell(out);
+  for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(fates, out);
+
+  fates.trim();
+  for (auto& [source, log] : logs) log.trim();
+  shed(caps_.recalled, caps_.halves);
+}
+
+void Core::State::admit(const Gap& gap, Tick& tick) {
+  const auto [point, instance] = gap.source;
+  if (gap.kind != Gap::kUnsent && point > 0) counter(point - 1, instance).add_exit_gap(gap, tick);
+  for (uint32_t below = hops_below_[point]; below != 0; below &= below - 1) {
+    Counter& hop = counter(point + std::countr_zero(below), instance);
+    if (gap.kind == Gap::kUnlogged) hop.add_entry_gap(gap, tick);
+    if (gap.kind == Gap::kUnsent) hop.add_exit_gap(gap, tick);
+  }
+  if (gap.kind != Gap::kUnsent || hops_below_[point] != 0) return;
+  Gap& last = unsent_.try_emplace(gap.source, gap).first->second;
+  if (gap.to > last.to) last = gap;
+}
+
+// Takes this tick's sightings from the logs. Each is held until all hops that it enters have had it.
+void Core::State::gather() {
+  entries_.clear();
+  exits_.clear();
+  for (auto& [source, log] : logs) {
+    for (const Sighting& entry : entries_.emplace_back(log.take_entries(now)).sightings)
+      fates.open(source, entry.connection);
+    const Log::Batch& batch = exits_.emplace_back(log.read_exits(now));
+    const auto unsent = unsent_.find(source);
+    for (size_t i = 0; i < batch.sightings.size() && source.point > 0; ++i) {
+      const Id id = id_of(source, batch.first + i);
+      fates.set_above(id, Id::kNone);
+      // No hop below will miss a packet that the last tap failed to send.
+      if (unsent == unsent_.end() || batch.sightings[i].lo > unsent->second.to) continue;
+      fates.worsen(id, {Fate::kGap, static_cast<uint8_t>(source.point - 1), unsent->second.cause});
+    }
+    if (unsent != unsent_.end() && unsent->second.to < log.unread_from(now)) unsent_.erase(unsent);
+  }
+}
+
+// Gives a hop its entries and exits of this tick, in the order of time.
+void Core::State::count(Where where, Counter& counter, Tick& tick) {
+  const int hop = where.first;
+  entering_.clear();
+  leaving_.clear();
+  int sources = 0;
+  for (const Log::Batch& batch : entries_) {
+    const auto [point, instance] = batch.source;
+    if (point > hop || (hops_below_[point] >> (hop - point) & 1) == 0 || this->where(hop, instance) != where)
+      continue;
+    ++sources;
+    for (Place place = batch.first; const Sighting& entry : batch.sightings) {
+      if ((hops_entered(point, entry) >> (hop - point) & 1) != 0)
+        entering_.push_back({&entry, id_of(batch.source, place)});
+      ++place;
+    }
+  }
+  for (const Log::Batch& batch : exits_) {
+    if (batch.source.point != hop + 1 || this->where(hop, batch.source.instance) != where) continue;
+    ++sources;
+    for (Place place = batch.first; const Sighting& exit : batch.sightings) {
+      const bool again = exit.again && place > batch.first;
+      leaving_.push_back({&exit, again ? leaving_.back().id : id_of(batch.source, place)});
+      ++place;
+    }
+  }
+  counter.set_branched(sources > 2);
+  if (sources > 2) {
+    std::ranges::sort(entering_, {},
+                      [](const Event& event) { return std::pair(event.sighting->lo, event.id); });
+    std::ranges::stable_sort(leaving_, {}, [](const Event& event) { return event.sighting->hi; });
+  }
+  auto entry = entering_.begin();
+  for (const Event& exit : leaving_) {
+    for (; entry != entering_.end() && entry->sighting->lo <= exit.sighting->hi; ++entry)
+      counter.enter(*entry->sighting, entry->id, tick);
+    counter.leave(*exit.sighting, exit.id, tick);
+  }
+  for (; entry != entering_.end(); ++entry) counter.enter(*entry->sighting, entry->id, tick);
+}
+
+// What enters a function unlogged is known from the link above, unless that has a gap at its top too.
+void Core::State::warn_function_below(int link, Counter& counter) {
+  const int hop = link + 1;
+  if (hop == std::ssize(chain_) || chain_[hop].kind != Hop::kFunction) return;
+  const Nanos unread = unread_from({link, 0}) - kTick;
+  std::vector<Counter*> blind;
+  for (auto at = counters_.lower_bound({hop, 0}); at != counters_.end() && at->first.first == hop; ++at) {
+    Counter& function = at->second;
+    if (function.entry_gap_end() < unread) continue;
+    blind.push_back(&function);
+    if (counter.shadow_until() >= unread)
+      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit);
+  }
+  if (blind.empty()) return;
+  const bool is_watched = has_siblings(hop + 1);
+  counter.credit([&](const Names& names, Nanos entered) {
+    for (Counter* function : blind) function->expect(names, entered + kStallLimit, is_watched, now);
+  });
+}
+
+void Core::State::trace_strangers(Output& out) {
+  if (strangers_.empty()) return;
+  // They are in the order of their counters.
+  const auto where_of = [&](const Stranger& stranger) {
+    return where(stranger.hop, stranger.seen.source.instance);
+  };
+  for (auto& [where, counter] : counters_) {
+    const auto own = std::ranges::equal_range(strangers_, where, {}, where_of);
+    const auto below = std::ranges::upper_bound(strangers_, where.first, {}, &Stranger::hop);
+    counter.trace(own, {below, strangers_.end()});
+  }
+  for (const Stranger& stranger : strangers_) {
+    if (stranger.excused)
+      out.excused.push_back({stranger.hop, stranger.seen, stranger.cause, stranger.forgot});
+    if (!stranger.excused) teller_.add(stranger, fates);
+  }
+  strangers_.clear();
+}
+
+void Core::State::sweep(Tick& tick) {
+  for (auto& [where, counter] : counters_) {
+    instances_.clear();
+    for (const auto& [source, log] : sources_at(where.first + 1)) {
+      if (this->where(where.first, source.instance) == where && log.is_open(now))
+        instances_.push_back(source.instance);
+    }
+    counter.sweep(unread_from(where), instances_, has_siblings(where.first + 1), tick);
+  }
+}
+
+void Core::State::tell(Output& out) {
+  if (teller_.idle()) return;
+  std::vector<Outlook> hops(teller_.has_news() ? chain_.size() : 0);
+  for (const auto& [where, counter] : counters_) {
+    if (hops.empty()) break;
+    counter.look(hops[where.first]);
+    hops[where.first].read = std::min(hops[where.first].read, unread_from(where));
+  }
+  teller_.tell(now, hops, fates, out);
+}
+
+void Core::State::shed(size_t recalled, size_t halves) {
+  for (auto& [where, counter] : counters_) counter.shed(recalled);
+  teller_.forget(now, halves);
+}
+
+size_t Core::State::most_kept() const {
+  size_t most = teller_.size();
+  for (const auto& [where, counter] : counters_) most = std::max(most, counter.recalled());
+  return most;
+}
+
+Nanos Core::State::told_through() const { return std::min(now + 1, teller_.told_through()); }
+
+bool Core::State::idle() const {
+  return teller_.idle() && std::ranges::all_of(counters_ | std::views::values, &Counter::idle) &&
+         std::ranges::all_of(logs | std::views::values,
+                             [](const Log& log) { return log.next_due() == kForever; });
+}
+
+size_t Core::State::bytes() const {
+  size_t bytes = sizeof *this + fates.bytes() + teller_.bytes();
+  for (const auto& [source, log] : logs) bytes += log.bytes();
+  for (const auto& [where, counter] : counters_) bytes += sizeof counter + counter.bytes();
+  return bytes;
+}
+
+void Core::State::rename(const std::function<void(Names&)>& rename) {
+  for (auto& [source, log] : logs) log.rename(rename);
+  for (auto& [where, counter] : counters_) counter.rename(rename);
+  fates.rename(rename);
+  teller_.rename(rename);
+}
+
+void Core::State::transfer(Archive& archive) {
+  constexpr size_t kPlacesPerPacket = 16;
+  const auto transfer_source = [&](Source& source) {
+    archive.number(source.point, static_cast<uint8_t>(chain_.size()));
+    archive.number(source.instance);
+  };
+  std::vector<Source> joined;
+  for (const auto& [source, log] : logs) {
+    if (source.instance > 0) joined.push_back(source);
+  }
+  archive.list(joined, [&](Source& source) {
+    transfer_source(source);
+    if (archive.reading()) join(source, now);
+  });
+  fates.transfer(archive, kPlacesPerPacket * Caps().inside);
+  for (auto& [source, log] : logs) log.transfer(archive, now, fates.end(source));
+
+  std::vector<Gap> unsent;
+  for (const auto& [source, gap] : unsent_) unsent.push_back(gap);
+  archive.list(unsent, [&](Gap& gap) {
+    transfer_source(gap.source);
+    archive.time(gap.to);
+    archive.number(gap.cause);
+    unsent_.emplace(gap.source, gap);
+  });
+  for (auto& [where, counter] : counters_) {
+    bool is_blank = !archive.reading() && counter.is_blank(unread_from(where));
+    archive.flags(is_blank);
+    if (!is_blank) counter.transfer(archive, fates, now);
+  }
+  teller_.transfer(archive, fates, now);
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "decide/core.h"
+#include "decide/counter.h"
+#include "decide/log.h"
+
+namespace cw::decide {
+
+// All that a core holds, and the order of its work in a tick. core.h has the contracts.
+class Core::State {
+ public:
+  State(Chain chain, Nanos start, Caps caps);
+
+  const Chain& chain() const { return chain_; }
+  Log& log(Source source);
+  void join(Source source, Nanos from);
+  void add(Gap gap);
+  void advance(Output& out);
+
+  Nanos told_through() const;
+  bool idle() const;
+  size_t bytes() const;
+  void rename(const std::function<void(Names&)>& rename);
+
+  // Forgets all but so many recalled packets in each list, and so many halves.
+  void shed(size_t recalled, size_t halves);
+  size_t most_kept() const;
+  void transfer(Archive& archive);
+
+  Nanos now;
+  Fates fates;
+  std::map<Source, Log> logs;
+
+ private:
+  // A counter goes by its hop, and at a function also by its instance.
+  using Where = std::pair<int, uint8_t>;
+  struct Event {
+    const Sighting* sighting = nullptr;
+    Id id = Id::kNone;
+  };
+
+  Where where(int hop, uint8_t instance) const;
+  Counter& counter(int hop, uint8_t instance);
+  auto sources_at(int point) const;
+  bool has_siblings(int point) const;
+  uint32_t hops_entered(int point, const Sighting& sighting) const;
+  Nanos unread_from(Where where) const;
+  Nanos next_work() const;
+
+  void step(Output& out);
+  void admit(const Gap& gap, Tick& tick);
+  void gather();
+  void count(Where where, Counter& counter, Tick& tick);
+  void warn_function_below(int link, Counter& counter);
+  void trace_strangers(Output& out);
+  void sweep(Tick& tick);
+  void tell(Output& out);
+
+  Chain chain_;
+  Caps caps_;
+  std::vector<uint32_t> hops_below_;  // By point, as a route.
+  std::map<Where, Counter> counters_;
+  std::multimap<Nanos, Gap> gaps_;  // Those yet to be taken in, by `from`.
+  std::map<Source, Gap> unsent_;    // The last kUnsent of each source at which packets leave the chain.
+  Teller teller_;
+
+  // These only last a tick, and are kept for their memory.
+  std::vector<Log::Batch> entries_;
+  std::vector<Log::Batch> exits_;
+  std::vector<Event> entering_;
+  std::vector<Event> leaving_;
+  std::vector<Stranger> strangers_;
+  std::vector<uint8_t> instances_;
+};
+
+}  // namespace cw::decide
