@@ -27,6 +27,7 @@ interface Connection {
 interface Finding extends Connection {
   kind: Kind;
   packets: number;
+  sequels?: number;
   where: string;
   or?: {kind: Kind; where: string}[];
   explained_by?: string[];

@@ -24,7 +24,8 @@ function deed({kind, where}) {
 
 /** @type {(found: Finding) => string} */
 export const finding = (found) =>
-  `${counted(found.packets, 'packet')} ${deed(found)}` +
+  `${counted(found.packets + (found.sequels ?? 0), 'packet')} ${deed(found)}` +
+  (found.sequels ? ` (${found.sequels} perhaps part of a deed already told)` : '') +
   (found.or?.length ? `, or perhaps ${found.or.map(deed).join(', or ')}` : '') +
   (found.explained_by ? `, which allowing ${found.explained_by.join(' and ')} would explain` : '');
 
@@ -35,7 +36,11 @@ export const victim = (found) => connection(found) ?? 'several connections';
  * @type {(findings: Finding[]) => Finding[]} */
 export const summed = (findings) =>
   [...Map.groupBy(findings, (found) => JSON.stringify([found.kind, found.where, found.or])).values()].map(
-    (same) => ({...same[0], packets: same.reduce((sum, {packets}) => sum + packets, 0)}),
+    (same) => ({
+      ...same[0],
+      packets: same.reduce((sum, {packets}) => sum + packets, 0),
+      sequels: same.reduce((sum, {sequels}) => sum + (sequels ?? 0), 0),
+    }),
   );
 
 const REPORT = 'Send this page’s link to your provider, and ask for the cause.';

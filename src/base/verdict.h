@@ -56,6 +56,10 @@ struct Finding {
   std::vector<Alternative> others;
   uint8_t explained_by = 0;  // The Permissions that would have allowed it, if the function lacks them.
 
+  // More packets that are proven harmed in this way. Each may be the other half of a deed that some finding's
+  // `packets` has counted, as when a packet that was told as dropped turns up past a function.
+  uint32_t sequels = 0;
+
   bool operator==(const Finding&) const = default;
 };
 

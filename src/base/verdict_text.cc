@@ -145,6 +145,7 @@ Finding read_finding(const json& object) {
   }
   for (const json& name : object.value("explained_by", json::array()))
     finding.explained_by |= or_throw(parse_permission(name.get<std::string>()));
+  finding.sequels = object.value("sequels", 0U);
   return finding;
 }
 
@@ -243,6 +244,7 @@ void append_json_members(std::string& out, const std::vector<Finding>& findings)
     if (&finding != findings.data()) out += ',';
     append(out, R"({"kind":")", name_of(finding.kind), R"(","packets":)", finding.packets, R"(,"where":)",
            Quoted{finding.where});
+    if (finding.sequels > 0) append(out, R"(,"sequels":)", finding.sequels);
     if (finding.connection) append_json_members(out, *finding.connection);
     if (!finding.others.empty()) append_others(out, finding.others);
     if (finding.explained_by != 0)
@@ -283,12 +285,13 @@ std::string format_findings(const std::vector<Finding>& findings) {
     if (shown >= kFindingsOnALine && (kinds & kind) != 0) continue;
     kinds |= kind;
     ++shown;
-    text += fmt::format("{}{} {} at {}", text.empty() ? "" : "; ", name_of(finding.kind), finding.packets,
-                        finding.where);
+    text += fmt::format("{}{} {} at {}", text.empty() ? "" : "; ", name_of(finding.kind),
+                        uint64_t{finding.packets} + finding.sequels, finding.where);
     for (const Alternative& other : finding.others)
       text += fmt::format(" or {} at {}", name_of(other.kind), other.where);
     text += fmt::format(" ({})",
                         finding.connection ? format_connection(*finding.connection) : "other connections");
+    if (finding.sequels > 0) text += fmt::format(" [{} may be part of a deed already told]", finding.sequels);
     if (finding.explained_by != 0)
       text +=
           fmt::format(" [allow {} would explain it]", fmt::join(permission_names(finding.explained_by), ","));

@@ -81,7 +81,7 @@ void add_finding(const Finding& finding, pb::Incident& incident) {
       find_entry(finding.kind, finding.where, connection, all) == all.end())
     connection.clear();
   pb::Incident::Finding& sum = entry_for(finding.kind, finding.where, connection, all, incident);
-  sum.set_packets(sum.packets() + finding.packets);
+  sum.set_packets(sum.packets() + finding.packets + finding.sequels);
   for (const Alternative& other : finding.others)
     entry_for(other.kind, other.where, {}, *sum.mutable_others(), incident);
 }

@@ -33,6 +33,7 @@ constexpr uint8_t kHasWhere = 0x80;
 // And a finding's first byte, beside its kind.
 constexpr uint8_t kKindMask = 0x03;
 constexpr int kExplainedShift = 2;
+constexpr uint8_t kHasSequels = 0x20;
 constexpr uint8_t kHasOthers = 0x40;
 constexpr uint8_t kNamesConnection = 0x80;
 
@@ -105,9 +106,11 @@ void write_findings(Writer& out, const std::vector<Finding>& findings) {
   out.varint(findings.size());
   for (const Finding& finding : findings) {
     out.fixed(static_cast<uint8_t>(finding.kind) | finding.explained_by << kExplainedShift |
-                  (finding.connection ? kNamesConnection : 0) | (finding.others.empty() ? 0 : kHasOthers),
+                  (finding.connection ? kNamesConnection : 0) | (finding.others.empty() ? 0 : kHasOthers) |
+                  (finding.sequels > 0 ? kHasSequels : 0),
               1);
     out.varint(finding.packets);
+    if (finding.sequels > 0) out.varint(finding.sequels);
     out.text(finding.where);
     if (finding.connection) write(out, *finding.connection);
     if (!finding.others.empty()) write_others(out, finding.others);
@@ -205,6 +208,7 @@ void PageReader::read_findings(std::vector<Finding>& findings) {
     finding.kind = static_cast<Kind>(byte & kKindMask);
     finding.explained_by = byte >> kExplainedShift & kPacketPermissions;
     finding.packets = in_.varint();
+    if ((byte & kHasSequels) != 0) finding.sequels = in_.varint();
     finding.where = read_place();
     if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in_);
     if ((byte & kHasOthers) != 0) read_others(finding.others);

@@ -21,6 +21,7 @@ void add_findings(const std::vector<Finding>& more, std::vector<Finding>& all) {
       all.push_back(std::move(finding));
     } else {
       known->packets += finding.packets;
+      known->sequels += finding.sequels;
     }
   }
 }
