@@ -41,10 +41,7 @@ class Driver {
 // The mark says that no other log came before this one, whatever its id.
 Driver::Driver(const Recording& recording)
     : verifier_(recording.chain,
-                {.eager = true,
-                 .spare_error = kClockError - Aligner::kTolerance,
-                 .streams_counted = true,
-                 .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}),
+                {.mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}),
       gate_(recording.chain, recording.entry != nullptr) {
   tagger_ = std::make_unique<TaggerStage>(
       verifier_, doubts_, gate_, first_link_, recording.log,

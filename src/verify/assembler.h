@@ -1,162 +1,116 @@
 #pragma once
 
-#include "chain.pb.h"
-#include "verify/in_flight.h"
-#include "verify/judge.h"
+#include <deque>
+#include <functional>
+
 #include "verify/mac_reader.h"
-#include "verify/tag_map.h"
-#include "verify/tally.h"
+#include "verify/recover/recovery.h"
+#include "verify/round.h"
 
 namespace cw::verify {
 
-// A place in the tagger's log at which a replay can begin: after a round, or at the log's start.
-struct Cut {
-  RunId run;
-  Nanos reach = kLongAgo;       // Every packet before it had been seen for the last time by then.
-  Nanos next_first = kForever;  // No packet after it was sent before this.
+// How far the timing of the tagger's packets has been read. Times are on the tagger's clock.
+struct TimingProgress {
+  Nanos read = kLongAgo;    // Every carrier before this has been offered.
+  Nanos listed = kLongAgo;  // The manifest is complete up to this.
+  uint64_t waiting = 0;     // Packets that it lists, and that have not been offered.
 };
 
 // Deals the packets that the tagger sent into blocks, as its manifest says, and has their timing read.
-// Closed rounds go to the judge.
+//
+// A run is dealt at once, so that whatever the core says of a packet finds its block. Its timing is read
+// later, when its packets have left the chain.
 class Assembler {
  public:
-  struct Parts {
-    TraceStream& sent;
-    Evidence& evidence;
-    Notebook& notebook;
-    Copies& copies;
-    Tally& tally;
-    Judge& judge;
-    SumCheck& sums;
-  };
+  Assembler(const pb::Chain& chain, FoldBoard* folds) : macs_(chain, folds) {}
 
-  Assembler(const pb::Chain& chain, const Parts& parts, Nanos wall_offset, FoldBoard* folds);
+  // The tagger's log as it arrives: so many more packets, and all up to this time on the timeline.
+  void note_listed(uint32_t packets) { timing_.waiting += packets; }
+  void note_listed_through(Nanos time) { listed_through_ = std::max(listed_through_, time); }
 
-  // The manifest, in order. A log is read from `since` on the timeline, after so many of its blocks.
-  void start(LogId log, RunId first, Nanos since, uint64_t blocks);
-  void add(RunId id, tap::Run& run, Nanos offset, Nanos error);  // Takes the lists of its manifest.
+  void deal(recover::SentRun run);
 
-  // `through` is how far the manifest is complete, on the timeline.
-  void advance(Nanos through);
+  // Reads the runs that `settle` gives all their exit times. No run is yet to be dealt before `sent_through`.
+  void read_timing(const std::function<bool(recover::SentRun&)>& settle, Nanos sent_through);
 
-  Progress progress() const { return {read_, wall_offset_, wall_error_, listed_, waiting_, dealt()}; }
+  // These find a block that has no verdict. The first, that of a packet of the tagger's.
+  Block* block_of(decide::Place place, Tag tag);
+  Block* pool_at(decide::Place place);
+  // That of the connection, or else the pool's, which had packets at some time between these.
+  Block* block_during(Nanos from, Nanos to, Tag tag);
 
-  // On the timeline: every packet sent before this has been dealt, and every round that ended before it
-  // closed.
-  Nanos dealt() const;
+  // Visits the blocks that have no verdict. The second, only those of the same flow as one of them.
+  void for_each_block(const std::function<void(const Block&)>& visit) const;
+  void for_each_of_flow(const Block& block, const std::function<void(const Block&)>& visit);
 
-  // As Round::find(), among the blocks that the judge does not have yet.
-  std::optional<Home> find(std::optional<Tag> tag, Passing packet);
+  // Closed rounds, oldest first. The judge pops those that it has told, once they are timed.
+  std::deque<Round>& rounds() { return rounds_; }
+  const std::deque<Round>& rounds() const { return rounds_; }
 
-  void set_wall_offset(Nanos offset, Nanos error) {
-    wall_offset_ = offset;
-    wall_error_ = error;
-  }
+  decide::Place dealt() const { return place_; }
+  const TimingProgress& timing() const { return timing_; }
+
+  // From the timeline to the wall clock, if a round has given it since the last call.
+  std::optional<Nanos> take_wall_offset() { return std::exchange(wall_offset_, std::nullopt); }
+
+  // Of the tagger's present log: all that a replay needs to give the verdicts that are still to come.
+  uint32_t life() const { return life_; }
+  Origin replay_origin(Nanos sent_through) const;
 
   // On the timeline: until then a block may be open that began in a part of the log that was not read.
   Nanos unknown_until() const { return unknown_until_; }
-
-  bool idle() const { return manifests_.empty() && !pool_ && own_.empty() && !closing_; }
-  size_t recent_bytes() const { return in_flight_.bytes(); }
-  size_t open_blocks() const {
-    return own_.size() + (pool_ ? 1 : 0) + (closing_ ? closing_->round.blocks.size() : 0);
-  }
-
-  // Times on the timeline that no open block's first packet precedes, and no open block's last.
-  Nanos oldest_start() const;
+  // Likewise: no open block's last packet precedes this.
   Nanos oldest_last() const;
 
-  Fifo<Cut>& cuts() { return cuts_; }  // Oldest first. The reader drops those that it is done with.
+  bool idle() const {
+    return untimed_.empty() && pool_->origin.empty() && own_.empty() && !closing_ && rounds_.empty();
+  }
+  size_t open_blocks() const;
+  size_t untimed_packets() const { return untimed_packets_; }
 
   MacReader& macs() { return macs_; }
 
-  void prefetch() const {
-    manifests_.prefetch(2);
-    macs_.prefetch();
-  }
-
  private:
-  struct Entry {
-    RunId id;
-    uint32_t count = 0;
-    Nanos first = 0;
-    Nanos last = 0;
-    Nanos offset = 0;
-    Nanos error = 0;
-    LogId new_log = 0;  // If set, this is no run but the start of a log, after `blocks_before`.
-    uint64_t blocks_before = 0;
-    tap::Manifest manifest;
-
-    Nanos earliest(Nanos time) const { return time + offset - error; }
+  // A run that has been dealt, and whose timing has not been read.
+  struct Untimed {
+    recover::SentRun run;
+    std::vector<Block*> homes;  // Of its traces.
+    Round* ends = nullptr;
   };
 
-  // What nearly every packet touches comes first.
-  struct Open {
-    uint64_t sum = 0;
-    Nanos last_seen = 0;
-    Nanos leaving_from = kForever;
-    Nanos left_at = kLongAgo;  // Its last packet that did, on the exit's clock.
-    uint32_t packets = 0;
-    bool flooded = false;
-    bool guessed = false;
-    DarkEnds dark;
-    Home home;
-    Nanos start = kForever;
-    Nanos began = kForever;  // The same on the tagger's clock.
-    std::unique_ptr<Connection> connection;
-  };
+  template <typename Has>
+  Block* find(std::optional<Tag> tag, Has has);
 
-  // The parts so far of a round that the tagger has not finished closing.
-  struct Closing {
-    Round round;
-    Nanos oldest_last = kForever;
-  };
-
-  // The last packet that was delivered.
-  struct Delivery {
-    Nanos run_last;  // On the tagger's clock.
-    Nanos exit_time;
-    Nanos seen;
-  };
-
-  bool step();
-  void begin_log(const Entry& entry);
-  void open(const Entry& entry);
-  void deal(const Entry& entry, std::span<const Trace> traces);
-  void note_missing(Ref ref, Nanos sent, Open& block);
-  void note_flood(uint8_t hop, Nanos time, Open& block);
-  void spread_flood(const Segment& run, std::span<const Trace> traces);
-  void close_part(const Entry& entry);
-  void end_round(const Entry& entry);
-  ClosedBlock close(Open&& block, const tap::Closed& closed, Nanos leaving_until);
-  void add_cut(RunId run);
-  Open& block_of(Tag tag);
+  Round* begin_log(const recover::SentRun& start);
+  void open(const recover::SentRun& run);
+  std::vector<Block*> deal_packets(const recover::SentRun& run);
+  void close_part(const recover::SentRun& run);
+  void close(std::unique_ptr<Block> block, const tap::Closed& closed, const recover::SentRun& run);
+  Round* end_round(const recover::SentRun& run);
+  void begin_pool();
+  void time(Untimed& untimed);
   void survey();
 
   MacReader macs_;
-  Parts parts_;
-  InFlight in_flight_;
-  Nanos wall_offset_;  // From the timeline.
-  Nanos wall_error_ = 0;
-  Nanos unknown_until_ = kLongAgo;
-
-  Fifo<Entry> manifests_;
   LogId log_ = 0;
+  uint32_t life_ = 0;
+  uint64_t next_run_ = 0;
+  decide::Place place_ = 0;
   Nanos offset_ = 0;
-  Nanos read_ = kLongAgo;
-  Nanos listed_ = kLongAgo;
-  uint64_t waiting_ = 0;  // Packets in `manifests_`.
-  std::optional<Open> pool_;
-  uint64_t next_pool_block_ = Home::kUnnumbered;
   Nanos read_from_ = kLongAgo;  // On the tagger's clock: this log's first packet that was read.
-  TagMap<Open> own_;
-  std::optional<Closing> closing_;
-  std::optional<Delivery> delivery_;
-  Fifo<Cut> cuts_;
-  std::vector<Ref> last_shed_;  // Of each hop, the last shed record, while its packets are awaited.
+  Nanos unknown_until_ = kLongAgo;
+  Nanos listed_through_ = kLongAgo;
+  std::optional<Nanos> wall_offset_;
 
-  // No later than the truth for `own_`, and exact just after a survey.
-  Nanos own_start_ = kForever;
+  std::unique_ptr<Block> pool_ = std::make_unique<Block>();
+  boost::unordered_flat_map<Tag, std::unique_ptr<Block>> own_;
+  std::optional<Round> closing_;  // The parts so far of a round that the tagger has not finished closing.
+  std::deque<Round> rounds_;
+  Fifo<Untimed> untimed_;
+  size_t untimed_packets_ = 0;
+  TimingProgress timing_;
+
+  // On the tagger's clock. No later than the truth for `own_`, and exact just after a survey.
   Nanos own_began_ = kForever;
   Nanos own_last_ = kForever;
 };

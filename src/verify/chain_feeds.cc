@@ -36,7 +36,7 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
     const tap::Role role = index == 0 ? kTagger : index + 1 < points_.size() ? kWitness : kExit;
     point.feed = {&reader, index, settings_version_, {point.key}, role};
     if (fits(checkpoint))
-      point.feed.next = {point.key, checkpoint.cursors[index].log, checkpoint.cursors[index].run};
+      point.feed.next = {point.key, checkpoint.place.points[index].log, checkpoint.place.points[index].run};
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
     point.lapses_read = {};
     point.moved_at = now;
@@ -61,11 +61,12 @@ void ChainFeeds::hurry() {
 
 void ChainFeeds::release(const Checkpoint& saved) {
   for (size_t point = 0; fits(saved) && point < points_.size(); ++point)
-    link(point).release({points_[point].key, saved.cursors[point].log, saved.cursors[point].run});
+    link(point).release({points_[point].key, saved.place.points[point].log, saved.place.points[point].run});
 }
 
-Nanos ChainFeeds::excess_error(size_t point, Nanos time) const {
-  return std::max<Nanos>(link(point).worst_error() + link(point).sleep_error(time) - kClockError / 2, 0);
+Nanos ChainFeeds::error_at(size_t point, Nanos time, Nanos now) const {
+  const Nanos drift = time > kLongAgo ? std::max<Nanos>(now - time, 0) / TapClock::kDriftDivisor : 0;
+  return link(point).placing_error() + link(point).sleep_error(time) + drift;
 }
 
 Nanos ChainFeeds::through() const {

@@ -34,8 +34,8 @@ class ChainFeeds {
   TapLink& link(size_t point) const { return *points_[point].link; }
   TapLink& exit() const { return *points_.back().link; }
 
-  // By how much one of its times may be further out than the half of kClockError that a verifier allows for.
-  Nanos excess_error(size_t point, Nanos time) const;
+  // How far out one of its times may be, as the timeline places it now.
+  Nanos error_at(size_t point, Nanos time, Nanos now) const;
 
   // Visits the point's lapses that are new since subscribe() or the last call, and their offsets.
   void read_lapses(size_t point, const auto& visit) {
@@ -82,7 +82,8 @@ class ChainFeeds {
   };
 
   bool fits(const Checkpoint& checkpoint) const {
-    return checkpoint.settings_version == settings_version_ && checkpoint.cursors.size() == points_.size();
+    return checkpoint.settings_version == settings_version_ &&
+           checkpoint.place.points.size() == points_.size();
   }
 
   boost::container::small_vector<const TapLink*, 5> links_;  // One for each tap.

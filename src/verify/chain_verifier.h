@@ -7,7 +7,7 @@
 #include "chain.pb.h"
 #include "tap/pull.h"
 #include "verify/judge.h"
-#include "verify/mac_reader.h"
+#include "verify/limits.h"
 
 namespace cw::verify {
 
@@ -17,17 +17,15 @@ namespace cw::verify {
 // and the last is the exit. The caller puts all points on one timeline: with each input it gives the `offset`
 // that, added to that tap's times, gives the timeline's, to within `error` or else half of kClockError.
 //
-// Hops rebuild each point's packets and list the differences. The Assembler deals the tagger's packets into
-// blocks, the Tally takes each difference to a note on its block, and the Judge gives the verdicts.
+// The Recovery turns the logs into sightings and gaps, from which the Core decides what befell each packet.
+// The Assembler deals the tagger's packets into blocks, the Attribution takes what the core says to the notes
+// on those, and the Judge gives the verdicts.
 class ChainVerifier {
  public:
   struct Options {
-    // Ask for the tagger's sums before the timing fails, not after. Such a verifier never rewinds.
-    bool eager = false;
-
     Nanos wall_offset = 0;  // From the timeline to the wall clock, until the manifest gives the tagger's.
 
-    Nanos began = kLongAgo;  // Now, on the timeline, if there may have been an earlier owner.
+    Nanos began = kLongAgo;  // Now, on the timeline, unless the logs are made from capture files.
 
     // Readers may have been told that the chain is complete up to this, or to `began` if that is earlier. A
     // stray verdict from before then is made to last until then.
@@ -37,14 +35,6 @@ class ChainVerifier {
 
     Nanos added_by = kForever;  // The chain was there at this time on the timeline.
 
-    // How much of two points' errors is only for safety, on a timeline that the packets themselves set. It
-    // does not make copies overlap.
-    Nanos spare_error = 0;
-
-    // The caller counts each stream of copies to its end, and takes back the verdicts of one that was harmed.
-    // So a stream's length alone spoils no block.
-    bool streams_counted = false;
-
     FoldBoard* folds = nullptr;  // Shared with the verifier's other chains. It must outlast them.
 
     // What an earlier owner saved. The caller reads each log from its cursor.
@@ -52,21 +42,21 @@ class ChainVerifier {
     Checkpoint checkpoint;
   };
 
-  struct Question {
-    size_t point = 0;
-    tap::Question question;  // All but the key.
-  };
+  using Question = recover::Recovery::Question;
 
-  ChainVerifier(const pb::Chain& chain, Options options);
+  ChainVerifier(const pb::Chain& chain, const Options& options);
   ~ChainVerifier();
 
   // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
-  void start(size_t point, const tap::LogStart& start, Nanos offset);
+  void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error = kClockError / 2);
   void add(size_t point, tap::Run&& run, Nanos offset, Nanos error = kClockError / 2);
-  void add(size_t point, tap::Lapse lapse, Nanos offset, Nanos excess_error = 0);
+  void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error = kClockError / 2);
 
   // The point has nothing more up to this time on the timeline. kForever ends its input.
   void progress(size_t point, Nanos through, Nanos error = kClockError / 2);
+
+  // As it is now. That of an idle log's last run has drifted.
+  void set_offset(size_t point, Nanos offset);
 
   // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
   void expect_old_packets(Nanos until);
@@ -96,11 +86,6 @@ class ChainVerifier {
   // The oldest run of a point that a question may still name.
   uint64_t oldest_needed(size_t point) const;
 
-  // The tagger's sums differ from what its markers led to. No more verdicts will come: go on with an eager
-  // verifier made from mark() and checkpoint().
-  bool must_rewind() const;
-  void stop_being_eager();
-
   // These describe the moment after the last advance().
   const Mark& mark() const;
   Checkpoint checkpoint();
@@ -113,11 +98,6 @@ class ChainVerifier {
 
   Feedback take_feedback();
   std::vector<Explanation> take_explanations();
-
-  // Call these a while before add() and advance(). Each depth reads what the one before asked for.
-  static constexpr int kPrefetchDepths = 4;
-  void prefetch_for_add(size_t point) const;
-  void prefetch_for_advance(int depth) const;
 
  private:
   struct Parts;

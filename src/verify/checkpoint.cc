@@ -9,26 +9,9 @@ namespace cw::verify {
 namespace {
 
 constexpr uint8_t kMarkFormat = 2;
-constexpr uint8_t kCheckpointFormat = 4;
+constexpr uint8_t kCheckpointFormat = 5;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
-
-// Earlier releases cut `but_for` short at this length, and did not say so.
-constexpr size_t kFullListOnce = 256;
-
-enum CursorFlag : uint16_t {
-  kUnsure = 1,
-  kForgotten = 2,
-  kHasLosses = 4,
-  kSameLog = 8,
-  kHasTold = 16,
-  kHadGap = 32,
-  kHasDebts = 64,
-  kRecorded = 128,
-  kInStep = 256,
-};
-
-constexpr int flag_bits(uint8_t format) { return format < 4 ? 5 : 9; }
 
 template <typename State>
 Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newest,
@@ -46,57 +29,55 @@ Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newe
   return state;
 }
 
-void write_time(Writer& out, Nanos time) { out.zigzag(time / kMillisecond); }
-Nanos read_time(Reader& in) { return static_cast<Nanos>(static_cast<uint64_t>(in.zigzag()) * kMillisecond); }
+// No time that a verifier saves is this far from 0, so the sums that it makes cannot overflow.
+constexpr Nanos kFarthest = kForever / 3 * 2;
+constexpr Nanos kFarthestFromNow = kForever / 8;
 
-void write_blocks(Writer& out, const std::vector<BlockName>& blocks) {
-  out.varint(blocks.size());
-  for (const BlockName& block : blocks) {
-    out.varint(block.flow);
-    out.varint(block.number);
+// A checkpoint's lists are mostly empty, so a byte says which follow. It holds one flag besides.
+enum Part : uint8_t { kBlocks = 1, kFindings = 2, kStrays = 4, kRecorded = 8, kPastOldPackets = 16 };
+
+Nanos read_time(Reader& in, Nanos farthest = kFarthest) {
+  const Nanos time = in.zigzag();
+  if (time < -farthest || time > farthest) in.fail();
+  return in.ok() ? time : 0;
+}
+
+template <typename Item>
+void write_list(Writer& out, const std::vector<Item>& items, const auto& write) {
+  if (!items.empty()) out.varint(items.size());
+  for (const Item& item : items) write(item);
+}
+
+template <typename Item>
+void read_list(Reader& in, bool present, std::vector<Item>& items, const auto& read) {
+  for (size_t left = present ? in.count() : 0; left > 0 && in.ok(); --left) items.push_back(read());
+}
+
+void write_loose(Writer& out, const LooseFinding& loose) {
+  write_finding(out, loose.finding);
+  out.fixed((loose.packet ? 1 : 0) | (loose.lone ? 2 : 0) | (loose.needs_name ? 4 : 0), 1);
+  if (loose.packet) {
+    out.varint(loose.packet->place);
+    out.fixed(loose.packet->connection, sizeof(Tag));
   }
+  out.fixed(loose.seen.source.point, 1);
+  out.fixed(loose.seen.connection, sizeof(Tag));
+  for (const Nanos time : {loose.seen.lo, loose.seen.hi, loose.from, loose.to}) out.zigzag(time);
 }
 
-std::vector<BlockName> read_blocks(Reader& in) {
-  std::vector<BlockName> blocks(in.count());
-  for (BlockName& block : blocks) block = {in.varint(), in.varint()};
-  return blocks;
-}
-
-void write_debt(Writer& out, const Debt& debt) {
-  out.fixed(static_cast<uint8_t>(debt.kind) << 1 | (debt.lacks_flows ? 1 : 0), 1);
-  out.zigzag(debt.first);
-  out.zigzag(debt.last);
-  out.varint(debt.packets);
-  write_blocks(out, debt.first_blocks);
-  out.varint(debt.tags.size());
-  for (const Tag tag : debt.tags) out.fixed(tag, sizeof(Tag));
-}
-
-void write_forgotten(Writer& out, const Cursor& cursor) {
-  write_time(out, *cursor.forgotten_at);
-  out.varint(cursor.forgotten_drops.size());
-  for (const Cursor::Drops& drops : cursor.forgotten_drops) {
-    write_time(out, drops.sent_by);
-    out.varint(drops.packets);
-  }
-}
-
-void write_old_below(Writer& out, const Cursor& cursor) {
-  const size_t listed = cursor.but_for.size() + (cursor.but_for_more ? 1 : 0);
-  out.varint(cursor.old_below << 1 | (listed > 0 ? 1 : 0));
-  if (listed > 0) out.varint(listed);
-  if (cursor.but_for_more) out.varint(0);
-  for (uint16_t back = 0; const uint16_t each : cursor.but_for) out.varint(each - std::exchange(back, each));
-}
-
-Debt read_debt(Reader& in) {
-  const uint64_t kind = in.fixed(1);
-  Debt debt{static_cast<tap::Lapse::Kind>(kind >> 1), in.zigzag(), in.zigzag(), in.varint(), read_blocks(in)};
-  debt.lacks_flows = (kind & 1) != 0;
-  debt.tags.resize(in.count());
-  for (Tag& tag : debt.tags) tag = in.fixed(sizeof(Tag));
-  return debt;
+LooseFinding read_loose(Reader& in, size_t points) {
+  LooseFinding loose{read_finding(in)};
+  const uint64_t flags = in.fixed(1);
+  if ((flags & 1) != 0)
+    loose.packet = {{}, static_cast<decide::Place>(in.varint()), static_cast<Tag>(in.fixed(sizeof(Tag)))};
+  loose.lone = (flags & 2) != 0;
+  loose.needs_name = (flags & 4) != 0;
+  loose.seen.source.point = in.fixed(1);
+  if (loose.seen.source.point >= points) in.fail();
+  loose.seen.connection = in.fixed(sizeof(Tag));
+  for (Nanos* time : {&loose.seen.lo, &loose.seen.hi, &loose.from, &loose.to})
+    *time = read_time(in, kFarthestFromNow);
+  return loose;
 }
 
 void write_clocks(Writer& out, const ClockNote& note) {
@@ -126,74 +107,89 @@ ClockNote read_clocks(Reader& in) {
   return note;
 }
 
-// Of these formats only the cursors' places still mean anything.
-void read_vague(Reader& in, uint8_t format, Checkpoint& checkpoint) {
-  checkpoint.vague = true;
-  checkpoint.past_old_packets = format == 2 && in.fixed(1) != 0;
-  checkpoint.settings_version = in.varint();
-  in.varint();
-  checkpoint.cursors.resize(in.count());
-  LogId previous = 0;
-  for (Cursor& cursor : checkpoint.cursors) {
-    const uint64_t flags = in.varint();
-    previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
-    cursor.untold_run = cursor.new_run = cursor.run = in.varint();
-    if ((flags & kUnsure) != 0 && format == 2) in.varint();
-    for (size_t losses = (flags & kHasLosses) != 0 ? in.count() : 0; losses > 0; --losses) in.fixed(4);
+// Of a point in formats 1 to 4, only the log and the run still mean anything.
+void read_old_cursor(Reader& in, uint8_t format, LogId previous, recover::Place::Point& cursor) {
+  enum : uint16_t {
+    kUnsure = 1,
+    kForgotten = 2,
+    kHasLosses = 4,
+    kSameLog = 8,
+    kHasTold = 16,
+    kHasDebts = 64,
+    kHasRecords = 128
+  };
+  const auto skip_numbers = [&](size_t count) {
+    for (; count > 0 && in.ok(); --count) in.varint();
+  };
+  const uint64_t flags = in.varint() & (format < 4 ? 31 : 511);
+  const auto skip_each = [&](uint64_t flag, const auto& skip) {
+    for (size_t left = (flags & flag) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) skip();
+  };
+  cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
+  cursor.run = in.varint();
+  if (format > 2) {
+    in.varint();
+    if ((in.varint() & 1) != 0) skip_numbers(in.count());
   }
-  while (in.ok() && !in.done()) in.fixed(4);
+  if ((flags & kUnsure) != 0 && format > 1) in.varint();
+  if (format < 3) return skip_each(kHasLosses, [&] { in.take(4); });
+  if ((flags & kForgotten) != 0) in.varint();
+  if (format > 3) skip_each(kForgotten, [&] { skip_numbers(2); });
+  skip_each(kHasLosses, [&] {
+    in.take(kDigestBytes);
+    in.varint();
+    in.take(1);
+  });
+  skip_each(kHasTold, [&] {
+    in.take(kDigestBytes + 1);
+    skip_numbers(2);
+  });
+  skip_each(kHasDebts, [&] {
+    in.take(1);
+    skip_numbers(3);
+    skip_numbers(2 * in.count());
+    in.take(sizeof(Tag) * in.count());
+  });
+  if ((flags & kHasRecords) != 0) in.varint();
+}
+
+void read_old_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
+  checkpoint.past_old_packets = format > 1 && in.fixed(1) != 0;
+  checkpoint.settings_version = in.varint();
+  if (format < 3) in.varint();
+  if (format > 3) checkpoint.clocks = read_clocks(in);
+  checkpoint.place.points.resize(in.count());
+  LogId previous = 0;
+  for (recover::Place::Point& cursor : checkpoint.place.points) {
+    read_old_cursor(in, format, previous, cursor);
+    previous = cursor.log;
+  }
+  in.take(in.left());
 }
 
 void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
-  if (format < 3) return read_vague(in, format, checkpoint);
-  checkpoint.past_old_packets = in.fixed(1) != 0;
+  if (format < 5) return read_old_checkpoint(in, format, checkpoint);
   checkpoint.settings_version = in.varint();
-  if (format > 3) checkpoint.clocks = read_clocks(in);
-  checkpoint.cursors.resize(in.count());
-  LogId previous = 0;
-  for (Cursor& cursor : checkpoint.cursors) {
-    const uint64_t head = in.varint();
-    const uint64_t flags = head & ((1U << flag_bits(format)) - 1);
-    previous = cursor.log = (flags & kSameLog) != 0 ? previous : in.fixed(8);
-    cursor.run = in.varint();
-    cursor.new_run = cursor.run + (head >> flag_bits(format));
-    cursor.had_gap = (flags & kHadGap) != 0;
-    cursor.in_step = (flags & kInStep) != 0;
-    cursor.untold_run = cursor.new_run + in.varint();
-    const uint64_t old_below = in.varint();
-    cursor.old_below = old_below >> 1;
-    cursor.but_for.resize((old_below & 1) != 0 ? in.count() : 0);
-    for (uint16_t back = 0; uint16_t& each : cursor.but_for) each = back += in.varint();
-    cursor.but_for_more = std::erase(cursor.but_for, 0) > 0 || cursor.but_for.size() == kFullListOnce;
-    if ((flags & kUnsure) != 0) cursor.unsure_until = read_time(in);
-    if ((flags & kForgotten) != 0) cursor.forgotten_at = read_time(in);
-    cursor.forgotten_drops.resize(cursor.forgotten_at && format > 3 ? in.count() : 0);
-    for (Cursor::Drops& drops : cursor.forgotten_drops) drops = {read_time(in), in.varint()};
-    cursor.losses.resize((flags & kHasLosses) != 0 ? in.count() : 0);
-    uint64_t time = 0;
-    for (Cursor::Loss& loss : cursor.losses) {
-      loss.digest = in.fixed(kDigestBytes);
-      loss.sent_by = static_cast<Nanos>(time += read_time(in));
-      const uint64_t kind = in.fixed(1);
-      loss.seen_below = (kind & 1) != 0;
-      loss.excused = (kind & 2) != 0;
-      loss.due = (kind & 4) != 0;
-    }
-    cursor.told.resize((flags & kHasTold) != 0 ? in.count() : 0);
-    for (Half& half : cursor.told) {
-      const Digest digest = in.fixed(kDigestBytes);
-      const uint64_t kind = in.fixed(1);
-      const auto point = static_cast<uint8_t>(&cursor - checkpoint.cursors.data());
-      half = {digest, point, (kind & 1) != 0, (kind & 2) != 0, read_time(in), read_time(in)};
-    }
-    cursor.debts.resize((flags & kHasDebts) != 0 ? in.count() : 0);
-    for (Debt& debt : cursor.debts) debt = read_debt(in);
-    if ((flags & kRecorded) != 0) cursor.recorded_until = in.zigzag();
+  checkpoint.clocks = read_clocks(in);
+  checkpoint.place = recover::Place::read(in);
+  checkpoint.core = in.text();
+  const uint64_t parts = in.fixed(1);
+  checkpoint.past_old_packets = (parts & kPastOldPackets) != 0;
+  if ((parts & (kBlocks | kFindings)) != 0) {
+    checkpoint.now = read_time(in, kFarthest / kMillisecond) * kMillisecond;
+    checkpoint.open_since = checkpoint.now - read_time(in, kFarthestFromNow / kMillisecond) * kMillisecond;
   }
-  if (in.fixed(1) != 0) checkpoint.told_more_until = read_time(in);
-  checkpoint.doubted = read_blocks(in);
-  if (!in.done()) checkpoint.copies_in_step = in.varint();
-  while (in.ok() && !in.done()) checkpoint.copies.push_back(in.fixed(kDigestBytes));
+  checkpoint.doubted_until = static_cast<decide::Place>(in.varint());
+  read_list(in, (parts & kBlocks) != 0, checkpoint.blocks, [&] {
+    const uint64_t head = in.varint();
+    const std::optional<Tag> tag = (head & 1) != 0 ? std::optional<Tag>(in.fixed(sizeof(Tag))) : std::nullopt;
+    return BlockNotes{static_cast<decide::Place>(head >> 1), tag, Notes::read(in)};
+  });
+  read_list(in, (parts & kFindings) != 0, checkpoint.findings,
+            [&] { return read_loose(in, checkpoint.place.points.size()); });
+  read_list(in, (parts & kStrays) != 0, checkpoint.strays,
+            [&] { return Stray{read_time(in), read_time(in), Notes::read(in)}; });
+  read_list(in, (parts & kRecorded) != 0, checkpoint.recorded_until, [&] { return in.zigzag(); });
 }
 
 }  // namespace
@@ -233,47 +229,32 @@ std::string encode(const Checkpoint& checkpoint) {
   std::string bytes;
   Writer out(bytes);
   out.fixed(kCheckpointFormat, 1);
-  out.fixed(checkpoint.past_old_packets ? 1 : 0, 1);
   out.varint(checkpoint.settings_version);
   write_clocks(out, checkpoint.clocks);
-  out.varint(checkpoint.cursors.size());
-  LogId previous = 0;
-  for (const Cursor& cursor : checkpoint.cursors) {
-    out.varint((cursor.new_run - cursor.run) << flag_bits(kCheckpointFormat) |
-               (cursor.had_gap ? kHadGap : 0) | (cursor.debts.empty() ? 0 : kHasDebts) |
-               (cursor.unsure_until ? kUnsure : 0) | (cursor.forgotten_at ? kForgotten : 0) |
-               (cursor.losses.empty() ? 0 : kHasLosses) | (cursor.log == previous ? kSameLog : 0) |
-               (cursor.told.empty() ? 0 : kHasTold) | (cursor.recorded_until ? kRecorded : 0) |
-               (cursor.in_step ? kInStep : 0));
-    if (std::exchange(previous, cursor.log) != cursor.log) out.fixed(cursor.log, 8);
-    out.varint(cursor.run);
-    out.varint(cursor.untold_run - cursor.new_run);
-    write_old_below(out, cursor);
-    if (cursor.unsure_until) write_time(out, *cursor.unsure_until);
-    if (cursor.forgotten_at) write_forgotten(out, cursor);
-    if (!cursor.losses.empty()) out.varint(cursor.losses.size());
-    Nanos time = 0;
-    for (const Cursor::Loss& loss : cursor.losses) {
-      out.fixed(loss.digest, kDigestBytes);
-      write_time(out, loss.sent_by - std::exchange(time, loss.sent_by));
-      out.fixed((loss.seen_below ? 1 : 0) | (loss.excused ? 2 : 0) | (loss.due ? 4 : 0), 1);
-    }
-    if (!cursor.told.empty()) out.varint(cursor.told.size());
-    for (const Half& half : cursor.told) {
-      out.fixed(half.digest, kDigestBytes);
-      out.fixed((half.missing ? 1 : 0) | (half.paired ? 2 : 0), 1);
-      write_time(out, half.since);
-      write_time(out, half.until);
-    }
-    if (!cursor.debts.empty()) out.varint(cursor.debts.size());
-    for (const Debt& debt : cursor.debts) write_debt(out, debt);
-    if (cursor.recorded_until) out.zigzag(*cursor.recorded_until);
+  checkpoint.place.write(out);
+  out.text(checkpoint.core);
+  const uint8_t parts =
+      (checkpoint.blocks.empty() ? 0 : kBlocks) | (checkpoint.findings.empty() ? 0 : kFindings) |
+      (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded) |
+      (checkpoint.past_old_packets ? kPastOldPackets : 0);
+  out.fixed(parts, 1);
+  if ((parts & (kBlocks | kFindings)) != 0) {
+    out.zigzag(checkpoint.now / kMillisecond);
+    out.zigzag((checkpoint.now - checkpoint.open_since) / kMillisecond);
   }
-  out.fixed(checkpoint.told_more_until ? 1 : 0, 1);
-  if (checkpoint.told_more_until) write_time(out, *checkpoint.told_more_until);
-  write_blocks(out, checkpoint.doubted);
-  if (!checkpoint.copies.empty()) out.varint(checkpoint.copies_in_step);
-  for (const Digest digest : checkpoint.copies) out.fixed(digest, kDigestBytes);
+  out.varint(checkpoint.doubted_until);
+  write_list(out, checkpoint.blocks, [&](const BlockNotes& block) {
+    out.varint(block.place << 1 | (block.tag ? 1 : 0));
+    if (block.tag) out.fixed(*block.tag, sizeof(Tag));
+    block.notes.write(out);
+  });
+  write_list(out, checkpoint.findings, [&](const LooseFinding& loose) { write_loose(out, loose); });
+  write_list(out, checkpoint.strays, [&](const Stray& stray) {
+    out.zigzag(stray.first);
+    out.zigzag(stray.last);
+    stray.notes.write(out);
+  });
+  write_list(out, checkpoint.recorded_until, [&](Nanos time) { out.zigzag(time); });
   return bytes;
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/verdict.h"
 #include "tap/records.h"
-#include "verify/trace_stream.h"
+#include "verify/recover/trace.h"
 
 namespace cw::verify {
 
@@ -12,21 +14,25 @@ namespace cw::verify {
 // last packets are known. If either was delivered, the exit's times give the others'.
 class SendingTimes {
  public:
-  SendingTimes(Nanos first, Nanos last, std::span<const Trace> traces) : first(first), last(last) {
+  SendingTimes(Nanos first, Nanos last, std::span<const recover::Trace> traces) : first(first), last(last) {
     if (traces.empty()) return;
     add(traces.front(), first);
     add(traces.back(), last);
   }
 
-  Nanos earliest(const Trace& trace) const { return known() ? within(trace.exit_time - slowest_) : first; }
-  Nanos latest(const Trace& trace) const { return known() ? within(trace.exit_time - fastest_) : last; }
+  Nanos earliest(const recover::Trace& trace) const {
+    return known() ? within(trace.exit_time - slowest_) : first;
+  }
+  Nanos latest(const recover::Trace& trace) const {
+    return known() ? within(trace.exit_time - fastest_) : last;
+  }
 
   const Nanos first;
   const Nanos last;
 
  private:
-  void add(const Trace& trace, Nanos sent) {
-    if (trace.is(Trace::kMissing | Trace::kNothing)) return;
+  void add(const recover::Trace& trace, Nanos sent) {
+    if (!trace.delivered()) return;
     fastest_ = std::min(fastest_, trace.exit_time - sent);
     slowest_ = std::max(slowest_, trace.exit_time - sent);
   }
@@ -52,7 +58,7 @@ class DarkEnds {
     }
   }
 
-  void pass(const SendingTimes& run, const Trace& trace) {
+  void pass(const SendingTimes& run, const recover::Trace& trace) {
     if (!std::exchange(passed_, true)) head_until_ = std::min(head_until_, run.earliest(trace));
     tail_ = 0;
     tail_from_ = run.latest(trace);

@@ -4,6 +4,8 @@
 
 namespace cw::verify {
 
+using recover::Trace;
+
 // One MAC on one lane.
 struct LegacyLanes::Try {
   timing::legacy::Decoder decoder;
@@ -84,15 +86,13 @@ void LegacyLanes::read(const tap::Manifest& manifest, Nanos first, Nanos last,
   std::ranges::for_each(manifest.recalled, end_own);
 
   for (const Trace& trace : traces) {
-    if (trace.is(Trace::kNothing)) continue;
     if (const auto own = own_.find(trace.tag); own != own_.end()) {
       if (own->second) own->second->offer(trace, first);
     } else if (round_) {
       round_->offer(trace, first);
     }
   }
-  if (!traces.empty() && traces.back().delivered() && !traces.back().is(Trace::kNothing))
-    path_.observe(last, traces.back().exit_time);
+  if (!traces.empty() && traces.back().delivered()) path_.observe(last, traces.back().exit_time);
   if (manifest.round) std::ranges::for_each(manifest.round->blocks, end_own, &tap::Closed::tag);
 }
 

@@ -7,7 +7,7 @@
 #include "tap/records.h"
 #include "timing/legacy/path_meter.h"
 #include "verify/carry.h"
-#include "verify/trace_stream.h"
+#include "verify/recover/trace.h"
 
 namespace cw::verify {
 
@@ -17,7 +17,7 @@ class LegacyLanes {
  public:
   explicit LegacyLanes(uint32_t mac_bits) : mac_bits_(mac_bits) {}
 
-  void read(const tap::Manifest& manifest, Nanos first, Nanos last, std::span<const Trace> traces);
+  void read(const tap::Manifest& manifest, Nanos first, Nanos last, std::span<const recover::Trace> traces);
   void add_block(uint64_t flow, const timing::Mac& mac) { closing_[flow] = mac; }
   std::shared_ptr<Carry> end_round(const timing::Mac& mac, const timing::legacy::Plan& plan);
 

@@ -6,6 +6,8 @@
 namespace cw::verify {
 namespace {
 
+using recover::Trace;
+
 // Older ones tell a tagger nothing that it needs, and with capture files no one takes them.
 constexpr size_t kMostReports = 8;
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/prefetch.h"
 #include "chain.pb.h"
+#include "verify/fifo.h"
 #include "verify/fold_board.h"
 #include "verify/legacy_lanes.h"
 #include "verify/spell_carry.h"
@@ -29,7 +29,7 @@ class MacReader {
   // The arguments are the run's. `traces` are what was found for it, as in TimedRun. One with no exit time
   // gives no evidence, and a wrong one only costs some.
   void read(const tap::Manifest& manifest, uint32_t count, Nanos first, Nanos last,
-            std::span<const Trace> traces);
+            std::span<const recover::Trace> traces);
 
   // The count and the sum are of the packets that were found for the block.
   void add_block(uint64_t flow, uint64_t number, uint32_t packets, uint64_t digest_sum);
@@ -49,10 +49,6 @@ class MacReader {
 
   Feedback take_feedback();
 
-  void prefetch() const {
-    if (!carries_.empty()) prefetch_object(carries_.back().carry.get());
-  }
-
  private:
   struct Queued {
     std::shared_ptr<SpellCarry> carry;
@@ -66,7 +62,7 @@ class MacReader {
     uint32_t delivered = 0;  // It stops counting once they are plenty.
   };
 
-  void note_passage(uint32_t packets, Nanos first, std::span<const Trace> traces);
+  void note_passage(uint32_t packets, Nanos first, std::span<const recover::Trace> traces);
   void report_passage(uint64_t round);
   void add_report(const timing::Report& report);
   void finish(const Queued& queued);

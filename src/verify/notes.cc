@@ -1,110 +1,197 @@
 #include "verify/notes.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "base/permissions.h"
+
 namespace cw::verify {
+namespace {
 
-void Notes::add(const Ruling& ruling, const std::optional<Connection>& connection) {
-  switch (ruling.type) {
-    case Ruling::Type::kPolicyDrop:
-      ++policy_drops_[ruling.where];
-      return;
-    case Ruling::Type::kPolicySend:
-      ++policy_sends_;
-      return;
-    case Ruling::Type::kPolicyChange:
-      ++policy_changes_;
-      return;
-    case Ruling::Type::kUnknown:
-      silenced_ += ruling.reason == Reason::kFunctionSilent ? 1 : 0;
-      // The least of them, so that it does not depend on which came first. Copies only share another's doubt.
-      excuse_ = std::min(excuse_.value_or(std::pair(ruling.reason, ruling.where)),
-                         {ruling.reason, ruling.where}, [](const auto& one, const auto& other) {
-                           return std::pair(one.first == Reason::kIdenticalCopies, one) <
-                                  std::pair(other.first == Reason::kIdenticalCopies, other);
-                         });
-      return;
-    case Ruling::Type::kFinding:
-      break;
+enum Part : uint8_t { kFindings = 1, kBlocked = 2, kDoubt = 4, kHarmed = 8, kCounts = 16 };
+
+// What a checkpoint may hold, so that the ledger takes every verdict that is made from it.
+constexpr size_t kLongestPlace = 1024;
+constexpr size_t kMostOthers = 512;
+constexpr size_t kMostFindings = 4 * kMaxFindings;
+
+// Copies only share another's doubt. Among the rest the order is fixed, so that it does not matter which came
+// first.
+auto rank(Reason reason, std::string_view where) {
+  return std::tuple(reason == Reason::kNone, reason == Reason::kIdenticalCopies, reason, where);
+}
+
+std::string read_place(Reader& in) {
+  const std::string_view place = in.text();
+  if (place.size() > kLongestPlace) in.fail();
+  return std::string(place);
+}
+
+template <typename Enum>
+Enum read_enum(Reader& in, Enum last) {
+  const uint64_t value = in.fixed(1);
+  if (value > static_cast<uint8_t>(last)) in.fail();
+  return static_cast<Enum>(value);
+}
+
+}  // namespace
+
+void write_finding(Writer& out, const Finding& finding) {
+  out.fixed(static_cast<uint8_t>(finding.kind), 1);
+  out.varint(finding.packets);
+  out.text(finding.where);
+  out.fixed(finding.connection ? 1 : 0, 1);
+  if (finding.connection) write(out, *finding.connection);
+  out.fixed(finding.explained_by, 1);
+  out.varint(finding.sequels);
+  out.varint(finding.others.size());
+  for (const Alternative& other : finding.others) {
+    out.fixed(static_cast<uint8_t>(other.kind), 1);
+    out.text(other.where);
   }
-  Key key{ruling.harms.front(), ruling.nameless ? std::nullopt : connection};
-  if (packets_.size() >= kMaxFindings && !packets_.contains(key)) std::get<1>(key).reset();
-  Count& count = packets_[key];
-  ++count.packets;
-  count.lacks |= ruling.lacks;
-  count.others.insert(ruling.harms.begin() + 1, ruling.harms.end());
-  first_block_ = std::min(first_block_, ruling.first_block.value_or(UINT64_MAX));
-  last_block_ = std::max(last_block_, ruling.last_block.value_or(0));
 }
 
-void Notes::add(const Half& half) {
-  if (halves.size() < kMostHalves) return halves.push_back(half);
-  unlisted_until = std::max(unlisted_until, half.until);
+Finding read_finding(Reader& in) {
+  Finding finding{read_enum(in, Kind::kReroute), static_cast<uint32_t>(in.varint()), read_place(in)};
+  if (in.fixed(1) != 0) finding.connection = read_connection(in);
+  if (finding.connection && finding.connection->family != 0 && finding.connection->address_size() == 0)
+    in.fail();
+  finding.explained_by = in.fixed(1) & kAllPermissions;
+  finding.sequels = in.varint();
+  for (size_t left = in.count(); left > 0 && in.ok(); --left)
+    finding.others.push_back({read_enum(in, Kind::kReroute), read_place(in)});
+  if (finding.others.size() > kMostOthers) in.fail();
+  return finding;
 }
 
-Nanos Notes::earliest() const {
-  return halves.empty() ? kForever : std::ranges::min(halves, {}, &Half::since).since;
+void Notes::add(Finding finding) {
+  std::tuple key(finding.kind, finding.where, finding.connection);
+  if (findings_.size() >= kMaxFindings && !findings_.contains(key)) std::get<2>(key).reset();
+  Finding& sum =
+      findings_.try_emplace(key, Finding{finding.kind, 0, finding.where, std::get<2>(key)}).first->second;
+  sum.packets += finding.packets;
+  sum.sequels += finding.sequels;
+  sum.explained_by |= finding.explained_by;
+  for (Alternative& other : finding.others) {
+    const bool is_itself = other.kind == sum.kind && other.where == sum.where;
+    if (!is_itself && std::ranges::count(sum.others, other) == 0) sum.others.push_back(std::move(other));
+  }
 }
 
-Nanos Notes::latest() const {
-  return halves.empty() ? reach : std::max(reach, std::ranges::max(halves, {}, &Half::until).until);
+void Notes::add(const Notes& other) {
+  for (const auto& [key, finding] : other.findings_) add(finding);
+  widen(other.before_, other.after_);
+  for (const auto& [function, packets] : other.blocked_) blocked_[function] += packets;
+  doubt(other.reason_, other.where_);
+  harmed_ |= other.harmed_;
+  extras += other.extras;
+  policy_sends += other.policy_sends;
+  silenced += other.silenced;
 }
 
-void Notes::doubt_tagger(bool reroutes_too) {
-  const auto on_first_link = [&](const auto& finding) {
-    const Harm& harm = std::get<0>(finding.first);
-    return harm.hop == 0 && (reroutes_too || harm.kind != Kind::kReroute);
-  };
-  if (std::erase_if(packets_, on_first_link) > 0) add(Ruling(), std::nullopt);
+Notes Notes::only_findings() const {
+  Notes notes;
+  notes.findings_ = findings_;
+  return notes;
 }
 
-void Notes::count_policy(const Layout& layout, Verdict& verdict) const {
+Notes Notes::only_doubt() const {
+  Notes notes;
+  notes.doubt(reason_, where_);
+  return notes;
+}
+
+void Notes::widen(uint32_t before, uint32_t after) {
+  before_ = std::max(before_, before);
+  after_ = std::max(after_, after);
+}
+
+void Notes::doubt(Reason reason, std::string_view where) {
+  if (rank(reason, where) >= rank(reason_, where_)) return;
+  reason_ = reason;
+  where_ = where;
+}
+
+void Notes::count_blocked(std::string_view function) {
+  const auto found = blocked_.find(function);
+  ++(found != blocked_.end() ? found : blocked_.emplace(function, 0).first)->second;
+}
+
+void Notes::tell_policy(Verdict& verdict) const {
   uint32_t most = 0;
-  for (const auto& [hop, packets] : policy_drops_) {
+  for (const auto& [function, packets] : blocked_) {
     verdict.policy_drops += packets;
-    if (packets > std::exchange(most, std::max(most, packets))) verdict.dropped_by = layout.tap_name(hop);
+    if (packets > std::exchange(most, std::max(most, packets))) verdict.dropped_by = function;
   }
-  verdict.policy_sends = policy_sends_;
-  verdict.policy_changes = policy_changes_;
-  verdict.silenced = silenced_;
+  verdict.policy_sends = policy_sends;
+  verdict.silenced = silenced;
 }
 
-bool Notes::decide(const Layout& layout, Verdict& verdict) const {
-  for (const auto& [key, count] : packets_) {
-    const auto& [harm, connection] = key;
-    Finding& finding =
-        verdict.findings.emplace_back(Finding{harm.kind, count.packets, layout.where(harm), connection});
-    finding.explained_by = count.lacks;
-    for (const Harm& each : count.others) {
-      Alternative other{each.kind, layout.where(each)};
-      const bool told =
-          other == Alternative{finding.kind, finding.where} || std::ranges::count(finding.others, other) > 0;
-      if (!told) finding.others.push_back(std::move(other));
-    }
-  }
-  if (has_findings()) {
-    verdict.outcome = Outcome::kTampered;
-    if (excuse_ &&
-        excuse_->first == Reason::kFunctionSilent) {  // Not shown, but the ledger makes blackouts of it.
-      verdict.reason = Reason::kFunctionSilent;
-      verdict.where = layout.tap_name(excuse_->second);
-    }
-    if (verdict.flow == kStrayFlow) return true;
-    verdict.blocks_before = verdict.block - std::min(first_block_, verdict.block);
-    verdict.blocks_after = std::max(last_block_, verdict.block) - verdict.block;
-  } else if (excuse_) {
-    tell_doubt(layout, verdict);
-  }
-  return has_findings() || excuse_;
+void Notes::tell_findings(Verdict& verdict) const {
+  verdict.outcome = Outcome::kTampered;
+  for (const auto& [key, finding] : findings_) verdict.findings.push_back(finding);
+  if (verdict.flow == kStrayFlow) return;
+  verdict.blocks_before = std::min<uint64_t>(before_, verdict.block);
+  verdict.blocks_after = after_;
+  if (reason_ != Reason::kFunctionSilent) return;
+  verdict.reason = reason_;  // Not shown, but the ledger makes blackouts of it.
+  verdict.where = where_;
 }
 
-void Notes::tell_doubt(const Layout& layout, Verdict& verdict) const {
-  const auto [reason, where] = *excuse_;
+void Notes::tell_doubt(Verdict& verdict) const {
   verdict.outcome = Outcome::kUnverifiable;
-  verdict.reason = reason;
-  if (reason == Reason::kLateOrInjected) {
-    verdict.where = layout.hop_name(where);
-  } else if (reason != Reason::kIdenticalCopies) {
-    verdict.where = layout.tap_name(where);
+  verdict.reason = reason_ != Reason::kNone ? reason_ : Reason::kNoEvidence;
+  verdict.where = where_;
+}
+
+void Notes::write(Writer& out) const {
+  const bool counts = extras > 0 || policy_sends > 0 || silenced > 0;
+  out.fixed((has_findings() ? kFindings : 0) | (blocked_.empty() ? 0 : kBlocked) |
+                (reason_ != Reason::kNone ? kDoubt : 0) | (harmed_ ? kHarmed : 0) | (counts ? kCounts : 0),
+            1);
+  if (has_findings()) {
+    out.varint(before_);
+    out.varint(after_);
+    out.varint(findings_.size());
+    for (const auto& [key, finding] : findings_) write_finding(out, finding);
   }
+  if (!blocked_.empty()) out.varint(blocked_.size());
+  for (const auto& [function, packets] : blocked_) {
+    out.text(function);
+    out.varint(packets);
+  }
+  if (reason_ != Reason::kNone) {
+    out.fixed(static_cast<uint8_t>(reason_), 1);
+    out.text(where_);
+  }
+  if (!counts) return;
+  for (const uint32_t count : {extras, policy_sends, silenced}) out.varint(count);
+}
+
+Notes Notes::read(Reader& in) {
+  Notes notes;
+  const uint64_t parts = in.fixed(1);
+  notes.harmed_ = (parts & kHarmed) != 0;
+  if ((parts & kFindings) != 0) {
+    notes.before_ = in.varint();
+    notes.after_ = in.varint();
+    for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+      Finding finding = read_finding(in);
+      if (notes.findings_.size() == kMostFindings) in.fail();
+      notes.findings_[{finding.kind, finding.where, finding.connection}] = finding;
+    }
+  }
+  for (size_t left = (parts & kBlocked) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) {
+    const std::string function = read_place(in);
+    notes.blocked_[function] = in.varint();
+  }
+  if ((parts & kDoubt) != 0) {
+    notes.reason_ = read_enum(in, Reason::kVerdictsLost);
+    notes.where_ = read_place(in);
+  }
+  if ((parts & kCounts) == 0) return notes;
+  for (uint32_t* count : {&notes.extras, &notes.policy_sends, &notes.silenced}) *count = in.varint();
+  return notes;
 }
 
 }  // namespace cw::verify

@@ -19,9 +19,6 @@ constexpr Nanos kLongestWaitToSave = 2 * kSecond;
 // backlog.
 constexpr size_t kMostBacklog = 4'000'000;
 
-// Tampering on the first link tends to go on, and a rewind for each block would be slow.
-constexpr Nanos kEagerFor = 30 * kSecond;
-
 // A chain this fast fills a run between two polls, so polling it less often would save few bytes.
 constexpr double kFastRate = 2000;
 
@@ -179,8 +176,7 @@ void OwnedChain::resume() {
   const Nanos now = host_.runtime.now();
   feeds_.subscribe(*this, list_->checkpoint(), list_->skipping(), now);
   verifier_ = std::make_shared<ChainVerifier>(
-      settings_, ChainVerifier::Options{.eager = now < eager_until_,
-                                        .wall_offset = host_.runtime.wall() - now,
+      settings_, ChainVerifier::Options{.wall_offset = host_.runtime.wall() - now,
                                         .began = now,
                                         .called_complete = std::max(list_->claimed_at(), decided_),
                                         .doubt_until = feeds_.doubt_until(),
@@ -279,9 +275,10 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
   stir();
   if (saved_check_) saved_check_->start(point, start, host_.runtime.now() - offset);
   feed_progress(point);
-  tap::LogStart placed = start;
-  if (start.since > kLongAgo) placed.since += feeds_.excess_error(point, start.since + offset);
-  give([=](ChainVerifier& verifier) { verifier.start(point, placed, offset); });
+  const Nanos since = start.since > kLongAgo ? start.since + offset : kLongAgo;
+  give([=, error = feeds_.error_at(point, since, host_.runtime.now())](ChainVerifier& verifier) {
+    verifier.start(point, start, offset, error);
+  });
   started_at_ = host_.runtime.now();
   recall_clocks();
 }
@@ -289,14 +286,11 @@ void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset
 void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) {
   stir();
   const Nanos now = host_.runtime.now();
-  const TapLink& link = feeds_.link(point);
   if (saved_check_) saved_check_->add(point, runs);
   std::vector<Nanos> errors;
   errors.reserve(runs.size());
   for (const tap::Run& run : runs) {
-    // The clocks may have drifted since an old run was written.
-    const Nanos drift = std::max<Nanos>(now - (run.first + offset), 0) / TapClock::kDriftDivisor;
-    errors.push_back(link.placing_error() + link.sleep_error(run.first + offset) + drift);
+    errors.push_back(feeds_.error_at(point, run.first + offset, now));
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
     unworked_packets_ += run.count;
@@ -336,17 +330,14 @@ void OwnedChain::expect_runs(size_t point) const {
   prefetch_object(&packets_);
   prefetch_object(&awake_);
   if (point == 0) feeds_.prefetch();
-  if (!heavy_) verifier_->prefetch_for_add(point);
 }
 
 void OwnedChain::prefetch(int depth) const {
   if (depth == 0) {
     prefetch_object(this);
-  } else if (depth == 1) {
+  } else {
     feeds_.prefetch();
     prefetch_object(verifier_.get());
-  } else if (verifier_ && !heavy_) {
-    verifier_->prefetch_for_advance(depth - 2);
   }
 }
 
@@ -359,12 +350,14 @@ void OwnedChain::stir() {
 
 void OwnedChain::feed_progress(size_t point) {
   feeds_.read_lapses(point, [&](const tap::Lapse& lapse, Nanos offset) {
-    give([=, excess = feeds_.excess_error(point, lapse.from + offset)](ChainVerifier& verifier) {
-      verifier.add(point, lapse, offset, excess);
-    });
+    give([=, error = feeds_.error_at(point, lapse.from + offset, host_.runtime.now())](
+             ChainVerifier& verifier) { verifier.add(point, lapse, offset, error); });
   });
-  give([point, through = feeds_.through(point), error = feeds_.link(point).clock_error()](
-           ChainVerifier& verifier) { verifier.progress(point, through, error); });
+  give([point, through = feeds_.through(point), error = feeds_.link(point).clock_error(),
+        offset = feeds_.link(point).placed_clock().offset](ChainVerifier& verifier) {
+    verifier.progress(point, through, error);
+    verifier.set_offset(point, offset);
+  });
 }
 
 void OwnedChain::work() {
@@ -373,11 +366,9 @@ void OwnedChain::work() {
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < feeds_.size(); ++point) feed_progress(point);
   give([until = old_packets_until_, offset = feeds_.link(0).wall_offset(),
-        error = feeds_.link(0).worst_error(),
-        eager = host_.runtime.now() < eager_until_](ChainVerifier& verifier) {
+        error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
     verifier.expect_old_packets(until);
     if (offset) verifier.set_wall_offset(*offset, error);
-    if (!eager) verifier.stop_being_eager();
   });
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
@@ -430,7 +421,6 @@ void OwnedChain::step_aside() {
 }
 
 void OwnedChain::rewind() {
-  eager_until_ = host_.runtime.now() + kEagerFor;
   set_aside();
   resume();
 }
@@ -438,7 +428,6 @@ void OwnedChain::rewind() {
 void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
-  if (verifier_->must_rewind()) return rewind();
 
   for (const auto& [point, question] : verifier_->take_questions()) {
     feeds_.ask(point, question);
@@ -523,7 +512,7 @@ void OwnedChain::tend(Nanos now) {
     if (idle_ && now >= forgets_at_ && feeds_.keep_up()) stir();
     if (idle_ && now >= list_->note_due()) renew_note();
     rests_until_ = std::min(list_->note_due(), forgets_at_);
-    resting_ = now >= eager_until_ && idle_ && !settings_.removed() && all_saved() && feeds_.keep_up();
+    resting_ = idle_ && !settings_.removed() && all_saved() && feeds_.keep_up();
   } else if (all_saved() && feeds_.all_answer(now)) {
     resume();
   }

@@ -91,7 +91,7 @@ class OwnedChain final : private TapLink::Reader {
   void hurry();
 
   // Call it with each depth in turn, a while apart, before work().
-  static constexpr int kPrefetchDepths = ChainVerifier::kPrefetchDepths + 2;
+  static constexpr int kPrefetchDepths = 2;
   void prefetch(int depth) const;
 
   // Call about twice a second.
@@ -189,7 +189,6 @@ class OwnedChain final : private TapLink::Reader {
   std::optional<Nanos> mark_wall_offset_;  // For the next verifier.
   bool reading_ = true;
   bool backed_up_ = false;
-  Nanos eager_until_ = kLongAgo;
   Nanos old_packets_until_ = kLongAgo;
   Nanos started_at_ = kLongAgo;  // Of any log.
   Nanos metered_at_ = 0;

@@ -3,37 +3,56 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
+#include "decide/input.h"
 #include "verify/carry.h"
 #include "verify/dark_ends.h"
-#include "verify/differences.h"
+#include "verify/notes.h"
 
 namespace cw::verify {
 
-// When a block was leaving the chain, on the exit's clock.
-struct ExitSpan {
-  Nanos from = kForever;
-  Nanos until = kForever;
-  Nanos began = kForever;  // On the timeline.
+// Where a replay must begin to read the tagger's log, if it is to meet all of some packets.
+struct Origin {
+  uint64_t run = UINT64_MAX;
+  Nanos start = kForever;  // On the timeline. None of them was sent earlier.
+  decide::Place place = INT64_MAX;
 
-  // After a stall many blocks leave at once. Those that began after the packet was seen do not count, since
-  // whether they are known yet depends on how the logs were read.
-  bool has(Passing packet) const {
-    return from <= packet.exit_time && packet.exit_time <= until && began <= packet.seen;
+  bool empty() const { return start == kForever; }
+  void cover(Origin other) {
+    *this = {std::min(run, other.run), std::min(start, other.start), std::min(place, other.place)};
   }
 };
 
-// A block whose packets have all been dealt.
-struct ClosedBlock {
+// A block, from its first packet to its verdict. What nearly every packet touches comes first.
+struct Block {
   // It began before the log was read from. An open-ended record stands for it, even if it is the pool's.
   static constexpr uint64_t kUnknownFlow = UINT64_MAX;
 
-  Home home{.flow = kUnknownFlow};
-  tap::Closed closed;
-  ExitSpan leaving;
-  std::unique_ptr<Connection> connection;
-  bool guessed = false;     // Some of its packets were matched to the tagger's runs without evidence.
-  bool miscounted = false;  // The packets that were found for it are not as many as the tagger says.
+  uint64_t sum = 0;
+  Nanos last_seen = 0;   // On the tagger's clock. Its last packet so far was no earlier.
+  uint32_t packets = 0;  // Those that were found for it.
+  uint32_t policy_changes = 0;
+  bool guessed = false;    // No evidence shows that those are its own.
+  bool unchecked = false;  // Only its MAC can.
+  bool told = false;
+  bool is_pool = false;
   DarkEnds dark;
+
+  uint64_t flow = kUnknownFlow;
+  uint64_t number = 0;
+  tap::Closed closed;  // Only its tag, until it closes.
+  Origin origin;
+  Nanos began = kForever;  // On the tagger's clock.
+  Nanos ended = kForever;  // On the timeline.
+
+  // It has all the tagger's packets with its tag at these places in the core. The pool has the others.
+  decide::Place begin = 0;
+  decide::Place end = INT64_MAX;
+
+  std::unique_ptr<Connection> connection;
+  std::unique_ptr<Notes> notes;  // Most blocks have none.
+
+  Notes& noted() { return *(notes ? notes : notes = std::make_unique<Notes>()); }
+  bool miscounted() const { return packets != closed.packets; }
 };
 
 // Blocks that are judged together, in the order of the tagger's log.
@@ -42,37 +61,45 @@ struct Round {
   bool new_log = false;
 
   LogId log = 0;
-  Nanos start = kForever;  // On the timeline: before its first packet.
-  Nanos reach = kLongAgo;  // On the timeline: no later difference can be about it, unless its notes say so.
+  uint32_t life = 0;          // As in recover::SentRun.
   uint64_t first_number = 0;  // For a new log, how many of its blocks closed before it was read from.
-  Nanos offset = 0;           // From the times of its blocks to the timeline.
-  Nanos wall_offset = 0;      // From the same to the wall clock.
-  Nanos last = 0;             // Of its last packet; for a new log, when it began.
+  uint64_t first_run = 0;     // That closes some of its blocks.
+  Origin origin;              // Of all its blocks.
+  Nanos ended = kLongAgo;     // On the timeline.
+  decide::Place end = 0;      // Its packets are before this place.
+
+  Nanos offset = 0;             // From the times of its blocks to the timeline.
+  Nanos wall_offset = 0;        // From the same to the wall clock.
+  Nanos last = kLongAgo;        // Of its last packet; for a new log, when it began.
+  Nanos first_last = kForever;  // When the first of its blocks ended.
   // On the tagger's clock: no block with no verdict begins before this while some of this round's have none,
   // and then.
   Nanos open_from = kForever;
   Nanos left_open_from = kForever;
 
   bool whole = true;  // False if any of its blocks has an unknown flow, or a new log is read from its middle.
-  std::vector<ClosedBlock> blocks;
-  std::shared_ptr<Carry> carry;
-  size_t decided = 0;
-  uint64_t unlisted = Home::kNobody;  // The serial of a pool that a guess gave packets, and the tagger none.
+  std::vector<std::unique_ptr<Block>> blocks;
+  Block* pool = nullptr;
+  std::unique_ptr<Block> unlisted;  // The pool, if it is not among `blocks`.
 
-  // The place in `blocks` of that connection's block, or with no tag the pool's, if it was leaving then.
-  std::optional<size_t> find(std::optional<Tag> tag, Passing packet) {
-    const auto key = [](std::optional<Tag> each) { return each ? uint64_t{*each} : UINT64_MAX; };
+  bool timed = false;  // All its packets have their exit times, and its MAC is known.
+  std::shared_ptr<Carry> carry;
+  bool in_order = false;  // Its blocks are in that of their verdicts.
+  size_t decided = 0;
+  uint64_t verdicts = 0;  // That this verifier has given for it.
+
+  // A connection's own block.
+  Block* find(Tag tag) {
     for (; indexed < blocks.size(); ++indexed) {
-      const ClosedBlock& block = blocks[indexed];
-      index[key(block.home.flow == kPoolFlow ? std::nullopt : std::optional(block.closed.tag))] = indexed;
+      Block* block = blocks[indexed].get();
+      if (block != pool) index[block->closed.tag] = block;
     }
-    const auto found = index.find(key(tag));
-    if (found == index.end() || !blocks[found->second].leaving.has(packet)) return std::nullopt;
-    return found->second;
+    const auto found = index.find(tag);
+    return found == index.end() ? nullptr : found->second;
   }
 
-  // Made when an extra packet first needs a home. Whoever reorders `blocks` sets `indexed` to 0.
-  boost::unordered_flat_map<uint64_t, size_t> index;
+  // Made when it is first needed. Whoever reorders `blocks` sets `indexed` to 0.
+  boost::unordered_flat_map<Tag, Block*> index;
   size_t indexed = 0;
 };
 

@@ -21,14 +21,15 @@ bool SavedCheck::is_ahead(const Mark& mark) const {
 }
 
 bool SavedCheck::is_ahead(const Checkpoint& checkpoint) const {
-  for (size_t point = 0; point < std::min(ends_.size(), checkpoint.cursors.size()); ++point) {
-    const Cursor& cursor = checkpoint.cursors[point];
+  const std::vector<recover::Place::Point>& cursors = checkpoint.place.points;
+  for (size_t point = 0; point < std::min(ends_.size(), cursors.size()); ++point) {
+    const recover::Place::Point& cursor = cursors[point];
     const End& end = ends_[point];
-    // A doubt may reach a few seconds ahead.
-    const Nanos time = std::max(cursor.unsure_until, cursor.recorded_until).value_or(kLongAgo);
-    const uint64_t runs =
-        point == 0 ? cursor.new_run : cursor.untold_run;  // The tagger's strays are of no run.
-    const bool ahead = runs > end.runs || time > end.time + kTroubleLingers;
+    const Nanos recorded =
+        point < checkpoint.recorded_until.size() ? checkpoint.recorded_until[point] : kLongAgo;
+    // A record may reach a few seconds ahead.
+    const Nanos time = std::max(checkpoint.place.cursors_only ? kLongAgo : cursor.now, recorded);
+    const bool ahead = std::max(cursor.run, cursor.next_run) > end.runs || time > end.time + kTroubleLingers;
     if (cursor.log == end.log && ahead) return true;
   }
   return false;

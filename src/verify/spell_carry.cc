@@ -3,6 +3,8 @@
 namespace cw::verify {
 namespace {
 
+using recover::Trace;
+
 // A packet after a long pause, with the most lengths of spell. Those of a burst may give more, but seldom.
 constexpr double kMostBitsEach = 5;
 
@@ -11,13 +13,11 @@ constexpr double kDearCost = 3;
 
 constexpr int64_t kUsualJitterUs = 1500;
 
-bool is_real(const Trace& trace) { return !trace.is(Trace::kNothing); }
-
 }  // namespace
 
 uint32_t count_delivered(std::span<const Trace> traces, uint32_t so_far, uint32_t most) {
   for (auto trace = traces.begin(); trace != traces.end() && so_far < most; ++trace)
-    so_far += is_real(*trace) && trace->delivered() ? 1 : 0;
+    so_far += trace->delivered() ? 1 : 0;
   return so_far;
 }
 
@@ -71,8 +71,7 @@ void SpellCarry::read_now(const TimedRun& run) {
 
 void SpellCarry::read_cells(const TimedRun& run) {
   const timing::Plan& plan = run.arrivals->plan;
-  int64_t missing =
-      run.traces.size() < run.count ? run.count - std::ranges::count_if(run.traces, is_real) : 0;
+  int64_t missing = int64_t{run.count} - std::ssize(run.traces);
   int64_t start = plan.cell_start(run.first / kMicrosecond);
   int64_t last = run.before / kMicrosecond;
   auto trace = run.traces.begin();
@@ -80,7 +79,6 @@ void SpellCarry::read_cells(const TimedRun& run) {
     start += int64_t{cell.step} << plan.cell_shift;
     reader_->arrive(plan, start, last);
     for (uint32_t place = 0; place < cell.packets; ++place) {
-      trace = std::find_if(trace, run.traces.end(), is_real);
       if (trace == run.traces.end()) return;
       if (missing > 0 && is_later_packet(*trace, plan, start)) {
         --missing;

@@ -6,7 +6,7 @@
 #include "tap/pull.h"
 #include "timing/reader.h"
 #include "verify/carry.h"
-#include "verify/trace_stream.h"
+#include "verify/recover/trace.h"
 
 namespace cw::verify {
 
@@ -18,11 +18,11 @@ struct TimedRun {
   const timing::Arrivals* arrivals = nullptr;  // Null if nothing was held.
 
   // In the tagger's order. Without evidence some packets may be missing.
-  std::span<const Trace> traces;
+  std::span<const recover::Trace> traces;
 };
 
 // Adds those that reached the exit to a count, up to `most`.
-uint32_t count_delivered(std::span<const Trace> traces, uint32_t so_far, uint32_t most);
+uint32_t count_delivered(std::span<const recover::Trace> traces, uint32_t so_far, uint32_t most);
 
 // Reads one round's MAC from the spells for which the tagger's gate was closed.
 class SpellCarry : public Carry {
@@ -68,14 +68,14 @@ class SpellCarry : public Carry {
   struct KeptRun {
     TimedRun run;
     std::optional<timing::Arrivals> arrivals;
-    std::vector<Trace> traces;
+    std::vector<recover::Trace> traces;
   };
 
   void keep(const TimedRun& run);
   void read_now(const TimedRun& run);
   void read_cells(const TimedRun& run);
-  void deliver(const Trace& trace, const timing::Plan& plan, int64_t start);
-  bool is_later_packet(const Trace& trace, const timing::Plan& plan, int64_t start) const;
+  void deliver(const recover::Trace& trace, const timing::Plan& plan, int64_t start);
+  bool is_later_packet(const recover::Trace& trace, const timing::Plan& plan, int64_t start) const;
 
   std::optional<timing::Mac> mac_;
   std::unique_ptr<timing::Reader> reader_;  // Null until it has begun, and once it has finished.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "decide/chain.h"
 #include "tap/pull_service.h"
-#include "verify/layout.h"
 
 namespace cw::verify {
 namespace {
@@ -206,7 +206,7 @@ PlacedClock TapLink::placed_clock() const {
 }
 
 void TapLink::take_lapse(const tap::Lapse& lapse) {
-  constexpr uint8_t kMostFunctions = 4 * sizeof(Points);
+  constexpr uint8_t kMostFunctions = decide::kMostHops / 2;
   lapses_.add(lapse, clock_.offset());
   for (uint8_t function = 0; lapse.chain != 0 && function < kMostFunctions; ++function) {
     if (const Feed* feed = find({lapse.chain, function, lapse.side})) feed->reader->on_lapse();

@@ -41,8 +41,7 @@ class Owner {
       const size_t told = playback_.verdicts.size();
       poll();
       if (!verifier_->idle() || playback_.verdicts.size() > told) playback_.moments.push_back(now_);
-      if (now_ == replacement.at)
-        replace(false, replacement.oldest_checkpoint ? saved_ : verifier_->checkpoint());
+      if (now_ == replacement.at) replace(replacement.oldest_checkpoint ? saved_ : verifier_->checkpoint());
     }
     for (const Nanos step : {kWindDown, kWindDown, 60 * kSecond}) {
       now_ += step;
@@ -62,19 +61,18 @@ class Owner {
 
   void begin(ChainVerifier::Options options) {
     feeds_.assign(logs_.lives.size(), {.lapses_read = std::vector<bool>(course_.lapses.size())});
-    for (size_t point = 0; point < options.checkpoint.cursors.size(); ++point) {
-      feeds_[point].log = options.checkpoint.cursors[point].log;
-      feeds_[point].released = feeds_[point].run = options.checkpoint.cursors[point].run;
+    for (size_t point = 0; point < options.checkpoint.place.points.size(); ++point) {
+      feeds_[point].log = options.checkpoint.place.points[point].log;
+      feeds_[point].released = feeds_[point].run = options.checkpoint.place.points[point].run;
     }
     options.began = now_;
     options.called_complete = kLongAgo;  // There are no readers.
     questions_.clear();
-    verifier_ = std::make_unique<ChainVerifier>(chain_, std::move(options));
+    verifier_ = std::make_unique<ChainVerifier>(chain_, options);
   }
 
-  void replace(bool eager, const Checkpoint& checkpoint) {
-    begin({.eager = eager,
-           .mark = *decode_mark(encode(verifier_->mark())),
+  void replace(const Checkpoint& checkpoint) {
+    begin({.mark = *decode_mark(encode(verifier_->mark())),
            .checkpoint = *decode_checkpoint(encode(checkpoint))});
   }
 
@@ -98,7 +96,7 @@ class Owner {
     if (!std::exchange(feed.started, true)) {
       const Nanos born = life.since == kLongAgo ? kLongAgo : life.since + clock;
       const Nanos since = feed.run > 0 ? life.runs.at(feed.run - 1).details.back().sighting.time : born;
-      verifier_->start(point, {life.log, chain_.version(), feed.run, since}, offset);
+      verifier_->start(point, {life.log, chain_.version(), feed.run, since}, offset, kError);
     }
     for (; feed.run < life.runs.size() && life.runs[feed.run].ready <= now_; ++feed.run) {
       verifier_->add(point, tap::Run(life.runs[feed.run].run), offset, kError);
@@ -116,7 +114,7 @@ class Owner {
       feed.lapses_read[index] = true;
       lapse.from += clock;
       lapse.to += clock;
-      verifier_->add(point, lapse, offset);
+      verifier_->add(point, lapse, offset, kError);
     }
     verifier_->progress(point, through + error_of(point), kError);
   }
@@ -142,23 +140,17 @@ class Owner {
   }
 
   void poll() {
-    bool fresh = true;
+    for (size_t point = 0; point < feeds_.size(); ++point) {
+      if (const Life* life = life_of(point)) pull(point, *life);
+    }
     for (int exchange = 0; exchange < kMostExchanges; ++exchange) {
-      for (size_t point = 0; fresh && point < feeds_.size(); ++point) {
-        if (const Life* life = life_of(point)) pull(point, *life);
-      }
       std::ranges::move(verifier_->advance(), std::back_inserter(playback_.verdicts));
       const bool new_log = marked_log_ != verifier_->mark().log;
       marked_log_ = verifier_->mark().log;
       if (new_log || verifier_->must_save_checkpoint()) saved_ = verifier_->checkpoint();
-      fresh = verifier_->must_rewind();
-      if (fresh) {
-        replace(true, verifier_->checkpoint());
-      } else if (!answer_questions()) {
-        return;
-      }
+      if (!answer_questions()) return;
     }
-    throw std::runtime_error("the verifier does not stop asking or rewinding");
+    throw std::runtime_error("the verifier does not stop asking");
   }
 
   const Course& course_;

@@ -84,6 +84,7 @@ class Recovery {
   void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t point, tap::Run&& run, Nanos offset, Nanos error);
   void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error);  // It ignores other chains'.
+  bool concerns(size_t point, const tap::Lapse& lapse) const { return gaps_.concerns(point, lapse); }
   void progress(size_t point, Nanos through, Nanos error);
   void set_offset(size_t point, Nanos offset);  // As it is now. That of an idle log's last run has drifted.
   void expect_old_packets(Nanos until) { old_packets_until_ = until; }

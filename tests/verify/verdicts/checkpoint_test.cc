@@ -2,45 +2,54 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/hex.hpp>
+
 namespace cw::verify {
 namespace {
 
-TEST(Checkpoint, ComesBackAsItWasSaved) {
-  const Checkpoint saved{
-      .settings_version = 3,
-      .cursors = {{.log = 9,
-                   .run = 5,
-                   .new_run = 5,
-                   .untold_run = 5,
-                   .unsure_until = 86'400 * kSecond,
-                   .had_gap = true},
-                  {.log = 9,
-                   .run = 4,
-                   .new_run = 7,
-                   .untold_run = 21,
-                   .old_below = 300,
-                   .but_for = {1, 3, 200},
-                   .but_for_more = true,
-                   .in_step = true,
-                   .losses = {{kDigestMask, -3 * kSecond}, {2, kSecond}},
-                   .forgotten_at = -4 * kSecond,
-                   .forgotten_drops = {{-5 * kSecond, 7}, {-4 * kSecond, 300}},
-                   .debts = {{tap::Lapse::Kind::kUnlogged, 7001, 9003, 12, {{2, 40}}, {5, 6}, true}},
-                   .recorded_until = 9003}},
-      .copies = {0xdeadbeefdeadbe, 5},
-      .copies_in_step = 1,
-      .past_old_packets = true,
-      .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}, 250, -40}};
-  const Result<Checkpoint> read = decode_checkpoint(encode(saved));
-  ASSERT_TRUE(read);
-  EXPECT_EQ(*read, saved);
+using Cursors = std::vector<recover::Place::Point>;
+
+Checkpoint full_checkpoint() {
+  const Connection connection{.src = {192, 0, 2, 7}, .src_port = 9, .proto = 17, .family = 4};
+  const Finding finding{Kind::kModify, 2, "ids>dpi", connection, {{Kind::kDrop, "ids"}}, 1, 5};
+  Notes notes;
+  notes.add(finding);
+  notes.widen(2, 1);
+  notes.doubt(Reason::kTapBlind, "ids");
+  notes.doubt_harmed();
+  notes.count_blocked("firewall");
+  notes.extras = 3;
+  notes.silenced = 4;
+  return {.settings_version = 3,
+          .place = {.points = {{9, 5, 7, 3, 86'400 * kSecond, kMillisecond}, {11, 4, 4, 0, -kSecond, 0}},
+                    .first_sent = 70,
+                    .cursors_only = false},
+          .core = "core",
+          .past_old_packets = true,
+          .now = 1'800'000'000 * kSecond,
+          .open_since = 1'799'999'998 * kSecond,
+          .blocks = {{70, std::nullopt, notes}, {90, 0xfeedface, {}}},
+          .doubted_until = 80,
+          .findings = {{finding, decide::Packet{{}, 75, 6}, true, true, {{1, 0}, 7, -9, -8}, -10, 3}},
+          .strays = {{5, 6, notes}},
+          .recorded_until = {kLongAgo, 9003},
+          .clocks = {1'800'000'000'000, 3, {{0xfeedface, 1'799'000'000'000}, {7, -5}}, 250, -40}};
 }
 
-TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
-  const Checkpoint expected{.settings_version = 3,
-                            .cursors = {{.log = 9, .run = 5, .new_run = 5, .untold_run = 5},
-                                        {.log = 9, .run = 4, .new_run = 4, .untold_run = 4}},
-                            .vague = true};
+TEST(Checkpoint, ComesBackAsItWasSaved) {
+  const Result<Checkpoint> read = decode_checkpoint(encode(full_checkpoint()));
+  ASSERT_TRUE(read);
+  EXPECT_EQ(*read, full_checkpoint());
+}
+
+TEST(Checkpoint, IsRefusedIfItIsCutShort) {
+  const std::string bytes = encode(full_checkpoint());
+  for (size_t size = 1; size < bytes.size(); ++size)
+    EXPECT_FALSE(decode_checkpoint(bytes.substr(0, size))) << size;
+}
+
+TEST(Checkpoint, FormatsOneAndTwoGiveTheirCursors) {
+  const Checkpoint expected{.settings_version = 3, .place = {Cursors{{9, 5}, {9, 4}}}};
   const std::string first{1, 3, 100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0, 5, 0x28, 4, 7, 0, 0, 0};
   const std::string second{2, 0,  3,    100, 2, 0x01, 9, 0, 0, 0, 0, 0, 0, 0,
                            5, 77, 0x2c, 4,   1, 6,    0, 0, 0, 7, 0, 0, 0};
@@ -51,44 +60,35 @@ TEST(Checkpoint, EarlierFormatsStillGiveTheirCursors) {
   }
 }
 
-TEST(Checkpoint, FormatThreeIsReadWhole) {
+TEST(Checkpoint, FormatThreeGivesItsCursors) {
   const std::string bytes{3,    1,  3, 2, 0x41, 9, 0, 0, 0, 0, 0, 0, 0, 5, 1, 0, 14,  // Lately blind.
                           0x7c, 4,  2, 7, 1,    3, 1, 2, 0, 0, 0, 0, 0, 0, 6, 2,      // With a loss,
                           1,    8,  0, 0, 0,    0, 0, 0, 3, 2, 4,                     // and a told packet.
                           1,    10, 1, 2, 40,   1, 5, 0, 0, 0, 0, 0, 0};
-  const Checkpoint expected{
-      .settings_version = 3,
-      .cursors = {{.log = 9, .run = 5, .new_run = 7, .untold_run = 8, .unsure_until = 7 * kMillisecond},
-                  {.log = 9,
-                   .run = 4,
-                   .new_run = 7,
-                   .untold_run = 9,
-                   .old_below = 3,
-                   .but_for = {3},
-                   .losses = {{2, 3 * kMillisecond, false, true}},
-                   .told = {{8, 1, true, true, kMillisecond, 2 * kMillisecond}}}},
-      .copies = {5},
-      .copies_in_step = 1,
-      .doubted = {{2, 40}},
-      .told_more_until = 5 * kMillisecond,
-      .past_old_packets = true};
   const Result<Checkpoint> read = decode_checkpoint(bytes);
   ASSERT_TRUE(read);
-  EXPECT_EQ(*read, expected);
+  EXPECT_EQ(*read, (Checkpoint{
+                       .settings_version = 3, .place = {Cursors{{9, 5}, {9, 4}}}, .past_old_packets = true}));
 }
 
-TEST(Checkpoint, AListThatAnEarlierReleaseMayHaveCutShortIsNotTakenForWhole) {
-  for (const size_t length : {255, 256, 257}) {
-    Checkpoint saved{.cursors = {{.old_below = 1000}}};
-    for (size_t back = 1; back <= length; ++back) saved.cursors[0].but_for.push_back(back);
-    EXPECT_EQ(decode_checkpoint(encode(saved))->cursors.at(0).but_for_more, length == 256) << length;
-  }
+// Written by 207f277. Its second point has losses, forgotten drops, a debt and records.
+TEST(Checkpoint, FormatFourGivesItsCursorsAndClocks) {
+  const std::string bytes = boost::algorithm::unhex(std::string(
+      "0401030280c0e285e36806f4034fcefaedfe80988cccdb6807000000090321090000000000000005000080f0b252ce0f040e"
+      "d90404000102c501bf3e028f4e07bf3eac0202ffffffffffffffef2e0002000000000000c03e000107b26dd68c010c010228"
+      "020500000006000000d68c01000b00000000000000ac020000000001beaddeefbeadde05000000000000"));
+  const Result<Checkpoint> read = decode_checkpoint(bytes);
+  ASSERT_TRUE(read);
+  EXPECT_EQ(*read, (Checkpoint{.settings_version = 3,
+                               .place = {Cursors{{9, 5}, {9, 4}, {11, 300}}},
+                               .past_old_packets = true,
+                               .clocks = full_checkpoint().clocks}));
 }
 
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {
-  const Result<Checkpoint> later = decode_checkpoint("\x05");
+  const Result<Checkpoint> later = decode_checkpoint("\x06");
   ASSERT_FALSE(later);
-  EXPECT_THAT(later.error().message, testing::HasSubstr("format 5"));
+  EXPECT_THAT(later.error().message, testing::HasSubstr("format 6"));
 }
 
 TEST(Mark, KeepsTheTimeThatWasWasted) {

@@ -5,6 +5,8 @@
 namespace cw::verify {
 namespace {
 
+using recover::Trace;
+
 constexpr Nanos kGap = 100 * kMillisecond;
 
 // One run, which is the whole block. Each `x` is kept. The others pass, and are so many gaps slow.

@@ -3,8 +3,13 @@
 
 #include <gmock/gmock.h>
 
+#include "tap/tagger_settings.h"
+
 namespace cw::verify {
 namespace {
+
+using testing::ElementsAre;
+using testing::Field;
 
 class HomelessFindings : public testing::Test {
  protected:
@@ -12,60 +17,66 @@ class HomelessFindings : public testing::Test {
   static constexpr Nanos kLast = 5 * kSecond;
   static constexpr Nanos kCalledComplete = 10 * kSecond;
 
-  HomelessFindings() {
-    notebook_.of(home).add({.type = Ruling::Type::kFinding, .harms = {{Kind::kDrop, 0}}}, std::nullopt);
+  // It is of an unknown flow.
+  static std::unique_ptr<Block> harmed_block() {
+    auto block = std::make_unique<Block>();
+    block->origin = {0, kLast, 0};
+    block->ended = block->closed.first = block->closed.last = kLast;
+    block->noted().add({Kind::kDrop, 1, "tagger>exit"});
+    return block;
   }
 
   // The verdicts that have findings.
-  std::vector<Verdict> told(Round round, Nanos wall_step = 0) {
+  std::vector<Verdict> told(Round round) {
     round.log = kLog;
+    round.timed = true;
     round.last = round.open_from = kLast;
-    judge_.open(std::move(round));
+    assembler_.rounds().push_back(std::move(round));
+    decide::Core core(recover::shape_of(chain_), 0);
+    for (const uint8_t point : {0, 1}) core.reach({point}, kCalledComplete);
+    decide::Output nothing;
+    core.advance(nothing);
+
     std::vector<Verdict> verdicts;
     size_t room = SIZE_MAX;
-    judge_.decide({.wall_offset = wall_step, .dealt = kForever, .resolved = kForever}, room, verdicts);
+    judge_.decide(core, room, verdicts);
     std::erase_if(verdicts, [](const Verdict& verdict) { return verdict.findings.empty(); });
+    EXPECT_TRUE(judge_.take_news());
     return verdicts;
   }
 
-  const Home home{.serial = 1, .flow = ClosedBlock::kUnknownFlow};
+  Strays strays{0, kCalledComplete};
 
  private:
-  Evidence evidence_{pb::Chain()};
-  Notebook notebook_{2};
-  Copies copies_{evidence_, notebook_};
-  SumCheck sums_{evidence_.logs[0]};
-  Judge judge_{evidence_,
-               {.mark = {.log = kLog}, .began = kCalledComplete, .called_complete = kCalledComplete},
-               notebook_,
-               copies_,
-               sums_};
+  pb::Chain chain_ = tap::default_chain(1, Key{});
+  Layout layout_{chain_};
+  recover::Recovery recovery_{chain_, {}};
+  Assembler assembler_{chain_, nullptr};
+  Attribution attribution_{layout_, recovery_, assembler_, strays};
+  Judge judge_{0, {.log = kLog}, {layout_, assembler_, attribution_, strays}};
 };
 
 TEST_F(HomelessFindings, OfALostLogLastUntilTheListWasCalledComplete) {
   Round lost{.new_log = true};
-  lost.blocks.push_back({.home = home, .closed = {.last = kLast}});
-  EXPECT_THAT(told(std::move(lost)),
-              testing::ElementsAre(testing::Field(&Verdict::last_time, kCalledComplete)));
+  lost.blocks.push_back(harmed_block());
+  EXPECT_THAT(told(std::move(lost)), ElementsAre(Field(&Verdict::last_time, kCalledComplete)));
 }
 
 TEST_F(HomelessFindings, AreDatedByTheirBlocksClockThoughItHasSteppedSince) {
   Round round;
-  round.blocks.push_back({.home = home, .closed = {.first = kLast, .last = kLast}});
-  EXPECT_THAT(told(std::move(round), -3600 * kSecond),
-              testing::ElementsAre(testing::Field(&Verdict::last_time, kCalledComplete)));
+  round.blocks.push_back(harmed_block());
+  strays.set_wall_offset(-3600 * kSecond);
+  EXPECT_THAT(told(std::move(round)), ElementsAre(Field(&Verdict::last_time, kCalledComplete)));
 }
 
 TEST_F(HomelessFindings, OfAnUnknownFlowAreStrays) {
   Round round;
-  round.blocks.push_back({.home = home, .closed = {.first = kLast, .last = kLast}});
-  EXPECT_THAT(told(std::move(round)), testing::ElementsAre(testing::Field(&Verdict::flow, kStrayFlow)));
+  round.blocks.push_back(harmed_block());
+  EXPECT_THAT(told(std::move(round)), ElementsAre(Field(&Verdict::flow, kStrayFlow)));
 }
 
 TEST_F(HomelessFindings, OfAPoolThatTheTaggerDidNotListAreStrays) {
-  Round round{.unlisted = home.serial};
-  round.blocks.emplace_back();
-  EXPECT_THAT(told(std::move(round)), testing::ElementsAre(testing::Field(&Verdict::flow, kStrayFlow)));
+  EXPECT_THAT(told({.unlisted = harmed_block()}), ElementsAre(Field(&Verdict::flow, kStrayFlow)));
 }
 
 }  // namespace

@@ -245,10 +245,10 @@ class FalseState : public testing::Test {
       saved.mark = verify::encode(mark);
     });
   }
-  void take_over_with(const std::function<void(verify::Cursor&)>& forge) {
+  void take_over_with(const std::function<void(recover::Place::Point&)>& forge) {
     take_over_after([&](SavedChain& saved) {
       verify::Checkpoint checkpoint = *verify::decode_checkpoint(saved.checkpoint);
-      std::ranges::for_each(checkpoint.cursors, forge);
+      std::ranges::for_each(checkpoint.place.points, forge);
       saved.checkpoint = verify::encode(checkpoint);
     });
   }
@@ -307,12 +307,12 @@ TEST_F(FalseState, AMarkThatIsAheadOfTheTaggerDoesNotSilenceTheChain) {
 }
 
 TEST_F(FalseState, ACheckpointThatCallsLaterRunsToldHidesNoInjection) {
-  take_over_with([](verify::Cursor& cursor) { cursor.untold_run = cursor.new_run += 1'000'000; });
+  take_over_with([](recover::Place::Point& cursor) { cursor.next_run += 1'000'000; });
   EXPECT_TRUE(tells_an_injection());
 }
 
-TEST_F(FalseState, ACheckpointThatCallsTheTapsBlindForHoursHidesNoInjection) {
-  take_over_with([](verify::Cursor& cursor) { cursor.unsure_until = 10'000'000 * kSecond; });
+TEST_F(FalseState, ACheckpointFromHoursAheadHidesNoInjection) {
+  take_over_with([](recover::Place::Point& cursor) { cursor.now += 10'000'000 * kSecond; });
   EXPECT_TRUE(tells_an_injection());
 }
 

@@ -5,7 +5,6 @@
 
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
-#include "verify/checkpoint.h"
 
 namespace cw::lab {
 namespace {
@@ -167,25 +166,16 @@ TEST(TwoLanes, NorOfAPacketThatOvertookThousands) {
   EXPECT_THAT(link.findings(), IsEmpty());
 }
 
-// After a burst that a link reordered, the runs before a checkpoint may have passed over more arrivals than
-// it can list. Here its seam is moved on by free ones, of which only 256 are listed.
-PlayedChain::Counts findings_after_a_full_list(bool with_copies) {
+// A link reorders in bursts, so many of its packets are inside it, and overtaken, when a checkpoint is taken.
+PlayedChain::Counts findings_after_a_move(bool with_copies) {
   PlayedChain chain;
+  uint32_t entered = 0;
   chain.play = [&](size_t hop, const Datagram& datagram) {
-    if (hop == 4) chain.deliver(hop, datagram, 30 * kMillisecond);
+    if (hop == 4) chain.deliver(hop, datagram, (330 - ++entered % 300) * kMillisecond);
     return hop == 4;
   };
   chain.world.after(16 * kSecond, [&] {
     chain.verifier->kill();
-    verify::Checkpoint checkpoint = *verify::decode_checkpoint(chain.saved().saved.checkpoint);
-    EXPECT_NE(checkpoint.copies.empty(), with_copies);
-    verify::Cursor& cursor = checkpoint.cursors.at(2);
-    EXPECT_THAT(cursor.but_for, IsEmpty());
-    cursor.old_below += with_copies ? 600 : 1500;
-    cursor.but_for.resize(256);
-    cursor.but_for_more = true;
-    std::iota(cursor.but_for.begin(), cursor.but_for.end(), 1);
-    chain.saved().saved.checkpoint = encode(checkpoint);
     chain.world.after(100 * kMillisecond, [&] { chain.verifier->start(); });
   });
   chain.send([&](uint32_t nth) { return PlayedChain::packet(with_copies && nth % 4 == 0 ? 0 : nth); },
@@ -193,14 +183,9 @@ PlayedChain::Counts findings_after_a_full_list(bool with_copies) {
   return chain.findings();
 }
 
-TEST(AFullListOfFreeArrivals, CostsNoOtherPacketItsOwn) {
-  EXPECT_THAT(findings_after_a_full_list(false), IsEmpty());
-}
+TEST(AMoveAmidReordering, CostsNoPacketItsArrival) { EXPECT_THAT(findings_after_a_move(false), IsEmpty()); }
 
-TEST(AFullListOfFreeArrivals, Open_N472_CostsNoCopyItsOwn) {
-  const PlayedChain::Counts findings = findings_after_a_full_list(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "drop firewall>ids");
-}
+TEST(AMoveAmidReordering, N472_CostsNoCopyItsArrival) { EXPECT_THAT(findings_after_a_move(true), IsEmpty()); }
 
 }  // namespace
 }  // namespace cw::lab

@@ -308,7 +308,7 @@ TEST(Streams, TheCheckpointOfAnIdleChainMovesThroughLapses) {
   chain.every(kSecond, 70 * kSecond,
               [&] { chain.tap(1).program<SimTap>()->shed(PlayedChain::packet(kForged)); });
   chain.world.run_for(60 * kSecond);
-  EXPECT_GT(verify::decode_checkpoint(chain.saved().saved.checkpoint)->cursors.back().run, 100);
+  EXPECT_GT(verify::decode_checkpoint(chain.saved().saved.checkpoint)->place.points.back().run, 100);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject ids>dpi", serial)));
 }
 

@@ -1,0 +1,230 @@
+#include "verify/attribution.h"
+
+#include <algorithm>
+
+namespace cw::verify {
+namespace {
+
+// What a checkpoint may hold of notes and loose findings. The rest are summed in a stray.
+constexpr size_t kMostSavedBytes = 256 << 10;
+constexpr size_t kMostSavedFindings = 1024;
+
+LooseFinding shifted(LooseFinding loose, Nanos by) {
+  for (Nanos* time : {&loose.seen.lo, &loose.seen.hi, &loose.from, &loose.to}) *time += by;
+  return loose;
+}
+
+// A stray counts the packets that are in no block.
+void add_to_stray(Finding finding, Notes& notes) {
+  notes.extras += finding.kind == Kind::kInject ? finding.packets + finding.sequels : 0;
+  notes.add(std::move(finding));
+}
+
+}  // namespace
+
+void Attribution::inherit(Checkpoint saved, std::optional<Nanos> now) {
+  inherited_since_ = saved.open_since;
+  inherited_until_ = saved.now;
+  for (Stray& stray : saved.strays) strays_.add(std::move(stray));
+  if (now) {
+    inherited_ = std::move(saved.blocks);
+    doubted_until_ = saved.doubted_until;
+    for (LooseFinding& loose : saved.findings) findings_.push_back(shifted(std::move(loose), *now));
+    return;
+  }
+  Notes lost;
+  for (const BlockNotes& block : saved.blocks) lost.add(block.notes);
+  for (LooseFinding& loose : saved.findings) {
+    inherited_since_ = std::min(inherited_since_, saved.now + loose.from);
+    lost.add(std::move(loose.finding));
+  }
+  orphan(lost);
+}
+
+void Attribution::orphan(const Notes& notes) {
+  if (notes.has_findings()) strays_.add({inherited_since_, inherited_until_, notes.only_findings()});
+}
+
+void Attribution::restore() {
+  Notes lost;
+  std::erase_if(inherited_, [&](const BlockNotes& saved) {
+    if (saved.place >= assembler_.dealt()) return false;
+    Block* block = saved.tag ? assembler_.block_of(saved.place, *saved.tag) : assembler_.pool_at(saved.place);
+    const bool found = block != nullptr && (!saved.tag || !block->is_pool);
+    (found ? block->noted() : lost).add(saved.notes);
+    return true;
+  });
+  orphan(lost);
+}
+
+void Attribution::add(const decide::Output& output, const decide::Core& core, Nanos told_until) {
+  told_until_ = told_until;
+  restore();
+  for (const decide::Doubt& doubt : output.doubts) add(doubt);
+  for (const auto& [hop, packet] : output.blocked) {
+    Block* block = packet ? assembler_.block_of(packet->place, packet->connection) : nullptr;
+    if (block != nullptr) block->noted().count_blocked(layout_.tap_name(hop));
+  }
+  for (const decide::Extra& extra : output.excused) add_excused(extra);
+  for (const decide::Extra& extra : recovery_.take_unchecked(core.now())) add_excused(extra);
+  for (const decide::Extra& extra : output.sent) add_sent(extra);
+  for (const decide::Finding& found : output.findings) add(found, false);
+  for (const decide::Finding& found : output.sequels) add(found, true);
+  std::erase_if(findings_, [&](LooseFinding& loose) { return try_to_place(loose, core); });
+}
+
+std::pair<Reason, std::string> Attribution::reason_of(decide::Cause cause, int hop) const {
+  if (cause == decide::kOverCap) return {Reason::kNoEvidence, ""};
+  const auto [point, reason] = recover::Cause::unpack(cause);
+  if (reason == Reason::kNone || reason > Reason::kVerdictsLost) return {Reason::kNoEvidence, ""};
+  return {reason, reason == Reason::kLateOrInjected ? layout_.hop_name(hop) : layout_.tap_name(point)};
+}
+
+void Attribution::add(const decide::Doubt& doubt) {
+  Block* block = assembler_.block_of(doubt.packet.place, doubt.packet.connection);
+  if (block == nullptr) return;
+  Notes& notes = block->noted();
+  if (doubt.fate == decide::Fate::kSilent) {
+    ++notes.silenced;
+    notes.doubt(Reason::kFunctionSilent, layout_.tap_name(doubt.hop));
+  } else if (doubt.fate == decide::Fate::kCopies) {
+    notes.doubt(Reason::kIdenticalCopies);
+  } else if (doubt.fate == decide::Fate::kGap) {
+    const auto [reason, where] = reason_of(doubt.cause, doubt.hop);
+    notes.doubt(reason, where);
+  } else {
+    notes.doubt_harmed();
+  }
+}
+
+// It keeps its block from being clean, and is counted as a stray, where no finding hides it.
+void Attribution::add_excused(const decide::Extra& extra) {
+  const auto& [source, tag, lo, hi] = extra.seen;
+  const auto [reason, where] = extra.forgot ? std::pair(Reason::kLateOrInjected, layout_.hop_name(extra.hop))
+                                            : reason_of(extra.cause, extra.hop);
+  if (Block* block = assembler_.block_during(lo, hi, tag)) block->noted().doubt(reason, where);
+  // What passed a blind tap is in its block, or in a record of lost ones, which counts it.
+  const bool is_counted = reason == Reason::kTapBlind && (extra.hop > 0 || lo < told_until_);
+  strays_.with_doubt(lo, hi, reason, where).extras += is_counted ? 0 : 1;
+}
+
+void Attribution::add_sent(const decide::Extra& extra) {
+  const auto& [source, tag, lo, hi] = extra.seen;
+  Block* block = assembler_.block_during(lo, hi, tag);
+  Notes& notes = block != nullptr ? block->noted() : strays_.with_sends(lo, hi);
+  ++notes.policy_sends;
+  notes.extras += block == nullptr ? 1 : 0;
+}
+
+void Attribution::add(const decide::Finding& found, bool is_sequel) {
+  Finding finding{.kind = found.kind,
+                  .packets = is_sequel ? 0U : 1U,
+                  .where = layout_.where(found.kind, found.hop, found.last_hop),
+                  .sequels = is_sequel ? 1U : 0U};
+  for (const decide::Finding::Other& other : found.others)
+    finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop)});
+  if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
+    finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
+  findings_.push_back(
+      {std::move(finding), found.packet, found.sure, found.named, found.seen, found.from, found.to});
+}
+
+// A packet is named as the tagger sent it if its block says how, and else as the hop saw it.
+bool Attribution::try_to_name(LooseFinding& loose) {
+  const auto& [source, tag, lo, hi] = loose.seen;
+  const std::optional<std::optional<Connection>> name = recovery_.name(source.point, tag, lo, hi);
+  if (!name) return false;
+  loose.finding.connection = *name;
+  loose.needs_name = false;
+  if (!loose.packet || loose.packet->connection == tag) return true;
+  const Block* block = assembler_.block_of(loose.packet->place, loose.packet->connection);
+  if (block != nullptr && block->connection) loose.finding.connection = *block->connection;
+  return true;
+}
+
+// Only a stray can hold a finding that may be about a block which has had its verdict.
+Block* Attribution::home_of(const LooseFinding& loose) {
+  if (!loose.lone && loose.from < told_until_) return nullptr;
+  if (loose.packet) return assembler_.block_of(loose.packet->place, loose.packet->connection);
+  if (loose.finding.kind != Kind::kInject) return nullptr;
+  return assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
+}
+
+bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
+  if (loose.needs_name && !try_to_name(loose)) return false;
+  if (loose.packet && loose.packet->place >= assembler_.dealt()) return false;
+  Block* home = home_of(loose);
+  if (home == nullptr) {
+    add_to_stray(std::move(loose.finding), strays_.with_findings(loose.from, loose.to));
+    return true;
+  }
+  if (!loose.lone && loose.packet) {
+    if (core.decided({}) <= loose.packet->place) return false;
+    widen(*home, loose);
+  }
+  home->noted().add(std::move(loose.finding));
+  return true;
+}
+
+// The core vouches for no packet that the finding may be about, so only doubted blocks are in its range.
+void Attribution::widen(Block& home, const LooseFinding& loose) {
+  int newer = 0;
+  int home_at = 0;
+  int first = 0;
+  int last = INT_MAX;
+  assembler_.for_each_of_flow(home, [&](const Block& block) {
+    if (block.origin.empty()) return;
+    const bool in_range =
+        block.notes && block.notes->spoil() && loose.from <= block.ended && block.origin.start <= loose.to;
+    if (&block == &home) home_at = newer;
+    if (&block == &home || in_range) {
+      first = newer;
+      last = std::min(last, newer);
+    }
+    ++newer;
+  });
+  if (last <= home_at) home.noted().widen(first - home_at, home_at - last);
+}
+
+bool Attribution::holds(const Round& round) const {
+  return std::ranges::any_of(findings_, [&](const LooseFinding& loose) {
+    return loose.from <= round.ended || (loose.packet && loose.packet->place < round.end);
+  });
+}
+
+Nanos Attribution::complete_through() const {
+  return findings_.empty() ? kForever : std::ranges::min(findings_, {}, &LooseFinding::from).from;
+}
+
+void Attribution::save(Checkpoint& checkpoint, Nanos now) const {
+  Stray rest{checkpoint.open_since, checkpoint.now};
+  std::string bytes;
+  Writer measure(bytes);
+  checkpoint.doubted_until = doubted_until_ > checkpoint.place.first_sent ? doubted_until_ : 0;
+  const auto keep = [&](decide::Place place, std::optional<Tag> tag, const Notes& notes) {
+    if (bytes.size() < kMostSavedBytes) {
+      measure.fixed(0, sizeof place);
+      notes.write(measure);
+      return checkpoint.blocks.push_back({place, tag, notes});
+    }
+    checkpoint.doubted_until = std::max(checkpoint.doubted_until, place + 1);
+    if (notes.has_findings()) rest.notes.add(notes.only_findings());
+  };
+  for (const auto& [place, tag, notes] : inherited_) keep(place, tag, notes);
+  assembler_.for_each_block([&](const Block& block) {
+    if (!block.notes || block.origin.empty()) return;
+    keep(block.origin.place, block.is_pool ? std::nullopt : std::optional(block.closed.tag), *block.notes);
+  });
+  for (const LooseFinding& loose : findings_) {
+    if (checkpoint.findings.size() < kMostSavedFindings) {
+      checkpoint.findings.push_back(shifted(loose, -now));
+    } else {
+      rest.first = std::min(rest.first, checkpoint.now + loose.from - now);
+      rest.notes.add(loose.finding);
+    }
+  }
+  checkpoint.strays = strays_.save();
+  if (rest.notes.has_findings()) checkpoint.strays.push_back(std::move(rest));
+}
+
+}  // namespace cw::verify

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "decide/core.h"
+#include "verify/assembler.h"
+#include "verify/layout.h"
+#include "verify/strays.h"
+
+namespace cw::verify {
+
+// Writes what the core concludes about packets into the notes of their blocks. What fits no block that has
+// yet to get its verdict goes to the strays.
+class Attribution {
+ public:
+  Attribution(const Layout& layout, recover::Recovery& recovery, Assembler& assembler, Strays& strays)
+      : layout_(layout), recovery_(recovery), assembler_(assembler), strays_(strays) {}
+
+  // Takes over what a checkpoint had not told. `now` is its core's present on this timeline, or nothing if
+  // that core does not go on.
+  void inherit(Checkpoint saved, std::optional<Nanos> now);
+
+  // The packets that `output` names must have been dealt. Call it after each advance of the core, and after
+  // each answer of a tap's. Some block has had its verdict until `told_until` on the timeline.
+  void add(const decide::Output& output, const decide::Core& core, Nanos told_until);
+
+  // Whether a finding may yet come to one of its blocks.
+  bool holds(const Round& round) const;
+
+  // The checkpoint had no room for this block's notes.
+  bool lacks_notes(const Block& block) const { return block.origin.place < doubted_until_; }
+
+  bool idle() const { return findings_.empty() && inherited_.empty(); }
+  Nanos complete_through() const;
+
+  // Sets the checkpoint's notes, findings and strays. Its times must be set, and `now` is the core's.
+  void save(Checkpoint& checkpoint, Nanos now) const;
+
+ private:
+  void restore();
+  void add(const decide::Doubt& doubt);
+  void add(const decide::Finding& found, bool is_sequel);
+  void add_excused(const decide::Extra& extra);
+  void add_sent(const decide::Extra& extra);
+  bool try_to_place(LooseFinding& loose, const decide::Core& core);
+  bool try_to_name(LooseFinding& loose);
+  Block* home_of(const LooseFinding& loose);
+  void widen(Block& home, const LooseFinding& loose);
+  void orphan(const Notes& notes);
+  std::pair<Reason, std::string> reason_of(decide::Cause cause, int hop) const;
+
+  const Layout& layout_;
+  recover::Recovery& recovery_;
+  Assembler& assembler_;
+  Strays& strays_;
+  Nanos told_until_ = kLongAgo;
+  std::vector<LooseFinding> findings_;
+
+  // From the checkpoint, until the replay has met their blocks.
+  std::vector<BlockNotes> inherited_;
+  decide::Place doubted_until_ = 0;
+  Nanos inherited_since_ = 0;  // On the wall clock.
+  Nanos inherited_until_ = 0;
+};
+
+}  // namespace cw::verify

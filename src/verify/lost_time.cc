@@ -1,0 +1,91 @@
+#include "verify/lost_time.h"
+
+#include "verify/limits.h"
+
+namespace cw::verify {
+namespace {
+
+// A tagger may take this long to hear of a new chain and attach.
+constexpr Nanos kTimeToAttach = 5 * kSecond;
+
+}  // namespace
+
+LostTime::LostTime(const Layout& layout, const Checkpoint& saved, Options options)
+    : layout_(layout), options_(options), points_(layout.points()) {
+  for (size_t index = 0; index < saved.place.points.size(); ++index) {
+    points_[index].cursor = saved.place.points[index];
+    if (index < saved.recorded_until.size()) points_[index].recorded_until = saved.recorded_until[index];
+  }
+}
+
+void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset) {
+  Point& point = points_[index];
+  const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
+  const bool is_first = point.log == 0;
+  // Another log may be on another clock.
+  if (start.log != (is_first ? point.cursor.log : point.log))
+    point.recorded_before = point.recorded_until = kLongAgo;
+  point.log = start.log;
+  if (!is_first) {
+    if (index > 0) note_gap(index, {point.through, since});
+    return;
+  }
+  point.since = since;
+  point.resumes = start.log == point.cursor.log && start.run == point.cursor.run;
+  point.is_new = point.cursor.log == 0 && start.run == 0;
+  // What is earlier than the log's first run has been told of, or lies in a time whose log is lost.
+  point.recorded_before = std::max(point.recorded_until, start.since);
+}
+
+void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset) {
+  using enum tap::Lapse::Kind;
+  const bool unwatched = tap::spoils_its_time(lapse);
+  Point& point = points_[index];
+  // What a capture file lacks shows in its own summary.
+  if (options_.began <= kLongAgo || (!unwatched && lapse.kind != kUnlogged && lapse.kind != kUncut)) return;
+  if (lapse.to <= point.recorded_before) return;
+  spells_.push_back({index, std::max(lapse.from, point.recorded_before) + offset, lapse.to + offset,
+                     unwatched ? Reason::kTapBlind : Reason::kTapOverflow});
+  point.recorded_until = std::max(point.recorded_until, lapse.to);
+}
+
+void LostTime::note_gap(size_t point, Gap gap) {
+  Gap& sum = gaps_.try_emplace(layout_.tap_name(point), gap).first->second;
+  sum = {std::min(sum.from, gap.from), std::max(sum.until, gap.until),
+         sum.since_verdict || gap.since_verdict};
+}
+
+void LostTime::note_first_starts(const Mark& mark, Nanos wall_offset) {
+  const Nanos tagger_start = points_.front().since;
+  if (mark.log == 0 && !mark.stands_in() && options_.added_by < tagger_start - kTimeToAttach) {
+    // The controller's date is on another clock, so it can only lengthen the record.
+    const Nanos dated = mark.last_time > 0 ? mark.last_time - wall_offset : kForever;
+    note_gap(0, {std::min(options_.added_by, dated), tagger_start});
+  }
+  // The record of the tagger's lost log ends where its new one begins, and another tap may have changed
+  // later. The last verdict's time alone would not do, since the wall clock may have stepped back.
+  for (size_t index = 1; index < points_.size(); ++index) {
+    const Point& point = points_[index];
+    const bool began_later = tap::follows_another(point.log) && point.since > tagger_start + kClockError;
+    if (point.is_new ? began_later : !point.resumes)
+      note_gap(index, {tagger_start, point.since, !point.is_new});
+  }
+}
+
+void LostTime::write(const Judge& judge, Strays& strays) {
+  if (!std::exchange(begun_, true)) note_first_starts(judge.mark(), strays.wall_offset());
+  for (const auto& [point, from, to, reason] : std::exchange(spells_, {}))
+    strays.with_doubt(from, to, reason, layout_.tap_name(point));
+  // Readers may have been told that the chain was complete up to `began`, so a record reaches that far.
+  for (const auto& [tap, gap] : std::exchange(gaps_, {}))
+    strays.add(judge.lost_log(tap, gap.from, std::max(gap.until, options_.began), gap.since_verdict));
+}
+
+std::vector<Nanos> LostTime::recorded_until() const {
+  std::vector<Nanos> times;
+  for (const Point& point : points_) times.push_back(point.recorded_until);
+  while (!times.empty() && times.back() == kLongAgo) times.pop_back();
+  return times;
+}
+
+}  // namespace cw::verify

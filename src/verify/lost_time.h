@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "tap/pull.h"
+#include "verify/judge.h"
+
+namespace cw::verify {
+
+// Gives a stray record to each time in which a tap let packets pass unlogged, could not watch a point, or
+// wrote a log that was lost. Nothing else need show what passed then: it may be in no block, and in no other
+// tap's log.
+//
+// Points and offsets are as in ChainVerifier.
+class LostTime {
+ public:
+  struct Options {
+    Nanos began;     // As in ChainVerifier::Options.
+    Nanos added_by;  // The same, if packets pass a tagger that has no log yet. Otherwise kForever.
+  };
+
+  // `saved` is the checkpoint from whose cursors the logs are read.
+  LostTime(const Layout& layout, const Checkpoint& saved, Options options);
+
+  void start(size_t point, const tap::LogStart& start, Nanos offset);
+  void progress(size_t point, Nanos through) {
+    points_[point].through = std::max(points_[point].through, through);
+  }
+  void add(size_t point, const tap::Lapse& lapse, Nanos offset);
+  void add(const recover::LostLog& lost) { note_gap(lost.point, {lost.from, lost.to}); }
+
+  // Writes the records for what has been added. Every log must have started.
+  void write(const Judge& judge, Strays& strays);
+
+  bool started(size_t point) const { return points_[point].log != 0; }
+
+  // Whether the tagger's log is read from the checkpoint's cursor.
+  bool tagger_resumes() const { return points_.front().resumes; }
+
+  bool idle() const { return spells_.empty() && gaps_.empty(); }
+  std::vector<Nanos> recorded_until() const;  // As in Checkpoint.
+
+ private:
+  struct Point {
+    recover::Place::Point cursor;
+    LogId log = 0;
+    Nanos since = kLongAgo;  // Of its first start, on the timeline.
+    Nanos through = kLongAgo;
+    bool resumes = false;
+    bool is_new = false;  // No checkpoint names an earlier log, and this one is read from its beginning.
+
+    // On the tap's clock: what it missed before has had its record from an earlier owner, and from any.
+    Nanos recorded_before = kLongAgo;
+    Nanos recorded_until = kLongAgo;
+  };
+
+  struct Spell {
+    size_t point;
+    Nanos from;  // On the timeline.
+    Nanos to;
+    Reason reason;
+  };
+
+  struct Gap {
+    Nanos from;
+    Nanos until;
+    bool since_verdict = false;
+  };
+
+  void note_gap(size_t point, Gap gap);
+  void note_first_starts(const Mark& mark, Nanos wall_offset);
+
+  const Layout& layout_;
+  Options options_;
+  std::vector<Point> points_;
+  bool begun_ = false;
+  std::vector<Spell> spells_;
+  std::map<std::string, Gap> gaps_;  // By the name of the tap.
+};
+
+}  // namespace cw::verify

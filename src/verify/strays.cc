@@ -1,0 +1,82 @@
+#include "verify/strays.h"
+
+#include "tap/log.h"
+
+namespace cw::verify {
+namespace {
+
+// Each stray costs a checkpoint, so they are gathered for this long.
+constexpr Nanos kOneWithFindings = 250 * kMillisecond;
+constexpr Nanos kOneRecord = 500 * kMillisecond;
+
+// Past this a checkpoint has the rest in two.
+constexpr size_t kMostSaved = 16;
+
+}  // namespace
+
+void Strays::set_wall_offset(Nanos offset, std::optional<Nanos> error) {
+  wall_offset_ = offset;
+  wall_error_ = error.value_or(wall_error_);
+}
+
+Notes& Strays::of(Key key, Nanos from, Nanos to) {
+  auto found = waiting_.find(key);
+  if (found == waiting_.end()) found = waiting_.emplace(std::move(key), Waiting());
+  auto& [stray, oldest] = found->second;
+  oldest = std::min(oldest, std::max(from, called_complete_));
+  stray.first = std::min(stray.first, from + wall_offset_ - wall_error_);
+  stray.last = std::max(stray.last, std::max(to + wall_error_, called_complete_) + wall_offset_);
+  return stray.notes;
+}
+
+Notes& Strays::with_findings(Nanos from, Nanos to) {
+  return of({tap::ceil_to(to, kOneWithFindings), Sort::kFindings}, from, to);
+}
+
+Notes& Strays::with_doubt(Nanos from, Nanos to, Reason reason, const std::string& where) {
+  Notes& notes = of({tap::ceil_to(to, kOneRecord), Sort::kDoubt, reason, where}, from, to);
+  notes.doubt(reason, where);
+  return notes;
+}
+
+Notes& Strays::with_sends(Nanos from, Nanos to) {
+  return of({tap::ceil_to(to, kOneRecord), Sort::kSends}, from, to);
+}
+
+void Strays::add(Stray stray, std::optional<Nanos> wall_offset) {
+  stray.last = std::max(stray.last, called_complete_ + wall_offset.value_or(wall_offset_));
+  waiting_.emplace(Key(), Waiting{std::move(stray), called_complete_});
+}
+
+std::optional<Stray> Strays::take(Nanos told_through) {
+  if (empty() || waiting_.begin()->first.due > told_through) return std::nullopt;
+  return std::move(waiting_.extract(waiting_.begin()).mapped().stray);
+}
+
+Nanos Strays::complete_through() const {
+  Nanos through = kForever;
+  for (const auto& [key, waiting] : waiting_) through = std::min(through, waiting.from);
+  return through;
+}
+
+std::vector<Stray> Strays::save() const {
+  std::vector<Stray> saved;
+  Stray found;
+  Stray doubted;
+  for (const auto& [key, waiting] : waiting_) {
+    const Stray& stray = waiting.stray;
+    if (saved.size() < kMostSaved) {
+      saved.push_back(stray);
+      continue;
+    }
+    Stray& sum = stray.notes.has_findings() ? found : doubted;
+    sum = {std::min(sum.first, stray.first), std::max(sum.last, stray.last), std::move(sum.notes)};
+    sum.notes.add(stray.notes);
+  }
+  for (Stray* sum : {&found, &doubted}) {
+    if (sum->first <= sum->last) saved.push_back(std::move(*sum));
+  }
+  return saved;
+}
+
+}  // namespace cw::verify
