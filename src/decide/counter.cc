@@ -70,6 +70,7 @@ void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
 void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
   if (tick.room <= 0) {
     tick.fates.worsen(id, ending(Fate::kGap, kOverCap));
+    extend(opaque_until_, entry.hi + 2 * kStallLimit);
     return add_entry_gap({.source = source_of(id),
                           .from = entry.lo,
                           .to = entry.hi,
@@ -95,7 +96,8 @@ Counter::Excuse Counter::shadow_over(const Sighting& exit, const Tick& tick) con
   Excuse excuse;
   for (const Lane& lane : lanes_) {
     if (exit.lo > lane.shadow.until()) continue;
-    if (kind_ != Hop::kFunction && !tick.may_have_passed(lane.source(), exit)) continue;
+    if (kind_ != Hop::kFunction && exit.lo > opaque_until_ && !tick.may_have_passed(lane.source(), exit))
+      continue;
     excuse = {true, excuse.unbounded || exit.lo <= lane.shadow.unbounded_until(), lane.shadow.cause()};
   }
   return excuse;
@@ -110,9 +112,11 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   const auto found = classes_.find(key_of(name, exit.envelope, exit.ttl));
   const bool harmed = found != classes_.end() && is_harmed(found->second, exit);
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
-  if (copies != nullptr) {
-    if (copies->open < copies->size()) copies->exits.push_back({id, exit.hi});
-    if (copies->must < copies->size()) tick.fates.set_above(id, copies->entries[copies->must].id);
+  const Excuse shadow = shadow_over(exit, tick);
+  const bool was_recalled = !harmed && recall_.has(name);
+  if (copies != nullptr && copies->open < copies->size()) copies->exits.push_back({id, exit.hi});
+  if (copies != nullptr && copies->must < copies->size()) {
+    tick.fates.set_above(id, copies->entries[copies->must].id, copies->entered > 1 || was_recalled);
   }
   if (exit.role == Sighting::kPiece && !harmed) return;
 
@@ -121,12 +125,13 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
     uint32_t& must = copies->must;
     while (must < copies->size() && copies->entries[must].lo <= exit_gap_until_) ++must;
     if (must < copies->size()) ++must;
+    // While a tap stalls no limit passes, but nor may a packet be vouched for that is known to be late.
+    const bool may_be_held = copies->may < copies->size() && !rules_.may_drop;
+    copies->spoilt |= may_be_held && copies->entries[copies->may].hi + kStallLimit + kTick < exit.lo;
   }
 
   // The most held: an exit that may be of a packet that is not on the list takes none that is.
-  const Excuse shadow = shadow_over(exit, tick);
   const bool unlisted = shadow.holds || (rules_.may_drop && exit.lo <= forgot_until_);
-  const bool was_recalled = !harmed && recall_.has(name);
   if (was_recalled && !unlisted) recall_.take(name);
   if (copies != nullptr && (unlisted || was_recalled) && copies->left < copies->entered) {
     take_none(found, exit, id, was_recalled, tick);

@@ -48,10 +48,11 @@ void Fates::release(Id id, const Ending& ending, Output& out) {
   out.doubts.push_back({packet, cell->ending.fate, cell->ending.hop, cell->ending.cause});
 }
 
-void Fates::set_above(Id id, Id above) {
+void Fates::set_above(Id id, Id above, bool is_guess) {
   Cell* cell = find(id);
   if (cell == nullptr) return;
   cell->read = true;
+  cell->is_guess |= is_guess;
   if (cell->above == Id::kNone) cell->above = above;
 }
 
@@ -65,15 +66,16 @@ std::optional<Ending> Fates::ending(Id id) const {
   return cell->holds == 0 ? std::optional(cell->ending) : std::nullopt;
 }
 
-bool Fates::find_packet(Id id, std::optional<Packet>& packet) const {
-  packet.reset();
+std::optional<Fates::Origin> Fates::origin(Id id) const {
+  Origin origin;
   for (const Cell* cell = find(id); cell != nullptr && cell->holds > 0; cell = find(id)) {
-    if (source_of(id).point == 0) packet = {source_of(id), place_of(id), cell->connection};
-    if (!cell->read) return false;
+    if (source_of(id).point == 0) origin.packet = {source_of(id), place_of(id), cell->connection};
+    if (!cell->read) return std::nullopt;
+    origin.is_guess |= cell->is_guess;
     if (source_of(cell->above).point >= source_of(id).point) break;
     id = cell->above;
   }
-  return true;
+  return origin;
 }
 
 Place Fates::first_unsettled(Source source) const {
@@ -141,7 +143,7 @@ void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& mos
     Cell& cell = track.cells[next];
     bool has_above = cell.above != Id::kNone;
     bool has_ending = cell.ending.fate != Fate::kVouched;
-    archive.flags(cell.read, has_above, has_ending);
+    archive.flags(cell.read, cell.is_guess, has_above, has_ending);
     archive.require(cell.read || !is_tagger);
     if (has_above) transfer_id(archive, cell.above);
     if (has_ending) cell.ending.transfer(archive, tracks_.size() - 1);

@@ -51,17 +51,20 @@ class Fates {
   // Undoes one hold. A tagger's packet that is thereby settled and not vouched for is put out.
   void release(Id id, const Ending& ending, Output& out);
 
-  // The hop above has read it as an exit. `above` is a guess at its entry, and serves only to name findings.
-  void set_above(Id id, Id above);
+  // The hop above has read it as an exit. `above` is its likeliest entry, and serves only to name findings.
+  void set_above(Id id, Id above, bool is_guess);
   void worsen(Id id, const Ending& ending);
 
   // Its ending, once it is settled. One that has been trimmed is in a gap, so copy it in the tick that
   // settles it.
   std::optional<Ending> ending(Id id) const;
 
-  // Follows the guesses up to a tagger's packet that is not settled. Returns false if a hop has yet to read
-  // one.
-  bool find_packet(Id id, std::optional<Packet>& packet) const;
+  struct Origin {
+    std::optional<Packet> packet;  // Unless it is settled, or there was none.
+    bool is_guess = false;
+  };
+  // Follows a sighting up to the tagger. Gives nothing while a hop on the way has yet to read it.
+  std::optional<Origin> origin(Id id) const;
 
   Place first_unsettled(Source source) const;
   Place end(Source source) const;
@@ -83,6 +86,7 @@ class Fates {
     uint32_t holds = 0;
     Ending ending;
     bool read = true;
+    bool is_guess = false;
 
     bool is_done() const { return holds == 0 && read; }
   };

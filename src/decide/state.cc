@@ -160,7 +160,7 @@ void Core::State::gather() {
     const auto unsent = unsent_.find(source);
     for (size_t i = 0; i < batch.sightings.size() && source.point > 0; ++i) {
       const Id id = id_of(source, batch.first + i);
-      fates.set_above(id, Id::kNone);
+      fates.set_above(id, Id::kNone, false);
       // No hop below will miss a packet that the last tap failed to send.
       if (unsent == unsent_.end() || batch.sightings[i].lo > unsent->second.to) continue;
       fates.worsen(id, {Fate::kGap, static_cast<uint8_t>(source.point - 1), unsent->second.cause});

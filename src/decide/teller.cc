@@ -98,12 +98,15 @@ std::optional<Finding> Teller::describe(Number number, Number partner, Nanos now
   const Half& half = matching_[number];
   const Half& other = alone ? half : matching_[partner];
   const Half& missing = half.extra ? other : half;
-  std::optional<Packet> packet;
-  if ((alone && !is_ready(half, now, hops)) || !fates.find_packet(missing.entry, packet)) return std::nullopt;
+  if (alone && !is_ready(half, now, hops)) return std::nullopt;
+  const auto origin =
+      fates.origin(missing.entry != Id::kNone ? missing.entry : (half.extra ? half : other).entry);
+  if (!origin) return std::nullopt;
   Finding finding = !alone       ? of_pair(missing, half.extra ? half : other)
                     : half.extra ? of_extra(half, hops)
                                  : of_missing(half, hops);
-  finding.packet = packet;
+  finding.packet = origin->packet;
+  finding.sure &= !origin->is_guess;
   if (missing.near_gap) {  // It may as well be any of those that the gaps paid for.
     finding.from = std::min(finding.from, hops[missing.hop].gaps_from - (missing.extra ? 0 : kStallLimit));
     finding.to = std::max(finding.to, now);
@@ -131,9 +134,9 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
     at = untold_.erase(at);
   }
   std::erase_if(blocked_, [&](const Kept& kept) {
-    std::optional<Packet> packet;
-    if (!fates.find_packet(kept.entry, packet)) return false;
-    out.blocked.push_back({kept.hop, packet});
+    const auto origin = fates.origin(kept.entry);
+    if (!origin) return false;
+    out.blocked.push_back({kept.hop, origin->packet});
     if (kept.entry != Id::kNone) fates.release(kept.entry, {}, out);
     return true;
   });
