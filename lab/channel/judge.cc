@@ -26,10 +26,10 @@ void Judge::add(const tap::Run& run, std::span<const Fate> packets) {
     block.received_sum += packet.received;
     block.touched |= packet.received != packet.sent;
     if (!evidence_ && packet.received == 0) continue;
-    verify::Trace& trace = traces_.emplace_back();
+    recover::Trace& trace = traces_.emplace_back();
     trace.exit_time = packet.exit_time.value_or(0);
     trace.tag = packet.tag;
-    if (!packet.exit_time) trace.flags = verify::Trace::kMissing;
+    if (!packet.exit_time) trace.flags = recover::Trace::kMissing;
   }
   macs_.read(run.manifest, run.count, run.first, run.last, traces_);
   if (run.manifest.round) close_part(*run.manifest.round);

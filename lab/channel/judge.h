@@ -56,7 +56,7 @@ class Judge {
   boost::unordered_flat_map<Tag, Block> open_;
   std::vector<Block> closing_;  // The parts so far of a round.
   std::deque<Block> undecided_;
-  std::vector<verify::Trace> traces_;
+  std::vector<recover::Trace> traces_;
 };
 
 }  // namespace cw::lab::channel

@@ -40,7 +40,7 @@ class Auditor {
     for (size_t block = 0; block < verdicts_.size(); ++block) {
       const Verdict& verdict = verdicts_[block];
       int64_t unnamed = verdict.flow == kStrayFlow ? verdict.packets : 0;
-      for (const Finding& finding : verdict.findings) unnamed -= finding.packets;
+      for (const Finding& finding : verdict.findings) unnamed -= finding.packets + finding.sequels;
       unnamed_.push_back(unnamed);
       if (verdict.blocks_before > 0 || verdict.blocks_after > 0)
         ranged_.emplace(std::pair(verdict.log, verdict.flow), block);

@@ -36,25 +36,35 @@ class Matcher {
     }
   }
 
-  // Each packet of a finding needs a half of its own, or one of each if it gives no reading with fewer.
+  // Each packet of a finding needs a half of its own, or one of each if it gives no reading with fewer. So
+  // does each sequel, but that half's act may have a finding too.
   std::vector<FindingMatch::Unfounded> unfounded() const {
     Matching halves;
-    for (size_t half = 0; half < 2 * acts_.size(); ++half) halves.add_table(1);
+    Matching retold;
+    for (size_t half = 0; half < 2 * acts_.size(); ++half) {
+      halves.add_table(1);
+      retold.add_table(1);
+    }
     std::vector<FindingMatch::Unfounded> unfounded;
     for (const auto& [block, finding, links] : claims_) {
       std::array<std::vector<size_t>, 2> needs;
       const bool needs_both =
           has_both(finding->kind) && std::ranges::all_of(finding->others, has_both, &Alternative::kind);
+      std::vector<size_t> any;
       for (const Link& link : links) {
+        any.push_back(2 * link.act + link.half);
         // The halves of a lone act are told together, so its missing one stands for both.
         if (needs_both || link.half == kMissing || !has_both(acts_[link.act].kind) || link.apart)
           needs.at(needs_both ? link.half : 0).push_back(2 * link.act + link.half);
       }
       uint32_t left = finding->packets;
       while (left > 0 && halves.seat(needs[0]) && (!needs_both || halves.seat(needs[1]))) --left;
-      if (left == 0) continue;
+      uint32_t sequels = finding->sequels;
+      while (sequels > 0 && retold.seat(any)) --sequels;
+      if (left == 0 && sequels == 0) continue;
       unfounded.push_back({block, *finding});
       unfounded.back().finding.packets = left;
+      unfounded.back().finding.sequels = sequels;
     }
     return unfounded;
   }
@@ -64,9 +74,10 @@ class Matcher {
     Matching any;
     Matching exact;
     for (const Claim& claim : claims_) {
-      any.add_table(claim.finding->packets);
-      any.add_table(has_both(claim.finding->kind) ? claim.finding->packets : 0);
-      exact.add_table(claim.finding->packets);
+      const uint32_t shown = claim.finding->packets + claim.finding->sequels;
+      any.add_table(shown);
+      any.add_table(has_both(claim.finding->kind) ? shown : 0);
+      exact.add_table(shown);
     }
     std::vector<Told> told(acts_.size());
     for (const size_t index : order) {
