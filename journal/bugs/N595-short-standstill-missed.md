@@ -14,6 +14,14 @@ It does so without waking, or a log that was lost at that moment would get a rec
 
 The rest cannot be closed by clocks: a standstill that is shorter than their error leaves no trace, and a paused machine cannot count what never reached it.
 
+**Proof that no verifier can end it** (not yet checked by another). All that a verifier learns of a tap's clock is that each reading fell between a request and its answer. Take two such readings, a time `T` apart, and a standstill
+of length `s` between them, in which the machine takes no packets. Now take the history in which the machine never pauses, its clock runs slow by `s / T` between the two readings, and the link drops the same packets. If `s` is under `T / 1000`, that
+clock is within what the requirements allow with NTP's slewing. Both histories give the same readings, no lapse, and the same packets at every point. Only the tap's times differ, by under `s`, and a link may delay any packet by that much. The first history must not
+be `tampered` and the second must be. The same holds for any `T` if `s` is less than the round trips' spread. While a chain has no owner nobody reads the clock, so `T` has no bound. The cautious answer, to accuse nothing that passed without an owner, would let a link
+drop at will during every failover, which promise 4 forbids.
+
+What is not forced is the part of `T` before the last owner died: up to 120 s on an idle chain, which hides 0.25 s. Taps could echo the last owner's clock to the next, which would cut it to one pull. That is not built, since the bug would remain.
+
 **Test.** `Sleeps.ANewOwnerSeesOneHoweverLongTheChainWasIdle`, which failed before, and `Sleeps.AnIdleChainStaysCurrentWhileItSavesItsClocks`.
 `ClockNote.Open_N595_ShowsAStandstillThatAnOwnerWouldHaveSeen` shows what is left.
 
