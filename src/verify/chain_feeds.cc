@@ -5,6 +5,7 @@ namespace {
 
 constexpr Nanos kAllTapsSilent = 2 * kSecond;
 constexpr Nanos kOneTapSilent = 10 * kSecond;
+constexpr Nanos kLastEndWait = kSecond;  // Taps hear of new settings within so long of each other.
 
 }  // namespace
 
@@ -19,6 +20,14 @@ void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos no
     add(settings.functions(function).witness(), function, tap::Side::kOut);
   }
   add(settings.exit(), 0, tap::Side::kIn);
+  // By now a tap may have a log of still later settings, which it would give unless this one is named.
+  for (Point& point : points) {
+    const auto same = std::ranges::find_if(points_, [&](const Point& old) {
+      return old.link == point.link && old.key == point.key && old.feed.successor &&
+             old.feed.successor->settings_version == settings.version();
+    });
+    if (same != points_.end()) point.first_log = same->feed.successor->log;
+  }
   points_ = std::move(points);
   links_.clear();
   for (const Point& point : points_) {
@@ -30,11 +39,12 @@ void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos no
 
 void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present,
                            Nanos now) {
+  ending_since_ = kForever;
   for (size_t index = 0; index < points_.size(); ++index) {
     Point& point = points_[index];
     using enum tap::Role;
     const tap::Role role = index == 0 ? kTagger : index + 1 < points_.size() ? kWitness : kExit;
-    point.feed = {&reader, index, settings_version_, {point.key}, role};
+    point.feed = {&reader, index, settings_version_, {point.key, point.first_log}, role};
     if (fits(checkpoint))
       point.feed.next = {point.key, checkpoint.place.points[index].log, checkpoint.place.points[index].run};
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
@@ -110,6 +120,21 @@ bool ChainFeeds::have_started() const {
 bool ChainFeeds::have_read_to_end() const {
   return std::ranges::all_of(points_,
                              [](const Point& point) { return point.link->has_read_to_end(point.feed); });
+}
+
+// A tap that has left the chain, or is down, never says that its log has ended.
+bool ChainFeeds::have_ended(Nanos now) {
+  const auto has_ended = [](const Point& point) { return point.feed.successor.has_value(); };
+  const auto is_gone = [&](const Point& point) {
+    const bool is_dropped = point.feed.state == TapLink::Feed::State::kSent;
+    return has_ended(point) || is_dropped || point.link->last_heard() < now - kLastEndWait;
+  };
+  const auto is_read = [&](const Point& point) {
+    return is_gone(point) || through(point.feed.point) > ending_since_;
+  };
+  ending_since_ = std::ranges::any_of(points_, is_gone) ? std::min(ending_since_, now) : kForever;
+  return std::ranges::all_of(points_, has_ended) ||
+         (now - kLastEndWait >= ending_since_ && std::ranges::all_of(points_, is_read));
 }
 
 bool ChainFeeds::all_answer(Nanos now) const {

@@ -62,6 +62,11 @@ class ChainFeeds {
 
   bool have_started() const;
   bool have_read_to_end() const;
+
+  // Once there are later settings: whether no more of these logs is worth waiting for. Call it a few times a
+  // second.
+  bool have_ended(Nanos now);
+
   bool all_answer(Nanos now) const;
   bool all_give(Nanos now) const;   // They answer, and have the chain's logs.
   bool unreached(Nanos now) const;  // For so long that another verifier might do better.
@@ -79,6 +84,7 @@ class ChainFeeds {
     LapseHistory::Position lapses_read;
     Nanos tended_through = kLongAgo;
     Nanos moved_at = 0;
+    LogId first_log = 0;  // Of these settings, if the feed before has told of it.
   };
 
   bool fits(const Checkpoint& checkpoint) const {
@@ -91,6 +97,7 @@ class ChainFeeds {
   std::vector<Point> points_;
   uint32_t settings_version_ = 0;
   Nanos linked_at_ = 0;
+  Nanos ending_since_ = kForever;
 };
 
 }  // namespace cw::verify

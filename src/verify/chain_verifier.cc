@@ -92,8 +92,8 @@ struct ChainVerifier::Parts {
   Nanos complete_through() const {
     if (!core) return kLongAgo;
     const Nanos through =
-        std::min({core->told_through(), recovery.through(), assembler.oldest_last(), judge.oldest_undecided(),
-                  attribution.complete_through(), strays.complete_through()});
+        std::min({logs_end, core->told_through(), recovery.through(), assembler.oldest_last(),
+                  judge.oldest_undecided(), attribution.complete_through(), strays.complete_through()});
     // A block whose first runs were overrun is known only once it closes.
     if (through > assembler.unknown_until()) return through;
     return std::min(through, judge.mark().last_time - strays.wall_offset());
@@ -113,6 +113,7 @@ struct ChainVerifier::Parts {
   LostTime lost_time;
   bool past_old_packets = saved.past_old_packets;
   Nanos old_packets_until = kLongAgo;
+  Nanos logs_end = kForever;
   bool unfinished = false;
   bool must_save = false;
 };
@@ -154,6 +155,19 @@ void ChainVerifier::expect_old_packets(Nanos until) {
   if (parts_->past_old_packets) return;
   parts_->old_packets_until = until;
   parts_->recovery.expect_old_packets(until);
+}
+
+void ChainVerifier::end_logs() {
+  if (!parts_->core) return;
+  parts_->logs_end = parts_->recovery.end_logs();
+  parts_->assembler.note_listed_through(parts_->logs_end + kStallLimit);
+}
+
+bool ChainVerifier::has_ended() const {
+  const Parts& parts = *parts_;
+  return !parts.core ||
+         (parts.logs_end < kForever && parts.recovery.idle() && parts.assembler.rounds().empty() &&
+          parts.attribution.idle() && parts.strays.empty());
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {

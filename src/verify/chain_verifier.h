@@ -72,6 +72,11 @@ class ChainVerifier {
   // Dates what no manifest does, such as an idle chain's strays. It is as in Options, to within `error`.
   void set_wall_offset(Nanos offset, Nanos error);
 
+  // The settings have changed, so no more runs will come. All that the logs prove is still told: advance() it
+  // until it has_ended(). What was inside the chain at their ends is unknown.
+  void end_logs();
+  bool has_ended() const;
+
   // Every question needs an answer in the end, if only an empty one.
   std::vector<Question> take_questions();
   void answer(size_t point, tap::Evidence evidence);

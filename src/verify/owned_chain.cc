@@ -55,6 +55,10 @@ constexpr Nanos kForgetEvery = 10 * kSecond;
 // A replay begins less than this before what has been decided.
 constexpr Nanos kReplayReach = 2 * kTroubleLingers;
 
+// The last verdicts of earlier settings may wait this long for a tap's answer, or a neighbour's timing.
+constexpr Nanos kLongestEnd = 2 * kSecond;
+constexpr size_t kMostLaterSettings = 16;
+
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
 // How long a removed chain's last logs are waited for.
@@ -143,9 +147,30 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
     patient_since_ = host_.runtime.now();
     resting_ = false;
   }
-  if (settings.version() == settings_.version() && addresses(settings) == addresses(settings_)) return;
+  const pb::Chain& latest = later_settings_.empty() ? settings_ : later_settings_.back();
+  const bool is_news = settings.version() != latest.version() || addresses(settings) != addresses(latest);
+  const bool may_wait = verifier_ && feeds_.have_started() && !settings.removed();
+  if (!is_news && (may_wait || later_settings_.empty())) return;
+  if (!may_wait || settings.version() <= latest.version() || later_settings_.size() == kMostLaterSettings) {
+    later_settings_ = {settings};
+    return take_next_settings();
+  }
+  later_settings_.push_back(settings);
+  stir();
+}
+
+void OwnedChain::watch_change() {
+  const Nanos now = host_.runtime.now();
+  if (later_settings_.empty() || logs_ended_at_ < kForever || !feeds_.have_ended(now)) return;
+  logs_ended_at_ = now;
+  give([](ChainVerifier& verifier) { verifier.end_logs(); });
+}
+
+void OwnedChain::take_next_settings() {
   set_aside();
-  settings_ = settings;
+  settings_ = std::move(later_settings_.front());
+  later_settings_.erase(later_settings_.begin());
+  logs_ended_at_ = kForever;
   feeds_.link(settings_, host_.link_to, host_.runtime.now());
   if (list_ && !claim_again_at_) resume();
 }
@@ -173,6 +198,7 @@ void OwnedChain::watch_removal(Nanos now) {
 
 void OwnedChain::resume() {
   if (closed()) return;
+  if (logs_ended_at_ < kForever) return take_next_settings();
   const Nanos now = host_.runtime.now();
   feeds_.subscribe(*this, list_->checkpoint(), list_->skipping(), now);
   verifier_ = std::make_shared<ChainVerifier>(
@@ -365,6 +391,7 @@ void OwnedChain::work() {
   if (!verifier_ || rejects_saved()) return;
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < feeds_.size(); ++point) feed_progress(point);
+  watch_change();
   give([until = old_packets_until_, offset = feeds_.link(0).wall_offset(),
         error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
     verifier.expect_old_packets(until);
@@ -429,6 +456,8 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
 
+  if (logs_ended_at_ < kForever && !unfinished && verifier_->has_ended()) return take_next_settings();
+
   for (const auto& [point, question] : verifier_->take_questions()) {
     feeds_.ask(point, question);
     ++host_.counters.questions;
@@ -449,7 +478,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   // A light chain holds mostly packets in flight, so it would skip again and again and free nothing.
   count_memory(heavy_ ? bytes : 0);
   if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
-  idle_ = !more && !heavy_ && !saved_check_ && verifier_->idle();
+  idle_ = !more && !heavy_ && later_settings_.empty() && !saved_check_ && verifier_->idle();
   forgets_at_ = bytes >= kMemoryGrain ? host_.runtime.now() + kForgetEvery : kForever;
   if (!idle_) stir();
   plan_poll();
@@ -505,7 +534,10 @@ void OwnedChain::tend(Nanos now) {
   watch_removal(now);
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
+  } else if (!later_settings_.empty() && (!verifier_ || (now - kLongestEnd >= logs_ended_at_ && !heavy_))) {
+    take_next_settings();
   } else if (verifier_) {
+    watch_change();
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();
     if (idle_ && list_->owes_checkpoint(old_packets_until_)) stir();

@@ -55,6 +55,7 @@ class OwnedChain final : private TapLink::Reader {
   OwnedChain(const OwnedChain&) = delete;
   OwnedChain& operator=(const OwnedChain&) = delete;
 
+  // The logs of the settings before are first read to their ends, so that a change hides nothing.
   void set_settings(const pb::Chain& settings);
 
   // Taps that these settings leave out may let old packets into the chain until this time.
@@ -127,12 +128,15 @@ class OwnedChain final : private TapLink::Reader {
   void on_hurried(size_t point) override;
   void on_clock_jump() override;
   void on_lapse() override { stir(); }
+  void on_end() override { stir(); }
   void on_held() override { resting_ = false; }
   void expect_runs(size_t point) const override;
 
   void claim();
   void take_saved(const SavedChain& saved);
   void resume();
+  void watch_change();
+  void take_next_settings();
   bool rejects_saved();
   void watch_backlog(Nanos now);
   void skip_backlog(std::string_view why);
@@ -166,7 +170,9 @@ class OwnedChain final : private TapLink::Reader {
   ChainFeeds feeds_;
 
   Host& host_;
-  pb::Chain settings_;
+  pb::Chain settings_;                     // Those of `verifier_`.
+  std::vector<pb::Chain> later_settings_;  // Oldest first.
+  Nanos logs_ended_at_ = kForever;         // When `verifier_` was told so.
   uint32_t group_;
   uint64_t assignment_;
 

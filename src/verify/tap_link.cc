@@ -278,6 +278,10 @@ void TapLink::take_news(Feed& feed, tap::News& news) {
 // A log of other settings says nothing about ours. The feed waits for the tap, or for new settings.
 void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
   freeze(feed, Feed::State::kSent);
+  if (start.settings_version > feed.settings_version && !feed.successor) {
+    feed.successor = start;
+    feed.reader->on_end();
+  }
   if (start.settings_version != feed.settings_version) return;
   if (!std::exchange(feed.started, true) || start.log != feed.next.log || start.run != feed.next.run) {
     feed.reader->on_start(feed.point, start, clock_.offset());

@@ -27,6 +27,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
     virtual void on_hurried(size_t point) = 0;  // The answer that hurry() asked for has come.
     virtual void on_lapse() = 0;                // The tap has one that names this chain.
+    virtual void on_end() = 0;                  // A feed has a successor.
     virtual void on_clock_jump() = 0;
     virtual void on_held() = 0;                        // A feed no longer keeps up with the link.
     virtual void expect_runs(size_t point) const = 0;  // A hint to prefetch.
@@ -43,7 +44,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
     bool started = false;
-    uint64_t serial = 0;  // Tells it from earlier feeds with its key.
+    std::optional<tap::LogStart> successor;  // Of later settings. The feed has brought all of its own log.
+    uint64_t serial = 0;                     // Tells it from earlier feeds with its key.
     uint64_t started_in_sweep = 0;
     uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
     Nanos own_through = kLongAgo;  // That, or a pull of few chains', or where it stopped being live.

@@ -194,7 +194,7 @@ TEST_F(RecoveryTest, OneLossCostsOneFetchWhichNamesIt) {
 
 TEST_F(RecoveryTest, AForgeryIsNamedByAskingItsTap) {
   send_flow([](uint32_t, Nanos sent) { return passing(sent); });
-  send(9999, {{}, {}, {}, 2000500 * kMicrosecond});
+  send(9999, Times{std::nullopt, {}, {}, 2000500 * kMicrosecond});
   run_until(4 * kSecond);
   ASSERT_THAT(out_.findings, SizeIs(1));
   const decide::Seen seen = out_.findings[0].seen;

@@ -175,7 +175,8 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
       below.end() < awaited.after_taken() + kFarReach)
     return Result::kWaitsForBelow;
   traces.clear();
-  if (point_ == 0) cut_by_marker(log, traces);
+  // While there are sums, a cut would only take traces that they could prove to be the next run's.
+  if (unchecked) cut_by_marker(log, traces);
   return Result::kLost;
 }
 

@@ -100,6 +100,23 @@ void Recovery::progress(size_t point, Nanos through, Nanos error) {
 
 void Recovery::set_offset(size_t point, Nanos offset) { sources_[point].log.set_offset(offset); }
 
+// The gaps last until every packet that was logged is past its limit, so the core says all that it can.
+Nanos Recovery::end_logs() {
+  Bounds ends{kForever, kLongAgo};
+  for (const Source& source : sources_) {
+    const PointLog& log = source.log;
+    ends.lo = std::min(ends.lo, log.through());
+    ends.hi = std::max({ends.hi, log.through(), source.latest,
+                        log.runs().empty() ? kLongAgo : log.runs().back().bounds().hi});
+  }
+  const Nanos until = ends.hi + kSeam;
+  for (Source& source : sources_) {
+    gaps_.add_blind(source.id.point, {source.log.through(), until + kSeam}, Reason::kSettingsChanged);
+    source.log.progress(until + source.log.error(), source.log.error());
+  }
+  return ends.lo;
+}
+
 std::vector<Recovery::Question> Recovery::take_questions() {
   std::vector<Question> questions;
   for (Source& source : sources_) {

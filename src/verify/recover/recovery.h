@@ -89,6 +89,9 @@ class Recovery {
   void set_offset(size_t point, Nanos offset);  // As it is now. That of an idle log's last run has drifted.
   void expect_old_packets(Nanos until) { old_packets_until_ = until; }
 
+  // No log has any more, since the settings have changed. Returns the time up to which they all are complete.
+  Nanos end_logs();
+
   std::vector<Question> take_questions();
   void answer(size_t point, tap::Evidence evidence);  // Not for questions about shares.
 

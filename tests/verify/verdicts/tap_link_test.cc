@@ -88,6 +88,7 @@ class Counter final : public verify::TapLink::Reader {
   void on_evidence(size_t, tap::Evidence) override { ++answers; }
   void on_hurried(size_t) override {}
   void on_lapse() override {}
+  void on_end() override {}
   void on_clock_jump() override {}
   void on_held() override {}
   void expect_runs(size_t) const override {}
