@@ -20,7 +20,6 @@ constexpr uint64_t kLargeBudget = 100;
 
 // The limits of 400 ms and 3 s, less and plus what clocks and whole runs may add.
 constexpr Nanos kMayBeOvertaken = 300 * kMillisecond;
-constexpr Nanos kSurelyOvertaken = 1100 * kMillisecond;
 constexpr Nanos kSurelyLate = 3700 * kMillisecond;
 
 constexpr Nanos delay_of(Deed deed) {
@@ -221,9 +220,6 @@ class Runner {
     switch (event.deed) {
       case Deed::kDrop:
         return drop(Cause::kDeed);
-      case Deed::kSilence:
-        for (Flight& logged : course_.logged[hop]) logged.silenced |= logged.id == flight->id;
-        return drop(Cause::kTap);
       case Deed::kModify:
         return alter([&] { flight->contents = next_contents_++; });
       case Deed::kKill:
@@ -251,16 +247,12 @@ class Runner {
     Flight before = *std::ranges::find(entered, late->id, &Flight::id);
     before.pristine &= late->pristine;  // If this hop has altered it too, it is already missing there.
     Nanos overtaken = 0;
-    Nanos plainly_overtaken = 0;  // By a packet that cannot be taken for another.
     for (const Flight& other : flights_) {
-      if (other.next_point != event.place || other.time + kHopTime < before.time) continue;
-      overtaken = std::max(overtaken, late->time - other.time);
-      const bool plain = other.pristine && other.time > before.time &&
-                         std::ranges::count(history_.script->packets, other.contents, &Sent::contents) == 1;
-      if (plain && history_.events.size() == 1)
-        plainly_overtaken = std::max(plainly_overtaken, late->time - other.time);
+      if (other.next_point == event.place && other.time + kHopTime >= before.time)
+        overtaken = std::max(overtaken, late->time - other.time);
     }
-    const bool sure = plainly_overtaken >= kSurelyOvertaken || late->time - before.time >= kSurelyLate;
+    // No script has three packets that are later than another by more than the clocks' error.
+    const bool sure = late->time - before.time >= kSurelyLate;
     if (!sure && overtaken < kMayBeOvertaken && layout_.policy(event.place) != Policy::kMayDrop) return;
     note(true, event.place, sure ? Cause::kLateness : Cause::kNearlyLate, before);
     note(false, event.place, Cause::kTurningUp, *late);

@@ -19,7 +19,6 @@ struct Flight {
   Envelope envelope = 0;
   Health health = Health::kHealthy;
   bool pristine = false;  // The tagger logged it, and no hop has harmed it.
-  bool silenced = false;  // The function that it enters is silent on it.
   size_t next_point = 0;
 };
 
@@ -30,7 +29,7 @@ struct Difference {
     kLateness,    // Beyond doubt past a limit.
     kNearlyLate,  // Perhaps past one.
     kTurningUp,   // The late packet's arrival.
-    kTap,         // It was lost or not logged by a tap, or kept by a silent function.
+    kTap,         // It was lost or not logged by a tap.
   };
 
   bool missing = false;

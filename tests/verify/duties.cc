@@ -10,7 +10,7 @@ using tap::Lapse;
 
 // The stated limits, with the half second that whole runs may add and 100 ms for clocks.
 constexpr Nanos kSlack = 600 * kMillisecond;
-constexpr Nanos kOvertakenWait = 400 * kMillisecond + kSlack;
+constexpr Nanos kPatience = 1200 * kMillisecond;  // With a function that may drop.
 constexpr Nanos kLongestWait = 3 * kSecond + kSlack;
 
 constexpr Nanos kLongGroup = 900 * kMillisecond;
@@ -39,22 +39,7 @@ Nanos Duties::awaited_until(size_t packet) const {
   for (const PointLapse& each : course_.lapses) {
     if (each.lapse.kind == Lapse::Kind::kStall) from = std::max(from, each.lapse.to);
   }
-  if (course_.blindness) return std::max(from, course_.blindness->to) + kLongestWait;
-  // One that was delayed at an earlier hop has nothing behind it.
-  const auto delays_it = [&](const Event& event) {
-    return event.packet == packet && event.deed >= Deed::kPause && event.deed <= Deed::kStrand;
-  };
-  if (history_.events.size() > 1 && std::ranges::any_of(history_.events, delays_it))
-    return from + kLongestWait;
-  for (size_t later = packet + 1; later < packets_.size(); ++later) {
-    const bool plain = std::ranges::count(packets_, packets_[later].contents, &Sent::contents) == 1 &&
-                       std::ranges::none_of(history_.events, [&](const Event& event) {
-                         return event.packet == later || event.deed == Deed::kSwap;
-                       });
-    if (plain)
-      return std::min(from + kLongestWait, std::max(from, course_.last_moved[later]) + kOvertakenWait);
-  }
-  return from + kLongestWait;
+  return std::max(from, course_.blindness ? course_.blindness->to : from) + kLongestWait;
 }
 
 void Duties::form_groups() {
@@ -172,7 +157,34 @@ bool Duties::must_prove(const Difference& difference) const {
   const bool firm = difference.cause == Cause::kDeed ||
                     (difference.cause == Cause::kLateness && !troubled && !has_copies(difference.flight));
   return firm && is_harm(difference) && difference.flight.pristine && !may_cancel(difference) &&
-         !may_be_unseen(difference);
+         !may_be_unseen(difference) && !(has_copies(difference.flight) && covered(difference));
+}
+
+// The function kept it, and let nothing out from `from` to `to` after it came.
+bool Duties::is_silent(const Difference& difference, Nanos from, Nanos to) const {
+  const auto is_then = [&](const Flight& left) {
+    return left.time >= difference.flight.time + from && left.time <= difference.flight.time + to;
+  };
+  return difference.missing && lawful(difference) && std::ranges::none_of(course_.logged[difference.hop + 1], is_then);
+}
+
+// A tap's lapse is a gap for every packet that is in the chain meanwhile. After unlogged packets it lasts for as long as a hop may hold those.
+bool Duties::touches_a_gap(size_t packet) const {
+  return std::ranges::any_of(course_.lapses, [&](const PointLapse& given) {
+    const Lapse& lapse = given.lapse;
+    if (lapse.kind == Lapse::Kind::kStall || (lapse.chain != 0 && lapse.chain != kChain)) return false;
+    const Nanos after = lapse.kind == Lapse::Kind::kUnlogged ? kLongestWait : kSlack;
+    return packets_[group_[packet]].time <= lapse.to + after && last_moved(packet) + kSlack >= lapse.from;
+  });
+}
+
+// Of all its copies.
+Nanos Duties::last_moved(size_t packet) const {
+  Nanos last = 0;
+  for (size_t other = 0; other < packets_.size(); ++other) {
+    if (group_[other] == group_[packet]) last = std::max(last, course_.last_moved[other]);
+  }
+  return last;
 }
 
 bool Duties::told_enough(std::span<const Difference* const> told) const {
@@ -234,7 +246,8 @@ bool Duties::must_doubt(size_t packet) const {
     const Difference* half = other_half(each);
     const bool rerouted = half != nullptr && half->hop != each.hop && must_prove(*half) && !covered(*half);
     const bool lost = each.cause == Cause::kTap ||
-                      (each.cause == Cause::kDeed && (!lawful(each) || rerouted)) || must_prove(each);
+                      (each.cause == Cause::kDeed && (!lawful(each) || rerouted)) || must_prove(each) ||
+ (each.cause == Cause::kDeed && is_silent(each, -kSlack, kLongestWait) && !has_copies(each.flight));
     const Sent& harmed = packets_[each.flight.origin];
     const bool twin = history_.events.size() == 1 && each.cause == Cause::kDeed && half == nullptr &&
                       packets_[packet].contents == harmed.contents &&
@@ -250,15 +263,11 @@ bool Duties::may_doubt(size_t packet) const {
     return fails_to_leave(given) && flight.time <= given.lapse.to + kSlack &&
            given.lapse.from <= flight.time + kLongestWait;
   };
-  if (near_blindness(flight, false) || std::ranges::any_of(course_.lapses, may_lose_it)) return true;
-  Nanos last = 0;
-  for (size_t other = 0; other < packets_.size(); ++other) {
-    if (group_[other] == group_[packet]) last = std::max(last, course_.last_moved[other]);
-  }
-  if (has_copies(flight) && last > packets_[group_[packet]].time + kLongGroup) return true;
+  if (near_blindness(flight, true) || touches_a_gap(packet) || std::ranges::any_of(course_.lapses, may_lose_it)) return true;
+  if (has_copies(flight) && last_moved(packet) > packets_[group_[packet]].time + kLongGroup) return true;
   return std::ranges::any_of(differences_, [&](const Difference& each) {
     return each.flight.contents == flight.contents && group_[each.flight.origin] == group_[packet] &&
-           casts_doubt(each);
+           (casts_doubt(each) || is_silent(each, 2 * kHopTime, kPatience) );
   });
 }
 
@@ -271,7 +280,10 @@ bool Duties::surely_blocked(size_t packet) const {
 
 bool Duties::maybe_blocked(size_t packet) const {
   return std::ranges::any_of(differences_, [&](const Difference& each) {
-    return each.missing && lawful(each) && group_[each.flight.origin] == group_[packet];
+    const Nanos later_by = packets_[packet].time - each.flight.time;
+    // A copy that is sent meanwhile may be taken for it, let out slowly. And so on, while they keep coming.
+    const bool takes_its_place = each.flight.contents == packets_[packet].contents && later_by > 0 && later_by <= 2 * kPatience;
+    return each.missing && lawful(each) && (group_[each.flight.origin] == group_[packet] || takes_its_place);
   });
 }
 

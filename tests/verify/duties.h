@@ -20,6 +20,7 @@ class Duties {
   bool surely_blocked(size_t packet) const;
   bool maybe_blocked(size_t packet) const;
 
+  bool has_copies(const Flight& flight) const;
   bool lawful(const Difference& difference) const;  // The function's policy allows it.
   bool is_harm(const Difference& difference) const;
   bool covered(const Difference& difference) const;  // By the time, place and chain of some lapse.
@@ -37,13 +38,15 @@ class Duties {
  private:
   void form_groups();
   Nanos awaited_until(size_t packet) const;
-  bool has_copies(const Flight& flight) const;
   bool confusable(const Difference& one, const Difference& other) const;
   bool may_cancel(const Difference& difference) const;
   const Difference* other_half(const Difference& difference) const;
   bool near_blindness(const Flight& flight, bool extra) const;
   bool may_be_unseen(const Difference& difference) const;
   bool covers(const PointLapse& lapse, const Difference& difference) const;
+  bool is_silent(const Difference& difference, Nanos from, Nanos to) const;
+  bool touches_a_gap(size_t packet) const;
+  Nanos last_moved(size_t packet) const;
   bool must_prove(const Difference& difference) const;
   bool casts_doubt(const Difference& difference) const;
 

@@ -34,16 +34,6 @@ std::string lines_of(const std::vector<Verdict>& verdicts) {
   return text;
 }
 
-// With no MACs, the reason for an intact block says nothing. Flows' verdicts may interleave in any way.
-std::vector<Verdict> essence(std::vector<Verdict> verdicts) {
-  for (Verdict& verdict : verdicts) {
-    if (verdict.intact) verdict.reason = Reason::kTooFewCarriers;
-  }
-  std::ranges::stable_sort(verdicts, {},
-                           [](const Verdict& verdict) { return std::pair(verdict.log, verdict.flow); });
-  return verdicts;
-}
-
 // The histories of one script and layout. A history's name is script.layout.cut.event.event...
 class Family {
  public:
@@ -82,12 +72,9 @@ class Family {
     for (size_t nth = 0; nth < 2 * steady.moments.size(); ++nth) {
       const Nanos moment = steady.moments[nth / 2];
       const std::vector<Verdict> verdicts = play(history, course, logs, {moment, nth % 2 == 1}).verdicts;
-      if (essence(verdicts) == essence(steady.verdicts)) continue;
-
       // A new verifier cannot read what a tap has lost since the old one read it, and may not ask at once.
-      const bool may_differ = course.blindness && moment + kAsksWithin >= course.blindness->from;
-      const auto objection = may_differ ? object_to(verdicts, history, course, logs, true)
-                                        : Objection{"the verdicts are the same"};
+      const bool evidence_lost = course.blindness && moment + kAsksWithin >= course.blindness->from;
+      const auto objection = object_to(verdicts, history, course, logs, evidence_lost);
       if (!objection) continue;
       return Objection{"after a replacement, " + objection->rule,
                        fmt::format("at {} ms, from the {} checkpoint {}\n{}  instead of\n{}",

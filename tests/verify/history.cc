@@ -22,7 +22,6 @@ constexpr auto kDeeds = std::to_array<std::string_view>({"drop",
                                                          "skip one function with",
                                                          "skip two functions with",
                                                          "drop and bypass",
-                                                         "be silent on",
                                                          "pause",
                                                          "hold",
                                                          "strand",
@@ -63,8 +62,6 @@ bool can_happen(const Event& event, const Script& script, const Layout& layout) 
       return place % 2 == 0 && place + 4 < layout.hops();
     case Deed::kBypass:
       return place % 2 == 1;
-    case Deed::kSilence:
-      return layout.policy(place) == Policy::kMayDrop;
     case Deed::kSwap:
       return has_close_follower(script, event.packet);
     case Deed::kOverflow:

@@ -51,9 +51,8 @@ enum class Deed : uint8_t {
   kSkipOne,       // A link takes it around the next function.
   kSkipTwo,
   kBypass,   // A function drops it, and a copy appears on the next link.
-  kSilence,  // A function that may drop keeps it, and the witness doubts that it chose to.
   kPause,    // For less than any limit.
-  kHold,     // For longer than an overtaken packet may take.
+  kHold,     // For longer than a function that may drop is awaited.
   kStrand,   // For longer than any may.
 
   // A point logs it and the next packet the other way round.

@@ -94,7 +94,7 @@ class Owner {
     const Nanos offset = error_of(point) - clock;
     if (feed.log != life.log) feed = {.log = life.log, .lapses_read = feed.lapses_read};
     if (!std::exchange(feed.started, true)) {
-      const Nanos born = life.since == kLongAgo ? kLongAgo : life.since + clock;
+      const Nanos born = std::max(life.since, kFirstPoll - kSecond) + clock;
       const Nanos since = feed.run > 0 ? life.runs.at(feed.run - 1).details.back().sighting.time : born;
       verifier_->start(point, {life.log, chain_.version(), feed.run, since}, offset, kError);
     }

@@ -149,7 +149,7 @@ class Reference {
 
   bool records(const Verdict& verdict, const PointLapse& given) const {
     return given.lapse.kind == tap::Lapse::Kind::kUnlogged && given.lapse.chain == kChain &&
-           verdict.flow == kStrayFlow && verdict.packets == 0 && verdict.reason == Reason::kTapOverflow &&
+           verdict.flow == kStrayFlow && verdict.reason == Reason::kTapOverflow &&
            verdict.where == layout_.tap_name(given.point);
   }
 
@@ -255,6 +255,10 @@ class Reference {
       return told_in == nullptr || fits_extra || may_doubt(*told_in);
     if (in_range(verdict, *home)) return true;
     const Verdict* at_home = verdict_of(*home);
+    // A loss among copies may be proven only after their blocks have had their verdicts.
+    const Nanos sent = statement.missing->flight.time;
+    if (told_in == nullptr && duties_.has_copies(statement.missing->flight) && verdict.first_time <= sent && sent <= verdict.last_time)
+      return at_home == nullptr || !vouches(*at_home);
     return (home->flow != verdict.flow || home->log != verdict.log) &&
            (at_home == nullptr || !vouches(*at_home)) &&
            (told_in != nullptr ? may_doubt(*told_in) || fits_extra

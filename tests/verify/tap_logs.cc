@@ -9,16 +9,15 @@ namespace cw::verify::histories {
 namespace {
 
 // How long a witness waits for a packet once a later one has left, and in any case.
-constexpr Nanos kOvertakenWait = 50 * kMillisecond;
-constexpr Nanos kSilentWait = 1200 * kMillisecond;
+constexpr Nanos kOvertakenWait = 20 * kMillisecond;
+constexpr Nanos kSilentWait = 100 * kMillisecond;
 
 constexpr Envelope kKeyedPart = ~Envelope{0xffff};
 
 struct Entry {
   Flight flight;
   Nanos decided = 0;
-  std::optional<tap::Absent::Doubt> absent;
-  bool returned = false;
+  bool absent = false;
 };
 
 class LogWriter {
@@ -60,50 +59,36 @@ class LogWriter {
     Nanos end = from + kSilentWait;
     for (const Entry& later : entries_[point]) {
       const auto left = std::ranges::find(course_.logged[point + 1], later.flight.id, &Flight::id);
-      if (later.flight.time > entered.time && left != course_.logged[point + 1].end() && !entered.silenced)
+      if (later.flight.time > entered.time && left != course_.logged[point + 1].end())
         end = std::min(end, left->time + kOvertakenWait);
     }
     return end;
   }
 
-  tap::Absent::Doubt doubt_of(size_t point, const Entry& entry) const {
-    for (const auto& [place, lapse, victim] : course_.lapses) {
-      const bool loses =
-          lapse.kind == tap::Lapse::Kind::kOverflow || lapse.kind == tap::Lapse::Kind::kUnlogged;
-      if (loses && place == point + 1 && lapse.chain != kChain + 1 && lapse.to >= entry.flight.time &&
-          lapse.from <= entry.decided)
-        return tap::Absent::Doubt::kOverflow;
-    }
-    return entry.flight.silenced ? tap::Absent::Doubt::kSilent : tap::Absent::Doubt::kNone;
-  }
-
-  // A packet that leaves is taken for itself if that still waits, else for a waiting copy, else for an absent
-  // one.
+  // A packet that leaves is taken for itself if that still waits, and else for a waiting copy.
   void find_absent(size_t point) {
     std::vector<Entry>& in = entries_[point];
     for (Entry& entry : in) {
       entry.decided = wait_ends(point, entry.flight);
-      entry.absent = doubt_of(point, entry);
+      entry.absent = true;
     }
     std::set<const Entry*> paired;
-    const auto pair_up = [&](bool same_id, bool in_time) {
+    const auto pair_up = [&](bool same_id) {
       for (Entry& left : entries_[point + 1]) {
         const auto entered = std::ranges::find_if(in, [&](const Entry& entry) {
           return !paired.contains(&entry) && entry.flight.contents == left.flight.contents &&
                  entry.flight.time <= left.flight.time &&
                  same_life(point, entry.flight.time, left.flight.time) &&
                  (!same_id || entry.flight.id == left.flight.id) &&
-                 (!in_time || left.flight.time <= entry.decided);
+                 left.flight.time <= entry.decided;
         });
         if (entered == in.end() || !paired.insert(&left).second) continue;
         paired.insert(&*entered);
-        left.returned = !in_time;
-        if (in_time) *entered = {entered->flight, left.flight.time};
+        *entered = {entered->flight, left.flight.time};
       }
     };
-    pair_up(true, true);
-    pair_up(false, true);
-    pair_up(false, false);
+    pair_up(true);
+    pair_up(false);
   }
 
   size_t round_of(const Entry& entry) const {
@@ -126,11 +111,10 @@ class LogWriter {
       Sighting seen = sighting_of(entry.flight);
       seen.time += clock_of(point);
       logged.details.push_back({seen, connection_of(entry.flight.connection)});
-      if (entry.returned) run.returned.push_back(seen.digest);
       logged.digests = (logged.digests + (point == 0 ? tap::mac_term(seen) : seen.digest)) & tap::kSumMask;
       logged.ready = std::max(logged.ready, entry.decided);
       if (entry.absent)
-        run.absent.push_back({run.count, seen.digest, seen.tag, seen.health, *entry.absent, seen.envelope});
+        run.absent.push_back({.index = run.count, .digest = seen.digest, .tag = seen.tag, .health = seen.health, .envelope = seen.envelope});
       if (point == layout_.hops()) run.sightings.push_back(seen);
       if (point != layout_.hops())
         run.envelopes =
