@@ -238,7 +238,8 @@ TEST_F(RecoveryTest, ARunThatCannotBeHadIsAGapAndTheNextAreFoundByTheirSums) {
   run_until(20 * kSecond);
   EXPECT_THAT(out_.findings, IsEmpty());
   EXPECT_THAT(out_.doubts, Each(Field(&decide::Doubt::fate, decide::Fate::kGap)));
-  EXPECT_THAT(certainties_, testing::Contains(SentRun::Certainty::kGuessed).Times(1));
+  // The points cut their runs at different packets, so each loses one more than the point below.
+  EXPECT_THAT(certainties_, testing::Contains(SentRun::Certainty::kGuessed).Times(3));
   EXPECT_THAT(recovery_->take_lost_logs(kForever), SizeIs(2));
   EXPECT_EQ(core_->decided({}), kFlow);
 }
