@@ -212,11 +212,13 @@ template <typename Has>
 Block* Assembler::find(std::optional<Tag> tag, Has has) {
   const auto fits = [&](const Block* block) { return block != nullptr && has(*block); };
   const auto own = tag ? own_.find(*tag) : own_.end();
-  Block* block = !tag ? pool_.get() : own != own_.end() ? own->second.get() : nullptr;
-  if (!fits(block) && tag && closing_) block = closing_->find(*tag);
-  for (auto round = rounds_.rbegin(); !fits(block) && round != rounds_.rend(); ++round)
-    block = tag ? round->find(*tag) : round->pool;
-  return fits(block) ? block : nullptr;
+  if (Block* block = !tag ? pool_.get() : own != own_.end() ? own->second.get() : nullptr; fits(block))
+    return block;
+  if (Block* block = tag && closing_ ? closing_->find(*tag) : nullptr; fits(block)) return block;
+  for (Round& round : rounds_ | std::views::reverse) {
+    if (Block* block = tag ? round.find(*tag) : round.pool; fits(block)) return block;
+  }
+  return nullptr;
 }
 
 Block* Assembler::pool_at(decide::Place place) {
@@ -235,6 +237,11 @@ Block* Assembler::block_during(Nanos from, Nanos to, Tag tag) {
   Block* block = find(tag, has);
   if (block == nullptr) block = find(std::nullopt, has);
   return block != nullptr && !block->told ? block : nullptr;
+}
+
+bool Assembler::has_block_during(Nanos from, Nanos to) const {
+  const auto overlaps = [=](const Round& round) { return round.origin.start <= to && from <= round.ended; };
+  return pool_->origin.start <= to || !own_.empty() || closing_ || std::ranges::any_of(rounds_, overlaps);
 }
 
 void Assembler::for_each_block(const std::function<void(const Block&)>& visit) const {

@@ -38,6 +38,7 @@ class Assembler {
   Block* pool_at(decide::Place place);
   // That of the connection, or else the pool's, which had packets at some time between these.
   Block* block_during(Nanos from, Nanos to, Tag tag);
+  bool has_block_during(Nanos from, Nanos to) const;  // Of any flow. It errs towards yes.
 
   // Visits the blocks that have no verdict. The second, only those of the same flow as one of them.
   void for_each_block(const std::function<void(const Block&)>& visit) const;

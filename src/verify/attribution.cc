@@ -41,6 +41,15 @@ void Attribution::inherit(Checkpoint saved, std::optional<Nanos> now) {
   orphan(lost);
 }
 
+void Attribution::doubt_time(Nanos from, Nanos to, size_t point) { unwatched_[point].add(from, to); }
+
+void Attribution::finish(Block& block, Nanos first) const {
+  if (block.origin.place < doubted_until_) block.noted().doubt(Reason::kNoEvidence);
+  for (const auto& [point, spells] : unwatched_) {
+    if (spells.overlap(first, block.ended)) block.noted().doubt(Reason::kTapBlind, layout_.tap_name(point));
+  }
+}
+
 void Attribution::orphan(const Notes& notes) {
   if (notes.has_findings()) strays_.add({inherited_since_, inherited_until_, notes.only_findings()});
 }
@@ -60,6 +69,7 @@ void Attribution::restore() {
 void Attribution::add(const decide::Output& output, const decide::Core& core, Nanos told_until) {
   told_until_ = told_until;
   restore();
+  for (auto& [point, spells] : unwatched_) spells.forget_before(told_until - 2 * tap::kMaxBlockTime);
   for (const decide::Doubt& doubt : output.doubts) add(doubt);
   for (const auto& [hop, packet] : output.blocked) {
     Block* block = packet ? assembler_.block_of(packet->place, packet->connection) : nullptr;
@@ -103,9 +113,11 @@ void Attribution::add_excused(const decide::Extra& extra) {
   const auto [reason, where] = extra.forgot ? std::pair(Reason::kLateOrInjected, layout_.hop_name(extra.hop))
                                             : reason_of(extra.cause, extra.hop);
   if (Block* block = assembler_.block_during(lo, hi, tag)) block->noted().doubt(reason, where);
-  // What passed a blind tap is in its block, or in a record of lost ones, which counts it.
-  const bool is_counted = reason == Reason::kTapBlind && (extra.hop > 0 || lo < told_until_);
-  strays_.with_doubt(lo, hi, reason, where).extras += is_counted ? 0 : 1;
+  // What passed a blind tap may be in a block, which counts it.
+  const Nanos sent = extra.hop == 0 ? lo : lo - decide::kStallLimit;
+  const bool may_be_counted = reason == Reason::kTapBlind &&
+                              (sent < told_until_ || (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
+  strays_.with_doubt(lo, hi, reason, where).extras += may_be_counted ? 0 : 1;
 }
 
 void Attribution::add_sent(const decide::Extra& extra) {
@@ -129,16 +141,20 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
       {std::move(finding), found.packet, found.sure, found.named, found.seen, found.from, found.to});
 }
 
-// A packet is named as the tagger sent it if its block says how, and else as the hop saw it.
+// An injected packet is named as it appeared. Any other is named as the tagger sent it, or not at all.
 bool Attribution::try_to_name(LooseFinding& loose) {
   const auto& [source, tag, lo, hi] = loose.seen;
-  const std::optional<std::optional<Connection>> name = recovery_.name(source.point, tag, lo, hi);
+  const std::optional<decide::Packet>& packet = loose.packet;
+  if (packet && packet->place >= assembler_.dealt()) return false;
+  std::optional<std::optional<Connection>> name(std::in_place);
+  if (packet && packet->connection != tag) {
+    name = recovery_.name(*packet);
+  } else if (packet || loose.finding.kind == Kind::kInject || !layout_.is_behind_nat(source.point)) {
+    name = recovery_.name(source.point, tag, lo, hi);
+  }
   if (!name) return false;
   loose.finding.connection = *name;
   loose.needs_name = false;
-  if (!loose.packet || loose.packet->connection == tag) return true;
-  const Block* block = assembler_.block_of(loose.packet->place, loose.packet->connection);
-  if (block != nullptr && block->connection) loose.finding.connection = *block->connection;
   return true;
 }
 

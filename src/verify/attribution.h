@@ -3,6 +3,7 @@
 #include "decide/core.h"
 #include "verify/assembler.h"
 #include "verify/layout.h"
+#include "verify/spells.h"
 #include "verify/strays.h"
 
 namespace cw::verify {
@@ -25,8 +26,11 @@ class Attribution {
   // Whether a finding may yet come to one of its blocks.
   bool holds(const Round& round) const;
 
-  // The checkpoint had no room for this block's notes.
-  bool lacks_notes(const Block& block) const { return block.origin.place < doubted_until_; }
+  // A tap did not watch this point then. It may have logged all of a block, and missed what was added to it.
+  void doubt_time(Nanos from, Nanos to, size_t point);
+
+  // Adds the doubts that go by a block's time or place, just before its verdict. It began at `first`.
+  void finish(Block& block, Nanos first) const;
 
   bool idle() const { return findings_.empty() && inherited_.empty(); }
   Nanos complete_through() const;
@@ -53,6 +57,7 @@ class Attribution {
   Strays& strays_;
   Nanos told_until_ = kLongAgo;
   std::vector<LooseFinding> findings_;
+  std::map<size_t, Spells> unwatched_;  // By point.
 
   // From the checkpoint, until the replay has met their blocks.
   std::vector<BlockNotes> inherited_;

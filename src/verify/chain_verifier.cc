@@ -62,6 +62,7 @@ struct ChainVerifier::Parts {
     if (!start) return false;
     if (!core) core.emplace(shape, start->time);
     began_at = start->time;
+    judge.note_start(lost_time.tagger_since(), lost_time.tagger_resumes());
     const bool same_places = start->resumes && lost_time.tagger_resumes();
     attribution.inherit(std::exchange(saved, {}), same_places ? std::optional(began_at) : std::nullopt);
     return true;
@@ -137,6 +138,8 @@ void ChainVerifier::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nan
   if (!parts_->recovery.concerns(point, lapse)) return;
   parts_->recovery.add(point, lapse, offset, error);
   parts_->lost_time.add(point, lapse, offset);
+  if (tap::spoils_its_time(lapse))
+    parts_->attribution.doubt_time(lapse.from + offset - error, lapse.to + offset + error, point);
 }
 
 void ChainVerifier::progress(size_t point, Nanos through, Nanos error) {

@@ -38,6 +38,13 @@ Stray Judge::lost_log(const std::string& tap, Nanos from, Nanos until, bool sinc
   return record;
 }
 
+// A block with no verdict began at the mark's time, and those that have one ended before it did.
+void Judge::note_start(Nanos since, bool resumes) {
+  if (mark_.next_block == 0) return;
+  const Nanos marked = mark_.last_time - parts_.strays.wall_offset() + tap::kMaxBlockTime + kClockError;
+  told_until_ = resumes ? since : std::min(since, marked);
+}
+
 void Judge::note_idle(Nanos until, Nanos wall_offset) {
   mark_.last_time = whole(until + wall_offset, kMillisecond);
   mark_wall_offset = wall_offset;
@@ -128,7 +135,6 @@ void Judge::pass_over(const Round& round, Block& block) {
 void Judge::change_log(Round& lost, Sitting& sitting) {
   lost.wall_offset = parts_.strays.wall_offset();
   for (const std::unique_ptr<Block>& block : lost.blocks) pass_over(lost, *block);
-  if (!lost.whole) told_until_ = std::max(told_until_, lost.last);
   tell_strays(sitting);
   if (mark_.log != lost.log) close_log(lost, sitting);
   // No later round need come to show that these are gone.
@@ -196,6 +202,7 @@ bool Judge::decide_round(Round& round, Sitting& sitting) {
     if (!is_new || block.flow == Block::kUnknownFlow) {
       pass_over(round, block);
     } else {
+      parts_.attribution.finish(block, block.closed.first + round.offset);
       if (sitting.room == 0 || awaits_mac(round, block)) break;
       tell_block(round, block, sitting);
     }
@@ -237,7 +244,6 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
 
   // Unless its packets are known, its findings may be another block's.
   const bool is_known = !block.guessed && !block.miscounted();
-  if (parts_.attribution.lacks_notes(block)) block.noted().doubt(Reason::kNoEvidence);
   const Notes* notes = block.notes.get();
   if (notes != nullptr) notes->tell_policy(verdict);
   if (is_known) block.dark.tell(block.closed, verdict);

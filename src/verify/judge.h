@@ -34,6 +34,9 @@ class Judge {
   // stands for all since the last verdict.
   Stray lost_log(const std::string& tap, Nanos from, Nanos until, bool since_verdict) const;
 
+  // The tagger's log is read from this time on the timeline, which may be its cursor's.
+  void note_start(Nanos since, bool resumes);
+
   // No block that has no verdict began before this time on the timeline.
   void note_idle(Nanos until, Nanos wall_offset);
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <ranges>
 #include <string>
 #include <vector>
 
+#include "base/permissions.h"
 #include "base/verdict.h"
 #include "chain.pb.h"
 
@@ -13,7 +16,8 @@ class Layout {
  public:
   explicit Layout(const pb::Chain& chain) {
     for (const pb::Function& function : chain.functions())
-      functions_.push_back({function.name(), function.may_drop(), function.may_send()});
+      functions_.push_back({function.name(), function.may_drop(), function.may_send(),
+ (permissions_of(function) & kNat) != 0});
   }
 
   size_t points() const { return 2 * functions_.size() + 2; }
@@ -23,6 +27,11 @@ class Layout {
   static bool is_function(size_t hop) { return hop % 2 == 1; }
   bool may_drop(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_drop; }
   bool may_send(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_send; }
+
+  // Whether a packet may have other addresses there than the tagger saw.
+  bool is_behind_nat(size_t point) const {
+    return std::ranges::any_of(functions_ | std::views::take(point / 2), &Function::translates);
+  }
 
   std::string tap_name(size_t point) const {
     return point == 0 ? "tagger" : point >= exit() ? "exit" : functions_[(point - 1) / 2].name;
@@ -46,6 +55,7 @@ class Layout {
     std::string name;
     bool may_drop;
     bool may_send;
+    bool translates;
   };
 
   std::vector<Function> functions_;

@@ -34,8 +34,9 @@ class LostTime {
 
   bool started(size_t point) const { return points_[point].log != 0; }
 
-  // Whether the tagger's log is read from the checkpoint's cursor.
+  // Whether the tagger's log is read from the checkpoint's cursor, and from when on the timeline.
   bool tagger_resumes() const { return points_.front().resumes; }
+  Nanos tagger_since() const { return points_.front().since; }
 
   bool idle() const { return spells_.empty() && gaps_.empty(); }
   std::vector<Nanos> recorded_until() const;  // As in Checkpoint.

@@ -39,6 +39,11 @@ void Given::remember(const tap::Detail& packet, Nanos time) {
   connections_.put(packet.sighting.tag, packet.connection, time);
 }
 
+const Given::Run* Given::holding(decide::Place place) const {
+  const Run* run = std::ranges::upper_bound(runs_, place, {}, &Run::end);
+  return run != runs_.end() && run->place <= place ? run : nullptr;
+}
+
 std::optional<std::optional<Connection>> Given::name(Tag tag, Bounds time, PointLog& log) {
   if (const Connection* known = connections_.find(tag)) return *known;
   const Run* first = reaching(time.hi);

@@ -27,6 +27,7 @@ class Given {
   const Run* first_not_in(decide::Place taken, Nanos now) const;
   const Run* reaching(Nanos time) const;
   const Run* from(RunId id) const;
+  const Run* holding(decide::Place place) const;  // Null if it is forgotten.
 
   void remember(const tap::Detail& packet, Nanos time);
 

@@ -417,6 +417,13 @@ std::optional<std::optional<Connection>> Recovery::name(size_t point, Tag tag, N
   return source.given.name(remark != nullptr ? remark->left_as : tag, {lo, hi}, source.log);
 }
 
+std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& packet) {
+  Source& tagger = sources_.front();
+  const Given::Run* run = tagger.given.holding(packet.place);
+  if (run == nullptr) return std::optional<Connection>();
+  return tagger.given.name(packet.connection, run->bounds, tagger.log);
+}
+
 Permissions Recovery::lacks(size_t hop, Tag tag) const {
   const Remarked* remark = remarks_.find(remark_key(hop, tag));
   return remark != nullptr ? remark->lacks : 0;

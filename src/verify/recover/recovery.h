@@ -116,6 +116,7 @@ class Recovery {
   // The connection of a packet that the core saw at that point, with these bounds. It gives nothing while a
   // question for it is open, and an empty connection if the tap no longer knows.
   std::optional<std::optional<Connection>> name(size_t point, Tag tag, Nanos lo, Nanos hi);
+  std::optional<std::optional<Connection>> name(const decide::Packet& packet);  // As the tagger sent it.
 
   // What would have allowed the function of that hop to do what it has lately done to this connection, if
   // anything.

@@ -111,13 +111,17 @@ class PlayedChain {
   Nanos lag() { return saved().completeness ? verifier->now() - saved().completeness() : kForever; }
 
   // Lets every verdict come, and counts the packets of each kind and place, such as "drop dpi>exit".
+  // Sequels are counted apart, as "sequel drop dpi>exit".
   Counts findings() {
     world.run_for(20 * kSecond);
     constexpr std::array kKinds{"drop ", "modify ", "inject ", "reroute "};
     Counts counts;
     for (const Verdict& verdict : saved().verdicts) {
-      for (const Finding& finding : verdict.findings)
-        counts[kKinds[static_cast<size_t>(finding.kind)] + finding.where] += finding.packets;
+      for (const Finding& finding : verdict.findings) {
+        const std::string name = kKinds[static_cast<size_t>(finding.kind)] + finding.where;
+        if (finding.packets > 0) counts[name] += finding.packets;
+        if (finding.sequels > 0) counts["sequel " + name] += finding.sequels;
+      }
     }
     return counts;
   }
