@@ -177,21 +177,34 @@ class BehindANat : public Played {
     };
   }
 
+  static Connection translated() {
+    const Datagram sent = PlayedChain::packet(kMarked);
+    return packet::parse(masqueraded(Frame(sent.begin() + packet::kVxlanSize, sent.end()))).connection;
+  }
+
   Nanos replay_after = 5 * kSecond;
 };
 
-TEST_F(BehindANat, ALateReplayIsNamedAsItWasSent) {
+// What a link adds is named as it appeared there, whoever verifies the chain.
+TEST_F(BehindANat, F113_ALateReplayIsNamedAsItAppeared) {
   send_marked(kSecond);
-  EXPECT_EQ(only_finding().connection.value().src_port, 9);
+  EXPECT_EQ(only_finding().connection, translated());
 }
 
-TEST_F(BehindANat, Open_F113_ALateReplayIsNamedAsItWasSentByTheNextVerifierToo) {
+TEST_F(BehindANat, F113_ItIsNamedTheSameByTheNextVerifier) {
   replay_after = 29 * kSecond;
   send_marked(kSecond);
   chain.world.run_for(24 * kSecond);
   chain.verifier->restart();
-  const Finding finding = only_finding();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.connection.value().src_port, 9), "");
+  EXPECT_EQ(only_finding().connection, translated());
+}
+
+TEST_F(BehindANat, F113_ADropIsNamedAsItWasSent) {
+  chain.play = [nat = chain.play](size_t hop, const Datagram& datagram) {
+    return (hop == 4 && PlayedChain::serial(datagram) == kMarked) || nat(hop, datagram);
+  };
+  send_marked();
+  EXPECT_EQ(only_finding().connection.value().src_port, 9);
 }
 
 // Two ports whose connections have one tag under that seed's key.

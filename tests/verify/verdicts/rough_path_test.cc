@@ -65,7 +65,7 @@ std::vector<Verdict> identical_call(const PathConditions& path, uint32_t dropped
 }
 
 // A link that from then on delays every packet by 20 ms delivers the same, until the stream ends.
-TEST(IdenticalPackets, ADropIsToldOnceWithEveryBlockThatItMayBeIn) {
+TEST(IdenticalPackets, ADropIsToldOnceWithAllTheTimeThatItMayBeIn) {
   for (uint8_t hop = 0; hop < 4; ++hop) {
     const uint32_t dropped = 301 + hop;
     const std::vector<Verdict> verdicts = identical_call({.loss = 0, .firewall_drops = 0}, dropped, hop);
@@ -74,11 +74,13 @@ TEST(IdenticalPackets, ADropIsToldOnceWithEveryBlockThatItMayBeIn) {
     ASSERT_EQ(told.findings.size(), 1);
     EXPECT_EQ(told.findings[0].kind, Kind::kDrop);
     EXPECT_EQ(told.findings[0].packets, 1);
+    EXPECT_EQ(told.flow, kStrayFlow);
     uint32_t sent = 0;
     for (const Verdict& verdict : verdicts) {
+      if (verdict.flow == kStrayFlow) continue;
       sent += verdict.packets;
-      EXPECT_EQ(in_range(told, verdict), sent > dropped);
-      EXPECT_EQ(vouches(verdict), !in_range(told, verdict));
+      EXPECT_EQ(told.first_time <= verdict.last_time && verdict.first_time <= told.last_time, sent > dropped);
+      EXPECT_EQ(vouches(verdict), sent <= dropped);
     }
   }
 }
