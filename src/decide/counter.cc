@@ -27,8 +27,8 @@ uint64_t Counter::key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const {
 }
 
 Lane& Counter::lane_of(Source source) {
-  const auto lane = std::ranges::find(lanes_, source, &Lane::source);
-  return lane != lanes_.end() ? *lane : lanes_.emplace_back(source);
+  const auto lane = std::ranges::lower_bound(lanes_, source, {}, &Lane::source);
+  return lane != lanes_.end() && lane->source() == source ? *lane : *lanes_.emplace(lane, source);
 }
 
 Half Counter::half_of(const Names& names, uint8_t ttl, Seen seen) const {
@@ -197,13 +197,15 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
   stranger.to = exit.hi;
   stranger.lone = copies == nullptr;
   stranger.harmed = harmed;
+  stranger.at_mirror = kind_ == Hop::kMirror;
   stranger.near_gap = shadow.holds;
   stranger.excused = shadow.holds && shadow.unbounded;
   stranger.cause = shadow.cause;
-  if (!stranger.excused && exit.lo <= std::max(forgot_until_, shed_until_)) {
+  // Only a function that may drop can let a forgotten packet go honestly.
+  stranger.may_be_late = exit.lo <= forgot_until_;
+  if (!stranger.excused && (exit.lo <= shed_until_ || (stranger.may_be_late && rules_.may_drop))) {
     stranger.excused = stranger.forgot = true;
-    stranger.is_deed = !rules_.may_drop && !shadow.holds && exit.lo > shed_until_;
-    stranger.cause = exit.lo <= forgot_until_ ? forgot_cause_ : kOverCap;
+    stranger.cause = exit.lo <= shed_until_ ? kOverCap : forgot_cause_;
   }
   tick.strangers.push_back(stranger);
 }

@@ -21,20 +21,22 @@ constexpr Nanos kExpectedKept = 2 * kStallLimit;
 // A stranger whose bytes a link above has not let out was led round, or copied round. Neither needs 3 s to
 // prove.
 void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
-  if (!rules_.may_drop && kind_ != Hop::kLink) return;
+  if (kind_ == Hop::kMirror) return;
   boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_name;
   for (Stranger& stranger : below) {
+    if (stranger.at_mirror) continue;
     if (rules_.may_drop && recall_.has(name_of(stranger.names))) {
       stranger.clue = Half::kBlocked;
       stranger.clue_hop = hop_;
+      stranger.lone = false;
     }
     if (rules_.may_drop || !stranger.near_gap) by_name[name_of(stranger.names)].push_back(&stranger);
   }
   const auto connection_of = [&](const Names& names) { return rules_.rewrites ? 0 : names.connection; };
   boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_connection;
-  for (Stranger& stranger : rules_.may_drop ? own : std::span<Stranger>()) {
-    std::vector<Stranger*>& latest = by_connection[connection_of(stranger.names)];
-    latest = {&stranger};
+  for (Stranger& stranger : own) {
+    if (rules_.may_drop) by_connection[connection_of(stranger.names)] = {&stranger};
+    if (!rules_.may_drop) by_name[name_of(stranger.names)].push_back(&stranger);
   }
   if (by_name.empty() && by_connection.empty()) return;
 
@@ -46,7 +48,8 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
       const auto found = index->find(name);
       if (found == index->end()) continue;
       for (Stranger* stranger : found->second) {
-        if (!rules_.may_drop && stranger->is_deed) stranger->excused = false;
+        if (index == &by_name && std::exchange(stranger->is_traced, true)) stranger->lone = false;
+        if (!rules_.may_drop && stranger->hop == hop_) continue;  // Its missing half will tell.
         if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
         copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, stranger->cause)
@@ -156,8 +159,10 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
 
 void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_watched, Tick& tick) {
   Nanos all_overdue = bound - kStallLimit;
-  for (Lane& lane : lanes_) lane.advance(bound, instances);
-  if (!is_branched_ && !lanes_.empty()) all_overdue = std::max(all_overdue, lanes_.front().overdue());
+  for (Lane& lane : lanes_) {
+    lane.advance(bound, instances);
+    if (!is_branched_) all_overdue = std::max(all_overdue, lane.overdue());
+  }
 
   // In the order of their entries, so that nothing depends on the map's.
   std::vector<std::pair<Id, uint64_t>> due;

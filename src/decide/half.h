@@ -26,11 +26,12 @@ struct Half {
   Nanos from = 0;
   Nanos to = 0;
 
-  bool lone = false;      // It has no copies.
-  bool named = true;      // Its copies are all of one connection.
-  bool harmed = false;    // It would have been an entry's exit, but for its TTL or health.
-  bool near_gap = false;  // A gap's count may pay for it.
-  bool shown = false;     // It is missing, and a finding has named it where it turned up.
+  bool lone = false;         // It has no copies.
+  bool named = true;         // Its copies are all of one connection.
+  bool harmed = false;       // It would have been an entry's exit, but for its TTL or health.
+  bool near_gap = false;     // A gap's count may pay for it.
+  bool shown = false;        // It is missing, and a finding has named it where it turned up.
+  bool may_be_late = false;  // It is extra, and may be a lost packet that a gap has made its hop forget.
   Cause cause = 0;
 
   Clue clue = kNoClue;
@@ -42,7 +43,8 @@ struct Half {
 struct Stranger : Half {
   bool excused = false;
   bool forgot = false;
-  bool is_deed = false;  // It is excused only since it may be a lost packet that has had its finding.
+  bool at_mirror = false;
+  bool is_traced = false;  // Some hop above has had its bytes.
 };
 
 }  // namespace cw::decide

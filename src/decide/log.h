@@ -4,6 +4,7 @@
 #include <span>
 
 #include "decide/fates.h"
+#include "decide/limits.h"
 
 namespace cw::decide {
 
@@ -26,6 +27,9 @@ class Log {
   void leave(Nanos until) { until_ = until; }
   // Whether a packet may yet be read here.
   bool is_open(Nanos now) const { return from_ <= now && (now < until_ || !sightings_.empty()); }
+
+  // Whether it has joined, and what it logged may still matter.
+  bool is_member(Nanos now) const { return from_ <= now && now - kKeyOverlap < until_; }
 
   void add(std::span<const Sighting> sightings);
   void reach(Nanos through) { through_ = std::max(through_, through); }

@@ -33,7 +33,8 @@ bool Matching::fit(const Half& a, const Half& b) const {
   const bool same_hop = a.hop == b.hop;
   if (extra.to < missing.from) return false;
   if (a.budget > 0 || b.budget > 0) return same_hop && (a.near_gap || b.near_gap) && extra.from <= missing.to;
-  const bool reaches = same_hop || (extra.hop >= shapes_[missing.hop].top && !shapes_[missing.hop].mirror);
+  const bool reaches =
+      same_hop || (extra.hop >= shapes_[missing.hop].top && !shapes_[a.hop].mirror && !shapes_[b.hop].mirror);
   if (reaches && same_bytes(a, b)) return extra.from <= missing.to + kLateLimit;
   return same_hop && (shapes_[a.hop].rewrites || a.names.connection == b.names.connection) &&
          extra.from <= missing.to;
@@ -47,12 +48,12 @@ bool Matching::is_near_forgotten(const Half& half) const {
 template <typename Each>
 void Matching::for_keys(const Half& half, Each each) const {
   const uint64_t hop = ~uint64_t{0} - (uint64_t{2} * half.hop << 32);
-  if (half.budget == 0) {
-    each(Key{half.names.digest, kLateLimit});
-    if (half.names.family != half.names.digest) each(Key{half.names.family, kLateLimit});
-    each(Key{hop - (shapes_[half.hop].rewrites ? 0 : half.names.connection)});
-  }
-  if (half.budget > 0 || half.near_gap) each(Key{hop - (uint64_t{1} << 32)});
+  const Key gaps{hop - (uint64_t{1} << 32)};
+  if (half.budget > 0) return each(gaps);
+  each(Key{half.names.digest, kLateLimit});
+  if (half.names.family != half.names.digest) each(Key{half.names.family, kLateLimit});
+  if (half.near_gap) each(gaps);
+  each(Key{hop - (shapes_[half.hop].rewrites ? 0 : half.names.connection)});
 }
 
 // The first half on a shelf that fits and is accepted. Each one looked at takes one from `work`, down to -1.
@@ -120,7 +121,8 @@ Matching::News Matching::search(Number start) {
   for (size_t at = 0; at < steps.size() && work_ >= 0; ++at) {
     const Half& seeker = nodes_.at(steps[at].seeker).half;
     proven &= !is_near_forgotten(seeker);
-    if (free_[!seeker.extra] == 0) break;
+    // No path can end at a free half if there is none, and none has lately been forgotten.
+    if (free_[!seeker.extra] == 0 && forgotten_to_[!seeker.extra] + kLateLimit < seeker.to) break;
     if (Number mate = find(seeker, kFree, work_, [](Number) { return true; }); mate != kNone) {
       for (; at > 0; mate = steps[at].loses, at = steps[at].to) {
         pair(steps[at].seeker, steps[at].loses, -1);
@@ -136,7 +138,7 @@ Matching::News Matching::search(Number start) {
         return false;
       };
       const Node& node = nodes_.at(taken);
-      proven &= !is_near_forgotten(node.half) || (node.half.budget == 0 && node.mate != kForgotten);
+      proven &= !is_near_forgotten(node.half) || contains(node.mate);
       if (node.half.budget == 0) return follow(node.mate);
       find(node.half, kTaken, work_,
            [&](Number user) { return nodes_.at(user).mate == taken && follow(user); });
@@ -167,8 +169,7 @@ void Matching::forget(Nanos now, size_t most, Number keep) {
     if (nodes_.size() <= most && node.half.to + kKept > now) break;
     Nanos& forgotten_to = forgotten_to_[node.half.extra];
     forgotten_to = std::max(forgotten_to, node.half.to);
-    const auto mate = nodes_.find(node.mate);
-    if (mate != nodes_.end() && mate->second.half.budget == 0) mate->second.mate = kForgotten;
+
     list(number, node, false);
     nodes_.erase(nodes_.begin());
   }
@@ -192,7 +193,7 @@ void Matching::rename(const std::function<void(Names&)>& rename) {
 void Matching::transfer(Archive& archive) {
   size_t count = nodes_.size();
   int64_t spent = kMostWork - work_;
-  archive.number(last_, kForgotten / 2);
+  archive.number(last_, Number{1} << 60);
   archive.count(count);
   archive.require(count <= last_);
   archive.number(spent, kMostWork + 1);
@@ -204,7 +205,8 @@ void Matching::transfer(Archive& archive) {
     Half& half = node.half;
     bool is_gap = half.budget > 0;
     bool is_matched = node.mates > 0;
-    archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named);
+    archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
+                  half.may_be_late);
     archive.number(half.hop, last_hop);
     archive.time(half.from);
     archive.time(half.to);
@@ -227,7 +229,7 @@ void Matching::transfer(Archive& archive) {
   if (!archive.reading() || !archive.ok()) return;
   std::map<Number, uint32_t> users;
   for (const auto& [number, node] : nodes_) {
-    archive.require(node.mate <= last_ || node.mate == kForgotten);
+    archive.require(node.mate <= last_);
     const auto mate = nodes_.find(node.mate);
     if (mate == nodes_.end()) continue;
     const Node& other = mate->second;

@@ -56,8 +56,6 @@ class Matching {
   void transfer(Archive& archive);
 
  private:
-  static constexpr Number kForgotten = ~Number{0};
-
   struct Node {
     Half half;
     Number mate = kNone;  // A gap's count has none. Its mates point to it...

@@ -47,7 +47,10 @@ auto Core::State::sources_at(int point) const {
   return std::ranges::subrange(logs.lower_bound({at, 0}), logs.upper_bound({at, UINT8_MAX}));
 }
 
-bool Core::State::has_siblings(int point) const { return std::ranges::distance(sources_at(point)) > 1; }
+bool Core::State::has_siblings(int point) const {
+  return std::ranges::count_if(sources_at(point) | std::views::values,
+                               [&](const Log& log) { return log.is_member(now); }) > 1;
+}
 
 Log& Core::State::log(Source source) {
   assert(logs.contains(source));
@@ -179,7 +182,7 @@ void Core::State::count(Where where, Counter& counter, Tick& tick) {
     const auto [point, instance] = batch.source;
     if (point > hop || (hops_below_[point] >> (hop - point) & 1) == 0 || this->where(hop, instance) != where)
       continue;
-    ++sources;
+    sources += log(batch.source).is_member(now);
     for (Place place = batch.first; const Sighting& entry : batch.sightings) {
       if ((hops_entered(point, entry) >> (hop - point) & 1) != 0)
         entering_.push_back({&entry, id_of(batch.source, place)});
@@ -188,7 +191,7 @@ void Core::State::count(Where where, Counter& counter, Tick& tick) {
   }
   for (const Log::Batch& batch : exits_) {
     if (batch.source.point != hop + 1 || this->where(hop, batch.source.instance) != where) continue;
-    ++sources;
+    sources += log(batch.source).is_member(now);
     for (Place place = batch.first; const Sighting& exit : batch.sightings) {
       const bool again = exit.again && place > batch.first;
       leaving_.push_back({&exit, again ? leaving_.back().id : id_of(batch.source, place)});
@@ -196,11 +199,12 @@ void Core::State::count(Where where, Counter& counter, Tick& tick) {
     }
   }
   counter.set_branched(sources > 2);
-  if (sources > 2) {
-    std::ranges::sort(entering_, {},
-                      [](const Event& event) { return std::pair(event.sighting->lo, event.id); });
-    std::ranges::stable_sort(leaving_, {}, [](const Event& event) { return event.sighting->hi; });
-  }
+  const auto order = [](std::vector<Event>& events, Nanos Sighting::* bound) {
+    const auto time = [&](const Event& event) { return event.sighting->*bound; };
+    if (!std::ranges::is_sorted(events, {}, time)) std::ranges::stable_sort(events, {}, time);
+  };
+  order(entering_, &Sighting::lo);
+  order(leaving_, &Sighting::hi);
   auto entry = entering_.begin();
   for (const Event& exit : leaving_) {
     for (; entry != entering_.end() && entry->sighting->lo <= exit.sighting->hi; ++entry)

@@ -32,7 +32,7 @@ void Teller::add(Half half, Fates& fates) {
   Matching::News news{};
   const Number number = matching_.add(half, news);
   if (half.budget > 0 || half.shown) return;
-  untold_[number] = news == Matching::News::kNewDeed;
+  untold_[number] = news == Matching::News::kNewDeed && !half.may_be_late;
   if (fates.hold(entry)) matching_[number].entry = entry;
   matching_.want_clue(number, half.extra);
 }
@@ -172,16 +172,15 @@ Finding Teller::of_missing(const Half& half, std::span<const Outlook> hops) cons
 
 // The missing half of a greater deed can hide in a gap, or in a stream that has not drained.
 Finding Teller::of_extra(const Half& half, std::span<const Outlook> hops) const {
+  Finding finding = finding_about(half, Kind::kInject);
   if (half.clue != Half::kNoClue) {
-    Finding finding = finding_about(half, half.clue == Half::kAltered ? Kind::kModify : Kind::kReroute);
+    finding.kind = half.clue == Half::kAltered ? Kind::kModify : Kind::kReroute;
     finding.hop = half.clue_hop;
     finding.sure &= half.clue != Half::kAltered && half.entry != Id::kNone;
     finding.others = {at(Kind::kInject, half.hop)};
-    return finding;
   }
-  Finding finding = finding_about(half, Kind::kInject);
   for (int hop = half.hop; hop >= 0; --hop) {
-    if (hop < half.hop && chain_[hop].kind != Hop::kLink) continue;
+    if (hop < half.hop && (chain_[hop].kind != Hop::kLink || chain_[half.hop].kind == Hop::kMirror)) continue;
     Nanos since = kForever;
     const auto look_up = [&](uint64_t name) {
       const auto stream = hops[hop].streams.find(name);
@@ -190,13 +189,20 @@ Finding Teller::of_extra(const Half& half, std::span<const Outlook> hops) const 
     look_up(half.names.digest);
     if (hop == half.hop) look_up(chain_[hop].rules.rewrites ? 0 : half.names.connection);
     if (since > half.to && hops[hop].exit_gap < half.from - kStallLimit) continue;
-    finding.others.push_back({hop == half.hop ? Kind::kModify : Kind::kReroute, hop, half.hop});
+    const Finding::Other other{hop == half.hop ? Kind::kModify : Kind::kReroute, hop, half.hop};
+    if (other.kind != finding.kind || other.hop != finding.hop) finding.others.push_back(other);
     finding.from = std::min(finding.from, since);
   }
-  // It may have been forged further up, and have passed an instance that was blind.
-  if (half.hop >= 2 && chain_[half.hop - 1].kind == Hop::kFunction && hops[half.hop].entry_gap >= half.from) {
+  if (half.may_be_late) finding.others.push_back(at(Kind::kDrop, half.hop));
+  // It may have been forged further up, and have passed a witness that was blind.
+  if (half.hop > 0 && chain_[half.hop].rules.may_drop && hops[half.hop].entry_gap + kLateLimit >= half.from) {
     finding.others.push_back(at(Kind::kInject, half.hop - 1));
-    finding.others.push_back(at(Kind::kInject, half.hop - 2));
+  }
+  for (const int point : chain_[half.hop].from) {
+    if (point < 2 || chain_[point - 1].kind != Hop::kFunction || hops[half.hop].entry_gap < half.from)
+      continue;
+    finding.others.push_back(at(Kind::kInject, point - 1));
+    finding.others.push_back(at(Kind::kInject, point - 2));
   }
   return finding;
 }

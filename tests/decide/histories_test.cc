@@ -244,9 +244,9 @@ class Case {
     if (deed.act.what == Act::kHold || rules(deed.hop).may_drop) return;
     tally_.count("histories of one deed, checked for kind and range");
     // A copy may come out before its original.
-    if (deed.kind != Kind::kInject && (deed.frame.at < found.from || deed.frame.at > found.to))
-      tally_.fail("a range misses its deed");
-    if (found.sure && found.packet && deed.kind != Kind::kInject && found.packet->place != deed.frame.sent)
+    const auto covers = [&](const Finding& f) { return f.from <= deed.frame.at && deed.frame.at <= f.to; };
+    if (deed.kind != Kind::kInject && none_of(shown_, covers)) tally_.fail("a range misses its deed");
+    if (found.sure && found.packet && deed.frame.sent >= 0 && found.packet->place != deed.frame.sent)
       tally_.fail("a finding is sure of the wrong packet");
     if (none_of(shown_, [&](const Finding& f) {
           return f.kind == deed.kind || count(f.others, deed.kind, &Finding::Other::kind) > 0;
@@ -264,6 +264,7 @@ class Case {
     tally_.count(rekeys ? "histories played again with a new key" : "histories played again with handoffs");
     const Answers again = decide(logs_, plan, r_);
     for (const std::string& promise : again.broken) tally_.fail("not so that " + promise);
+
     if (again.out != got_.out)
       tally_.fail(rekeys ? "a new key changes the answers" : "a handoff changes the answers");
   }

@@ -281,7 +281,7 @@ Logs logs_of(const History& history, const Knowledge& knowledge, Random& random)
         log.joins = std::min(log.joins, gap.from);
         last = std::max(last, gap.to);
       }
-      if (logged.size() > 1 && random.odds(0.5)) log.leaves = last + knowledge.error;
+      if (logged.size() > 1 && source != Source{} && random.odds(0.5)) log.leaves = last + knowledge.error;
     }
   }
   return logs;
