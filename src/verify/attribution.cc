@@ -14,10 +14,9 @@ LooseFinding shifted(LooseFinding loose, Nanos by) {
   return loose;
 }
 
-// A stray counts the packets that are in no block.
-void add_to_stray(Finding finding, Notes& notes) {
-  notes.extras += finding.kind == Kind::kInject ? finding.packets + finding.sequels : 0;
-  notes.add(std::move(finding));
+// A finding's range is that of its own hop. Each hop above may have held the packet first.
+Nanos earliest_sent(const LooseFinding& loose) {
+  return loose.from - loose.seen.source.point * decide::kStallLimit;
 }
 
 }  // namespace
@@ -66,10 +65,10 @@ void Attribution::restore() {
   orphan(lost);
 }
 
-void Attribution::add(const decide::Output& output, const decide::Core& core, Nanos told_until) {
-  told_until_ = told_until;
+void Attribution::add(const decide::Output& output, const decide::Core& core, Told told) {
+  told_ = told;
   restore();
-  for (auto& [point, spells] : unwatched_) spells.forget_before(told_until - 2 * tap::kMaxBlockTime);
+  for (auto& [point, spells] : unwatched_) spells.forget_before(told.any - 2 * tap::kMaxBlockTime);
   for (const decide::Doubt& doubt : output.doubts) add(doubt);
   for (const auto& [hop, packet] : output.blocked) {
     Block* block = packet ? assembler_.block_of(packet->place, packet->connection) : nullptr;
@@ -116,8 +115,25 @@ void Attribution::add_excused(const decide::Extra& extra) {
   // What passed a blind tap may be in a block, which counts it.
   const Nanos sent = extra.hop == 0 ? lo : lo - decide::kStallLimit;
   const bool may_be_counted = reason == Reason::kTapBlind &&
-                              (sent < told_until_ || (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
-  strays_.with_doubt(lo, hi, reason, where).extras += may_be_counted ? 0 : 1;
+                              (sent < told_.any || (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
+  strays_.with_doubt(lo, hi, reason, where).extras +=
+ !may_be_counted && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
+}
+
+// A stray counts packets that are in no block. One that was added above a blind tap is extra again below it.
+bool Attribution::counts(const decide::Seen& extra, bool passed_unseen) {
+  const auto same = std::ranges::find_if(counted_, [&](const auto& each) {
+    const auto& [other, other_unseen] = each;
+    const bool is_below = extra.source > other.source;
+    const auto& [upper, lower] = is_below ? std::pair(other, extra) : std::pair(extra, other);
+    return other.connection == extra.connection && upper.source < lower.source &&
+           (is_below ? passed_unseen : other_unseen) && upper.lo <= lower.hi &&
+           lower.lo <= upper.hi + decide::kStallLimit;
+  });
+  const bool is_new = same == counted_.end();
+  if (!is_new || counted_.size() == kMostCounted) counted_.erase(is_new ? counted_.begin() : same);
+  if (is_new) counted_.emplace_back(extra, passed_unseen);
+  return is_new;
 }
 
 void Attribution::add_sent(const decide::Extra& extra) {
@@ -160,7 +176,7 @@ bool Attribution::try_to_name(LooseFinding& loose) {
 
 // Only a stray can hold a finding that may be about a block which has had its verdict.
 Block* Attribution::home_of(const LooseFinding& loose) {
-  if (!loose.lone && loose.from < told_until_) return nullptr;
+  if (!loose.lone && (loose.packet ? earliest_sent(loose) < told_.doubted : loose.from < told_.any)) return nullptr;
   if (loose.packet) return assembler_.block_of(loose.packet->place, loose.packet->connection);
   if (loose.finding.kind != Kind::kInject) return nullptr;
   return assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
@@ -171,7 +187,9 @@ bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
   if (loose.packet && loose.packet->place >= assembler_.dealt()) return false;
   Block* home = home_of(loose);
   if (home == nullptr) {
-    add_to_stray(std::move(loose.finding), strays_.with_findings(loose.from, loose.to));
+    Notes& notes = strays_.with_findings(loose.from, loose.to);
+    notes.extras += loose.finding.kind == Kind::kInject && counts(loose.seen, false) ? 1 : 0;
+    notes.add(std::move(loose.finding));
     return true;
   }
   if (!loose.lone && loose.packet) {
@@ -191,7 +209,7 @@ void Attribution::widen(Block& home, const LooseFinding& loose) {
   assembler_.for_each_of_flow(home, [&](const Block& block) {
     if (block.origin.empty()) return;
     const bool in_range =
-        block.notes && block.notes->spoil() && loose.from <= block.ended && block.origin.start <= loose.to;
+        block.notes && block.notes->has_doubt() && earliest_sent(loose) <= block.ended && block.origin.start <= loose.to;
     if (&block == &home) home_at = newer;
     if (&block == &home || in_range) {
       first = newer;
@@ -204,7 +222,7 @@ void Attribution::widen(Block& home, const LooseFinding& loose) {
 
 bool Attribution::holds(const Round& round) const {
   return std::ranges::any_of(findings_, [&](const LooseFinding& loose) {
-    return loose.from <= round.ended || (loose.packet && loose.packet->place < round.end);
+    return (loose.lone ? loose.from : earliest_sent(loose)) <= round.ended || (loose.packet && loose.packet->place < round.end);
   });
 }
 

@@ -8,6 +8,13 @@
 
 namespace cw::verify {
 
+// On the timeline: every block that has had its verdict ended by `any`, and by `doubted` unless it is known to
+// have been vouched for.
+struct Told {
+  Nanos any = kLongAgo;
+  Nanos doubted = kLongAgo;
+};
+
 // Writes what the core concludes about packets into the notes of their blocks. What fits no block that has
 // yet to get its verdict goes to the strays.
 class Attribution {
@@ -20,8 +27,8 @@ class Attribution {
   void inherit(Checkpoint saved, std::optional<Nanos> now);
 
   // The packets that `output` names must have been dealt. Call it after each advance of the core, and after
-  // each answer of a tap's. Some block has had its verdict until `told_until` on the timeline.
-  void add(const decide::Output& output, const decide::Core& core, Nanos told_until);
+  // each answer of a tap's.
+  void add(const decide::Output& output, const decide::Core& core, Told told);
 
   // Whether a finding may yet come to one of its blocks.
   bool holds(const Round& round) const;
@@ -48,6 +55,7 @@ class Attribution {
   bool try_to_name(LooseFinding& loose);
   Block* home_of(const LooseFinding& loose);
   void widen(Block& home, const LooseFinding& loose);
+  bool counts(const decide::Seen& extra, bool passed_unseen);
   void orphan(const Notes& notes);
   std::pair<Reason, std::string> reason_of(decide::Cause cause, int hop) const;
 
@@ -55,9 +63,13 @@ class Attribution {
   recover::Recovery& recovery_;
   Assembler& assembler_;
   Strays& strays_;
-  Nanos told_until_ = kLongAgo;
+  Told told_;
   std::vector<LooseFinding> findings_;
   std::map<size_t, Spells> unwatched_;  // By point.
+
+  // The latest packets that strays have counted, and whether each came out of a blind tap.
+  static constexpr size_t kMostCounted = 64;
+  std::vector<std::pair<decide::Seen, bool>> counted_;
 
   // From the checkpoint, until the replay has met their blocks.
   std::vector<BlockNotes> inherited_;

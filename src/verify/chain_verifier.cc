@@ -77,7 +77,7 @@ struct ChainVerifier::Parts {
 
     decide::Output output;
     core->advance(output);
-    attribution.add(output, *core, judge.told_until());
+    attribution.add(output, *core, judge.told());
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
     lost_time.write(judge, strays);
 

@@ -42,7 +42,7 @@ Stray Judge::lost_log(const std::string& tap, Nanos from, Nanos until, bool sinc
 void Judge::note_start(Nanos since, bool resumes) {
   if (mark_.next_block == 0) return;
   const Nanos marked = mark_.last_time - parts_.strays.wall_offset() + tap::kMaxBlockTime + kClockError;
-  told_until_ = resumes ? since : std::min(since, marked);
+  told_ = {resumes ? since : std::min(since, marked), marked};
 }
 
 void Judge::note_idle(Nanos until, Nanos wall_offset) {
@@ -125,7 +125,7 @@ void Judge::tell_stray(const Stray& stray, Sitting& sitting) {
 void Judge::pass_over(const Round& round, Block& block) {
   block.told = true;
   if (block.origin.empty()) return;
-  told_until_ = std::max(told_until_, block.ended);
+  told_ = {std::max(told_.any, block.ended), std::max(told_.doubted, block.ended)};
   if (!block.notes || !block.notes->has_findings()) return;
   const Nanos offset = round.wall_offset - round.offset;
   parts_.strays.add({block.origin.start + offset, block.ended + offset, block.notes->only_findings()},
@@ -268,7 +268,8 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
   tell(std::move(verdict), sitting);
   if (!is_known) return pass_over(round, block);
   block.told = true;
-  told_until_ = std::max(told_until_, block.ended);
+  told_.any = std::max(told_.any, block.ended);
+  if (notes != nullptr && notes->has_doubt()) told_.doubted = std::max(told_.doubted, block.ended);
 
   // A verdict has room for findings or for a doubt. If its block has both, a stray takes the other.
   if (notes == nullptr || !notes->has_findings() || !notes->hides_a_doubt()) return;

@@ -46,9 +46,9 @@ class Judge {
   // again.
   bool take_news() { return std::exchange(has_news_, false); }
 
-  // On the timeline: every block that has had its verdict, or is not read again, ended by then...
-  Nanos told_until() const { return told_until_; }
-  // ...and no closed block that awaits one ended before this.
+  Told told() const { return told_; }
+
+  // On the timeline: no closed block that awaits its verdict ended before this.
   Nanos oldest_undecided() const;
 
   std::vector<Explanation> take_explanations() { return std::exchange(explanations_, {}); }
@@ -86,7 +86,7 @@ class Judge {
   uint32_t settings_version_;
   Mark mark_;
   Parts parts_;
-  Nanos told_until_ = kLongAgo;
+  Told told_;
   bool has_news_ = false;
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;

@@ -30,6 +30,7 @@ class Notes {
   void count_blocked(std::string_view function);
 
   bool has_findings() const { return !findings_.empty(); }
+  bool has_doubt() const { return reason_ != Reason::kNone; }
   bool spoil() const { return has_findings() || harmed_ || reason_ != Reason::kNone; }
 
   // Whether it may lack findings. Copies that it shares with other blocks do not make it so.
