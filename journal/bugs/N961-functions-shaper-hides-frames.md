@@ -13,4 +13,4 @@ Fed by a tc filter, the shaper did no harm until the filter was removed. The 92 
 
 Feed such a shaper with tc's `mirred`, and keep the filter until the shaper is empty.
 
-**Test.** `tests/bugs/kernel/functions_shaper_hides_frames.py --nft`, which is expected to fail.
+**Test.** `tests/bugs/kernel/functions_shaper_hides_frames.py --nft`, which is expected to fail, and is skipped on a kernel that clears the flag.

@@ -34,3 +34,4 @@ Status: open
 The flag does not hide a frame from a `tx` point. So an exit that watches `tx`, in a namespace where no switch can open a packet socket, is safe from both forms.
 
 **Test.** `tests/bugs/kernel/link_injects_past_a_point.py`, plain and with `--bypass`. Both are expected to fail.
+The plain one first tries whether this kernel lets the flag cross a veth pair, and is skipped if not.

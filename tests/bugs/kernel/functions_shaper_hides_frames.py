@@ -11,11 +11,14 @@ import sys
 import time
 
 from net import CONTROL, Cluster, Job, chain, findings, main, network, sh, sink, tally, trickle
+from net import skip_unless_ifb_hides_frames
 
 NFT = "--nft" in sys.argv and not CONTROL
 
 
 def test():
+    if NFT:
+        skip_unless_ifb_hides_frames()
     network()
     sh("ip link add name slow up type ifb; tc qdisc add dev slow root tbf rate 190kbit burst 2k limit 100k", "fw")
     if NFT:

@@ -15,7 +15,7 @@ import sys
 import time
 
 from net import CLIENT, CLIENT_MAC, CONTROL, SERVER, SERVER_MAC, Cluster, Job, chain, checksum, findings
-from net import main, namespaces, network, sh, sink, tally, trickle, wire
+from net import main, namespaces, network, sh, sink, skip_unless_ifb_hides_frames, tally, trickle, wire
 
 BYPASS = "--bypass" in sys.argv
 SOL_PACKET, PACKET_QDISC_BYPASS = 263, 20
@@ -46,6 +46,8 @@ def admits_blindness(verdict, began, ended):
 
 
 def test():
+    if not BYPASS and not CONTROL:
+        skip_unless_ifb_hides_frames()
     network()
     namespaces("switch")
     sh("ip link add name host up type bridge mcast_snooping 0; ip link set dev out master host")
