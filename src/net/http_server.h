@@ -15,7 +15,7 @@ class Server {
   struct Options {
     std::string listen;                  // "host:port", where port 0 picks a free one.
     std::optional<io::Credentials> tls;  // Clients show no certificate, so `authority` is unused.
-    size_t max_header_bytes = 64 << 10;  // Past it: 431. With more, the parser throws at a long field.
+    size_t max_header_bytes = 64 << 10;  // Also of trailers. Past it: 431. It cannot be more.
     size_t max_body_bytes = 16 << 20;    // Past it: 413.
     size_t max_held_bytes = 256 << 20;   // Of bodies being read. Past it, the account with the most: 503.
     size_t max_connections = 10'000;     // Past it an idle one is closed, or failing that: 503.

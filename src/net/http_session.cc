@@ -2,7 +2,6 @@
 
 #include <fmt/compile.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast/http/status.hpp>
 
 #include "os/clock.h"
@@ -85,9 +84,7 @@ Status Session::charge_to(const std::string& account) {
 
 void Session::await_request() {
   enter(Phase::kReading);
-  parser_.emplace();
-  parser_->header_limit(server_->options.max_header_bytes);
-  parser_->body_limit(server_->options.max_body_bytes);
+  reader_.emplace(server_->options.max_header_bytes, server_->options.max_body_bytes);
 }
 
 void Session::on_bytes(std::string_view bytes) {
@@ -98,26 +95,13 @@ void Session::on_bytes(std::string_view bytes) {
 }
 
 void Session::parse() {
-  while (phase_ == Phase::kReading && !unparsed_.empty()) {
-    const bool had_header = parser_->is_header_done();
-    boost::system::error_code error;
-    unparsed_.erase(0, parser_->put(boost::asio::buffer(unparsed_), error));
-    if (error == beast::error::need_more) return;
-    if (error == beast::error::header_limit) {
-      return refuse(431,
-                    fmt::format("the headers pass the limit of {} bytes", server_->options.max_header_bytes));
-    }
-    if (error == beast::error::body_limit) {
-      return refuse(413,
-                    fmt::format("the body passes the limit of {} bytes", server_->options.max_body_bytes));
-    }
-    if (error) return refuse(400, "malformed request: " + error.message());
-    if (!admit()) return;
-    if (parser_->is_done()) return dispatch();
-    if (!had_header && parser_->get()[beast::field::expect] == "100-continue") {
-      send("HTTP/1.1 100 Continue\r\n\r\n");
-    }
-  }
+  if (phase_ != Phase::kReading || unparsed_.empty()) return;
+  const bool had_head = reader_->has_head();
+  if (const auto refusal = reader_->read(unparsed_)) return refuse(refusal->status, refusal->why);
+  if (!reader_->has_head() || !admit()) return;
+  if (reader_->done()) return dispatch();
+  if (!had_head && reader_->header(beast::field::expect) == "100-continue")
+    send("HTTP/1.1 100 Continue\r\n\r\n");
 }
 
 bool Session::admit() {
@@ -126,7 +110,7 @@ bool Session::admit() {
     refuse(503, fmt::format("the limit of {} connections is reached", server_->options.max_connections));
     return false;
   }
-  hold(parser_->get().body().size());
+  hold(reader_->body_bytes());
   // The account that holds the most gives up its oldest, so unfinished bodies hurt no other.
   while (server_->held_bytes > server_->options.max_held_bytes) {
     const auto most =
@@ -141,7 +125,7 @@ void Session::hold(size_t body_bytes) {
   if (body_bytes == held_bytes_) return;
   if (held_bytes_ == 0) {
     const Request head{
-        .headers = {{"authorization", std::string(parser_->get()[beast::field::authorization])}}};
+        .headers = {{"authorization", std::string(reader_->header(beast::field::authorization))}}};
     uploads_ = server_->uploads.try_emplace(server_->router.account_of(head)).first;
     upload_place_ = uploads_->second.sessions.insert(uploads_->second.sessions.end(), this);
   }
@@ -160,24 +144,20 @@ void Session::release_held() {
 }
 
 void Session::dispatch() {
-  auto message = parser_->release();
-  parser_.reset();
+  keep_alive_ = reader_->keeps_alive();
+  Request request = reader_->take();
+  reader_.reset();
   release_held();
   unparsed_.shrink_to_fit();
-  keep_alive_ = message.keep_alive();
-  head_only_ = message.method() == beast::verb::head;
-  Request request{head_only_ ? "GET" : std::string(message.method_string()), std::string(message.target())};
-  for (const auto& field : message) {
-    request.headers.emplace(boost::algorithm::to_lower_copy(std::string(field.name_string())), field.value());
-  }
-  request.body = std::move(message.body());
+  head_only_ = request.method == "HEAD";
+  if (head_only_) request.method = "GET";
   enter(Phase::kHandling);
   server_->router.dispatch(std::move(request), std::make_shared<SessionResponder>(
                                                    std::static_pointer_cast<Session>(shared_from_this())));
 }
 
 void Session::refuse(int status, std::string_view why) {
-  parser_.reset();
+  reader_.reset();
   release_held();
   unparsed_.clear();
   keep_alive_ = head_only_ = false;

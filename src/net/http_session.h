@@ -1,13 +1,12 @@
 #pragma once
 
-#include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
 #include <list>
 #include <optional>
 #include <unordered_map>
 
 #include "net/channel.h"
 #include "net/http_server.h"
+#include "net/request_reader.h"
 
 namespace cw::http {
 
@@ -78,7 +77,7 @@ class Session final : public io::Channel {
 
   io::EventLoop& loop_;
   const std::shared_ptr<ServerState> server_;
-  std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
+  std::optional<RequestReader> reader_;
   std::string unparsed_;
   std::vector<std::function<void()>> on_drained_;
   size_t held_bytes_ = 0;

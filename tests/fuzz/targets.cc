@@ -9,6 +9,7 @@
 #include "tap/pull.h"
 #include "tap/tagger_replay.h"
 #include "tap/tagger_settings.h"
+#include "tests/fuzz/http_requests.h"
 #include "tests/fuzz/ledger_commands.h"
 #include "tests/packet/frames.h"
 
@@ -181,6 +182,7 @@ std::span<const FuzzTarget> fuzz_targets() {
       {"runs", runs_seeds, run_runs},
       {"pull", pull_seeds, run_decoder<tap::decode_pull>},
       {"answer", answer_seeds, run_decoder<decode_answer>},
+      {"http", http_request_seeds, run_http_request},
       {"ledger", ledger_command_seeds, run_ledger_commands},
   });
   return kTargets;

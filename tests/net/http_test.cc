@@ -167,6 +167,13 @@ TEST_F(HttpTest, AnswersAFieldThatFillsTheHeaders) {
   }
 }
 
+TEST_F(HttpTest, RefusesALongTrailerAndGoesOn) {
+  start({});
+  const std::string head = "POST /echo/x HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX: ";
+  EXPECT_THAT(exchange_raw(head + std::string(66'000, 'a') + "\r\n\r\n"), StartsWith("HTTP/1.1 431"));
+  EXPECT_EQ(client()->request("POST", "/echo/x")->status, 200);
+}
+
 TEST_F(HttpTest, UnfinishedBodiesCostOnlyTheirOwnAccount) {
   router_.name_accounts([](std::string_view token) { return std::string(token); });
   start({.max_held_bytes = 1000});
