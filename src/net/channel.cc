@@ -7,6 +7,8 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 
+#include "net/names.h"
+
 namespace cw::io {
 namespace {
 
@@ -52,11 +54,11 @@ void Channel::connect(const HostPort& peer) {
   if (is_ip_address(peer.host)) {
     return socket_.async_connect({asio::ip::make_address(peer.host), peer.port}, connected);
   }
-  auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(
-      peer.host, std::to_string(peer.port), tcp::resolver::numeric_service,
-      [self = shared_from_this(), resolver, connected](error_code error, const auto& endpoints) {
-        if (error) return self->lose(error.message());
+  asio::use_service<Names>(context_).find(
+      peer.host, [self = shared_from_this(), port = peer.port, connected](const Names::Addresses& addresses) {
+        if (!addresses) return self->lose(addresses.error().message);
+        std::vector<tcp::endpoint> endpoints;
+        for (const auto& address : *addresses) endpoints.emplace_back(address, port);
         if (!self->closed()) asio::async_connect(self->socket_, endpoints, connected);
       });
 }

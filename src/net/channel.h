@@ -21,7 +21,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   using Socket = boost::asio::ip::tcp::socket;
 
   // With an empty `tls` the bytes go in the clear.
-  Channel(boost::asio::io_context& context, TlsSession tls) : socket_(context), tls_(std::move(tls)) {}
+  Channel(boost::asio::io_context& context, TlsSession tls)
+      : context_(context), socket_(context), tls_(std::move(tls)) {}
   virtual ~Channel() = default;
 
   void adopt(Socket accepted);
@@ -69,6 +70,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void flush(bool waited);
   size_t write_some();
 
+  boost::asio::io_context& context_;
   Socket socket_;
   TlsSession tls_;
   boost::asio::ip::tcp::endpoint peer_;

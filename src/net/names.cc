@@ -1,0 +1,68 @@
+#include "net/names.h"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <mutex>
+#include <thread>
+
+namespace cw::io {
+
+namespace asio = boost::asio;
+
+// A look-up cannot be cancelled, so its thread may outlive the loop.
+struct Names::Mailbox {
+  std::mutex mutex;
+  bool open = true;
+};
+
+Names::Names(asio::io_context& context, LookUp look_up)
+    : service(context), look_up_(std::move(look_up)), mailbox_(std::make_shared<Mailbox>()) {}
+
+Names::Addresses Names::ask_system(const std::string& host) {
+  asio::io_context context;
+  boost::system::error_code error;
+  std::vector<asio::ip::address> addresses;
+  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(host, "", {}, error))
+    addresses.push_back(entry.endpoint().address());
+  return error ? Addresses(Error{Code::kUnavailable, error.message()}) : addresses;
+}
+
+void Names::find(const std::string& host, std::function<void(const Addresses&)> found) {
+  Name& name = names_[host];
+  if (!std::exchange(name.asking, true)) ask(host);
+  if (!name.known.empty()) {
+    asio::post(get_io_context(), std::bind_front(std::move(found), Addresses(name.known)));
+    return;
+  }
+  name.waiting.push_back(std::move(found));
+  if (name.waiting.size() <= kMostWaiting) return;
+  asio::post(get_io_context(),
+             std::bind_front(std::move(name.waiting.front()),
+                             Addresses(fail(Code::kUnavailable, "its name is not answered"))));
+  name.waiting.erase(name.waiting.begin());
+}
+
+void Names::ask(const std::string& host) {
+  std::thread([this, host, look_up = look_up_, mailbox = mailbox_] {
+    const Addresses answer = look_up(host);
+    const std::scoped_lock lock(mailbox->mutex);
+    if (mailbox->open) asio::post(get_io_context(), [this, host, answer] { take(host, answer); });
+  }).detach();
+}
+
+void Names::take(const std::string& host, const Addresses& answer) {
+  Name& name = names_[host];
+  name.asking = false;
+  if (answer) name.known = *answer;
+  for (const auto& found : std::exchange(name.waiting, {})) found(answer);
+}
+
+void Names::shutdown() {
+  {
+    const std::scoped_lock lock(mailbox_->mutex);
+    mailbox_->open = false;
+  }
+  names_.clear();
+}
+
+}  // namespace cw::io
