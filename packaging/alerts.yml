@@ -1,4 +1,5 @@
 # Prometheus alert rules for ChainWitness. They expect its nodes to be scraped under job="chainwitness".
+# A window needs two samples, so each is three times Prometheus' default scrape interval of a minute.
 groups:
   - name: chainwitness
     rules:
@@ -28,30 +29,30 @@ groups:
       # A verifier tells first, and while the ledger is down. The ledger remembers, whatever restarts.
       - alert: ChainWitnessTampering
         expr: >
-          group by (kind) (increase(chainwitness_finding_packets_total{kind!="drop"}[1m]) > 0
-                           or chainwitness_finding_age_seconds{kind!="drop"} < 60)
+          group by (kind) (increase(chainwitness_finding_packets_total{kind!="drop"}[3m]) > 0
+                           or chainwitness_finding_age_seconds{kind!="drop"} < 180)
         labels: {severity: critical}
         annotations: {summary: "Tampering was found: {{ $labels.kind }}."}
 
       # Ordinary loss on a link is a drop too, so this looks at the share of packets.
       - alert: ChainWitnessPacketsDropped
         expr: >
-          (sum by (instance) (increase(chainwitness_finding_packets_total{kind="drop"}[1m])) > 10)
-          / sum by (instance) (increase(chainwitness_verdict_packets_total[1m])) > 0.001
+          (sum by (instance) (increase(chainwitness_finding_packets_total{kind="drop"}[3m])) > 10)
+          / sum by (instance) (increase(chainwitness_verdict_packets_total[3m])) > 0.001
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Over 0.1% of the packets that {{ $labels.instance }} judges were dropped."}
 
       - alert: ChainWitnessCoverageLow
         expr: >
-          sum by (instance) (rate(chainwitness_verdict_packets_total{verdict="unverifiable"}[1m]))
-          / (sum by (instance) (rate(chainwitness_verdict_packets_total[1m])) > 100) > 0.05
+          sum by (instance) (rate(chainwitness_verdict_packets_total{verdict="unverifiable"}[3m]))
+          / (sum by (instance) (rate(chainwitness_verdict_packets_total[3m])) > 100) > 0.05
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Over 5% of the packets that {{ $labels.instance }} judges are unverifiable."}
 
       - alert: ChainWitnessTapLosingPackets
-        expr: sum by (instance) (rate(chainwitness_tap_lost_total[1m])) > 0
+        expr: sum by (instance) (rate(chainwitness_tap_lost_total[3m])) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is losing tenants' packets."}
 
@@ -73,7 +74,7 @@ groups:
         annotations: {summary: "The disk of {{ $labels.instance }} is full."}
 
       - alert: ChainWitnessConnectionsRefused
-        expr: rate(chainwitness_refused_connections_total[1m]) > 0
-        for: 2m
+        expr: rate(chainwitness_refused_connections_total[3m]) > 0
+        for: 4m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps refusing connections. Its log says whose."}

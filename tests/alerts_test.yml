@@ -72,7 +72,7 @@ tests:
         exp_alerts:
           - exp_labels: {kind: inject, severity: critical}
             exp_annotations: {summary: "Tampering was found: inject."}
-      - {alertname: ChainWitnessTampering, eval_time: 3m}
+      - {alertname: ChainWitnessTampering, eval_time: 5m}
 
   # The verifier restarts during a loss that lasts.
   - interval: 5s
@@ -166,11 +166,48 @@ tests:
 
   - interval: 5s
     input_series:
-      - {series: 'chainwitness_refused_connections_total{instance="a"}', values: 0x5 1x6 2+1x48}
+      - {series: 'chainwitness_refused_connections_total{instance="a"}', values: 0x5 1x6 2+1x60}
+      - {series: 'chainwitness_refused_connections_total{instance="once"}', values: 0x5 1x66}
     alert_rule_test:
       - {alertname: ChainWitnessConnectionsRefused, eval_time: 1m}
       - alertname: ChainWitnessConnectionsRefused
-        eval_time: 4m
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a keeps refusing connections. Its log says whose."}
+
+  # Prometheus' default is a scrape a minute. Rules are evaluated between scrapes too.
+  - interval: 1m
+    input_series:
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="clean"}', values: 0+60000x10}
+      - {series: 'chainwitness_verdict_packets_total{instance="a",verdict="unverifiable"}', values: 0+6000x10}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="drop"}', values: 0+600x10}
+      - {series: 'chainwitness_finding_packets_total{instance="a",kind="modify"}', values: 0x6 1x3}
+      - {series: 'chainwitness_tap_lost_total{instance="a",cause="overflow"}', values: 0+1x10}
+      - {series: 'chainwitness_refused_connections_total{instance="a"}', values: 0+1x10}
+    alert_rule_test:
+      - alertname: ChainWitnessTampering
+        eval_time: 7m30s
+        exp_alerts:
+          - exp_labels: {kind: modify, severity: critical}
+            exp_annotations: {summary: "Tampering was found: modify."}
+      - alertname: ChainWitnessPacketsDropped
+        eval_time: 7m30s
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Over 0.1% of the packets that a judges were dropped."}
+      - alertname: ChainWitnessCoverageLow
+        eval_time: 7m30s
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Over 5% of the packets that a judges are unverifiable."}
+      - alertname: ChainWitnessTapLosingPackets
+        eval_time: 7m30s
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a is losing tenants' packets."}
+      - alertname: ChainWitnessConnectionsRefused
+        eval_time: 7m30s
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a keeps refusing connections. Its log says whose."}

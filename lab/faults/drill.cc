@@ -19,8 +19,8 @@ using Names = std::set<std::string>;
 // Blocks until the fault's alerts are firing.
 using Hold = std::function<void()>;
 
-constexpr Nanos kHealthyFor = 135 * kSecond;  // Longer than any rule waits.
-constexpr Nanos kAlertPatience = 180 * kSecond;
+constexpr Nanos kHealthyFor = 255 * kSecond;  // Longer than any rule waits.
+constexpr Nanos kAlertPatience = 360 * kSecond;
 constexpr Nanos kModifyAt = kHealthyFor + 6 * kSecond;
 constexpr Nanos kDropsFrom = kModifyAt + 6 * kSecond;
 constexpr Nanos kDropsFor = 45 * kSecond;
