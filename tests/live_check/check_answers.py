@@ -115,7 +115,7 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
                     f"{name} {query}: pooled {pooled}, verdicts {verdicts[:9]} for {own[:9]}, "
                     f"findings {findings} for {named}",
                 )
-    if asked["exports"][chain.name] != {"exit": 0, "rows": rows[erased:]}:
+    if asked["exports"][chain.name] != {"exit": 3 if erased else 0, "rows": rows[erased:]}:
         tally.broke("export_wrong", f"{chain.name}: exit {asked['exports'][chain.name]['exit']}")
     summary = next(each for each in asked["chains"] if each["name"] == chain.name)
     total = {

@@ -104,7 +104,9 @@ class Released(unittest.TestCase):
     def test_an_export_is_still_valid(self) -> None:
         for cluster, answers in self.releases("export.jsonl"):
             words, then = answers["export"]
-            self.assertEqual(cluster.run(*words).splitlines()[0], then.splitlines()[0])
+            now = cluster.attempt(*words)
+            self.assertEqual(now.stdout.splitlines()[0], then.splitlines()[0])
+            self.assertEqual(now.returncode, 3 if "INCOMPLETE" in now.stdout else 0)
 
     def test_taps_forward_from_their_caches_with_no_cluster(self) -> None:
         for cluster, _ in self.releases():

@@ -124,7 +124,7 @@ def record(cluster: Deployment) -> dict[str, Any]:
         time.sleep(6)
         check_export = export(cluster)
         answers = {
-            "export": [check_export, cluster.run(*check_export)],
+            "export": [check_export, cluster.attempt(*check_export).stdout],
             "verify": [verify, objects(cluster.run(*verify))],
             "chains": cluster.run("chain", "list", "--toml"),
             "reads": [[words, objects(cluster.run(*words, "--json"))] for words in questions(cluster)],

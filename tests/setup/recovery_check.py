@@ -170,7 +170,9 @@ class Recovery(unittest.TestCase):
 
         export = self.folder / "export"
         self.run_ok("export", "web", "--out", export)
-        self.assertIn("lost verdicts", self.run_ok("check-export", export, "--signer", signer))
+        checked = self.attempt("check-export", export, "--signer", signer)
+        self.assertIn("lost verdicts", checked.stdout)
+        self.assertEqual(checked.returncode, 3)
         self.assertEqual(self.attempt("check-export", export, "--signer", "0" * 64).returncode, 1)
 
         whole = backup.read_bytes()

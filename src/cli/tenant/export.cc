@@ -16,6 +16,7 @@ using Json = ApiReader::Json;
 using node::tenant::ExportSummary;
 
 constexpr int kRefusedExit = 1;
+constexpr int kIncompleteExit = 3;
 constexpr size_t kLongestLine = 4 << 20;  // A verdict's findings are bounded, and take far less.
 
 struct Options {
@@ -114,7 +115,7 @@ Result<int> check(const Options& options) {
   }
   fmt::print("VALID: signed, unchanged and gapless\n");
   describe(*summary);
-  return 0;
+  return summary->shortfalls().empty() ? 0 : kIncompleteExit;
 }
 
 }  // namespace
@@ -135,8 +136,9 @@ void add_export_commands(CLI::App& app) {
   options->gateway.add_to(signer);
   on_run(signer, [options] { return show_signer(*options); });
 
-  CLI::App& verify =
-      *app.add_subcommand("check-export", "Check an export, with no cluster. Exits 1 if it is refused");
+  CLI::App& verify = *app.add_subcommand(
+      "check-export",
+      "Check an export, with no cluster. Exits 1 if it is refused, and 3 if it is incomplete");
   verify.add_option("FILE", options->file, "The export")->required();
   verify
       .add_option("--signer", options->signer, "The key that `chainwitness signer` printed, or a file of it")

@@ -38,7 +38,7 @@ def body(cluster):
     with open(signer, "w") as out:
         out.write(cluster.cli(token, "signer")[1])
     code, said, _ = cluster.cli(token, "check-export", file, "--signer", signer)
-    assert code == 0, said
+    assert code == (3 if "INCOMPLETE" in said else 0), said
     return "INCOMPLETE" not in said and '"tampered"' not in open(file).read(), repr(said)
 
 

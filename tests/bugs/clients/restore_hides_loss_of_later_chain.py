@@ -50,7 +50,7 @@ def body(cluster):
     for words in commands:
         code, out, err = cluster.cli(token, *words)
         print(words[0], "says:", repr(out + err))
-        assert code == 0
+        assert code == (3 if words[0] == "check-export" and "INCOMPLETE" in out else 0)
         if "restored" not in out + err:
             silent.append(words[0])
     return bool(silent), f"a shown tampering is gone, and these say nothing of a loss: {silent}"
