@@ -12,6 +12,7 @@
 #include "node/roles/tap_node.h"
 #include "node/roles/verifier_node.h"
 #include "os/host.h"
+#include "os/privileges.h"
 #include "setup/cache_file.h"
 #include "setup/founding.h"
 #include "setup/recovery/token_reset.h"
@@ -112,7 +113,7 @@ class Process {
     service_ = std::make_unique<VerifierNode>(
         *runtime_, std::move(membership),
         verify::SideThreads::Pool{threads, std::bind_front(&io::ThreadPool::run, &*side_threads_)},
-        node_.memory_mib == 0 ? io::physical_memory() / 2 : size_t{node_.memory_mib} << 20);
+        node_.memory_mib == 0 ? io::usable_memory() / 2 : size_t{node_.memory_mib} << 20);
   }
 
   Status start_ledger(Membership membership) {
@@ -182,6 +183,7 @@ Status run_node(const RunOptions& options) {
     return fail(Code::kNotFound, "{} is not set up for {}; run `chainwitness init` first",
                 options.data.root.string(), options.node.name);
   }
+  if (Status dropped = options.node.is_tap() ? Status() : io::drop_tap_privileges(); !dropped) return dropped;
   raise_descriptor_limit();
   return Process(options).run();
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
+#include <fstream>
 
 namespace cw::io {
 
@@ -29,6 +30,18 @@ size_t usable_cores() {
   return CPU_COUNT(&cores);
 }
 
-size_t physical_memory() { return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)); }
+size_t usable_memory(const std::filesystem::path& root) {
+  auto bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) continue;
+    std::filesystem::path group = root / "sys/fs/cgroup";
+    for (const auto& part : "." / std::filesystem::path(line.substr(3)).relative_path()) {
+      group /= part;
+      if (size_t limit = 0; std::ifstream(group / "memory.max") >> limit) bytes = std::min(bytes, limit);
+    }
+  }
+  return bytes;
+}
 
 }  // namespace cw::io

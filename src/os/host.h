@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 namespace cw::io {
@@ -12,8 +13,11 @@ bool is_host(const std::string& host);
 
 bool is_ip_address(const std::string& host);
 
-// Of this machine: the cores that the process may run on, and the bytes of memory.
+// The cores that the process may run on.
 size_t usable_cores();
-size_t physical_memory();
+
+// The machine's bytes of memory, or the lowest `memory.max` of the process's control group and those above
+// it.
+size_t usable_memory(const std::filesystem::path& root = "/");
 
 }  // namespace cw::io

@@ -1,0 +1,27 @@
+#include "os/host.h"
+
+#include <gtest/gtest.h>
+
+#include "os/files.h"
+#include "os/temp_folder.h"
+
+namespace cw::io {
+namespace {
+
+TEST(UsableMemory, IsTheLowestLimitOfTheGroupAndThoseAboveIt) {
+  const TempFolder root;
+  const auto write = [&](const char* file, const char* text) {
+    ASSERT_TRUE(write_file(root.path() / file, text, Sync::kNo));
+  };
+  write("proc/self/cgroup", "1:name=systemd:/other\n0::/slice/service\n");
+  write("sys/fs/cgroup/slice/service/memory.max", "max\n");
+  write("sys/fs/cgroup/other/memory.max", "1000\n");
+  EXPECT_GT(usable_memory(root.path()), 100 << 20);
+  write("sys/fs/cgroup/memory.max", "3000000\n");  // As a container sees its own.
+  EXPECT_EQ(usable_memory(root.path()), 3'000'000);
+  write("sys/fs/cgroup/slice/memory.max", "2000000\n");
+  EXPECT_EQ(usable_memory(root.path()), 2'000'000);
+}
+
+}  // namespace
+}  // namespace cw::io
