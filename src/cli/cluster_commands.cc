@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/text.h"
+#include "cli/data_flags.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 #include "cli/up.h"
@@ -58,7 +59,7 @@ Result<int> drain(OperatorClient& client, const std::string& name, const std::st
 
 Result<int> bar(const std::string& data_dir, const pb::ClusterStatus& cluster, const std::string& server,
                 const std::string& name = {}) {
-  const node::DataFolder data = node::data_folder(data_dir);
+  const node::DataFolder data = data_folder(data_dir);
   const Status barred =
       as_owner_of(data.root, [&] { return node::bar_gateways(data, cluster, server, name); });
   return barred ? Result<int>(0) : barred.error();
@@ -77,7 +78,7 @@ Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway, 
     const pb::NodeSpec& spec = node.record().spec();
     return node.up() && spec.role() == pb::NodeSpec::GATEWAY && spec.name() != gateway.name();
   });
-  const node::DataFolder data = node::data_folder(data_dir);
+  const node::DataFolder data = data_folder(data_dir);
   std::function<Status()> undo;
   const auto bar_for_now = [&] {
     undo = node::undo_for_bars(data);
@@ -137,10 +138,8 @@ Result<int> expel(OperatorClient& client, const std::string& server, bool unseen
 
 Result<int> admit(OperatorClient& client, const std::string& server, const std::string& settings_file,
                   const std::string& data_dir) {
-  const node::DataFolder data = node::data_folder(data_dir);
-  auto settings = node::read_settings(settings_file.empty() ? data.settings().string() : settings_file);
+  const auto settings = read_cluster(settings_file, data_dir);
   if (!settings) return settings.error();
-  if (!data_dir.empty()) settings->data = data;
   Result<pb::Admission> admission;
   const Status enrolled = as_owner_of(settings->data.root, [&]() -> Status {
     admission = node::enrol_again(*settings, server);

@@ -1,7 +1,9 @@
 #include "cli/gateway_options.h"
 
-#include <cstdlib>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 
+#include "cli/data_flags.h"
 #include "os/files.h"
 
 namespace cw::cli {
@@ -20,9 +22,9 @@ Result<std::vector<std::string>> local_gateways(const node::DataFolder& data) {
 
 Result<std::string> find_token(const GatewayOptions& options, const node::DataFolder& data) {
   if (!options.token_file.empty()) return io::read_trimmed(options.token_file);
-  if (const char* token = std::getenv("CHAINWITNESS_TOKEN"); token && *token) return std::string(token);
+  if (std::string token = variable("CHAINWITNESS_TOKEN"); !token.empty()) return token;
   // The operator's token goes only to the gateways of its own cluster, unless that folder was named.
-  if (options.gateways.empty() || !options.data_dir.empty()) {
+  if (options.gateways.empty() || named_data_folder(options.data_dir)) {
     auto token = io::read_trimmed(data.operator_token());
     if (token || token.error().code != Code::kNotFound) return token;
   }
@@ -32,38 +34,43 @@ Result<std::string> find_token(const GatewayOptions& options, const node::DataFo
 }  // namespace
 
 void GatewayOptions::add_to(CLI::App& command) {
+  // The variables are only defaults, which a flag replaces.
+  boost::split(gateways, variable("CHAINWITNESS_GATEWAY"), boost::is_any_of(", "));
+  std::erase(gateways, "");
+  authority = variable("CHAINWITNESS_CA");
+
   const char* group = "Reaching the cluster";
-  command.add_option("--gateway", gateways, "A gateway's URL. Give several to fail over")
-      ->envname("CHAINWITNESS_GATEWAY")
+  command
+      .add_option("--gateway", gateways, "A gateway's URL. Give several to fail over (CHAINWITNESS_GATEWAY)")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->group(group);
   command.add_option("--token-file", token_file, "A file that holds your token; or set CHAINWITNESS_TOKEN")
       ->group(group);
-  command.add_option("--ca", authority, "The certificate authority that signed the gateways' certificates")
-      ->envname("CHAINWITNESS_CA")
+  command
+      .add_option("--ca", authority,
+                  "The certificate authority that signed the gateways' certificates (CHAINWITNESS_CA)")
       ->group(group);
-  command.add_option("--data-dir", data_dir, "A cluster's data folder, for defaults (./chainwitness-data)")
-      ->envname("CHAINWITNESS_DATA")
-      ->group(group);
+  add_data_dir(command, data_dir)->group(group);
 }
 
 std::optional<node::DataFolder> GatewayOptions::own_folder() const {
-  const node::DataFolder data = node::data_folder(data_dir);
+  const node::DataFolder data = data_folder(data_dir);
   const auto used = find_token(*this, data);
   const auto own = io::read_trimmed(data.operator_token());
   return gateways.empty() || (used && own && *used == *own) ? std::optional(data) : std::nullopt;
 }
 
 Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe) const {
-  const node::DataFolder data = node::data_folder(data_dir);
+  const node::DataFolder data = data_folder(data_dir);
   auto urls = gateways.empty() ? local_gateways(data) : gateways;
   if (!urls) return urls.error();
   auto token = find_token(*this, data);
   if (!token) return token.error();
   http::Client::Options options{std::move(*urls), std::move(*token), authority};
   options.probe = std::move(probe);
-  if (authority.empty() && (gateways.empty() || !data_dir.empty())) options.authority = data.authority();
+  if (authority.empty() && (gateways.empty() || named_data_folder(data_dir)))
+    options.authority = data.authority();
   return http::Client::open(std::move(options));
 }
 

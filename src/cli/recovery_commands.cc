@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/data_flags.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 #include "cli/up.h"
@@ -28,16 +29,13 @@ struct MachineFlags {
 
   void add_to(CLI::App& command) {
     command.add_option("--settings", settings, "The settings file (the data folder's own)");
-    command.add_option("--data-dir", data_dir, "Where keys and data are kept (./chainwitness-data)")
-        ->envname("CHAINWITNESS_DATA");
+    add_data_dir(command, data_dir);
   }
 
   // The nodes could not read what another user wrote, so root acts as the folder's owner.
   Result<int> act(const std::function<Status(const node::Settings&)>& work) const {
-    const node::DataFolder data = node::data_folder(data_dir);
-    auto found = node::read_settings(settings.empty() ? data.settings().string() : settings);
+    const auto found = read_cluster(settings, data_dir);
     if (!found) return found.error();
-    if (!data_dir.empty()) found->data = data;
     const Status done = as_owner_of(found->data.root, [&]() -> Status {
       struct stat folder{};
       if (stat(found->data.root.c_str(), &folder) == 0 && folder.st_uid != geteuid())

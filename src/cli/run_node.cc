@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/data_flags.h"
 #include "cli/up.h"
 #include "setup/node_keys.h"
 #include "setup/settings_file.h"
@@ -29,17 +30,12 @@ struct RunFlags {
 
 // Settings that hold the node, from the file or, given a role, from flags alone.
 Result<node::Settings> base_settings(const RunFlags& flags) {
-  const node::DataFolder data{flags.data_dir.empty() ? node::kDefaultDataFolder : flags.data_dir};
-  if (flags.role.empty()) {
-    auto read = node::read_settings(flags.settings.empty() ? data.settings().string() : flags.settings);
-    if (read && !flags.data_dir.empty()) read->data = data;
-    return read;
-  }
+  if (flags.role.empty()) return read_cluster(flags.settings, flags.data_dir);
   const Result<node::Role> role = node::parse_role(flags.role);
   if (!role) return role.error();
   const node::NodeSettings& given = flags.given;
   return node::Settings{
-      .data = data,
+      .data = data_folder(flags.data_dir),
       .nodes = {node::make_node(given.name, *role, given.host.empty() ? "127.0.0.1" : given.host,
                                 given.port ? given.port : node::default_port(*role))}};
 }
@@ -95,8 +91,7 @@ void add_run(CLI::App& app, FunctionMaker make_function) {
   CLI::App& command = *app.add_subcommand("run", "Run one node, described by the settings file or by flags");
   command.add_option("name", flags->given.name, "The node's name")->required();
   auto* file = command.add_option("--settings", flags->settings, "The settings file (the data folder's own)");
-  command.add_option("--data-dir", flags->data_dir, "Where keys and data are kept (./chainwitness-data)")
-      ->envname("CHAINWITNESS_DATA");
+  add_data_dir(command, flags->data_dir);
   auto* role = command.add_option("--role", flags->role,
                                   "tagger, witness, exit, verifier, ledger or gateway. No file is then read");
   role->excludes(file);

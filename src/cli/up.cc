@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "cli/commands.h"
+#include "cli/data_flags.h"
 #include "os/files.h"
 #include "os/free_ports.h"
 #include "setup/settings_file.h"
@@ -58,8 +59,7 @@ struct ClusterFlags {
   void add_to(CLI::App& command) {
     auto* file =
         command.add_option("settings", settings, "The settings file. Default: the data folder's own");
-    command.add_option("--data-dir", data_dir, "Where keys and data are kept (./chainwitness-data)")
-        ->envname("CHAINWITNESS_DATA");
+    add_data_dir(command, data_dir);
     command
         .add_option("--first-port", first_port, "The first of the 600 ports of a new default cluster (7100)")
         ->check(CLI::Range(1, 64000))
@@ -67,7 +67,7 @@ struct ClusterFlags {
   }
 
   Result<node::Settings> read() const {
-    const node::DataFolder data = node::data_folder(data_dir);
+    const node::DataFolder data = data_folder(data_dir);
     std::error_code ignored;
     if (settings.empty() && !exists(data.settings(), ignored)) {
       if (exists(data.authority(), ignored)) {
@@ -78,12 +78,11 @@ struct ClusterFlags {
       });
       if (!written) return written.error();
     }
-    auto read = node::read_settings(settings.empty() ? data.settings() : fs::path(settings));
+    auto read = read_cluster(settings, data_dir);
     if (read && first_port != 0 && read->nodes.front().port != first_port) {
       return fail(Code::kInvalid, "--first-port is for a new cluster, and {} has other ports",
                   data.settings().string());
     }
-    if (read && !data_dir.empty()) read->data = data;
     return read;
   }
 

@@ -53,7 +53,4 @@ struct DataFolder {
   Path lock(const std::string& node) const { return state(node) / "lock"; }  // Made by the node's first run.
 };
 
-// The one that --data-dir names, if it does.
-inline DataFolder data_folder(const std::string& flag) { return {flag.empty() ? kDefaultDataFolder : flag}; }
-
 }  // namespace cw::node

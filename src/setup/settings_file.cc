@@ -89,12 +89,16 @@ void read_nodes(io::TomlReader& table, int first_port, const fs::path& folder,
 
 }  // namespace
 
-Result<Settings> read_settings(const fs::path& path) {
+Result<Settings> read_settings(const fs::path& path, const std::optional<DataFolder>& default_data) {
   auto file = io::TomlReader::open(path);
   if (!file) return file.error();
   const fs::path folder = path.parent_path();
   Settings settings;
-  settings.data.root = (folder / file->text("data_dir").value_or(kDefaultDataFolder) / "").lexically_normal();
+  const std::optional<std::string> data_dir = file->text("data_dir");
+  if (data_dir && data_dir->starts_with('~'))
+    file->reject("data_dir", "only a shell knows what ~ stands for; write the whole path");
+  settings.data.root = (folder / data_dir.value_or(kDefaultDataFolder) / "").lexically_normal();
+  if (!data_dir && default_data) settings.data = *default_data;
   settings.groups = file->integer("groups", 1, control::kMaxVerdictGroups).value_or(settings.groups);
   settings.replicas = file->integer("replicas", 1, 7).value_or(settings.replicas);
   settings.retention = file->duration("retention").value_or(settings.retention);

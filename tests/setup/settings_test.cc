@@ -34,6 +34,11 @@ TEST_F(SettingsTest, TheDefaultIsAWholeClusterInItsOwnFolder) {
   EXPECT_EQ(settings->chains.size(), 1);
 }
 
+TEST_F(SettingsTest, ATildeIsNotTakenForAFoldersName) {
+  EXPECT_THAT(fault_in("\ndata_dir = \"~/data\"\n[[node]]\nrole = \"ledger\"\n"),
+              testing::AllOf(HasSubstr(":2:"), HasSubstr("write the whole path")));
+}
+
 TEST_F(SettingsTest, ThePackagedExampleIsSound) {
   const auto settings = read_settings(CW_SOURCE_DIR "/packaging/fleet.toml");
   ASSERT_TRUE(settings) << settings.error().message;
