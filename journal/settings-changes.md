@@ -1,5 +1,7 @@
 # Changing a chain under traffic
 
+The steps by which an inline path changed, below, have since been deleted: see [fixed-paths.md](fixed-paths.md).
+
 ## The problem
 
 A chain's key or functions change while packets are in flight, and packets carry no version. For a moment its taps

@@ -28,7 +28,7 @@ HALF_TRIAL = 2.5  # Seconds of traffic on each side of a change.
 
 # In the default cluster, counting from its first port.
 TAGGER_PORT = 0
-RETURN_PORTS = {"firewall": 101, "ids": 104}
+RETURN_PORTS = {"firewall": 101}
 
 
 @dataclass
@@ -96,21 +96,15 @@ class Bench:
         return Trial(change, start, range(first, self.sent))
 
     def run(self) -> list[Trial]:
-        firewall, ids = self.functions["firewall"].address, self.functions["ids"].address
+        firewall = self.functions["firewall"].address
         self.ask(f"chain add bench --tenant default --vni {VNI} --tagger tagger-1 --exit exit-1 "
                  f"--egress {self.egress.address} --function firewall=witness-1,{firewall}")
-        insert = f"chain insert-function bench ids --witness witness-2 --address {ids}"
-        changes = [("nothing", "chain list"),
-                   ("rotate key", "chain rotate-key bench"),
-                   ("insert function", insert + " --before firewall"),
-                   ("remove function", "chain remove-function bench ids"),
-                   ("insert function", insert),
-                   ("remove function", "chain remove-function bench ids")]
+        changes = [("nothing", "chain list"), ("rotate key", "chain rotate-key bench")]
         time.sleep(2)
         self.send_for(3)
         trials = [self.trial(*change) for _ in range(self.options.rounds) for change in changes]
         trials.append(self.trial("remove chain", "chain remove bench"))
-        time.sleep(12)  # Until the taps and the verifier have let the chain go.
+        time.sleep(17)  # Until the taps and the verifier have let the chain go.
         return trials
 
 

@@ -1,6 +1,6 @@
 # K37: While a tap that has left a chain's path does not answer, injections read `late_or_injected`
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents.
 
@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** That tap may be paused with old packets in it, and no log shows them.
 
-**Fix.** In part. An honest paused tap can let them out at any time, so a time limit would accuse it. A count of what its socket holds would not do either: a tagger that is
+**What was tried.** In part. An honest paused tap can let them out at any time, so a time limit would accuse it. A count of what its socket holds would not do either: a tagger that is
 cut off from the cluster goes on forwarding by its old settings, as promise 8 demands, and its log is read by nobody. So on the hop that such a tap feeds, no log can tell its packets
 from injected ones. Promise 4 sets no bound there, and each such packet keeps its block from being clean and raises an incident.
 
@@ -20,7 +20,6 @@ Sparing only the hop that the tap last fed fails if it also missed an earlier ch
 
 The excuse is left on each hop that has ever changed, which may be more than this tap can reach. It is left on all hops of a chain from a backup or an earlier release, whose past is not known.
 
-**Test.** `tests/bugs/operator/departed_tap_excuses_every_hop.py`, `tests/verify/verdicts/old_path_test.cc` and `Rollout.AHopIsOriginalOnlyIfEveryVersionHasHadIt` show what is mended.
-`Played.Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard` shows what is left.
+**Fix.** [An inline path never changes](../fixed-paths.md).
 
-**Cost.** One more field in a chain's settings, `original_hops`.
+**Test.** `tests/bugs/verdicts/successor_chain.py --dead`.

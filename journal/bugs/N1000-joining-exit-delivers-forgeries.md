@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/joining_exit_delivers_forgeries.py` and `Rollout.ANewExitLearnsOnlyWhenNothingElseHoldsTheChangeUp`.
 
 **Cost.** A change that adds an exit and another tap takes about 0.1 s longer. A chain's record and a confirmation each have a new field; stored ones read as before.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

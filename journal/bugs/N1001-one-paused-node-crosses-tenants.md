@@ -15,3 +15,5 @@ If group 0 cannot answer in time, as while it elects a leader, [N915](N915-old-d
 **Test.** `tests/bugs/verdicts/old_disk_behind_paused_verifier_crosses_tenants.py` and `tests/bugs/operator/old_disk_and_one_paused_ledger_cross_tenants.py`.
 
 **Cost.** Up to three more short connections for each inline tap that starts while the cluster is slow. A restart of a whole large fleet was not measured.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -1,6 +1,6 @@
 # N1002: a restarted tap with a named next hop misses its second
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** A developer (a model) made the look-ups run during the wait. A stale name in the cache then held the current one up for 10 s, [N1071](N1071-restart-waits-for-former-name.md). That was worse, so the fix was undone. A sound one needs look-ups that run side by side, and that end when no chain uses the name.
 
-**Test.** `tests/bugs/operator/restart_looks_up_names_late.py`, expected to fail.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/operator/restart_looks_up_names_late.py`.

@@ -1,6 +1,6 @@
 # N1003: a witness that is paused after it has left gives false `inject`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** A developer (a model) had a tap's heartbeat say whether it still forwards chains that it has left, and kept the old path open until it said no. A witness that was stopped in those 3 s then excused forgeries for good, [N1070](N1070-stopped-after-leaving-excuses-forgeries.md). That was worse, so the fix was undone: the controller cannot tell a paused tap from a dead one. A deadline in the tap's data thread was rejected, since it would drop those packets.
 
-**Test.** `tests/bugs/verdicts/paused_after_leaving_accuses.py`, expected to fail.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/successor_chain.py --paused`.

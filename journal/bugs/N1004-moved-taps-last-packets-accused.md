@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/moved_taps_last_packets_accused.py`. `Paths.TheAddressThatATapLeavesIsAnOldPathForAWhile` demanded the early closing that was the bug. It now checks that the path is still open 3 s later, and closes within the same margin after that.
 
 **Cost.** After a tagger or witness moves, an injection or reroute may read `late_or_injected` for 6 s, not 3 s. No link or tenant can start that time.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/waiting_change_excuses_tampering.py`, and `Rollout.OldPathTakesItsStepsWhileAnotherChangeWaits`.
 
 **Cost.** A new field in a command. Each further change starts the 6 s again.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/removal_reopens_old_path.py`, also with `--backlog`.
 
 **Cost.** None.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -1,6 +1,6 @@
 # N1008: a cut-off witness feeds its former function, and the packets read `inject`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** `Proof::misdirected_by` knew that earlier settings can lead into another link, but not into another function.
 
-**Fix.** None. A developer (a model) applied the rule of [N1007](N1007-new-key-lets-dead-witness-excuse.md) to functions as to links. That mended this case, but one witness's outage then hid another function's injections ([N1110](N1110-dead-witness-excuses-other-function.md)). That is worse, so it was undone.
+**What was tried.** None. A developer (a model) applied the rule of [N1007](N1007-new-key-lets-dead-witness-excuse.md) to functions as to links. That mended this case, but one witness's outage then hid another function's injections ([N1110](N1110-dead-witness-excuses-other-function.md)). That is worse, so it was undone.
 The verifier knows only that a hop has changed. A fix would need to know which function each witness had before.
 
-**Test.** `tests/bugs/verdicts/cut_off_witness_feeds_moved_function.py`.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/successor_chain.py --nat`.

@@ -1,6 +1,6 @@
 # N1010: an exit that has just left delivers forgeries, and the chain reads clean
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** A developer (a model) fixed the wait without limit, [N1000](N1000-joining-exit-delivers-forgeries.md), and worked through three rules for the rest, without building them. Stopping the old exit at once loses honest packets. Counting what it delivers cannot tell a forgery from a slow packet. Calling the whole 3 s `unverifiable` takes clean verdicts from honest traffic at each such change, and still counts no forgery. A sound fix has the verifier follow the old and the new path side by side until the old one closes. It follows one version of a chain at a time.
 
-**Test.** `tests/bugs/operator/joining_exit_delivers_forgeries.py --leaving`, expected to fail.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/successor_chain.py --forge`.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/failover_reopens_old_path.py`.
 
 **Cost.** A new field in a verifier's news. A replica that did not run at the closing, or has restarted since, tells no age. A verifier that asks such a one still dates the closing by its own start: [N1017](N1017-cluster-outage-prolongs-old-path.md).
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

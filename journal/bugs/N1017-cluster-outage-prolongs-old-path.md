@@ -1,6 +1,6 @@
 # N1017: an outage of the whole cluster just after a tap has left excuses tampering for its length
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), while mending [N1015](N1015-failover-reopens-old-path.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Only the controller closes an old path, and only a replica that has run since then can say when it did.
 
-**Fix.** None. The fix of N1015 does not reach it. The tap that left would have to report when it stopped forwarding, which was not tried.
+**What was tried.** None. The fix of N1015 does not reach it. The tap that left would have to report when it stopped forwarding, which was not tried.
 
-**Test.** `tests/bugs/verdicts/failover_reopens_old_path.py --ledger-too`.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/successor_chain.py --outage`.

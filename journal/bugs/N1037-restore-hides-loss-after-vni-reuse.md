@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/clients/restore_hides_loss_after_vni_reuse.py`.
 
 **Cost.** Up to 4,000 more records in a node's cache. A loss is still untold if every node that knew the chain has since seen 4,000 newer ones lose their VNIs.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), and a VNI stays with its tenant. The script, which did one of those, went with that code.

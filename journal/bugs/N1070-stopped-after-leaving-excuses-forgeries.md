@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/stopped_after_leaving_excuses_forgeries.py` and `Rollout.OldPathClosesThoughAWitnessFallsSilentAfterConfirming`.
 
 **Cost.** N1003 is open again.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -1,6 +1,6 @@
 # N1072: a tap that rejoins sends to a new exit before that knows the chain
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** A developer (a model) worked through two rules, without building them. Telling the exit at once whenever a joining tap has lately left brings N1000 back if that tap is dead. Telling such a tap after the exit does too, since the change then waits for it. A sound fix has a tap confirm settings without yet sending by them, which needs a new step in the protocol. The fix of N1000 stays, since untold forgeries are worse than this short loss.
 
-**Test.** `tests/bugs/operator/returning_tap_sends_before_new_exit_knows.py --tagger --late`, expected to fail. It pauses the new exit, so that the gap never passes between two packets. Without flags it shows the witness and needs no fault, if the second change comes within 1.5 s.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `OperatorApi.N1072_AnInlineChainIsAnsweredOnceItsTapsHaveSavedItOrNamesThem` and `tests/bugs/verdicts/successor_chain.py --back`.

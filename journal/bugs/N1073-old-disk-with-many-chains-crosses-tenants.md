@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/old_disk_with_many_chains_crosses_tenants.py`.
 
 **Cost.** With the cluster away, a tap with over 2,000 inline chains forwards up to 0.4 s later. On a busy machine its last chain took up to 0.74 s with 6,000 chains, and 0.97 s with 10,000. With more on one tap, the last ones can miss the second of promise 8.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -1,6 +1,6 @@
 # N1074: a new exit that cannot save delivers forgeries, and the chain reads clean
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** A developer (a model) worked through two rules, without building them. If the change took effect unsaved, the exit would lose the chain at a restart with the cluster away. If an exit followed only saved settings, a full disk would stop its new chains and keys, which take effect without it: its news does not say which settings still wait. A sound fix adds that to the protocol, or is the one that [N1010](N1010-leaving-exit-delivers-forgeries.md) needs.
 
-**Test.** `tests/bugs/operator/read_only_exit_delivers_forgeries.py`, expected to fail.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/operator/read_only_exit_delivers_forgeries.py`.

@@ -1,6 +1,6 @@
 # N1112: a waiting change that brings a leaving witness back keeps the old path open
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs, while trying to break the fix of [N1005](N1005-waiting-change-excuses-tampering.md). It is older than that fix.
 
@@ -9,6 +9,8 @@ The command also listed four healthy taps among those that it waited for.
 
 **Cause.** `Controller::may_old_path_step` refuses while a leaving witness is also in the waiting settings. Its leaving is then a part of their own step, which awaits the dead witness.
 
-**Fix.** None. The fix of N1005 does not reach this case, and no further code was tried.
+**What was tried.** None. The fix of N1005 does not reach this case, and no further code was tried.
 
-**Test.** `tests/bugs/verdicts/returning_function_keeps_old_path_open.py`. It pauses the exit for 4.5 s, so that both commands fall within the pause on a busy machine too.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/successor_chain.py --back`.

@@ -28,3 +28,5 @@ machines have lost their caches, passed before the fix too: it guards the other 
 **Cost.** Each node that has moved leaves one small record on every node. If a node moves to a server whose other nodes are not restarted, it
 keeps its own connection to the ledgers until they are. A bundle that an earlier release made has no raised enrolment, so a move by one is not
 remembered across a restore.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), and a VNI stays with its tenant. The script, which did one of those, went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `OldPath.ThatClosedLongAgoOnAnIdleChainExcusesNothingUnderANewOwner`.
 
 **Cost.** A few writes for each idle chain after a change of path, and one whenever such a chain moves.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

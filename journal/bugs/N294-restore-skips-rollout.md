@@ -26,3 +26,5 @@ A tap that is first heard after such a change still switches at once. [N343](N34
 
 **Cost.** An inline chain's settings are twice in a tap's news and cache. After a restore, the later settings hold for as long as
 the rollout waits for a tap.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -15,3 +15,5 @@ would otherwise keep injections from being told until it was removed.
 **Test.** `Rollout.NorIsAnExitToWhichThatWitnessSends` and `Rollout.ADeadExitThatIsReplacedKeepsNoPathOpen`.
 
 **Cost.** An exit's drain takes 3 s longer, and for those 3 s an extra packet reads `late_or_injected`.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

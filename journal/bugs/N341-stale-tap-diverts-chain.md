@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/stale_tap_diverts_chain.py --expelled`. Its other two forms pass too.
 
 **Cost.** One more command for each chain that changed and changed back. If the stale tap is heard before every other tap of the chain, its path is still taken until one of those is heard; that was reasoned, and not run.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

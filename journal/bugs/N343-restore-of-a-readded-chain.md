@@ -16,3 +16,5 @@ That alone would let a tap that comes late bring back the path of a chain that i
 **Test.** `Paths.ARolloutStartsFromTheChainThatTookOverTheVni`, `Paths.ATapThatComesLateBringsBackNoChainThatIsOver` and `tests/bugs/operator/restore_of_readded_chain_accuses.py`.
 
 **Cost.** A tap's cache keeps the last settings of a removed inline chain.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

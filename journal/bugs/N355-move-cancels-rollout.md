@@ -14,3 +14,5 @@ remembers, and its new address was taken for such a change.
 **Test.** `Paths.ATapThatHasMovedCancelsNoRollout`, and `tests/bugs/operator/restore_after_move_skips_rollout.py` also with `--alive --race`.
 
 **Cost.** None.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

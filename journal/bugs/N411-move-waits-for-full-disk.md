@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/move_waits_for_full_disk.py`.
 
 **Cost.** The old path counts as open until the tap can save. If the tap restarts before then, it lacks the chain until it hears from the cluster.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `Paths.AChangeAfterARestoreWaitsForATapThatHasMovedButAMoveDoesNot` and `tests/bugs/operator/change_after_restore_sends_to_old_address.py`.
 
 **Cost.** Such a change takes effect later, unless it takes that tap out or changes the VNI.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

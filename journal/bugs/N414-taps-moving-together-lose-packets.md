@@ -14,3 +14,5 @@ since an address from a backup may never answer, and must hold up no move. N415 
 **Test.** `tests/bugs/operator/taps_moving_together_lose_packets.py`.
 
 **Cost.** A field in a node's record. If a tap dies between registering and hearing of its chain, other taps' moves in that chain wait until it is started again or taken out.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

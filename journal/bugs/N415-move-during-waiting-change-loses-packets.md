@@ -14,3 +14,5 @@ them, as in N414, would have lost every packet for as long as both the awaited t
 **Test.** `tests/bugs/operator/taps_moving_together_lose_packets.py --waiting`. `Paths.AMoveGoesAheadOfAChangeThatWaitsWhichThenGoesOn` checks that the other change is not lost.
 
 **Cost.** A field in a chain's record. If a tap dies between registering and hearing of its chain, the change behind it waits until it is started again, or the chain is given other settings. See [N508](N508-dead-mover-blocks-change.md) for a change that does not need it.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

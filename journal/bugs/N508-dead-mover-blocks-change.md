@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/dead_mover_blocks_change.py`.
 
 **Cost.** Until the change takes effect, packets go to the dead tap's new address, even if its old process still runs.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/drain_calls_silent_tap_safe.py`.
 
 **Cost.** A field in a node's record and one in its report, and a write for each node after a restore. A tap that has been dead ever since the restore is never called safe. It can still be removed.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), and a VNI stays with its tenant. The script, which did one of those, went with that code.

@@ -14,3 +14,5 @@ but the manual promises a wait, so the script is unchanged.
 **Test.** `tests/bugs/operator/drain_gives_up_on_leaving_tap.py`, which pauses the tagger so that it does not depend on chance. It fails without the fix.
 
 **Cost.** If another tap of the chain is dead, the command now uses its whole `--wait`.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -14,3 +14,5 @@ The lost copy stayed in them, and the retry was taken for it, as in [N753](N753-
 **Test.** `tests/bugs/verdicts/new_vni_accuses_nat_of_drop.py`.
 
 **Cost.** N750 is open again.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

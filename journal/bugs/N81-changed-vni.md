@@ -14,3 +14,5 @@ Status: fixed
 **Test.** `Rollout.AChangedVniIsFreeOnlyOnceEveryTapHasHeard`.
 
 **Cost.** An old VNI is free after about 3 s, not at once.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

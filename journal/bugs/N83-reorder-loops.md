@@ -18,3 +18,5 @@ carry no hop count that a tap may change.
 
 **Cost.** A function that moves is out of the path for about 0.2 s, or until a tap that is cut off in just that time is back. The
 tenant sees both steps as changes.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

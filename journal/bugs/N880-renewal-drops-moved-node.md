@@ -15,3 +15,5 @@ That first fix left an earlier release's certificates out ([N922](N922-renewal-d
 **Test.** `tests/bugs/operator/renewal_after_restore_drops_moved_node.py`. Its `--old-disks` form passes too.
 
 **Cost.** None.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), and a VNI stays with its tenant. The script, which did one of those, went with that code.

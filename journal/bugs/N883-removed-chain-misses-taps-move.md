@@ -21,3 +21,5 @@ A marked chain is not handed to another verifier for its tap's silence, since ea
 **Test.** `tests/bugs/operator/removed_chain_misses_taps_move.py` and `removal_forgets_waiting_move.py`.
 
 **Cost.** One more field in a chain's record, `tap_lost`. The chain is still behind for those 10 s, and its last blocks still have only that record.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `Rollout.TheOldTaggerServesUntilTheNewOneHasConfirmed`.
 
 **Cost.** Such a move takes 0.1 s longer.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `Rollout.AWitnessIsNotSafeToStopWhileItLingers`.
 
 **Cost.** The command takes 3 s longer.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/removed_functions_last_packets_accused.py`.
 
 **Cost.** After a witness or tagger leaves a chain, an injection or reroute reads `late_or_injected` for 6 s, not 3 s. No link or tenant can start that time.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/verdicts/old_disk_after_reorder_accuses.py`, also with `--in-touch`.
 
 **Cost.** See N912.
+
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.

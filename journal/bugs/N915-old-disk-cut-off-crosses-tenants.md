@@ -1,6 +1,6 @@
 # N915: the same as N914, with the cluster unreachable
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** No fix in the tap is possible: an old disk and a long stop look the same to it, and packets carry only the VNI. The cluster could refuse for good to give a VNI to another tenant on an inline tap that has had it. That needs a lasting record of every such VNI, and ends the documented freeing of VNIs. It was not built.
 
-**Test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py --cut-off`, expected to fail.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py` and `Commands.N915_AVniNeverGoesToAnotherTenant`.

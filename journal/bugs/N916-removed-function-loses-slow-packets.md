@@ -1,6 +1,6 @@
 # N916: taking a function out loses packets that are slow to cross it
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), beside N911.
 
@@ -10,4 +10,6 @@ Status: open
 
 **What was tried.** Nothing was built. The witness would have to linger for 6 s for each function that leaves with it. The hold on a VNI and the time in which an injection is not proved (N911) must grow with that.
 
-**Test.** `tests/bugs/verdicts/removed_function_loses_slow_packets.py`, expected to fail.
+**Fix.** [An inline path never changes](../fixed-paths.md).
+
+**Test.** `tests/bugs/verdicts/successor_chain.py`.

@@ -101,10 +101,7 @@ void Record::check_calm(const std::vector<Verdict>& verdicts, const lab::Audit& 
     const Verdict& verdict = verdicts[sequence];
     const bool unknown = lab::is_unknown(verdict) && !audit.justified[sequence];
     const bool overrun = verdict.reason == Reason::kTapBlind || verdict.reason == Reason::kNoEvidence;
-    const bool by_old_path =
-        verdict.reason == Reason::kLateOrInjected && verdict.first_time <= calm.old_path_until;
-    if (!unknown || verdict.first_time <= calm.from || (overrun && calm.logs_overran) || by_old_path)
-      continue;
+    if (!unknown || verdict.first_time <= calm.from || (overrun && calm.logs_overran)) continue;
     report_.kinds.emplace("unknown_without_cause");
     return report_.violate("{}: unknown after the faults: {}", name(), format_line("", verdict, false));
   }

@@ -22,9 +22,8 @@ class Record {
 
   // The time after the faults.
   struct Calm {
-    Nanos from;            // A time that now() gave.
-    bool logs_overran;     // Small logs may, on any burst.
-    Nanos old_path_until;  // A change of path that the faults held up may still have been under way.
+    Nanos from;         // A time that now() gave.
+    bool logs_overran;  // Small logs may, on any burst.
   };
 
   // Checks the verdicts against the chain's history, and each claim of freshness against the verdicts.

@@ -1,7 +1,6 @@
 #include "lab/cluster_sim/simulation.h"
 
 #include "base/text.h"
-#include "control/rollout.h"
 #include "lab/cluster_sim/nemesis.h"
 #include "lab/cluster_sim/reader.h"
 #include "lab/cluster_sim/write_watch.h"
@@ -55,9 +54,7 @@ class Simulation {
     nemesis_.rage(storm);
 
     const Nanos end = world_.now();
-    for (const Record& record : records_)
-      calms_.push_back({record.now() + kAftermath - kCalm, false, kLongAgo});
-    watch_old_paths(end + kAftermath + kWindDown);
+    for (const Record& record : records_) calms_.push_back({record.now() + kAftermath - kCalm, false});
     world_.after(kAftermath - kCalm - verify::kStallLimit, [this] { evictions_ = cluster_.evictions(); });
     if (!await_current("after the faults")) return;
     report_.recovery = world_.now() - end;
@@ -68,16 +65,6 @@ class Simulation {
     read_all_again();
     writes_.check();
     for (size_t chain = 0; chain < records_.size(); ++chain) records_[chain].check(calms_[chain]);
-  }
-
-  void watch_old_paths(Nanos limit) {
-    const control::ClusterState* state = cluster_.state();
-    for (size_t chain = 0; state != nullptr && chain < records_.size(); ++chain) {
-      if (!control::old_path_open(*state->chain(chain + 1))) continue;
-      calms_[chain].old_path_until = records_[chain].now() + kSecond;  // For the verifier to hear.
-      if (world_.now() >= limit) report_.violate("{}: its old path stayed open", records_[chain].name());
-    }
-    if (world_.now() < limit) world_.after(100 * kMillisecond, [this, limit] { watch_old_paths(limit); });
   }
 
   // All that was ever shown must be there after one more power cut.

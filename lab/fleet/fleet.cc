@@ -163,7 +163,9 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
       };
       for (const auto& [id, record] : self.agent->directory().chains()) {
         pb::NodeReport::ChainLoad& load = *report.add_loads();
-        if (record.tagger_stopped()) report.add_finished(id);
+        if (control::has_stopped(record) ||
+            (record.tagger_stopped() && !answers(record.chain().exit().node())))
+          report.add_finished(id);
         if (self.unreached(record.chain(), answers, world_.now())) report.add_unreached(id);
         load.set_chain(id);
         load.set_packets(static_cast<uint64_t>(self.packets[id] += pps_[id] * elapsed / kSecond));
@@ -265,7 +267,6 @@ bool Fleet::holds_its_chains(const control::ClusterState& state, const std::stri
 bool Fleet::in_step() {
   const control::ClusterState* current = state();
   if (current == nullptr || leader().empty() || !current->unplaced().empty()) return false;
-  if (!current->awaiting().empty()) return false;
   const auto stranded = [&](const std::string& name) {
     return !runs(name) && !current->work(name).chains.empty();
   };

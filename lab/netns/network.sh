@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds or removes a network of docs/witness-guide.md or inline-taps.md, as namespaces named PREFIX-*. Needs root.
-# Usage: lab/netns/network.sh watched|up|real|down [PREFIX].
+# Usage: lab/netns/network.sh watched|up|real|switch|down [PREFIX].
 #
 # `watched` is for taps in the kernel. Its functions are routers on one bridge, and each sends to the next:
 #
@@ -113,6 +113,15 @@ up() {
   inside firewall nft -f "$here/firewall.nft"
 }
 
+# The edge sends on VNI 101 from now on, and still takes what comes back on 100.
+switch() {
+  inside edge ip link add name chain2 address "$edge_mac" mtu 1450 up \
+    type vxlan id 101 remote 10.200.1.1 dstport 4789 nolearning
+  inside edge ip neighbour add 169.254.0.1 lladdr "$firewall_mac" dev chain2
+  sed 's/"chain"/"chain2"/; s/any_address/any_address2/' "$here/any-address.nft" | inside edge nft -f -
+  inside edge ip route replace default via 169.254.0.1 dev chain2 onlink table 100
+}
+
 # bridge NAMESPACE LINK: it takes packets on one VXLAN device, and returns them from another.
 bridge() {
   wire taps "10.200.$2.1/24" "$1" "10.200.$2.2/24" 1500
@@ -155,13 +164,14 @@ case ${1:-} in
   watched) watched ;;
   replug) plug router2 6 2 ;; # For watched.sh, which has deleted its link.
   up) up ;;
+  switch) switch ;;
   real)
     up
     real
     ;;
   down) down ;;
   *)
-    echo "usage: $0 watched|up|real|down [PREFIX]" >&2
+    echo "usage: $0 watched|up|real|switch|down [PREFIX]" >&2
     exit 2
     ;;
 esac

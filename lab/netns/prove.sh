@@ -64,7 +64,10 @@ check_bypass() {
 # The edge still addresses its frames to the firewall.
 check_removal() {
   inside taps nft delete table ip bypass
-  inside taps "$chainwitness" chain remove-function office firewall --data-dir data
+  inside taps "$chainwitness" chain add office-2 --tenant acme --vni 101 --tagger tagger --exit exit \
+    --egress 10.200.1.2:4789 --data-dir data
+  "$here/network.sh" switch "$prefix"
+  inside taps "$chainwitness" chain remove office --data-dir data
   await "the witness to leave the chain" reaches 0 metric 7201 chainwitness_chains
   send_forbidden
   await "every packet at the server" reaches $((2 * forbidden)) counted server

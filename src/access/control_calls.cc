@@ -72,7 +72,7 @@ void inspect_sync(const raft::Host& host, control::CertificateClock& clock, cons
 
 bool is_operators(const pb::ControlCommand& command) {
   return !command.has_seed() && !command.has_decisions() && !command.has_starts() &&
-         !command.has_set_certificate_time() && command.apply().nodes().empty();
+         !command.has_set_certificate_time() && !command.has_restatement() && command.apply().nodes().empty();
 }
 
 void inspect_command(const pb::Identity& caller, std::string request, Runtime::Reply reply,
@@ -120,7 +120,7 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
   auto renewal = parse_message<pb::RenewalRequest>(request);
   if (!renewal) return reply(renewal.error());
   const ClusterState* state = control::state_on(host);
-  if (state == nullptr) return reply(fail(Code::kUnavailable, "this node does not hold the cluster's state"));
+  if (state == nullptr) return reply(control::no_state());
   pb::Identity& holder = *renewal->mutable_holder() = caller;
   holder.clear_nodes();
   for (const pb::Identity::Node& node : caller.nodes()) {

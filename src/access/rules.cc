@@ -36,6 +36,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kSync,          "sync",                  kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
     {control::kCommand,       "change the cluster",    kGateway | kLedger,  kLedger, Rule::kInspected},
     {control::kStatus,        "read the status",       kGateway,            kLedger},
+    {control::kUnheard,       "ask who has heard",     kGateway,            kLedger},
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},
     {control::kRelay,         "pass on heartbeats",    kLedger,             kLedger},
     {control::kListGroups,    "list the groups",       kLedger,             kLedger},

@@ -48,7 +48,6 @@ struct NewChain {
   std::string flows = "auto";
   std::optional<std::string> max_delay;
   std::optional<uint32_t> mac_bits;
-  std::optional<uint32_t> own_lanes;
 };
 
 Result<pb::FunctionSpec*> function_named(pb::ChainSpec& spec, std::string_view name) {
@@ -113,7 +112,6 @@ Result<pb::ChainSpec> spec_from(const NewChain& flags) {
     control::set_max_delay(spec, *delay);
   }
   if (flags.mac_bits) spec.set_mac_bits(*flags.mac_bits);
-  if (flags.own_lanes) spec.set_own_lanes(*flags.own_lanes);
   if (const Status added = add_functions(flags, spec); !added) return added.error();
   return spec;
 }
@@ -151,7 +149,6 @@ void add_add(CLI::App& command) {
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
   command.add_option("--mac-bits", flags->mac_bits,
                      "An altered block passes with odds of 2^-this; default 32");
-  command.add_option("--own-lanes", flags->own_lanes, "Has no effect");
   on_operator_run(command, [flags](OperatorClient& client) -> Result<int> {
     const auto chain = spec_from(*flags);
     if (!chain) return chain.error();
@@ -169,6 +166,7 @@ std::vector<std::string> row_for(const pb::ChainInfo& chain) {
     path.push_back(fmt::format("{}@{}", function.name(), function.witness()));
   }
   path.push_back(spec.exit());
+  if (chain.closing()) path.back() += " (closing)";
   if (!chain.waiting_for().empty())
     path.back() += fmt::format(" (waits for {})", fmt::join(chain.waiting_for(), ", "));
   const std::string owner = chain.removed()            ? "(removed)"
@@ -230,9 +228,7 @@ void add_insert_function(CLI::App& command) {
   command.add_option("--witness", *function->mutable_witness(), "The node on both its sides")
       ->required()
       ->check(utf8());
-  command
-      .add_option("--address", *function->mutable_address(),
-                  "HOST:PORT where it receives VXLAN, unless it links the witness")
+  command.add_option("--address", *function->mutable_address(), "HOST:PORT where it receives VXLAN")
       ->check(utf8());
   add_list_option(command, "--instance", function->mutable_instances(),
                   "HOST:PORT of another instance of it");
@@ -284,8 +280,9 @@ void add_chain_commands(CLI::App& app) {
                          fmt::format("chain '{}' has a new key", choice->name));
   });
 
-  add_insert_function(*chain.add_subcommand("insert-function", "Put a function into a chain"));
-  add_remove_function(*chain.add_subcommand("remove-function", "Take a function out of a chain"));
+  add_insert_function(*chain.add_subcommand("insert-function", "Put a function into a chain in the kernel"));
+  add_remove_function(
+      *chain.add_subcommand("remove-function", "Take a function out of a chain in the kernel"));
 }
 
 }  // namespace cw::cli

@@ -52,7 +52,7 @@ Result<int> OperatorClient::change(std::string_view method, const std::string& p
 
 int exit_code_of(const pb::ChangeAnswer& answer) {
   if (answer.waiting_for().empty()) return 0;
-  fmt::print(stderr, "saved, but not in effect until each of these taps is in touch with the cluster: {}\n",
+  fmt::print(stderr, "saved, but not in effect until each of these is in touch with the cluster: {}\n",
              fmt::join(answer.waiting_for(), ", "));
   return 1;
 }

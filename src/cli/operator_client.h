@@ -51,7 +51,7 @@ CLI::Validator utf8();
 // Lines of columns, each as wide as its widest cell.
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 
-// 1, with the cause on stderr, if the change still waits for taps.
+// 1, with the cause on stderr, if the change still waits for nodes.
 int exit_code_of(const pb::ChangeAnswer& answer);
 
 }  // namespace cw::cli

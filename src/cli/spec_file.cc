@@ -15,7 +15,8 @@ Result<pb::ApplySpecs> read_spec_file(const std::string& path) {
   if (!file) return file.error();
   pb::ApplySpecs specs = node::read_specs(*file);
   if (const Status read = file->finish(); !read) return read.error();
-  if (const Status checked = control::check_specs(specs); !checked) return checked.error();
+  if (const Status checked = control::check_specs(specs); !checked)
+    return node::with_line(checked.error(), path);
   return specs;
 }
 
@@ -73,7 +74,7 @@ Result<int> apply_file(OperatorClient& client, const std::string& path) {
   text += fmt::format("chains: {} added, {} changed, {} unchanged\n", total.added(), total.changed(),
                       total.unchanged());
   if (answer || total.ByteSizeLong() > 0) client.print(total, text);
-  return answer ? Result<int>(exit_code_of(total)) : answer.error();
+  return answer ? Result<int>(exit_code_of(total)) : node::with_line(answer.error(), path);
 }
 
 Result<int> remove_listed(OperatorClient& client, const std::string& path, Listed what) {

@@ -6,8 +6,8 @@
 
 #include "base/restore_stamp.h"
 #include "base/version.h"
+#include "control/path.h"
 #include "control/protocol.h"
-#include "control/rollout.h"
 
 namespace cw::control {
 
@@ -96,10 +96,10 @@ void Agent::learn(const pb::SyncUpdate& update) {
   const std::vector<pb::Chain> gone = directory_.apply(update);
 
   if (hooks_.on_group) std::ranges::for_each(update.groups(), hooks_.on_group);
-  for (const pb::Chain& chain : gone) let_go(chain);
+  for (const pb::Chain& chain : gone) {
+    if (hooks_.on_chain_gone) hooks_.on_chain_gone(chain.id());
+  }
   for (const pb::ChainRecord* record : news) {
-    std::erase_if(lingering_, [&](const auto& entry) { return entry.second.id() == record->chain().id(); });
-    end_lingering(record->chain().vni());
     if (hooks_.on_chain) hooks_.on_chain(*record);
   }
   const bool changed = !news.empty() || !gone.empty() || !update.groups().empty() ||
@@ -113,32 +113,16 @@ bool Agent::learn_trust(const pb::SyncUpdate& update) {
   return changed;
 }
 
-void Agent::let_go(const pb::Chain& chain) {
-  if (!hooks_.on_chain_gone) return;
-  const bool tags_in_kernel = self_.role() == pb::NodeSpec::TAGGER && !chain.tagger().points().empty();
-  if (!is_tap(self_.role()) || tags_in_kernel || chain.removed()) return hooks_.on_chain_gone(chain.id());
-  end_lingering(chain.vni());
-  lingering_[chain.vni()] = chain;
-  runtime_.after(kLingering, [this, vni = chain.vni(), id = chain.id(), version = chain.version()] {
-    const auto found = lingering_.find(vni);
-    if (found != lingering_.end() && found->second.id() == id && found->second.version() == version)
-      end_lingering(vni);
-  });
-}
-
-void Agent::end_lingering(uint32_t vni) {
-  if (const auto held = lingering_.extract(vni)) hooks_.on_chain_gone(held.mapped().id());
-}
-
 bool Agent::is_news(const pb::ChainRecord& record) const {
   const pb::ChainRecord* held = directory_.find_chain(record.chain().id());
   if (held == nullptr) return true;
   return held->chain().version() != record.chain().version() ||
          held->chain().removed() != record.chain().removed() ||
+         held->chain().shut() != record.chain().shut() ||
          held->chain().evicted() != record.chain().evicted() ||
          (!is_tap(self_.role()) &&
-          (held->assignment() != record.assignment() || held->tagger_stopped() != record.tagger_stopped() ||
-           held->tap_lost() != record.tap_lost() || old_path_open(*held) != old_path_open(record)));
+          (held->assignment() != record.assignment() || has_stopped(*held) != has_stopped(record) ||
+           held->tap_lost() != record.tap_lost()));
 }
 
 // Only a tap may act on old settings. The other roles save just where to find group 0.

@@ -16,11 +16,9 @@ using SaveCache = std::function<void(std::string cache, std::function<void(const
 
 // What a role hears from its agent and tells it. Each is optional, and runs with the directory up to date.
 struct AgentHooks {
-  // A chain is new to this node, or its settings, its `removed` flag or (except on a tap) its assignment
-  // or a step of its rollout changed. A verifier gets it only after the chain's group.
+  // A chain is new to this node, or its settings, a step of its closing or (except on a tap) its
+  // assignment changed. A verifier gets it only after the chain's group.
   std::function<void(const pb::ChainRecord&)> on_chain;
-  // A tap that is taken out of a chain hears this some seconds late, so that it goes on
-  // forwarding what is inside its function, or on its way.
   std::function<void(ChainId)> on_chain_gone;
   std::function<void(const pb::Group&)> on_group;
   std::function<void()> on_trust;  // Someone was expelled or admitted, or the certificate clock has moved.
@@ -64,8 +62,6 @@ class Agent {
   void on_update(const pb::SyncUpdate& update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
-  void let_go(const pb::Chain& chain);
-  void end_lingering(uint32_t vni);
   bool is_news(const pb::ChainRecord& record) const;
   void save(uint64_t revision_before);
   std::string cache() const;
@@ -76,7 +72,6 @@ class Agent {
   const uint64_t life_;
   Directory directory_;
   Recollection recollection_{directory_.trust()};
-  std::map<uint32_t, pb::Chain> lingering_;  // By VNI.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
   std::optional<uint64_t> saved_;  // As in NodeReport.

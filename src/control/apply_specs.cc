@@ -1,10 +1,8 @@
-#include <fmt/ranges.h>
-
-#include "base/text.h"
 #include "control/chain_settings.h"
 #include "control/edit.h"
 #include "control/groups.h"
 #include "control/limits.h"
+#include "control/protocol.h"
 #include "control/recovery.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
@@ -89,54 +87,20 @@ Status admit_tenants(const ClusterState& state, const pb::ApplySpecs& specs) {
   return check_room("tenants", count, kMaxTenants);
 }
 
-Status admit_chain(const ClusterState& state, const pb::ChainSpec& spec, bool only_new) {
+Status admit_name(const ClusterState& state, const pb::ChainSpec& spec, bool only_new) {
   const pb::ChainRecord* old = state.chain(spec.tenant(), spec.name());
-  if (old != nullptr && old->chain().removed()) {
-    return fail(Code::kConflict, "it was just removed; try again in about 10 s");
-  }
+  if (old != nullptr && old->chain().removed())
+    return fail(Code::kConflict, "it was just removed, and is still closing; try again shortly");
   if (old != nullptr && only_new) return fail(Code::kConflict, "it already exists");
   if (Status free = check_no_orphan(state, spec.vni(), spec.tenant()); !free) return free;
-  for (const pb::ChainRecord* former : state.chains_releasing(spec.vni())) {
-    if (former->chain().tenant() == spec.tenant() && former->chain().name() == spec.name()) continue;
-    const auto& held = *std::ranges::find(former->given_up(), spec.vni(), &pb::ChainRecord::GivenUp::vni);
-    return fail(
-        Code::kConflict,
-        "VNI {} was that of chain '{}' of tenant '{}'. It is free a few seconds after each of these taps has "
-        "heard so, or has been removed: {}",
-        spec.vni(), former->chain().name(), former->chain().tenant(), fmt::join(held.taps(), ", "));
-  }
   const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
   if (holder == nullptr || holder == old) return {};
   return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),
               holder->chain().name(), holder->chain().tenant(),
-              holder->chain().removed() ? " for about 10 s more" : "");
+              holder->chain().removed() ? ", which is still closing" : "");
 }
 
-// Two taps of a server may be in different network namespaces, so both may watch an interface of one name.
-Status admit_places(const ClusterState& state, const pb::Chain& chain, const FindNode& find_node) {
-  const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
-  const Places had = old == nullptr ? Places() : places_of(old->chain());
-  for (const Place& place : places_of(chain)) {
-    if (had.contains(place)) continue;
-    for (const auto& [rival, held] :
-         state.rivals_for(find_node(place.tap)->host(), place.hook, chain.tenant())) {
-      const pb::Chain& other = rival->chain();
-      if (other.removed() || !plain_places_of(*rival).contains(held)) {
-        return fail(Code::kConflict,
-                    "{} was a point of chain '{}' of tenant '{}'. It is free some seconds after tap '{}' has "
-                    "heard so, or has been removed",
-                    held.hook, other.name(), other.tenant(), held.tap);
-      }
-      if (held == place) {
-        return fail(Code::kConflict, "{} of tap '{}' belongs to chain '{}' of tenant '{}'", held.hook,
-                    held.tap, other.name(), other.tenant());
-      }
-    }
-  }
-  return {};
-}
-
-Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
+Status admit_names(const ClusterState& state, const pb::ApplySpecs& specs) {
   std::set<std::string_view> listed_tenants;
   for (const pb::TenantSpec& tenant : specs.tenants()) listed_tenants.insert(tenant.name());
 
@@ -147,7 +111,7 @@ Status admit_chains(const ClusterState& state, const pb::ApplySpecs& specs) {
     if (tenant == nullptr ? !listed_tenants.contains(spec.tenant()) : tenant->removed()) {
       return about_chain(spec, fail(Code::kInvalid, "there is no such tenant"));
     }
-    Status admitted = admit_chain(state, spec, specs.only_new());
+    Status admitted = admit_name(state, spec, specs.only_new());
     if (admitted && state.chain(spec.tenant(), spec.name()) == nullptr) {
       ++added;
       const size_t wanted = state.chain_count(spec.tenant()) + ++added_by_tenant[spec.tenant()];
@@ -172,9 +136,9 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
     succeed(edit, spec, std::string(rival->spec().name()));
   pb::NodeRecord record = old == nullptr ? pb::NodeRecord() : *old;
   const uint64_t began = edit.state.revision();
-  const bool has_moved = old != nullptr && edit.command.edition() >= 1 && note_move(edit, spec, record);
+  const bool has_moved = old != nullptr && note_move(edit, spec, record);
   if (edit.command.enrolment() != 0) record.set_enrolment(edit.command.enrolment());
-  if (edit.command.edition() >= 1) record.set_restored_at(edit.state.settings().restored_at());
+  record.set_restored_at(edit.state.settings().restored_at());
   *record.mutable_spec() = spec;
   edit.state.put(std::move(record));
   if (spec.role() == pb::NodeSpec::LEDGER) end_write_off(edit.state, spec.name());
@@ -209,7 +173,7 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (const pb::NodeSpec& node : specs.nodes()) {
     if (Status own = check_enrolment(edit, node); !own) return own;
   }
-  for (const auto admit : {admit_nodes, admit_tenants, admit_chains}) {
+  for (const auto admit : {admit_nodes, admit_tenants, admit_names}) {
     if (Status admitted = admit(edit.state, specs); !admitted) return admitted;
   }
 
@@ -221,23 +185,21 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
     return listed == listed_nodes.end() ? nullptr : listed->second;
   };
   const FindNode find_node = [&](const std::string& name) -> const pb::NodeSpec* {
-    if (const pb::NodeSpec* listed = find_listed(name)) return listed;
-    const pb::NodeRecord* known = edit.state.node(name);
-    return known == nullptr ? nullptr : &known->spec();
+    const pb::NodeSpec* listed = find_listed(name);
+    return listed != nullptr ? listed : nodes_of(edit.state)(name);
   };
   std::vector<pb::Chain> chains;
   for (const pb::ChainSpec& spec : specs.chains()) {
     auto chain = resolve(spec, find_node);
     if (!chain) return chain.error();
-    const auto egress = parse_host_port(chain->egress_address());
-    const std::string plain =
-        egress && edit.command.edition() >= 1 ? format_host_port(*egress) : chain->egress_address();
-    if (std::ranges::count(taps_of(*chain), plain, &pb::Tap::packet_address) > 0)
-      return about_chain(spec,
-                         fail(Code::kInvalid, "its egress is one of its own taps, so packets would loop"));
-    const Status free = edit.command.edition() >= 1 ? admit_places(edit.state, *chain, find_node) : Status();
-    if (!free) return about_chain(spec, free.error());
     chains.push_back(std::move(*chain));
+  }
+  // An earlier release has answered its own commands, by rules that refused less.
+  if (edit.command.edition() == kEdition) {
+    for (const pb::NodeSpec& node : specs.nodes()) {
+      if (Status admitted = admit_addresses(edit.state, node); !admitted) return admitted;
+    }
+    if (Status admitted = admit_chains(edit.state, chains, find_node); !admitted) return admitted;
   }
 
   // Nothing fails from here on.

@@ -18,4 +18,8 @@ void Client::status(const std::string& node, std::function<void(Result<pb::Clust
   raft::call<pb::ClusterStatus>(groups_, kControlGroup, kStatus, request, std::move(done));
 }
 
+void Client::unheard(const pb::Audience& audience, std::function<void(Result<pb::Unheard>)> done) {
+  raft::call<pb::Unheard>(groups_, kControlGroup, kUnheard, audience, std::move(done));
+}
+
 }  // namespace cw::control

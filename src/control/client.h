@@ -16,6 +16,8 @@ class Client {
   // Of one node, or of all if `node` is empty.
   void status(const std::string& node, std::function<void(Result<pb::ClusterStatus>)> done);
 
+  void unheard(const pb::Audience& audience, std::function<void(Result<pb::Unheard>)> done);
+
  private:
   Runtime& runtime_;
   raft::GroupClient& groups_;

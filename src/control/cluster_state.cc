@@ -16,9 +16,11 @@ constexpr char kGroup = 'g';
 constexpr char kNode = 'n';
 constexpr char kSettings = 's';
 constexpr char kTenant = 't';
+constexpr char kVni = 'v';  // Its value is a tenant's name.
 constexpr char kExpulsion =
     'x';  // Then 's' for a server, 'n' for a node or 'm' for its moves, before the name.
 
+constexpr uint32_t kStoredFormat = 2;  // Earlier releases wrote 1, and refuse this.
 constexpr size_t kAnswersKept = 4096;
 
 std::string key_of(char kind, const std::string& name = {}) { return kind + name; }
@@ -42,10 +44,10 @@ std::string settings_key() { return key_of(kSettings); }
 Status ClusterState::load(const raft::View& saved) {
   const auto header = saved.get(key_of(kHeader));
   if (!header) return header.error();
-  if (*header && Reader(**header).varint() > kFormat)
+  if (*header && Reader(**header).varint() > kStoredFormat)
     return fail(Code::kIo, "the cluster's saved state is of a later version");
   bool readable = true;
-  Status scanned = saved.scan("", "", [&](std::string_view key, std::string_view value) {
+  Status scanned = saved.scan("", kRestatedKeys, [&](std::string_view key, std::string_view value) {
     readable = load_record(key, std::string(value));
     return readable;
   });
@@ -63,7 +65,7 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
   switch (key.front()) {
     case kHeader: {
       Reader header(value);
-      const bool known = header.varint() == kFormat;
+      const bool known = header.varint() != 0;
       revision_ = header.varint();
       return known && header.ok();
     }
@@ -79,6 +81,9 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
       return settings_.ParseFromString(value);
     case kTenant:
       return tenants_[name].ParseFromString(value);
+    case kVni:
+      vni_owners_[raft::read_ordered(name)] = value;
+      return true;
     case kExpulsion: {
       pb::Expulsion expulsion;
       if (!expulsion.ParseFromString(value)) return false;
@@ -92,7 +97,7 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
 
 void ClusterState::flush(raft::Batch& changes) {
   std::string header;
-  Writer(header).varint(kFormat);
+  Writer(header).varint(kStoredFormat);
   Writer(header).varint(revision_);
   changes.put(key_of(kHeader), std::move(header));
   for (const raft::Batch::Change& change : unsaved_.changes()) {
@@ -129,6 +134,8 @@ const pb::ChainRecord* ClusterState::chain_with_vni(uint32_t vni) const {
   const ChainId* id = find_in(by_vni_, vni);
   return id == nullptr ? nullptr : chain(*id);
 }
+
+const std::string* ClusterState::owner_of_vni(uint32_t vni) const { return find_in(vni_owners_, vni); }
 
 std::vector<const pb::ChainRecord*> ClusterState::chains_releasing(uint32_t vni) const {
   std::vector<const pb::ChainRecord*> records;
@@ -218,8 +225,8 @@ void ClusterState::put(pb::ChainRecord record) {
     chains_.emplace_back();
   } else {
     const pb::ChainRecord& old = chains_[id - 1];
-    concerns_taps = old.changed_at() != record.changed_at() || old.leaving_size() != record.leaving_size() ||
-                    record.retired() || old.verifier() != record.verifier();
+    concerns_taps =
+        old.changed_at() != record.changed_at() || record.retired() || old.verifier() != record.verifier();
     if (old.chain().vni() != record.chain().vni() && !record.lost()) record.clear_as_of();
     if (old.lost() && old.chain().vni() != 0) touch_all();
     if (concerns_taps) note_former_holders(old, record);
@@ -232,14 +239,12 @@ void ClusterState::put(pb::ChainRecord record) {
   chains_[id - 1] = std::move(record);
 }
 
-// Entries from before the certificate clock started may have been applied by a release that kept no such
-// list, and a replica that applies them again must reach the same state.
 void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const {
-  if (trust_.time() == 0 || old.chain().key() != record.chain().key()) return record.clear_former_holders();
-  NodeNames former = involved_taps(old);
+  if (old.chain().key() != record.chain().key()) return record.clear_former_holders();
+  NodeNames former = tap_names(old.chain());
   former.insert(old.former_holders().begin(), old.former_holders().end());
   former.insert(old.verifier());
-  for (const std::string& tap : involved_taps(record)) former.erase(tap);
+  for (const std::string& tap : tap_names(record.chain())) former.erase(tap);
   former.erase(record.verifier());
   former.erase("");
   record.mutable_former_holders()->Assign(former.begin(), former.end());
@@ -274,6 +279,10 @@ void ClusterState::note_start(const std::string& tap, uint64_t life) {
   if (node.life() != 0) node.set_chains_at_restart(chains_.size());
   node.set_life(life);
   unsaved_.put(key_of(kNode, tap), node.SerializeAsString());
+}
+
+void ClusterState::give_vni(uint32_t vni, const std::string& tenant) {
+  if (std::exchange(vni_owners_[vni], tenant) != tenant) unsaved_.put(key_of(kVni, vni), tenant);
 }
 
 void ClusterState::set_pulse(uint64_t pulse) {
@@ -330,8 +339,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   by_vni_[chain.vni()] = chain.id();
   ++chain_counts_[chain.tenant()];
   if (chain.removed()) closing_.insert(chain.id());
-  for (const std::string& tap : involved_taps(record)) work_[tap].chains.insert(chain.id());
-  if (!awaited_taps(record).empty()) awaiting_.insert(chain.id());
+  for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.insert(chain.id());
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
 }
 
@@ -348,8 +356,7 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   by_vni_.erase(chain.vni());
   --chain_counts_[chain.tenant()];
   closing_.erase(chain.id());
-  awaiting_.erase(chain.id());
-  for (const std::string& tap : involved_taps(record)) work_[tap].chains.erase(chain.id());
+  for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.erase(chain.id());
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
 }
 
@@ -361,7 +368,7 @@ void ClusterState::touch(const pb::ChainRecord& record, bool taps_too) {
   };
   if (!record.verifier().empty()) touch_node(record.verifier(), true);
   if (record.retired()) return;
-  for (const std::string& tap : involved_taps(record)) touch_node(tap, taps_too);
+  for (const std::string& tap : tap_names(record.chain())) touch_node(tap, taps_too);
 }
 
 }  // namespace cw::control

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/verdict.h"
+#include "control/path.h"
 #include "control/places.h"
-#include "control/rollout.h"
 #include "control/trust.h"
 #include "raft/store.h"
 
@@ -62,8 +62,7 @@ class ClusterState {
   // Chains that are not retired, by tenant and name.
   const std::map<std::pair<std::string, std::string>, ChainId>& chains_by_name() const { return by_name_; }
   const std::set<ChainId>& unplaced() const { return unplaced_; }
-  const std::set<ChainId>& closing() const { return closing_; }    // Removed, and not yet retired.
-  const std::set<ChainId>& awaiting() const { return awaiting_; }  // Those with awaited_taps().
+  const std::set<ChainId>& closing() const { return closing_; }  // Removed, and not yet retired.
   // By VNI, the chains that a restore has lost and that taps still forward.
   const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
   // Lost chains that have not been added again, where their tenant is known.
@@ -78,6 +77,7 @@ class ClusterState {
   const pb::ChainRecord* chain(const std::string& tenant, const std::string& name) const;
   const pb::ChainRecord* chain_with_vni(uint32_t vni) const;
   const pb::ControlResult* answer_to(uint64_t command) const;
+  const std::string* owner_of_vni(uint32_t vni) const;  // The tenant that has it, or ever had it.
 
   std::vector<const pb::ChainRecord*> chains_releasing(uint32_t vni) const;
 
@@ -98,8 +98,9 @@ class ClusterState {
   void erase_node(const std::string& name);
   void remember_answer(uint64_t command, const pb::ControlResult& result);
 
-  // Takes no revision. Stored logs hold commands that name revisions, which were counted without starts.
+  // These take no revision, since no node hears of them.
   void note_start(const std::string& tap, uint64_t life);
+  void give_vni(uint32_t vni, const std::string& tenant);
 
   // Takes no revision, since no node needs to hear of it.
   void set_pulse(uint64_t pulse);
@@ -125,6 +126,7 @@ class ClusterState {
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<uint32_t, pb::Group> groups_;
   std::deque<pb::ChainRecord> chains_;
+  std::unordered_map<uint32_t, std::string> vni_owners_;
   std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
 
   std::map<uint64_t, ChainId> by_revision_;
@@ -144,12 +146,14 @@ class ClusterState {
   std::set<std::string> draining_;
   std::set<ChainId> unplaced_;
   std::set<ChainId> closing_;
-  std::set<ChainId> awaiting_;
   std::set<ChainId> releasing_;
 
   std::set<std::string> touched_;
   raft::Batch unsaved_;
 };
+
+// Keys from this one on are no part of the state: upgrade.h gathers rows there.
+inline constexpr const char* kRestatedKeys = "~";
 
 // Under which the saved state has its ClusterSettings.
 std::string settings_key();

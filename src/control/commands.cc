@@ -30,7 +30,8 @@ Status seed(Edit edit, const pb::ClusterSeed& seed) {
   settings.set_operator_token_hash(seed.operator_token_hash());
   settings.set_replicas(seed.replicas());
   settings.set_retention(seed.retention());
-  if (edit.command.edition() >= 1) settings.set_export_key(new_export_key(edit));
+  settings.set_edition(edit.command.edition());
+  settings.set_export_key(new_export_key(edit));
   edit.state.put(std::move(settings));
   return {};
 }
@@ -64,21 +65,12 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
 
 // A removal is in effect only once the chain's tagger has heard of it. So a list waits too for those of its
 // chains that an earlier command removed.
-void await_removals_after(Edit edit, uint64_t revision, const pb::Removal& list = {}) {
-  std::set<std::pair<std::string_view, std::string_view>> listed;
-  for (const pb::ChainName& chain : list.chains()) listed.emplace(chain.tenant(), chain.name());
-  for (const ChainId id : edit.state.closing()) {
-    const pb::ChainRecord& record = *edit.state.chain(id);
-    if (record.changed_at() > revision || listed.contains({record.chain().tenant(), record.chain().name()}))
-      edit.result.add_waiting(id);
+void await_earlier_removals(Edit edit, const pb::Removal& list) {
+  for (const pb::ChainName& name : list.chains()) {
+    const pb::ChainRecord* record = edit.state.chain(name.tenant(), name.name());
+    if (record != nullptr && record->chain().removed() && !record->tagger_stopped())
+      edit.result.mutable_audience()->add_taps(record->chain().tagger().node());
   }
-}
-
-Status remove_one(Edit edit, const pb::ChainName& chain) {
-  const uint64_t before = edit.state.revision();
-  if (Status removed = remove_chain(edit, chain); !removed) return removed;
-  await_removals_after(edit, before);
-  return {};
 }
 
 // After these checks, a name can fail only by being absent.
@@ -89,12 +81,11 @@ Status remove_many(Edit edit, const pb::Removal& removal) {
   for (const std::string& tenant : removal.tenants()) {
     if (Status empty = check_no_chains(edit.state, tenant); !empty) return empty;
   }
-  const uint64_t before = edit.state.revision();
+  await_earlier_removals(edit, removal);
   uint32_t removed = 0;
   for (const pb::ChainName& chain : removal.chains()) removed += remove_chain(edit, chain) ? 1 : 0;
   for (const std::string& tenant : removal.tenants()) removed += remove_tenant(edit.state, tenant) ? 1 : 0;
   edit.result.set_removed(removed);
-  await_removals_after(edit, before, removal);
   return {};
 }
 
@@ -166,12 +157,12 @@ void retire_chain(Edit edit, ChainId id) {
   record.set_retired(true);
   if (const auto& ends = edit.command.decisions().list_ends(); ends.contains(id))
     record.set_list_end(ends.at(id));
-  if (edit.command.edition() >= 1) {
-    hold_vni(record, record.chain().vni());
-    hold_places(*state.chain(id), record);
+  if (has_inline_tap(record.chain())) {
+    pb::ChainRecord::GivenUp& former = *record.add_given_up();
+    former.set_vni(record.chain().vni());
+    for (const pb::Tap* tap : taps_of(record.chain())) former.add_taps(tap->node());
   }
-  record.clear_leaving();
-  record.clear_departed();
+  hold_places(*state.chain(id), record);
   record.clear_verifier();
   record.clear_verifier_address();
   record.mutable_chain()->clear_key();
@@ -197,7 +188,7 @@ void change_group(ClusterState& state, const pb::Group& group) {
 
 Status decide(Edit edit, const Command::Decisions& decisions) {
   ClusterState& state = edit.state;
-  for (const Command::Confirmed& confirmed : decisions.confirmed()) confirm_change(edit, confirmed);
+  for (const Command::Confirmed& confirmed : decisions.confirmed()) continue_closing(edit, confirmed);
   for (const Command::Move& move : decisions.moves()) move_chain(edit, move);
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
   for (const Command::Released& released : decisions.released()) release(state, released);
@@ -227,7 +218,7 @@ Status dispatch(Edit edit) {
     case Command::kApply:
       return apply_specs(edit, command.apply());
     case Command::kRemoveChain:
-      return remove_one(edit, command.remove_chain());
+      return remove_chain(edit, command.remove_chain());
     case Command::kRemove:
       return remove_many(edit, command.remove());
     case Command::kRotateKey:
@@ -266,6 +257,7 @@ Status dispatch(Edit edit) {
       return recover(edit, command.recovery());
     case Command::kStarts:
       return note_starts(edit.state, command.starts());
+    case Command::kRestatement:  // The Machine applies it.
     case Command::ACTION_NOT_SET:
       break;
   }
@@ -296,6 +288,12 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
     result.set_error(done.error().message);
   }
   result.set_revision(state.revision());
+  if (result.has_audience()) {
+    pb::Audience& audience = *result.mutable_audience();
+    const NodeNames taps(audience.taps().begin(), audience.taps().end());
+    audience.mutable_taps()->Assign(taps.begin(), taps.end());
+    audience.set_revision(state.revision());
+  }
   if (may_repeat && !is_to_be_repeated(result)) state.remember_answer(command.id(), result);
   return result;
 }

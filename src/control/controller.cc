@@ -24,23 +24,6 @@ constexpr Nanos kClosingTime = 10 * kSecond;
 
 constexpr int kMostChainSteps = 500;  // Of each kind in one command, so that it holds up no replica for long.
 
-// An exit sends nothing into its chain.
-bool may_send_on(const ClusterState& state, const std::string& tap) {
-  const pb::NodeRecord* node = state.node(tap);
-  return node != nullptr && node->spec().role() != pb::NodeSpec::EXIT;
-}
-
-// A moved tap's former process counts as lingering too, since the operator has that long to stop it.
-Nanos last_link(const ClusterState& state, const pb::ChainRecord& record) {
-  return std::ranges::any_of(record.departed(), std::bind_front(may_send_on, std::cref(state))) ? kLastLink
-                                                                                                : 0;
-}
-
-// Its move has gone ahead of settings that have no use for it, which must not wait long in case it has died.
-bool is_to_be_replaced(const pb::ChainRecord& record, const std::string& tap) {
-  return record.has_later() && std::ranges::count(taps_of(record.later()), tap, &pb::Tap::node) == 0;
-}
-
 void log_decisions(const ClusterState& state, const pb::ControlCommand::Decisions& decisions) {
   std::map<std::string_view, size_t> taken;
   for (const auto& move : decisions.moves()) ++taken[state.chain(move.chain())->verifier()];
@@ -83,9 +66,9 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   if (moves.empty()) moves = balancer_.plan(state, roster_, now);
   Decisions decisions;
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());
-  confirm_changes(state, now, decisions);
+  close_chains(state, now, decisions);
   retire_closed_chains(state, now, decisions);
-  release(state, now, decisions);
+  release(state, decisions);
   plan_recovery(state, roster_, now, decisions);
   if (now >= next_replica_plan_ && !waits_for_groups(state)) {
     next_replica_plan_ = now + kReplicaPeriod;
@@ -97,75 +80,35 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
 // A tap that is sent its chains in pages has a record only once it has that record's own revision.
 bool Controller::knows(const std::string& tap, const pb::ChainRecord& record) const {
   const Roster::Entry* heard = roster_.find(tap);
-  return heard != nullptr && heard->revision >= record.revision();
+  return heard != nullptr && heard->saved >= record.revision();
 }
 
-// A tap's former address may be dead, so traffic follows it as soon as it runs the chain. The step after
-// that waits for it to save.
-bool Controller::has_arrived(const std::string& tap, const pb::ChainRecord& record) const {
-  const Roster::Entry* heard = roster_.find(tap);
-  return heard != nullptr && heard->running >= record.revision() && joining_taps(record).contains(tap) &&
-         moved_taps(record.next(), record.chain()).contains(tap);
-}
-
-// Whether this has been asked of the record for as long as a tap that has left forwards, and `more`.
-bool Controller::has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more) {
-  return now >=
-         lingering_since_.emplace(std::pair(record.chain().id(), record.changed_at()), now).first->second +
-             kLingering + more;
-}
-
-bool Controller::may_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now) {
-  const auto has_heard = [&](const std::string& tap) {
-    return knows(tap, record) || has_arrived(tap, record) ||
-           (is_to_be_replaced(record, tap) && has_lingered(record, now)) ||
-           (awaits_departed(record) && !may_send_on(state, tap));
-  };
-  if (!std::ranges::all_of(awaited_taps(record), has_heard)) return false;
-  return !awaits_departed(record) || has_lingered(record, now, last_link(state, record));
-}
-
-// An open path excuses tampering, so it must not queue behind settings that may wait for a dead tap. A
-// witness that changes its place leaves as a part of those settings' own steps.
-bool Controller::may_old_path_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now) {
-  if (!record.has_next() || !old_path_open(record)) return false;
-  if (!record.leaving().empty() && must_leave_first(record, record.next())) return false;
-  pb::ChainRecord running = record;
-  running.clear_next();
-  running.clear_later();
-  return may_step(state, running, now);
-}
-
-void Controller::confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions) {
-  std::erase_if(lingering_since_, [&](const auto& entry) {
-    const auto [id, changed_at] = entry.first;
-    return (!state.awaiting().contains(id) && !state.releasing().contains(id)) ||
-           state.chain(id)->changed_at() != changed_at;
-  });
-  for (const ChainId id : state.awaiting()) {
+// A new leader begins a chain's time to empty again.
+void Controller::close_chains(const ClusterState& state, Nanos now, Decisions& decisions) {
+  std::erase_if(emptying_since_, [&](const auto& entry) { return !state.closing().contains(entry.first); });
+  for (const ChainId id : state.closing()) {
     const pb::ChainRecord& record = *state.chain(id);
-    const bool whole = may_step(state, record, now);
-    if (!whole && !may_old_path_step(state, record, now)) continue;
+    if (has_stopped(record)) continue;
+    const std::string* tap = awaited_tap(record);
+    const bool due = tap != nullptr ? knows(*tap, record)
+                                    : now >= emptying_since_.emplace(id, now).first->second +
+                                                 emptying_time(record.chain());
+    if (!due) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
     confirmed.set_chain(id);
     confirmed.set_changed_at(record.changed_at());
-    confirmed.set_exit_is_next(whole && exit_must_wait(record));
-    confirmed.set_old_path_only(!whole);
     if (decisions.confirmed_size() == kMostChainSteps) return;
   }
 }
 
-// A tap that is leaving keeps its old settings. A chain that has been retired has carried nothing for long.
-void Controller::release(const ClusterState& state, Nanos now, Decisions& decisions) {
+void Controller::release(const ClusterState& state, Decisions& decisions) {
   for (const ChainId id : state.releasing()) {
     const pb::ChainRecord& record = *state.chain(id);
     const auto has_let_go = [&](const std::string& tap) {
-      return state.node(tap) == nullptr ||
-             (knows(tap, record) && std::ranges::count(record.leaving(), tap) == 0);
+      return state.node(tap) == nullptr || knows(tap, record);
     };
     const auto is_free = [&](const auto& former) { return std::ranges::all_of(former.taps(), has_let_go); };
     if (!std::ranges::all_of(record.given_up(), is_free)) continue;
-    if (!record.retired() && !has_lingered(record, now)) continue;
     pb::ControlCommand::Released& released = *decisions.add_released();
     released.set_chain(id);
     released.set_revision(record.revision());

@@ -20,13 +20,9 @@ class Controller {
 
   void tick();
   Decisions decide(const ClusterState& state, Nanos now);
-  bool has_arrived(const std::string& tap, const pb::ChainRecord& record) const;
   bool knows(const std::string& tap, const pb::ChainRecord& record) const;
-  bool has_lingered(const pb::ChainRecord& record, Nanos now, Nanos more = 0);
-  void release(const ClusterState& state, Nanos now, Decisions& decisions);
-  bool may_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now);
-  bool may_old_path_step(const ClusterState& state, const pb::ChainRecord& record, Nanos now);
-  void confirm_changes(const ClusterState& state, Nanos now, Decisions& decisions);
+  void release(const ClusterState& state, Decisions& decisions);
+  void close_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void propose(Decisions decisions);
 
@@ -36,8 +32,8 @@ class Controller {
   DeathWatch death_watch_;
   Balancer balancer_;
   std::map<ChainId, Nanos> closing_since_;
-  std::map<std::pair<ChainId, uint64_t>, Nanos> lingering_since_;  // By chain and change.
-  Nanos led_at_ = kLongAgo;                                        // The last tick as leader.
+  std::map<ChainId, Nanos> emptying_since_;
+  Nanos led_at_ = kLongAgo;  // The last tick as leader.
   Nanos next_replica_plan_ = 0;
   bool proposing_ = false;
 };

@@ -3,16 +3,16 @@
 #include <fmt/ranges.h>
 
 #include "control/groups.h"
+#include "control/path.h"
 #include "control/protocol.h"
 #include "control/recovery.h"
 #include "control/replica_plan.h"
-#include "control/rollout.h"
 
 namespace cw::control {
 namespace {
 
 constexpr size_t kChainsNamed = 10;
-constexpr std::string_view kOperatorsTurn = "which only you can move or remove";
+constexpr std::string_view kOperatorsTurn = "which only you can move, replace or remove";
 
 // Only the tap itself can say that it has no chain that a restore has lost. One that is silent may be cut
 // off.
@@ -23,11 +23,6 @@ bool may_carry_lost_chain(const ClusterState& state, const Roster& roster, const
 
 DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name) {
   const std::set<ChainId>& chains = state.work(name).chains;
-  const auto has_just_left = [&](ChainId id) {
-    return std::ranges::count(state.chain(id)->departed(), name) > 0;
-  };
-  if (chains.empty() && std::ranges::any_of(state.awaiting(), has_just_left))
-    return {false, "it still forwards what was on its way when it left a chain"};
   if (chains.empty() && may_carry_lost_chain(state, roster, name)) {
     const Roster::Entry* heard = roster.find(name);
     return {false, heard == nullptr || !heard->has_old_chains || state.orphans().empty()
@@ -35,14 +30,8 @@ DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const s
                        : "it carries a chain that a restore has lost; add that again, and move or remove it"};
   }
   if (chains.empty()) return {true};
-  const auto is_leaving = [&](ChainId id) {
-    const pb::ChainRecord& record = *state.chain(id);
-    return record.chain().removed() ||
-           std::ranges::none_of(taps_of(wanted_settings(record)),
-                                [&](const pb::Tap* tap) { return tap->node() == name; });
-  };
-  if (std::ranges::all_of(chains, is_leaving))
-    return {false, "it is leaving its chains, and waits for their other nodes to confirm that"};
+  if (std::ranges::all_of(chains, [&](ChainId id) { return state.closing().contains(id); }))
+    return {false, "its chains are closing"};
   std::vector<std::string> names;
   for (const ChainId id : chains) {
     if (names.size() == kChainsNamed) break;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "control/chain_settings.h"
 #include "control/cluster_state.h"
 
@@ -13,19 +15,31 @@ struct Edit {
   pb::ControlResult& result;
 };
 
+inline FindNode nodes_of(const ClusterState& state) {
+  return [&state](const std::string& name) {
+    const pb::NodeRecord* known = state.node(name);
+    return known == nullptr ? nullptr : &known->spec();
+  };
+}
+
+// chain_rules.cc
+// Whether the cluster can take these chains, new or changed, beside its others.
+Status admit_chains(const ClusterState& state, std::span<const pb::Chain> chains, const FindNode& find_node);
+// Whether the node's chains let it have these addresses.
+Status admit_addresses(const ClusterState& state, const pb::NodeSpec& node);
+
 // apply_specs.cc
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs);
 
 // chain_edits.cc
-// Saves `chain` as a new chain, or as the next version of `old` unless nothing differs. A version that adds
-// taps waits for them.
+// Saves `chain` as a new chain, or as the next version of `old` unless nothing differs.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain);
-// Gives the chain its taps' present addresses. That is not the operator's change, so it ends no restore.
+// Makes `chain` the next version, under the same id and key.
+void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain);
+// Gives the chain its taps' present addresses.
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
-// Its taps run these settings, which a restore has lost. They get to the restored ones as to any others.
-void roll_out_from(Edit edit, pb::ChainRecord record, pb::Chain running, std::string why);
-// Takes the step that waited for the chain's taps, unless the chain has changed since.
-void confirm_change(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
+// Takes a closing chain's next step, unless the chain has changed since.
+void continue_closing(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 // Removes it if need be, and has its taps take no packet for it while it closes.
 void evict_chain(Edit edit, pb::ChainRecord record);

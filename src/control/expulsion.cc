@@ -62,8 +62,7 @@ pb::Expulsion new_expulsion(Edit edit, const std::string& name, bool whole_serve
   pb::Expulsion expulsion;
   expulsion.set_name(name);
   expulsion.set_whole_server(whole_server);
-  if (edit.command.edition() >= 1)
-    expulsion.set_time(std::max(edit.command.time(), edit.state.trust().time()));
+  expulsion.set_time(std::max(edit.command.time(), edit.state.trust().time()));
   return expulsion;
 }
 
@@ -86,7 +85,7 @@ void rotate_all_keys(Edit edit) {
 // A backup holds every chain's key.
 bool passes_backups(Edit edit, const std::string& name) {
   const pb::NodeRecord* node = edit.state.node(name);
-  return edit.command.edition() >= 1 && node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY;
+  return node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY;
 }
 
 std::string host_of(const pb::NodeSpec& node) {
@@ -133,20 +132,13 @@ Status remove_node(ClusterState& state, const std::string& name) {
     if (!is_member(group, name)) continue;
     return fail(Code::kConflict, "node '{}' still has a replica of group {}; drain it first", name, id);
   }
-  for (const pb::ChainRecord& old : state.chains()) {
-    if (std::ranges::count(old.departed(), name) == 0) continue;
-    pb::ChainRecord record = old;
-    record.mutable_departed()->erase(std::ranges::find(record.departed(), name));
-    state.put(std::move(record));
-  }
   state.erase_node(name);
   return {};
 }
 
 Status expel_node(Edit edit, const std::string& name) {
   const pb::NodeRecord* node = edit.state.node(name);
-  const bool knew_all =
-      (edit.state.ledgers().contains(name) && edit.command.edition() >= 1) || passes_backups(edit, name);
+  const bool knew_all = edit.state.ledgers().contains(name) || passes_backups(edit, name);
   Status done;
   if (node != nullptr && node->spec().role() == pb::NodeSpec::GATEWAY)
     done = check_cluster_survives(edit, {name});
@@ -160,14 +152,14 @@ Status expel_node(Edit edit, const std::string& name) {
 // The nodes keep their records. They fall silent, and their chains and replicas move as after any death.
 Status expel_server(Edit edit, const std::string& server) {
   const NodeNames nodes = nodes_on(edit.state, server);
-  const bool known = !nodes.empty() || (edit.command.edition() >= 1 && was_ever_seen(edit.state, server));
+  const bool known = !nodes.empty() || was_ever_seen(edit.state, server);
   if (!known && !edit.command.unseen()) {
     return fail(Code::kNotFound, "no node is on a server '{}'; if that is its name, add --unseen", server);
   }
   if (server.size() > kLongestServerName) return fail(Code::kInvalid, "no server has so long a name");
   if (Status safe = check_cluster_survives(edit, nodes); !safe) return safe;
   pb::Expulsion expulsion = new_expulsion(edit, server, true);
-  if (edit.command.edition() >= 1) write_off(edit.state, nodes, expulsion);
+  write_off(edit.state, nodes, expulsion);
   expulsion.set_keys_owed(!expulsion.ledgers().empty());
   edit.state.put(std::move(expulsion));
   rotate_keys_known_to(edit, nodes);
@@ -242,7 +234,7 @@ Status admit(Edit edit, const pb::Admission& admission) {
   for (const Trust::Key& key : keys) {
     const auto found = state.trust().expulsions().find(key);
     if (found == state.trust().expulsions().end()) continue;
-    if (admission.enrolment() == 0 && edit.command.edition() >= 1)
+    if (admission.enrolment() == 0)
       return fail(Code::kInvalid,
                   "give the enrolment of the server's new certificate, or the old one would count");
     pb::Expulsion expulsion = found->second;

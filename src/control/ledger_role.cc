@@ -7,6 +7,7 @@
 #include "control/recovery_plan.h"
 #include "control/replica_keeper.h"
 #include "control/status.h"
+#include "control/unheard.h"
 #include "raft/beat.h"
 
 namespace cw::control {
@@ -37,6 +38,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
       agent_(runtime, options.self, {options.ledgers}, agent_hooks(options)) {
   sync_server_.emplace(runtime, host_, client_, roster_, agent_.directory(), options.self.rpc_address());
   serve_status(runtime, host_, roster_, options.self.name());
+  serve_unheard(host_, roster_);
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
     take_command(std::move(command), std::move(reply));
   });
@@ -93,7 +95,8 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
 void LedgerRole::take_command(std::string command, Runtime::Reply reply) {
   auto parsed = parse_message<pb::ControlCommand>(command);
   const ClusterState* state = state_on(host_);
-  if (parsed && state != nullptr && (parsed->has_expel_server() || parsed->has_expel_node())) {
+  if (state == nullptr) return reply(no_state());
+  if (parsed && (parsed->has_expel_server() || parsed->has_expel_node())) {
     const NodeNames down = not_serving(*state, roster_, runtime_.now());
     parsed->mutable_down()->Assign(down.begin(), down.end());
     command = parsed->SerializeAsString();
@@ -122,6 +125,7 @@ void LedgerRole::offer_a_vote() {
 
 void LedgerRole::tick() {
   raft::after_beats(runtime_, kBeatsPerTick, [this] { tick(); });
+  restater_.tick();
   certificate_clock_.tick();
   write_off_the_expelled();
   keep_replicas(host_, agent_.directory(), agent_.self());
@@ -130,7 +134,8 @@ void LedgerRole::tick() {
 std::optional<uint64_t> LedgerRole::unowned_chains() const {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !host_.leads(kControlGroup)) return std::nullopt;
-  return make_status(*state, roster_, /*taps=*/{}, /*node=*/"", runtime_.now()).unowned_chains();
+  return make_status(*state, roster_, /*taps=*/{}, /*node=*/"", runtime_.now(), runtime_.wall())
+      .unowned_chains();
 }
 
 }  // namespace cw::control

@@ -6,6 +6,7 @@
 #include "control/controller.h"
 #include "control/recovery_plan.h"
 #include "control/sync_server.h"
+#include "control/upgrade.h"
 
 namespace cw::control {
 
@@ -54,6 +55,7 @@ class LedgerRole {
   Client client_;
   std::optional<SyncServer> sync_server_;  // Absent while the host, which it needs, starts its replicas.
   raft::Host host_;
+  Restater restater_{runtime_, host_};
   Controller controller_;
   CertificateClock certificate_clock_;
   Agent agent_;

@@ -28,7 +28,6 @@ struct Bounds {
 
 inline constexpr Bounds kMaxDelayUs{100, 3000, 20'000};
 inline constexpr Bounds kMacBits{32, 32, 128};
-inline constexpr Bounds kOwnLanes{0, 32, 1'000'000};
 
 inline constexpr uint32_t kDefaultCapacityPps = 1'000'000;
 

@@ -2,6 +2,7 @@
 
 #include "control/commands.h"
 #include "control/protocol.h"
+#include "control/upgrade.h"
 
 namespace cw::control {
 
@@ -10,6 +11,10 @@ Machine::Machine(const raft::View& saved, Hooks hooks) : saved_(saved), hooks_(s
 Result<std::string> Machine::apply(std::string_view command, raft::Batch& changes) {
   const auto parsed = parse_message<pb::ControlCommand>(std::string(command));
   if (!parsed) return parsed.error();
+  if (parsed->has_restatement()) {
+    const Status applied = apply_restatement(*parsed, saved_, state_, changes);
+    return applied ? Result<std::string>() : applied.error();
+  }
   const pb::ControlResult result = execute(state_, *parsed);
   state_.flush(changes);
   if (is_to_be_repeated(result)) return outcome_of(result).error();
@@ -33,9 +38,14 @@ void Machine::load() {
   }
 }
 
+const Machine* machine_on(const raft::Host& host) {
+  return static_cast<const Machine*>(host.machine(kControlGroup));
+}
+
 const ClusterState* state_on(const raft::Host& host) {
-  const auto* machine = static_cast<const Machine*>(host.machine(kControlGroup));
-  return machine != nullptr && machine->state().seeded() ? &machine->state() : nullptr;
+  const Machine* machine = machine_on(host);
+  if (machine == nullptr || !machine->state().seeded() || awaits_upgrade(machine->state())) return nullptr;
+  return &machine->state();
 }
 
 }  // namespace cw::control

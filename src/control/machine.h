@@ -23,6 +23,7 @@ class Machine final : public raft::StateMachine {
   void reload() override;
 
   const ClusterState& state() const { return state_; }
+  const raft::View& saved() const { return saved_; }
 
  private:
   void load();
@@ -32,7 +33,11 @@ class Machine final : public raft::StateMachine {
   ClusterState state_;
 };
 
-// Null unless the host has a replica of group 0 that is past the seed. Do not keep it past the callback.
+// Null unless the host has a replica of group 0. Keep neither past the callback.
+const Machine* machine_on(const raft::Host& host);
+// Also null before the seed, and while the state awaits an upgrade.
 const ClusterState* state_on(const raft::Host& host);
+
+inline Error no_state() { return fail(Code::kUnavailable, "this node does not hold the cluster's state"); }
 
 }  // namespace cw::control

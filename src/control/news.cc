@@ -13,13 +13,6 @@ constexpr size_t kPageBytes = 512 << 10;
 // Chains by the revision at which they last changed for the node.
 using Changes = std::map<uint64_t, ChainId>;
 
-// If not, the tap is only to keep what it has.
-bool is_on_a_path(const pb::ChainRecord& record, const std::string& tap) {
-  if (tap == record.next().exit().node() && exit_must_wait(record)) return false;
-  return std::ranges::count(taps_of(record.chain()), tap, &pb::Tap::node) > 0 ||
-         joining_taps(record).contains(tap);
-}
-
 // What a ledger node needs in order to tell who may claim the chain, and whose turns its writes take.
 pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
   pb::ChainRecord brief;
@@ -38,14 +31,8 @@ pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, Chain
     record.mutable_chain()->clear_key();
     return record;
   }
-  if (joining_taps(record).contains(node.name())) {
-    record.mutable_next()->set_key(record.chain().key());
-    record.mutable_chain()->Swap(record.mutable_next());
-  }
   record.mutable_chain()->set_remembered(record.chain().id() <= chains_at_restart);
   record.clear_given_up();
-  record.clear_next();
-  record.clear_later();
   record.clear_history();
   return record;
 }
@@ -75,8 +62,7 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   for (const ChainId id : work.chains) {
     keep.add_ids(id);
     const pb::ChainRecord& record = *state.chain(id);
-    if (record.revision() <= since) continue;
-    if (!is_tap(node.role()) || is_on_a_path(record, node.name())) changes[record.revision()] = id;
+    if (record.revision() > since) changes[record.revision()] = id;
   }
   for (const auto& [vni, id] : state.orphans()) {
     if (is_tap(node.role())) keep.add_ids(id);

@@ -1,7 +1,7 @@
 #include "control/places.h"
 
 #include "base/point.h"
-#include "control/rollout.h"
+#include "control/path.h"
 
 namespace cw::control {
 namespace {
@@ -26,13 +26,14 @@ Places places_of(const pb::Chain& chain) {
   return places;
 }
 
-Places plain_places_of(const pb::ChainRecord& record) {
+Places plain_places_of(const pb::Chain& chain) {
   Places places;
-  if (record.retired()) return places;
-  add_places(record.chain(), true, places);
-  add_places(record.next(), true, places);
-  add_places(record.later(), true, places);
+  add_places(chain, true, places);
   return places;
+}
+
+Places plain_places_of(const pb::ChainRecord& record) {
+  return record.retired() ? Places() : plain_places_of(record.chain());
 }
 
 void hold_places(const pb::ChainRecord& before, pb::ChainRecord& record) {

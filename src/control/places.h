@@ -23,7 +23,8 @@ using Places = std::set<Place>;
 // Those of all its points.
 Places places_of(const pb::Chain& chain);
 
-// Those of the plain points, in its settings and in any that wait. None if it is retired.
+// Those of the plain points. A retired chain has none.
+Places plain_places_of(const pb::Chain& chain);
 Places plain_places_of(const pb::ChainRecord& record);
 
 // Has `record` hold the plain places of `before` that it no longer has, until their taps have heard.

@@ -7,13 +7,11 @@ namespace cw::control {
 
 inline constexpr uint32_t kControlGroup = 0;
 
-// The version of commands, snapshots, sync messages and caches.
+// The version of commands, sync messages and caches.
 inline constexpr uint32_t kFormat = 1;
 
-// Which rules a command was given under. Stored logs are applied again after an upgrade, so a change to what
-// a command does holds only from its edition on. Edition 0 is all that came before the field.
-// Edition 2 skips chain ids after a restore (skip_unheard_ids).
-inline constexpr uint32_t kEdition = 2;
+// Raise it in a release that changes what a command does, or the form of the state (upgrade.h).
+inline constexpr uint32_t kEdition = 3;
 
 // Served by group 0's replicas.
 inline constexpr Method kSync = 60;      // SyncRequest -> SyncUpdate
@@ -21,6 +19,7 @@ inline constexpr Method kCommand = 61;   // ControlCommand -> ControlResult
 inline constexpr Method kStatus = 62;    // StatusRequest -> ClusterStatus
 inline constexpr Method kPresence = 63;  // StatusRequest -> TapPresence
 inline constexpr Method kRelay = 64;     // Heartbeats -> an empty message
+inline constexpr Method kUnheard = 68;   // Audience -> Unheard
 
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.

@@ -27,7 +27,6 @@ void restore_chain(Edit edit, pb::ChainRecord record, uint64_t stamp) {
   if (edit.command.edition() >= 1) record.set_as_of(as_of(record));
   if (record.chain().removed()) return edit.state.put(std::move(record));
   record.set_last_version(std::max<uint32_t>(record.last_version(), time_of_stamp(stamp) / kSecond));
-  record.mutable_chain()->clear_original_hops();  // Its taps may have run versions that are lost.
   give_new_key(edit, std::move(record), kRestoreNote);
 }
 
@@ -138,8 +137,7 @@ void take_in_path(Edit edit, pb::ChainRecord record, const pb::Tenure& tenure) {
     ran.set_restored_at(tenure.restored_at());
     ran.set_as_of(tenure.as_of());
   }
-  if (path.removed()) return edit.state.put(std::move(record));
-  roll_out_from(edit, std::move(record), path, kRestoreNote);
+  edit.state.put(std::move(record));
 }
 
 void take_in(Edit edit, const pb::Tenure& tenure) {
@@ -160,7 +158,7 @@ void take_in(Edit edit, const pb::Tenure& tenure) {
     take_in_path(edit, *behind(state, tenure), tenure);
   } else if (due == Due::kHold) {
     pb::ChainRecord record = *state.chain(tenure.chain());
-    hold_vni(record, tenure.vni());
+    record.add_given_up()->set_vni(tenure.vni());
     state.put(std::move(record));
   } else if (due == Due::kForward) {
     reserve_ids(state, tenure.chain());

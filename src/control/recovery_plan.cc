@@ -66,7 +66,7 @@ void plan_caught_up(const ClusterState& state, const Roster& roster,
     if (has_caught_up(state, node)) continue;
     const Roster::Entry* heard = roster.find(name);
     if (heard == nullptr || heard->has_old_chains) continue;
-    if (heard->running < stamp_at(state.settings().restored_at()) || heard->running > state.revision())
+    if (heard->revision < stamp_at(state.settings().restored_at()) || heard->revision > state.revision())
       continue;
     decisions.add_caught_up(name);
     decisions.set_caught_up_with(state.settings().restored_at());

@@ -34,8 +34,8 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   if (entry.heard_at == kLongAgo) entry.first_heard_at = now;
   if (first || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
   entry.heard_at = now;
-  entry.revision = report.has_saved() ? std::min(revision, report.saved()) : revision;
-  entry.running = revision;
+  entry.saved = report.has_saved() ? std::min(revision, report.saved()) : revision;
+  entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();
   entry.version = report.version();
   entry.unwatched = report.unwatched();

@@ -31,8 +31,8 @@ class Roster {
     Nanos heard_at = kLongAgo;
     Nanos up_since = 0;
     Nanos first_heard_at = 0;
-    uint64_t revision = 0;  // That the node knows. A tap would know it after a restart too.
-    uint64_t running = 0;   // The revision that its present process follows, saved or not.
+    uint64_t revision = 0;  // That its present process follows.
+    uint64_t saved = 0;     // It would lack nothing up to this revision after a restart.
     uint32_t max_lag_ms = 0;
     bool disk_full = false;
     Nanos disk_full_at = kLongAgo;  // When it last said so.

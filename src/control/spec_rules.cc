@@ -265,7 +265,6 @@ Status check_chain(const pb::ChainSpec& chain) {
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
       check_max_delay(chain),
       check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),
-      check_bounds("own_lanes", chain.has_own_lanes(), chain.own_lanes(), kOwnLanes),
       check_functions(chain),
       check_ways(chain),
   });

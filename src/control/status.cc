@@ -127,12 +127,10 @@ void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusReque
   }
 }
 
-Error not_ready() { return fail(Code::kUnavailable, "this node does not hold the cluster's state"); }
-
 }  // namespace
 
 pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
-                              const std::string& node, Nanos now) {
+                              const std::string& node, Nanos now, Nanos wall) {
   pb::ClusterStatus status;
   status.set_revision(state.revision());
   status.set_retention(state.settings().retention());
@@ -143,7 +141,10 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   for (const auto& [name, record] : state.nodes()) {
     if (node.empty() || node == name) *status.add_nodes() = node_status(state, roster, taps, record, now);
   }
-  size_t unowned = state.unplaced().size();
+  // A chain that has only just been added has no verdict that is due.
+  size_t unowned = std::ranges::count_if(state.unplaced(), [&](ChainId id) {
+    return std::abs(wall - state.chain(id)->chain().added_at()) > kBehindMs * kMillisecond;
+  });
   for (const std::string& verifier : state.verifiers()) {
     const Roster::Entry* entry = roster.find(verifier);
     if (entry == nullptr || now - entry->heard_at > kSilenceLimit)
@@ -159,22 +160,23 @@ void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std:
   serve<pb::StatusRequest, pb::TapPresence>(runtime, kPresence,
                                             [&](const pb::StatusRequest& request, const auto& answer) {
                                               const ClusterState* state = state_on(host);
-                                              if (state == nullptr) return answer(not_ready());
+                                              if (state == nullptr) return answer(no_state());
                                               answer(presence(*state, roster, request.node(), runtime.now()));
                                             });
   raft::serve<pb::StatusRequest, pb::ClusterStatus>(
       host, kStatus,
       [&, own_name = std::move(own_name)](raft::GroupId, const pb::StatusRequest& request,
                                           const auto& answer) {
-        if (state_on(host) == nullptr) return answer(not_ready());
+        if (state_on(host) == nullptr) return answer(no_state());
         const pb::Group& group = state_on(host)->groups().at(kControlGroup);
         gather_taps(runtime, group, request, [&, request, answer](const TapWords& taps) {
           const ClusterState* state = state_on(host);
-          if (state == nullptr || !host.leads(kControlGroup)) return answer(not_ready());
+          if (state == nullptr || !host.leads(kControlGroup)) return answer(no_state());
           if (!request.node().empty() && state->node(request.node()) == nullptr) {
             return answer(fail(Code::kNotFound, "there is no node '{}'", request.node()));
           }
-          pb::ClusterStatus status = make_status(*state, roster, taps, request.node(), runtime.now());
+          pb::ClusterStatus status =
+              make_status(*state, roster, taps, request.node(), runtime.now(), runtime.wall());
           status.set_controller(own_name);
           answer(std::move(status));
         });

@@ -16,7 +16,7 @@ using TapWords = std::map<std::string, LastWord>;
 
 // The status of `node`, or of every node if that is empty, as group 0's leader sees it.
 pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
-                              const std::string& node, Nanos now);
+                              const std::string& node, Nanos now, Nanos wall);
 
 // Serves kStatus and kPresence. The arguments must last as long as the runtime.
 void serve_status(Runtime& runtime, raft::Host& host, const Roster& roster, std::string own_name);

@@ -96,7 +96,6 @@ pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revisio
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return router_.redirect(node.role());
   pb::SyncUpdate news = news_for(*state, node, revision);
-  if (node.role() == pb::NodeSpec::VERIFIER) closing_ages_.tell(news, runtime_.now());
   return router_.is_leaving_for(*state, node.role()) && is_empty(news) ? router_.redirect(node.role()) : news;
 }
 
@@ -110,10 +109,8 @@ void SyncServer::on_applied(const std::set<std::string>& touched) {
 void SyncServer::tick() {
   raft::after_beats(runtime_, 1, [this] { tick(); });
   router_.reroute(held_);
-  if (const ClusterState* state = state_on(host_)) {
-    if (state->nodes().size() < roster_.size()) roster_.forget_all_but(*state);
-    closing_ages_.watch(*state, runtime_.now());
-  }
+  if (const ClusterState* state = state_on(host_); state != nullptr && state->nodes().size() < roster_.size())
+    roster_.forget_all_but(*state);
   held_.answer_overdue(runtime_.now());
 }
 

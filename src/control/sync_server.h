@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/closing_ages.h"
 #include "control/machine.h"
 #include "control/sync_router.h"
 
@@ -28,7 +27,6 @@ class SyncServer {
   Registrar registrar_;
   HeartbeatRelay relay_;
   SyncRouter router_;
-  ClosingAges closing_ages_;
   HeldSyncs held_;
   uint64_t told_everyone_at_ = 0;  // A revision.
 };

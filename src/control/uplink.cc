@@ -3,9 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
-
-#include "control/rollout.h"
 
 namespace cw::control {
 namespace {
@@ -36,9 +33,6 @@ constexpr Nanos kNewsPatience = kSecond;
 constexpr Nanos kSeniorsPatience = 60 * kSecond;
 constexpr Nanos kLookForSeniorEvery = 2 * kSecond;
 
-// A first answer takes about 0.1 s. Of three replicas one serves, whichever two of five are away.
-constexpr std::array kAskAsideAfter{200 * kMillisecond, 270 * kMillisecond, 340 * kMillisecond};
-
 bool is_refusal(const Error& error) { return error.code != Code::kUnavailable && error.code != Code::kIo; }
 
 }  // namespace
@@ -67,40 +61,6 @@ Uplink::Uplink(Runtime& runtime, const pb::NodeSpec& self, Ways ways, const Dire
 void Uplink::start() {
   started_at_ = runtime_.now();
   direct() ? try_elsewhere("") : move_to_senior(0);
-  const auto is_inline = [](const auto& entry) { return has_inline_tap(entry.second.chain()); };
-  if (ways_.first_answer_within > 0 && std::ranges::any_of(directory_.chains(), is_inline))
-    hurry(started_at_ + ways_.first_answer_within);
-}
-
-void Uplink::hurry(Nanos until) {
-  const raft::Addresses members = directory_.group_addresses(kControlGroup);
-  const size_t first = runtime_.random();
-  for (size_t i = 0; i < std::min(members.size(), kAskAsideAfter.size()); ++i) {
-    runtime_.after(kAskAsideAfter[i], [this, until, replica = members[(first + i) % members.size()]] {
-      ask_aside(replica, until);
-    });
-  }
-}
-
-// Only an answer changes anything. Failures and refusals are for the ordinary sync to meet.
-void Uplink::ask_aside(const std::string& replica, Nanos until) {
-  const auto give_up = [this, replica] {
-    if (!direct() || replica_ != replica) runtime_.hang_up(replica);
-  };
-  if (answered_at_ > kLongAgo || runtime_.now() >= until) return give_up();
-  pb::SyncRequest asked = request();
-  asked.set_junior(false);
-  call<pb::SyncUpdate>(runtime_, replica, kSync, asked, kAnswerMargin,
-                       [=, this, asked_at = runtime_.now()](const Result<pb::SyncUpdate>& update) {
-                         if (!update || answered_at_ > kLongAgo) return give_up();
-                         if (update->ask_again())
-                           return runtime_.after(kLeastPause, [=, this] { ask_aside(replica, until); });
-                         if (update->redirected() || update->revision() < directory_.revision())
-                           return give_up();
-                         move_to_senior(ways_.seniors.size());
-                         replica_ = replica;
-                         take(*update, asked_at);
-                       });
 }
 
 bool Uplink::in_touch() const {

@@ -17,9 +17,6 @@ struct Ways {
   std::vector<std::string> ledgers;
   // A tap's: the nodes of its server that come before it, in their order.
   std::vector<std::string> seniors;
-  // A tap with inline chains in its cache needs its first answer within this time. If that is slow to come,
-  // it asks further replicas as well, and stays with the first that answers.
-  Nanos first_answer_within = 0;
 };
 
 // Keeps one node's sync going, whatever fails. A server has one connection to group 0: its first node calls a
@@ -60,8 +57,6 @@ class Uplink {
   void take(const pb::SyncUpdate& update, Nanos asked_at);
   void fail_once();
 
-  void hurry(Nanos until);
-  void ask_aside(const std::string& replica, Nanos until);
   void doubt();
   void ask_again_if_unanswered();
   void leave_senior();

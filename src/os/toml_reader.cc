@@ -176,6 +176,8 @@ std::vector<TomlReader> TomlReader::tables(std::string_view key) {
   return all;
 }
 
+Error TomlReader::error(std::string_view why) const { return file_->error_at(table_->values->source(), why); }
+
 Status TomlReader::finish() const {
   for (const Table& table : file_->tables) {
     for (const auto& [key, value] : *table.values) {

@@ -33,6 +33,9 @@ class TomlReader {
   // Records a fault at the line of `key`, or of this table if it has no such key.
   void reject(std::string_view key, std::string_view why);
 
+  // "file:line: why", for the line of this table. It records nothing.
+  Error error(std::string_view why) const;
+
   // For the whole file: a key that no getter asked for, or else the first fault, as "file:line: cause".
   Status finish() const;
 

@@ -32,9 +32,6 @@ void read_tuning(io::TomlReader& table, pb::ChainSpec& chain) {
   if (const auto bits = table.integer("mac_bits", control::kMacBits.least, control::kMacBits.most)) {
     chain.set_mac_bits(*bits);
   }
-  if (const auto lanes = table.integer("own_lanes", control::kOwnLanes.least, control::kOwnLanes.most)) {
-    chain.set_own_lanes(*lanes);
-  }
 }
 
 pb::ChainSpec read_chain(io::TomlReader& table) {
@@ -83,7 +80,6 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   if (chain.has_max_delay_us())
     write_text(out, "max_delay", format_duration(chain.max_delay_us() * kMicrosecond));
   if (chain.has_mac_bits()) out += fmt::format("mac_bits = {}\n", chain.mac_bits());
-  if (chain.has_own_lanes()) out += fmt::format("own_lanes = {}\n", chain.own_lanes());
   for (const pb::FunctionSpec& function : chain.functions()) {
     out += "\n[[chain.function]]\n";
     write_text(out, "name", function.name());
@@ -111,6 +107,16 @@ pb::ApplySpecs read_specs(io::TomlReader& file) {
   }
   for (io::TomlReader& table : file.tables("chain")) *specs.add_chains() = read_chain(table);
   return specs;
+}
+
+Error with_line(const Error& error, const std::filesystem::path& path) {
+  auto file = std::filesystem::is_regular_file(path) ? io::TomlReader::open(path) : error;
+  if (!file) return error;
+  for (io::TomlReader& table : file->tables("chain")) {
+    if (error.message.starts_with(control::about_chain(read_chain(table), {}).message))
+      return {error.code, table.error(error.message).message};
+  }
+  return error;
 }
 
 std::string write_specs(const pb::ApplySpecs& specs) {

@@ -9,6 +9,9 @@ namespace cw::node {
 // them. Tenants come without token hashes. Faults are left in `file`, for its finish().
 pb::ApplySpecs read_specs(io::TomlReader& file);
 
+// If the error is about one of the file's chains, puts the file's name and that chain's line in front.
+Error with_line(const Error& error, const std::filesystem::path& path);
+
 // The tables that read_specs reads.
 std::string write_specs(const pb::ApplySpecs& specs);
 

@@ -82,6 +82,7 @@ struct Settings {
   // What a new cluster starts with. Set-up makes a token for each tenant.
   std::vector<std::string> tenants;
   std::vector<pb::ChainSpec> chains;
+  std::filesystem::path file;  // Where they were read from, if anywhere.
 
   const NodeSettings* find(std::string_view name) const;
 

@@ -106,6 +106,7 @@ Result<Settings> read_settings(const fs::path& path, const std::optional<DataFol
   settings.control = file->texts("control");
   const int first_port = file->integer("first_port", 1, kMaxPort - 600).value_or(kDefaultFirstPort);
   for (io::TomlReader& table : file->tables("node")) read_nodes(table, first_port, folder, settings.nodes);
+  settings.file = path;
   const pb::ApplySpecs specs = read_specs(*file);
   for (const pb::TenantSpec& tenant : specs.tenants()) settings.tenants.push_back(tenant.name());
   settings.chains.assign(specs.chains().begin(), specs.chains().end());

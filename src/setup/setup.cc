@@ -13,6 +13,7 @@
 #include "net/authority.h"
 #include "os/clock.h"
 #include "os/files.h"
+#include "setup/chain_file.h"
 #include "setup/founding.h"
 #include "setup/gateway_list.h"
 #include "setup/settings_file.h"
@@ -72,7 +73,7 @@ Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) 
   }
   const std::string operator_token = control::new_token();
   auto seed = control::make_seed(std::move(specs), operator_token, settings.replicas, settings.groups);
-  if (!seed) return seed.error();
+  if (!seed) return with_line(seed.error(), settings.file);
   seed->set_retention(settings.retention);
 
   std::vector<std::string> founders;

@@ -10,7 +10,6 @@
 namespace cw::tap {
 namespace {
 
-constexpr Nanos kFunctionLingers = 3 * kSecond;  // As long as a function may hold a packet.
 constexpr Nanos kLongerThanRemoval = 24 * 3600 * kSecond;
 
 // Where the hop before function `index` sends; past the last function, to the exit. A tap in the kernel is
@@ -81,16 +80,9 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   if (chain == nullptr || chain->version != settings.version()) {
     const Result<Key> key = Key::from_bytes(settings.key());
     if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
-    std::vector<Outlet::Route> former;
-    if (chain != nullptr && now < chain->former_until) former = chain->former_instances;
-    if (chain != nullptr) former.insert(former.end(), chain->instances.begin(), chain->instances.end());
     if (chain != nullptr) hand_over(*chain, loggable(now));
     end_chain(settings.id(), now);
     chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
-    std::erase_if(former,
-                  [&](Outlet::Route route) { return std::ranges::count(chain->instances, route) > 0; });
-    chain->former_instances = std::move(former);
-    chain->former_until = now + kFunctionLingers;
     chain->has_offloads = has_kernel_tap(settings);
     chain->in_kernel = !place->points[0].empty();
     logs_.lapses().set_in_kernel(chain->id, chain->in_kernel);
@@ -98,7 +90,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
   }
   chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
-  if (settings.evicted()) stop_admitting(*chain);
+  if (settings.evicted() || (settings.shut() && !chain->in_kernel)) stop_admitting(*chain);
   if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
   stop_admitting(*chain);
   // While it waits for its last verdicts, its packets still pass the kernel. Some are in the ring already.
@@ -143,11 +135,7 @@ std::optional<Owner> Tap::owner_of(Bytes datagram) const {
   const auto found = vni ? by_vni_.find(*vni) : by_vni_.end();
   if (found == by_vni_.end() || found->second->in_kernel) return std::nullopt;
   const Chain& chain = *found->second;
-  return Owner{chain.id,
-               chain.tenant,
-               {chain.instances.data(), chain.instances.size()},
-               chain.former_instances,
-               chain.former_until};
+  return Owner{chain.id, chain.tenant, {chain.instances.data(), chain.instances.size()}};
 }
 
 std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {

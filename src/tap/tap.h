@@ -89,10 +89,6 @@ struct Owner {
   ChainId chain = 0;
   uint64_t tenant = 0;                       // A hash of the name.
   std::span<const Outlet::Route> instances;  // Witness only. It lasts until the chain's settings change.
-
-  // Those of earlier settings, which may still give back what they hold until that time.
-  std::span<const Outlet::Route> former_instances;
-  Nanos former_until = kLongAgo;
 };
 
 // A tagger, witness or exit for all the chains of one node. It does no I/O and reads no clock, and
@@ -168,8 +164,6 @@ class Tap {
     bool has_offloads = false;  // Some tap of the chain may see a packet before a card has finished it.
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
-    std::vector<Outlet::Route> former_instances;                 // As in Owner.
-    Nanos former_until = kLongAgo;
     uint64_t tenant;
     std::unique_ptr<packet::FieldCode> field_code;
     packet::Enveloper enveloper;

@@ -175,10 +175,7 @@ bool TapPump::from_stranger(const io::Datagram& datagram) {
     Way& way = ways_[instance];
     return way.link.admits(way.endpoint, *datagram.origin, datagram.time);
   };
-  if (std::ranges::any_of(owner->instances, sent_it) ||
-      (datagram.time < owner->former_until && std::ranges::any_of(owner->former_instances, sent_it))) {
-    return false;
-  }
+  if (std::ranges::any_of(owner->instances, sent_it)) return false;
   if (stats_.strangers++ == 0) {
     spdlog::warn(
         "the return port refuses packets from {}: their function is at {}, and must send from that address "

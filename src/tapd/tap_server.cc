@@ -6,7 +6,6 @@
 #include <future>
 #include <system_error>
 
-#include "base/text.h"
 namespace cw::node {
 namespace {
 
@@ -14,8 +13,6 @@ namespace {
 constexpr int kForwardingPriority = 10;
 
 constexpr Nanos kJobsAtOnce = 100 * kMicrosecond;
-constexpr Nanos kLookUpRetry = kSecond;
-constexpr Nanos kLookUpRefresh = 30 * kSecond;
 
 // A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets. The
 // tagger's also comes out of each carrier's hold, which on a fast flow must stay under a millisecond.
@@ -27,11 +24,6 @@ io::Pacer::Ticks ticks_for(const TapServerOptions& options) {
   if (options.tick > 0) return {options.tick, options.tick};
   if (options.role == tap::Role::kTagger) return {kShortest, 200 * kMicrosecond, 600 * kMicrosecond};
   return {kShortest, (options.role == tap::Role::kWitness ? 150 : 600) * kMicrosecond};
-}
-
-bool is_numeric(const std::string& address) {
-  const Result<HostPort> parsed = parse_host_port(address);
-  return parsed && parse_ip(parsed->host);
 }
 
 }  // namespace
@@ -62,9 +54,12 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
 
 TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
                      std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake)
-    : runtime_(runtime),
-      role_(options.role),
+    : role_(options.role),
       node_(options.node),
+      next_hops_(runtime,
+                 [this](const std::string& address, const io::Endpoint& endpoint) {
+                   post([address, endpoint](TapPump& pump) { pump.set_endpoint(address, endpoint); });
+                 }),
       pacer_(ticks_for(options)),
       wake_(std::move(wake)) {
   for (const io::UdpSocket& socket : sockets) {
@@ -100,21 +95,19 @@ std::vector<std::string> TapServer::addresses_in(const pb::Chain& settings) cons
 }
 
 void TapServer::set_chain(const pb::Chain& settings) {
-  bool awaits_name = false;
-  for (const std::string& address : addresses_in(settings)) {
-    learn_address(address);
-    awaits_name |= unanswered_.contains(address);
-  }
-  if (const auto old = vnis_.find(settings.id());
-      awaits_name && old != vnis_.end() && old->second == settings.vni()) {
-    awaiting_names_[settings.id()] = settings;
-    return;
-  }
-  awaiting_names_.erase(settings.id());
-  vnis_.erase(settings.id());
-  if (forwards(settings)) vnis_[settings.id()] = settings.vni();
-  post([this, settings, gone = std::exchange(gone_, {})](TapPump& pump) {
-    for (const ChainId id : gone) pump.remove_chain(id);
+  const ChainId id = settings.id();
+  const bool was_forwarded = next_hops_.has(id);
+  next_hops_.set(id, addresses_in(settings));
+  awaiting_names_.erase(id);
+  if (!was_forwarded || next_hops_.is_answered(id)) return apply(settings);
+  awaiting_names_[id] = settings;
+  next_hops_.when_answered([this, id] {
+    if (const auto waited = awaiting_names_.extract(id)) apply(waited.mapped());
+  });
+}
+
+void TapServer::apply(const pb::Chain& settings) {
+  post([this, settings](TapPump& pump) {
     // A hold and the tick that ends it must fit in max_delay together.
     const Nanos max_delay = settings.max_delay_us() * kMicrosecond;
     if (role_ == tap::Role::kTagger) pacer_.limit_ticks(max_delay / 2, max_delay / 5);
@@ -122,47 +115,10 @@ void TapServer::set_chain(const pb::Chain& settings) {
   });
 }
 
-// A chain that takes over the VNI is set next. Both go in one job, or packets in between would find no chain.
 void TapServer::remove_chain(ChainId id) {
+  next_hops_.set(id, {});
   awaiting_names_.erase(id);
-  vnis_.erase(id);
-  gone_.push_back(id);
-  runtime_.after(0, [this] {
-    if (gone_.empty()) return;
-    post([gone = std::exchange(gone_, {})](TapPump& pump) {
-      for (const ChainId id : gone) pump.remove_chain(id);
-    });
-  });
-}
-
-void TapServer::learn_address(const std::string& address) {
-  if (address.empty() || !known_addresses_.insert(address).second) return;
-  if (!is_numeric(address)) {
-    unanswered_.insert(address);
-    return look_up(address);
-  }
-  const Result<io::Endpoint> endpoint = io::Endpoint::resolve(address);
-  if (endpoint)
-    post([address, endpoint = *endpoint](TapPump& pump) { pump.set_endpoint(address, endpoint); });
-}
-
-// A name server may be slow or down, and the name may move, so this runs aside and again and again.
-void TapServer::look_up(const std::string& address) {
-  auto found = std::make_shared<Result<io::Endpoint>>();
-  runtime_.offload([address, found] { *found = io::Endpoint::resolve(address); },
-                   [this, address, found] {
-                     if (*found) {
-                       post([address, found](TapPump& pump) { pump.set_endpoint(address, **found); });
-                     } else {
-                       spdlog::warn("{}", found->error().message);
-                     }
-                     if (unanswered_.erase(address) > 0) {
-                       for (const auto& [id, settings] : std::exchange(awaiting_names_, {}))
-                         set_chain(settings);
-                     }
-                     runtime_.after(*found ? kLookUpRefresh : kLookUpRetry,
-                                    [this, address] { look_up(address); });
-                   });
+  post([id](TapPump& pump) { pump.remove_chain(id); });
 }
 
 Result<std::string> TapServer::serve_pull(const std::string& request) {

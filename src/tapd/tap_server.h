@@ -2,11 +2,11 @@
 
 #include <atomic>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "base/runtime.h"
 #include "os/pacer.h"
+#include "tapd/next_hops.h"
 #include "tapd/tap_pump.h"
 
 namespace cw::node {
@@ -42,11 +42,12 @@ class TapServer {
   bool forwards(const pb::Chain& settings) const;  // Whether they make it an inline tap.
 
   // These return at once, and take effect in order. A chain that gives this node no place is ignored.
-  //
-  // A chain that it forwards keeps its old settings while a new name in these is first looked up. They take
-  // effect before any work that is offloaded later is done, such as saving them.
+  // A chain that it forwards keeps its old settings while a new name in these is first looked up.
   void set_chain(const pb::Chain& settings);
   void remove_chain(ChainId id);
+
+  // Runs `task` once the names that its chains now send to have each been looked up, or have failed to be.
+  void after_look_ups(Runtime::Task task) { next_hops_.when_answered(std::move(task)); }
 
   TapServerStats stats();
   const io::Endpoint& packet_endpoint() const { return endpoints_.front(); }
@@ -60,8 +61,7 @@ class TapServer {
 
   Result<std::string> serve_pull(const std::string& request);
   std::vector<std::string> addresses_in(const pb::Chain& settings) const;
-  void learn_address(const std::string& address);
-  void look_up(const std::string& address);
+  void apply(const pb::Chain& settings);
   void post(Job job);
   bool run_while_asleep(const Job& job);
   void run_and_wait(const Job& job);
@@ -69,16 +69,12 @@ class TapServer {
   void forward();
   void run_next_job();
 
-  Runtime& runtime_;
   const tap::Role role_;
   const std::string node_;
   std::vector<io::Endpoint> endpoints_;
   std::vector<int> fds_;  // The sockets' and the watcher's.
-  std::set<std::string> known_addresses_;
-  std::set<std::string> unanswered_;  // Those whose first look-up is under way.
-  std::map<ChainId, uint32_t> vnis_;  // Of the chains that it forwards.
+  NextHops next_hops_;
   std::map<ChainId, pb::Chain> awaiting_names_;
-  std::vector<ChainId> gone_;  // Removed, but not yet posted.
   TapServerStats served_;
 
   // The data thread lets go of these only while it sleeps for want of packets.

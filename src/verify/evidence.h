@@ -47,9 +47,7 @@ struct Evidence {
   }
 
   // Until when a packet may leave or join the path at these hops by an earlier path.
-  Nanos old_path_until(size_t first, size_t last) const {
-    return layout.rewired(first, last) ? old_packets_until : kLongAgo;
-  }
+  Nanos old_path_until(size_t /*first*/, size_t /*last*/) const { return old_packets_until; }
 
   // Undoes the translations above a hop, for a packet that passed them between these times.
   void name_as_sent(size_t hop, Nanos from, Nanos to, Tag& tag, std::optional<Connection>& connection) const {

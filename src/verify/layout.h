@@ -29,10 +29,7 @@ constexpr Harm bypass(size_t left, size_t rejoined) {
 // The points of a chain, and their names in verdicts.
 class Layout {
  public:
-  explicit Layout(const pb::Chain& chain)
-      : functions_(chain.functions().begin(), chain.functions().end()),
-        has_changed_(chain.version() > 1),
-        original_hops_(chain.original_hops()) {}
+  explicit Layout(const pb::Chain& chain) : functions_(chain.functions().begin(), chain.functions().end()) {}
 
   size_t points() const { return 2 * functions_.size() + 2; }
   size_t exit() const { return points() - 1; }
@@ -45,18 +42,6 @@ class Layout {
   bool may_rewrite(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_rewrite; }
   bool may_translate(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_translate; }
   bool may_change(size_t hop) const { return may_drop(hop) && may_send(hop); }
-
-  // Whether this function's witness forwards packets, and earlier settings may have it send into that link.
-  // They would differ both there and at its own next link.
-  bool may_misdirect(size_t hop, size_t link) const {
-    return has_changed_ && is_function(hop) && functions_[hop / 2].steers && rewired(hop + 1, hop + 1) &&
-           rewired(link, link);
-  }
-
-  // Whether an earlier path may begin or end its way round at one of these hops.
-  bool rewired(size_t first, size_t last) const {
-    return (~original_hops_ & ((Points{2} << last) - (Points{1} << first))) != 0;
-  }
 
   std::string tap_name(size_t point) const {
     return point == 0 ? "tagger" : point == exit() ? "exit" : functions_[(point - 1) / 2].name;
@@ -83,8 +68,7 @@ class Layout {
           may_send(function.may_send()),
           may_recut((permissions_of(function) & kNormalize) != 0),
           may_rewrite((permissions_of(function) & (kNat | kNormalize)) != 0),
-          may_translate((permissions_of(function) & kNat) != 0),
-          steers(function.witness().points().empty()) {}
+          may_translate((permissions_of(function) & kNat) != 0) {}
 
     std::string name;
     bool may_drop;
@@ -92,12 +76,9 @@ class Layout {
     bool may_recut;
     bool may_rewrite;
     bool may_translate;
-    bool steers;
   };
 
   std::vector<Function> functions_;
-  bool has_changed_;
-  Points original_hops_;
 };
 
 }  // namespace cw::verify

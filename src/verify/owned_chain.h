@@ -102,6 +102,10 @@ class OwnedChain final : private TapLink::Reader {
 
   // Every block that left the chain before this has a saved verdict.
   Nanos complete_through() const;
+  // An upper bound on the time since the chain was added, unless the wall clock is behind.
+  Nanos age() const {
+    return std::max(host_.runtime.now() - owned_since_, host_.runtime.wall() - settings_.added_at());
+  }
 
   const std::string& tenant() const override { return settings_.tenant(); }
   uint64_t assignment() const { return assignment_; }
@@ -192,6 +196,7 @@ class OwnedChain final : private TapLink::Reader {
   Nanos eager_until_ = kLongAgo;
   Nanos old_packets_until_ = kLongAgo;
   Nanos started_at_ = kLongAgo;  // Of any log.
+  const Nanos owned_since_ = host_.runtime.now();
   Nanos metered_at_ = 0;
   uint64_t metered_packets_ = 0;
   double rate_ = 0;               // Packets a second at the exit.

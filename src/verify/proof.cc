@@ -394,10 +394,6 @@ Nanos Proof::earliest_sent(uint8_t hop, const Extra& extra) const {
 std::optional<uint8_t> Proof::misdirected_by(uint8_t hop, const Extra& extra) const {
   const Nanos from = trouble(hop + 1).stalled_from(extra.earliest_sent, extra.seen);
   if (evidence_.logs[0].restarted() && trouble(0).blind(from, extra.seen)) return 0;
-  for (size_t function = 1; !Layout::is_function(hop) && function < evidence_.layout.exit(); function += 2) {
-    if (evidence_.layout.may_misdirect(function, hop) && trouble(function + 1).unset(from, extra.seen))
-      return function + 1;
-  }
   return std::nullopt;
 }
 

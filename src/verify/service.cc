@@ -133,7 +133,7 @@ VerifierStats VerifierService::stats() const {
   VerifierStats stats{counters_, chains_.size()};
   const Nanos now = runtime_.now();
   for_each_chain(chains_, [&](ChainId id, const OwnedChain& chain) {
-    const Nanos lag = now - std::max(chain.complete_through(), now - kLongestLag);
+    const Nanos lag = std::min(now - std::max(chain.complete_through(), now - kLongestLag), chain.age());
     stats.max_lag = std::max(stats.max_lag, lag);
     stats.chains_behind += lag > kBehind ? 1 : 0;
     stats.open_blocks += chain.open_blocks();

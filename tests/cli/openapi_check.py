@@ -97,8 +97,8 @@ class OpenApi(unittest.TestCase):
 
     def change_chains(self) -> None:
         spec = self.call("get", OPERATOR + "/chains", tenant=TENANT)["chains"][0]["spec"]
-        function = spec["functions"][0]
-        spec.update(tenant="new", name="spare", vni=4242, functions=[])
+        function = spec["functions"][0] | {"enters": ["spare1:tx"], "leaves": ["spare1:rx"]}
+        spec.update(tenant="new", name="spare", vni=4242, functions=[], tagger_at=["spare0:rx"], exit_at=["spare0:tx"])
         self.call("post", OPERATOR + "/apply", {"tenants": [{"name": "new"}], "chains": [spec]})
         chain = OPERATOR + "/chains/{chain}"
         self.call("post", chain + "/functions", function, chain="spare")

@@ -89,39 +89,6 @@ TEST(Agent, RemovedChainLingersForItsLastVerdictsAndStaysReadable) {
   EXPECT_NE(fleet.agent("gateway-0").directory().find_chain("acme", "chain-0")->group(), 0);
 }
 
-TEST(Agent, WitnessTakenOutOfAChainLingersUnlessItIsPutBack) {
-  Started fleet({}, 0);
-  std::vector<ChainId> gone;
-  const pb::NodeSpec spec = node_spec(pb::NodeSpec::WITNESS, 9, "spare");
-  control::Agent agent(fleet.world().add(spec.rpc_address()), spec, {.ledgers = {"ledger-0:7000"}},
-                       {.on_chain_gone = [&](ChainId id) { gone.push_back(id); }});
-  agent.start();
-  const auto set = [&](int number, uint32_t vni, const char* witness) {
-    fleet.world().run_for(kSecond);
-    pb::ControlCommand command;
-    pb::ChainSpec& chain = *command.mutable_apply()->add_chains() = chain_spec(number, 0);
-    chain.set_vni(vni);
-    chain.mutable_functions(0)->set_witness(witness);
-    fleet.must(command);
-  };
-  set(0, 1, "witness-9");
-  set(0, 1, "witness-0");
-  set(0, 1, "witness-9");
-  set(0, 1, "witness-0");
-  fleet.world().run_for(2 * kSecond);  // docs/operations.md promises 3 s.
-  EXPECT_TRUE(gone.empty());
-  fleet.world().run_for(2 * kSecond);
-  EXPECT_EQ(gone.size(), 1);
-
-  set(0, 1, "witness-9");
-  set(0, 2, "witness-0");
-  fleet.world().run_for(2 * kSecond);
-  EXPECT_EQ(gone.size(), 1);
-  EXPECT_FALSE(fleet.state()->releasing().empty());
-  ASSERT_LT(fleet.time_until([&] { return fleet.state()->releasing().empty(); }, 8 * kSecond), kForever);
-  EXPECT_THAT(gone, ::testing::ElementsAre(1, 1));
-}
-
 TEST(Agent, ManyChainsArriveInPages) {
   Started fleet({.servers = 1}, 6000);
   size_t largest = 0;
@@ -178,7 +145,8 @@ TEST(Agent, WorksWithASingleReplica) {
 }
 
 TEST(Agent, TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns) {
-  Started fleet({}, 3);
+  Started fleet({}, 0);
+  ASSERT_TRUE(fleet.apply(watched(chain_spec(0, 0))));
   pb::NodeSpec moved = node_spec(pb::NodeSpec::WITNESS, 0, "elsewhere");
   moved.set_rpc_address("elsewhere:7000");
   moved.set_packet_address("elsewhere:4789");
@@ -189,10 +157,9 @@ TEST(Agent, TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns) {
   const pb::Chain& chain = fleet.agent("tagger-0").directory().find_chain(1)->chain();
   EXPECT_EQ(chain.functions(0).witness().packet_address(), "elsewhere:4789");
   const auto& history = fleet.state()->chain(1)->history();
-  ASSERT_EQ(history.size(), 3);
-  EXPECT_EQ(history[1].what(), "key rotated");
-  EXPECT_THAT(history[2].what(), testing::EndsWith("moved"));
-  EXPECT_EQ(chain.version(), history[2].version());
+  ASSERT_EQ(history.size(), 2);
+  EXPECT_THAT(history[1].what(), testing::EndsWith("moved"));
+  EXPECT_EQ(chain.version(), history[1].version());
 }
 
 TEST(Status, ShowsWhoIsDown) {

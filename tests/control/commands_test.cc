@@ -41,10 +41,26 @@ pb::ChainSpec chain(const std::string& name, uint32_t vni, const std::string& te
   return spec;
 }
 
+pb::ChainSpec watched(const std::string& name, uint32_t vni, const std::string& tenant = "acme") {
+  pb::ChainSpec spec = chain(name, vni, tenant);
+  spec.add_tagger_at(name + "0:rx");
+  spec.add_exit_at(name + "1:tx");
+  spec.mutable_functions(0)->add_enters(name + "2:tx");
+  spec.mutable_functions(0)->add_leaves(name + "2:rx");
+  return spec;
+}
+
 Command apply(std::initializer_list<pb::ChainSpec> chains) {
   Command command;
   for (const pb::ChainSpec& spec : chains) *command.mutable_apply()->add_chains() = spec;
   return command;
+}
+
+void save_and_load(ClusterState& state, raft::MemoryStore& store, ClusterState& loaded) {
+  raft::Batch changes;
+  state.flush(changes);
+  ASSERT_TRUE(store.write(changes));
+  ASSERT_TRUE(loaded.load(store));
 }
 
 class Commands : public ::testing::Test {
@@ -81,18 +97,20 @@ class Commands : public ::testing::Test {
     return directory;
   }
 
-  void confirm_web() {
-    Command command;
-    Command::Confirmed& confirmed = *command.mutable_decisions()->add_confirmed();
-    confirmed.set_chain(1);
-    confirmed.set_changed_at(state_.chain(1)->changed_at());
-    EXPECT_EQ(run(command).error(), "");
-  }
-
   void remove_web() {
     Command command;
     command.mutable_remove_chain()->set_name("web");
     EXPECT_EQ(run(command).error(), "");
+  }
+
+  // Its taps have heard so, too.
+  void retire_web() {
+    Command retire;
+    retire.mutable_decisions()->add_retired(1);
+    Command::Released& released = *retire.mutable_decisions()->add_released();
+    released.set_chain(1);
+    released.set_revision(state_.revision() + 1);
+    run(retire);
   }
 
   ClusterState state_;
@@ -103,7 +121,6 @@ TEST_F(Commands, FillInDefaults) {
   EXPECT_EQ(web().flows(), pb::FLOWS_AUTO);
   EXPECT_EQ(web().max_delay_us(), 3000);
   EXPECT_EQ(web().mac_bits(), 32);
-  EXPECT_EQ(web().own_lanes(), 32);
   EXPECT_EQ(web().version(), 1);
   EXPECT_EQ(web().functions(0).witness().packet_address(), "w1:2");
 }
@@ -200,63 +217,140 @@ TEST_F(Commands, ApplyingTheSameAgainChangesNothing) {
   EXPECT_THAT(run(add).error(), HasSubstr("already exists"));
 }
 
-TEST_F(Commands, EverySettingMakesANewVersionAndKeepsTheKey) {
+using Changes = std::vector<std::pair<std::function<void(pb::ChainSpec&)>, std::string>>;
+
+Changes changes_of_path() {
   using Spec = pb::ChainSpec;
-  const std::vector<std::pair<std::function<void(Spec&)>, std::string>> cases = {
+  return {
       {[](Spec& s) { s.set_vni(9); }, "vni set to 9"},
-      {[](Spec& s) { s.set_flows(pb::FLOWS_CHAIN); }, "flows set to chain"},
-      {[](Spec& s) { s.set_max_delay_us(1500); }, "max_delay set to 1.5ms"},
-      {[](Spec& s) { s.set_mac_bits(40); }, "mac_bits set to 40"},
-      {[](Spec& s) { s.set_own_lanes(0); }, "own_lanes set to 0"},
-      {[](Spec& s) { s.set_egress_address("b:1"); }, "egress moved"},
       {[](Spec& s) { s.set_exit_via("relay:1"); }, "exit moved"},
       {[](Spec& s) { s.mutable_functions(0)->set_via("relay:2"); }, "function 'firewall' moved"},
+      {[](Spec& s) { s.mutable_functions(0)->set_address("c:2"); }, "function 'firewall' moved"},
+      {[](Spec& s) { s.mutable_functions(0)->set_witness("w2"); }, "function 'firewall' moved"},
+      {[](Spec& s) { s.add_exit_at("eth0:rx:4789 from 10.0.0.4 to 10.0.0.5"); }, "exit moved"},
+      {[](Spec& s) { s.add_tagger_at("t0:rx"); }, "tagger moved"},
+      {[](Spec& s) { s.clear_functions(); }, "function 'firewall' removed"},
+  };
+}
+
+Changes changes_beside_the_path() {
+  using Spec = pb::ChainSpec;
+  return {
+      {[](Spec& s) { s.set_flows(pb::FLOWS_CHAIN); }, "flows set to chain"},
+      {[](Spec& s) { s.set_max_delay_us(1500); }, "max_delay set to 1.5ms"},
+      {[](Spec& s) { s.set_egress_address("b:1"); }, "egress moved"},
+      {[](Spec& s) { s.set_mac_bits(40); }, "mac_bits set to 40"},
       {[](Spec& s) { s.mutable_functions(0)->set_may_drop(true); }, "function 'firewall' may now drop"},
       {[](Spec& s) { s.mutable_functions(0)->set_may_send(true); }, "function 'firewall' may now send"},
       {[](Spec& s) { s.mutable_functions(0)->add_allow("reject"); }, "function 'firewall' may now reject"},
-      {[](Spec& s) { s.mutable_functions(0)->set_address("c:2"); }, "function 'firewall' moved"},
-      {[](Spec& s) { s.mutable_functions(0)->add_instances("c:1"); }, "function 'firewall' moved"},
-      {[](Spec& s) { s.add_exit_at("eth0:rx:4789 from 10.0.0.4 to 10.0.0.5"); }, "exit moved"},
-      {[](Spec& s) { s.add_tagger_at("t0:rx"); }, "tagger moved"},
-      {[](Spec& s) {
-         s.mutable_functions(0)->clear_instances();
-         s.mutable_functions(0)->add_enters("fw0:tx");
-         s.mutable_functions(0)->add_leaves("fw0:rx");
-       },
-       "function 'firewall' moved"},
   };
-  const std::string key = web().key();
-  for (const auto& [change, what] : cases) {
-    const uint32_t version = web().version();
-    Spec spec = spec_of(web());
-    change(spec);
-    EXPECT_EQ(run(apply({spec})).changed(), 1);
-    EXPECT_EQ(web().version(), version + 1);
-    EXPECT_EQ(last_change(), what);
+}
+
+TEST_F(Commands, EverySettingMakesANewVersionAndKeepsTheKey) {
+  run(apply({watched("seen", 2)}));
+  for (const auto& [id, changes] : {std::pair(1, changes_beside_the_path()), {2, changes_of_path()}}) {
+    const pb::ChainRecord& record = *state_.chain(id);
+    const std::string key = record.chain().key();
+    for (const auto& [change, what] : changes) {
+      const uint32_t version = record.chain().version();
+      pb::ChainSpec spec = spec_of(record.chain());
+      change(spec);
+      EXPECT_EQ(run(apply({spec})).changed(), 1) << what;
+      EXPECT_EQ(record.chain().version(), version + 1);
+      EXPECT_EQ(record.history().rbegin()->what(), what);
+    }
+    EXPECT_EQ(record.chain().key(), key);
   }
-  EXPECT_EQ(web().key(), key);
+}
+
+TEST_F(Commands, K84_NoChangeOfAnInlinePathIsMadeAndTheRefusalSaysHow) {
+  const uint64_t revision = state_.revision();
+  for (const auto& [change, what] : changes_of_path()) {
+    pb::ChainSpec spec = spec_of(web());
+    change(spec);
+    EXPECT_THAT(run(apply({spec})).error(), testing::AllOf(HasSubstr(what), HasSubstr("on a new VNI")));
+  }
+  EXPECT_THAT(run(apply({watched("web", 1)})).error(), HasSubstr("on a new VNI"));
+  EXPECT_EQ(state_.revision(), revision);
+
+  run(apply({watched("seen", 2)}));
+  EXPECT_THAT(run(apply({chain("seen", 2)})).error(), HasSubstr("on a new VNI"));
+}
+
+TEST_F(Commands, AMixedChainsPointsMayChange) {
+  pb::ChainSpec spec = chain("mixed", 2);
+  spec.add_tagger_at("t0:rx");
+  run(apply({spec}));
+  spec.set_tagger_at(0, "t1:rx");
+  EXPECT_EQ(run(apply({spec})).changed(), 1);
+}
+
+TEST_F(Commands, AnInlineTapKeepsItsAddressUntilItsChainsAreRemoved) {
+  Command move;
+  pb::NodeSpec& witness = *move.mutable_apply()->add_nodes() = node("w1", pb::NodeSpec::WITNESS, "other");
+  EXPECT_EQ(run(move).error(), "");
+  witness.set_packet_address("elsewhere:2");
+  EXPECT_THAT(run(move).error(), HasSubstr("tap 'w1' is inline at w1:2 for chain 'web'"));
+  remove_web();
+  EXPECT_EQ(run(move).error(), "");
+}
+
+TEST_F(Commands, N915_AVniNeverGoesToAnotherTenant) {
+  run(apply({watched("seen", 2)}));
+  run(apply({watched("seen", 3)}));
+  remove_web();
+  retire_web();
+  raft::MemoryStore store;
+  ClusterState loaded;
+  ASSERT_NO_FATAL_FAILURE(save_and_load(state_, store, loaded));
+  state_ = std::move(loaded);
+  for (const uint32_t vni : {1, 2})
+    EXPECT_THAT(run(apply({chain("new", vni, "other")})).error(), HasSubstr("was given to tenant 'acme'"));
+  EXPECT_EQ(run(apply({chain("a", 1), chain("b", 2)})).added(), 2);
+}
+
+TEST_F(Commands, G16_NoTwoChainsHaveTheSameFramesAtATap) {
+  const auto at = [](const std::string& name, uint32_t vni, const std::string& point) {
+    pb::ChainSpec spec = watched(name, vni);
+    spec.set_tagger_at(0, point);
+    return spec;
+  };
+  EXPECT_EQ(run(apply({at("a", 2, "t0:rx"), at("b", 3, "t1:rx:4789"), at("c", 4, "t1:rx:4789")})).added(), 3);
+  for (const char* point : {"t0:rx", "t0:rx:4789", "t1:rx"})
+    EXPECT_THAT(run(apply({at("d", 5, point)})).error(), HasSubstr(":rx of tap 't' belongs to chain"))
+        << point;
+  EXPECT_THAT(run(apply({at("b", 3, "t1:rx")})).error(), HasSubstr("belongs to chain 'c'"));
+  EXPECT_THAT(run(apply({at("d", 5, "t2:rx"), at("e", 6, "t2:rx")})).error(),
+              HasSubstr("belongs to chain 'e'"));
+  EXPECT_EQ(run(apply({at("d", 5, "t0:rx"), at("a", 2, "t0:tx")})).error(), "");
 }
 
 TEST_F(Commands, InsertAndRemoveAFunction) {
+  run(apply({watched("seen", 2)}));
+  const pb::ChainRecord& seen = *state_.chain(2);
   Command insert;
-  insert.mutable_insert_function()->mutable_chain()->set_name("web");
-  insert.mutable_insert_function()->mutable_function()->set_name("ids");
-  insert.mutable_insert_function()->mutable_function()->set_witness("w2");
+  insert.mutable_insert_function()->mutable_chain()->set_name("seen");
+  pb::FunctionSpec& ids = *insert.mutable_insert_function()->mutable_function();
+  ids.set_name("ids");
+  ids.set_witness("w2");
+  ids.add_enters("ids0:tx");
+  ids.add_leaves("ids0:rx");
   insert.mutable_insert_function()->set_before("dpi");
   EXPECT_THAT(run(insert).error(), HasSubstr("no function 'dpi'"));
   insert.mutable_insert_function()->set_before("firewall");
-  EXPECT_EQ(run(insert).error(), "");
-  confirm_web();
-  EXPECT_EQ(web().functions(0).name(), "ids");
+  EXPECT_THAT(run(insert).audience().taps(), ElementsAre("w2"));
+  EXPECT_EQ(seen.chain().functions(0).name(), "ids");
 
   Command remove;
-  remove.mutable_remove_function()->mutable_chain()->set_name("web");
+  remove.mutable_remove_function()->mutable_chain()->set_name("seen");
   remove.mutable_remove_function()->set_function("firewall");
   EXPECT_EQ(run(remove).error(), "");
-  EXPECT_EQ(last_change(), "function 'firewall' removed");
-  confirm_web();
-  EXPECT_TRUE(state_.work("w1").chains.empty());
-  EXPECT_THAT(state_.work("w2").chains, ElementsAre(1));
+  EXPECT_EQ(seen.history().rbegin()->what(), "function 'firewall' removed");
+  EXPECT_THAT(state_.work("w1").chains, ElementsAre(1));
+  EXPECT_THAT(state_.work("w2").chains, ElementsAre(2));
+
+  remove.mutable_remove_function()->mutable_chain()->set_name("web");
+  EXPECT_THAT(run(remove).error(), HasSubstr("on a new VNI"));
 }
 
 TEST_F(Commands, ChainsGetDistinctKeysAndARepeatedRotationCountsOnce) {
@@ -319,9 +413,7 @@ TEST_F(Commands, AGroupThatARestoreLostDoesNotKeepChainsOutForGood) {
 TEST_F(Commands, RemovedChainFreesItsNameAndVniOnceRetiredButNeverItsId) {
   remove_web();
   EXPECT_THAT(run(apply({chain("web", 1)})).error(), HasSubstr("just removed"));
-  Command retire;
-  retire.mutable_decisions()->add_retired(1);
-  run(retire);
+  retire_web();
   EXPECT_EQ(web().key(), "");
   EXPECT_EQ(run(apply({chain("web", 1)})).added(), 1);
   EXPECT_EQ(gateway().find_chain("acme", "web")->chain().id(), 2);
@@ -384,13 +476,6 @@ TEST_F(Commands, NodeInUseIsNotRemovedOrGivenAnotherRole) {
   EXPECT_THAT(run(command).error(), HasSubstr("has the role tagger"));
 }
 
-void save_and_load(ClusterState& state, raft::MemoryStore& store, ClusterState& loaded) {
-  raft::Batch changes;
-  state.flush(changes);
-  ASSERT_TRUE(store.write(changes));
-  ASSERT_TRUE(loaded.load(store));
-}
-
 TEST_F(Commands, StateSurvivesSavingAndLoading) {
   Command rotate;
   rotate.mutable_rotate_key()->set_name("web");
@@ -406,12 +491,11 @@ TEST_F(Commands, StateSurvivesSavingAndLoading) {
   }
 
   raft::Batch later_version;
-  later_version.put("#", "\x02\x01");
+  later_version.put("#", "\x03\x01");
   ASSERT_TRUE(store.write(later_version));
   EXPECT_FALSE(ClusterState().load(store));
 }
 
-// During an upgrade some replicas do not know the command.
 TEST_F(Commands, ATapsStartIsSavedButTakesNoRevision) {
   const uint64_t revision = state_.revision();
   const auto remembered_after_start = [this](uint64_t life) {

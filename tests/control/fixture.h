@@ -8,6 +8,17 @@
 
 namespace cw::fleet {
 
+// The same chain with all its taps in the kernel, where its path may change.
+inline pb::ChainSpec watched(pb::ChainSpec spec) {
+  spec.add_tagger_at("eth0:rx:4789");
+  spec.add_exit_at("eth0:rx:4790 from 10.0.0.4 to 10.0.0.5");
+  for (pb::FunctionSpec& function : *spec.mutable_functions()) {
+    function.add_enters("eth0:rx:4791 from 10.0.0.4 to 10.0.0.5");
+    function.add_leaves("eth0:tx:4791");
+  }
+  return spec;
+}
+
 // A simulated fleet whose nodes are in step. Chain N has the id N + 1, and runs on server N mod servers.
 // Times here are simulated, and so the same on every machine.
 class Started : public Fleet {
@@ -28,6 +39,12 @@ class Started : public Fleet {
     EXPECT_TRUE(result) << result.error().message;
   }
 
+  Result<pb::ControlResult> apply(const pb::ChainSpec& spec) {
+    pb::ControlCommand command;
+    *command.mutable_apply()->add_chains() = spec;
+    return submit(command);
+  }
+
   void drain(const std::string& node) {
     pb::ControlCommand command;
     command.set_drain_node(node);
@@ -40,34 +57,10 @@ class Started : public Fleet {
     must(command);
   }
 
-  // These three are about chain 0.
+  // Its copy of chain 0.
   const pb::Chain* held_by(const std::string& node) {
     const pb::ChainRecord* record = agent(node).directory().find_chain(1);
     return record == nullptr ? nullptr : &record->chain();
-  }
-
-  // Follows a packet from the tagger, as each tap's own settings would send it. Gives the taps that it meets.
-  std::string route() {
-    std::string met;
-    for (std::string node = "tagger-0"; !node.starts_with("exit");) {
-      const auto taps = control::taps_of(*held_by(node));
-      node = (*(std::ranges::find(taps, node, &pb::Tap::node) + 1))->node();
-      if (held_by(node) == nullptr || met.find(node) != std::string::npos) return "lost";  // Or in a loop.
-      met += node + " ";
-    }
-    return met;
-  }
-
-  void set_path(std::initializer_list<const char*> witnesses, const char* exit = "exit-0") {
-    pb::ControlCommand command;
-    pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain_spec(0, 0);
-    spec.clear_functions();
-    spec.set_exit(exit);
-    for (const char* witness : witnesses) {
-      spec.add_functions()->set_name(witness);
-      spec.mutable_functions()->rbegin()->set_witness(witness);
-    }
-    must(command);
   }
 
   pb::NodeStatus status_of(const std::string& node) { return status(node)->nodes(0); }

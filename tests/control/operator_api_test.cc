@@ -1,5 +1,7 @@
+#include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "control/spec_rules.h"
 #include "gateway/operator/proto_json.h"
 #include "node/roles/gateway_node.h"
 #include "setup/chain_file.h"
@@ -37,8 +39,9 @@ const std::vector<Call>& every_endpoint() {
       {"GET", "nodes/exit-0"},
       {"POST", "apply", R"({"tenants": [{"name": "new"}]})"},
       {"POST", "chains/chain-0/rotate-key"},
-      {"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"},
-      {"DELETE", "chains/chain-0/functions/firewall"},
+      {"POST", "chains/chain-2/functions",
+       R"({"name": "ids", "witness": "witness-1", "enters": ["a:tx"], "leaves": ["a:rx"]})"},
+      {"DELETE", "chains/chain-2/functions/firewall"},
       {"DELETE", "chains/chain-1"},
       {"POST", "remove", R"({"chains": [{"tenant": "acme", "name": "chain-1"}]})"},
       {"POST", "tenants/acme/rotate-token"},
@@ -57,6 +60,7 @@ const std::vector<Call>& every_endpoint() {
 class OperatorApi : public ::testing::Test {
  protected:
   OperatorApi() {
+    EXPECT_TRUE(fleet_.apply(watched(chain_spec(2, 0))));
     fleet_.process("exit-2").kill();
     fleet_.world().run_for(6 * kSecond);
   }
@@ -119,12 +123,13 @@ TEST_F(OperatorApi, TokenIsShownOnceAndWorksAtOnce) {
 
 TEST_F(OperatorApi, RemovesManyAtOnceAllOrNoneAndRepeatably) {
   const std::string chains =
-      R"("chains": [{"tenant": "acme", "name": "chain-0"}, {"tenant": "acme", "name": "chain-1"}])";
+      R"("chains": [{"tenant": "acme", "name": "chain-0"}, {"tenant": "acme", "name": "chain-1"},
+                    {"tenant": "acme", "name": "chain-2"}])";
   EXPECT_EQ(send({"POST", "remove", "{" + chains + R"(, "tenants": ["acme"]})"}).status, 409);
   EXPECT_EQ(send({"POST", "remove", R"({"chains": [{"name": "chain-0"}]})"}).status, 400);
-  EXPECT_EQ(json({"GET", "chains"})["chains"].size(), 2);
+  EXPECT_EQ(json({"GET", "chains"})["chains"].size(), 3);
 
-  EXPECT_EQ(json({"POST", "remove", "{" + chains + "}"})["removed"], 2);
+  EXPECT_EQ(json({"POST", "remove", "{" + chains + "}"})["removed"], 3);
   EXPECT_EQ(json({"GET", "chains"})["chains"].size(), 0);
   const Call both{"POST", "remove", "{" + chains + R"(, "tenants": ["acme", "never"]})"};
   EXPECT_EQ(json(both)["removed"], 1);
@@ -158,20 +163,32 @@ TEST_F(OperatorApi, BadRequestsNameTheirCause) {
 }
 
 TEST_F(OperatorApi, InsertionIsAnsweredOnceInEffectOrNamesTheTapThatItWaitsFor) {
-  EXPECT_TRUE(
-      json({"POST", "chains/chain-0/functions", R"({"name": "ids", "witness": "witness-1"})"})["waiting_for"]
-          .empty());
-  EXPECT_EQ(fleet_.state()->chain(1)->chain().functions_size(), 2);
+  const auto insert = [&](const std::string& witness) {
+    const Json function{{"name", witness}, {"witness", witness}, {"enters", {"a:tx"}}, {"leaves", {"a:rx"}}};
+    return json({"POST", "chains/chain-2/functions", function.dump()}).at("waiting_for");
+  };
+  EXPECT_EQ(insert("witness-1"), Json::array());
+  EXPECT_EQ(fleet_.agent("witness-1").directory().find_chain(3)->chain().functions_size(), 2);
   fleet_.process("witness-2").kill();
-  EXPECT_EQ(json({"POST", "chains/chain-0/functions",
-                  R"({"name": "dpi", "witness": "witness-2"})"})["waiting_for"][0],
-            "witness-2");
-  EXPECT_EQ(json({"GET", "chains"})["chains"][0]["waiting_for"][0], "witness-2");
+  EXPECT_EQ(insert("witness-2"), Json({"witness-2"}));
+}
+
+TEST_F(OperatorApi, N1072_AnInlineChainIsAnsweredOnceItsTapsHaveSavedItOrNamesThem) {
+  const auto add = [&](int number, int server) {
+    pb::ApplySpecs specs;
+    *specs.add_chains() = chain_spec(number, server);
+    return json({"POST", "apply", node::to_json(specs)}).at("waiting_for");
+  };
+  EXPECT_EQ(add(3, 1), Json::array());
+  for (const char* tap : {"tagger-1", "witness-1", "exit-1"})
+    EXPECT_NE(fleet_.agent(tap).directory().find_chain(4), nullptr);
+  fleet_.set_disk_full("witness-2", true);
+  EXPECT_EQ(add(4, 2), Json({"exit-2", "witness-2"}));
 }
 
 TEST_F(OperatorApi, RemovalIsAnsweredOnceInEffectOrNamesTheTagger) {
   EXPECT_TRUE(json({"DELETE", "chains/chain-0"})["waiting_for"].empty());
-  EXPECT_TRUE(fleet_.state()->chain(1)->tagger_stopped());
+  EXPECT_TRUE(fleet_.held_by("tagger-0")->removed());
   const std::string tagger = fleet_.state()->chain(2)->chain().tagger().node();
   fleet_.process(tagger).kill();
   EXPECT_EQ(
@@ -182,9 +199,10 @@ TEST_F(OperatorApi, RemovalIsAnsweredOnceInEffectOrNamesTheTagger) {
 TEST_F(OperatorApi, ListsManyChainsInPages) {
   pb::ApplySpecs specs;
   for (int i = 0; i < 600; ++i) *specs.add_chains() = chain_spec(i, i % 3);
+  *specs.mutable_chains(2) = watched(chain_spec(2, 0));
   const Json answer = json({"POST", "apply", node::to_json(specs)});
-  EXPECT_EQ(answer["added"], 598);
-  EXPECT_EQ(answer["unchanged"], 2);
+  EXPECT_EQ(answer["added"], 597);
+  EXPECT_EQ(answer["unchanged"], 3);
   const Json first = json({"GET", "chains"});
   const Json second = json({"GET", fmt::format("chains?after={}", first["next"].get<int>())});
   EXPECT_EQ(first["chains"].size() + second["chains"].size(), 600);
@@ -212,7 +230,6 @@ TEST(ChainFile, ReadsWhatItWrote) {
   pb::ChainSpec& chain = *specs.add_chains() = chain_spec(0, 0);
   chain.set_flows(pb::FLOWS_CHAIN);
   chain.set_max_delay_us(1234);
-  chain.set_own_lanes(0);
   chain.mutable_functions(0)->set_may_drop(true);
   chain.mutable_functions(0)->add_allow("nat");
   chain.mutable_functions(0)->add_instances("c:1");
@@ -227,6 +244,19 @@ TEST(ChainFile, ReadsWhatItWrote) {
   chain.add_exit_at("eth1:tx:4789 from 10.0.0.4 to 10.0.0.5 mac 02:00:00:00:00:05");
   chain.clear_egress_address();
   EXPECT_EQ(read(node::write_specs(specs))->DebugString(), specs.DebugString());
+}
+
+TEST(ChainFile, SoDoTheClustersRefusals) {
+  pb::ApplySpecs specs;
+  for (const int number : {0, 1}) *specs.add_chains() = chain_spec(number, 0);
+  const std::string path = ::testing::TempDir() + "refused-chains.toml";
+  const std::string text = node::write_specs(specs);
+  std::ofstream(path) << text;
+  const auto line = 1 + std::ranges::count(text.substr(0, text.rfind("[[chain]]")), '\n');
+  const Error refusal = control::about_chain(specs.chains(1), {Code::kInvalid, "there is no such tenant"});
+  EXPECT_EQ(node::with_line(refusal, path).message, fmt::format("{}:{}: {}", path, line, refusal.message));
+  EXPECT_EQ(node::with_line({Code::kUnavailable, "no leader"}, path).message, "no leader");
+  std::filesystem::remove(path);
 }
 
 TEST(ChainFile, FaultsNameTheirLine) {

@@ -1,5 +1,6 @@
 """Opens what each release stored (see record.py) with the programs in the folder given as the argument."""
 
+import re
 import select
 import shutil
 import socket
@@ -42,7 +43,7 @@ class Released(unittest.TestCase):
 
     def expect_stored(self, cluster: Deployment, answers: Any) -> None:
         """A list may have grown, since the restart ends the taggers' logs."""
-        chains = tomllib.loads(answers["chains"])
+        chains = tomllib.loads(re.sub(r"own_lanes = \d+", "", answers["chains"]))  # It never had an effect.
         self.assertEqual(as_then(tomllib.loads(cluster.run("chain", "list", "--toml")), chains), chains)
         for words, then in answers["reads"]:
             now = objects(cluster.run(*words, "--json"))

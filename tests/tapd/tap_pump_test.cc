@@ -363,17 +363,6 @@ TEST_F(TapPumpTest, TheReturnPortTakesOnlyWhatTheFunctionSends) {
   deliver(2);
   EXPECT_THAT(delivered, testing::ElementsAre(make_packet(2), make_packet(4)));
   EXPECT_EQ(pump->stats().strangers, 2);
-
-  // When the witness is given another function, the old one may still give back what it holds.
-  pump->set_endpoint("another", stranger.local());
-  chain.mutable_functions(0)->set_address("another");
-  chain.set_version(2);
-  ASSERT_TRUE(pump->set_chain(chain));
-  io::UdpSender line(firewall);
-  line.add(return_port, make_packet(++number));
-  line.flush();
-  deliver(3);
-  EXPECT_EQ(pump->stats().strangers, 2);
 }
 
 TEST_F(TapPumpTest, ALinkedFunctionsDropIsListed) {

@@ -29,9 +29,9 @@ class NamedEgress : public ::testing::Test {
     server->set_chain(chain);
   }
 
-  void finish_offloaded() {
+  void finish_look_ups() {
     bool done = false;
-    runtime.offload([] {}, [&] { done = true; });
+    server->after_look_ups([&] { done = true; });
     while (!done) runtime.turn();
   }
 
@@ -58,7 +58,7 @@ class NamedEgress : public ::testing::Test {
 
 TEST_F(NamedEgress, PacketsGoTheOldWayUntilItIsLookedUp) {
   EXPECT_TRUE(reaches(old_egress));
-  finish_offloaded();
+  finish_look_ups();
   EXPECT_TRUE(reaches(new_egress));
 }
 
@@ -66,13 +66,13 @@ TEST_F(NamedEgress, TheAnswerDoesNotUndoALaterChange) {
   io::UdpSocket third = open_socket();
   set_egress(third.local().text());
   EXPECT_TRUE(reaches(third));
-  finish_offloaded();
+  finish_look_ups();
   EXPECT_TRUE(reaches(third));
 }
 
 TEST_F(NamedEgress, TheAnswerDoesNotBringARemovedChainBack) {
   server->remove_chain(chain.id());
-  finish_offloaded();
+  finish_look_ups();
   EXPECT_EQ(server->stats().tap.chains, 0);
 }
 

@@ -3,7 +3,6 @@
 #include <charconv>
 
 #include "control/protocol.h"
-#include "control/rollout.h"
 #include "control/token.h"
 #include "gateway/operator/listings.h"
 #include "gateway/operator/proto_json.h"
@@ -18,8 +17,8 @@ using http::Request;
 constexpr Nanos kStaleAfter = 5 * kSecond;  // Beyond this the operator's token may have been rotated unseen.
 constexpr Nanos kCatchUpLimit = 2 * kSecond;
 constexpr Nanos kCatchUpStep = 2 * kMillisecond;
-constexpr Nanos kRolloutLimit = 6 * kSecond;  // Enough for a new tap to give up on a replica that hangs.
-constexpr Nanos kRolloutStep = 20 * kMillisecond;
+constexpr Nanos kHearingLimit = 6 * kSecond;  // Enough for a tap to give up on a replica that hangs.
+constexpr Nanos kHearingStep = 10 * kMillisecond;
 
 std::string route(std::string_view path) { return fmt::format("/v1/operator/{}", path); }
 
@@ -262,31 +261,34 @@ void OperatorApi::submit(Change change, Responder responder) {
           shown.set_tenant(tenant);
           shown.set_token(token);
         }
-        const Nanos patience = result->waiting().empty() ? kCatchUpLimit : kRolloutLimit;
-        answer_when_known(*result, runtime_.now() + patience, std::move(answer), responder);
+        if (result->has_audience())
+          return answer_when_heard(result->audience(), runtime_.now(), std::move(answer), responder);
+        answer_when_known(result->revision(), runtime_.now() + kCatchUpLimit, std::move(answer), responder);
       });
 }
 
-void OperatorApi::answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
+void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer,
                                     Responder responder) {
-  control::NodeNames awaited;
-  for (const ChainId id : result.waiting()) {
-    const pb::ChainRecord* record = agent_.directory().find_chain(id);
-    if (record != nullptr) awaited.merge(waiting_for(*record));
-  }
-  const bool known = agent_.directory().revision() >= result.revision();
-  if ((known && awaited.empty()) || runtime_.now() >= deadline) {
-    if (!known && !result.waiting().empty()) {
-      return responder->respond(
-          http::error_response(503, "the change is saved, but may not yet be in effect"));
-    }
-    answer.mutable_waiting_for()->Assign(awaited.begin(), awaited.end());
+  if (agent_.directory().revision() >= revision || runtime_.now() >= deadline)
     return responder->respond(response_for(answer));
-  }
-  runtime_.after(result.waiting().empty() ? kCatchUpStep : kRolloutStep,
-                 [=, this, answer = std::move(answer), responder = std::move(responder)] {
-                   answer_when_known(result, deadline, answer, responder);
-                 });
+  runtime_.after(kCatchUpStep, [=, this] { answer_when_known(revision, deadline, answer, responder); });
+}
+
+// The answer may hold a token that is shown only once, so it is given even if the controller falls silent.
+void OperatorApi::answer_when_heard(pb::Audience audience, Nanos asked_at, pb::ChangeAnswer answer,
+                                    Responder responder) {
+  client_.unheard(audience, [=, this](const Result<pb::Unheard>& unheard) mutable {
+    if (unheard) {
+      *answer.mutable_waiting_for() = unheard->nodes();
+    } else if (answer.waiting_for().empty()) {
+      answer.add_waiting_for("group 0");
+    }
+    const Nanos waited = runtime_.now() - asked_at;
+    if (answer.waiting_for().empty() || waited >= kHearingLimit)
+      return answer_when_known(audience.revision(), asked_at + kCatchUpLimit, answer, responder);
+    runtime_.after(kHearingStep + waited / 10,
+                   [=, this] { answer_when_heard(audience, asked_at, answer, responder); });
+  });
 }
 
 void OperatorApi::copy_piece(const Request& request, Responder responder) {

@@ -8,7 +8,8 @@
 namespace cw::node {
 
 // The gateway's endpoints under /v1/operator, which take the operator's token and no other. A change is
-// answered once this gateway's own directory shows it. It must last until the runtime has stopped.
+// answered once this gateway's own directory shows it, and its audience has heard. It must last until the
+// runtime has stopped.
 class OperatorApi {
  public:
   OperatorApi(Runtime& runtime, const control::Agent& agent);
@@ -31,8 +32,8 @@ class OperatorApi {
   void add_cluster_routes(http::Router& router);
 
   void submit(Change change, Responder responder);
-  void answer_when_known(pb::ControlResult result, Nanos deadline, pb::ChangeAnswer answer,
-                         Responder responder);
+  void answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer, Responder responder);
+  void answer_when_heard(pb::Audience audience, Nanos asked_at, pb::ChangeAnswer answer, Responder responder);
   void copy_piece(const http::Request& request, Responder responder);
   void show_status(const std::string& node, Responder responder);
 

@@ -4,7 +4,7 @@
 
 #include "base/text.h"
 #include "control/chain_settings.h"
-#include "control/rollout.h"
+#include "control/path.h"
 
 namespace cw::node {
 namespace {
@@ -13,12 +13,6 @@ constexpr int kPageChains = 500;  // Few enough that tenants' reads hardly wait 
 constexpr std::string_view kForGood = "forever";
 
 }  // namespace
-
-control::NodeNames waiting_for(const pb::ChainRecord& record) {
-  const bool closing = record.chain().removed() && !record.retired();
-  if (closing && !record.tagger_stopped()) return {record.chain().tagger().node()};
-  return record.has_next() ? control::awaited_taps(record) : control::NodeNames();
-}
 
 pb::ChainList list_chains(const control::Directory& directory, const std::string& tenant, ChainId after,
                           bool with_removed) {
@@ -33,12 +27,13 @@ pb::ChainList list_chains(const control::Directory& directory, const std::string
     }
     pb::ChainInfo& info = *list.add_chains();
     info.set_id(chain.id());
-    *info.mutable_spec() = control::spec_of(control::wanted_settings(record));
-    for (const std::string& tap : waiting_for(record)) info.add_waiting_for(tap);
+    *info.mutable_spec() = control::spec_of(chain);
+    if (const std::string* tap = control::awaited_tap(record)) info.add_waiting_for(*tap);
     info.set_version(chain.version());
     info.set_verifier(record.verifier());
     info.set_group(record.group());
     info.set_removed(chain.removed());
+    info.set_closing(chain.removed() && !record.retired());
   }
   return list;
 }

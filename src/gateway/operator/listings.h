@@ -2,13 +2,9 @@
 
 #include "base/result.h"
 #include "control/directory.h"
-#include "control/rollout.h"
 #include "operator.pb.h"
 
 namespace cw::node {
-
-// The taps that must hear of the chain's new settings, or of its removal, before that is in effect.
-control::NodeNames waiting_for(const pb::ChainRecord& record);
 
 // One page of the chains whose ids follow `after`: those of `tenant`, or all if that is empty.
 pb::ChainList list_chains(const control::Directory& directory, const std::string& tenant, ChainId after,

@@ -1,19 +1,19 @@
 #include "node/roles/tap_node.h"
 
-#include <algorithm>
-
 #include "access/identity.h"
 #include "base/text.h"
 
 namespace cw::node {
 namespace {
 
-// Of the second in which a restarted tap must forward. It is long enough to get past a senior that is down.
-constexpr Nanos kWaitForCluster = 600 * kMillisecond;
-constexpr Nanos kTimeToSetAChain = 100 * kMicrosecond;
-// However many chains it has, there is time to ask every replica that Uplink asks aside.
-constexpr Nanos kLeastWait = 400 * kMillisecond;
-constexpr Nanos kLookEvery = 2 * kMillisecond;
+// A tap confirms a chain by saving it, and senders may then switch to it. So it must know where to send.
+control::SaveCache confirming_once_able(TapServer& server, control::SaveCache save) {
+  return [&server, save = std::move(save)](std::string cache, std::function<void(const Status&)> done) {
+    save(std::move(cache), [&server, done = std::move(done)](const Status& outcome) {
+      server.after_look_ups([done, outcome] { done(outcome); });
+    });
+  };
+}
 
 }  // namespace
 
@@ -36,57 +36,31 @@ Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const Node
 TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership)
     : runtime_(runtime),
       server_(std::move(server)),
-      agent_(
-          runtime, membership.self,
-          {std::move(membership.control), seniors_of(runtime.identity(), membership.self), kWaitForCluster},
-          {.on_chain = [this](const pb::ChainRecord& record) { set_chain(record.chain()); },
-           .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
-           .on_trust = reviewing_peers(runtime),
-           .on_update =
-               [this] {
-                 if (agent_.synced_at() > kLongAgo) set_first_chains();
-               },
-           .report =
-               [this](pb::NodeReport& report) {
-                 report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
-               },
-           .save = std::move(membership.save)}),
+      agent_(runtime, membership.self,
+             {std::move(membership.control), seniors_of(runtime.identity(), membership.self)},
+             {.on_chain =
+                  [this](const pb::ChainRecord& record) {
+                    if (!starting_) server_->set_chain(record.chain());
+                  },
+              .on_chain_gone = [this](ChainId id) { server_->remove_chain(id); },
+              .on_trust = reviewing_peers(runtime),
+              .report =
+                  [this](pb::NodeReport& report) {
+                    report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
+                  },
+              .save = confirming_once_able(*server_, std::move(membership.save))}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
-  const Nanos started = runtime_.now();
   agent_.start(membership.cache);
-  int64_t forwarded = 0;
-  for (const auto& [id, record] : agent_.directory().chains()) {
-    remembered_.insert(id);
-    forwarded += server_->forwards(record.chain());
-  }
-  const Nanos until =
-      std::max(started + kWaitForCluster - forwarded * kTimeToSetAChain, runtime_.now() + kLeastWait);
-  await_cluster(forwarded > 0 ? until : started);
+  set_cached_chains();
 }
 
-void TapNode::set_chain(const pb::Chain& settings) {
-  if (!starting_) server_->set_chain(settings);
-}
-
-// An answer with no news calls no hook.
-void TapNode::await_cluster(Nanos until) {
-  if (agent_.synced_at() > kLongAgo || runtime_.now() >= until) return set_first_chains();
-  runtime_.after(kLookEvery, [this, until] { await_cluster(until); });
-}
-
-// Inline chains lose packets until they are set, and each point in the kernel takes a while to attach. If the
-// cluster's news has come only in part, two chains may claim a VNI, and the newer must get it.
-void TapNode::set_first_chains() {
-  if (!std::exchange(starting_, false)) return;
-  std::vector<const pb::ChainRecord*> records;
-  for (const auto& [id, record] : agent_.directory().chains()) records.push_back(&record);
-  std::ranges::stable_sort(records, {}, [this](const pb::ChainRecord* record) {
-    return std::pair(!server_->forwards(record->chain()), record->revision());
-  });
-  for (const pb::ChainRecord* record : records) {
-    pb::Chain chain = record->chain();
-    if (remembered_.erase(chain.id()) > 0) chain.set_remembered(true);
-    server_->set_chain(chain);
+// Inline chains lose packets until they are set, and each point in the kernel takes a while to attach.
+void TapNode::set_cached_chains() {
+  starting_ = false;
+  for (const bool is_inline : {true, false}) {
+    for (const auto& [id, record] : agent_.directory().chains()) {
+      if (server_->forwards(record.chain()) == is_inline) server_->set_chain(record.chain());
+    }
   }
 }
 

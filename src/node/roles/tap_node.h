@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "access/pull_gate.h"
 #include "node/roles/service.h"
 #include "setup/settings.h"
@@ -9,8 +7,7 @@
 
 namespace cw::node {
 
-// A tagger, witness or exit, which gets its chains from the cluster, or from its cache until it can. The
-// cache may be from an old disk, so it forwards by that only once the cluster has had a moment to correct it.
+// A tagger, witness or exit, which gets its chains from the cluster, or from its cache until it can.
 class TapNode final : public Service {
  public:
   // `linked` is null unless a witness's function is in this process.
@@ -24,13 +21,10 @@ class TapNode final : public Service {
   void report(io::Metrics& metrics) override;
 
  private:
-  void set_chain(const pb::Chain& settings);
-  void await_cluster(Nanos until);
-  void set_first_chains();
+  void set_cached_chains();
 
   Runtime& runtime_;
-  bool starting_ = true;          // It sets no chain yet.
-  std::set<ChainId> remembered_;  // Those of its cache, until then.
+  bool starting_ = true;
   const std::unique_ptr<TapServer> server_;
   control::Agent agent_;
   PullGate gate_;

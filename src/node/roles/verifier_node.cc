@@ -1,7 +1,7 @@
 #include "node/roles/verifier_node.h"
 
 #include "base/verdict_text.h"
-#include "control/rollout.h"
+#include "control/path.h"
 
 namespace cw::node {
 namespace {
@@ -29,29 +29,14 @@ control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   control::AgentHooks hooks{.on_trust = reviewing_peers(runtime_), .save = std::move(save)};
   hooks.on_chain = [this](const pb::ChainRecord& record) {
     verifier_.assign(record.chain(), record.group(), record.assignment());
-    if (record.tagger_stopped()) verifier_.wind_up(record.chain().id(), record.tap_lost());
-    verifier_.expect_old_packets(record.chain().id(), old_packets_until(record));
+    if (control::has_stopped(record)) verifier_.wind_up(record.chain().id(), record.tap_lost());
   };
-  hooks.on_chain_gone = [this](ChainId id) {
-    verifier_.unassign(id);
-    closings_.erase(id);
-  };
+  hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };
   hooks.on_group = [this](const pb::Group& group) {
     groups_.set_members(group.id(), agent_.directory().group_addresses(group.id()));
   };
   hooks.report = [this](pb::NodeReport& report) { report_load(report); };
   return hooks;
-}
-
-// Until when packets of an earlier path may turn up on the chain's present one.
-Nanos VerifierNode::old_packets_until(const pb::ChainRecord& record) {
-  const pb::Chain& chain = record.chain();
-  if (control::old_path_open(record)) return kForever;
-  if (record.old_path_version() != chain.version()) return kLongAgo;
-  Closing& closing = closings_[chain.id()];
-  if (closing.version != chain.version()) closing = {.version = chain.version()};
-  closing.by = std::min(closing.by, runtime_.now() - record.old_path_closed_for());
-  return closing.by;
 }
 
 void VerifierNode::report_load(pb::NodeReport& report) const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "access/node_gate.h"
 #include "ledger/loss_watch.h"
 #include "ledger/sink.h"
@@ -21,14 +19,7 @@ class VerifierNode final : public Service {
   void report(io::Metrics& metrics) override;
 
  private:
-  // The earliest time by which the old path of a chain's version is known to have closed.
-  struct Closing {
-    uint32_t version = 0;
-    Nanos by = kForever;
-  };
-
   control::AgentHooks hooks(control::SaveCache save);
-  Nanos old_packets_until(const pb::ChainRecord& record);
   void report_load(pb::NodeReport& report) const;
 
   GatedRuntime& runtime_;
@@ -36,7 +27,6 @@ class VerifierNode final : public Service {
   ledger::Sink sink_;
   ledger::LossWatch loss_watch_{sink_};
   verify::VerifierService verifier_;
-  std::map<ChainId, Closing> closings_;
   control::Agent agent_;
   NodeGate gate_;
 };

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An edge server's disk is full. A chain is removed, and its VNI goes to another tenant once the taps have "heard".
-The edge's nodes then restart while the ledgers are out of reach. The new tenant's packets must not go to the old one.
+"""An edge server's disk is full. A chain is removed, and its VNI goes to a new chain once the taps have "heard".
+The edge's nodes then restart while the ledgers are out of reach. The packets must not go to the old egress.
 
 With --control the disk has room. With --reachable the cluster stays up during the restart.
 """
@@ -17,10 +17,8 @@ from fleet import CONTROL, LEDGERS, main, wait
 
 EDGE_NODES = "tagger", "exit", "verifier"
 NEXT = """
-[[tenant]]
-name = "globex"
 [[chain]]
-tenant = "globex"
+tenant = "acme"
 name = "mail"
 vni = 100
 tagger = "tagger"
@@ -53,7 +51,7 @@ def play(f, disk):
     line, right = socket.socket(type=socket.SOCK_DGRAM), []
     line.bind(("127.0.0.1", 9001))
     threading.Thread(target=lambda: [right.append(line.recv(2048)) for _ in iter(int, 1)], daemon=True).start()
-    f.traffic(rate=1000)  # All of it is globex's. Port 9000 was acme's egress.
+    f.traffic(rate=1000)  # Port 9000 was the old egress.
     time.sleep(2)
     assert len(right) > 1000 and f.arrived == 0
     health = f.status()["health"]
@@ -66,8 +64,8 @@ def play(f, disk):
     sent, before = f.sent, len(right)
     time.sleep(4)
     return f.arrived > 0 or len(right) == before, (
-        f"before the restart status said {health}, and the taps' /healthz {probes}; of globex's next "
-        f"{f.sent - sent} packets {len(right) - before} reached globex, and {f.arrived} reached acme's egress"
+        f"before the restart status said {health}, and the taps' /healthz {probes}; of the next "
+        f"{f.sent - sent} packets {len(right) - before} reached the new egress, and {f.arrived} the old"
     )
 
 

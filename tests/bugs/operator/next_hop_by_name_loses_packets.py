@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""A running inline chain gets an egress by name, and the name server takes half a second. No packet may be lost.
-With --exit it moves to an exit whose host is a name. With --control the new egress is an address.
+"""A successor chain has its egress by name, and the name server takes half a second. The sender switches as soon as
+`chain apply` has succeeded, and no packet may be lost. With --exit it has an exit whose host is a name.
+With --in-place the running chain gets that egress. With --control the new egress is an address.
 """
 # Fixed: N640
+# Fixed: N640 --in-place
 
 import collections
 import os
@@ -40,13 +42,16 @@ def scene(f):
     if EXIT:
         f.nodes["exit-2"] = dict(role="exit", host="next.test", listen=HOST)
     f.boot()
-    f.traffic(rate=300, seconds=8)
-    time.sleep(2)
-    egress = "127.0.0.1" if CONTROL else "next.test"
-    (f.root / "chain.toml").write_text(chain(exit="exit-2") if EXIT else chain().replace("127.0.0.1", egress))
+    egress = "127.0.0.1" if CONTROL or EXIT else "next.test"
+    name, vni = ("web", 100) if "--in-place" in sys.argv else ("web-2", 101)
+    (f.root / "chain.toml").write_text(chain(name, vni, exit="exit-2" if EXIT else "exit").replace("127.0.0.1", egress))
+    if name == "web":
+        f.traffic(seconds=4)
     f.operator("chain", "apply", "chain.toml")
-    time.sleep(10)
-    told = collections.Counter((v["verdict"], v.get("reason"), v["settings_version"]) for v in f.verdicts())
+    if name != "web":
+        f.traffic(vnis=[vni], seconds=4)
+    time.sleep(8)
+    told = collections.Counter((v["verdict"], v.get("reason"), v["settings_version"]) for v in f.verdicts(name))
     return f.arrived < f.sent, f"{f.sent - f.arrived} of {f.sent} packets were lost; {dict(told)}"
 
 

@@ -36,11 +36,13 @@ def scene(f):
         nodes = {node["record"]["spec"]["name"]: node for node in f.status()["nodes"]}
         return nodes["tagger"]["record"]["spec"]["rpc_address"]
 
+    f.remove_and_close()
     f.stop("old")
     f.nodes["tagger"]["host"] = "127.0.4.2"
     f.install(f.init(), "tagger")
     f.start("tagger")
     assert wait(lambda: place() == "127.0.4.2:7100", 10)
+    f.add_again()
     f.tagger = ("127.0.4.2", 7100)
     f.traffic()
     time.sleep(10)

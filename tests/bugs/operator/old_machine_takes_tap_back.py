@@ -24,11 +24,14 @@ def scene(f):
     assert f.healthy()
     f.traffic()
     time.sleep(3)
+    f.remove_and_close()
     f.stop("tagger")
     f.nodes["tagger"]["host"], f.tagger = FRESH, (FRESH, 7100)
     f.install(f.init(), "tagger")
     f.start("tagger")
-    time.sleep(8)
+    assert f.healthy()
+    f.add_again()
+    time.sleep(10)
     assert f.healthy() and f.verdicts()[-1]["verdict"] == "clean"
     if not CONTROL:
         f.spawn("old", "up", "--data-dir", f.root / "machines" / OLD)

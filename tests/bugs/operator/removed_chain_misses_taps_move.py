@@ -11,9 +11,9 @@ from fleet import CONTROL, chain, main, wait
 
 
 def scene(f):
-    f.chains += chain("dns", 101)
+    f.chains = chain("dns", 101)
     f.boot()
-    f.traffic((100, 101), rate=200)
+    f.traffic([101], rate=200)
     assert wait(lambda: len(f.verdicts("dns")) >= 3, 30)
     f.operator("chain", "remove", "dns")
     time.sleep(3)

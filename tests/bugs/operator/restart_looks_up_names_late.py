@@ -3,7 +3,7 @@
 second. It must forward within 1 s, but asks for the name only after its 0.6 s of waiting for the cluster. The quickest
 of three restarts counts. With --control the cluster is in touch.
 """
-# Open: N1002
+# Fixed: N1002
 
 import os
 import signal

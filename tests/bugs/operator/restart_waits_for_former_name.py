@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""While an inline exit is down, its chain's egress changes from one name to another, and the former name's zone stops
-answering. The exit restarts with the cluster in touch, and must forward within 1 s. It first looks up the name on its
+"""While an inline exit is down, its chain gets a successor whose egress has another name, and the former name's zone
+stops answering. The exit restarts with the cluster in touch, and must forward within 1 s. It first looks up the name on its
 disk, which it has no use for, and the new one queues behind that.
 With --slow both names are answered, each in 0.6 s. With --control both are answered at once.
 """
@@ -41,11 +41,10 @@ def scene(f):
     threading.Thread(target=serve_names, args=(line, delays), daemon=True).start()
     f.chains = chain().replace("127.0.0.1", "old.test")
     f.boot()
-    f.traffic()
-    assert wait(lambda: f.arrived > 300, 10)
+    f.traffic(vnis=[101])
     f.stop("exit", kill=True)
-    (f.root / "chain.toml").write_text(chain().replace("127.0.0.1", "new.test"))
-    f.operator("chain", "apply", "chain.toml")
+    (f.root / "chain.toml").write_text(chain("web-2", 101).replace("127.0.0.1", "new.test"))
+    assert "1 added" in f.operator("chain", "apply", "chain.toml", check=False).said
     if not CONTROL:
         delays.update({b"old": 0.6, b"new": 0.6} if SLOW else {b"old": 3600})
     time.sleep(1)

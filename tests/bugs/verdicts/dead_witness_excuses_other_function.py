@@ -1,4 +1,4 @@
-"""A chain got its functions after it was added. Its first witness is down, and its last function injects.
+"""A chain's settings have changed. Its first witness is down, and its last function injects.
 
 That function's own witness is healthy, and the first witness has never had any function but its own. The forgeries are
 delivered, and get no finding. With `--modify` the last witness restarts, and then the first function alters packets.
@@ -35,10 +35,8 @@ def job():
             rig.later(when, out, udp(5000, os.urandom(8) + b"forged"))
 
     chain.at = {"f1": alter} if MODIFY else {HOP: inject_later}
-    rig = Rig(chain)
-    functions, chain.functions = chain.functions, []
-    with rig:
-        chain.functions = functions
+    with Rig(chain) as rig:
+        chain.settings = "mac_bits = 33"
         Path(rig.folder, "new.toml").write_text(chain.toml())
         rig.cli("chain", "apply", "new.toml")
         rig.stream(chain, 100, 1, END, lambda n: udp(30000 + n, os.urandom(24), ident=n))

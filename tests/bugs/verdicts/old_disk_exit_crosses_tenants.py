@@ -1,69 +1,36 @@
-"""An exit returns with a disk from before a VNI changed hands, and sends the new tenant's packets to the former one.
-
-The cluster is in touch throughout, or with `--cut-off` paused as the exit starts.
-With `--control` the exit keeps its own disk.
+"""An exit returns with a disk from before a chain was removed, while the cluster is paused. If its VNI has gone to
+another tenant, the exit sends that tenant's packets to the former one. So the VNI must be refused to the other tenant,
+even once it is free for its own.
 """
 
-# Fixed: N914
-# Open: N915 --cut-off
+# Fixed: N915
 
-import shutil
-import socket
 import subprocess
-import sys
 import time
 from pathlib import Path
 
-from rig import CONTROL, EGRESS, HOST, Chain, Rig, main, need, udp
-
-FORMER = 9300
-
-
-class FormerChain(Chain):
-    def toml(self):
-        return super().toml().replace(f"{HOST}:{EGRESS}", f"{HOST}:{FORMER}")
+from rig import Chain, Rig, main, need
 
 
 def job():
-    chain = FormerChain("web", [])
-
-    def restart():
-        rig.kill("exit")
-        if not CONTROL:
-            shutil.rmtree(disk)
-            shutil.copytree(old, disk)
-        rig.pause("ledger", "--cut-off" in sys.argv)
-        rig.start("exit")
-
-    with Rig(chain) as rig, socket.socket(type=socket.SOCK_DGRAM) as former:
-        former.bind((HOST, FORMER))
-        former.setblocking(False)
-        disk, old = Path(rig.folder, "chainwitness-data/state/exit"), Path(rig.folder, "old")
-        with rig.stopped("exit"):
-            shutil.copytree(disk, old)
-        rig.cli("chain", "remove", "web")
-        text = Chain.toml(chain).replace('tenant = "t"', 'tenant = "u"').replace('"web"', '"theirs"')
-        Path(rig.folder, "new.toml").write_text('[[tenant]]\nname = "u"\n' + text)
-        while True:
-            try:
-                rig.cli("chain", "apply", "new.toml")
-                break
-            except subprocess.CalledProcessError:
-                need(rig.now() < 40, "the VNI did not come free")
-                time.sleep(1)
-        start = rig.now() + 4
-        rig.stream(chain, 2000, start, start + 5, lambda n: udp(4000, b"tenant u's packet %d" % n))
-        rig.later(start + 2, restart)
-        rig.run(start + 6)
-        leaked = 0
+    def add(text):
+        Path(rig.folder, "new.toml").write_text(text)
         try:
-            while b"tenant u's" in former.recv(2000):
-                leaked += 1
-        except BlockingIOError:
-            pass
-    need(len(chain.delivered) > 2000, f"{len(chain.delivered)} packets reached their own tenant")
-    print(f"{len(chain.delivered)} of tenant u's packets reached it, and {leaked} reached tenant t")
-    return leaked
+            return rig.cli("chain", "apply", "new.toml")
+        except subprocess.CalledProcessError as refused:
+            return refused.stderr
+
+    chain = Chain("web", [])
+    with Rig(chain) as rig:
+        rig.cli("chain", "remove", "web")
+        while "closing" in rig.cli("chain", "list", "--removed"):
+            need(rig.now() < 60, "the chain did not close")
+            time.sleep(1)
+        time.sleep(2)
+        theirs = add('[[tenant]]\nname = "u"\n' + chain.toml().replace('tenant = "t"', 'tenant = "u"'))
+        need("added" in theirs or "1 added" in add(chain.toml()), "the VNI did not come free")
+    print(theirs)
+    return "never another's" not in theirs
 
 
 main(job)

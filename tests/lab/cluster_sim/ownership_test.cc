@@ -59,7 +59,7 @@ class Ownership : public FirstChain {
 
 TEST_P(Ownership, RemovedChainRetiresPromptlyAndWhole) {
   remove_chain();
-  ASSERT_TRUE(retires_within(11 * kSecond));
+  ASSERT_TRUE(retires_within(control::emptying_time(record().chain()) + 6 * kSecond));
   EXPECT_THAT(verdicts(), testing::Each(testing::Field(&Verdict::open_ended, false)));
 }
 
@@ -89,7 +89,7 @@ TEST_P(Ownership, RemovedChainIsKeptWhileItsTaggerHasNotHeard) {
   remove_chain();
   EXPECT_FALSE(retires_within(30 * kSecond));
   world_.network().heal();
-  EXPECT_TRUE(retires_within(20 * kSecond));
+  EXPECT_TRUE(retires_within(control::emptying_time(record().chain()) + 20 * kSecond));
 }
 
 TEST_P(Ownership, VerifierThatReachesNoTapLosesItsChainsAndIsSeldomTriedAgain) {

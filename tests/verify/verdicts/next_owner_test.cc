@@ -147,24 +147,5 @@ TEST(SlowIds, NorIfTheLastOwnerPairedACopyWrongly) {
   EXPECT_FALSE(accuses_slow(kIds, 950 * kMillisecond, 20371));
 }
 
-TEST(OldPath, ThatClosedLongAgoOnAnIdleChainExcusesNothingUnderANewOwner) {
-  PlayedChain chain;
-  const auto hear = [&] {
-    chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, chain.verifier->now());
-  };
-  Random random(1);
-  chain.rotate_key(random);
-  chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, kForever);
-  chain.world.run_for(3 * kSecond);
-  hear();
-  chain.world.run_for(20 * kSecond);
-  chain.verifier->kill();
-  chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(1));
-  chain.world.run_for(2 * kSecond);
-  chain.verifier->start();
-  hear();
-  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject dpi>exit", 1)));
-}
-
 }  // namespace
 }  // namespace cw::lab

@@ -92,13 +92,6 @@ TEST_F(Played, Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(chain.block_of(kPort, sent))), "");
 }
 
-TEST_F(Played, Open_K37_AnInjectionIsToldThoughATapHasLeftThePathUnheard) {
-  chain.verifier->program<SimVerifier>()->service.expect_old_packets(1, kForever);
-  chain.world.after(60 * kSecond, [&] { chain.deliver(2, PlayedChain::packet(kMarked)); });
-  run(62 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), Not(IsEmpty())), "");
-}
-
 TEST_F(Played, Open_K47_AChangedPortReadsAsOneModification) {
   at_hop(2, [&](const Datagram&) { chain.deliver(2, PlayedChain::packet(kMarked, kPort + 1)); });
   send_marked();

@@ -1,4 +1,4 @@
-// A witness with no log of the chain's settings may be sending packets elsewhere by earlier ones.
+// A witness with no log of the chain's settings still sends packets the same way, since a path never changes.
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -6,9 +6,6 @@ namespace {
 
 class OtherSettings : public testing::Test {
  protected:
-  explicit OtherSettings(uint32_t original_hops = 0)
-      : chain(1, {}, [=](pb::Chain& settings) { settings.set_original_hops(original_hops); }) {}
-
   void change_settings() {
     Random random(1);
     chain.rotate_key(random);
@@ -28,12 +25,9 @@ class OtherSettings : public testing::Test {
   PlayedChain chain;
 };
 
-TEST_F(OtherSettings, ExcuseAnExtraPacketOnAnyLinkAndNameTheWitness) {
+TEST_F(OtherSettings, ExcuseNothingOnOtherLinks) {
   change_settings();
-  EXPECT_THAT(findings_of_an_extra_packet(5 * kSecond), testing::IsEmpty());
-  EXPECT_TRUE(std::ranges::any_of(chain.saved().verdicts, [](const Verdict& verdict) {
-    return verdict.reason == Reason::kTapBlind && verdict.where == "firewall" && verdict.packets == 1;
-  }));
+  EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
 }
 
 TEST_F(OtherSettings, ExcuseNothingOnceItsLogHasBegunAndALinksLimitIsOver) {
@@ -42,23 +36,6 @@ TEST_F(OtherSettings, ExcuseNothingOnceItsLogHasBegunAndALinksLimitIsOver) {
 }
 
 TEST_F(OtherSettings, DoNotExistIfTheChainHasNeverChanged) {
-  EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
-}
-
-template <size_t Hop>
-struct WithOriginalHop : OtherSettings {
-  WithOriginalHop() : OtherSettings(1U << Hop) {}
-};
-using WitnessWithTheSameNextHop = WithOriginalHop<2>;
-using LinkWithTheSameEnds = WithOriginalHop<PlayedChain::kLastLink>;
-
-TEST_F(WitnessWithTheSameNextHop, ExcusesNothingOnOtherLinks) {
-  change_settings();
-  EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
-}
-
-TEST_F(LinkWithTheSameEnds, IsExcusedByNoOtherWitness) {
-  change_settings();
   EXPECT_EQ(findings_of_an_extra_packet(5 * kSecond), injected);
 }
 

@@ -1,0 +1,72 @@
+#include "control/path.h"
+
+#include <algorithm>
+
+#include "base/point.h"
+
+namespace cw::control {
+namespace {
+
+constexpr Nanos kLongestHop = 3 * kSecond;  // A packet that a link or a function holds for longer is a drop.
+
+// All that an inline tap goes by in forwarding.
+std::string path_of(const pb::Chain& chain) {
+  const auto place_of = [](const pb::Tap& tap) {
+    pb::Tap place;
+    place.set_node(tap.node());
+    place.set_indirect(tap.indirect());
+    if (!in_kernel(tap) || tap.indirect()) place.set_packet_address(tap.packet_address());
+    if (in_kernel(tap)) place.add_points();
+    return place;
+  };
+  pb::Chain path;
+  path.set_vni(chain.vni());
+  *path.mutable_tagger() = place_of(chain.tagger());
+  for (const pb::Function& function : chain.functions()) {
+    pb::Function& stop = *path.add_functions();
+    *stop.mutable_witness() = place_of(function.witness());
+    stop.set_address(function.address());
+    *stop.mutable_instances() = function.instances();
+  }
+  *path.mutable_exit() = place_of(chain.exit());
+  if (in_kernel(chain.exit())) path.set_egress_address(chain.egress_address());
+  return path.SerializeAsString();
+}
+
+}  // namespace
+
+std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
+  std::vector<const pb::Tap*> taps{&chain.tagger()};
+  for (const pb::Function& function : chain.functions()) taps.push_back(&function.witness());
+  taps.push_back(&chain.exit());
+  return taps;
+}
+
+NodeNames tap_names(const pb::Chain& chain) {
+  NodeNames names;
+  for (const pb::Tap* tap : taps_of(chain)) names.insert(tap->node());
+  return names;
+}
+
+bool has_inline_tap(const pb::Chain& chain) {
+  return std::ranges::any_of(taps_of(chain), [](const pb::Tap* tap) { return !in_kernel(*tap); });
+}
+
+bool same_path(const pb::Chain& a, const pb::Chain& b) { return path_of(a) == path_of(b); }
+
+bool has_stopped(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  return record.tagger_stopped() && (chain.shut() || !has_inline_tap(chain)) &&
+         awaited_tap(record) == nullptr;
+}
+
+Nanos emptying_time(const pb::Chain& chain) { return (2 * chain.functions_size() + 1) * kLongestHop; }
+
+const std::string* awaited_tap(const pb::ChainRecord& record) {
+  const pb::Chain& chain = record.chain();
+  if (!chain.removed() || record.retired()) return nullptr;
+  if (!record.tagger_stopped()) return &chain.tagger().node();
+  return chain.shut() && !in_kernel(chain.exit()) && !record.exit_stopped() ? &chain.exit().node() : nullptr;
+}
+
+}  // namespace cw::control

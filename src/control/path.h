@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "control.pb.h"
+
+// A packet does not say which version of its chain it set out under. So the path of a chain with an inline
+// tap never changes: however old a tap's settings are, it sends a VNI's packets the one way. Another path is
+// another chain, on another VNI. journal/fixed-paths.md says why.
+namespace cw::control {
+
+using NodeNames = std::set<std::string>;
+
+// The taps of a chain, in the order that packets cross them.
+std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
+NodeNames tap_names(const pb::Chain& chain);
+
+// Whether any of them forwards its packets.
+bool has_inline_tap(const pb::Chain& chain);
+
+// Whether they have the same VNI and taps, inline at the same places and sending to the same addresses.
+// Where an inline exit sends is past the path.
+bool same_path(const pb::Chain& a, const pb::Chain& b);
+
+// A removed chain closes in steps, so that it loses no packet, and delivers none that is not judged:
+//   1. Its tagger confirms that it admits no more.
+//   2. After `emptying_time` the chain is shut, and its inline taps take no more packets.
+//   3. An inline exit confirms that. Its verifier then ends its list.
+// A chain that is wholly in the kernel has only the first.
+bool has_stopped(const pb::ChainRecord& record);
+
+// How long the last packet that entered may stay in the chain.
+Nanos emptying_time(const pb::Chain& chain);
+
+// The tap whose word a closing chain's next step needs, or null if it needs only time.
+const std::string* awaited_tap(const pb::ChainRecord& record);
+
+}  // namespace cw::control

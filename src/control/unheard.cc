@@ -1,0 +1,35 @@
+#include "control/unheard.h"
+
+#include "control/machine.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+
+// A tap is not woken for what does not concern it, so it need only know its own latest news.
+NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Audience& audience) {
+  NodeNames names;
+  const auto ask = [&](const pb::NodeSpec& node, uint64_t revision) {
+    const Roster::Entry* heard = roster.find(node.name());
+    if ((heard == nullptr || heard->saved < revision) && state.trust().admits(node))
+      names.insert(node.name());
+  };
+  for (const std::string& tap : audience.taps()) {
+    if (const pb::NodeRecord* node = state.node(tap))
+      ask(node->spec(), std::min(audience.revision(), state.work(tap).revision));
+  }
+  return names;
+}
+
+void serve_unheard(raft::Host& host, const Roster& roster) {
+  raft::serve<pb::Audience, pb::Unheard>(
+      host, kUnheard, [&](raft::GroupId, const pb::Audience& audience, const auto& answer) {
+        const ClusterState* state = state_on(host);
+        if (state == nullptr) return answer(no_state());
+        const NodeNames names = unheard(*state, roster, audience);
+        pb::Unheard listed;
+        listed.mutable_nodes()->Assign(names.begin(), names.end());
+        answer(std::move(listed));
+      });
+}
+
+}  // namespace cw::control

@@ -1,0 +1,140 @@
+#include "control/upgrade.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/commands.h"
+#include "control/machine.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+using Restatement = pb::ControlCommand::Restatement;
+
+constexpr size_t kPageBytes = 256 << 10;
+
+// Nodes may have heard of later revisions than the leader's, from a replica that went by the earlier rules.
+constexpr uint64_t kRevisionsSkipped = 100'000;
+
+// Earlier releases changed a path in steps. A change that awaits a tap which is new to an inline chain is
+// withdrawn, since that tap may be dead. Any other is finished: its first steps may have left a function out.
+void end_rollout(Edit edit, pb::ChainRecord record) {
+  pb::Rollout rollout;
+  rollout.ParseFromString(record.SerializeAsString());
+  record.DiscardUnknownFields();
+  if (!rollout.has_next()) return edit.state.put(std::move(record));
+
+  pb::Chain wanted = rollout.has_later() ? rollout.later() : rollout.next();
+  NodeNames known = tap_names(record.chain());
+  known.insert(rollout.leaving().begin(), rollout.leaving().end());
+  known.insert(rollout.departed().begin(), rollout.departed().end());
+  if (has_inline_tap(wanted) && !std::ranges::includes(known, tap_names(wanted))) {
+    spdlog::warn("chain '{}' of tenant '{}': this change was still waiting, and is withdrawn: {}",
+                 wanted.name(), wanted.tenant(), describe_change(record.chain(), wanted));
+    wanted = record.chain();
+  }
+  wanted.DiscardUnknownFields();
+  change_chain(edit, std::move(record), readdressed(std::move(wanted), nodes_of(edit.state)));
+}
+
+// Earlier releases let a VNI go to another tenant. It stays with the last one.
+void note_vni_owners(ClusterState& state) {
+  for (const bool live : {false, true}) {
+    for (const pb::ChainRecord& record : state.chains()) {
+      if (record.retired() == live || record.chain().tenant().empty()) continue;
+      for (const pb::ChainRecord::GivenUp& former : record.given_up()) {
+        if (former.vni() != 0) state.give_vni(former.vni(), record.chain().tenant());
+      }
+      state.give_vni(record.chain().vni(), record.chain().tenant());
+    }
+  }
+}
+
+Restatement page_from(const raft::View& saved, const std::string& begin) {
+  Restatement page;
+  size_t bytes = 0;
+  const Status read = saved.scan(begin, kRestatedKeys, [&](std::string_view key, std::string_view value) {
+    page.add_keys(std::string(key));
+    page.add_values(std::string(value));
+    bytes += key.size() + value.size();
+    return bytes < kPageBytes;
+  });
+  page.set_step(!read ? Restatement::BEGIN : page.keys().empty() ? Restatement::ADOPT : Restatement::ROWS);
+  return page;
+}
+
+Status adopt(const pb::ControlCommand& command, const raft::View& saved, ClusterState& state,
+             raft::Batch& changes) {
+  const raft::PrefixView restated(saved, kRestatedKeys);
+  ClusterState agreed;
+  if (Status loaded = agreed.load(restated); !loaded) return loaded;
+  changes.erase_range("", raft::prefix_end(kRestatedKeys));
+  const Status copied = restated.scan("", "", [&](std::string_view key, std::string_view value) {
+    changes.put(key, std::string(value));
+    return true;
+  });
+  if (!copied) return copied;
+  state = std::move(agreed);
+  pb::ControlResult unused;
+  migrate({state, command, unused});
+  state.flush(changes);
+  return {};
+}
+
+}  // namespace
+
+bool awaits_upgrade(const ClusterState& state) {
+  return state.seeded() && state.settings().edition() < kEdition;
+}
+
+void migrate(Edit edit) {
+  ClusterState& state = edit.state;
+  state.leap_to(state.revision() + kRevisionsSkipped);
+  note_vni_owners(state);
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (!record.retired()) end_rollout(edit, record);
+  }
+  pb::ClusterSettings settings = state.settings();
+  settings.set_edition(kEdition);
+  state.put(std::move(settings));
+}
+
+Status apply_restatement(const pb::ControlCommand& command, const raft::View& saved, ClusterState& state,
+                         raft::Batch& changes) {
+  const Restatement& restatement = command.restatement();
+  if (!awaits_upgrade(state) || restatement.keys_size() != restatement.values_size())
+    return fail(Code::kInvalid, "there is nothing to restate");
+  if (restatement.step() == Restatement::ADOPT) return adopt(command, saved, state, changes);
+  if (restatement.step() == Restatement::BEGIN) {
+    changes.erase_range(kRestatedKeys, raft::prefix_end(kRestatedKeys));
+    return {};
+  }
+  for (int i = 0; i < restatement.keys_size(); ++i)
+    changes.put(kRestatedKeys + restatement.keys(i), restatement.values(i));
+  return {};
+}
+
+void Restater::tick() {
+  const Machine* machine = machine_on(host_);
+  if (!proposing_ && machine != nullptr && host_.leads(kControlGroup) && awaits_upgrade(machine->state()))
+    propose({});
+}
+
+// Each step follows the last in one term, in which nothing else changes the state. A failure begins it anew.
+void Restater::propose(Restatement step) {
+  const std::string next = step.step() == Restatement::ROWS ? *step.keys().rbegin() + '\0' : "";
+  pb::ControlCommand command;
+  *command.mutable_restatement() = std::move(step);
+  stamp(command, runtime_.wall(), [this] { return runtime_.random(); });
+  proposing_ = true;
+  host_.propose(kControlGroup, command.SerializeAsString(), [this, next](const Result<std::string>& done) {
+    proposing_ = false;
+    const Machine* machine = machine_on(host_);
+    if (done && machine != nullptr && awaits_upgrade(machine->state()))
+      propose(page_from(machine->saved(), next));
+  });
+}
+
+}  // namespace cw::control

@@ -1,0 +1,115 @@
+#include "control/upgrade.h"
+
+#include "control/machine.h"
+#include "raft/saved_state.h"
+#include "tests/control/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+using control::ClusterState;
+
+// Enough chains that their restatement takes several pages.
+class Upgrade : public testing::Test {
+ protected:
+  using Rewrite = std::function<void(ClusterState&, const std::string& ledger)>;
+
+  // Stops the ledger nodes, gives their states the earlier release's form, and starts them again.
+  void upgrade_from(const Rewrite& rewrite) {
+    for (const std::string& name : fleet_.ledgers()) {
+      sim::Process& process = fleet_.process(name);
+      ASSERT_TRUE(process.disk().sync());
+      process.kill();
+      raft::SavedState saved(process.disk(), 0);
+      ClusterState state;
+      ASSERT_TRUE(saved.load() && state.load(saved.view()));
+      pb::ClusterSettings settings = state.settings();
+      settings.clear_edition();
+      state.put(settings);
+      rewrite(state, name);
+      raft::Batch changes = saved.new_changes();
+      state.flush(changes);
+      changes.erase_range("v", "w");
+      ASSERT_TRUE(process.disk().write(changes) && process.disk().sync());
+    }
+    for (const std::string& name : fleet_.ledgers()) fleet_.process(name).start();
+  }
+
+  // Chain 0 was on its way to these settings.
+  void upgrade_during(const pb::ChainSpec& wanted, const std::vector<std::string>& departed = {}) {
+    upgrade_from([&](ClusterState& state, const std::string&) {
+      pb::Rollout rollout;
+      *rollout.mutable_next() = *control::resolve(wanted, control::nodes_of(state));
+      rollout.mutable_departed()->Assign(departed.begin(), departed.end());
+      pb::ChainRecord record = *state.chain(1);
+      record.set_last_version(2);
+      record.MergeFromString(rollout.SerializeAsString());
+      state.put(record);
+    });
+    ASSERT_LT(fleet_.time_until_in_step(30 * kSecond), kForever);
+  }
+
+  static pb::ChainSpec through_another_witness() {
+    pb::ChainSpec spec = chain_spec(0, 0);
+    spec.mutable_functions(0)->set_witness("witness-1");
+    return spec;
+  }
+
+  std::map<std::string, std::string> rows_on(const std::string& ledger) {
+    std::map<std::string, std::string> rows;
+    EXPECT_TRUE(
+        control::machine_on(fleet_.ledger(ledger).host())->saved().scan("", "", [&](auto key, auto value) {
+          return rows.emplace(key, value).second;
+        }));
+    return rows;
+  }
+
+  Started fleet_{{}, 2500};
+};
+
+TEST_F(Upgrade, ReplicasThatDifferComeToAgreeThoughTheirLeaderDiesMidway) {
+  upgrade_from([](ClusterState& state, const std::string& ledger) {
+    pb::TenantRecord tenant;
+    tenant.set_name("only on " + ledger);
+    state.put(tenant);
+  });
+  const auto is_midway = [&] {
+    const std::string leader = fleet_.leader();
+    return !leader.empty() &&
+           control::machine_on(fleet_.ledger(leader).host())->saved().get("~#")->has_value();
+  };
+  ASSERT_TRUE(fleet_.world().run_until(is_midway, 20 * kSecond));
+  sim::Process& first = fleet_.process(fleet_.leader());
+  first.kill();
+  fleet_.world().run_for(5 * kSecond);
+  first.start();
+  fleet_.world().run_for(10 * kSecond);
+
+  EXPECT_TRUE(fleet_.in_step());
+  EXPECT_EQ(fleet_.state()->tenants().size(), 2);
+  EXPECT_THAT(fleet_.state()->owner_of_vni(2500), testing::Pointee(testing::Eq("acme")));
+  const auto rows = rows_on(fleet_.leader());
+  EXPECT_EQ(rows.lower_bound("~"), rows.end());
+  for (const std::string& ledger : fleet_.ledgers()) EXPECT_TRUE(rows_on(ledger) == rows) << ledger;
+}
+
+TEST_F(Upgrade, AChangeThatAwaitedANewInlineTapIsWithdrawn) {
+  upgrade_during(through_another_witness());
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().node(), "witness-0");
+  EXPECT_EQ(fleet_.held_by("tagger-0")->version(), 3);
+  EXPECT_EQ(fleet_.state()->chain(1)->history().rbegin()->what(), "a change was withdrawn");
+}
+
+TEST_F(Upgrade, OneThatHadTakenAWitnessOutToPutItBackIsFinished) {
+  upgrade_during(through_another_witness(), {"witness-1"});
+  EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().node(), "witness-1");
+}
+
+TEST_F(Upgrade, SoIsOneInTheKernel) {
+  upgrade_during(watched(through_another_witness()));
+  EXPECT_NE(fleet_.held_by("witness-1"), nullptr);
+  EXPECT_EQ(fleet_.held_by("witness-0"), nullptr);
+}
+
+}  // namespace
+}  // namespace cw::fleet
