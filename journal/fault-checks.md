@@ -219,7 +219,7 @@ drop on `firewall>ids` of a packet that left at 33.36 s, its block shows policy 
 
 | Gap | Now |
 |---|---|
-| No packet was sought behind a stray | [One is, exactly](../docs/promises.md#when-the-lab-is-late). Tests show that another place, connection or time, or a second report, is still caught. |
+| No packet was sought behind a stray | One is, exactly. Tests show that another place, connection or time, or a second report, is still caught. |
 | A packet that the firewall held, and a link then dropped, could not count as blocked | It may, and its drop must still be reported. |
 | A packet that a link held past the limit, and the firewall then blocked, had to count as blocked | It is unsure, as any other that was held so long. |
 | An injection or reroute that the lab held for 5 s was dated before the hold | It is dated by its release. |

@@ -2,24 +2,14 @@
 
 #include <deque>
 #include <map>
-#include <set>
 #include <string>
 
 #include "base/verdict.h"
+#include "lab/check/accounts.h"
 #include "lab/check/block_order.h"
-#include "lab/check/excuses.h"
-#include "lab/check/loose_ends.h"
-#include "lab/check/second_drops.h"
-#include "lab/check/seconds.h"
-#include "lab/check/tally.h"
-#include "lab/path/path.h"
+#include "lab/check/departures.h"
 
 namespace cw::lab {
-
-inline constexpr Nanos kTimely = 2 * kSecond;
-
-// How far a deed may be from the trouble that hides it.
-inline constexpr Nanos kExcuseReach = 5 * kSecond;
 
 // Packets sent in this time count towards coverage and delays. Rightness is checked at all times.
 struct MeasuredTime {
@@ -33,21 +23,21 @@ struct MeasuredTime {
 // with the product, does no I/O, and keeps a few seconds of packets (at most a minute's).
 //
 // A verdict gives its block's count and times, not its packets. So each block is held to the packets that
-// are surely in it and those that may be, each tampered packet must be reported once, by a block that
-// may hold it or stand in for that one, and the chain's counts must add up exactly.
+// are surely in it and those that may be, and the chain's counts must add up exactly. A harmed packet then
+// goes to the Accounts, with the blocks that may hold it.
 //
 // Times are on the wall clock of the tagger's machine. Truth and verdicts may come in either order.
 class ChainChecker {
  public:
-  // `path` and `tally` must outlive the checker. Chains on one thread may share a tally. The truth must
+  // `tally` must outlive the checker. Chains on one thread may share a tally. The truth must
   // number its connections by `ids`.
   ChainChecker(std::string chain, const PathSettings& path, MeasuredTime measured, Tally& tally,
                ConnectionIds ids = {});
 
-  // Without this, any block of unknown contents excuses what was done near it. With it, a running tap's
-  // trouble excuses one deed for each of the chain's packets that a tap lost, and for each in `counted`,
-  // which must outlive this.
-  void doubt_lapses(const Excuses& counted) { counted_ = &counted; }
+  // Without this, a verdict that pleads a tap's overflow excuses all that was done near it. With it, a
+  // running tap's trouble excuses one deed for each of the chain's packets that a tap lost, and for each in
+  // `counted`, which must outlive this.
+  void doubt_lapses(const Excuses& counted) { accounts_.doubt_lapses(counted); }
 
   void add(const Truth& truth);
   void add(Verdict verdict, Nanos read);
@@ -59,7 +49,7 @@ class ChainChecker {
   // Judges what it can, and forgets what is settled. Call it a few times a second.
   void advance(Nanos now);
 
-  // Whether each packet told so far has a verdict.
+  // Whether each packet told so far has a verdict, and no finding is still to come.
   bool complete();
 
   // Call it last, once all truth has been added.
@@ -67,114 +57,91 @@ class ChainChecker {
 
  private:
   struct Reading {
-    Verdict verdict;
+    Verdict verdict;  // Without its findings.
     Nanos read = 0;
-    uint64_t connection = 0;  // As BlockOrder gives it.
+    uint64_t connection = 0;       // As BlockOrder gives it.
+    std::optional<uint32_t> home;  // Its place in the accounts, if it does not vouch.
     Nanos next_try = 0;
   };
 
-  // What the packets that are or may be in a block allow its verdict to say.
+  // A verdict, and the packets that may be in its block.
+  struct Block {
+    Reading reading;
+    std::vector<Departure*> members;
+    uint64_t unseen = 0;            // More, which the first link never saw.
+    bool only_own_is_sure = false;  // Other connections' packets may be in other flows.
+    bool others_untold = false;     // The blocks that would account for the rest may never be told.
+  };
+
+  // What those packets allow the verdict to say.
   struct Bounds {
     uint64_t least_packets = 0;
     uint64_t most_packets = 0;
     uint64_t least_blocked = 0;
     uint64_t most_blocked = 0;
+    uint64_t inside = 0;  // The least packets, if none passed the tagger unlogged.
+    uint64_t spoiled = 0;
   };
 
-  // A block with too few packets. That is right if a record, which may come later, has the rest.
-  struct Shortfall {
-    Verdict verdict;
-    Bounds bounds;
-    std::vector<const Departure*> sure;
+  // A packet's deeds, until its blocks are known.
+  struct Harm {
+    std::vector<Deed> deeds;
+    Homes homes;
   };
 
-  struct Injected : Injection {
-    Departure::Marks marks;
-  };
-
-  // A packet that its block may show as blocked. What befalls it after its return is told as a stray.
-  struct Returned {
-    LongHold hold;
-    Departure* packet = nullptr;
-  };
-
-  void note_holds(const PacketTruth& packet);
+  std::vector<Slip> take_slips(uint32_t serial);
+  void note_packet(const PacketTruth& packet, Nanos unread);
+  void note_unseen(const PacketTruth& packet);
   void note_injection(const Injection& injection);
-  void judge_readings(Nanos now);
-  bool neighbours_judged(const Verdict& pool) const;
-  bool judge(const Reading& reading, bool last_chance);
-  Bounds gather(const Reading& reading);
-  bool check_counts(const Reading& reading, const Bounds& bounds);
-  bool check_findings(const Reading& reading);
-  uint32_t explain(const Verdict& verdict, const Finding& finding, const std::vector<Departure*>& suspects);
-  uint32_t explain_as_injected(const Verdict& verdict, const Finding& finding);
-  uint32_t explain_as_pairs(const Verdict& verdict, const Finding& finding,
-                            const std::vector<Departure*>& suspects, uint32_t most);
-  bool touched(const Verdict& verdict, const std::vector<Departure*>& suspects);
-  uint32_t explain_as_returned(const Verdict& strays, const Finding& finding, uint32_t most);
-  bool touches_returned(const Verdict& strays);
-  void settle_shortfalls(Nanos before);
-  void mark(const Reading& reading, bool right);
-  uint32_t lost_unseen(const Verdict& verdict, const Finding& finding) const;
+  void note_loss(const PacketTruth& packet);
+  void measure(const Verdict& verdict, Nanos read);
 
-  bool open_ended(Nanos first, Nanos last) const;
+  void judge_readings(Nanos now);
+  bool judge(const Reading& reading, bool last_chance);
+  void gather(Block& block);
+  static bool is_sure(const Block& block, const Departure& packet);
+  static Bounds bounds_of(const Block& block);
+  static const char* objection(const Block& block, const Bounds& bounds);
+  void mark(const Block& block, bool right);
+  void settle_misfits(Nanos before);
+  void settle(Block& block);
+
   void retire(Nanos before);
-  void retire(Departure packet);
-  void note_trouble(const PacketTruth& packet);
-  bool mislaid_near(const LooseEnds::Claim& claim) const;
-  bool excuse(Nanos time);
-  void settle(Nanos before);
-  void account(const Departure& packet);
-  void account(const LooseEnds::Claim& claim);
-  void account(Injected injection);
-  void account(Kind kind, Nanos time, const Departure::Marks& marks, const std::string& place);
+  void retire(const Departure& packet);
   void check_totals();
   void violation(const std::string& name, const Verdict& verdict, const std::string& why);
 
   std::string chain_;
-  const PathSettings& path_;
   MeasuredTime measured_;
   Tally& tally_;
 
   ConnectionIds ids_;
+  DeedRules rules_;
+  Accounts accounts_;
   BlockOrder order_;
   Departures departures_;
-  std::deque<Injected> injected_;
-  std::deque<Nanos> unseen_;  // When each packet was sent that was never seen to leave the tagger.
-  std::map<uint64_t, std::deque<Nanos>>
-      unseen_lost_;  // Those that the lab may have lost, by connection. 0 has all.
-  std::multimap<uint32_t, LongHold> long_holds_;  // By serial.
-  std::deque<Returned> returned_;                 // In the order of `departures_`, which keeps their packets.
+  boost::unordered_flat_map<const Departure*, Harm> harms_;
+  std::deque<Nanos> unseen_;             // When each packet was sent that was never seen to leave the tagger.
+  std::multimap<uint32_t, Slip> slips_;  // By serial, until their packets are told.
   Nanos truth_through_ = kLongAgo;
-  LooseEnds loose_ends_;
-  SecondDrops second_drops_{path_};
-
-  Seconds lab_troubles_;  // It lost sight of a packet, or held one for long.
-  Seconds blind_;         // A verdict says that evidence was lost.
-  Seconds unknown_;       // A verdict is of unknown contents, for whatever reason.
-  std::map<Nanos, std::set<uint64_t>>
-      mislaid_;  // By second, the connections whose packets the lab could not follow.
-  const Excuses* counted_ = nullptr;
-  Excuses::Spent spent_;
-  std::multiset<Nanos> lost_by_taps_;  // Those that have excused nothing yet.
 
   std::deque<Reading> readings_;  // Waiting for their truth.
   std::deque<Reading> pooled_;    // Waiting for the connections' blocks that overlap them.
-  std::vector<Departure*> members_;
-  std::vector<const Departure*>
-      sure_;  // Those of them that are surely in the block, if the tagger logged them.
-  std::deque<Shortfall> shortfalls_;
+  Block block_;                   // The one in hand.
+
+  // By their first members' times. They wait for the records that may show some members to be in no block.
+  std::multimap<Nanos, Block> misfits_;
 
   Nanos last_current_ = kLongAgo;
   Nanos behind_since_ = kForever;
   Nanos newest_told_ = 0;
-  Nanos newest_judged_first_ = 0;
-
-  std::vector<MeasuredTime> open_ends_;  // The times that open-ended records stand for.
+  Nanos newest_copy_ = kLongAgo;
+  Nanos newest_harmed_copy_ = kLongAgo;
 
   struct {
     uint64_t departed = 0;
     uint64_t unseen = 0;
+    uint64_t turned_up = 0;
     uint64_t without_verdict = 0;
     uint64_t in_verdicts = 0;
     uint64_t maybe_unlogged = 0;

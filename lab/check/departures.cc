@@ -5,17 +5,18 @@
 
 namespace cw::lab {
 
-bool Departures::add(const PacketTruth& packet, bool measured) {
+bool Departures::add(const PacketTruth& packet, Nanos unread, bool measured) {
   earliest_ = std::max(earliest_, packet.sent);
-  latest_ = std::max(latest_, packet.departed);
+  latest_ = std::max(latest_, packet.departed + unread);
   const uint64_t place = first_place_ + list_.size();
+
+  // Which of several copies a function blocked cannot be known.
   list_.push_back({.earliest = earliest_,
                    .latest = latest_,
                    .connection = packet.connection,
-                   .fate = packet.fate,
-                   .hop = packet.hop,
                    .measured = measured,
-                   .has_copies = packet.has_copies});
+                   .surely_blocked = packet.fate == Fate::kBlocked && !packet.has_copies,
+                   .maybe_blocked = packet.fate == Fate::kBlocked || packet.has_copies});
 
   const auto [entry, fresh] =
       threads_.try_emplace(packet.connection & flow_mask_, Thread{place, place, packet.serial});

@@ -14,29 +14,28 @@ inline constexpr Nanos kClockSlack = 100 * kMicrosecond;
 // A packet that left the tagger, and what verdicts have said of it.
 struct Departure {
   // The tagger's own time for it is unknown, but lies between these two: it cannot have left before it or
-  // any packet ahead of it was sent, nor after the first link had it. Both rise along the list.
+  // any packet ahead of it was sent, nor after the first link read it. Both rise along the list.
   Nanos earliest = 0;
   Nanos latest = 0;
   uint64_t connection = 0;
   uint32_t to_next = 0;  // How many places on its connection's next packet is; 0 if there is none yet.
-  Fate fate = Fate::kDelivered;
-  uint8_t hop = 0;
 
   bool measured : 1 = false;
-  bool has_copies : 1 = false;
+  bool has_deeds : 1 = false;
+  bool spoiled : 1 = false;   // Its block must not be vouched for.
+  bool tampered : 1 = false;  // On purpose.
+  bool surely_blocked : 1 = false;
+  bool maybe_blocked : 1 = false;
   bool owned : 1 = false;  // Surely in a block of its connection's own flow.
   bool maybe_owned : 1 = false;
-  bool returned : 1 = false;  // A function that may drop let it go so late that it may count as blocked.
   bool recorded : 1 = false;  // A record says that packets of its time passed the tagger unlogged.
-  bool maybe_left_out : 1 = false;  // A block of its time and flow has too few packets.
+  bool needed : 1 = false;  // It is spoiled, but a vouched block's count cannot be met without such packets.
 
   // Each of these is set if any block that may hold the packet has such a verdict.
   struct Marks {
     bool judged : 1 = false;
     bool untimely : 1 = false;  // Late, unverifiable or wrong.
-    bool unknown : 1 = false;   // Contents unknown.
     bool tampered : 1 = false;
-    bool reported : 1 = false;  // A finding describes what happened to this packet.
   } marks;
 
   bool may_be_in(Nanos first, Nanos last) const {
@@ -54,7 +53,7 @@ class Departures {
   explicit Departures(uint64_t flow_mask) : flow_mask_(flow_mask) {}
 
   // Returns false if the packet has overtaken another of its connection.
-  bool add(const PacketTruth& packet, bool measured);
+  bool add(const PacketTruth& packet, Nanos unread, bool measured);
 
   // These append the packets that may have left between two times. For one connection, `first` must not
   // fall from one call to the next.

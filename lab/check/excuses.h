@@ -12,6 +12,12 @@ class Excuses {
  public:
   using Spent = std::vector<uint64_t>;  // What one spender has used of each excuse.
 
+  struct Excuse {
+    Nanos from = 0;
+    Nanos to = 0;
+    uint64_t packets = 0;
+  };
+
   // For packets of these times.
   void add(Nanos from, Nanos to, uint64_t packets) {
     const std::scoped_lock lock(mutex_);
@@ -31,13 +37,12 @@ class Excuses {
     return false;
   }
 
- private:
-  struct Excuse {
-    Nanos from = 0;
-    Nanos to = 0;
-    uint64_t packets = 0;
-  };
+  std::vector<Excuse> all() const {
+    const std::scoped_lock lock(mutex_);
+    return excuses_;
+  }
 
+ private:
   mutable std::mutex mutex_;
   std::vector<Excuse> excuses_;
 };

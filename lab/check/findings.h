@@ -34,6 +34,9 @@ inline bool in_range(const Verdict& told, const Verdict& other) {
          other.block <= told.block + told.blocks_after;
 }
 
+// Packets that a finding shows beside its count, since each may be the other half of a deed already counted.
+inline uint32_t sequels_of(const Finding& /*finding*/) { return 0; }
+
 // The finding that sums those past a verdict's limit may give no place.
 inline bool states(const Finding& finding, Kind kind, std::string_view where) {
   return finding.kind == kind && (finding.where == where || (finding.where.empty() && !finding.connection));

@@ -41,10 +41,6 @@ void Tally::violation(const std::string& name, const std::string& example, uint6
   violations[name] += count;
 }
 
-void Tally::misreport(const std::string& example) {
-  if (misreports.size() < kMaxExamples) misreports.push_back(example);
-}
-
 void Tally::add_delay(Nanos block_end, Nanos delay, bool late) {
   verdict_delay.add(delay);
   late_verdicts += late;

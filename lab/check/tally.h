@@ -41,8 +41,8 @@ struct Tally {
   uint64_t blocks = 0;
   Counts tamperings;  // By kind. Packets that links lose are drops.
   Counts reported;    // Those found with the right kind, hop and connection.
-  Counts excused;     // Those that a tap's or the lab's trouble hid, or whose block has no verdict yet.
-  uint64_t stray_findings = 0;  // Findings' packets that the lab lost sight of, and so cannot confirm.
+  Counts excused;     // Those that a tap's trouble hid, or whose block has no verdict yet.
+  Counts oddities;    // What breaks no promise, by name. See docs/lab.md.
   uint64_t lost_by_taps = 0;
   uint64_t lost_by_lab = 0;
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
@@ -51,10 +51,8 @@ struct Tally {
   Counts checked;            // What the second readers went through.
   Counts violations;         // Broken promises, by name. See docs/lab.md.
   std::vector<std::string> examples;
-  std::vector<std::string> misreports;  // Examples of stray findings.
 
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);
-  void misreport(const std::string& example);
 
   // Times count from the start of the measured time.
   void add_delay(Nanos block_end, Nanos delay, bool late);
@@ -69,8 +67,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_c
                                    added_delay, path_delay, verdict_delay, delay_from_first,
                                    fast_verdict_delay, late_verdicts, outcomes, most_delay_ms_by_second,
                                    late_by_second, behind_by_second, blocks, tamperings, reported, excused,
-                                   stray_findings, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
-                                   checked, violations, examples, misreports)
+                                   oddities, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
+                                   checked, violations, examples)
 
 // Adds numbers, arrays and objects member by member. Of lists of text it keeps the first few, and within a
 // member whose name begins with "most_", the greater numbers.

@@ -1,9 +1,12 @@
 #include "lab/cluster_sim/command.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <random>
 #include <ranges>
 #include <thread>
 
@@ -13,10 +16,13 @@
 namespace cw::cluster_sim {
 namespace {
 
+constexpr uint64_t kFreshSeedsApart = 1'000'000;
+
 struct Arguments {
   uint64_t seed = 1;
   uint64_t seeds = 1;
   unsigned threads = std::thread::hardware_concurrency();
+  bool fresh = false;
   bool verbose = false;
   bool small_logs = false;
 };
@@ -47,14 +53,17 @@ void print(uint64_t seed, const Report& report, bool verbose) {
     fmt::print("seed {}: {}\n", seed, violation);
 }
 
-void print(Totals totals) {
+void print(Totals totals, uint64_t first_seed) {
   std::ranges::sort(totals.recoveries);
   std::ranges::sort(totals.failed);
   const size_t seeds = totals.recoveries.size();
   const auto recovery = [&](size_t percent) {
     return totals.recoveries[(seeds - 1) * percent / 100] / kMillisecond;
   };
+  for (const auto& [kind, failed] : totals.failed_by_kind)
+    fmt::print("{}: {} of {} seeds, first {}\n", kind, failed.size(), seeds, *failed.begin());
   nlohmann::json summary{
+      {"first_seed", first_seed},
       {"seeds", seeds},
       {"failed_seeds", totals.failed},
       {"failed_by_kind", totals.failed_by_kind},
@@ -64,7 +73,18 @@ void print(Totals totals) {
   fmt::print("{}\n", summary.dump());
 }
 
-Result<int> run(const Arguments& arguments) {
+// A failed assertion ends every thread, so this is all that leads back to its seed.
+thread_local std::string last_words;
+
+void say_last_words(int signal) {
+  (void)!write(STDERR_FILENO, last_words.data(), last_words.size());
+  (void)std::signal(signal, SIG_DFL);
+  (void)std::raise(signal);
+}
+
+Result<int> run(Arguments arguments) {
+  if (arguments.fresh) arguments.seed = uint64_t{std::random_device()()} * kFreshSeedsApart;
+  for (const int signal : {SIGABRT, SIGSEGV}) (void)std::signal(signal, say_last_words);
   spdlog::set_level(arguments.verbose ? spdlog::level::info : spdlog::level::critical);
   Totals totals;
   uint64_t begun = 0;
@@ -73,6 +93,7 @@ Result<int> run(const Arguments& arguments) {
     for (std::unique_lock lock(mutex); begun < arguments.seeds;) {
       const uint64_t seed = arguments.seed + begun++;
       lock.unlock();
+      last_words = fmt::format("seed {} crashed\n", seed);
       const Report report =
           simulate(seed, {.list_verdicts = arguments.verbose, .small_logs = arguments.small_logs});
       lock.lock();
@@ -84,7 +105,7 @@ Result<int> run(const Arguments& arguments) {
   std::vector<std::jthread> threads;
   while (threads.size() < std::min<uint64_t>(arguments.threads, arguments.seeds)) threads.emplace_back(work);
   threads.clear();
-  print(totals);
+  print(totals, arguments.seed);
   return totals.failed.empty() ? 0 : 1;
 }
 
@@ -95,7 +116,8 @@ void add_simulate(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "simulate", "Check the promises on whole simulated clusters under faults; prints JSON");
   command.option_defaults()->always_capture_default();
-  command.add_option("--seed", arguments->seed, "The first seed");
+  CLI::Option* seed = command.add_option("--seed", arguments->seed, "The first seed");
+  command.add_flag("--fresh", arguments->fresh, "Draw the first seed at random")->excludes(seed);
   command.add_option("--seeds", arguments->seeds, "How many to run")->check(CLI::Range(1, 100'000'000));
   command.add_option("--threads", arguments->threads)->check(CLI::Range(1, 1024));
   command.add_flag("--verbose", arguments->verbose,

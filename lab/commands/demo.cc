@@ -83,7 +83,7 @@ Result<int> run_demo(const Workload& workload, const std::string& data_dir) {
   narrator.say(
       "DNS queries and calls cross  tagger > firewall > ids > dpi > exit.  The first verdicts, as a "
       "tenant\nreads them:");
-  experiment.start(schedule);
+  if (Status started = experiment.start(schedule); !started) return started.error();
   for (size_t i = 0; i < kActs.size(); ++i) {
     sleep_until(schedule.start + kFirstAct + i * kBetweenActs);
     narrator.say(fmt::format("{}:", kActs[i].story));

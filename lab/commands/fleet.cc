@@ -191,7 +191,7 @@ Status read_description(Fleet& fleet) {
 
 // A host that comes back after the start has lost its record. It begins a new one once its readers are
 // current, if there is time for that.
-bool start_traffic(Experiment& experiment, Schedule& schedule, const std::string& host) {
+Result<bool> start_traffic(Experiment& experiment, Schedule& schedule, const std::string& host) {
   const bool late = schedule.start < lab_now();
   const Nanos last_start = schedule.measured().to - schedule.lead_in - kLeastLateRun;
   const Status current = experiment.wait_current(late ? last_start : schedule.start - kSecond / 2);
@@ -205,7 +205,7 @@ bool start_traffic(Experiment& experiment, Schedule& schedule, const std::string
     schedule.length -= start - schedule.start;
     schedule.start = start;
   }
-  experiment.start(schedule);
+  if (Status started = experiment.start(schedule); !started) return started.error();
   return true;
 }
 
@@ -221,7 +221,10 @@ Result<Summary> check_host(const Fleet& fleet, Testbed& testbed, Nanos end) {
   });
   if (Status added = experiment.add_host(testbed.plan(), testbed.network()); !added) return added.error();
   Summary summary{.hosts = 1};
-  if (Schedule schedule = fleet.schedule; start_traffic(experiment, schedule, testbed.host())) {
+  Schedule schedule = fleet.schedule;
+  const Result<bool> started = start_traffic(experiment, schedule, testbed.host());
+  if (!started) return started.error();
+  if (*started) {
     const PlannedKills kills(testbed, fleet.kills, fleet.schedule.measured().from);
     const Costs costs = testbed.measure(schedule.measured(), &experiment);
     summary = experiment.finish(fleet.patience);

@@ -79,7 +79,8 @@ struct OneChain {
     experiment.add_lone_station(std::move(settings), std::move(sockets),
                                 {workload.tick, workload.source_tick}, {std::move(*client), {{chain, vni}}});
     if (Status current = experiment.wait_current(lab_now() + 10 * kSecond); !current) return current.error();
-    experiment.start({.start = lab_now(), .length = length});
+    if (Status started = experiment.start({.start = lab_now(), .length = length}); !started)
+      return started.error();
     const Summary summary = experiment.finish();
     print_figures(figures_of(summary), json);
     return summary.right() ? 0 : 1;

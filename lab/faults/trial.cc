@@ -205,7 +205,7 @@ Result<TrialResult> Trial::run(const std::vector<Deck>& decks) {
       .start = lab_now(), .length = options_.length, .lead_in = kLeadIn, .lead_out = kLeadOut};
   experiment_.doubt_lapses(counted_);
   experiment_.tell_truth(std::bind_front(&Trial::see, this));
-  experiment_.start(schedule);
+  if (Status started = experiment_.start(schedule); !started) return started.error();
   const std::jthread briefer(std::bind_front(&Trial::brief_checkers, this));
   std::vector<std::jthread> askers;
   for (const node::Role role : {node::Role::kTagger, node::Role::kWitness, node::Role::kExit}) {

@@ -1,15 +1,32 @@
 #include "lab/live/deed_log.h"
 
+#include <utility>
+
 #include "base/text.h"
 #include "base/verdict_text.h"
 
 namespace cw::lab {
 namespace {
 
-constexpr std::array kFates{
-    "delivered", "blocked",         "dropped",       "modified",    "modified, then out of sight",
-    "rerouted",  "lost by the lab", "lost by a tap", "out of sight"};
-static_assert(kFates.size() == static_cast<size_t>(Fate::kUnsure) + 1);
+constexpr std::array kFates{"delivered", "blocked", "dropped", "lost by the lab", "lost by a tap"};
+static_assert(kFates.size() == static_cast<size_t>(Fate::kLostByTap) + 1);
+
+std::string describe(const PacketTruth& packet) {
+  const char* fate = kFates.at(static_cast<size_t>(packet.fate));
+  if (packet.fate == Fate::kDropped) return fmt::format("{} at hop {}", fate, +packet.hop);
+  if (packet.change == Change::kNone) return fate;
+  return fmt::format("{} at hop {}, then {}", packet.change == Change::kModified ? "modified" : "rerouted",
+                     +packet.hop, fate);
+}
+
+std::string describe(const Slip& slip) {
+  std::vector<std::string> places;
+  for (Stage stage = 0; std::cmp_less(stage, slip.where.size()); ++stage) {
+    if (slip.where[stage])
+      places.push_back(fmt::format("{} {}", is_link(stage) ? "link" : "function", hop_of(stage)));
+  }
+  return fmt::format("packet {}: lost or let go late by {}", slip.serial, fmt::join(places, " or "));
+}
 
 }  // namespace
 
@@ -21,21 +38,19 @@ void DeedLog::see(uint32_t vni, const Truth& truth) {
   const std::string& chain = chains_.at(vni);
   for (const auto* packets : {&truth.packets, &truth.unseen}) {
     for (const PacketTruth& packet : *packets) {
-      if (packet.fate == Fate::kDelivered) continue;
+      if (packet.fate == Fate::kDelivered && packet.change == Change::kNone) continue;
       note(std::max(packet.sent, packet.departed),
-           fmt::format("{} packet {} of connection {:016x}{}: {} at hop {}", chain, packet.serial,
-                       packet.connection, packet.has_copies ? ", a copy" : "",
-                       kFates.at(static_cast<size_t>(packet.fate)), +packet.hop));
+           fmt::format("{} packet {} of connection {:016x}{}: {}", chain, packet.serial, packet.connection,
+                       packet.has_copies ? ", a copy" : "", describe(packet)));
     }
   }
+  for (const Slip& slip : truth.slips) note(slip.time, chain + " " + describe(slip));
   for (const Injection& injection : truth.injections) {
-    note(injection.time,
-         fmt::format("{} injected at hop {}: {}{}", chain, injection.hop,
-                     format_connection(injection.connection), injection.delivered ? "" : ", not delivered"));
-  }
-  for (const LongHold& hold : truth.long_holds) {
-    note(hold.until, fmt::format("{} packet {}: let go late by {} {}", chain, hold.serial,
-                                 hold.in_function ? "function" : "link", hold.hop));
+    const std::string how =
+        injection.by_policy ? "answered" : fmt::format("injected at hop {}", injection.hop);
+    note(injection.time, fmt::format("{} {}: {}{}", chain, how, format_connection(injection.connection),
+                                     injection.delivered ? "" : ", not delivered"));
+    for (const Slip& slip : injection.slips) note(slip.time, chain + " " + describe(slip));
   }
 }
 

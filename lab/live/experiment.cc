@@ -4,11 +4,13 @@
 
 #include "control.pb.h"
 #include "os/files.h"
+#include "setup/cache_file.h"
 
 namespace cw::lab {
 namespace {
 
 constexpr Nanos kPollEvery = 50 * kMillisecond;
+constexpr Nanos kKeyPatience = 5 * kSecond;
 
 // Strays have no packets to show that their verdicts are missing, so they are given this long.
 constexpr Nanos kLeastWait = 2500 * kMillisecond;
@@ -29,11 +31,11 @@ Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {
 }
 
 // By VNI. Only a tap's saved settings show them.
-std::map<uint32_t, Key> read_keys(const std::filesystem::path& tagger_cache) {
-  const Result<std::string> cache = io::read_file(tagger_cache);
+Result<std::map<uint32_t, Key>> read_keys(const std::filesystem::path& tagger_cache) {
   pb::SyncUpdate saved;
+  if (!saved.ParseFromString(node::CacheFile::read(tagger_cache)))
+    return fail(Code::kInvalid, "{} holds no settings", tagger_cache.string());
   std::map<uint32_t, Key> keys;
-  if (!cache || !saved.ParseFromString(*cache)) return keys;
   for (const pb::ChainRecord& record : saved.chains()) {
     if (const Result<Key> key = Key::from_bytes(record.chain().key()))
       keys.emplace(record.chain().vni(), *key);
@@ -102,18 +104,35 @@ Status Experiment::wait_current(Nanos deadline) {
   return {};
 }
 
-void Experiment::learn_tags(Part& part) {
-  const std::map<uint32_t, Key> keys = read_keys(part.tagger_cache);
+// A tagger saves its settings a moment after it has begun to use them.
+Status Experiment::learn_tags(Part& part) {
+  const Nanos deadline = lab_now() + kKeyPatience;
+  std::map<uint32_t, Key> keys;
   for (Route& route : part.settings.routes) {
-    if (!route.home || !keys.contains(route.vni)) continue;
+    if (!route.home || part.tagger_cache.empty()) continue;
+    while (!keys.contains(route.vni)) {
+      auto saved = read_keys(part.tagger_cache);
+      if (!saved) return saved.error();
+      keys = std::move(*saved);
+      if (keys.contains(route.vni)) break;
+      if (lab_now() > deadline) {
+        return fail(Code::kUnavailable, "the checker needs the key of VNI {}, but cannot read it from {}",
+                    route.vni, part.tagger_cache.string());
+      }
+      sleep_until(lab_now() + kPollEvery);
+    }
     part.ids[route.vni] = route.connection_ids = ConnectionIds(keys.at(route.vni));
     part.referee->set_connection_ids(route.vni, route.connection_ids);
   }
+  return {};
 }
 
+// A fault may have taken a cache away for now.
 void Experiment::follow_keys() const {
   for (const Part& part : parts_) {
-    for (const auto& [vni, key] : read_keys(part.tagger_cache)) {
+    const auto keys = read_keys(part.tagger_cache);
+    if (!keys) continue;
+    for (const auto& [vni, key] : *keys) {
       if (part.ids.contains(vni)) part.ids.at(vni).follow(key);
     }
   }
@@ -123,11 +142,13 @@ void Experiment::doubt_lapses(const Excuses& counted) {
   for (const Part& part : parts_) part.referee->doubt_lapses(counted);
 }
 
-void Experiment::start(const Schedule& schedule) {
+Status Experiment::start(const Schedule& schedule) {
+  for (Part& part : parts_) {
+    if (Status learned = learn_tags(part); !learned) return learned;
+  }
   schedule_ = schedule;
   std::vector<StationSettings> stations;
   for (Part& part : parts_) {
-    learn_tags(part);
     part.settings.start = schedule.start;
     part.settings.stop = schedule.stop();
     part.referee->start(schedule.start, schedule.measured());
@@ -137,6 +158,7 @@ void Experiment::start(const Schedule& schedule) {
     confidant_(vni, truth);
     parts_[station].referee->post(vni, std::move(truth));
   });
+  return {};
 }
 
 void Experiment::stop_readers() {

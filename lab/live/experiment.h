@@ -60,8 +60,8 @@ class Experiment {
     confidant_ = std::move(confidant);
   }
 
-  // Returns at once.
-  void start(const Schedule& schedule);
+  // Returns without waiting for the traffic. It fails if the lab's own tagger has not saved a chain's key.
+  Status start(const Schedule& schedule);
 
   // After start(), from one thread. Call it often if the chains' keys may change.
   void follow_keys() const;
@@ -80,7 +80,7 @@ class Experiment {
   };
 
   void add_station(StationSettings settings, std::vector<StageSockets> sockets, Reader reader);
-  static void learn_tags(Part& part);
+  static Status learn_tags(Part& part);
   void stop_readers();
 
   Listener listener_;

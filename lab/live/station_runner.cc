@@ -67,7 +67,8 @@ io::UdpSender::Totals StationRunner::Port::totals() const {
 
 void StationRunner::Port::receive() {
   for (int i = 0; i < kMaxReceivesInARow; ++i) {
-    site.station->receive(stage, sockets.in.receive(), wall_offset());
+    const std::span<io::Datagram> datagrams = sockets.in.receive();
+    site.station->receive(stage, datagrams, wall_offset(), lab_now());
     for (const auto& [from, until, messages] : sockets.in.overflows())
       site.station->note_overflow(stage, from + wall_offset(), until + wall_offset());
     if (sockets.in.drained()) break;

@@ -62,16 +62,11 @@ Figures tampering_figures(const Tally& tally) {
     kinds[kind] = {
         {"done", done}, {"reported", count(tally.reported, kind)}, {"excused", count(tally.excused, kind)}};
   }
-  return {{"blocks", tally.blocks},
-          {"kinds", kinds},
-          {"stray_findings", tally.stray_findings},
-          {"lost_by_taps", tally.lost_by_taps},
-          {"lost_by_lab", tally.lost_by_lab},
-          {"shared_tags", tally.shared_tags},
-          {"checked", tally.checked},
-          {"violations", tally.violations},
-          {"examples", tally.examples},
-          {"misreports", tally.misreports}};
+  return {{"blocks", tally.blocks},           {"kinds", kinds},
+          {"oddities", tally.oddities},       {"lost_by_taps", tally.lost_by_taps},
+          {"lost_by_lab", tally.lost_by_lab}, {"shared_tags", tally.shared_tags},
+          {"checked", tally.checked},         {"violations", tally.violations},
+          {"examples", tally.examples}};
 }
 
 Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {

@@ -11,7 +11,7 @@ constexpr Nanos kLastPacket = kSecond / 4;  // A source sheds what it would send
 void count(const Truth& truth, MeasuredTime measured, Tally& tally) {
   for (const std::vector<PacketTruth>* packets : {&truth.packets, &truth.unseen}) {
     for (const PacketTruth& packet : *packets) {
-      tally.lost_by_lab += packet.fate >= Fate::kLost;
+      tally.lost_by_lab += packet.fate >= Fate::kLostByLab;
       if (!measured.has(packet.sent)) continue;
       ++tally.offered;
       if (packet.departed != 0) tally.added_delay.add(packet.departed - packet.sent);

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "lab/station/stage.h"
+#include "lab/path/stage.h"
 
 // The names and addresses of the lab's own network, which carries the packets when taps are in the kernel.
 //

@@ -54,8 +54,10 @@ class Auditor {
     audit_.packets = std::ranges::count_if(
         history_.packets, [](const History::Packet& packet) { return packet.departed != kForever; });
     const FindingMatch match = match_findings(history_, verdicts_, blocks_, copies_, by_need_of_a_finding());
-    for (const auto& [block, finding] : match.unfounded) {
-      wrong(touched(block, finding) ? "finding_doubled_or_misplaced" : Audit::kUntouchedAccused,
+    for (const auto& [block, finding, taken] : match.unfounded) {
+      wrong(taken                     ? Audit::kToldTwice
+            : touched(block, finding) ? Audit::kMisplaced
+                                      : Audit::kUntouchedAccused,
             fmt::format("false finding, {} {}", format_findings({finding}), truth_near(block, finding)),
             block);
     }
@@ -170,12 +172,14 @@ class Auditor {
     return (may_have_been_blind(began) || spend_allowance(act)) && count_as_stray(act);
   }
 
-  // Only a packet that was not logged can seem to come from nowhere.
+  // Only a packet that was not logged can seem to come from nowhere. No count bounds the copies that a lapse
+  // excuses.
   bool spend_allowance(const Act& act) {
+    const bool unbounded = act.packet != History::kNoPacket && copies_.of(act.packet).packets > 1;
     const auto fits = [&](const History::Allowance& allowance) {
-      return allowance.packets > 0 && allowance.place >= act.from && allowance.place <= act.to &&
-             (act.kind == Kind::kDrop || allowance.unlogged) && act.time + kLongestWait >= allowance.from &&
-             act.time - kLongestWait <= allowance.to;
+      return (unbounded || allowance.packets > 0) && allowance.place >= act.from &&
+             allowance.place <= act.to && (act.kind == Kind::kDrop || allowance.unlogged) &&
+             act.time + kLongestWait >= allowance.from && act.time - kLongestWait <= allowance.to;
     };
     auto fitting = allowances_ | std::views::filter(fits);
     const auto nearest = std::ranges::min_element(fitting, {}, [&](const History::Allowance& allowance) {
@@ -183,7 +187,7 @@ class Auditor {
       return std::pair(allowance.place != (act.kind == Kind::kInject ? act.from : act.to),
                        std::abs(act.time - std::clamp(act.time, allowance.from, allowance.to)));
     });
-    if (nearest != fitting.end()) --nearest->packets;
+    if (nearest != fitting.end() && !unbounded) --nearest->packets;
     return nearest != fitting.end();
   }
 

@@ -16,6 +16,8 @@ struct Audit {
   static constexpr std::string_view kFalseClean = "false_clean";
   static constexpr std::string_view kSkipped = "block_skipped_or_misnumbered";
   static constexpr std::string_view kUntouchedAccused = "finding_on_untouched_traffic";
+  static constexpr std::string_view kMisplaced = "finding_misplaced";  // Its connection met something else.
+  static constexpr std::string_view kToldTwice = "told_twice";
 
   struct Acts {
     uint64_t done = 0;

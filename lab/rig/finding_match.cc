@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "lab/rig/matching.h"
+#include "lab/check/matching.h"
 
 namespace cw::lab {
 namespace {
@@ -53,7 +53,7 @@ class Matcher {
       uint32_t left = finding->packets;
       while (left > 0 && halves.seat(needs[0]) && (!needs_both || halves.seat(needs[1]))) --left;
       if (left == 0) continue;
-      unfounded.push_back({block, *finding});
+      unfounded.push_back({block, *finding, !links.empty()});
       unfounded.back().finding.packets = left;
     }
     return unfounded;

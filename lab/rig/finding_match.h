@@ -19,7 +19,8 @@ struct FindingMatch {
 
   struct Unfounded {
     size_t block = 0;
-    Finding finding;  // With the packets that no act explains.
+    Finding finding;     // With the packets that no act explains.
+    bool taken = false;  // Some act fits, but other findings have each that does.
   };
 
   std::vector<Told> acts;

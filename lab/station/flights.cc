@@ -8,7 +8,6 @@ Flight& Flights::add(uint64_t connection, uint32_t fingerprint, bool last, Nanos
   flight.truth = {.sent = now, .connection = connection, .serial = next_serial()};
   flight.fingerprint = fingerprint;
   flight.last = last;
-  flight.held = false;
   flight.tamper.reset();
   flight.seen.set(now);
   flight.stay_us.set(0);

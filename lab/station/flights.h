@@ -8,8 +8,8 @@
 
 #include "base/prefetch.h"
 #include "lab/check/truth.h"
+#include "lab/path/stage.h"
 #include "lab/path/tamperer.h"
-#include "lab/station/stage.h"
 
 namespace cw::lab {
 
@@ -32,7 +32,7 @@ class Published {
 struct alignas(64) Flight {
   static constexpr uint32_t kStillThere = UINT32_MAX;
 
-  PacketTruth truth;
+  PacketTruth truth{};
   Published<Nanos> seen;                     // When it reached `stage`.
   Published<uint32_t> overdue;               // How much later than the model said the station has sent it on.
   Published<uint32_t> serial{kExtraSerial};  // Set while it is in Flights.
@@ -41,12 +41,10 @@ struct alignas(64) Flight {
   Published<int8_t> stage;
   Published<bool> ended;
   bool last = false;  // Of its connection.
-  bool held = false;  // The lab kept it so long that it may rightly count as dropped.
   std::optional<Tamper> tamper;
 
-  void end(Fate fate, size_t hop) {
+  void end(Fate fate) {
     truth.fate = fate;
-    truth.hop = hop;
     ended.set(true);
   }
 };

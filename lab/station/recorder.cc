@@ -6,15 +6,6 @@
 #include "lab/traffic/frame.h"
 
 namespace cw::lab {
-namespace {
-
-// Whatever became of an altered packet later, its block is not clean.
-void conclude(Flight& flight, Fate fate, size_t hop) {
-  if (flight.truth.fate != Fate::kModified) return flight.end(fate, hop);
-  flight.end(fate == Fate::kUnsure ? Fate::kModifiedThenUnsure : Fate::kModified, flight.truth.hop);
-}
-
-}  // namespace
 
 Flight& Recorder::sent(Bytes frame, uint64_t connection, bool last, Nanos now) {
   Flight& flight = flights_.add(connection, fingerprint(frame), last, now);
@@ -43,89 +34,84 @@ Flight* Recorder::follow(Stage stage, Bytes frame, Nanos time) {
   return flight;
 }
 
-Flight* Recorder::reached(Stage stage, Bytes frame, Nanos time) {
+Flight* Recorder::reached(Stage stage, Bytes frame, Nanos time, Nanos read) {
   Flight* flight = follow(stage, frame, time);
-  if (stage == 0) note_departure(frame, flight, time);
+  if (stage == 0) note_departure(frame, flight, time, read);
   if (stage != sink_) return flight;
   note_delivery(frame, flight, time);
   return nullptr;
 }
 
-void Recorder::note_departure(Bytes frame, Flight* flight, Nanos time) {
+void Recorder::note_departure(Bytes frame, Flight* flight, Nanos time, Nanos read) {
   const std::scoped_lock lock(mutex_);
   if (flight == nullptr) {
-    given_up_ > 0 ? --given_up_ : ++news_.invented;
+    ++(given_up_ > 0 ? news_.turned_up : news_.invented);
+    given_up_ -= given_up_ > 0;
     return;
   }
   news_.changed += fingerprint(frame) != flight->fingerprint;
   flight->truth.departed = time;
-  departed_.push_back(flight);
+  departed_.emplace_back(flight, std::clamp<Nanos>(read - time, 0, kMostUnread) / kMicrosecond);
 }
 
 void Recorder::note_delivery(Bytes frame, Flight* flight, Nanos time) {
-  const bool changed =
-      flight != nullptr && flight->truth.fate != Fate::kModified && fingerprint(frame) != flight->fingerprint;
+  const bool changed = flight != nullptr && flight->truth.change != Change::kModified &&
+                       fingerprint(frame) != flight->fingerprint;
   if (flight == nullptr || flight->tamper || changed) {
     const std::scoped_lock lock(mutex_);
     news_.changed += changed;
-    for (Extra& extra : extras_) extra.copies -= stamped_ && extra.injection.serial == own_serial_of(frame);
+    const auto extra = stamped_ ? extra_by_serial_.find(own_serial_of(frame)) : extra_by_serial_.end();
+    if (extra != extra_by_serial_.end()) --extra->second->awaited;
   }
   if (flight == nullptr) return;
   flight->truth.transit_us = std::clamp<Nanos>((time - flight->truth.departed) / kMicrosecond, 1, UINT16_MAX);
-  conclude(*flight, flight->held ? Fate::kUnsure : flight->truth.fate, flight->truth.hop);
+  flight->end(Fate::kDelivered);
 }
 
-void Recorder::injected(const Injection& injection, uint32_t serial, int copies) {
+void Recorder::injected(const Injection& injection, uint32_t serial) {
   const std::scoped_lock lock(mutex_);
-  extras_.push_back({injection, copies});
-  extras_.back().injection.serial = serial;
+  news_.policy_sends += injection.by_policy;
+  extra_by_serial_[serial] = &extras_.emplace_back(Extra{injection, serial, injection.replay ? 2 : 1});
 }
 
-void Recorder::sent_on(uint32_t serial, Stage stage, Nanos now) {
+void Recorder::sent_on(uint32_t serial, Stage stage, Nanos now, bool held) {
   const std::scoped_lock lock(mutex_);
-  for (Extra& extra : extras_) {
-    if (extra.injection.serial != serial) continue;
-    extra.stage = stage;
-    extra.left = now;
+  const Slip slip{serial, only(stage), now};
+  const auto entry = extra_by_serial_.find(serial);
+  if (entry == extra_by_serial_.end()) {
+    if (held) news_.slips.push_back(slip);
+    return;
   }
-}
-
-void Recorder::held_long(uint32_t serial, Stage stage, Nanos until) {
-  const std::scoped_lock lock(mutex_);
-  news_.long_holds.push_back({serial, static_cast<uint8_t>(hop_of(stage)), !is_link(stage), until});
-
-  // No tap can see an injection before its link lets it go.
-  for (Extra& extra : extras_) {
-    if (extra.injection.serial == serial && link_stage(extra.injection.hop) == stage)
-      extra.injection.time = until;
+  Extra& extra = *entry->second;
+  if (held && extra.stage == kAtSource) {
+    extra.injection.time = now;  // No tap could see it before.
+  } else if (held) {
+    extra.injection.slips.push_back(slip);
   }
+  extra.stage = stage;
+  extra.left = now;
 }
 
-void Recorder::held_unawares(uint32_t serial, Stage stage, Nanos until) {
-  held_long(serial, stage, until);
+void Recorder::slipped(const Slip& slip) {
   const std::scoped_lock lock(mutex_);
-  held_unawares_.insert(serial);
+  news_.slips.push_back(slip);
 }
 
-void Recorder::policy_sent() {
-  const std::scoped_lock lock(mutex_);
-  ++news_.policy_sends;
+// Returns false if the packet may still get further.
+bool Recorder::give_up(Flight& flight, Nanos overdue, const Inquest& inquest) {
+  const std::optional<Stages> where = flight.seen.get() > overdue ? std::nullopt : inquest(flight);
+  if (!where) return false;
+  if (where->any()) news_.slips.push_back({flight.truth.serial, *where, flight.seen.get()});
+  flight.end(where->any() ? Fate::kLostByLab : Fate::kLostByTap);
+  return true;
 }
 
 void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
   for (; !departed_.empty(); departed_.pop_front()) {
-    Flight& flight = *departed_.front();
-    if (!flight.ended.get()) {
-      if (flight.seen.get() > overdue) break;
-      const std::optional<Fate> fate = inquest(flight);
-      if (!fate) break;
-      flight.truth.vanished = fate != Fate::kLostByTap;
-      conclude(flight, *fate, hop_of(flight.stage.get()));
-    }
-    const bool held = !held_unawares_.empty() && held_unawares_.erase(flight.truth.serial) > 0;
-    if (held && (flight.truth.fate == Fate::kModified || !must_be_reported(flight.truth.fate)))
-      conclude(flight, Fate::kUnsure, flight.truth.hop);
+    Flight& flight = *departed_.front().first;
+    if (!flight.ended.get() && !give_up(flight, overdue, inquest)) break;
     news_.packets.push_back(flight.truth);
+    news_.unread_us.push_back(departed_.front().second);
     flight.stage.set(kTold);
   }
 }
@@ -133,28 +119,26 @@ void Recorder::take_departed(Nanos overdue, const Inquest& inquest) {
 void Recorder::take_extras(Nanos overdue, const Inquest& inquest) {
   for (; !extras_.empty(); extras_.pop_front()) {
     Extra& extra = extras_.front();
-    extra.injection.delivered = extra.copies <= 0;
-    if (!extra.injection.delivered && extra.injection.time > overdue) break;
-    if (!extra.injection.delivered && extra.stage != kAtSource) {
+    Injection& injection = extra.injection;
+    injection.delivered = extra.awaited <= 0;
+    if (!injection.delivered && std::max(injection.time, extra.left) > overdue) break;
+    if (!injection.delivered && extra.stage != kAtSource) {
       Flight flight;
       flight.seen.set(extra.left);
       flight.stage.set(static_cast<int8_t>(extra.stage));
-      const std::optional<Fate> fate = inquest(flight);
-      if (!fate) break;
-      if (fate != Fate::kLostByTap)
-        extra.injection.lost = {extra.left, static_cast<uint8_t>(hop_of(extra.stage))};
+      const std::optional<Stages> where = inquest(flight);
+      if (!where) break;
+      if (where->any()) injection.slips.push_back({extra.serial, *where, extra.left});
     }
-    news_.injections.push_back(extra.injection);
+    if (!injection.by_policy || !injection.slips.empty()) news_.injections.push_back(std::move(injection));
+    extra_by_serial_.erase(extra.serial);
   }
 }
 
 void Recorder::forget_told(Nanos overdue, const Inquest& inquest) {
   for (; !flights_.empty(); flights_.remove_front()) {
     Flight& flight = flights_.front();
-    if (flight.stage.get() == kAtSource && flight.seen.get() <= overdue) {
-      const std::optional<Fate> fate = inquest(flight);
-      if (!fate) break;
-      flight.end(*fate, 0);
+    if (flight.stage.get() == kAtSource && give_up(flight, overdue, inquest)) {
       news_.unseen.push_back(flight.truth);
       ++given_up_;
     } else if (flight.stage.get() != kTold) {

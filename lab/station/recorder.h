@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "lab/station/flights.h"
 
@@ -17,8 +16,9 @@ class Recorder {
   // A packet that has not reached the next stage after this long never will, unless the lab still has it.
   static constexpr Nanos kPatience = 10 * kSecond;
 
-  // Says what became of a packet that vanished, or nothing while the lab may still have it.
-  using Inquest = std::function<std::optional<Fate>(const Flight&)>;
+  // Says at which stages the lab may have lost a packet that vanished. If at none, a tap did. It has no
+  // answer while the lab may still have the packet.
+  using Inquest = std::function<std::optional<Stages>(const Flight&)>;
 
   // Frames that are not `stamped` with their serial number are known by their fingerprints.
   Recorder(bool stamped, Stage sink) : stamped_(stamped), sink_(sink) {}
@@ -27,17 +27,18 @@ class Recorder {
   Flight& sent(Bytes frame, uint64_t connection, bool last, Nanos now);
 
   // Null if the frame is not one of the source's, has been here before or has ended, as all do at the sink.
-  // Valid until it ends.
-  Flight* reached(Stage stage, Bytes frame, Nanos time);
+  // Valid until it ends. The stage has it by `read`.
+  Flight* reached(Stage stage, Bytes frame, Nanos time, Nanos read);
 
   const Flights& flights() const { return flights_; }
 
-  // The packet with this serial counts as delivered once the sink has seen it `copies` times.
-  void injected(const Injection& injection, uint32_t serial, int copies);
-  void sent_on(uint32_t serial, Stage stage, Nanos now);  // For a packet that has no flight.
-  void held_long(uint32_t serial, Stage stage, Nanos until);
-  void held_unawares(uint32_t serial, Stage stage, Nanos until);  // The same, once another stage may have it.
-  void policy_sent();
+  // A link or a function made a packet. A replay has its original's serial.
+  void injected(const Injection& injection, uint32_t serial);
+
+  // For a packet that has no flight. It was `held` past the stage's limit, or not.
+  void sent_on(uint32_t serial, Stage stage, Nanos now, bool held);
+
+  void slipped(const Slip& slip);
 
   // Hands over what has ended since the last call. With a `now` of kForever, that is everything.
   Truth take(Nanos now, const Inquest& inquest);
@@ -45,15 +46,17 @@ class Recorder {
  private:
   struct Extra {
     Injection injection;
-    int copies = 0;
+    uint32_t serial = 0;
+    int awaited = 0;          // How many more packets with that serial the sink must see.
     Stage stage = kAtSource;  // The last that sent it on, and when.
     Nanos left = 0;
   };
 
   Flight* by_fingerprint(Stage stage, uint32_t print);
   Flight* follow(Stage stage, Bytes frame, Nanos time);
-  void note_departure(Bytes frame, Flight* flight, Nanos time);
+  void note_departure(Bytes frame, Flight* flight, Nanos time, Nanos read);
   void note_delivery(Bytes frame, Flight* flight, Nanos time);
+  bool give_up(Flight& flight, Nanos overdue, const Inquest& inquest);
   void take_departed(Nanos overdue, const Inquest& inquest);
   void take_extras(Nanos overdue, const Inquest& inquest);
   void forget_told(Nanos overdue, const Inquest& inquest);
@@ -64,10 +67,10 @@ class Recorder {
   Stage sink_;
   Flights flights_;
   alignas(64) std::mutex mutex_;  // Guards the rest, which stamped packets need only at the first link.
-  std::deque<Flight*> departed_;
+  std::deque<std::pair<Flight*, uint16_t>> departed_;  // Each with its `unread_us`.
   std::multimap<uint32_t, Flight*> fingerprints_;
   std::deque<Extra> extras_;
-  std::set<uint32_t> held_unawares_;
+  std::map<uint32_t, Extra*> extra_by_serial_;
   uint64_t given_up_ = 0;  // Packets told as unseen, which may yet leave the tagger.
   Truth news_;
 };

@@ -164,15 +164,13 @@ void Station::release(Stage stage, Nanos now) {
       flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
       flight->stay_us.set(std::max<Nanos>(now - flight->seen.get(), 0) / kMicrosecond);
       if (now - flight->seen.get() > post.long_hold) {
-        flight->held = true;
-        held.chain->home->recorder.held_long(held.serial, stage, now);
+        held.chain->home->recorder.slipped({held.serial, only(stage), now});
       } else {
         post.leaving.push_back({&held.chain->home->recorder, held.serial, flight->seen.get()});
       }
     } else if (held.chain->home != nullptr && !held.chain->route.recording) {
       const uint32_t serial = own_serial_of(datagram.subspan(packet::kVxlanSize));
-      held.chain->home->recorder.sent_on(serial, stage, now);
-      if (now - due > post.long_hold) held.chain->home->recorder.held_long(serial, stage, now);
+      held.chain->home->recorder.sent_on(serial, stage, now, now - due > post.long_hold);
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
     outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.chain));
@@ -183,7 +181,7 @@ void Station::release(Stage stage, Nanos now) {
 void Station::note_sent(Stage stage, Nanos now) {
   Post& post = posts_[stage];
   for (const Leaving& packet : post.leaving) {
-    if (now - packet.since > post.long_hold) packet.recorder->held_unawares(packet.serial, stage, now);
+    if (now - packet.since > post.long_hold) packet.recorder->slipped({packet.serial, only(stage), now});
   }
   post.leaving.clear();
 }
@@ -207,10 +205,13 @@ void Station::note_overflow(Stage stage, Nanos from, Nanos until) {
 
 void Station::note_failed_send(Nanos now) { note_overflow(sink_ + 1, now, now); }
 
-// Other machines play a spread chain's functions, so only the trip past them shows that one may have held it.
-void Station::note_remote_hold(Chain& chain, Bytes datagram, Nanos time) {
-  Flight* flight = chain.recorder.flights().find(own_serial_of(datagram.subspan(packet::kVxlanSize)));
-  if (flight != nullptr) flight->held |= time - flight->seen.get() > kLongHoldIfMayDrop;
+// Other machines play a spread chain's functions, so only the trip past them shows how many may have held it.
+void Station::note_remote_holds(Chain& chain, Stage stage, Bytes datagram, Nanos time) {
+  const uint32_t serial = own_serial_of(datagram.subspan(packet::kVxlanSize));
+  const Flight* flight = chain.recorder.flights().find(serial);
+  if (flight == nullptr) return;
+  for (Nanos trip = time - flight->seen.get(); trip > kLongHoldIfMayDrop; trip -= kLongHoldIfMayDrop)
+    chain.recorder.slipped({serial, stages_between(0, stage), time});
 }
 
 bool Station::lost_soon_after(size_t note, Nanos time) const {
@@ -219,12 +220,12 @@ bool Station::lost_soon_after(size_t note, Nanos time) const {
   return next != overflows_[note].end() && next->from < time + kOverflowReach;
 }
 
-std::optional<Fate> Station::inquest(const Chain& chain, const Flight& flight, Nanos now) const {
+std::optional<Stages> Station::inquest(const Chain& chain, const Flight& flight, Nanos now) const {
   const bool waits = flight.seen.get() > now - kLongestStay;
   const Stage last = flight.stage.get();  // NOLINT(bugprone-signed-char-misuse): it is a number.
   const uint32_t stay_us = flight.stay_us.get();
   if (stay_us == Flight::kStillThere)  // The lab has not sent it on.
-    return waits ? std::nullopt : std::optional(Fate::kUnsure);
+    return waits ? std::nullopt : std::optional(only(last));
   const Nanos left = flight.seen.get() + stay_us * kMicrosecond;
   Stage next = last + 1;
   while (next < sink_ && !chain.followed(next)) ++next;
@@ -236,13 +237,11 @@ std::optional<Fate> Station::inquest(const Chain& chain, const Flight& flight, N
   const bool unread = chain.followed(next) &&
                       chain.players[next]->station.posts_[next].read_through.get() < left + kOverflowReach;
   if (unread && waits) return std::nullopt;
-  const bool overflowed = unread || lost_at(next, next);
-  if (last == kAtSource) return overflowed ? Fate::kLost : Fate::kLostByTap;
-  if (chain.route.spread || flight.held || lost_at(last, sink_ + 1)) return Fate::kUnsure;
-  if (!overflowed) return Fate::kLostByTap;
-  const bool unnoticed =
-      next == sink_ || (!is_link(next) && settings_.path.functions[hop_of(next)].drop_share > 0);
-  return unnoticed ? Fate::kUnsure : Fate::kLost;
+  if (chain.route.spread && last != kAtSource) return stages_between(last, sink_);
+  Stages where;
+  if (unread || lost_at(next, next)) where = stages_between(last + 1, next);
+  if (last != kAtSource && lost_at(last, sink_ + 1)) where.set(last);
+  return where;
 }
 
 void Station::take_truth(Nanos now, size_t chains, const std::function<void(uint32_t, Truth)>& take) {

@@ -77,8 +77,9 @@ class Station {
   // A datagram reached a stage's socket at `time`. It may be altered.
   void receive(Stage stage, std::span<uint8_t> datagram, Nanos time);
 
-  // The same for a batch, whose times lack `offset`. It is quicker, since it fetches their flights together.
-  void receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset);
+  // The same for a batch that was read by `now`, and whose times lack `offset`. It is quicker, since it
+  // fetches their flights together.
+  void receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset, Nanos now);
 
   // The stage's own socket discarded packets that reached it between these times. A stage that is behind
   // learns of that much later.
@@ -149,6 +150,7 @@ class Station {
   // A packet that a link gets from another stage's thread.
   struct Detour {
     Chain* chain;
+    Flight* flight;  // Null for an injection.
     Nanos time;
     std::vector<uint8_t> datagram;
   };
@@ -193,22 +195,22 @@ class Station {
   void send_copies(Nanos now);
   void send_strays(Nanos now);
 
-  void admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time);
+  void admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time, Nanos now);
   void enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time);
   void enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time);
   void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due);
   void plan_tampering(Chain& chain, Flight& flight);
   bool tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t link);
-  static void divert(Chain& chain, size_t link, Bytes datagram, Nanos time);
+  static void divert(Chain& chain, size_t link, Bytes datagram, Flight* flight, Nanos time);
   void take_detours(Stage stage);
   static void inject(Chain& chain, size_t link, const Offer& offer, Nanos time);
   bool ends_ahead(const Chain& chain, Flight& flight, size_t link) const;
   bool blocks(const Chain& chain, size_t function, uint32_t serial) const;
   static Bytes make_datagram(const Chain& chain, const Offer& offer, uint32_t serial,
                              std::vector<uint8_t>& buffer);
-  static void note_remote_hold(Chain& chain, Bytes datagram, Nanos time);
+  static void note_remote_holds(Chain& chain, Stage stage, Bytes datagram, Nanos time);
   bool lost_soon_after(size_t note, Nanos time) const;
-  std::optional<Fate> inquest(const Chain& chain, const Flight& flight, Nanos now) const;
+  std::optional<Stages> inquest(const Chain& chain, const Flight& flight, Nanos now) const;
 
   using Due = std::pair<Nanos, Chain*>;
   struct Later {

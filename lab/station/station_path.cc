@@ -1,4 +1,4 @@
-// What a station's links and functions do to packets. A packet meets at most one mishap.
+// What a station's links and functions do to packets. Each is tampered with at most once.
 #include "base/prefetch.h"
 #include "lab/station/station.h"
 #include "lab/traffic/frame.h"
@@ -28,7 +28,7 @@ bool Station::Chain::takes(Stage stage, Bytes datagram) const {
   return route.stages[stage] && (frame_of(datagram).size() >= kLeastStampedFrame || route.recording);
 }
 
-void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset) {
+void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nanos offset, Nanos now) {
   // Each pass starts the cache misses of the next.
   std::vector<Chain*>& chains = posts_[stage].arrived;
   chains.clear();
@@ -46,18 +46,18 @@ void Station::receive(Stage stage, std::span<const io::Datagram> datagrams, Nano
       chains[i]->home->recorder.flights().prefetch(serial_of(datagrams[i].bytes));
   }
   for (size_t i = 0; i < chains.size(); ++i) {
-    if (chains[i] != nullptr) admit(*chains[i], stage, datagrams[i].bytes, datagrams[i].time + offset);
+    if (chains[i] != nullptr) admit(*chains[i], stage, datagrams[i].bytes, datagrams[i].time + offset, now);
   }
 }
 
 void Station::receive(Stage stage, std::span<uint8_t> datagram, Nanos time) {
-  receive(stage, std::array{io::Datagram{datagram, time}}, 0);
+  receive(stage, std::array{io::Datagram{datagram, time}}, 0, time);
 }
 
-void Station::admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time) {
-  if (stage > 0 && chain.route.spread && chain.route.home) note_remote_hold(chain, datagram, time);
+void Station::admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time, Nanos now) {
+  if (stage > 0 && chain.route.spread && chain.route.home) note_remote_holds(chain, stage, datagram, time);
   Flight* flight =
-      chain.home != nullptr ? chain.home->recorder.reached(stage, frame_of(datagram), time) : nullptr;
+      chain.home != nullptr ? chain.home->recorder.reached(stage, frame_of(datagram), time, now) : nullptr;
   if (stage == 0 && flight != nullptr) plan_tampering(chain, *flight);
   if (flight != nullptr) time -= flight->overdue.get();
   if (is_link(stage)) {
@@ -94,32 +94,36 @@ void Station::plan_tampering(Chain& chain, Flight& flight) {
   chain.scripted += scripted;
 }
 
-// Returns whether the flight goes on.
+// Returns whether the flight goes on along this link.
 bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t link) {
   const Nanos time = flight.seen.get() - flight.overdue.get();
+  flight.truth.hop = link;
   switch (flight.tamper->attack) {
     case Attack::kDrop:
-      flight.end(Fate::kDropped, link);
+      flight.end(Fate::kDropped);
       return false;
     case Attack::kModify:
     case Attack::kEnvelope:
       flight.tamper->attack == Attack::kModify
           ? alter_frame(datagram.subspan(packet::kVxlanSize))
           : alter_envelope(datagram, scramble(flight.truth.serial, link));
-      flight.truth.fate = Fate::kModified;
-      flight.truth.hop = link;
-      return true;  // It is followed on, in case the lab loses it too.
+      flight.truth.change = Change::kModified;
+      return true;
     case Attack::kReroute:
-      flight.end(Fate::kRerouted, link);
-      divert(chain, link + 1, datagram, time);
+      flight.truth.change = Change::kRerouted;
+      flight.stage.set(static_cast<int8_t>(link_stage(link + 1)));
+      divert(chain, link + 1, datagram, &flight, time);
       return false;
     case Attack::kInject:
       inject(chain, link, offer_of(frame_of(datagram)), time);
       return true;
     case Attack::kReplay:
-      chain.home->recorder.injected(
-          {flight.seen.get(), offer_of(frame_of(datagram)).connection(), static_cast<uint8_t>(link)},
-          flight.truth.serial, 2);
+      chain.home->recorder.injected({.time = flight.seen.get(),
+                                     .connection = offer_of(frame_of(datagram)).connection(),
+                                     .hop = static_cast<uint8_t>(link),
+                                     .replay = true,
+                                     .departed = flight.truth.departed},
+                                    flight.truth.serial);
       hold(chain, link_stage(link), datagram, nullptr, link_at(link).arrival(time) + kReplayAfter);
       return true;
   }
@@ -128,16 +132,16 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
 
 void Station::inject(Chain& chain, size_t link, const Offer& offer, Nanos time) {
   const uint32_t serial = kExtraSerial | chain.home->station.extras_++;
-  chain.home->recorder.injected({time, offer.connection(), static_cast<uint8_t>(link)}, serial, 1);
+  chain.home->recorder.injected({time, offer.connection(), static_cast<uint8_t>(link)}, serial);
   std::vector<uint8_t> buffer;
-  divert(chain, link, make_datagram(chain, offer, serial, buffer), time);
+  divert(chain, link, make_datagram(chain, offer, serial, buffer), nullptr, time);
 }
 
-void Station::divert(Chain& chain, size_t link, Bytes datagram, Nanos time) {
+void Station::divert(Chain& chain, size_t link, Bytes datagram, Flight* flight, Nanos time) {
   Chain& there = *chain.home->players[link_stage(link)];
   Post& post = there.station.posts_[link_stage(link)];
   const std::scoped_lock lock(there.station.mutex_);
-  post.detours.push_back({&there, time, {datagram.begin(), datagram.end()}});
+  post.detours.push_back({&there, flight, time, {datagram.begin(), datagram.end()}});
   post.has_detours.set(true);
 }
 
@@ -147,8 +151,8 @@ void Station::take_detours(Stage stage) {
   const std::vector<Detour> detours = std::exchange(post.detours, {});
   post.has_detours.set(false);
   lock.unlock();
-  for (const auto& [chain, time, datagram] : detours)
-    hold(*chain, stage, datagram, nullptr, post.link->arrival(time));
+  for (const auto& [chain, flight, time, datagram] : detours)
+    hold(*chain, stage, datagram, flight, post.link->arrival(time));
 }
 
 // Another process may play the functions ahead, but their policies are known.
@@ -156,7 +160,11 @@ bool Station::ends_ahead(const Chain& chain, Flight& flight, size_t link) const 
   for (size_t next = link; next < settings_.path.functions.size() && !chain.followed(function_stage(next));
        ++next) {
     if (blocks(chain, next, flight.truth.serial)) {
-      flight.end(chain.route.spread ? Fate::kUnsure : Fate::kBlocked, next);
+      if (chain.route.spread) {  // The network may lose it first.
+        chain.home->recorder.slipped(
+            {flight.truth.serial, stages_between(link_stage(link), function_stage(next)), flight.seen.get()});
+      }
+      flight.end(Fate::kBlocked);
       return true;
     }
     if (chain.followed(link_stage(next + 1))) break;
@@ -167,7 +175,10 @@ bool Station::ends_ahead(const Chain& chain, Flight& flight, size_t link) const 
 void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time) {
   if (flight != nullptr) {
     if (flight->tamper && flight->tamper->hop == link && !tamper(chain, *flight, datagram, link)) return;
-    if (!flight->tamper && link_at(link).loses()) return flight->end(Fate::kDropped, link);
+    if (!flight->tamper && link_at(link).loses()) {
+      flight->truth.hop = link;
+      return flight->end(Fate::kDropped);
+    }
     if (const Nanos restamp = settings_.path.links[link].restamp; restamp > 0) {
       chain.restamped = std::max(chain.restamped + 1, flight->truth.sent + restamp);
       return hold(chain, link_stage(link), datagram, flight, chain.restamped);
@@ -189,20 +200,19 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
                                             : kExtraSerial;
   if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
 
-  if (flight != nullptr) flight->end(flight->held ? Fate::kUnsure : Fate::kBlocked, function);
+  if (flight != nullptr) flight->end(Fate::kBlocked);
   if (settings_.path.functions[function].resets && stamped && chain.home != nullptr) {
-    chain.home->recorder.policy_sent();
     const Offer reset = reset_for(offer_of(frame_of(datagram)));
+    const uint32_t own_serial = kExtraSerial | chain.home->station.extras_++;
+    chain.home->recorder.injected({.time = time, .connection = reset.connection(), .by_policy = true},
+                                  own_serial);
     std::vector<uint8_t> buffer;
-    hold(chain, stage, make_datagram(chain, reset, kExtraSerial | chain.home->station.extras_++, buffer),
-         nullptr, due);
+    hold(chain, stage, make_datagram(chain, reset, own_serial, buffer), nullptr, due);
   }
 }
 
 void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due) {
   if (posts_[stage].line.full()) return note_failed_send(due);
-
-  if (flight != nullptr) flight->held |= due - flight->seen.get() > posts_[stage].long_hold;
   posts_[stage].line.add(
       due, {&chain, (*chain.next)[stage], flight, flight != nullptr ? flight->truth.serial : kExtraSerial},
       datagram);

@@ -60,7 +60,7 @@ void run_check(const std::string& script) {
   Status ready = experiment.add_host(plan, (*testbed)->network());
   if (ready) ready = experiment.wait_current(lab_now() + 60 * kSecond);
   ASSERT_TRUE(ready) << ready.error().message;
-  experiment.start({.start = lab_now(), .length = 600 * kSecond});
+  ASSERT_TRUE(experiment.start({.start = lab_now(), .length = 600 * kSecond}));
   EXPECT_EQ(run_python(CW_SOURCE_DIR "/tests/cli/" + script), 0);
 }
 

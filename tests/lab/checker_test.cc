@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "base/text.h"
 #include "lab/check/chain_checker.h"
 #include "lab/traffic/packet_builder.h"
 
@@ -51,7 +50,28 @@ class CheckerTest : public testing::Test {
 
   void befall(uint32_t packet, Fate fate, uint8_t hop = 0) {
     truth_.packets[packet].fate = fate;
+    truth_.packets[packet].change = Change::kNone;
     truth_.packets[packet].hop = hop;
+  }
+
+  void befall(uint32_t packet, Change change, uint8_t hop = 0) {
+    truth_.packets[packet].change = change;
+    truth_.packets[packet].hop = hop;
+  }
+
+  // The lab lets it go there so much later.
+  void hold(uint32_t packet, Stage stage, Nanos after) {
+    truth_.slips.push_back({packet, only(stage), kStart + packet * kGap + after});
+  }
+
+  void lose(uint32_t packet, Stage stage) {
+    truth_.packets[packet].fate = Fate::kLostByLab;
+    hold(packet, stage, 0);
+  }
+
+  void doubt(uint32_t packet, Reason reason = Reason::kTapOverflow) {
+    verdict_of(packet).outcome = Outcome::kUnverifiable;
+    verdict_of(packet).reason = reason;
   }
 
   void inject_near(uint32_t packet) {
@@ -66,7 +86,7 @@ class CheckerTest : public testing::Test {
   // The firewall lets a packet go 1.5 s late. Its block shows it as blocked, and a stray as dropped.
   Verdict& return_then_accuse(uint32_t packet, const std::string& where) {
     const Nanos returned = kStart + packet * kGap + 1500 * kMillisecond;
-    truth_.long_holds.push_back({packet, 0, true, returned});
+    hold(packet, function_stage(0), 1500 * kMillisecond);
     verdict_of(packet).policy_drops = 1;
     return *verdicts_.insert(verdicts_.begin() + place_of(packet + 1000),
                              {.log = 1,
@@ -110,9 +130,9 @@ class CheckerTest : public testing::Test {
 TEST_F(CheckerTest, PassesARightRecord) {
   befall(101, Fate::kDropped, 1);
   accuse(101, Kind::kDrop, "firewall>ids");
-  befall(250, Fate::kModified, 0);
+  befall(250, Change::kModified, 0);
   accuse(250, Kind::kModify, "tagger>firewall");
-  befall(399, Fate::kRerouted, 1);
+  befall(399, Change::kRerouted, 1);
   accuse(399, Kind::kReroute, "ids");
   inject_near(520);
   accuse(520, Kind::kInject, "dpi>exit");
@@ -129,23 +149,26 @@ TEST_F(CheckerTest, PassesARightRecord) {
 
 TEST_F(CheckerTest, CatchesAFalseCleanOfEachKind) {
   befall(100, Fate::kDropped);  // A block's first packet.
-  befall(250, Fate::kModified);
-  befall(399, Fate::kRerouted);  // A block's last.
+  befall(250, Change::kModified);
+  befall(399, Change::kRerouted);  // A block's last.
   befall(431, Fate::kLostByTap);
   inject_near(520);
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 5}}));
 }
 
 TEST_F(CheckerTest, CatchesContentsCalledIntactThatWereNot) {
-  befall(250, Fate::kModified);
+  befall(250, Change::kModified);
   verdict_of(250).outcome = Outcome::kUnverifiable;
   verdict_of(250).intact = true;
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
 }
 
-TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContents) {
-  befall(250, Fate::kModified);
-  verdict_of(250).outcome = Outcome::kUnverifiable;
+TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContentsOnlyForATapsTrouble) {
+  befall(250, Change::kModified);
+  doubt(250, Reason::kIdenticalCopies);
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}}));
+
+  doubt(250);
   const Tally tally = check();
   EXPECT_THAT(tally.examples, IsEmpty());
   EXPECT_EQ(tally.excused, (Counts{{"modify", 1}}));
@@ -153,7 +176,8 @@ TEST_F(CheckerTest, ExcusesTamperingInABlockOfUnknownContents) {
 }
 
 TEST_F(CheckerTest, AnAlteredPacketThatTheLabThenLostMayCountAsBlockedButIsNeverClean) {
-  befall(250, Fate::kModifiedThenUnsure);
+  befall(250, Change::kModified);
+  lose(250, function_stage(0));
   verdict_of(250).policy_drops = 1;
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
 
@@ -164,7 +188,7 @@ TEST_F(CheckerTest, AnAlteredPacketThatTheLabThenLostMayCountAsBlockedButIsNever
 }
 
 TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButNotLaterInItsFlow) {
-  befall(250, Fate::kModified, 2);
+  befall(250, Change::kModified, 2);
   verdict_of(250).outcome = Outcome::kUnverifiable;
   Verdict stray = verdicts_.back();
   stray.flow = kStrayFlow;
@@ -178,12 +202,11 @@ TEST_F(CheckerTest, AllowsAnAlteredPacketToBeReportedOnceAsAStrayButNotLaterInIt
   accuse(350, Kind::kInject, "ids>dpi");
   stray.block = 1;
   verdicts_.insert(verdicts_.begin() + place_of(3501), stray);
-  EXPECT_EQ(check(300 * kMillisecond, true).violations, (Counts{{"false_tampered", 2}}));
+  EXPECT_EQ(check(300 * kMillisecond, true).violations, (Counts{{"false_tampered", 1}, {"told_twice", 1}}));
 }
 
-// The stray is judged first, since a pool's verdict waits for its neighbours'.
-TEST_F(CheckerTest, GivesAStrayTheNearestPacketAndStillCatchesOneReportedTwice) {
-  befall(251, Fate::kRerouted, 2);
+TEST_F(CheckerTest, GivesAStrayThePacketThatNoBlockNamesAndStillCatchesOneReportedTwice) {
+  befall(251, Change::kRerouted, 2);
   accuse(251, Kind::kReroute, "dpi");
   verdict_of(351).outcome = Outcome::kUnverifiable;
   Verdict stray = verdict_of(351);
@@ -192,21 +215,19 @@ TEST_F(CheckerTest, GivesAStrayTheNearestPacketAndStillCatchesOneReportedTwice) 
   stray.outcome = Outcome::kTampered;
   stray.findings = {{Kind::kReroute, 1, "dpi"}};
   verdicts_.insert(verdicts_.begin() + place_of(401), stray);
-  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 
-  befall(351, Fate::kRerouted, 2);
+  befall(351, Change::kRerouted, 2);
   EXPECT_THAT(check().examples, IsEmpty());
 }
 
 TEST_F(CheckerTest, TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere) {
-  befall(250, Fate::kUnsure);
   Verdict& stray = return_then_accuse(250, "firewall>ids");
   const Counts accused{{"false_tampered", 1}};
   EXPECT_EQ(check().violations, accused) << "it was held only by the firewall";
 
-  truth_.long_holds.push_back({250, 1, false, stray.last_time + 3 * kSecond});
+  hold(250, link_stage(1), 4500 * kMillisecond);
   EXPECT_THAT(check().examples, IsEmpty());
-  EXPECT_THAT(check().misreports, IsEmpty());
 
   const Verdict right = stray;
   stray.findings[0].where = "ids>dpi";
@@ -215,52 +236,34 @@ TEST_F(CheckerTest, TakesAStrayDropOnlyForAReturnedPacketThatWasHeldAgainThere) 
   stray.findings[0].connection = connection_of(251);
   EXPECT_EQ(check().violations, accused) << "another connection";
   stray = right;
-  stray.first_time = stray.last_time += kSecond;
+  stray.first_time = stray.last_time -= 12 * kSecond;
   EXPECT_EQ(check().violations, accused) << "another time";
-  stray.first_time = stray.last_time = truth_.long_holds.back().until;
-  EXPECT_EQ(check().violations, accused) << "a sure drop is dated by its entry";
+  stray = right;
   stray.findings[0].kind = Kind::kInject;
+  EXPECT_EQ(check().violations, accused) << "another kind";
   stray.findings[0].others = {{Kind::kDrop, "firewall>ids"}};
-  EXPECT_THAT(check().examples, IsEmpty()) << "it was seen only as it left that hop";
+  EXPECT_THAT(check().examples, IsEmpty());
   stray = right;
   verdicts_.push_back(right);
   verdicts_.back().block = 1;
-  EXPECT_EQ(check().violations, accused) << "twice";
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 }
 
 TEST_F(CheckerTest, TakesASecondDropOnlyOfAPacketThatALinkHeldAndTheLabThenLost) {
-  befall(250, Fate::kUnsure, 1);
   accuse(250, Kind::kDrop, "tagger>firewall");
   Verdict& stray = return_then_accuse(250, "ids");
-  truth_.long_holds[0].in_function = false;
+  truth_.slips[0].where = only(link_stage(0));
   verdict_of(250).policy_drops = 0;
   const Counts accused{{"false_tampered", 1}};
   EXPECT_EQ(check().violations, accused) << "it was delivered";
 
-  truth_.packets[250].vanished = true;
+  lose(250, function_stage(1));
   EXPECT_THAT(check().examples, IsEmpty());
-  EXPECT_THAT(check().misreports, IsEmpty());
 
   stray.findings[0].where = "dpi>exit";
   EXPECT_EQ(check().violations, accused) << "it never got there";
   stray.findings[0] = {Kind::kInject, 1, "ids", connection_of(250)};
   EXPECT_EQ(check().violations, accused) << "another kind";
-}
-
-TEST(SecondDrops, AFindingWithNoConnectionGivesWayButNoDropCountsTwice) {
-  const PathSettings path = reference_path({});
-  const Verdict stray{.flow = kStrayFlow, .first_time = 4 * kSecond, .last_time = 4 * kSecond};
-  const Finding finding{Kind::kDrop, 1, "ids"};
-  const std::vector<LongHold> holds{{0, 0, false, 4 * kSecond}, {0, 1, true, 8 * kSecond}};
-  for (const uint64_t named : {1, 2}) {
-    SecondDrops drops(path);
-    drops.add({.connection = 1}, holds);
-    drops.add({.connection = 2}, holds);
-    EXPECT_EQ(drops.explain(stray, finding, 0), 1);
-    EXPECT_EQ(drops.explain(stray, finding, named), 1);
-    EXPECT_EQ(drops.explain(stray, finding, 3 - named), 0);
-    EXPECT_EQ(drops.explain(stray, finding, 0), 0);
-  }
 }
 
 TEST_F(CheckerTest, WantsTheDropOfAReturnedPacketToldAsAStrayAndInNoOtherBlock) {
@@ -270,7 +273,7 @@ TEST_F(CheckerTest, WantsTheDropOfAReturnedPacketToldAsAStrayAndInNoOtherBlock) 
   EXPECT_THAT(tally.examples, IsEmpty());
   EXPECT_EQ(tally.reported, (Counts{{"drop", 1}}));
 
-  stray.outcome = Outcome::kUnverifiable;
+  stray.outcome = Outcome::kClean;
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
   accuse(550, Kind::kDrop, "firewall>ids");
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"false_tampered", 1}}));
@@ -279,19 +282,17 @@ TEST_F(CheckerTest, WantsTheDropOfAReturnedPacketToldAsAStrayAndInNoOtherBlock) 
 TEST_F(CheckerTest, TakesNoStrayDropForAPacketThatAFunctionWhichMayNotDropHeld) {
   befall(250, Fate::kDropped, 2);
   return_then_accuse(250, "ids>dpi");
-  truth_.long_holds[0].hop = 1;
+  truth_.slips[0].where = only(function_stage(1));
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"false_tampered", 1}, {"policy_count", 1}}));
 }
 
-TEST_F(CheckerTest, GivesAFindingToTheInjectionInItsOwnBlock) {
+TEST_F(CheckerTest, LetsNoFindingTellOfTwoInjections) {
   inject_near(350);
   accuse(350, Kind::kModify, "dpi>exit");
   inject_near(1250);
   accuse(1250, Kind::kInject, "dpi>exit");
 
-  const Tally tally = check();
-  EXPECT_EQ(tally.violations, (Counts{{"finding_missed", 1}, {"wrong_finding", 1}}));
-  EXPECT_THAT(tally.examples, Contains(testing::EndsWith(format_time(truth_.injections[0].time))));
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}, {"wrong_finding", 1}}));
 }
 
 TEST_F(CheckerTest, CatchesAFalseTampered) {
@@ -306,9 +307,62 @@ TEST_F(CheckerTest, CatchesATapsOwnLossCalledADrop) {
 }
 
 TEST_F(CheckerTest, AllowsTheLabsOwnLossToBeCalledADrop) {
-  befall(250, Fate::kLost, 2);
+  lose(250, link_stage(2));
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
   accuse(250, Kind::kDrop, "ids>dpi");
   EXPECT_THAT(check().examples, IsEmpty());
+  verdict_of(250).findings[0].where = "dpi";
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}})) << "it was lost elsewhere";
+}
+
+TEST_F(CheckerTest, FollowsAReroutedPacketIntoTheLabsOwnLoss) {
+  befall(250, Change::kRerouted, 1);
+  accuse(250, Kind::kReroute, "ids");
+  accuse(250, Kind::kDrop, "dpi>exit");
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+  lose(250, link_stage(3));
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, LetsAPacketThatWasLostOnItsDetourBeToldAsDroppedWhereItLeft) {
+  befall(250, Change::kRerouted, 1);
+  accuse(250, Kind::kDrop, "firewall>ids");
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}, {"wrong_finding", 1}}));
+  lose(250, link_stage(2));
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, CatchesAModificationToldAsADropAndAnInjection) {
+  befall(250, Change::kModified, 2);
+  for (const Kind kind : {Kind::kDrop, Kind::kInject}) {
+    accuse(250, kind, "ids>dpi");
+    verdict_of(250).findings.back().others = {{Kind::kModify, "ids>dpi"}};
+  }
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
+}
+
+TEST_F(CheckerTest, WantsADropAmongCopiesToldOnceHoweverLate) {
+  for (const uint32_t packet : {151, 251, 351}) {
+    truth_.packets[packet].has_copies = true;
+    doubt(packet, Reason::kIdenticalCopies);
+  }
+  befall(251, Fate::kDropped, 2);
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}}));
+
+  Verdict stray{.log = 1,
+                .flow = kStrayFlow,
+                .first_time = kStart + 151 * kGap,
+                .last_time = kStart + 351 * kGap,
+                .outcome = Outcome::kTampered,
+                .findings = {{Kind::kDrop, 1, "ids>dpi", connection_of(251)}}};
+  verdicts_.push_back(stray);
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.oddities, (Counts{{"told_late", 1}, {"told_outside_its_block", 1}}));
+
+  ++stray.block;
+  verdicts_.push_back(stray);
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 }
 
 TEST_F(CheckerTest, CatchesADropChargedToTheNextBlock) {
@@ -330,7 +384,7 @@ TEST_F(CheckerTest, CatchesAWrongKindHopOrConnection) {
 }
 
 TEST_F(CheckerTest, LetsNoListedKindTakeThePacketThatAnotherFindingStates) {
-  befall(210, Fate::kModified, 2);
+  befall(210, Change::kModified, 2);
   befall(250, Fate::kDropped, 2);
   accuse(250, Kind::kDrop, "ids>dpi");
   verdict_of(250).findings[0].others = {{Kind::kModify, "ids>dpi"}};
@@ -343,6 +397,15 @@ TEST_F(CheckerTest, TakesADropAndAnInjectionOnOneLinkForAModification) {
   inject_near(250);
   accuse(250, Kind::kModify, "dpi>exit");
   EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_EQ(check().reported, (Counts{{"drop", 1}, {"inject", 1}}));
+  verdict_of(250).findings[0].others = {{Kind::kDrop, "dpi>exit"}, {Kind::kInject, "dpi>exit"}};
+  EXPECT_THAT(check().examples, IsEmpty());
+
+  for (const Kind kind : {Kind::kDrop, Kind::kInject}) {
+    verdict_of(250).findings = {{Kind::kModify, 1, "dpi>exit", connection_of(250)}};
+    accuse(250, kind, "dpi>exit");
+    EXPECT_GT(check().wrong(), 0) << "one half is told twice";
+  }
 }
 
 TEST_F(CheckerTest, TakesAFindingInAnUntouchedBlockOnlyIfItsRangeHoldsTheTrueOne) {
@@ -357,7 +420,7 @@ TEST_F(CheckerTest, TakesAFindingInAnUntouchedBlockOnlyIfItsRangeHoldsTheTrueOne
   EXPECT_EQ(check().reported, (Counts{{"drop", 1}}));
 
   accuse(150, Kind::kDrop, "ids>dpi");
-  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}})) << "told twice";
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 }
 
 TEST_F(CheckerTest, CatchesACleanBlockInAFindingsRange) {
@@ -381,7 +444,7 @@ TEST_F(CheckerTest, AllowsACleanBlockInsideARangeUnlessItHoldsTheHarmedPacket) {
 
 // A witness's restart leaves such strays. The pool's verdict is judged later, as it waits for the call's.
 TEST_F(CheckerTest, LetsNoVagueFindingTakeAnInjectionThatALaterVerdictNames) {
-  befall(351, Fate::kModified, 3);
+  befall(351, Change::kModified, 3);
   verdict_of(351).outcome = Outcome::kUnverifiable;
   Verdict stray = verdict_of(351);
   stray.flow = kStrayFlow;
@@ -395,11 +458,11 @@ TEST_F(CheckerTest, LetsNoVagueFindingTakeAnInjectionThatALaterVerdictNames) {
   EXPECT_EQ(check().reported, (Counts{{"inject", 1}, {"modify", 1}}));
 
   befall(351, Fate::kDelivered);
-  EXPECT_THAT(check().violations, Contains(Key("false_tampered"))) << "told twice";
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 }
 
 TEST_F(CheckerTest, MovesAnEventOnToMakeRoomForOneThatFitsOnlyItsFinding) {
-  befall(150, Fate::kModified, 3);
+  befall(150, Change::kModified, 3);
   verdict_of(150).outcome = Outcome::kUnverifiable;
   inject_near(250);
   Verdict stray = verdict_of(250);
@@ -414,7 +477,7 @@ TEST_F(CheckerTest, MovesAnEventOnToMakeRoomForOneThatFitsOnlyItsFinding) {
 
 TEST_F(CheckerTest, LetsNoStraysListedKindTakeThePacketThatTheNextStrayStates) {
   inject_near(150);
-  befall(250, Fate::kModified, 3);
+  befall(250, Change::kModified, 3);
   verdict_of(150).outcome = verdict_of(250).outcome = Outcome::kUnverifiable;
   std::vector strays{verdict_of(150), verdict_of(250)};
   for (const size_t index : {0, 1}) {
@@ -494,7 +557,7 @@ TEST_F(CheckerTest, EachPacketThatATapLostOrCountedExcusesOneDropAtMost) {
 
 TEST_F(CheckerTest, TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt) {
   const Nanos time = kStart + 251 * kGap;
-  truth_.injections.push_back({time, connection_of(251), 0, true, kPackets});
+  truth_.injections.push_back({time, connection_of(251), 0, true});
   verdicts_.insert(
       verdicts_.begin() + place_of(1000),
       {.log = 1,
@@ -506,12 +569,11 @@ TEST_F(CheckerTest, TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt) {
        .findings = {
            {Kind::kDrop, 1, "ids>dpi", connection_of(251)},
            {Kind::kInject, 1, "tagger>firewall", connection_of(251), {{Kind::kModify, "tagger>firewall"}}}}});
-  EXPECT_EQ(check().violations, (Counts{{"wrong_finding", 1}}));
-  truth_.long_holds.push_back({kPackets, 1, false, time + 4 * kSecond});
-  EXPECT_EQ(check().stray_findings, 1);
-  truth_.long_holds.back().hop = 2;
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+  truth_.injections[0].slips = {{kPackets, only(link_stage(1)), time + 4 * kSecond}};
+  EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
+  truth_.injections[0].slips[0].where = only(link_stage(2));
   EXPECT_THAT(check().examples, IsEmpty());
-  EXPECT_THAT(check().misreports, IsEmpty());
 }
 
 class OverloadedLabTest : public CheckerTest {
@@ -520,7 +582,9 @@ class OverloadedLabTest : public CheckerTest {
 
   // The first link's socket overflows with a packet of this one's connection.
   void lose_unseen(uint32_t packet) {
-    truth_.unseen.push_back({kTime, 0, connection_id(connection_of(packet)), kPackets, Fate::kLost});
+    const uint32_t serial = kPackets + packet;
+    truth_.unseen.push_back({kTime, 0, connection_id(connection_of(packet)), serial, Fate::kLostByLab});
+    truth_.slips.push_back({serial, only(link_stage(0)), kTime});
   }
 
   Verdict& tell_as_stray(std::vector<Finding> findings) {
@@ -539,7 +603,7 @@ class OverloadedLabTest : public CheckerTest {
 };
 
 TEST_F(OverloadedLabTest, APacketLostOnTheFirstLinkTakesNoFindingFromAnInjection) {
-  truth_.injections.push_back({kTime, connection_of(251), 0, true, kPackets});
+  truth_.injections.push_back({kTime, connection_of(251), 0, true});
   tell_as_stray({injection()});
   for (const uint32_t packet : {253, 251}) {
     lose_unseen(packet);
@@ -550,11 +614,10 @@ TEST_F(OverloadedLabTest, APacketLostOnTheFirstLinkTakesNoFindingFromAnInjection
 }
 
 TEST_F(OverloadedLabTest, APacketLostFurtherOnTakesNoFindingFromAnInjection) {
-  befall(250, Fate::kLost, 2);
+  lose(250, link_stage(3));
   accuse(250, Kind::kModify, "dpi>exit");
   verdict_of(250).findings[0].others = {{Kind::kDrop, "dpi>exit"}, {Kind::kInject, "dpi>exit"}};
   EXPECT_THAT(check().examples, IsEmpty());
-  EXPECT_THAT(check().misreports, IsEmpty());
   inject_near(250);
   EXPECT_THAT(check().examples, IsEmpty());
   EXPECT_EQ(check().reported, (Counts{{"inject", 1}}));
@@ -566,6 +629,7 @@ TEST_F(OverloadedLabTest, APacketLostOnTheFirstLinkExplainsADropOnlyInItsConnect
        {Finding{Kind::kDrop, 1, "tagger>firewall", connection_of(251)}, injection()}) {
     stray.findings = {finding};
     truth_.unseen.clear();
+    truth_.slips.clear();
     lose_unseen(253);
     EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
     lose_unseen(251);
@@ -574,22 +638,21 @@ TEST_F(OverloadedLabTest, APacketLostOnTheFirstLinkExplainsADropOnlyInItsConnect
 }
 
 TEST_F(OverloadedLabTest, TakesOneDropOfTheLabsOwnPacketWhereTheLabLostIt) {
-  truth_.injections.push_back({kTime, connection_of(251), 0, false, kPackets});
+  truth_.injections.push_back({kTime, connection_of(251), 0, false});
   Verdict& stray = tell_as_stray(
       {injection(), {Kind::kDrop, 1, "firewall>ids", connection_of(251), {{Kind::kModify, "firewall>ids"}}}});
   const Counts accused{{"false_tampered", 1}};
   EXPECT_EQ(check().violations, accused) << "a tap lost it";
-  truth_.injections[0].lost = {kTime, 2};
+  truth_.injections[0].slips = {{kPackets, only(link_stage(2)), kTime}};
   EXPECT_EQ(check().violations, accused) << "it got further";
-  truth_.injections[0].lost = {kTime, 0};
+  truth_.injections[0].slips[0].where = only(link_stage(1));
   EXPECT_THAT(check().examples, IsEmpty());
-  EXPECT_THAT(check().misreports, IsEmpty());
   stray.findings[1].packets = 2;
-  EXPECT_FALSE(check().examples.empty() && check().misreports.empty()) << "twice";
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 }
 
 TEST_F(CheckerTest, ANamelessFindingLeavesAStrayThePacketThatItNames) {
-  for (const uint32_t packet : {251, 255}) befall(packet, Fate::kModified, 0);
+  for (const uint32_t packet : {251, 255}) befall(packet, Change::kModified, 0);
   accuse(251, Kind::kDrop, "tagger>firewall");
   verdict_of(251).findings[0].connection.reset();
   verdict_of(251).findings[0].others = {{Kind::kModify, "tagger>firewall"}};
@@ -604,8 +667,8 @@ TEST_F(CheckerTest, ANamelessFindingLeavesAStrayThePacketThatItNames) {
 TEST_F(CheckerTest, AFindingAtAnotherHopIsWrongThoughTheLabLostSightOfAnotherConnection) {
   befall(251, Fate::kDropped, 2);
   accuse(251, Kind::kDrop, "dpi>exit");
-  befall(350, Fate::kUnsure);
-  EXPECT_EQ(check().violations, (Counts{{"wrong_finding", 1}}));
+  lose(350, sink_stage(3));
+  EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}, {"wrong_finding", 1}}));
 }
 
 class UnloggedCheckerTest : public CheckerTest {
@@ -654,7 +717,22 @@ TEST_F(UnloggedCheckerTest, ARecordStandsForNoPacketOutsideItsTime) {
   EXPECT_THAT(check().violations, Contains(Key("packet_count")));
 }
 
-TEST_F(UnloggedCheckerTest, NorDoesAnotherTaps) {
+TEST_F(UnloggedCheckerTest, N1280_TheTaggerMayHaveSeenAPacketAtAnyTimeUntilTheLabReadIt) {
+  truth_.packets[1150].departed -= kMillisecond / 2;
+  for (const uint32_t packet : {1000, 1001}) verdict_of(packet).packets += 5;
+  Verdict later = record();
+  record().last_time = kStart + 1149 * kGap;
+  later.block = 1;
+  later.first_time = kStart + 1150 * kGap;
+  verdicts_.insert(verdicts_.begin() + place_of(1101) + 1, later);
+  EXPECT_EQ(check().violations, (Counts{{"block_skipped", 1}}));
+
+  truth_.unread_us.resize(kPackets);
+  truth_.unread_us[1150] = 500;
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(UnloggedCheckerTest, AnotherTapsRecordStandsForNone) {
   record().where = "exit";
   EXPECT_THAT(check().violations, Contains(Key("block_skipped")));
 }
@@ -663,6 +741,39 @@ TEST_F(UnloggedCheckerTest, ARecordExcusesNoTamperingInABlockThatHasAllItsPacket
   record().last_time += 50 * kGap;
   befall(1220, Fate::kDropped);
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
+}
+
+// A block's first and last packets are never surely in it, so its count fits with one fewer.
+TEST_F(CheckerTest, G6_APacketInARecordsTimeMayBeInNoBlockIfThatBlocksCountLeavesRoom) {
+  Verdict& block = verdict_of(1100);
+  --block.packets;
+  Verdict record = block;
+  record.flow = kStrayFlow;
+  record.block = record.packets = 0;
+  record.first_time = record.last_time = kStart + 1150 * kGap;
+  record.outcome = Outcome::kUnverifiable;
+  record.reason = Reason::kTapOverflow;
+  record.where = "tagger";
+  verdicts_.insert(verdicts_.begin() + place_of(1201), record);
+  for (const Fate fate : {Fate::kDropped, Fate::kBlocked}) {
+    befall(1150, fate);
+    EXPECT_THAT(check().examples, IsEmpty());
+  }
+
+  verdicts_[place_of(1201)].last_time += 2 * kGap;
+  befall(1152, Fate::kBlocked);
+  EXPECT_EQ(check().violations, (Counts{{"policy_count", 1}})) << "there is room for only one";
+  for (const uint32_t packet : {1150, 1152}) befall(packet, Fate::kDropped);
+  EXPECT_THAT(check().violations, Contains(Key("false_clean")));
+}
+
+TEST_F(CheckerTest, CatchesACleanBlockThatCountsAPacketWhichTheFirstLinkLost) {
+  const Nanos sent = kStart + 250 * kGap;
+  truth_.unseen.push_back({sent, 0, connection_id(connection_of(250)), kPackets, Fate::kLostByLab});
+  ++verdict_of(250).packets;
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
+  doubt(250);
+  EXPECT_THAT(check().examples, IsEmpty());
 }
 
 TEST_F(CheckerTest, LetsALapseExcuseADropOnlyWhenATapMissedAPacket) {
@@ -711,7 +822,8 @@ TEST_F(CheckerTest, AllowsOnlyAPacketWithTheSameTagInAnothersFlow) {
 }
 
 TEST_F(CheckerTest, GivesAFindingToARealDropBeforeAPacketThatARemoteFirewallMayHaveBlocked) {
-  befall(210, Fate::kUnsure);
+  befall(210, Fate::kBlocked);
+  truth_.slips.push_back({210, stages_between(0, 1), kStart});
   verdict_of(210).policy_drops = 1;
   befall(250, Fate::kDropped);
   accuse(250, Kind::kDrop, "tagger>firewall");
@@ -722,9 +834,9 @@ TEST_F(CheckerTest, GivesAFindingToARealDropBeforeAPacketThatARemoteFirewallMayH
 // verdict comes seconds before that of the call beside it.
 TEST_F(CheckerTest, LetsNoNamelessFindingTakeAPacketThatALaterVerdictNames) {
   for (PacketTruth& packet : truth_.packets) packet.sent -= 400 * kMillisecond;
-  befall(210, Fate::kLost, 2);
+  lose(210, link_stage(2));
   accuse(210, Kind::kDrop, "ids>dpi");
-  befall(251, Fate::kLost, 2);
+  lose(251, link_stage(2));
   verdict_of(251).outcome = Outcome::kTampered;
   verdict_of(251).findings.push_back({Kind::kDrop, 1, "ids>dpi"});
   late_from_ = place_of(210);

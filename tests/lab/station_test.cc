@@ -75,6 +75,15 @@ uint64_t count(const Truth& truth, Fate fate) {
   return std::ranges::count(truth.packets, fate, &PacketTruth::fate);
 }
 
+uint64_t count(const Truth& truth, Change change) {
+  return std::ranges::count_if(truth.packets,
+                               [&](const PacketTruth& packet) { return packet.change == change; });
+}
+
+uint64_t slips_at(const Truth& truth, Stage stage) {
+  return std::ranges::count(truth.slips, only(stage), &Slip::where);
+}
+
 auto lose_every_hundredth_at(Stage stage) {
   return [stage](Stage to, const std::vector<uint8_t>& datagram) {
     return to != stage || serial_of(datagram) % 100 != 0;
@@ -91,11 +100,11 @@ TEST_P(Stations, AccountForEveryPacketThatReachesTheSink) {
   const Truth truth =
       loop.run({.loss = 0.01, .reorder = 0.01, .ips_drops = 0.01}, {.packets = 0.05, .strays = 20});
   EXPECT_EQ(truth.packets.size(), loop.arrivals[0]);
-  EXPECT_EQ(loop.arrivals[kSink], count(truth, Fate::kDelivered) + count(truth, Fate::kModified) +
-                                      count(truth, Fate::kRerouted) + truth.injections.size() +
-                                      truth.policy_sends);
-  for (const Fate fate : {Fate::kBlocked, Fate::kDropped, Fate::kModified, Fate::kRerouted})
-    EXPECT_GT(count(truth, fate), 100);
+  EXPECT_EQ(loop.arrivals[kSink],
+            count(truth, Fate::kDelivered) + truth.injections.size() + truth.policy_sends);
+  for (const Fate fate : {Fate::kBlocked, Fate::kDropped}) EXPECT_GT(count(truth, fate), 100);
+  for (const Change change : {Change::kModified, Change::kRerouted}) EXPECT_GT(count(truth, change), 100);
+  EXPECT_EQ(truth.slips.size(), 0);
   EXPECT_TRUE(std::ranges::all_of(truth.injections, &Injection::delivered));
   EXPECT_EQ(count(truth, Fate::kLostByTap) + truth.changed + truth.invented + truth.unseen.size(), 0);
 }
@@ -120,8 +129,37 @@ TEST_P(Stations, TellTheirOwnOverflowFromATapsLoss) {
     loop.tap = lose_every_hundredth_at(link_stage(2));
     loop.overflows = overflows;
     const Truth truth = loop.run({}, {});
-    EXPECT_GT(count(truth, overflows ? Fate::kLost : Fate::kLostByTap), 100);
-    EXPECT_EQ(count(truth, overflows ? Fate::kLostByTap : Fate::kLost), 0);
+    EXPECT_GT(count(truth, overflows ? Fate::kLostByLab : Fate::kLostByTap), 100);
+    EXPECT_EQ(count(truth, overflows ? Fate::kLostByTap : Fate::kLostByLab), 0);
+    EXPECT_EQ(slips_at(truth, link_stage(2)), count(truth, Fate::kLostByLab));
+  }
+}
+
+TEST_P(Stations, FollowAReroutedPacketIntoTheirOwnOverflow) {
+  Loop loop;
+  loop.away = GetParam();
+  loop.tap = lose_every_hundredth_at(kSink);
+  loop.overflows = true;
+  const Truth truth =
+      loop.run({.loss = 0, .firewall_drops = 0}, {.attacks = {Attack::kReroute}, .packets = 1});
+  EXPECT_EQ(count(truth, Change::kRerouted), truth.packets.size());
+  for (const PacketTruth& packet : truth.packets)
+    ASSERT_EQ(packet.fate == Fate::kLostByLab, packet.serial % 100 == 0);
+  EXPECT_EQ(slips_at(truth, kSink), count(truth, Fate::kLostByLab));
+}
+
+TEST(Station, TellsWhereItLostAFunctionsAnswer) {
+  Loop loop;
+  loop.tap = [](Stage to, const std::vector<uint8_t>& datagram) {
+    return to != link_stage(3) || serial_of(datagram) < kExtraSerial;
+  };
+  loop.overflows = true;
+  const Truth truth = loop.run({.loss = 0, .ips_drops = 0.01}, {});
+  EXPECT_GT(truth.policy_sends, 100);
+  ASSERT_EQ(truth.injections.size(), truth.policy_sends);
+  for (const Injection& answer : truth.injections) {
+    ASSERT_TRUE(answer.by_policy);
+    ASSERT_EQ(answer.slips.at(0).where, only(link_stage(3)));
   }
 }
 
@@ -136,8 +174,8 @@ TEST_P(Stations, TellWhereTheyLostTheirOwnInjectionButNotWhereATapDid) {
     const Truth truth = loop.run({.loss = 0}, {.strays = 50});
     EXPECT_GT(std::ranges::count(truth.injections, false, &Injection::delivered), 10);
     for (const Injection& injection : truth.injections) {
-      ASSERT_EQ(injection.lost.has_value(), overflows && injection.hop < 2);
-      EXPECT_EQ(injection.lost.value_or(Injection::Sighting{.hop = 1}).hop, 1);
+      ASSERT_EQ(injection.slips.size(), overflows && injection.hop < 2);
+      for (const Slip& slip : injection.slips) EXPECT_EQ(slip.where, only(link_stage(2)));
     }
   }
 }
@@ -154,10 +192,9 @@ TEST(Station, OwnsUpToAnOverflowThatItLearnsOfLateButToNoLaterLoss) {
   };
   const Truth truth = loop.run({.loss = 0}, {});
   EXPECT_GT(std::min(in_overflow, after), 10);
-  EXPECT_EQ(count(truth, Fate::kLost), in_overflow);
+  EXPECT_EQ(count(truth, Fate::kLostByLab), in_overflow);
   EXPECT_EQ(count(truth, Fate::kLostByTap), after);
-  EXPECT_EQ(std::ranges::count_if(truth.packets, [](const PacketTruth& packet) { return packet.vanished; }),
-            in_overflow);
+  EXPECT_EQ(slips_at(truth, function_stage(1)), in_overflow);
 }
 
 TEST(Station, BlamesNoTapForAPacketThatCameJustAfterItsSinkStoppedReading) {
@@ -167,7 +204,7 @@ TEST(Station, BlamesNoTapForAPacketThatCameJustAfterItsSinkStoppedReading) {
     return to != kSink || loop.now + 5 * kMillisecond < kSecond;
   };
   const Truth truth = loop.run({.loss = 0}, {});
-  EXPECT_GT(count(truth, Fate::kUnsure), 1000);
+  EXPECT_GT(slips_at(truth, kSink), 1000);
   EXPECT_EQ(count(truth, Fate::kLostByTap), 0);
 }
 
@@ -185,7 +222,7 @@ TEST(Station, BlamesATapOnlyForWhatItsOwnSocketCannotStillHold) {
   const Truth truth = loop.run({.loss = 0}, {});
   EXPECT_GT(std::min(missed, unread), 10);
   EXPECT_EQ(count(truth, Fate::kLostByTap), missed);
-  EXPECT_EQ(count(truth, Fate::kUnsure), unread);
+  EXPECT_EQ(slips_at(truth, kSink), unread);
 }
 
 // The witness then rightly reports it both as altered and as dropped by policy.
@@ -195,20 +232,21 @@ TEST(Station, FollowsAnAlteredPacketIntoItsOwnOverflowAtTheFirewall) {
   loop.overflows = true;
   const Truth truth = loop.run({.loss = 0}, {.attacks = {Attack::kModify}, .packets = 1});
   for (const PacketTruth& packet : truth.packets) {
-    ASSERT_EQ(packet.fate == Fate::kUnsure || packet.fate == Fate::kModifiedThenUnsure,
-              packet.serial % 100 == 0);
+    ASSERT_EQ(packet.fate == Fate::kLostByLab, packet.serial % 100 == 0);
   }
-  EXPECT_GT(count(truth, Fate::kModifiedThenUnsure), 0);
+  EXPECT_TRUE(std::ranges::any_of(truth.packets, [](const PacketTruth& packet) {
+    return packet.fate == Fate::kLostByLab && packet.change == Change::kModified;
+  }));
+  EXPECT_EQ(slips_at(truth, function_stage(0)), count(truth, Fate::kLostByLab));
 }
 
 TEST(Station, OwnsUpToPacketsThatItHeldThroughAStall) {
   Loop loop;
   loop.stall = {kSecond, 2700 * kMillisecond};
   const Truth truth = loop.run({}, {});
-  EXPECT_GT(count(truth, Fate::kUnsure), 0);
-  EXPECT_LT(count(truth, Fate::kUnsure), 100);
-  EXPECT_GE(truth.long_holds.size(), count(truth, Fate::kUnsure));
-  for (const LongHold& hold : truth.long_holds) EXPECT_EQ(hold.until, loop.stall.second);
+  EXPECT_GT(truth.slips.size(), 0);
+  EXPECT_LT(truth.slips.size(), 100);
+  for (const Slip& slip : truth.slips) EXPECT_EQ(slip.time, loop.stall.second);
 }
 
 // The firewall's witness has counted such a packet as blocked.
@@ -225,11 +263,10 @@ TEST(Station, OwnsUpToPacketsThatAStallKeptFromBeingSent) {
   const Truth truth = loop.run({.loss = 0}, {});
   ASSERT_FALSE(kept.empty());
   for (const uint32_t serial : kept) {
-    EXPECT_EQ(std::ranges::find(truth.packets, serial, &PacketTruth::serial)->fate, Fate::kUnsure);
-    const auto in_firewall = [&](const LongHold& hold) {
-      return hold.serial == serial && hold.in_function && hold.hop == 0;
+    const auto in_firewall = [&](const Slip& slip) {
+      return slip.serial == serial && slip.where == only(function_stage(0));
     };
-    EXPECT_TRUE(std::ranges::any_of(truth.long_holds, in_firewall));
+    EXPECT_TRUE(std::ranges::any_of(truth.slips, in_firewall));
   }
 }
 
@@ -239,8 +276,8 @@ TEST(Station, DoubtsAPacketThatItHeldOnALinkAndThenBlocked) {
   loop.stall = {kSecond, 2700 * kMillisecond};
   loop.tick = kMillisecond;
   const Truth truth = loop.run({.loss = 0, .firewall_drops = 1}, {});
-  EXPECT_GT(truth.long_holds.size(), 0);
-  EXPECT_EQ(count(truth, Fate::kUnsure), truth.long_holds.size());
+  EXPECT_GT(slips_at(truth, link_stage(0)), 0);
+  EXPECT_EQ(count(truth, Fate::kBlocked), truth.packets.size());
 }
 
 TEST(Station, DatesAnInjectionThatItHeldThroughAStallByItsRelease) {
@@ -285,8 +322,8 @@ TEST(Station, FollowsAPacketForAsLongAsItMayStillHaveIt) {
     reach(stage + 1);
   }
   const Truth truth = truth_at(now);
-  EXPECT_EQ(count(truth, Fate::kUnsure), packets);
-  EXPECT_EQ(truth.long_holds.size(), 2 * packets);
+  EXPECT_EQ(count(truth, Fate::kDelivered), packets);
+  EXPECT_EQ(truth.slips.size(), 2 * packets);
 }
 
 // Its first link is here, and the rest of its way takes as long as this test says.
@@ -311,7 +348,8 @@ TEST(Station, DoubtsOnlyASpreadChainsPacketsWhoseTripPassedTheWitnessLimit) {
     }
     Truth truth;
     station.take_truth(kForever, 1, [&](uint32_t, Truth all) { truth = std::move(all); });
-    EXPECT_EQ(count(truth, trip == kSecond ? Fate::kDelivered : Fate::kUnsure), sent.datagrams.size());
+    EXPECT_EQ(count(truth, Fate::kDelivered), sent.datagrams.size());
+    EXPECT_EQ(truth.slips.size(), trip == kSecond ? 0 : sent.datagrams.size());
   }
 }
 

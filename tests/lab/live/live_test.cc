@@ -64,6 +64,19 @@ TEST(Live, NothingIsCleanWhenALinkUndoesTheHoldsAndKeepsTheOrder) {
   EXPECT_FALSE(tally.outcomes.contains("clean"));
 }
 
+// Every other test here shows that the checker can read its tagger's keys.
+TEST(Live, G6_ARunIsRefusedIfTheCheckerGetsNoKeys) {
+  const auto testbed = Testbed::start_local({}, {.rates = {100}});
+  ASSERT_TRUE(testbed) << testbed.error().message;
+  Plan& plan = (*testbed)->plan();
+  const std::string tagger = plan.settings.nodes[plan.servers[0].taps.front()].name;
+  plan.settings.nodes[plan.servers[0].taps.front()].name = "one-that-has-no-cache";
+  const Result<Summary> summary = (*testbed)->run(kShort);
+  plan.settings.nodes[plan.servers[0].taps.front()].name = tagger;
+  ASSERT_FALSE(summary);
+  EXPECT_THAT(summary.error().message, testing::HasSubstr("the checker needs the key"));
+}
+
 TEST(Live, CarriesACaptureUnchanged) {
   const char* folder = std::getenv("CHAINWITNESS_CAPTURES");
   const auto capture =

@@ -95,7 +95,7 @@ TEST_F(DroppedTwin, IsNotExcusedByHavingACopy) {
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
 }
 
-TEST_F(DroppedTwin, IsExcusedOnlyByALapseOfThatPlaceAndTimeThatHasPacketsLeft) {
+TEST_F(DroppedTwin, IsExcusedOnlyByALapseOfThatPlaceAndTimeWhoseCountBoundsLonePackets) {
   excuse_both(Reason::kTapOverflow);
   history_.allowances = {{3, kStart, kStart, 1}, {2, kStart - 5 * kSecond, kStart - 4 * kSecond, 1}};
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
@@ -103,6 +103,8 @@ TEST_F(DroppedTwin, IsExcusedOnlyByALapseOfThatPlaceAndTimeThatHasPacketsLeft) {
   EXPECT_THAT(wrong(), IsEmpty());
   history_.acts.push_back(history_.acts[0]);
   history_.acts[1].packet = 1;
+  EXPECT_THAT(wrong(), IsEmpty());
+  ++history_.packets[1].serial;
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
 }
 

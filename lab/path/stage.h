@@ -18,4 +18,8 @@ constexpr Stage sink_stage(size_t functions) { return function_stage(functions);
 constexpr bool is_link(Stage stage) { return stage % 2 == 0; }
 constexpr size_t hop_of(Stage stage) { return stage / 2; }
 
+// Both ends are included.
+constexpr Stages stages_between(Stage first, Stage last) { return (2ULL << last) - (1ULL << first); }
+constexpr Stages only(Stage stage) { return stages_between(stage, stage); }
+
 }  // namespace cw::lab
