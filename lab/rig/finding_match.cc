@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "lab/rig/matching.h"
+#include "lab/check/matching.h"
 
 namespace cw::lab {
 namespace {
@@ -37,34 +37,36 @@ class Matcher {
   }
 
   // Each packet of a finding needs a half of its own, or one of each if it gives no reading with fewer. So
-  // does each sequel, but that half's act may have a finding too.
+  // does each sequel, which may be the other half of a finding's act.
   std::vector<FindingMatch::Unfounded> unfounded() const {
     Matching halves;
-    Matching retold;
-    for (size_t half = 0; half < 2 * acts_.size(); ++half) {
-      halves.add_table(1);
-      retold.add_table(1);
-    }
+    for (size_t half = 0; half < 2 * acts_.size(); ++half) halves.add_table(1);
     std::vector<FindingMatch::Unfounded> unfounded;
     for (const auto& [block, finding, links] : claims_) {
       std::array<std::vector<size_t>, 2> needs;
       const bool needs_both =
           has_both(finding->kind) && std::ranges::all_of(finding->others, has_both, &Alternative::kind);
-      std::vector<size_t> any;
       for (const Link& link : links) {
-        any.push_back(2 * link.act + link.half);
         // The halves of a lone act are told together, so its missing one stands for both.
         if (needs_both || link.half == kMissing || !has_both(acts_[link.act].kind) || link.apart)
           needs.at(needs_both ? link.half : 0).push_back(2 * link.act + link.half);
       }
       uint32_t left = finding->packets;
       while (left > 0 && halves.seat(needs[0]) && (!needs_both || halves.seat(needs[1]))) --left;
-      uint32_t sequels = finding->sequels;
-      while (sequels > 0 && retold.seat(any)) --sequels;
-      if (left == 0 && sequels == 0) continue;
-      unfounded.push_back({block, *finding});
+      if (left == 0) continue;
+      unfounded.push_back({block, *finding, !links.empty()});
       unfounded.back().finding.packets = left;
-      unfounded.back().finding.sequels = sequels;
+      unfounded.back().finding.sequels = 0;
+    }
+    for (const auto& [block, finding, links] : claims_) {
+      std::vector<size_t> any;
+      for (const Link& link : links) any.push_back(2 * link.act + link.half);
+      uint32_t left = finding->sequels;
+      while (left > 0 && halves.seat(any)) --left;
+      if (left == 0) continue;
+      unfounded.push_back({block, *finding, !links.empty()});
+      unfounded.back().finding.packets = 0;
+      unfounded.back().finding.sequels = left;
     }
     return unfounded;
   }

@@ -89,12 +89,16 @@ void read_nodes(io::TomlReader& table, int first_port, const fs::path& folder,
 
 }  // namespace
 
-Result<Settings> read_settings(const fs::path& path) {
+Result<Settings> read_settings(const fs::path& path, const std::optional<DataFolder>& default_data) {
   auto file = io::TomlReader::open(path);
   if (!file) return file.error();
   const fs::path folder = path.parent_path();
   Settings settings;
-  settings.data.root = (folder / file->text("data_dir").value_or(kDefaultDataFolder) / "").lexically_normal();
+  const std::optional<std::string> data_dir = file->text("data_dir");
+  if (data_dir && data_dir->starts_with('~'))
+    file->reject("data_dir", "only a shell knows what ~ stands for; write the whole path");
+  settings.data.root = (folder / data_dir.value_or(kDefaultDataFolder) / "").lexically_normal();
+  if (!data_dir && default_data) settings.data = *default_data;
   settings.groups = file->integer("groups", 1, control::kMaxVerdictGroups).value_or(settings.groups);
   settings.replicas = file->integer("replicas", 1, 7).value_or(settings.replicas);
   settings.retention = file->duration("retention").value_or(settings.retention);
@@ -102,6 +106,7 @@ Result<Settings> read_settings(const fs::path& path) {
   settings.control = file->texts("control");
   const int first_port = file->integer("first_port", 1, kMaxPort - 600).value_or(kDefaultFirstPort);
   for (io::TomlReader& table : file->tables("node")) read_nodes(table, first_port, folder, settings.nodes);
+  settings.file = path;
   const pb::ApplySpecs specs = read_specs(*file);
   for (const pb::TenantSpec& tenant : specs.tenants()) settings.tenants.push_back(tenant.name());
   settings.chains.assign(specs.chains().begin(), specs.chains().end());

@@ -7,8 +7,9 @@ namespace {
 
 // A checkpoint costs more bytes than a slow chain's verdicts, and such a chain replays in no time.
 constexpr Nanos kCheckpointEvery = 1 * kSecond;
-constexpr Nanos kSlowCheckpointEvery = 10 * kSecond;
+constexpr Nanos kSlowCheckpointEvery = 20 * kSecond;
 constexpr uint64_t kPacketsWorthACheckpoint = 2000;
+constexpr uint64_t kPacketsWorthAByte = 4;
 constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
 // A note of the clocks shows a standstill of over two thousandths of its age. Idle chains take turns to save
@@ -74,15 +75,14 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
   mark_.age_ms = mark_.log == 0 ? before.age_ms : 0;
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
-  const bool owed = (owes_checkpoint(progress.old_packets_until) || runtime_.now() >= note_due()) &&
-                    !skipping_ && outbox_.empty() && checkpoint_due(progress);
+  const bool owed = runtime_.now() >= note_due() && !skipping_ && outbox_.empty() && checkpoint_due(progress);
   const bool new_doubt = doubt_until_ != last_.doubt_until && !skipping_;
   if (verdicts.empty() && !new_log && !new_doubt && !owed) return moved;
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
   if (new_log || new_doubt || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
-    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), checkpoint_.past_old_packets,
+    last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), encode(checkpoint_).size(),
              doubt_until_};
   }
   outbox_.add(std::move(item));
@@ -92,11 +92,9 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
 bool ChainList::checkpoint_due(const Progress& progress) const {
   const Nanos now = runtime_.now();
   const uint64_t verdicts = outbox_.next_sequence() - last_.sequence;
-  const bool busy =
-      progress.packets - last_.packets + verdicts * kPacketsWorthAVerdict >= kPacketsWorthACheckpoint;
-  const bool in_doubt =
-      now - kSlowCheckpointEvery < progress.old_packets_until;  // A new owner would prolong it.
-  return now >= last_.time + (busy || in_doubt ? kCheckpointEvery : kSlowCheckpointEvery);
+  const uint64_t work = progress.packets - last_.packets + verdicts * kPacketsWorthAVerdict;
+  const bool is_worth_it = work >= std::max(kPacketsWorthACheckpoint, kPacketsWorthAByte * last_.bytes);
+  return now >= last_.time + (is_worth_it ? kCheckpointEvery : kSlowCheckpointEvery);
 }
 
 void ChainList::set_wasted(uint32_t seconds, Nanos decided) {

@@ -14,9 +14,7 @@ constexpr size_t kMostCoreBytes = 768 << 10;
 
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
 Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
-  if (saved.settings_version == version && saved.place.points.size() == points) return saved;
-  saved.place = {};
-  saved.past_old_packets = false;
+  if (saved.settings_version != version || saved.place.points.size() != points) saved.place = {};
   return saved;
 }
 
@@ -112,9 +110,6 @@ struct ChainVerifier::Parts {
   Attribution attribution;
   Judge judge;
   LostTime lost_time;
-  bool past_old_packets = saved.past_old_packets;
-  Nanos old_packets_until = kLongAgo;
-  Nanos logs_end = kForever;
   bool unfinished = false;
   bool must_save = false;
 };
@@ -154,25 +149,6 @@ void ChainVerifier::set_offset(size_t point, Nanos offset) {
   if (parts_->lost_time.started(point)) parts_->recovery.set_offset(point, offset);
 }
 
-void ChainVerifier::expect_old_packets(Nanos until) {
-  if (parts_->past_old_packets) return;
-  parts_->old_packets_until = until;
-  parts_->recovery.expect_old_packets(until);
-}
-
-void ChainVerifier::end_logs() {
-  if (!parts_->core) return;
-  parts_->logs_end = parts_->recovery.end_logs();
-  parts_->assembler.note_listed_through(parts_->logs_end + kStallLimit);
-}
-
-bool ChainVerifier::has_ended() const {
-  const Parts& parts = *parts_;
-  return !parts.core ||
-         (parts.logs_end < kForever && parts.recovery.idle() && parts.assembler.rounds().empty() &&
-          parts.attribution.idle() && parts.strays.empty());
-}
-
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
   std::vector<Question> questions = parts_->recovery.take_questions();
   if (const auto question = parts_->assembler.macs().take_question()) questions.push_back({0, *question});
@@ -209,7 +185,6 @@ Checkpoint ChainVerifier::checkpoint() {
   Checkpoint checkpoint{.settings_version = parts.settings_version,
                         .place = parts.recovery.place(core, parts.assembler.life(), origin.run, origin.start),
                         .core = core.save(kCoreBytes),
-                        .past_old_packets = parts.past_old_packets || core.now() > parts.old_packets_until,
                         .now = now,
                         .open_since = std::min(parts.judge.mark().last_time, now),
                         .recorded_until = parts.lost_time.recorded_until()};

@@ -58,9 +58,6 @@ class ChainVerifier {
   // As it is now. That of an idle log's last run has drifted.
   void set_offset(size_t point, Nanos offset);
 
-  // An extra packet seen by this time may have come by an earlier path, so it proves no injection.
-  void expect_old_packets(Nanos until);
-
   // It was idle() until this time on the timeline, so a record of lost blocks need reach no further back.
   // The tagger's wall clock may have been set back meanwhile.
   void note_idle(Nanos until, std::optional<Nanos> wall_offset);

@@ -33,8 +33,8 @@ Result<State> decode(std::string_view bytes, std::string_view what, uint8_t newe
 constexpr Nanos kFarthest = kForever / 3 * 2;
 constexpr Nanos kFarthestFromNow = kForever / 8;
 
-// A checkpoint's lists are mostly empty, so a byte says which follow. It holds one flag besides.
-enum Part : uint8_t { kBlocks = 1, kFindings = 2, kStrays = 4, kRecorded = 8, kPastOldPackets = 16 };
+// A checkpoint's lists are mostly empty, so a byte says which follow.
+enum Part : uint8_t { kBlocks = 1, kFindings = 2, kStrays = 4, kRecorded = 8 };
 
 Nanos read_time(Reader& in, Nanos farthest = kFarthest) {
   const Nanos time = in.zigzag();
@@ -154,7 +154,7 @@ void read_old_cursor(Reader& in, uint8_t format, LogId previous, recover::Place:
 }
 
 void read_old_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
-  checkpoint.past_old_packets = format > 1 && in.fixed(1) != 0;
+  if (format > 1) in.take(1);
   checkpoint.settings_version = in.varint();
   if (format < 3) in.varint();
   if (format > 3) checkpoint.clocks = read_clocks(in);
@@ -174,7 +174,6 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   checkpoint.place = recover::Place::read(in);
   checkpoint.core = in.text();
   const uint64_t parts = in.fixed(1);
-  checkpoint.past_old_packets = (parts & kPastOldPackets) != 0;
   if ((parts & (kBlocks | kFindings)) != 0) {
     checkpoint.now = read_time(in, kFarthest / kMillisecond) * kMillisecond;
     checkpoint.open_since = checkpoint.now - read_time(in, kFarthestFromNow / kMillisecond) * kMillisecond;
@@ -235,8 +234,7 @@ std::string encode(const Checkpoint& checkpoint) {
   out.text(checkpoint.core);
   const uint8_t parts =
       (checkpoint.blocks.empty() ? 0 : kBlocks) | (checkpoint.findings.empty() ? 0 : kFindings) |
-      (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded) |
-      (checkpoint.past_old_packets ? kPastOldPackets : 0);
+      (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded);
   out.fixed(parts, 1);
   if ((parts & (kBlocks | kFindings)) != 0) {
     out.zigzag(checkpoint.now / kMillisecond);

@@ -72,8 +72,7 @@ struct Stray {
 struct Checkpoint {
   uint32_t settings_version = 0;
   recover::Place place;
-  std::string core;               // Empty if the place has only cursors, or the core was too large.
-  bool past_old_packets = false;  // No packet of an earlier path can come after the core's present.
+  std::string core;  // Empty if the place has only cursors, or the core was too large.
 
   // If there are blocks or findings, in whole milliseconds on the wall clock: the core's present, and a time
   // before which none of them began.

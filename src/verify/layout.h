@@ -17,7 +17,7 @@ class Layout {
   explicit Layout(const pb::Chain& chain) {
     for (const pb::Function& function : chain.functions())
       functions_.push_back({function.name(), function.may_drop(), function.may_send(),
- (permissions_of(function) & kNat) != 0});
+                            (permissions_of(function) & kNat) != 0});
   }
 
   size_t points() const { return 2 * functions_.size() + 2; }

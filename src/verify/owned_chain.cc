@@ -392,11 +392,10 @@ void OwnedChain::work() {
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < feeds_.size(); ++point) feed_progress(point);
   watch_change();
-  give([until = old_packets_until_, offset = feeds_.link(0).wall_offset(),
-        error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
-    verifier.expect_old_packets(until);
-    if (offset) verifier.set_wall_offset(*offset, error);
-  });
+  give(
+      [offset = feeds_.link(0).wall_offset(), error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
+        if (offset) verifier.set_wall_offset(*offset, error);
+      });
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
   end_step(advance(*verifier_, host_.runtime, kLongestStep));
@@ -524,8 +523,7 @@ void OwnedChain::emit(std::vector<Verdict> verdicts) {
     host_.explanations.add(settings_.id(), std::move(explanation));
   }
   note_clocks();
-  if (list_->add(std::move(verdicts), *verifier_, {decided_, packets_, old_packets_until_}))
-    catch_up_.note_block();
+  if (list_->add(std::move(verdicts), *verifier_, {decided_, packets_})) catch_up_.note_block();
   decided_ = std::max(decided_, verifier_->complete_through());
 }
 
@@ -540,7 +538,6 @@ void OwnedChain::tend(Nanos now) {
     watch_change();
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();
-    if (idle_ && list_->owes_checkpoint(old_packets_until_)) stir();
     if (idle_ && now >= forgets_at_ && feeds_.keep_up()) stir();
     if (idle_ && now >= list_->note_due()) renew_note();
     rests_until_ = std::min(list_->note_due(), forgets_at_);

@@ -58,12 +58,6 @@ class OwnedChain final : private TapLink::Reader {
   // The logs of the settings before are first read to their ends, so that a change hides nothing.
   void set_settings(const pb::Chain& settings);
 
-  // Taps that these settings leave out may let old packets into the chain until this time.
-  void expect_old_packets(Nanos until) {
-    old_packets_until_ = until;
-    resting_ = false;
-  }
-
   // The chain is removed and its tagger admits no more packets. May be repeated. With `tap_lost` one of its
   // taps has moved away, so its last logs are not waited for long.
   void wind_up(bool tap_lost);
@@ -103,6 +97,10 @@ class OwnedChain final : private TapLink::Reader {
 
   // Every block that left the chain before this has a saved verdict.
   Nanos complete_through() const;
+  // An upper bound on the time since the chain was added, unless the wall clock is behind.
+  Nanos age() const {
+    return std::max(host_.runtime.now() - owned_since_, host_.runtime.wall() - settings_.added_at());
+  }
 
   const std::string& tenant() const override { return settings_.tenant(); }
   uint64_t assignment() const { return assignment_; }
@@ -195,8 +193,8 @@ class OwnedChain final : private TapLink::Reader {
   std::optional<Nanos> mark_wall_offset_;  // For the next verifier.
   bool reading_ = true;
   bool backed_up_ = false;
-  Nanos old_packets_until_ = kLongAgo;
   Nanos started_at_ = kLongAgo;  // Of any log.
+  const Nanos owned_since_ = host_.runtime.now();
   Nanos metered_at_ = 0;
   uint64_t metered_packets_ = 0;
   double rate_ = 0;               // Packets a second at the exit.

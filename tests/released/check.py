@@ -1,5 +1,6 @@
 """Opens what each release stored (see record.py) with the programs in the folder given as the argument."""
 
+import re
 import select
 import shutil
 import socket
@@ -42,7 +43,7 @@ class Released(unittest.TestCase):
 
     def expect_stored(self, cluster: Deployment, answers: Any) -> None:
         """A list may have grown, since the restart ends the taggers' logs."""
-        chains = tomllib.loads(answers["chains"])
+        chains = tomllib.loads(re.sub(r"own_lanes = \d+", "", answers["chains"]))  # It never had an effect.
         self.assertEqual(as_then(tomllib.loads(cluster.run("chain", "list", "--toml")), chains), chains)
         for words, then in answers["reads"]:
             now = objects(cluster.run(*words, "--json"))
@@ -104,7 +105,9 @@ class Released(unittest.TestCase):
     def test_an_export_is_still_valid(self) -> None:
         for cluster, answers in self.releases("export.jsonl"):
             words, then = answers["export"]
-            self.assertEqual(cluster.run(*words).splitlines()[0], then.splitlines()[0])
+            now = cluster.attempt(*words)
+            self.assertEqual(now.stdout.splitlines()[0], then.splitlines()[0])
+            self.assertEqual(now.returncode, 3 if "INCOMPLETE" in now.stdout else 0)
 
     def test_taps_forward_from_their_caches_with_no_cluster(self) -> None:
         for cluster, _ in self.releases():

@@ -221,10 +221,6 @@ bool Recovery::advance(decide::Core& core) {
   const Nanos lead = through() + kLead;
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
 
-  const Nanos old_until = std::min(old_packets_until_, through());
-  for (size_t point = 0; old_until > old_packets_given_ && point < sources_.size(); ++point)
-    gaps_.add_blind(point, {old_packets_given_, old_until}, Reason::kSettingsChanged);
-  old_packets_given_ = std::max(old_packets_given_, old_until);
   gaps_.give(core, start_, seam_error_, [&](size_t point) -> const PointLog& { return sources_[point].log; });
   for (const Source& source : sources_) core.reach(source.id, through(source));
   forget();

@@ -87,7 +87,6 @@ class Recovery {
   bool concerns(size_t point, const tap::Lapse& lapse) const { return gaps_.concerns(point, lapse); }
   void progress(size_t point, Nanos through, Nanos error);
   void set_offset(size_t point, Nanos offset);  // As it is now. That of an idle log's last run has drifted.
-  void expect_old_packets(Nanos until) { old_packets_until_ = until; }
 
   // No log has any more, since the settings have changed. Returns the time up to which they all are complete.
   Nanos end_logs();
@@ -190,8 +189,6 @@ class Recovery {
   Nanos start_ = kLongAgo;  // Of the core, and how far it had come at the last advance().
   Nanos now_ = kLongAgo;
   Nanos seam_error_ = 0;  // By which a saved core's times may be out, on this timeline.
-  Nanos old_packets_until_ = kLongAgo;
-  Nanos old_packets_given_ = kLongAgo;
 
   verify::Fifo<SentRun> sent_;
   uint32_t sent_lives_ = 0;

@@ -25,7 +25,6 @@ Checkpoint full_checkpoint() {
                     .first_sent = 70,
                     .cursors_only = false},
           .core = "core",
-          .past_old_packets = true,
           .now = 1'800'000'000 * kSecond,
           .open_since = 1'799'999'998 * kSecond,
           .blocks = {{70, std::nullopt, notes}, {90, 0xfeedface, {}}},
@@ -67,8 +66,7 @@ TEST(Checkpoint, FormatThreeGivesItsCursors) {
                           1,    10, 1, 2, 40,   1, 5, 0, 0, 0, 0, 0, 0};
   const Result<Checkpoint> read = decode_checkpoint(bytes);
   ASSERT_TRUE(read);
-  EXPECT_EQ(*read, (Checkpoint{
-                       .settings_version = 3, .place = {Cursors{{9, 5}, {9, 4}}}, .past_old_packets = true}));
+  EXPECT_EQ(*read, (Checkpoint{.settings_version = 3, .place = {Cursors{{9, 5}, {9, 4}}}}));
 }
 
 // Written by 207f277. Its second point has losses, forgotten drops, a debt and records.
@@ -81,7 +79,6 @@ TEST(Checkpoint, FormatFourGivesItsCursorsAndClocks) {
   ASSERT_TRUE(read);
   EXPECT_EQ(*read, (Checkpoint{.settings_version = 3,
                                .place = {Cursors{{9, 5}, {9, 4}, {11, 300}}},
-                               .past_old_packets = true,
                                .clocks = full_checkpoint().clocks}));
 }
 
