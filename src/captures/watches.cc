@@ -1,17 +1,20 @@
 #include "captures/watches.h"
 
-#include "tap/witness.h"
-
 namespace cw::verify {
+namespace {
 
-using tap::Witness;
+// A function is silent if it lets none of so many packets out for so long.
+constexpr size_t kSilentPackets = 4;
+constexpr Nanos kSilenceLimit = 1200 * kMillisecond;
+
+}  // namespace
 
 void FunctionWatch::entered(const Aligner::Placed* placed) {
   if (placed == nullptr || placed->time <= last_left_) return;
   inside_.push_back(placed->time);
   if (!ended_) return;
   note_silence(kForever);
-  if (inside_.size() > Witness::kSilentPackets) inside_.pop_front();
+  if (inside_.size() > kSilentPackets) inside_.pop_front();
 }
 
 void FunctionWatch::left(const Aligner::Placed* placed) {
@@ -38,11 +41,11 @@ void FunctionWatch::left(const Aligner::Placed* placed) {
 
 // Nothing has left from the first of `inside_` until this time.
 void FunctionWatch::note_silence(Nanos until) {
-  if (inside_.size() < Witness::kSilentPackets || inside_.front() + Witness::kSilenceLimit > until ||
-      inside_[Witness::kSilentPackets - 1] + kOvertakenLimit > until)
+  if (inside_.size() < kSilentPackets || inside_.front() + kSilenceLimit > until ||
+      inside_[kSilentPackets - 1] + kOvertakenLimit > until)
     return;
   doubts_.add({Reason::kFunctionSilent, name_, true}, inside_.front(),
-              std::min(inside_.back(), until - Witness::kSilenceLimit) + Aligner::kTolerance);
+              std::min(inside_.back(), until - kSilenceLimit) + Aligner::kTolerance);
 }
 
 void FirstLinkWatch::sent(const tap::Run& run) {

@@ -14,6 +14,14 @@ constexpr Health health_of_ttl(uint8_t ttl) {
   return ttl <= kMaxDead ? Health::kDead : ttl <= kMaxWeak ? Health::kWeak : Health::kHealthy;
 }
 
+// What a chain's key decides of the class that a packet is counted in.
+struct KeyedName {
+  Digest digest = 0;
+  Envelope envelope = 0;
+
+  bool operator==(const KeyedName&) const = default;
+};
+
 // All that a tap needs to know of one frame.
 struct Digested {
   Digest digest = 0;
@@ -21,7 +29,12 @@ struct Digested {
   Health health = Health::kHealthy;
   Connection connection;  // The innermost, where the frame wraps one packet in another.
   Chatter chatter = Chatter::kNone;
-  Envelope envelope = 0;  // Left for a live tap to fill.
+
+  // Left for a live tap to fill.
+  bool has_trailer = false;  // See trailer_of().
+  bool has_former = false;
+  Envelope envelope = 0;
+  KeyedName former;  // By the chain's key before this one.
 
   Sighting at(Nanos time) const { return {digest, time, tag, health, envelope}; }
 };

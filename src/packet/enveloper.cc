@@ -15,12 +15,6 @@ size_t size_from_body(Bytes datagram, const Parsed& packet) {
   return datagram.data() + datagram.size() - packet.body.data();
 }
 
-// Padding up to Ethernet's least size harms no packet, and would give each small size a header of its own.
-uint16_t trailer_of(Bytes datagram, const Parsed& packet) {
-  const size_t size = size_from_body(datagram, packet);
-  return size <= kPaddedBody ? 0 : size - packet.body.size();
-}
-
 // A packet's health says only that one of them is wrong.
 uint64_t wrong_checksums(const Parsed& packet) {
   const bool ip =
@@ -43,8 +37,17 @@ Envelope clear_part(Bytes datagram, const Parsed& packet) {
 
 }  // namespace
 
+// Padding harms no packet, and would give each small size a header of its own.
+Bytes trailer_of(Bytes bytes, const Parsed& packet) {
+  const size_t size = size_from_body(bytes, packet);
+  Bytes trailer = bytes.last(size - packet.body.size());
+  while (size <= kPaddedBody && !trailer.empty() && trailer.back() == 0)
+    trailer = trailer.first(trailer.size() - 1);
+  return trailer;
+}
+
 Enveloper::Enveloper(const Key& chain_key) : prf_(chain_key.derive("envelope cipher")) {
-  known_.fill({.keyed = hash({}, {})});
+  known_.fill({.keyed = hash({}, {}, {})});
 }
 
 Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health) {
@@ -52,26 +55,36 @@ Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health
   const size_t link_end = packet.body.data() - datagram.data();
   const bool whole = link_end > kUntaggedSize;
   const uint64_t damage = health == Health::kSpoilt ? wrong_checksums(packet) : 0;
+  const Bytes trailer = trailer_of(datagram, packet);
   const Header header{load<uint64_t>(datagram.data()), whole ? load<uint64_t>(&datagram[8]) : 0,
                       (whole ? load<uint32_t>(&datagram[16]) : 0) |
-                          uint64_t{trailer_of(datagram, packet)} << 32 | damage << 48};
+                          uint64_t{static_cast<uint16_t>(trailer.size())} << 32 | damage << 48};
   const Envelope clear = clear_part(datagram, packet);
-  if (link_end > kUntaggedSize + 2) [[unlikely]]
-    return hash(header, datagram.subspan(kUntaggedSize, link_end - kUntaggedSize - 2)) | clear;
+  const size_t tags_size = link_end > kUntaggedSize + 2 ? link_end - kUntaggedSize - 2 : 0;
+  if (tags_size != 0 || !trailer.empty()) [[unlikely]]
+    return hash(header, tags_size != 0 ? datagram.subspan(kUntaggedSize, tags_size) : Bytes(), trailer) |
+           clear;
 
   for (const Known& known : known_) {
     if (((known.header[0] ^ header[0]) | (known.header[1] ^ header[1]) | (known.header[2] ^ header[2])) == 0)
       return known.keyed | clear;
   }
-  known_ = {Known{header, hash(header, {})}, known_[0]};
+  known_ = {Known{header, hash(header, {}, {})}, known_[0]};
   return known_[0].keyed | clear;
 }
 
-// CBC-MAC. The tags' length comes before them, so no input is another's prefix.
-Envelope Enveloper::hash(const Header& header, Bytes tags) const {
+// CBC-MAC. The lengths of the tags and the trailer come before them, so no input is another's prefix.
+Envelope Enveloper::hash(const Header& header, Bytes tags, Bytes trailer) const {
   Prf::Block state = prf_(prf_(Prf::Block{header[0], header[1]}) ^ Prf::Block{header[2], tags.size()});
   for (; !tags.empty(); tags = tags.subspan(sizeof(uint32_t)))
     state = prf_(state ^ Prf::Block{load<uint32_t>(tags.data())});
+  while (!trailer.empty()) {
+    std::array<uint64_t, 2> words{};
+    const size_t size = std::min(sizeof words, trailer.size());
+    std::memcpy(words.data(), trailer.data(), size);
+    state = prf_(state ^ Prf::Block{words[0], words[1]});
+    trailer = trailer.subspan(size);
+  }
   return state.low & kHeaderMask;
 }
 

@@ -9,10 +9,14 @@
 
 namespace cw::packet {
 
+// What a frame has after its packet, less the zeros that pad it to Ethernet's least size. `packet` was parsed
+// from the end of `bytes`.
+Bytes trailer_of(Bytes bytes, const Parsed& packet);
+
 // Gives the envelopes of one chain's VXLAN datagrams. For one thread, since it remembers the latest headers.
 //
 // The keyed bits are a pseudorandom function of what the digest leaves out and a receiver may reject: the
-// VXLAN header, the Ethernet addresses, the VLAN tags, the length of a trailer, and whether each checksum is
+// VXLAN header, the Ethernet addresses, the VLAN tags, any trailer, and whether each checksum is
 // right.
 class Enveloper {
  public:
@@ -30,7 +34,7 @@ class Enveloper {
     Envelope keyed = 0;
   };
 
-  Envelope hash(const Header& header, Bytes tags) const;
+  Envelope hash(const Header& header, Bytes tags, Bytes trailer) const;
 
   std::array<Known, 2> known_;  // Two directions, or a function's two sides, take turns.
   Prf prf_;

@@ -26,7 +26,7 @@ void Forgotten::add(const Held& packet) {
   if (is_first_fragment && (allowed_ & kReject) != 0)
     add_unjoined(Held(packet.other_try ? *packet.other_try : static_cast<const Entered&>(packet), hash_));
   traces_.push_back({shape, shape.contents, shape.connection, shape.edits,
-                     shape.quoted ? hash_(*shape.quoted) : 0, packet.digest, packet.time,
+                     shape.quoted ? hash_(*shape.quoted) : 0, packet.digest, packet.family, packet.time,
                      !shape.quoted && !shape.follows, is_first_fragment});
   for (const Entry& entry : entries_of(first_ + traces_.size() - 1)) index_.insert(entry);
   if (shape.ends.family == 4)
@@ -211,7 +211,11 @@ Forgotten::Taken Forgotten::take(const Keyed& left, const Translations::Way* way
   const Trace& trace = traces_[number - first_];
   if (trace.is_first_fragment)
     spend_unjoined(combined(trace.connection, trace.header.id, trace.header.seq), trace.time);
-  return {found, trace.digest, trace.time, find(left, nullptr) == Match::kNone,
+  return {found,
+          trace.digest,
+          trace.family,
+          trace.time,
+          find(left, nullptr) == Match::kNone,
           way != nullptr && way->source() == trace.header.ends};
 }
 

@@ -47,6 +47,7 @@ class Forgotten {
   struct Taken {
     Match match = Match::kNone;
     Digest digest = 0;  // Of the packet that entered, if its trace was still there.
+    Digest family = 0;
     Nanos time = 0;
     bool is_sole = false;  // No other trace fits.
     bool is_own = false;   // It is of the connection that `way` leads from.
@@ -65,6 +66,7 @@ class Forgotten {
     uint64_t edits;
     uint64_t quoted;
     Digest digest;
+    Digest family;
     Nanos time;
     bool has_way;  // It is no ICMP error, and no fragment without ports.
     bool is_first_fragment;

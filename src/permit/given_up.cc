@@ -52,7 +52,7 @@ uint64_t GivenUp::source_of(const Keyed& left, const Translations::Way* way) con
 bool GivenUp::has_stream(const Keyed& left, const Translations::Way* way) const {
   if (!is_stream_data(left)) return false;
   const uint64_t source = source_of(left, way);
-  if (way == nullptr || !way->seq_offset || way->guessed) return marks_.has(combined(kStream, source));
+  if (way == nullptr || !way->seq_offset) return marks_.has(combined(kStream, source));
   return std::ranges::any_of(pages_of(left.seq - *way->seq_offset, left.size),
                              [&](uint32_t page) { return marks_.has(combined(kPage, page, source)); });
 }

@@ -5,8 +5,8 @@
 namespace cw::packet {
 namespace {
 
-// What a packet's entries in the indexes take, at most.
-constexpr size_t kIndexBytes = 768;
+// What a packet's family and entries in the indexes take, at most.
+constexpr size_t kIndexBytes = 1024;
 
 Connection addresses_of(const Connection& ends) {
   return {.src = ends.src, .dest = ends.dest, .family = ends.family};
@@ -30,12 +30,27 @@ Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
 Refusal::Refusal(const Parsed& packet)
     : bytes(packet.body.begin(), packet.body.end()), shape(parse_body(bytes, packet.ether_type)) {}
 
-void HeldPackets::add(Entered packet) {
+Held& HeldPackets::add(Entered packet) {
   earn(packet.parsed.body.size());
   Held& added = held_.emplace_back(std::move(packet), hash_);
   added.number = end() - 1;
   bytes_ += sizeof added;
   count(added, added.parsed.body.size() + added.shape.rest.size() + kIndexBytes);
+  return added;
+}
+
+Held* HeldPackets::twin_of(const Held& packet) {
+  const std::set<Entry>& entries = index_of(By::kBoth, packet.number).entries;
+  const uint64_t key = key_of(By::kBoth, packet.shape);
+  for (auto entry = entries.lower_bound({key, 0, packet.number});
+       entry != entries.begin() && (--entry)->key == key;) {
+    if (Held& other = held_[entry->number - first_]; is_inside(other)) return &other;
+  }
+  return nullptr;
+}
+
+void HeldPackets::leave_family(Held& packet) {
+  if (const std::shared_ptr<Family> family = std::move(packet.lookalikes)) families_.release(*family);
 }
 
 void HeldPackets::count(Held& packet, size_t more_bytes) {
@@ -62,6 +77,7 @@ void HeldPackets::tidy() {
     if (number < first_) continue;
     Held& packet = held_[number - first_];
     unindex(packet);
+    leave_family(packet);
     bytes_ -= std::exchange(packet.bytes, 0);
     packet.owner.reset();
     packet.answers = {};
@@ -74,7 +90,8 @@ void HeldPackets::tidy() {
 }
 
 void HeldPackets::pop_oldest() {
-  const Held& oldest = held_.front();
+  Held& oldest = held_.front();
+  leave_family(oldest);
   if (oldest.bytes != 0) unindex(oldest);
   bytes_ -= sizeof oldest + oldest.bytes;
   held_.pop_front();
@@ -162,10 +179,10 @@ std::optional<HeldPackets::Entry> HeldPackets::entry_of(By by, const Held& packe
   return Entry{key_of(by, shape), by == By::kStream ? shape.seq : 0, packet.number};
 }
 
-const HeldPackets::Index& HeldPackets::index_of(By by) {
+const HeldPackets::Index& HeldPackets::index_of(By by, uint64_t until) {
   Index& index = indexes_[static_cast<size_t>(by)];
   if (index.entries.empty()) index.longest = 0;
-  for (index.end = std::max(index.end, first_); index.end < end(); ++index.end) {
+  for (index.end = std::max(index.end, first_); index.end < until; ++index.end) {
     const Held& packet = held_[index.end - first_];
     const std::optional<Entry> entry = packet.left ? std::nullopt : entry_of(by, packet);
     if (!entry) continue;

@@ -6,7 +6,7 @@
 #include <memory>
 #include <set>
 
-#include "permit/change.h"
+#include "permit/families.h"
 #include "permit/keyed_hash.h"
 
 namespace cw::packet {
@@ -18,6 +18,7 @@ struct Entered {
   Digest digest = 0;  // Of `parsed`.
   Digested identity;  // The caller's name for it.
   Nanos time = 0;
+  Digest family = 0;      // The Interior sets it, if the function may rewrite packets: see Family::name.
   bool altered = false;   // A piece that stands for it had other bytes.
   bool doubtful = false;  // It has left in a way that may or may not be allowed.
 };
@@ -51,6 +52,7 @@ struct Held : Entered {
   bool is_whole() const { return gone.empty(); }
 
   Keyed shape;
+  std::shared_ptr<Family> lookalikes;  // Null unless the function may rewrite it and it is inside.
   uint64_t number = 0;
   size_t bytes = 0;  // That it is counted with.
   bool left = false;
@@ -96,10 +98,11 @@ class HeldPackets {
   };
 
   // `is_gone` is optional: the caller knows that the packet is not inside.
-  HeldPackets(const KeyedHash& hash, Permissions allowed, std::function<bool(const Entered&)> is_gone)
-      : hash_(hash), allowed_(allowed), is_gone_(std::move(is_gone)) {}
+  HeldPackets(const KeyedHash& hash, Permissions allowed, Families& families,
+              std::function<bool(const Entered&)> is_gone)
+      : hash_(hash), allowed_(allowed), families_(families), is_gone_(std::move(is_gone)) {}
 
-  void add(Entered packet);
+  Held& add(Entered packet);
   void count(Held& packet, size_t more_bytes);
   void overtake(const Held& packet) { next_ = std::max(next_, packet.number + 1); }
   void let_out(Held& packet);
@@ -115,7 +118,9 @@ class HeldPackets {
   Held* next();                                            // The likely next to leave.
   Held* first_of(uint64_t connection, uint64_t from = 0);  // That is inside, from this number on.
   Held* after(const Held& packet) { return first_of(packet.shape.connection, packet.number + 1); }
-  bool overtakes(const Held& packet) const { return packet.number > std::max(next_, first_); }
+
+  // The latest that is inside and has this one's connection, contents and numbers, before it.
+  Held* twin_of(const Held& packet);
 
   // Higher for the likelier to leave: those that nothing has overtaken, from the oldest, and then the others,
   // from the newest.
@@ -160,12 +165,15 @@ class HeldPackets {
   };
 
   std::optional<Entry> entry_of(By by, const Held& packet) const;
-  const Index& index_of(By by);
+  const Index& index_of(By by) { return index_of(by, end()); }
+  const Index& index_of(By by, uint64_t until);
+  void leave_family(Held& packet);
   bool offer(const Entry& entry, auto& visit);
   void unindex(const Held& packet);
 
   const KeyedHash& hash_;
   Permissions allowed_;
+  Families& families_;
   std::function<bool(const Entered&)> is_gone_;
   std::deque<Held> held_;  // Numbered as they enter.
   uint64_t first_ = 0;

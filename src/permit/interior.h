@@ -15,6 +15,9 @@ namespace cw::packet {
 // unless its receiver would join it to some that were changed: in a stream that was shifted, or in a
 // datagram. Where a translation was expected it is doubtful, or refused if any NAT would have made that.
 //
+// Where several packets fit, they are of one Family, and any is taken. A translation or an offset is learned
+// only if it is the same whichever of them left, and no packet that was not seen to enter can have.
+//
 // A packet is kUnknown only if no tie exists. If the state or the budget to tell is lacking, it is
 // kForgotten.
 class Interior {
@@ -39,8 +42,6 @@ class Interior {
     // Cutting TCP in other places may be an offload's doing. If that is all, the caller ties the pieces.
     bool segments_free = false;
 
-    std::shared_ptr<Translations> earlier;  // Optional: those from before `began`.
-
     std::function<bool(const Packet&)> is_gone;  // Optional: the caller knows that it is not inside.
 
     // Optional, for a caller that enters packets before they are due. Ties then say if they are guesses.
@@ -64,6 +65,7 @@ class Interior {
     bool surely_rejected = false;  // The answer fits no other.
     uint32_t stands_for = 0;       // If kForgotten: how many that entered may seem lost in its place.
     bool stays_in_doubt = false;   // Its digest is that of a packet that entered, and must not vouch for it.
+    Digest family = 0;  // If kUnknown: it is a packet of this family that was given up, as it entered.
     std::optional<Guess> guess;
   };
 
@@ -71,7 +73,8 @@ class Interior {
   Interior(const Interior&) = delete;
   Interior& operator=(const Interior&) = delete;
 
-  void enter(Packet packet);
+  // Returns the name of its family, or 0 if the function may not rewrite it.
+  Digest enter(Packet packet);
 
   // Call it after enter() for every packet that may have caused this one.
   Tie leave(const Parsed& packet, Digest digest, Nanos time);
@@ -85,14 +88,13 @@ class Interior {
   // Until this time, packets may have waited on their way to the function or back. That does not age them.
   void stalled_until(Nanos time) { stalled_until_ = std::max(stalled_until_, time); }
 
-  std::shared_ptr<Translations> translations() const { return shared_translations_; }
-
   // Frees what has left, or entered kMemory before `time`. leave() does this too.
   void forget(Nanos time);
 
  private:
   using By = HeldPackets::By;
   using Way = Translations::Way;
+  using Known = Translations::Known;
 
   struct Leaving : Keyed {
     const Parsed& parsed;
@@ -110,11 +112,11 @@ class Interior {
     bool allowed = false;
     bool stays_in_doubt = false;  // It leaves as it entered, which may or may not be allowed.
     bool own = false;             // Of the connection that the leaving one is known to come from.
-    int likeness = 0;
+    bool by_numbers = false;      // It has kept its TCP numbers, which no lookalike is given by chance.
 
     // Another fits as well.
     bool other_ends = false;
-    bool other_numbers = false;
+    bool other_family = false;
 
     std::optional<Guess> guess;
   };
@@ -134,8 +136,9 @@ class Interior {
     boost::container::small_vector<Share, 2> shares;
     std::optional<Header> entered;  // What its own header would have been, if it has ports.
     Fit fit = Fit::kNew;
-    bool rivalled = false;  // Another packet with the same bytes may have had other numbers.
-    int equal = 0;          // Of its first bytes, if some may differ.
+    bool is_guess = false;  // The same bytes may have been elsewhere in the stream, or in another.
+    Known known;
+    int equal = 0;  // Of its first bytes, if some may differ.
     Permissions needs = 0;
   };
 
@@ -152,32 +155,31 @@ class Interior {
   // How many packets a search looks at in each direction, if what it misses only costs a name or a hint.
   static constexpr size_t kGlance = 8;
 
-  // A packet that has been overtaken for this long is a dropped one.
-  static constexpr Nanos kOvertakenLimit = 400 * kMillisecond;
-
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
-  bool is_young(Nanos time) const { return time < young_until_; }
   bool may_hold_unseen(Nanos time) const { return time < settings_.began + kMemory; }
-  void learn(const Header& entered, const Held& packet, const Leaving& left, bool is_exact, bool rivalled,
-             bool guessed_ends = false);
-  bool is_anothers(const Choice& choice, const Leaving& left);
-  bool may_be_unseen(const Leaving& left) const;
+  void learn(const Header& entered, const Held& packet, const Leaving& left, Known known);
+  bool may_be_forgotten(const Choice& choice, const Leaving& left);
   Tie untied(const Leaving& left, uint32_t stands_for = 1) const;
-  Forgotten::Match take_forgotten(const Leaving& left);
+  Forgotten::Taken take_forgotten(const Leaving& left);
   std::optional<Tie> excuse(const Leaving& left);
 
   // interior_whole.cc
   std::optional<Choice> choose_whole(const Leaving& left);
   bool weigh(Held& packet, const Leaving& left, std::optional<Choice>& best);
   Tie take_whole(const Choice& choice, const Leaving& left);
-  void weigh_unseen(const Choice& choice, const Leaving& left);
-  std::optional<Tie> take_mistaken(const std::optional<Choice>& choice, const Leaving& left);
-  bool is_sole_source(const Held& packet, const Leaving& left);
   std::optional<Tie> blame_lookalike(const Choice& choice, const Leaving& left);
   const Digested* find_like(const Leaving& left);
   bool has_inside(uint64_t connection);
 
   // interior_lookalikes.cc
+  uint64_t family_key(const Keyed& shape, uint64_t connection, const Header& numbers, Known known) const;
+  Digest join_family(Held& packet);
+  Known known_from(const Choice& choice, const Leaving& left);
+  void note_taken(const Choice& choice, Known known, const Leaving& left);
+  bool take_mistaken(const std::optional<Choice>& choice, const Leaving& left);
+  bool take_displaced(const Leaving& left, bool of_any_connection);
+  static bool take_displaced(Family* family);
+  bool differs_from_last(const Held& packet, Known known, const Leaving& left);
   Choice weigh_lookalikes(Choice choice, const Leaving& left);
 
   // interior_answers.cc
@@ -212,20 +214,19 @@ class Interior {
 
   KeyedHash hash_;
   Settings settings_;
-  Nanos young_until_;              // Packets from before `began` may leave until then.
-  Nanos surely_left_ = kLongAgo;   // When the latest packet entered that no lookalike can have left for.
-  Nanos unknown_left_ = kLongAgo;  // When the last one left that was like none inside.
   Nanos stalled_until_ = kLongAgo;
-  std::shared_ptr<Translations> shared_translations_;
-  Translations& translations_ = *shared_translations_;
+  Translations translations_;
+  Families families_{kMemory};
   HeldPackets held_;
   Forgotten forgotten_;
   GivenUp given_up_;
   // The digests of packets that may not leave as they entered: they have in another form, or an answer has.
   Marks spent_{Forgotten::kMemory};
   Marks maybe_spent_{Forgotten::kMemory};  // A lookalike may have left instead.
-  // Those of packets that seemed to leave shifted, while an unseen one may have done so.
+  // The segments that were taken to leave shifted while an unseen one may have done so.
   Marks mistaken_{kMemory};
+  // How connections have seemed to leave that taught nothing.
+  RecentTable<uint64_t> unproven_{Translations::kOtherMemory};
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.
   RecentTable<uint64_t> begun_{kMemory};      // Their keys, by the one that leaves.
 };

@@ -77,6 +77,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
     if (search_by(By::kSender, held_.sender_of(*left.quoted), may_be_quoted))
       answer.quoted = best->shape.ends;
   }
+  bool is_unchecked = false;
   if (best == nullptr && left.quoted && allows(kNat) && left.ends.dest == left.quoted->src) {
     // Or with the sender that it gives that connection's packets, to whom the error then goes.
     const auto may_have_sent = [&](const Held& packet) {
@@ -89,7 +90,10 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
              translations_.fit(packet.shape, translated, packet.time) > Fit::kUnsure;
     };
     const Way* way = translations_.way_to(*left.quoted, left.vlans, left.time);
-    if (way != nullptr && search_by(By::kConnection, hash_(way->source()), may_have_sent)) {
+    // Nothing shows whether it gives a new connection that sender, or sends the quote to a stranger.
+    is_unchecked = way == nullptr;
+    if (is_unchecked ? search_by(By::kAll, 0, may_have_sent)
+                     : search_by(By::kConnection, hash_(way->source()), may_have_sent)) {
       answer.quoted = best->shape.ends;
       answer.ends.dest = best->shape.ends.src;
     }
@@ -103,6 +107,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   *best_place = std::move(refusal);
   best->surely_answered |= fitting == 1;
   held_.overtake(*best);
+  if (is_unchecked) return Tie{.kind = TieKind::kForgotten, .like = &best->identity};
   return Tie{.kind = TieKind::kAnswer, .rejected = best, .surely_rejected = fitting == 1};
 }
 

@@ -185,7 +185,11 @@ bool Interior::fit_header(Recut& recut, const Leaving& left, bool exact) const {
   }
   if ((is_changed || leaves == Fit::kUnsure) && recut.fit != Fit::kUnsure) recut.fit = leaves;
   if (is_changed || fit > Fit::kUnsure) recut.entered = entered;
-  recut.rivalled = is_shifted;
+  const Family* family = head.lookalikes.get();
+  const bool is_sole = family == nullptr || (!may_hold_unseen(left.time) && !family->mixed_ends &&
+                                             !family->mixed_seq && !family->mixed_ack);
+  const bool is_sure = is_sole || !is_changed || fit == Fit::kKnown;
+  recut.known = {is_sure || !allows(kNat), is_sure || !is_shifted, is_sure || !is_shifted};
   return true;
 }
 
@@ -208,7 +212,7 @@ std::optional<Interior::Recut> Interior::cut_datagram(Held& first, const Datagra
   Recut recut;
   if (!share_at(first, 0)) return std::nullopt;
   // It may be of a datagram that was never seen. If it used up another, that one's would take the next.
-  if (!exact && left.fragment && first.shape.id != left.id && is_young(left.time)) return std::nullopt;
+  if (!exact && left.fragment && first.shape.id != left.id && may_hold_unseen(left.time)) return std::nullopt;
   if (left.fragment) recut.fit = fit_datagram(first, left);
   if (recut.fit == Fit::kBreaks ||
       !tile(recut, By::kDatagram, held_.datagram_of(first), piece.offset, piece.bytes.size(), share_at))
@@ -227,6 +231,7 @@ std::optional<Interior::Recut> Interior::cut_datagram(Held& first, const Datagra
         std::inner_product(sample.begin(), sample.end(), ours.begin(), 0, std::plus(), std::equal_to());
   }
   const bool is_recut = recut.shares.size() > 1 || share.to - share.from != share.size;
+  recut.is_guess = may_hold_unseen(left.time) && left.fragment && head.shape.id != left.id;
   recut.needs = (translated ? kNat : 0) | (is_recut || head.shape.id != left.id ? kNormalize : 0);
   // One that is cut as it was, and has all its bytes, was weighed as a whole.
   return is_recut || (share.differs && recut.needs != 0) ? std::optional(recut) : std::nullopt;

@@ -57,6 +57,9 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
   const bool differs = std::ranges::any_of(recut.shares, &Share::differs);
   if (tie.lacks != 0) return differs ? Tie{.like = tie.like} : tie;
 
+  // The wrong bytes must not be used up, or the right ones would later seem new.
+  if (recut.is_guess) return untied(left, recut.shares.size());
+
   // An altered packet is told of at once, since the rest of it may never leave.
   const auto is_told = [](const Share& share) { return !share.differs || share.packet->altered; };
   const auto is_refused = [&](const Share& share) { return !pass_answers_on(*share.packet); };
@@ -64,7 +67,7 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
       std::ranges::any_of(recut.shares, is_refused))
     return {.like = tie.like};
 
-  if (recut.entered && !differs) learn(*recut.entered, first, left, false, recut.rivalled);
+  if (recut.entered && !differs) learn(*recut.entered, first, left, recut.known);
   if (left.fragment) learn_datagram(first, left);
   for (const auto& [packet, from, to, size, other_bytes, is_foreign] : recut.shares) {
     const bool told = std::exchange(packet->altered, packet->altered || other_bytes);

@@ -25,13 +25,19 @@ bool is_numbered_from(const Shape& whole, const Shape& piece) {
 // Where the connection's offset is not known, the bytes say where in the stream a piece lies.
 std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool exact) {
   std::optional<Recut> best;
+  bool needs_rival = false;  // Go on until the bytes are found in a second place.
+  const auto found = [&] { return best && best->fit > Fit::kUnsure && (!needs_rival || best->is_guess); };
   const auto attempt = [&](const Held& first, uint32_t start) {
     if (!is_stream_data(first.shape) || start - first.shape.seq >= first.shape.size) return false;
     std::optional<Recut> recut = cut_stream(first, start, left, exact);
-    if (recut && (!best || recut->fit > best->fit)) best = std::move(recut);
-    return best && best->fit > Fit::kUnsure;
+    if (recut && (!best || recut->fit > best->fit)) {
+      best = std::move(recut);
+    } else if (recut && needs_rival && recut->fit == best->fit) {
+      best->is_guess |=
+          recut->entered->seq != best->entered->seq || recut->entered->ends != best->entered->ends;
+    }
+    return found();
   };
-  const auto found = [&] { return best && best->fit > Fit::kUnsure; };
   const auto attempt_at = [&](uint64_t connection, uint32_t start) {
     for (const uint64_t wraps : {0, 1}) {
       if (found()) return;
@@ -44,7 +50,8 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
   const uint32_t start = left.seq - (way != nullptr ? way->seq_offset.value_or(0) : 0);
   attempt_at(left.source, start);
   if (start != left.seq || left.source != left.connection) attempt_at(left.connection, left.seq);
-  if (!found() && exact && (way == nullptr || !way->seq_offset || way->guessed)) {
+  if (!found() && exact && (way == nullptr || !way->seq_offset)) {
+    needs_rival = true;
     held_.each(
         By::kHead, held_.key_of(By::kHead, left),
         [&](const Held& first) { return attempt(first, first.shape.seq); },
@@ -53,13 +60,19 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
       if (attempt(first, left.seq)) return true;
       if (!is_stream_data(first.shape) || first.shape.seq == left.seq) return false;
       const std::optional<uint32_t> from = find_start(left.data, first.shape.data, 0);
-      return from && attempt(first, first.shape.seq + *from);
+      if (!from || attempt(first, first.shape.seq + *from)) return found();
+      const std::optional<uint32_t> again = find_start(left.data, first.shape.data, *from + 1);
+      return again && attempt(first, first.shape.seq + *again);
     };
     if (!found()) held_.each(By::kConnection, left.source, within, kGlance);
     if (!found() && way == nullptr)
       held_.each(By::kAll, 0, within, allows(kNat | kNormalize) ? kMostOthers : kGlance);
   }
   if (!best) return std::nullopt;
+  const bool is_placed = !needs_rival || (left.seq != 0 && best->entered->seq == left.seq);
+  best->is_guess = !is_placed && (best->is_guess || may_hold_unseen(left.time));
+  // Several that were joined may have had the acknowledgement, which find_header() has seen to.
+  best->known = {true, true, true};
 
   // One that is cut as it was has had its flags changed.
   const Share& share = best->shares.front();
@@ -119,8 +132,7 @@ std::optional<Interior::Recut> Interior::cut_stream(const Held& first, uint32_t 
 
 // Whether the packets inside fill a segment's stretch of its stream. It then holds no unseen bytes.
 bool Interior::has_all_places_of(const Leaving& left) {
-  if (!is_stream_data(left) || left.way == nullptr || !left.way->seq_offset || left.way->guessed)
-    return false;
+  if (!is_stream_data(left) || left.way == nullptr || !left.way->seq_offset) return false;
   const uint32_t start = left.seq - *left.way->seq_offset;
   bool has = false;
   held_.each_at(By::kStream, left.source, start,

@@ -11,22 +11,6 @@ constexpr size_t kMostRivals = 16;
 constexpr size_t kMostNamed = 24;
 constexpr size_t kNamingBytes = 128;
 
-// How much of what may change has not.
-int likeness(const Shape& a, const Shape& b) {
-  const Connection& ours = a.quoted.value_or(a.ends);
-  const Connection& theirs = b.quoted.value_or(b.ends);
-  const std::array same{a.id == b.id,
-                        a.seq == b.seq,
-                        a.ack == b.ack,
-                        std::ranges::equal(a.options, b.options),
-                        ours.src == theirs.src,
-                        ours.src_port == theirs.src_port,
-                        ours.dest == theirs.dest,
-                        ours.dest_port == theirs.dest_port,
-                        a.vlans == b.vlans};
-  return static_cast<int>(std::ranges::count(same, true));
-}
-
 }  // namespace
 
 // Returns whether no other can be better.
@@ -48,17 +32,22 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
                 .allowed = *needs == 0 ? stays != Fit::kBreaks : fit != Fit::kBreaks && allows(*needs),
                 .stays_in_doubt = *needs == 0 && stays == Fit::kUnsure,
                 .own = shape.connection == left.source,
-                .likeness = likeness(shape, left)};
+                .by_numbers = shape.seq != 0 && shape.same_numbers(left)};
 
   const auto rank = [](const Choice& each) {
-    return std::tuple(each.allowed, each.needs == 0, each.allowed || each.own, each.fit, each.likeness);
+    return std::tuple(each.allowed, each.needs == 0, each.allowed || each.own, each.fit, each.own,
+                      each.by_numbers);
   };
   if (best && rank(choice) == rank(*best)) {
-    const Keyed& other = best->packet->shape;
+    const Held& other = *best->packet;
     choice.other_ends = best->other_ends |=
-        shape.ends != other.ends || shape.vlans != other.vlans || (left.fragment && shape.id != other.id);
-    choice.other_numbers = best->other_numbers |= !shape.same_numbers(other);
-    if (held_.turn_of(packet) < held_.turn_of(*best->packet)) return false;
+        shape.ends != other.shape.ends || shape.vlans != other.shape.vlans;
+    choice.other_family = best->other_family |= packet.family != other.family;
+    // Nothing rests on which one is taken. The right one saves a verifier some questions.
+    const auto hint = [&](const Held& each) {
+      return std::tuple(keeps_id(each.shape, left), each.shape.edits == left.edits, held_.turn_of(each));
+    };
+    if (hint(packet) < hint(other)) return false;
   }
   if (best && rank(choice) < rank(*best)) return false;
   best = choice;
@@ -117,73 +106,32 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const bool is_refused = was_answered && !is_guess;
   // Its twin, which nothing has refused, may have been taken for another that left.
   if (is_refused && packet.shape.is_mere_lookalike(left) &&
-      forgotten_.take(left, left.way).match != Forgotten::Match::kNone)
+      (take_displaced(packet.lookalikes.get()) ||
+       forgotten_.take(left, left.way).match != Forgotten::Match::kNone))
     return untied(left);
   const bool is_unsure = choice.fit == Fit::kUnsure || (was_answered && is_guess);
-  // A forgotten packet may fit as well.
-  const bool has_rival =
-      (choice.needs & kNormalize) != 0 && choice.fit != Fit::kKnown &&
-      forgotten_.find(left, left.way) >= Forgotten::match_of(packet.shape, packet.shape.edits, left);
-  // What a bare segment teaches is only a guess, and its own connection's lookalikes would teach the same
-  // ends.
-  const bool has_other_source =
-      has_rival && (choice.needs & kNat) != 0 &&
-      (!is_guess || (!keeps_id(packet.shape, left) && forgotten_.has_others(left, packet.shape.connection)));
-  if ((!choice.other_ends || choice.guess) && !has_other_source && choice.fit != Fit::kBreaks &&
-      (choice.needs != 0 || !is_unsure)) {
-    if (!left.quoted && !left.follows)
-      learn(packet.shape, packet, left, (choice.needs & kNormalize) == 0, choice.other_numbers || has_rival,
-            choice.guess.has_value());
-    if (left.fragment) learn_datagram(packet, left);
+  const Known known = known_from(choice, left);
+  const bool is_telling = choice.fit != Fit::kBreaks && (choice.needs != 0 || !is_unsure);
+  const bool is_odd = !left.quoted && !left.follows && differs_from_last(packet, known, left);
+  if (is_telling && !left.quoted && !left.follows) learn(packet.shape, packet, left, known);
+  if (left.fragment) {
+    const Family* family = packet.lookalikes.get();
+    const bool is_sole = family == nullptr || (!family->mixed_id && !family->mixed_ends);
+    const bool is_sure = choice.needs == 0 || keeps_id(packet.shape, left) ||
+                         open_datagram(packet, left) != nullptr || (is_sole && !may_hold_unseen(left.time));
+    if (is_telling && is_sure) learn_datagram(packet, left);
+    if (!is_sure && !left.follows) leave_in_place_of_try(packet);
   }
-  // If the choice is wrong, the packet itself has yet to leave.
-  if ((choice.other_ends || choice.other_numbers) && packet.shape.is_mere_lookalike(left))
-    forgotten_.add(packet);
-  if (choice.other_ends && left.fragment && !left.follows) leave_in_place_of_try(packet);
-  if (may_hold_unseen(left.time)) weigh_unseen(choice, left);
+  note_taken(choice, known, left);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};
-  packet.doubtful |=
-      choice.stays_in_doubt || (is_unsure && choice.needs != 0) || has_new_records(packet.shape, left);
+  const bool stays_in_doubt = choice.stays_in_doubt || (is_odd && choice.needs == 0);
+  packet.doubtful |= stays_in_doubt || is_odd || (is_unsure && choice.needs != 0) ||
+                     has_new_records(packet.shape, left) || (choice.other_family && choice.needs != 0);
   return {.kind = choice.needs == 0 && !packet.doubtful ? TieKind::kSame : TieKind::kChanged,
           .entered = {&packet},
-          .stays_in_doubt = choice.stays_in_doubt,
+          .stays_in_doubt = stays_in_doubt,
           .guess = choice.guess};
-}
-
-// A segment that seems shifted may be an unseen lookalike of the one that was chosen. That one is then still
-// to leave, and has overtaken nothing. Unseen packets are unlikely once one that entered after them has
-// surely left, or none has come out for a while. An IP id is no sign of one: new ids meet old ones by chance.
-void Interior::weigh_unseen(const Choice& choice, const Leaving& left) {
-  Held& packet = *choice.packet;
-  const bool is_shifted = !packet.shape.same_numbers(left);
-  if (is_shifted && choice.needs == kNormalize) mistaken_.add(packet.digest, packet.time);
-  if ((choice.needs & kNormalize) == 0 || keeps_id(packet.shape, left) ||
-      (left.ends.proto == kTcp && !left.follows && !is_shifted)) {
-    surely_left_ = std::max(surely_left_, packet.time);
-  } else if (is_shifted && surely_left_ < settings_.began && held_.oldest() != &packet) {
-    packet.doubtful |= left.time < std::max(settings_.began, unknown_left_) + kOvertakenLimit;
-  }
-}
-
-// An unseen lookalike has left in this packet's place, and what that taught was wrong.
-std::optional<Interior::Tie> Interior::take_mistaken(const std::optional<Choice>& choice,
-                                                     const Leaving& left) {
-  if ((choice && choice->needs == 0) || !mistaken_.take(left.digest)) return std::nullopt;
-  if (left.way != nullptr) translations_.forget_offsets(*left.way);
-  return Tie{.kind = TieKind::kForgotten, .stays_in_doubt = true};
-}
-
-// Whether a packet that left translated can have been no other connection's.
-bool Interior::is_sole_source(const Held& packet, const Leaving& left) {
-  if (may_hold_unseen(left.time) || forgotten_.find(left, nullptr) != Forgotten::Match::kNone) return false;
-  const By by = allows(kNormalize) ? By::kContents : By::kOptions;
-  size_t looks = 0;
-  bool is_rivalled = false;
-  held_.each(by, held_.key_of(by, left), [&](const Held& other) {
-    return is_rivalled = other.shape.connection != packet.shape.connection || ++looks > kMostRivals;
-  });
-  return !is_rivalled && !held_.take_shortfall();
 }
 
 bool Interior::has_inside(uint64_t connection) {
@@ -228,7 +176,7 @@ const Digested* Interior::find_like(const Leaving& left) {
         if (const auto start = may_be_recut ? find_start(left.data, shape.data, 1) : std::nullopt)
           equal = std::max(equal, equal_to(shape.data.subspan(*start)));
         const bool is_like = sample.empty() ? shape.seq == left.seq : 2 * equal >= sample.size();
-        const size_t score = 1 + equal + likeness(shape, left);
+        const size_t score = 1 + 2 * equal + (keeps_id(shape, left) ? 1 : 0);
         if (is_like && score > std::exchange(most, std::max(most, score))) best = &packet;
         return false;
       },

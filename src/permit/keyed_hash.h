@@ -13,6 +13,8 @@ class KeyedHash {
 
   uint64_t operator()(Bytes bytes) const { return digester_.digest(Parsed{.body = bytes}).digest; }
 
+  uint64_t operator()(const Parsed& packet) const { return digester_.digest(packet).digest; }
+
   uint64_t operator()(const Connection& connection) const {
     static_assert(std::has_unique_object_representations_v<Connection>);
     return (*this)(Bytes(reinterpret_cast<const uint8_t*>(&connection), sizeof connection));

@@ -13,7 +13,7 @@ enum class TieKind : uint8_t {
   kAnswer,     // It rejects one.
   kRefused,    // It leaves as it entered, though the function has rejected or cut it, or had to change it.
   kForgotten,  // It may be allowed, but the witness lacks the state or the budget to tell.
-  kChatter,    // It is meant for the function's neighbours (packet/chatter.h).
+  kChatter,    // It is the function's own, for its neighbours (packet/chatter.h), as `link_talk` allows.
 };
 
 }  // namespace cw::packet

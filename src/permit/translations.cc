@@ -5,8 +5,6 @@
 namespace cw::packet {
 namespace {
 
-constexpr int kMostEarlier = 8;
-
 bool same_source(const Connection& a, const Connection& b) {
   return a.src == b.src && a.src_port == b.src_port;
 }
@@ -55,17 +53,10 @@ bool may_be_late(const Header& segment, uint8_t endings, bool after_silence) {
 
 }  // namespace
 
-Translations::Translations(const KeyedHash& hash, std::shared_ptr<Translations> earlier, Nanos since)
-    : hash_(hash), earlier_(std::move(earlier)), since_(since) {
-  Translations* oldest = this;
-  for (int kept = 0; kept < kMostEarlier && oldest->earlier_ && since < oldest->since_ + kTcpMemory; ++kept)
-    oldest = oldest->earlier_.get();
-  oldest->earlier_.reset();
-}
-
 const Translations::Way* Translations::way_by(uint64_t entered, Nanos time) const {
   const Way* way = ways_.find(entered);
-  return way != nullptr && time < way->used + (way->entered.proto == kTcp ? kTcpMemory : kOtherMemory)
+  return way != nullptr && !way->ended &&
+                 time < way->used + (way->entered.proto == kTcp ? kTcpMemory : kOtherMemory)
              ? way
              : nullptr;
 }
@@ -90,8 +81,8 @@ const Translations::Way* Translations::opposite_of(const Connection& ends, Vlans
 // What is added to one direction's sequence numbers is taken off the other's acknowledgements.
 bool Translations::mirrors_opposite(const Header& entered, const Header& left, Nanos time) const {
   const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
-  return forward != nullptr && !forward->guessed && entered.acks() &&
-         left.ends == reversed(forward->source()) && forward->seq_offset == entered.ack - left.ack;
+  return forward != nullptr && entered.acks() && left.ends == reversed(forward->source()) &&
+         forward->seq_offset == entered.ack - left.ack;
 }
 
 Connection Translations::likely_source(const Header& left, Nanos time) const {
@@ -99,15 +90,26 @@ Connection Translations::likely_source(const Header& left, Nanos time) const {
   return forward != nullptr ? reversed(with_vlans(forward->left, {})) : left.ends;
 }
 
+// After a silence a NAT may pick anew.
+Translations::Known Translations::foresee(const Header& packet, Nanos time) const {
+  if (packet.opens() && !packet.acks()) return {};
+  const auto is_fresh = [&](const Way* way) { return way != nullptr && time < way->used + kShortestMemory; };
+  const Way* way = packet.opens() ? nullptr : way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
+  const bool is_numbered = packet.ends.proto == kTcp;
+  return {.ends = is_fresh(way) || is_fresh(opposite_of(reversed(packet.ends), packet.vlans, time)),
+          .seq = !is_numbered || (way != nullptr && way->seq_offset),
+          .ack = !packet.acks() || (way != nullptr && way->ack_offset)};
+}
+
 Fit Translations::fit(const Header& entered, const Header& left, Nanos time) const {
   if (entered.opens() && !entered.acks()) return Fit::kNew;
   const Way* way = entered.opens() ? nullptr : way_by(hash_(with_vlans(entered.ends, entered.vlans)), time);
   if (way != nullptr && with_vlans(way->left, {}) == left.ends) {
-    const bool goes_on = keeps_offsets(*way, entered, left);
-    if (!way->guessed) return goes_on ? Fit::kKnown : time < way->since ? Fit::kUnsure : Fit::kBreaks;
-    if (keeps(way->seq_offset, entered.seq, left.seq) && mirrors_opposite(entered, left, time))
-      return Fit::kKnown;
-    return goes_on ? Fit::kNew : Fit::kUnsure;
+    if (!keeps_offsets(*way, entered, left)) return time < way->since ? Fit::kUnsure : Fit::kBreaks;
+    const bool knows_seq = way->seq_offset || entered.seq == left.seq;
+    const bool knows_ack =
+        way->ack_offset || entered.ack == left.ack || mirrors_opposite(entered, left, time);
+    return knows_seq && knows_ack ? Fit::kKnown : Fit::kNew;
   }
 
   // Once a NAT has given a port to another host, the answers go to that one. But they may be a live
@@ -115,15 +117,11 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
   const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
   if (forward != nullptr && left.ends == reversed(forward->source())) {
     const bool refuses = (entered.flags & kTcpRst) != 0 && entered.size == 0;
-    if (way != nullptr && !way->guessed_ends && !refuses && time < way->used + kShortestMemory)
-      return Fit::kUnsure;
-    if (fit_earlier_offsets(entered, left, time) <= Fit::kUnsure) return Fit::kUnsure;
+    if (way != nullptr && !refuses && time < way->used + kShortestMemory) return Fit::kUnsure;
     return entered.same_numbers(left) || mirrors_opposite(entered, left, time) ? Fit::kKnown : Fit::kNew;
   }
   if (way == nullptr && forward == nullptr) return fit_new(entered, left, time);
   if (way != nullptr ? time < way->since : forward->left.vlans != entered.vlans) return Fit::kUnsure;
-  if ((way == nullptr || way->guessed_ends) && (forward == nullptr || forward->guessed_ends))
-    return Fit::kUnsure;
 
   const Nanos used =
       std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);
@@ -132,37 +130,17 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
                                                                                                : Fit::kBreaks;
 }
 
-Fit Translations::fit_earlier_offsets(const Header& entered, const Header& left, Nanos time) const {
-  if (!earlier_ || entered.ends.proto != kTcp || (entered.flags & (kTcpSyn | kTcpRst)) != 0) return Fit::kNew;
-  const Connection tagged = with_vlans(entered.ends, entered.vlans);
-  if (way_by(hash_(tagged), time) != nullptr) return Fit::kNew;
-  const Way* way = nullptr;
-  for (const Translations* each = earlier_.get(); each != nullptr && way == nullptr;
-       each = each->earlier_.get())
-    way = each->way_by(each->hash_(tagged), time);
-  if (way == nullptr || with_vlans(way->left, {}) != left.ends) return Fit::kNew;
-  if (keeps_offsets(*way, entered, left)) return way->knows_offsets() ? Fit::kKnown : Fit::kNew;
-  return !way->guessed ? Fit::kBreaks : way->proved <= time ? Fit::kUnsure : Fit::kNew;
-}
-
-// Linux's NAT passes the packets that it finds invalid untranslated, and a way may have been learned from a
-// lookalike. A reset may have any numbers.
+// Linux's NAT passes the packets that it finds invalid untranslated. A reset may have any numbers.
 Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes) const {
   if (packet.opens() && !packet.acks()) return Fit::kNew;
   const Way* own = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
   if (own != nullptr && with_vlans(own->left, {}) == packet.ends) {
     const bool is_numbered = (packet.flags & (kTcpSyn | kTcpRst)) == 0;
-    const Fit stays = is_numbered ? fit(packet, packet, time) : Fit::kNew;
-    const bool is_shifted = own->guessed && own->proved <= time;
-    return stays == Fit::kBreaks || (stays == Fit::kUnsure && is_shifted) ? stays : Fit::kNew;
+    return is_numbered && fit(packet, packet, time) == Fit::kBreaks ? Fit::kBreaks : Fit::kNew;
   }
-  if (fit_earlier_offsets(packet, packet, time) <= Fit::kUnsure) return Fit::kUnsure;
   const Way* opposite = opposite_of(reversed(packet.ends), packet.vlans, time);
   const Way* way = own != nullptr ? own : opposite;
-  if (way == nullptr)
-    return earlier_ && earlier_->fit_unchanged(packet, time) != Fit::kNew ? Fit::kUnsure : Fit::kNew;
-  if ((way->guessed_ends && way->proved == kForever) || way->source() == with_vlans(way->left, {}))
-    return Fit::kNew;
+  if (way == nullptr || way->source() == with_vlans(way->left, {})) return Fit::kNew;
 
   const Way& other = opposite != nullptr ? *opposite : *way;
   const bool after_silence = time >= std::max(way->used, other.used) + kShortestMemory;
@@ -170,7 +148,7 @@ Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* 
       may_be_late(packet, way->endings | other.endings, after_silence))
     return Fit::kNew;
   const bool is_sure =
-      !after_silence && way->proved <= time && bytes != nullptr && is_surely_valid(packet, *bytes);
+      !after_silence && way->learned <= time && bytes != nullptr && is_surely_valid(packet, *bytes);
   return is_sure ? Fit::kBreaks : Fit::kUnsure;
 }
 
@@ -178,12 +156,11 @@ Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* 
 Fit Translations::fit_new(const Header& entered, const Header& left, Nanos time) const {
   const PushedOut& pushed_out = entered.ends.proto == kTcp ? tcp_pushed_out_ : others_pushed_out_;
   if (!entered.opens() && pushed_out.may_differ(entered, left, time)) return Fit::kUnsure;
-  if (earlier_ && earlier_->fit(entered, left, time) <= Fit::kUnsure) return Fit::kUnsure;
   if (entered.ends == left.ends) return Fit::kNew;
   const bool is_anybodys = entered.is_mere_lookalike(left) && !entered.opens();
   const Way* taken = way_to(left.ends, left.vlans, time);
   const bool in_use = taken != nullptr && time < taken->used + kShortestMemory;
-  if (taken != nullptr && is_anybodys) return in_use && !taken->guessed_ends ? Fit::kBreaks : Fit::kUnsure;
+  if (taken != nullptr && is_anybodys) return in_use ? Fit::kBreaks : Fit::kUnsure;
   if (in_use && taken->is_stream && !entered.opens()) return Fit::kUnsure;
   return is_anybodys && entered.ends.src != left.ends.src && entered.ends.dest != left.ends.dest
              ? Fit::kUnsure
@@ -213,12 +190,18 @@ Fit Translations::fit(const Shape& entered, const Shape& left, Nanos time) const
 }
 
 Translations::Way* Translations::learn(const Header& entered, const Digested& packet, const Header& left,
-                                       Nanos time) {
-  Way way{with_vlans(entered.ends, entered.vlans), with_vlans(left.ends, left.vlans), packet};
+                                       Known known, Nanos time, Nanos left_at) {
+  if (entered.opens() && !(known.ends && known.seq)) reopen(entered, time);
+  if (!known.ends) return nullptr;
+  Way way{.entered = with_vlans(entered.ends, entered.vlans),
+          .left = with_vlans(left.ends, left.vlans),
+          .packet = packet,
+          .learned = left_at};
   const uint64_t key = hash_(way.entered);
   const uint32_t seq_offset = left.seq - entered.seq;
+  if (const Way* any = ways_.find(key)) way.since = any->since;
+  if (time < way.since) return nullptr;
   const Way* old = way_by(key, time);
-  if (old != nullptr && time < old->since) return nullptr;
   const bool goes_on = old != nullptr && with_vlans(old->left, {}) == left.ends &&
                        (!entered.opens() || old->seq_offset == seq_offset);
   if (goes_on) {
@@ -230,23 +213,15 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
   } else if (old != nullptr && entered.opens()) {
     way.since = time;
   }
-  const bool is_guess = entered.is_mere_lookalike(left) && !entered.opens() && entered.ends != left.ends;
-  way.guessed_ends = is_guess && (!goes_on || way.guessed_ends) && !mirrors_opposite(entered, left, time);
-  if (entered.is_mere_lookalike(left) && earlier_ && earlier_->fit(entered, left, time) == Fit::kKnown)
-    way.proved = std::min(way.proved, time);
   if (entered.opens() && !entered.acks()) {
-    // Only its own answers begin anew. Another connection's way must not be freed by a SYN that takes its
-    // ends.
-    const uint64_t back = hash_(reversed(way.left));
-    const Way* answers = goes_on ? nullptr : ways_.find(back);
-    if (answers != nullptr && with_vlans(answers->left, {}) == reversed(entered.ends)) ways_.erase(back);
+    if (!goes_on) end_answers(way);
     way.ack_offset.reset();
   }
   way.endings = (entered.opens() ? 0 : way.endings) | (left.flags & (kTcpFin | kTcpRst));
   // A reset ends its connection, and may have numbers that belong to none.
   if ((entered.flags & kTcpRst) == 0) {
-    way.seq_offset = seq_offset;
-    if (entered.acks()) way.ack_offset = left.ack - entered.ack;
+    if (known.seq) way.seq_offset = seq_offset;
+    if (known.ack && entered.acks()) way.ack_offset = left.ack - entered.ack;
   }
   way.used = std::max(time, goes_on ? way.used : kLongAgo);
   sources_.put(hash_(way.left), key, time);
@@ -254,25 +229,32 @@ Translations::Way* Translations::learn(const Header& entered, const Digested& pa
   return &put(way, time);
 }
 
+// Only its own answers begin anew. Another connection's way must not be freed by a SYN that takes its ends.
+void Translations::end_answers(const Way& way) {
+  const uint64_t back = hash_(reversed(way.left));
+  const Way* answers = ways_.find(back);
+  if (answers != nullptr && with_vlans(answers->left, {}) == reversed(way.source())) ways_.erase(back);
+}
+
+void Translations::reopen(const Header& syn, Nanos time) {
+  const Way* old = way_by(hash_(with_vlans(syn.ends, syn.vlans)), time);
+  if (old == nullptr || time < old->since) return;
+  Way way = *old;
+  if (!syn.acks()) end_answers(way);
+  way.ended = true;
+  way.since = time;
+  put(way, time);
+}
+
 // A connection of one packet is nearly always over, and half of all are such.
 Translations::Way& Translations::put(const Way& way, Nanos time) {
-  if (time > since_ + kTcpMemory) earlier_.reset();
   tcp_pushed_out_.expire(time);
   others_pushed_out_.expire(time);
   return ways_.put(hash_(way.entered), way, time, [&](const Way& old) {
-    if (!old.is_stream || old.guessed_ends) return;
+    if (!old.is_stream || old.ended) return;
     (old.entered.proto == kTcp ? tcp_pushed_out_ : others_pushed_out_)
         .add(old.entered, with_vlans(old.left, {}), old.seq_offset.value_or(0), old.used);
   });
-}
-
-void Translations::spend_unseen(const Way& way, uint32_t bytes) { put(way, way.used).unseen -= bytes; }
-
-void Translations::forget_offsets(const Way& way) {
-  Way& kept = put(way, way.used);
-  kept.seq_offset = kept.ack_offset = std::nullopt;
-  kept.guessed = true;
-  kept.proved = kForever;
 }
 
 void Translations::missed(uint64_t packets, Nanos time) {
@@ -282,11 +264,11 @@ void Translations::missed(uint64_t packets, Nanos time) {
 }
 
 bool Translations::doubt_offsets(const Way& way) {
-  if (unseen_starts_ == 0 || way.entered.proto != kTcp || way.guessed || way.used > missed_at_) return false;
+  if (unseen_starts_ == 0 || way.entered.proto != kTcp || !way.seq_offset || way.used > missed_at_)
+    return false;
   --unseen_starts_;
   Way& kept = put(way, way.used);
-  kept.guessed = true;
-  kept.proved = kForever;
+  kept.seq_offset = kept.ack_offset = std::nullopt;
   return true;
 }
 

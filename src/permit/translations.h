@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "permit/change.h"
 #include "permit/keyed_hash.h"
 #include "permit/pushed_out.h"
@@ -20,6 +18,8 @@ enum class Fit : uint8_t {
 // How a function has been changing each connection, which is how it must go on: the same addresses and ports,
 // their inverse on the way back, and the same offset to the sequence numbers. Each VLAN has its own.
 //
+// It is taught only what is certain, since it accuses by it.
+//
 // A SYN begins anew, and so does a connection that has been silent for as long as a NAT may remember it.
 class Translations {
  public:
@@ -36,26 +36,29 @@ class Translations {
     std::optional<uint32_t> ack_offset;
     Nanos since = kLongAgo;  // When a SYN replaced an earlier way.
     Nanos used = 0;
-    bool is_stream = false;     // It has had several packets.
-    bool guessed_ends = false;  // They were all mere lookalikes.
-    uint8_t endings = 0;        // kTcpFin and kTcpRst, if any had them.
-
-    // The rest is for the caller.
-    Nanos proved = kForever;  // When one left changed that can have been no lookalike.
-    bool guessed = false;     // The offsets may be those between two lookalikes.
-    uint32_t unseen = 0;  // So many bytes may be inside still, since unseen lookalikes left in their place.
-    uint64_t look = 0;    // Of the last packet that left.
-    uint64_t last_told = 0;  // Its acknowledgement and signals.
+    Nanos learned = 0;       // When the packet left that first showed it.
+    bool is_stream = false;  // It has had several packets.
+    bool ended = false;      // A SYN may have replaced it, in a way that is not known.
+    uint8_t endings = 0;     // kTcpFin and kTcpRst, if any had them.
+    uint64_t last_told = 0;  // For the caller: the acknowledgement and signals of the last packet that left.
 
     Connection source() const { return with_vlans(entered, {}); }
-    bool knows_offsets() const { return seq_offset && ack_offset && !guessed; }
+    bool knows_offsets() const { return seq_offset && ack_offset; }
   };
 
-  // `earlier` are those of the function's last settings, which ended at `since`. They may be null. What goes
-  // against them is kUnsure, since packets may have passed unseen in between.
-  Translations(const KeyedHash& hash, std::shared_ptr<Translations> earlier, Nanos since);
+  // What is certain of how one packet was changed, or will be.
+  struct Known {
+    bool ends = false;
+    bool seq = false;
+    bool ack = false;
+  };
+
+  explicit Translations(const KeyedHash& hash) : hash_(hash) {}
   Translations(const Translations&) = delete;
   Translations& operator=(const Translations&) = delete;
+
+  // For a packet that is entering.
+  Known foresee(const Header& packet, Nanos time) const;
 
   // `time` is when the packet entered.
   Fit fit(const Header& entered, const Header& left, Nanos time) const;
@@ -66,10 +69,6 @@ class Translations {
   // is whole.
   Fit fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes = nullptr) const;
 
-  // How a TCP segment's numbers agree with the offsets that its direction had under earlier settings. kNew if
-  // those say nothing, or if that direction has been seen since.
-  Fit fit_earlier_offsets(const Header& entered, const Header& left, Nanos time) const;
-
   bool mirrors_opposite(const Header& entered, const Header& left, Nanos time) const;
 
   // For a packet that no way leads to: the connection that it would be of, as an answer or else as it is.
@@ -77,26 +76,27 @@ class Translations {
 
   // These return what lasts until the next change. A packet from before its connection began anew teaches
   // nothing.
-  Way* learn(const Header& entered, const Digested& packet, const Header& left, Nanos time);
+  Way* learn(const Header& entered, const Digested& packet, const Header& left, Known known, Nanos time,
+             Nanos left_at);
   const Way* way_to(const Connection& left, Vlans vlans, Nanos time) const;
-  void spend_unseen(const Way& way, uint32_t bytes);
-  void forget_offsets(const Way& way);
+
+  // This SYN may leave, or have left, with no telling how.
+  void reopen(const Header& syn, Nanos time);
 
   // So many packets have passed unseen by this time, and each may have been a SYN.
   void missed(uint64_t packets, Nanos time);
 
-  // If one of those may have begun this connection anew, takes its offsets for guesses and returns true.
+  // If one of those may have begun this connection anew, forgets its offsets and returns true.
   bool doubt_offsets(const Way& way);
 
  private:
   Way& put(const Way& way, Nanos time);
+  void end_answers(const Way& way);
   const Way* way_by(uint64_t entered, Nanos time) const;
   const Way* opposite_of(const Connection& ends, Vlans vlans, Nanos time) const;
   Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
 
   KeyedHash hash_;
-  std::shared_ptr<Translations> earlier_;
-  Nanos since_;
   RecentTable<Way> ways_{kTcpMemory};                 // By the connection that enters.
   RecentTable<uint64_t> sources_{kTcpMemory};         // Their keys, by the one that leaves.
   RecentTable<uint64_t> tagged_sources_{kTcpMemory};  // The same without its VLANs, if it has any.

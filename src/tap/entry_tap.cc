@@ -69,7 +69,9 @@ std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key
                                             Nanos now) {
   const bool in_kernel = !place.points[0].empty();
   auto chain = std::make_unique<EntryChain>(settings, key, logs(), in_kernel ? kernel_tagger_ : tagger_, now);
+  const std::optional<Nanos> handed_since = std::exchange(handed_since_, std::nullopt);
   if (in_kernel) {
+    chain->since = handed_since.value_or(now);
     chain->tagged->publish_schedules_to(
         [this, id = chain->id](const timing::Schedule& schedule) { outlet().set_schedule(id, schedule); });
   }
@@ -81,6 +83,9 @@ std::unique_ptr<Tap::Chain> EntryTap::begin(const pb::Chain& settings, const Key
   });
   return chain;
 }
+
+// The packets that have passed the kernel and not been read go into the next log.
+void EntryTap::hand_over(Chain& chain) { handed_since_ = static_cast<EntryChain&>(chain).since; }
 
 bool EntryTap::wind_down(Chain& chain, Nanos now) {
   auto& entry = static_cast<EntryChain&>(chain);
@@ -124,7 +129,8 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   tagger_.tick(now);
 }
 
-// A packet that passed before its log began is left out, as are all of that time, and not given a later one.
+// A packet that passed before the tagger had its chain is left out, as are all of that time, and not given a
+// later one.
 void EntryTap::log_watched(Side side, std::span<const Arrival> arrivals, Nanos now) {
   for_each_packet<EntryChain>(side, arrivals,
                               [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {

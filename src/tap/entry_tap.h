@@ -49,6 +49,7 @@ class EntryTap : public Tap, private RunSink {
 
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                Nanos now) override;
+  void hand_over(Chain& chain) override;
   bool wind_down(Chain& chain, Nanos now) override;
   void hear(Chain& chain, const timing::Report& report, Nanos now) override;
   Nanos complete_through(Nanos now, Nanos arrived_through) const override;
@@ -70,7 +71,8 @@ class EntryTap : public Tap, private RunSink {
   Nanos watched_through_ = kForever;
   Nanos next_look_ = kForever;  // At the kernel's packets.
   bool regroups_;
-  std::vector<Held> held_;  // By ticket.
+  std::optional<Nanos> handed_since_;  // Until the begin() that follows.
+  std::vector<Held> held_;             // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<Ticket> due_;
   std::vector<Ticket> spent_tickets_;  // Their bytes are in the batch.

@@ -22,7 +22,7 @@ std::unique_ptr<Tap::Chain> ExitTap::begin(const pb::Chain& settings, const Key&
 void ExitTap::handle(Side side, std::span<const Arrival> arrivals, Nanos /*now*/) {
   for_each_packet<ExitChain>(side, arrivals,
                              [&](ExitChain& chain, const Arrival& arrival, const auto& packet) {
-                               chain.log.add(packet.at(loggable(arrival.time)), packet.connection);
+                               chain.log.add(packet, loggable(arrival.time));
                                send(chain, chain.next, arrival.datagram);
                              });
 }

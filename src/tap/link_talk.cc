@@ -32,6 +32,7 @@ bool finds_neighbour(Bytes frame, const packet::Parsed& packet) {
 }  // namespace
 
 LinkTalk::LinkTalk(const pb::Chain& settings) {
+  if (settings.no_link_talk()) return;
   const auto add = [this](const pb::Tap& tap) {
     for (const auto* texts : {&tap.points(), &tap.return_points()}) {
       for (const std::string& text : *texts) {

@@ -5,8 +5,8 @@
 
 namespace cw::tap {
 
-// The frames that belong to a chain's links, begin and end anywhere, and so are logged by none of its taps.
-// A link can forge these unseen, so none may be of use to it.
+// The frames that belong to a chain's links, and begin and end anywhere. Unless the chain's `link_talk` is
+// off, its taps only count them. A link can then forge these, so none may be of use to it.
 //
 // With a plain point they are IGMP, MLD and what no bridge forwards. ARP and its IPv6 kin join them only if
 // the points lead to routers. Those points know the right Ethernet addresses, and so show what a false answer

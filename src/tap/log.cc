@@ -15,13 +15,17 @@ void Log::begin_run(Nanos time) {
   touch();
 }
 
-void Log::mark_absent(const Sighting& sighting, Absent::Doubt doubt) {
-  open_.absent.push_back(
-      {open_.count - 1, sighting.digest, sighting.tag, sighting.health, doubt, sighting.envelope});
+void Log::mark_absent(const Sighting& sighting) {
+  open_.absent.push_back({.index = open_.count - 1,
+                          .digest = sighting.digest,
+                          .tag = sighting.tag,
+                          .health = sighting.health,
+                          .envelope = sighting.envelope});
 }
 
-void Log::unmark_returned(Digest entered) {
-  open_.returned.erase(std::prev(std::find(open_.returned.rbegin(), open_.returned.rend(), entered).base()));
+void Log::finish() {
+  seal(kForever);
+  settle_ = nullptr;
 }
 
 void Log::touch() { owner_.changed(key_); }
@@ -47,6 +51,7 @@ void Log::close_with(const PackedPackets& packets) {
   const Sum digests = tagger ? packets.sum([](const Sighting& each) { return mac_term(each); }) : open_.sum;
   const Nanos first = open_.first;
   const Nanos last = open_.last;
+  open_.link_talk = std::exchange(link_talk_, 0);
   summarize(packets);
   store(open_, first, last, packets, digests);
   open_ = {};

@@ -33,33 +33,23 @@ class alignas(kCacheLine) Log {
   // Adds a packet to the open run, after closing that run if it is full or kMaxRunTime old. The time
   // is cut to whole microseconds, and raised to the last packet's if it is lower.
   void add(const Sighting& sighting, const Connection& connection) {
-    const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
-    if (open_.count % kMaxRunPackets == 0 || time - open_.first > kMaxRunTime ||
-        open_.ties.size() > kMaxListed / 4) [[unlikely]]
-      begin_run(time);
-    ++open_.count;
-    open_.last = last_time_ = time;
-    open_.sum += sighting.digest;
-    if (sighting.health != Health::kHealthy) [[unlikely]] {
-      ++open_.unhealthy;
-      open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
-    }
+    const Nanos time = count(sighting);
     open_packets_.add({sighting.digest, time, sighting.tag, sighting.health, sighting.envelope}, connection);
   }
+  void add(const packet::Digested& packet, Nanos time) { open_packets_.add(packet, count(packet.at(time))); }
+
+  // Counts a frame that passed unlogged, as the chain allows. The next run tells of it.
+  void add_link_talk() { ++link_talk_; }
 
   // Fetch what add() will touch: first the one, and a little later the other.
   void prefetch_state() const { prefetch<3 * kCacheLine>(this); }
   void prefetch_end() const { open_packets_.prefetch_end(); }
 
   // Witness: lists the packet just added as absent.
-  void mark_absent(const Sighting& sighting, Absent::Doubt doubt = Absent::Doubt::kNone);
+  void mark_absent(const Sighting& sighting);
 
-  // Witness: the packet just added is one that was listed as absent, or has this tie.
-  void mark_returned(Digest entered) { open_.returned.push_back(entered); }
+  // Witness: the packet just added has this tie.
   void tie(const Edit& edit) { open_.ties.add(open_.count - 1, edit); }
-
-  // Witness: takes back the last such mark, which the open run must have.
-  void unmark_returned(Digest entered);
 
   // Closes the open run, if there is one. A pull does this too.
   void close();
@@ -80,10 +70,18 @@ class alignas(kCacheLine) Log {
   void on_pull(Settle settle) { settle_ = std::move(settle); }
   void touch();
 
+  // Logs all that is held back. Nothing more may be added.
+  void finish();
+
+  // No packet is missing between the end of the log that had this key before, and this one.
+  void set_seamless() { seamless_ = true; }
+  bool is_seamless() const { return seamless_; }
+
   // The rest is for readers.
 
   LogKey key() const { return key_; }
   LogId id() const { return start_.log; }
+  uint32_t settings_version() const { return start_.settings_version; }
   uint64_t oldest_run() const { return first_run_; }
 
   // The session that last pulled it; 0 if none has.
@@ -118,6 +116,22 @@ class alignas(kCacheLine) Log {
     size_t summary_bytes() const { return sizeof(Stored) + summary.size(); }
   };
 
+  // Returns the time to log.
+  Nanos count(const Sighting& sighting) {
+    const Nanos time = std::max(floor_to(sighting.time, kMicrosecond), last_time_);
+    if (open_.count % kMaxRunPackets == 0 || time - open_.first > kMaxRunTime ||
+        open_.ties.size() > kMaxListed / 4) [[unlikely]]
+      begin_run(time);
+    ++open_.count;
+    open_.last = last_time_ = time;
+    open_.sum += sighting.digest;
+    if (sighting.health != Health::kHealthy) [[unlikely]] {
+      ++open_.unhealthy;
+      open_.unhealthy_sum += static_cast<uint32_t>(sighting.digest);
+    }
+    return time;
+  }
+
   const Stored& stored(uint64_t run) const { return runs_[run - first_run_]; }
   static std::vector<Sum> shares(const Stored& run);
   void begin_run(Nanos time);
@@ -136,6 +150,8 @@ class alignas(kCacheLine) Log {
   LogStart start_;  // Its `since` and `blocks` are those of `first_run_`.
   Settle settle_;
   uint64_t reader_ = 0;
+  uint32_t link_talk_ = 0;
+  bool seamless_ = false;
 
   std::deque<Stored> runs_;
   uint64_t first_run_ = 0;

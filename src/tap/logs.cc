@@ -31,6 +31,55 @@ Log* Logs::find(LogKey key) {
   return found == logs_.end() ? nullptr : found->second.get();
 }
 
+void Logs::retire(LogKey key, Nanos through, Nanos now) {
+  const auto found = logs_.find(number_of(key));
+  if (found == logs_.end()) return;
+  found->second->finish();
+  retired_[found->first].push_back({std::move(found->second), through, now + kRetiredLife});
+  expiries_.emplace_back(now + kRetiredLife, key);
+  logs_.erase(found);
+  changed(key);
+}
+
+std::span<const Logs::Retired> Logs::retired(LogKey key) const {
+  const auto found = retired_.find(number_of(key));
+  return found != retired_.end() ? found->second : std::span<const Retired>();
+}
+
+Log* Logs::find(LogKey key, LogId id) {
+  if (Log* log = find(key); log != nullptr && log->id() == id) return log;
+  for (const Retired& each : retired(key)) {
+    if (each.log->id() == id) return each.log.get();
+  }
+  return nullptr;
+}
+
+void Logs::forget_retired(uint64_t number, size_t count) {
+  if (count == 0) return;
+  std::vector<Retired>& logs = retired_.at(number);
+  for (const Retired& each : std::span(logs).first(count))
+    shrank(each.log->detail_bytes(), each.log->summary_bytes());
+  logs.erase(logs.begin(), logs.begin() + count);
+  if (logs.empty()) retired_.erase(number);
+}
+
+void Logs::forget_before(LogKey key, LogId id) {
+  const std::span<const Retired> logs = retired(key);
+  const auto id_of = [](const Retired& each) { return each.log->id(); };
+  forget_retired(number_of(key), std::ranges::find(logs, id, id_of) - logs.begin());
+}
+
+std::vector<ChainId> Logs::expire(Nanos now) {
+  std::vector<ChainId> chains;
+  for (; !expiries_.empty() && expiries_.front().first <= now; expiries_.pop_front()) {
+    const LogKey key = expiries_.front().second;
+    const std::span<const Retired> logs = retired(key);
+    forget_retired(number_of(key), std::ranges::upper_bound(logs, now, {}, &Retired::until) - logs.begin());
+    chains.push_back(key.chain);
+  }
+  return chains;
+}
+
 void Logs::changed(LogKey key) const {
   if (listener_) listener_(key);
 }
@@ -50,17 +99,21 @@ void Logs::shrank(size_t detail_bytes, size_t summary_bytes) {
 // Frees a little more than it must, so that ranking the logs is paid for once in many runs.
 void Logs::evict(const size_t& used, size_t limit, size_t (Log::*held)() const, void (Log::*evict_one)()) {
   if (used <= limit) return;
-  std::priority_queue<std::pair<size_t, uint64_t>> biggest;
-  for (const auto& [number, log] : logs_) {
-    if (const size_t bytes = (*log.*held)(); bytes > 0) biggest.emplace(bytes, number);
+  std::vector<Log*> logs;
+  for (const auto& [number, log] : logs_) logs.push_back(log.get());
+  for (const auto& [number, list] : retired_) {
+    for (const Retired& each : list) logs.push_back(each.log.get());
+  }
+  std::priority_queue<std::tuple<size_t, LogId, Log*>> biggest;
+  for (Log* log : logs) {
+    if (const size_t bytes = (log->*held)(); bytes > 0) biggest.emplace(bytes, log->id(), log);
   }
   while (used > limit - limit / 256) {
-    const uint64_t number = biggest.top().second;
+    Log& log = *std::get<Log*>(biggest.top());
     biggest.pop();
-    Log& log = *logs_.at(number);
     (log.*evict_one)();
     ++evictions_;
-    biggest.emplace((log.*held)(), number);
+    biggest.emplace((log.*held)(), log.id(), &log);
   }
 }
 

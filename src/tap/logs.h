@@ -34,6 +34,26 @@ class Logs {
   void end(LogKey key);
   Log* find(LogKey key);
 
+  // Ends the log of this key, if there is one, but keeps it for its readers for kRetiredLife. Every packet
+  // that the tap logs from now on is later than `through`.
+  static constexpr Nanos kRetiredLife = 60 * kSecond;
+  struct Retired {
+    std::unique_ptr<Log> log;
+    Nanos through = 0;
+    Nanos until = 0;
+  };
+  void retire(LogKey key, Nanos through, Nanos now);
+  std::span<const Retired> retired(LogKey key) const;  // Oldest first.
+
+  // The current log of this key, or a retired one, if it has this id.
+  Log* find(LogKey key, LogId id);
+
+  // Forgets the retired logs of this key that came before this one.
+  void forget_before(LogKey key, LogId id);
+
+  // Forgets those whose time is up. Returns the chains that they were of.
+  std::vector<ChainId> expire(Nanos now);
+
   LapseLog& lapses() { return lapses_; }
   Role role() const { return role_; }
   uint64_t boot() const { return boot_; }
@@ -45,6 +65,7 @@ class Logs {
 
  private:
   friend class Log;
+  void forget_retired(uint64_t number, size_t count);
   void changed(LogKey key) const;
   void grew(size_t detail_bytes, size_t summary_bytes);
   void shrank(size_t detail_bytes, size_t summary_bytes);
@@ -55,6 +76,8 @@ class Logs {
   std::mt19937_64 random_;
   uint64_t boot_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Log>> logs_;
+  std::map<uint64_t, std::vector<Retired>> retired_;
+  std::deque<std::pair<Nanos, LogKey>> expiries_;
   LapseLog lapses_;
   std::function<void(LogKey)> listener_;
   size_t detail_bytes_ = 0;

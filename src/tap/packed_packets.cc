@@ -7,6 +7,7 @@ namespace cw::tap {
 void PackedPackets::clear() {
   entries_.clear();
   wide_.clear();
+  formers_.clear();
   earlier_uppers_.clear();
 }
 
@@ -23,6 +24,11 @@ Connection PackedPackets::connection(size_t index) const {
     std::memcpy(connection.dest.data(), &entry.dest, sizeof entry.dest);
   }
   return connection;
+}
+
+uint64_t PackedPackets::hash_of(const WideAddresses& addresses) {
+  static_assert(std::has_unique_object_representations_v<WideAddresses>);
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(&addresses), sizeof addresses});
 }
 
 std::optional<Envelope> PackedPackets::shared_header() const {
@@ -49,6 +55,7 @@ std::vector<Detail> PackedPackets::details() const {
   std::vector<Detail> details;
   details.reserve(size());
   for (size_t i = 0; i < size(); ++i) details.push_back({sighting(i), connection(i)});
+  for (size_t i = 0; i < size() && formers_.size() == size(); ++i) details[i].former = formers_[i];
   return details;
 }
 

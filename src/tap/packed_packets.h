@@ -9,8 +9,8 @@
 
 namespace cw::tap {
 
-// The packets of one run, at 32 bytes each and 36 more for IPv6 or a VLAN. Their times must rise, and span
-// under 4 s.
+// The packets of one run, at 32 bytes each and 36 more for IPv6 or a VLAN, and 16 more after a new key. Their
+// times must rise, and span under 4 s.
 class PackedPackets {
  public:
   void add(const Sighting& sighting, const Connection& connection) {
@@ -36,6 +36,11 @@ class PackedPackets {
     entry.src = wide_.size();
     wide_.push_back({connection.src, connection.dest, connection.vlans});
   }
+  void add(const packet::Digested& packet, Nanos time) {
+    add(packet.at(time), packet.connection);
+    if (packet.has_former) [[unlikely]]
+      formers_.push_back(packet.former);
+  }
   void clear();
 
   // Fetches the memory that the next add() writes.
@@ -45,7 +50,7 @@ class PackedPackets {
   size_t size() const { return entries_.size(); }
   size_t bytes() const {
     return entries_.size() * sizeof(Entry) + wide_.size() * sizeof(WideAddresses) +
-           earlier_uppers_.size() * sizeof(Envelope);
+           earlier_uppers_.size() * sizeof(Envelope) + formers_.size() * sizeof(KeyedName);
   }
   Nanos first_time() const { return first_; }
 
@@ -56,6 +61,16 @@ class PackedPackets {
             upper | (entry.digest_and_ttl & kTtlMask)};
   }
   Connection connection(size_t index) const;
+
+  // Tells apart connections that have one tag: by chance, or since a tag leaves out the VLAN. It is never 0.
+  uint32_t connection_print(size_t index) const {
+    const Entry& entry = entries_[index];
+    const uint64_t addresses =
+        entry.wide ? hash_of(wide_[entry.src]) : uint64_t{entry.src} << 32 | entry.dest;
+    const uint64_t rest =
+        uint64_t{entry.src_port} << 32 | uint64_t{entry.dest_port} << 16 | entry.proto | 0x100;
+    return static_cast<uint32_t>(bound(rest, addresses)) | 1;
+  }
 
   uint64_t sum(const auto& term) const {
     uint64_t sum = 0;
@@ -91,11 +106,14 @@ class PackedPackets {
     Vlans vlans;
   };
 
+  static uint64_t hash_of(const WideAddresses& addresses);
+
   std::vector<Entry> entries_;
   Nanos first_ = 0;
   Envelope last_upper_ = 0;  // An envelope less its TTL is kept only where it changes.
   std::vector<Envelope> earlier_uppers_;
   std::vector<WideAddresses> wide_;
+  std::vector<KeyedName> formers_;  // They count only if every packet has one.
 };
 
 }  // namespace cw::tap

@@ -24,8 +24,10 @@ struct LogKey {
   auto operator<=>(const LogKey&) const = default;
 };
 
-// Sets the cursor to `run` of `log`. If the tap has another log, or has let that run go, it starts from
-// the oldest run that it has. The first news after a subscription always has a LogStart. A tap that
+// Sets the cursor to `run` of `log`. If the tap no longer has that log, it takes its oldest of
+// `settings_version` or later, or else its latest, and if it has let
+// that run go, the oldest that it has. A log of earlier settings is read to its end before the next begins.
+// The first news after a subscription always has a LogStart. A tap that
 // does not know the chain yet keeps the subscription, and sends the news when it does.
 struct Subscribe {
   static constexpr uint64_t kNextRun =
@@ -34,11 +36,12 @@ struct Subscribe {
   LogKey key;
   LogId log = 0;
   uint64_t run = 0;
+  uint32_t settings_version = UINT32_MAX;  // A Release has none.
 
   bool operator==(const Subscribe&) const = default;
 };
 
-// Runs before `run` will not be asked for again.
+// Runs before `run` will not be asked for again. Unless it is 0, nor will those of earlier logs.
 using Release = Subscribe;
 
 struct Question {

@@ -251,7 +251,10 @@ std::string encode(const Pull& pull) {
   const PullKind kind = pull.questions_only ? kQuestionsOnly : pull.only.empty() ? kAllNews : kSomeNews;
   out.fixed(kind, 1);
   write_list(out, pull.unsubscribe, [&](LogKey key) { write_key(out, key); });
-  write_list(out, pull.subscribe, [&](const Subscribe& position) { write_position(out, position); });
+  write_list(out, pull.subscribe, [&](const Subscribe& position) {
+    write_position(out, position);
+    out.varint(position.settings_version + 1U);
+  });
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
   write_list(out, pull.reports, [&](const TimingReport& report) { write_report(out, report); });
@@ -271,7 +274,11 @@ Result<Pull> decode_pull(std::string_view bytes) {
   const uint64_t kind = in.fixed(1);
   pull.questions_only = kind == kQuestionsOnly;
   pull.unsubscribe = read_list(in, room, [&] { return read_key(in); });
-  pull.subscribe = read_list(in, room, [&] { return read_position<Subscribe>(in); });
+  pull.subscribe = read_list(in, room, [&] {
+    auto position = read_position<Subscribe>(in);
+    position.settings_version = in.varint() - 1;
+    return position;
+  });
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, room, [&] { return read_question(in); });
   pull.reports = read_list(in, room, [&] { return read_report(in); });

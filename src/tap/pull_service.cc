@@ -68,12 +68,13 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
   PullAnswer answer{.boot = logs_.boot(), .now = now};
   for (const Question& question : pull.questions) {
     meanwhile();
-    const Log* log = logs_.find(question.key);
+    const Log* log = logs_.find(question.key, question.log);
     answer.evidence.push_back(log != nullptr ? log->answer(question) : Evidence{.question = question});
   }
   for (const Release& release : pull.release) {
-    Log* log = logs_.find(release.key);
-    if (log == nullptr || log->id() != release.log) continue;
+    Log* log = logs_.find(release.key, release.log);
+    if (log == nullptr) continue;
+    if (release.run > 0) logs_.forget_before(release.key, release.log);
     for (const uint64_t end = std::min(release.run, log->open_run()); log->oldest_run() < end; meanwhile()) {
       log->release(std::min(end, log->oldest_run() + kRunsFreedAtOnce));
     }
@@ -95,6 +96,15 @@ void PullService::subscribe(Session& session, const Subscribe& subscription) {
             .log = subscription.log,
             .run = subscription.run,
             .dirty = cursor.dirty};
+  const std::span<const Logs::Retired> retired = logs_.retired(cursor.key);
+  const auto first = std::ranges::find_if(retired, [&](const Logs::Retired& each) {
+    return each.log->settings_version() >= subscription.settings_version;
+  });
+  if (first != retired.end() && cursor.run != Subscribe::kNextRun &&
+      logs_.find(cursor.key, cursor.log) == nullptr) {
+    cursor.log = first->log->id();
+    cursor.run = 0;
+  }
   if (is_new) {
     readers_[number_of(cursor.key)].push_back(&cursor);
     session.lapse_position.follow(cursor.key.chain);
@@ -156,7 +166,7 @@ void PullService::gather_news(const std::vector<Cursor*>& dirty, size_t logs, Pu
   }
 
   for (Reading& reading : readings) {
-    answer.more |= reading.before_unread != kForever;
+    answer.more |= reading.before_unread != kForever || reading.is_retired;
     News& news = reading.news;
     const Nanos complete = std::min(reading.before_held, reading.before_unread);
     if (complete != kForever) mark_dirty(*reading.cursor);
@@ -165,12 +175,31 @@ void PullService::gather_news(const std::vector<Cursor*>& dirty, size_t logs, Pu
   }
 }
 
+// Takes a cursor that has had all of a retired log on to the next. Returns its log, if that is retired.
+const Logs::Retired* PullService::follow_retired(Cursor& cursor) {
+  const std::span<const Logs::Retired> retired = logs_.retired(cursor.key);
+  auto found =
+      std::ranges::find(retired, cursor.log, [](const Logs::Retired& each) { return each.log->id(); });
+  if (found == retired.end() || cursor.run == Subscribe::kNextRun) return nullptr;
+  if (!cursor.started || cursor.run != found->log->open_run()) return &*found;
+  const bool is_last = ++found == retired.end();
+  const Log* next = is_last ? logs_.find(cursor.key) : found->log.get();
+  if (next == nullptr) return nullptr;
+  cursor.log = next->id();
+  cursor.run = 0;
+  cursor.started = false;
+  cursor.continues = next->is_seamless();
+  return is_last ? nullptr : &*found;
+}
+
 PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer& answer) {
-  Log* log = logs_.find(cursor.key);
-  Reading reading{.cursor = &cursor, .log = log, .news = {.key = cursor.key}};
+  const Logs::Retired* retired = follow_retired(cursor);
+  Log* log = retired != nullptr ? retired->log.get() : logs_.find(cursor.key);
+  Reading reading{
+      .cursor = &cursor, .log = log, .news = {.key = cursor.key}, .is_retired = retired != nullptr};
   if (log != nullptr) {
     log->set_reader(cursor.session->id);
-    reading.before_held = log->seal(answer.through);
+    reading.before_held = retired != nullptr ? retired->through : log->seal(answer.through);
   }
   cursor.dirty = false;
   if (log == nullptr) {
@@ -186,6 +215,7 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
     cursor.run = cursor.run == Subscribe::kNextRun ? log->open_run() : log->oldest_run();
   }
   if (!in_log || !cursor.started) reading.news.start = log->start_at(cursor.run);
+  if (std::exchange(cursor.continues, false) && in_log) reading.news.start->continues = true;
   cursor.started = true;
   return reading;
 }

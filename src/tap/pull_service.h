@@ -45,8 +45,9 @@ class PullService {
     LogKey key;
     LogId log = 0;
     uint64_t run = 0;
-    bool started = false;  // A LogStart has been sent since the subscription.
-    bool dirty = false;    // It is in its session's list.
+    bool started = false;    // A LogStart has been sent since the subscription.
+    bool continues = false;  // As in the LogStart that is due.
+    bool dirty = false;      // It is in its session's list.
   };
 
   struct Session {
@@ -65,6 +66,8 @@ class PullService {
     Nanos before_held = kForever;    // Just before the first packet that the log holds back,
     Nanos before_unread = kForever;  // and the first that this answer leaves for the next.
 
+    bool is_retired = false;  // Another answer must say what follows it.
+
     bool can_read() const;
     void read_run(size_t& room);  // Unless there is no room left.
   };
@@ -77,6 +80,7 @@ class PullService {
   static std::vector<Cursor*> take_dirty(Session& session, const std::vector<ChainId>& only);
   void gather_news(const std::vector<Cursor*>& dirty, size_t logs, PullAnswer& answer,
                    const Meanwhile& meanwhile);
+  const Logs::Retired* follow_retired(Cursor& cursor);
   Reading begin_reading(Cursor& cursor, const PullAnswer& answer);
 
   Logs& logs_;

@@ -118,7 +118,7 @@ struct Manifest {
   bool operator==(const Manifest&) const = default;
 };
 
-// A packet that entered a function which may drop, and had not left it when the run was closed.
+// A packet that entered a function which may drop, and had not left it a moment later. See AbsenceLister.
 struct Absent {
   // Why it may not be one that the function chose to drop.
   enum class Doubt : uint8_t {
@@ -176,14 +176,7 @@ inline size_t weight_of(const Run& run) {
 // For so long after a new key, a tap also names each packet by the key before.
 inline constexpr Nanos kKeyOverlap = 40 * kSecond;
 
-// All that a chain's key decides in a sighting.
-struct KeyedName {
-  Digest digest = 0;
-  Tag tag = 0;
-  Envelope envelope = 0;
-
-  bool operator==(const KeyedName&) const = default;
-};
+using packet::KeyedName;
 
 // One packet of a run in full, as a tap gives it on request.
 struct Detail {

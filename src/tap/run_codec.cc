@@ -238,18 +238,12 @@ void read_mixed(Reader& in, std::vector<Closed>& blocks) {
 }
 
 void write_former_names(Writer& out, const std::vector<Detail>& details) {
-  for (const Detail& detail : details) {
-    out.fixed(detail.former->digest, kDigestBytes);
-    out.fixed(detail.former->tag, kTagBytes);
-  }
+  for (const Detail& detail : details) out.fixed(detail.former->digest, kDigestBytes);
   write_envelopes_of(out, details, [](const Detail& detail) { return detail.former->envelope; });
 }
 
 void read_former_names(Reader& in, std::vector<Detail>& details) {
-  for (Detail& detail : details) {
-    detail.former = KeyedName{.digest = in.fixed(kDigestBytes)};
-    detail.former->tag = in.fixed(kTagBytes);
-  }
+  for (Detail& detail : details) detail.former = KeyedName{.digest = in.fixed(kDigestBytes)};
   read_envelopes_of(in, details, [](Detail& detail) -> Envelope& { return detail.former->envelope; });
 }
 

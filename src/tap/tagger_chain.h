@@ -69,7 +69,7 @@ class alignas(kCacheLine) TaggedChain {
     came = std::max(came - came % kMicrosecond, floor_);
     const bool nearer =
         (came >= quick_until_ || came > last_ + kPause || sender_.changes_plan(came)) && prepare(came, now);
-    run_.add(packet.at(came), packet.connection);
+    run_.add(packet, came);
     floor_ = last_ = came;
     meter_.add(came);
     sender_.follow(came, now);

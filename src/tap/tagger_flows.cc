@@ -59,9 +59,26 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
   for (size_t i = 0; i < run.size(); ++i) {
     if (i + kLead < run.size()) flows_.prefetch_entry(run.sighting(i + kLead).tag);
     found[i] = flows_.find_first(run.sighting(i).tag);
-    if (found[i] == nullptr && policy_ == pb::FLOWS_AUTO) probation_.prefetch(run.sighting(i).tag);
+    if (found[i] != nullptr || policy_ != pb::FLOWS_AUTO) continue;
+    probation_.prefetch(run.sighting(i).tag);
+    repeats_.prefetch(run.sighting(i).digest);
   }
   return found;
+}
+
+// Before any of the run's packets is in a block, so that even a lone retry stays out of the pool. A trickle
+// that repeats packets does not go back there.
+void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> known) {
+  for (size_t i = 0; i < run.size(); ++i) {
+    if (known[i] != nullptr && known[i]->block.thin_blocks == 0 && !known[i]->for_repeats) continue;
+    const Sighting packet = run.sighting(i);
+    if (!repeats_.is_repeat(packet.digest, packet.time)) continue;
+    if (Flow* flow = flows_.find(packet.tag)) {
+      flow->block.thin_blocks = 0;
+    } else if (Flow* added = admit(packet.tag)) {
+      added->for_repeats = true;
+    }
+  }
 }
 
 [[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run) {
@@ -72,9 +89,13 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
   }
 
   const bool on_probation = policy_ == pb::FLOWS_AUTO;
-  if (on_probation) probation_.fit(pool_.packets);
+  if (on_probation) {
+    probation_.fit(pool_.packets);
+    repeats_.fit(pool_.packets);
+  }
 
   const std::array<Flow*, kMaxRunPackets> known = find_most(run);
+  if (on_probation) admit_repeaters(run, known);
   std::vector<Sighting> sustained;
   for (size_t i = 0; i < run.size(); ++i) {
     const Sighting sighting = run.sighting(i);
@@ -83,6 +104,9 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
     if (flow != nullptr) {
       if (flow->block.packets == 0) opened.push_back(open_block(*flow, run, i));
       flow->block.add(sighting);
+      const uint32_t connection = run.connection_print(i);
+      if (flow->connection == 0) flow->connection = connection;
+      flow->block.mixed |= connection != flow->connection;
       continue;
     }
     pool_.add(sighting);
@@ -97,7 +121,7 @@ std::array<Flows::Flow*, kMaxRunPackets> Flows::find_most(const PackedPackets& r
 }
 
 void Flows::close_block(uint64_t flow, Block& block, Tag tag, Closed& record) {
-  record = {tag, block.packets, block.first, block.last};
+  record = {tag, block.packets, block.first, block.last, block.mixed};
   sweep_->mac.add(timing::block_mac(keys_, log_, flow, block.number, block.packets, block.sum));
   const bool thin = block.packets < kThinPackets;
   block = {.last = block.last,
@@ -109,12 +133,14 @@ void Flows::visit(size_t place, Nanos now, Round& round) {
   Flow& flow = flows_.value_at(place);
   const Block& block = flow.block;
   if (block.packets == 0) {
-    if (now - block.last >= kFlowExpiry) remove(place);
+    if (now - block.last >= (flow.for_repeats ? Repeats::kWindow : kFlowExpiry)) remove(place);
   } else if (block.first >= sweep_->keep_from && now - block.last <= kStoppedAfter) {
     sweep_->oldest_kept = std::min(sweep_->oldest_kept, block.first);
   } else {
     close_block(flow.number, flow.block, flows_.tag_at(place), round.blocks.emplace_back());
-    if (policy_ == pb::FLOWS_AUTO && block.thin_blocks >= kMostThinBlocks) remove(place);
+    // A flow is named once, so one that has had another connection's packets ends.
+    if (round.blocks.back().mixed || (policy_ == pb::FLOWS_AUTO && block.thin_blocks >= kMostThinBlocks))
+      remove(place);
   }
 }
 
@@ -149,6 +175,7 @@ bool Flows::forget_part() {
   if (!flows_.empty()) return false;
   flows_ = {};
   probation_ = {};
+  repeats_ = {};
   return true;
 }
 

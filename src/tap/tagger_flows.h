@@ -5,6 +5,7 @@
 #include "chain.pb.h"
 #include "tap/tag_table.h"
 #include "tap/tagger_probation.h"
+#include "tap/tagger_repeats.h"
 #include "tap/tagger_shared.h"
 #include "timing/mac.h"
 
@@ -69,6 +70,7 @@ class Flows {
     uint64_t number = 0;   // Of the open block, or else of the next.
     uint32_t packets = 0;  // 0 if it is not open.
     uint8_t thin_blocks = 0;
+    bool mixed = false;  // As in Closed.
 
     void add(const Sighting& packet);
   };
@@ -76,6 +78,8 @@ class Flows {
   struct Flow {
     Block block;
     uint64_t number = 0;
+    uint32_t connection = 0;   // As PackedPackets::connection_print() gives it; 0 until it has had a packet.
+    bool for_repeats = false;  // It was admitted only because it repeats packets.
   };
 
   // A round that is closing. It visits the table's places downwards, so removals and new flows do not upset
@@ -92,6 +96,7 @@ class Flows {
   Flow* admit(Tag tag);
   void remove(size_t place);
   std::array<Flow*, kMaxRunPackets> find_most(const PackedPackets& run);
+  void admit_repeaters(const PackedPackets& run, std::span<Flow* const> known);
   Opened open_block(Flow& flow, const PackedPackets& run, size_t index);
   void close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
   void visit(size_t place, Nanos now, Round& round);
@@ -102,6 +107,7 @@ class Flows {
   Block pool_;
   TagTable<Flow> flows_;
   Probation probation_;
+  Repeats repeats_;
   uint64_t next_flow_ = kFirstOwnFlow;
   uint64_t next_number_ = 0;
   Nanos oldest_kept_ = kForever;

@@ -1,5 +1,7 @@
 #include "tap/tap.h"
 
+#include <fmt/ranges.h>
+
 #include "packet/either_zero.h"
 #include "packet/offload.h"
 #include "packet/segmenter.h"
@@ -28,6 +30,22 @@ std::array<std::vector<Point>, 2> points_of(const pb::Tap& tap) {
   for (const std::string& text : tap.points()) points[0].push_back(*parse_point(text));
   for (const std::string& text : tap.return_points()) points[1].push_back(*parse_point(text));
   return points;
+}
+
+// Settings that agree in this give a tap the same packets, from the same function.
+std::string wiring_of(const pb::Chain& chain, Role role, const Place& place) {
+  const pb::Function* function = role == Role::kWitness ? &chain.functions(place.function) : nullptr;
+  const pb::Tap& tap = function != nullptr   ? function->witness()
+                       : role == Role::kExit ? chain.exit()
+                                             : chain.tagger();
+  return fmt::format("{}\n{}\n{}\n{}\n{}", chain.vni(), fmt::join(tap.points(), ","),
+                     fmt::join(tap.return_points(), ","), function != nullptr ? function->name() : "",
+                     fmt::join(place.instances, ","));
+}
+
+// No link knows a header whose keyed bits are inverted, so that reads as the link's change.
+Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
+  return (envelope ^ (arrival.astray ? kHeaderMask : 0)) | (arrival.uncut ? kUncut : 0);
 }
 
 bool has_kernel_tap(const pb::Chain& chain) {
@@ -81,23 +99,12 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   if (chain == nullptr || chain->version != settings.version()) {
     const Result<Key> key = Key::from_bytes(settings.key());
     if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
-    std::vector<Outlet::Route> former;
-    if (chain != nullptr && now < chain->former_until) former = chain->former_instances;
-    if (chain != nullptr) former.insert(former.end(), chain->instances.begin(), chain->instances.end());
-    if (chain != nullptr) hand_over(*chain, loggable(now));
-    end_chain(settings.id(), now);
-    chain = (chains_[settings.id()] = begin(settings, *key, *place, loggable(now))).get();
-    std::erase_if(former,
-                  [&](Outlet::Route route) { return std::ranges::count(chain->instances, route) > 0; });
-    chain->former_instances = std::move(former);
-    chain->former_until = now + kFunctionLingers;
-    chain->has_offloads = has_kernel_tap(settings);
-    chain->in_kernel = !place->points[0].empty();
-    logs_.lapses().set_in_kernel(chain->id, chain->in_kernel);
+    chain = &begin_version(settings, *key, *place, now);
     // A removed chain's VNI may already have gone to another.
     if (!settings.removed() || !by_vni_.contains(chain->vni)) by_vni_[chain->vni] = chain;
   }
   chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
+  chain->removed = settings.removed();
   if (settings.evicted()) stop_admitting(*chain);
   if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
   stop_admitting(*chain);
@@ -109,17 +116,66 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   return {};
 }
 
-void Tap::remove_chain(ChainId id, Nanos now) {
-  end_chain(id, now);
-  logs_.lapses().forget(id);
+Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now) {
+  std::string wiring = wiring_of(settings, logs_.role(), place);
+  std::vector<Outlet::Route> former;
+  std::unique_ptr<Namer> former_namer;
+  Nanos overlap_until = kLongAgo;
+  Chain* const old = find(settings.id());
+  const bool is_seamless = old != nullptr && old->wiring == wiring && !old->removed;
+  if (old != nullptr) {
+    if (now < old->former_until) former = old->former_instances;
+    former.insert(former.end(), old->instances.begin(), old->instances.end());
+    const bool has_new_key = old->key != key;
+    former_namer = has_new_key ? std::make_unique<Namer>(old->key, old->namer.field_code != nullptr)
+                               : std::move(old->former_namer);
+    overlap_until = has_new_key ? now + kKeyOverlap : old->overlap_until;
+    if (is_seamless) hand_over(*old);
+  }
+  end_chain(settings.id(), now);
+
+  Chain& chain = *(chains_[settings.id()] = begin(settings, key, place, loggable(now)));
+  std::erase_if(former, [&](Outlet::Route route) { return std::ranges::count(chain.instances, route) > 0; });
+  chain.former_instances = std::move(former);
+  chain.former_until = now + kFunctionLingers;
+  chain.former_namer = std::move(former_namer);
+  chain.overlap_until = overlap_until;
+  chain.wiring = std::move(wiring);
+  chain.function = place.function;
+  chain.has_offloads = has_kernel_tap(settings);
+  chain.in_kernel = !place.points[0].empty();
+  logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    if (Log* log = logs_.find({chain.id, chain.function, side}); log != nullptr && is_seamless)
+      log->set_seamless();
+  }
+  return chain;
 }
 
+void Tap::remove_chain(ChainId id, Nanos now) {
+  const Chain* chain = find(id);
+  const bool is_over = chain != nullptr && chain->removed;
+  end_chain(id, now);
+  if (is_over) logs_.lapses().forget(id);
+}
+
+// A removed chain has waited for its last verdicts already.
 void Tap::end_chain(ChainId id, Nanos now) {
+  forget_retired(now);
   Chain* chain = find(id);
   if (chain == nullptr) return;
   wind_down(*chain, loggable(now));
   stop_admitting(*chain);
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    if (!chain->removed) logs_.retire({id, chain->function, side}, earliest_time_ - kMicrosecond, now);
+  }
   chains_.erase(id);
+}
+
+void Tap::forget_retired(Nanos now) {
+  for (const ChainId id : logs_.expire(now)) {
+    if (find(id) == nullptr) logs_.lapses().forget(id);
+  }
 }
 
 void Tap::stop_admitting(const Chain& chain) {
@@ -176,9 +232,7 @@ std::span<Tap::Admitted> Tap::admit_group(std::span<const Arrival>& arrivals) {
 void Tap::digest(Admitted& admitted, Side side) {
   Bytes datagram = admitted.arrival.datagram;
   packet::Digested& result = admitted.packet;
-  const auto read = [&] {
-    return admitted.chain->digester.digest(datagram.subspan(packet::kVxlanSize), result);
-  };
+  const auto read = [&] { return admitted.chain->namer.begin(datagram, result); };
   packet::Parsed parsed = read();
   const bool from_sender = !watching_ && (side == Side::kOut || logs_.role() == Role::kTagger);
   if (from_sender && packet::awaits_offload(parsed, result.health)) [[unlikely]] {
@@ -196,16 +250,27 @@ void Tap::digest(Admitted& admitted, Side side) {
     parsed = read();
   }
   admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
-  if (admitted.chain->field_code) [[unlikely]]
-    admitted.chain->field_code->restate(admitted.chain->digester, parsed, result);
-  result.envelope = admitted.chain->enveloper.envelope(datagram, parsed, result.health);
-  // No link knows a header whose keyed bits are these, so it reads as the link's change.
-  if (admitted.arrival.astray) result.envelope ^= kHeaderMask;
-  if (admitted.arrival.uncut) result.envelope |= kUncut;
+  admitted.chain->namer.finish(datagram, parsed, result);
+  result.has_trailer = parsed.body.end() != datagram.end() && !packet::trailer_of(datagram, parsed).empty();
+  result.envelope = as_it_came(result.envelope, admitted.arrival);
+  result.has_former = false;
+  if (admitted.chain->former_namer) [[unlikely]]
+    name_by_former_key(admitted, datagram);
+}
+
+void Tap::name_by_former_key(Admitted& admitted, Bytes datagram) {
+  Chain& chain = *admitted.chain;
+  if (admitted.arrival.time > chain.overlap_until) return chain.former_namer.reset();
+  packet::Digested named;
+  chain.former_namer->finish(datagram, chain.former_namer->begin(datagram, named), named);
+  admitted.packet.has_former = true;
+  admitted.packet.former = {named.digest, as_it_came(named.envelope, admitted.arrival)};
 }
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {
   const Chain& chain = *admitted.chain;
+  logs_.find({chain.id, chain.function, logs_.role() == Role::kWitness ? side : Side::kIn})->add_link_talk();
+  ++stats_.link_talk;
   --stats_.packets;
   stats_.bytes -= admitted.arrival.datagram.size();
   const bool to_function = side == Side::kIn && !chain.instances.empty();
@@ -222,6 +287,7 @@ std::span<uint8_t> Tap::copy_of(Bytes datagram) {
 Result<PullAnswer> Tap::pull(const Pull& pull, Nanos now, Nanos arrived_through, const Meanwhile& meanwhile) {
   const Nanos through = floor_to(complete_through(now, arrived_through), kMicrosecond);
   earliest_time_ = std::max(earliest_time_, through + kMicrosecond);
+  forget_retired(now);
   for (const auto& [id, report] : pull.reports) {
     if (Chain* chain = find(id)) hear(*chain, report, now);
   }

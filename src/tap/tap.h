@@ -6,11 +6,8 @@
 #include "base/point.h"
 #include "base/prefetch.h"
 #include "chain.pb.h"
-#include "packet/digester.h"
-#include "packet/enveloper.h"
-#include "packet/field_code.h"
-#include "packet/vxlan.h"
 #include "tap/link_talk.h"
+#include "tap/namer.h"
 #include "tap/pull_service.h"
 
 namespace cw::tap {
@@ -76,8 +73,9 @@ struct TapStats {
   uint64_t bytes = 0;
   uint64_t unknown_vni = 0;  // Dropped, as are the malformed.
   uint64_t malformed = 0;
-  uint64_t delayed = 0;  // Tagger only: carriers, and the packets that waited behind one.
-  uint64_t blocks = 0;   // Tagger only.
+  uint64_t link_talk = 0;  // Passed unlogged, as their chains allow.
+  uint64_t delayed = 0;    // Tagger only: carriers, and the packets that waited behind one.
+  uint64_t blocks = 0;     // Tagger only.
   uint64_t chains = 0;
   uint64_t log_bytes = 0;
   uint64_t evictions = 0;
@@ -104,7 +102,7 @@ class Tap {
   virtual ~Tap() = default;
 
   // Serves the chain by these settings, or stops if they give this node no place. A new version begins
-  // a new log. A tagger may send what it held.
+  // a new log, and the old one can still be read to its end. A tagger may send what it held.
   Status set_chain(const pb::Chain& settings, Nanos now);
   void remove_chain(ChainId id, Nanos now);
 
@@ -155,9 +153,8 @@ class Tap {
           version(settings.version()),
           link_talk(settings),
           tenant(std::hash<std::string>()(settings.tenant())),
-          field_code(rewrites_fields(settings) ? std::make_unique<packet::FieldCode>(key) : nullptr),
-          enveloper(key),
-          digester(key) {}
+          namer(key, rewrites_fields(settings)),
+          key(key) {}
     virtual ~Chain() = default;
 
     ChainId id;
@@ -165,15 +162,19 @@ class Tap {
     uint32_t version;
     LinkTalk link_talk;
     bool in_kernel = false;
+    bool removed = false;
     bool has_offloads = false;  // Some tap of the chain may see a packet before a card has finished it.
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     std::vector<Outlet::Route> former_instances;                 // As in Owner.
     Nanos former_until = kLongAgo;
     uint64_t tenant;
-    std::unique_ptr<packet::FieldCode> field_code;
-    packet::Enveloper enveloper;
-    packet::Digester digester;
+    uint8_t function = 0;
+    Nanos overlap_until = kLongAgo;
+    std::unique_ptr<Namer> former_namer;  // Of the key before, until then.
+    Namer namer;
+    Key key;
+    std::string wiring;  // Of all that decides which packets it gets.
   };
 
   Tap(const TapOptions& options, Outlet& outlet);
@@ -181,8 +182,9 @@ class Tap {
   virtual std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                        Nanos now) = 0;
 
-  // The chain is about to be destroyed, and begin() then called for its new settings.
-  virtual void hand_over(Chain& /*chain*/, Nanos /*now*/) {}
+  // The chain is about to be destroyed, and begin() then called for new settings under which this tap gets
+  // the same packets.
+  virtual void hand_over(Chain& /*chain*/) {}
 
   // The chain is about to be destroyed, or has been removed and only waits for its last verdicts.
   // Returns whether it still takes packets. May be called again.
@@ -245,7 +247,10 @@ class Tap {
   void digest(Admitted& admitted, Side side);
   void send_unlogged(Side side, const Admitted& admitted);
   std::span<uint8_t> copy_of(Bytes datagram);
+  Chain& begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now);
+  void name_by_former_key(Admitted& admitted, Bytes datagram);
   void end_chain(ChainId id, Nanos now);
+  void forget_retired(Nanos now);
   void stop_admitting(const Chain& chain);
 
   std::string node_;

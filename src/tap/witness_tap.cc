@@ -1,18 +1,16 @@
 #include "tap/witness_tap.h"
 
-#include "tap/witness.h"
-
 namespace cw::tap {
 
 struct WitnessTap::WitnessChain : Chain {
   WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now,
-               Holdovers holdovers)
+               Witness::Knowledge earlier)
       : Chain(settings, key),
-        witness(logs,
-                {id, version, place, settings.functions(place).may_drop(),
-                 settings.functions(place).may_send(), permissions_of(settings.functions(place)), key,
-                 had_a_log(settings) || watches, watches, settings.remembered()},
-                now, std::move(holdovers)) {}
+        witness(
+            logs,
+            {id, version, place, settings.functions(place).may_drop(), settings.functions(place).may_send(),
+             permissions_of(settings.functions(place)), key, had_a_log(settings) || watches, watches},
+            now, std::move(earlier)) {}
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
@@ -21,7 +19,7 @@ struct WitnessTap::WitnessChain : Chain {
   Outlet::Route instance_for(const Connection& connection) const {
     if (instances.size() == 1) return instances.front();
     const auto [low, high] = std::minmax(connection.src, connection.dest);
-    return instances[digester.tag({.src = low, .dest = high, .family = connection.family}) %
+    return instances[namer.digester.tag({.src = low, .dest = high, .family = connection.family}) %
                      instances.size()];
   }
 
@@ -37,8 +35,8 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
   return chain;
 }
 
-void WitnessTap::hand_over(Chain& chain, Nanos now) {
-  handed_over_ = static_cast<WitnessChain&>(chain).witness.hand_over(chain.field_code != nullptr, now);
+void WitnessTap::hand_over(Chain& chain) {
+  handed_over_ = static_cast<WitnessChain&>(chain).witness.hand_over();
 }
 
 void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tap/holdovers.h"
 #include "tap/tap.h"
+#include "tap/witness.h"
 
 namespace cw::tap {
 
@@ -18,9 +18,9 @@ class WitnessTap : public Tap {
 
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                Nanos now) override;
-  void hand_over(Chain& chain, Nanos now) override;
+  void hand_over(Chain& chain) override;
 
-  Holdovers handed_over_;  // Until the begin() that follows.
+  Witness::Knowledge handed_over_;  // Until the begin() that follows.
 };
 
 }  // namespace cw::tap

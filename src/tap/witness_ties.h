@@ -11,47 +11,33 @@ class WitnessTies {
   static constexpr size_t kMostBytes = 64 << 20;
 
   struct Tied {
-    boost::container::small_vector<Digest, 1> entered;  // What has now left, for the witness to tick off.
+    boost::container::small_vector<Digest, 1>
+        entered;  // What has now left, as it was logged when it entered.
     boost::container::small_vector<Edit, 1> edits;
-    std::optional<Digest> rejected;
-    std::optional<Tag> forged;     // The connection that it is named after, if nothing allows it.
-    bool may_be_anybodys = false;  // That name may be a translated one, or a fragment's.
-    bool is_unknown = false;       // It has nothing to do with any that entered.
-    bool is_likened = false;       // It would be that one, if the function had another permission.
-    bool surely_rejected = false;
     uint32_t untied = 0;  // So many that entered will seem lost, and may not be.
   };
 
-  // The function may hold packets that entered before `began`. The rest is as for an Interior.
-  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began, bool lacks_past = false,
-              std::shared_ptr<packet::Translations> earlier = nullptr)
-      : rewrites_(allowed & kRewrites),
+  // The function may hold packets that entered before `began`.
+  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began)
+      : digester_(chain_key),
         code_(chain_key),
-        interior_(packet::Digester(chain_key), {.allowed = allowed,
-                                                .most_bytes = kMostBytes,
-                                                .began = began,
-                                                .lacks_past = lacks_past,
-                                                .earlier = std::move(earlier)}) {}
+        interior_(digester_, {.allowed = allowed,
+                              .most_bytes = kMostBytes,
+                              .began = began,
+                              .lacks_past = allowed != 0 && began != kLongAgo}) {}
 
-  void enter(Bytes frame, const packet::Digested& packet, Nanos time);
+  // A tie leads to a packet as it was logged, under whichever key.
+  void change_key(const Key& chain_key) { code_ = packet::FieldCode(chain_key); }
+
+  // Returns its family, or 0 if that is its digest.
+  Digest enter(Bytes frame, const packet::Digested& packet, Nanos time);
   void missed_until(Nanos time) { interior_.missed_until(time); }
   void missed(uint64_t packets, Nanos time) { interior_.missed(packets, time); }
   void stalled_until(Nanos time) { interior_.stalled_until(time); }
   Tied leave(Bytes frame, const packet::Digested& packet, Nanos time);
 
-  // For ties that no packet enters any more: what this one is to those that did.
-  struct Late {
-    packet::TieKind kind;
-    boost::container::small_vector<Digest, 1> gone;  // These may no longer leave as they entered.
-  };
-  Late leave_late(const packet::Parsed& parsed, Digest digest, Nanos time);
-  std::shared_ptr<packet::Translations> translations(Permissions allowed) const {
-    return rewrites_ != 0 && rewrites_ == (allowed & kRewrites) ? interior_.translations() : nullptr;
-  }
-  void forget(Nanos time) { interior_.forget(time); }
-
  private:
-  Permissions rewrites_;
+  packet::Digester digester_;  // Knows packets through every change of the chain's key.
   packet::FieldCode code_;
   packet::Interior interior_;
 };

@@ -20,14 +20,6 @@ void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos no
     add(settings.functions(function).witness(), function, tap::Side::kOut);
   }
   add(settings.exit(), 0, tap::Side::kIn);
-  // By now a tap may have a log of still later settings, which it would give unless this one is named.
-  for (Point& point : points) {
-    const auto same = std::ranges::find_if(points_, [&](const Point& old) {
-      return old.link == point.link && old.key == point.key && old.feed.successor &&
-             old.feed.successor->settings_version == settings.version();
-    });
-    if (same != points_.end()) point.first_log = same->feed.successor->log;
-  }
   points_ = std::move(points);
   links_.clear();
   for (const Point& point : points_) {
@@ -44,9 +36,10 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
     Point& point = points_[index];
     using enum tap::Role;
     const tap::Role role = index == 0 ? kTagger : index + 1 < points_.size() ? kWitness : kExit;
-    point.feed = {&reader, index, settings_version_, {point.key, point.first_log}, role};
+    point.feed = {&reader, index, settings_version_, {point.key}, role};
     if (fits(checkpoint))
       point.feed.next = {point.key, checkpoint.place.points[index].log, checkpoint.place.points[index].run};
+    point.feed.next.settings_version = settings_version_;
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
     point.lapses_read = {};
     point.moved_at = now;

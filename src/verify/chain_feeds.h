@@ -84,7 +84,6 @@ class ChainFeeds {
     LapseHistory::Position lapses_read;
     Nanos tended_through = kLongAgo;
     Nanos moved_at = 0;
-    LogId first_log = 0;  // Of these settings, if the feed before has told of it.
   };
 
   bool fits(const Checkpoint& checkpoint) const {

@@ -221,10 +221,11 @@ TEST(Errors, AStatelessNatMayAnswerTheSenderThatItHasTranslated) {
   EXPECT_EQ(function.leave(error).kind, kUnknown);
 }
 
-TEST(Errors, Open_N407_ItMayDoSoForAConnectionsFirstPacket) {
+TEST(Errors, ThatCannotBeCheckedForAConnectionsFirstPacket) {
   const Frame error = error_about(segment(udp(kOuter), 0, 32));
-  const TieKind kind = Function(kNat | kReject).pass(segment(udp(kInner), 0, 32), error).kind;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kind, kAnswer), "");
+  Function function(kNat | kReject);
+  EXPECT_EQ(function.pass(segment(udp(kInner), 0, 32), error).kind, kForgotten);
+  EXPECT_EQ(function.leave(error).kind, kUnknown);
 }
 
 TEST(Errors, AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader) {

@@ -336,21 +336,19 @@ int accused_among_shifted_lookalikes(bool has_ids) {
   return accused;
 }
 
-TEST(Misses, Open_N450_NorIsOneThatIsShifted) {
-  for (const bool has_ids : {true, false}) {
-    const int accused = accused_among_shifted_lookalikes(has_ids);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "");
-  }
+TEST(Misses, NorIsOneThatIsShifted) {
+  for (const bool has_ids : {true, false}) EXPECT_EQ(accused_among_shifted_lookalikes(has_ids), 0);
 }
 
-TEST(Misses, OneThatMayBeUnseenOvertakesNothing) {
+TEST(Misses, OneThatMayBeUnseenTeachesNoOffset) {
   Function function({.allowed = kNormalize, .began = kSecond});
-  const Frame other = segment(kFlooder, 0, 10);
-  function.enter(other);
-  function.enter(segment(kFlooder, 10, 10));
-  EXPECT_TRUE(is_in_doubt(function.pass(segment(kInner, 0, 50), segment(kInner, 0, 50, 700))));
-  EXPECT_TRUE(is_allowed(function.leave(other)));
-  EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 50, 50), segment(kInner, 50, 50, 700))));
+  const auto pass = [&](uint32_t from, uint32_t offset) {
+    return function.pass(segment(kInner, from, 50), segment(kInner, from, 50, offset));
+  };
+  pass(0, 700);
+  function.now += Interior::kMemory;
+  EXPECT_TRUE(is_allowed(pass(50, 900)));
+  EXPECT_TRUE(is_accused(pass(100, 700)));
 }
 
 TEST(Misses, AnUnseenFragmentUsesUpNoOtherDatagram) {

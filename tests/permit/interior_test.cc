@@ -85,12 +85,16 @@ TEST(Permissions, BeginAnewAtASynOrAfterASilence) {
             kChanged);
 }
 
-TEST(Permissions, ABlockedLookalikeDoesNotTakeAnotherConnectionsPlace) {
+TEST(Permissions, ABlockedLookalikeTeachesNoTranslation) {
   Function function(kNat);
-  function.enter(segment(udp(from_port(kInner, 1)), 0, 30));
-  const Interior::Tie tie =
-      function.pass(segment(udp(from_port(kInner, 2)), 0, 30), segment(udp(from_port(kOuter, 2)), 0, 30));
-  EXPECT_EQ(tie.entered.at(0)->identity.connection.src_port, 2);
+  const auto query = [](const Connection& ends, uint16_t port, uint32_t from) {
+    return segment(udp(from_port(ends, port)), from, 30);
+  };
+  const Digest family = function.enter(query(kInner, 1, 0));
+  EXPECT_EQ(function.enter(query(kInner, 2, 0)), family);
+  EXPECT_EQ(function.leave(query(kOuter, 2, 0)).entered.at(0)->family, family);
+  for (const uint16_t port : {1, 2})
+    EXPECT_TRUE(is_allowed(function.pass(query(kInner, port, port), query(kOuter, port, port))));
 }
 
 TEST(Permissions, APacketHeldPastTheMemoryIsNeitherAllowedNorAccused) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <boost/crc.hpp>
 #include <map>
 
@@ -62,12 +60,13 @@ Frame keepalive(const Connection& ends, uint16_t port) {
   return lab::build_frame({.connection = from_port(udp(ends), port), .payload = stream(0, 4)});
 }
 
-bool vouches_for(const Interior::Tie& tie, uint16_t port) {
-  return is_allowed(tie) && tie.entered[0]->identity.connection.src_port == port;
+// Whether a verifier may count it as the packet of this family.
+bool counts_as(const Interior::Tie& tie, Digest family) {
+  return is_allowed(tie) && tie.entered[0]->family == family;
 }
 
 // New connections send one payload up to three times, and a NAT that keeps their ports drops each one's last.
-TEST(Lookalikes, Open_N972_ADroppedKeepaliveIsNotTakenForAnotherConnections) {
+TEST(Lookalikes, AKeepaliveIsAlwaysCountedInItsOwnFamily) {
   size_t wrong = 0;
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     lab::Random random(seed);
@@ -84,27 +83,54 @@ TEST(Lookalikes, Open_N972_ADroppedKeepaliveIsNotTakenForAnotherConnections) {
     for (const auto& [time, packet] : sent) {
       const auto [port, dropped] = packet;
       function.now = time;
-      function.enter(keepalive(kInner, port));
-      if (!dropped) wrong += !vouches_for(function.leave(keepalive(kOuter, port)), port);
+      const Digest family = function.enter(keepalive(kInner, port));
+      if (!dropped) wrong += !counts_as(function.leave(keepalive(kOuter, port)), family);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "");
+  EXPECT_EQ(wrong, 0);
 }
 
-TEST(Lookalikes, ABurstIsTiedInOrderThoughTheNatGivesOutPortsOfPacketsFarBehind) {
+TEST(Lookalikes, ANatMayGiveOutThePortsOfPacketsThatItStillHolds) {
   Function function(kNat);
-  for (uint16_t port = 1000; port < 1300; ++port) function.enter(keepalive(kInner, port));
-  for (uint16_t port = 1000; port < 1200; ++port)
-    EXPECT_TRUE(vouches_for(function.leave(keepalive(kOuter, port + 100)), port)) << port;
+  const Digest family = function.enter(keepalive(kInner, 1000));
+  for (uint16_t port = 1001; port < 1300; ++port) EXPECT_EQ(function.enter(keepalive(kInner, port)), family);
+  const auto outer = [](uint16_t port) { return 1000 + (port + 100) % 300; };
+  for (uint16_t port = 1299; port >= 1000; --port)
+    EXPECT_TRUE(counts_as(function.leave(keepalive(kOuter, outer(port))), family)) << port;
+  for (uint16_t port = 1000; port < 1300; ++port) {
+    EXPECT_TRUE(is_allowed(function.pass(segment(from_port(udp(kInner), port), port, 20),
+                                         segment(from_port(udp(kOuter), outer(port)), port, 20))));
+  }
 }
 
-TEST(Lookalikes, Open_N974_NorIsADroppedKeepaliveVouchedForIfTheNatChangesPorts) {
+TEST(Lookalikes, ADroppedKeepaliveSharesItsFamilyWithAnyThatMayLeaveInItsPlace) {
   Function function(kNat);
-  function.now = 10 * kSecond;
-  function.enter(keepalive(kInner, 1000));
+  const Digest dropped = function.enter(keepalive(kInner, 1000));
   function.now += 100 * kMillisecond;
-  const Interior::Tie tie = function.pass(keepalive(kInner, 1001), keepalive(kOuter, 50000));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches_for(tie, 1000)), "");
+  EXPECT_EQ(function.enter(keepalive(kInner, 1001)), dropped);
+  EXPECT_TRUE(counts_as(function.leave(keepalive(kOuter, 50000)), dropped));
+}
+
+TEST(Lookalikes, ThoseOfKnownConnectionsHaveAFamilyEach) {
+  Function function(kNat | kNormalize);
+  for (const uint16_t port : {1, 2})
+    function.pass(segment(from_port(kInner, port), port, 9),
+                  segment(from_port(kOuter, port + 7), port, 9, 500));
+  std::set<Digest> families;
+  for (const uint16_t port : {1, 2}) {
+    for (const uint32_t ack : {100, 200})
+      families.insert(function.enter(bare(from_port(kInner, port), 5, ack)));
+  }
+  EXPECT_EQ(families.size(), 4);
+}
+
+TEST(Lookalikes, ASynAmongOthersMayBeginItsConnectionAnew) {
+  Function function(kNat | kNormalize);
+  function.pass(segment(kInner, 0, 10), segment(kOuter, 0, 10, 500));
+  function.enter(bare(from_port(kInner, 7), 70, 0, kTcpSyn));
+  EXPECT_TRUE(
+      is_allowed(function.pass(bare(kInner, 9, 0, kTcpSyn), bare(from_port(kOuter, 8), 909, 0, kTcpSyn))));
+  EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 10, 10), segment(from_port(kOuter, 8), 10, 10, 900))));
 }
 
 TEST(Lookalikes, TheFirstPacketsAreNotExcusedWhateverTheClockSays) {
@@ -144,6 +170,7 @@ TEST(Lookalikes, AForgottenPacketThatLeftChangedMayNotLeaveAsItEnteredToo) {
   const Frame query = segment(udp(kInner), 0, 50);
   const auto second_time = [&](Nanos began, bool has_way) {
     Function function({.allowed = kNat, .began = began});
+    function.now += Interior::kMemory;
     if (has_way) function.pass(segment(udp(kInner), 50, 50), segment(udp(kOuter), 50, 50));
     function.enter(query);
     function.now += 2 * Interior::kMemory;
@@ -179,75 +206,6 @@ TEST(Lookalikes, UnseenAcknowledgementsDoNot) {
     const Interior::Tie tie = function.pass(nth_ack(kInner, nth + 5), nth_ack(kInner, nth));
     EXPECT_TRUE(nth <= 10 || is_allowed(tie)) << nth;
   }
-}
-
-TEST(Translations, NewSettingsDoNotFreeANatToStopOrToRedirect) {
-  Connection elsewhere = kOuter;
-  elsewhere.dest_port = 9;
-  const auto after = [](size_t changes, const Frame& in, const Frame& out, Nanos wait = 0) {
-    auto function = std::make_unique<Function>(kNat);
-    function->pass(segment(kInner, 0, 10), segment(kOuter, 0, 10));
-    for (size_t nth = 0; nth < changes; ++nth) {
-      function = std::make_unique<Function>(Interior::Settings{
-          .allowed = kNat, .began = kSecond, .earlier = function->interior.translations()});
-    }
-    function->now += wait;
-    const Interior::Tie tie = function->pass(in, out);
-    EXPECT_NE(is_allowed(tie), is_in_doubt(tie));
-    return is_allowed(tie);
-  };
-  const Frame next = segment(kInner, 10, 10);
-  const Frame answer = segment(reversed(kOuter), 10, 10);
-  const Frame syn = bare(kInner, 9, 0, kTcpSyn);
-  for (const size_t changes : {1, 3}) {
-    EXPECT_FALSE(after(changes, next, next));
-    EXPECT_FALSE(after(changes, answer, answer));
-    EXPECT_FALSE(after(changes, next, with_ends(next, elsewhere)));
-    EXPECT_TRUE(after(changes, next, with_ends(next, kOuter)));
-    EXPECT_TRUE(after(changes, answer, with_ends(answer, reversed(kInner))));
-    EXPECT_TRUE(after(changes, syn, syn));
-    EXPECT_TRUE(after(changes, next, next, Translations::kTcpMemory));
-  }
-}
-
-// The function has shifted the client's stream of `kInner` by 7000, and its witness has new settings.
-std::unique_ptr<Function> shifter_with_new_settings() {
-  Function old(kNormalize);
-  old.pass(bare(kInner, 4, 0, kTcpSyn), bare(kInner, 7004, 0, kTcpSyn));
-  old.pass(nth_ack(kInner, 1), nth_ack(kInner, 1, 7000));
-  return std::make_unique<Function>(
-      Interior::Settings{.allowed = kNormalize, .began = kSecond, .earlier = old.interior.translations()});
-}
-
-TEST(Translations, NewSettingsDoNotFreeAnOffsetThoughThePeerSpeaksFirst) {
-  for (const Nanos wait : {Nanos{0}, 2 * Interior::kMemory}) {
-    for (const uint32_t shift : {0, 7000, 7100}) {
-      const auto function = shifter_with_new_settings();
-      function->now += wait;
-      EXPECT_TRUE(
-          is_allowed(function->pass(bare(reversed(kInner), 77, 8000), bare(reversed(kInner), 77, 1000))));
-      const Interior::Tie tie = function->pass(segment(kInner, 0, 10), segment(kInner, 0, 10, shift));
-      EXPECT_EQ(is_allowed(tie), shift == 7000) << shift;
-      EXPECT_EQ(is_in_doubt(tie), shift != 7000) << shift;
-    }
-  }
-}
-
-TEST(Translations, ASynAfterNewSettingsMayHaveAnotherOffset) {
-  const auto function = shifter_with_new_settings();
-  EXPECT_TRUE(is_allowed(function->pass(bare(kInner, 4, 0, kTcpSyn), bare(kInner, 94, 0, kTcpSyn))));
-  EXPECT_TRUE(is_allowed(function->pass(nth_ack(kInner, 2), nth_ack(kInner, 2, 90))));
-}
-
-TEST(Lookalikes, AcknowledgementsFromBeforeNewSettingsTakeNoLaterOnesPlace) {
-  const auto function = shifter_with_new_settings();
-  // The second to the fourth are inside at the change.
-  for (uint32_t nth = 2; nth < 100; ++nth, function->now += kSecond / 10) {
-    if (nth + 3 < 100) function->enter(nth_ack(kInner, nth + 3));
-    const Interior::Tie tie = function->leave(nth_ack(kInner, nth, 7000));
-    EXPECT_TRUE(nth < 5 ? is_in_doubt(tie) && tie.entered.empty() : is_allowed(tie)) << nth;
-  }
-  EXPECT_EQ(function->pass(nth_ack(kInner, 100), nth_ack(kInner, 100, 7100)).kind, kUnknown);
 }
 
 TEST(Lookalikes, AResetMayOvertakeASegmentThatPasses) {

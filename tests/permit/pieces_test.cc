@@ -107,6 +107,17 @@ TEST(Pieces, TheirBytesGiveAnOffsetThatTheWitnessNeverSaw) {
   }
 }
 
+TEST(Pieces, BytesThatFitInTwoPlacesGiveNone) {
+  const auto zeros = [](uint32_t seq, size_t size) {
+    return lab::build_frame(
+        {.connection = kInner, .payload = Frame(size), .tcp_seq = seq, .tcp_flags = kTcpAck});
+  };
+  Function function(kNormalize);
+  function.enter(zeros(1000, 1400));
+  for (const uint32_t from : {700, 0}) EXPECT_EQ(function.leave(zeros(9000 + from, 700)).kind, kForgotten);
+  EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 1400, 50), segment(kInner, 1400, 50, 8000))));
+}
+
 TEST(Pieces, OneThatBeginsWithBytesFromBeforeTheWitnessExcusesThoseThatItHolds) {
   for (const Nanos began : {kSecond, kLongAgo}) {
     Function function({.allowed = kNormalize, .began = began});

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/traffic/random.h"
 #include "lab/traffic/rewrite.h"
 #include "permit/interior.h"
 
@@ -33,7 +34,7 @@ inline Connection from_port(Connection ends, uint16_t port) {
 inline Bytes stream(size_t from, size_t size) {
   static const std::vector<uint8_t> kBytes = [] {
     std::vector<uint8_t> bytes(8000);
-    for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = i * i / 7;
+    for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = lab::scramble(i, 1);
     return bytes;
   }();
   return Bytes(kBytes).subspan(from, size);
@@ -70,10 +71,11 @@ struct Function {
   explicit Function(Permissions allowed) : Function(Interior::Settings{.allowed = allowed}) {}
   explicit Function(Interior::Settings settings) : interior(Digester(Key{}), std::move(settings)) {}
 
-  void enter(const Frame& frame) {
+  Digest enter(const Frame& frame) {
     const auto copy = std::make_shared<Frame>(frame);
     const Digested packet = digester.digest(frame);
-    interior.enter({copy, parse(*copy), packet.digest, packet, now});
+    interior.forget(now);
+    return interior.enter({copy, parse(*copy), packet.digest, packet, now});
   }
   Interior::Tie leave(const Frame& frame) {
     return interior.leave(parse(frame), digester.digest(frame).digest, now);

@@ -202,9 +202,17 @@ TEST_F(KernelEntryTapTest, SendsNothingAndLogsTheTimesAtWhichPacketsCame) {
 
 TEST_F(KernelEntryTapTest, LeavesOutWhatPassedBeforeItsLogBegan) {
   chain.set_version(3);
+  chain.mutable_tagger()->set_points(0, "eth1:rx");
   ASSERT_TRUE(tap->set_chain(chain, now));
   watch_for(kLag + 9 * kMillisecond);
   EXPECT_EQ(pull_all().runs.at(0).count, 10);
+}
+
+TEST_F(KernelEntryTapTest, LeavesOutNothingIfItsPointsStay) {
+  chain.set_version(3);
+  ASSERT_TRUE(tap->set_chain(chain, now));
+  watch_for(kLag + 9 * kMillisecond);
+  EXPECT_EQ(pull_all().runs.at(0).count, offered);
 }
 
 TEST_F(KernelEntryTapTest, ListsCellsOnlyFromWhenItsGateHadTheSchedule) {

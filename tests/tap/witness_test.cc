@@ -11,18 +11,15 @@
 namespace cw::tap {
 namespace {
 
-using ::testing::Each;
 using ::testing::ElementsAre;
-using Doubt = Absent::Doubt;
 
 constexpr LogKey kInKey{1, 2, Side::kIn};
 constexpr LogKey kOutKey{1, 2, Side::kOut};
 
 class WitnessTest : public ::testing::Test {
  protected:
-  explicit WitnessTest(bool may_drop = true, bool follows = false)
-      : witness(logs, {.chain = 1, .version = 1, .function = 2, .may_drop = may_drop, .follows = follows},
-                0) {
+  explicit WitnessTest(bool may_drop = true)
+      : witness(logs, {.chain = 1, .version = 1, .function = 2, .may_drop = may_drop}, 0) {
     puller.subscribe({kInKey, kOutKey});
   }
 
@@ -50,11 +47,8 @@ class WitnessTest : public ::testing::Test {
       (key == kInKey ? entered : left).push_back(packet.sighting.digest);
       EXPECT_TRUE(key == kOutKey || packet.sighting.time > in_through);
     }
-    returned.insert(returned.end(), run.returned.begin(), run.returned.end());
     for (const Absent& packet : run.absent) {
       absent.push_back(packet.digest);
-      doubts.push_back(packet.doubt);
-      absent_places.push_back(entered.size() - run.count + packet.index);
       EXPECT_EQ(entered[entered.size() - run.count + packet.index], packet.digest);
     }
   }
@@ -64,33 +58,9 @@ class WitnessTest : public ::testing::Test {
   Puller puller{service};
   Witness witness;
   std::map<LogKey, uint64_t> next_run;
-  std::vector<Digest> entered, left, absent, returned;
-  std::vector<Absent::Doubt> doubts;
-  std::vector<size_t> absent_places;
+  std::vector<Digest> entered, left, absent;
   Nanos in_through = kLongAgo;
 };
-
-// The first packet makes the witness keep copies, by which it likens each new packet to one that entered.
-TEST_F(WitnessTest, AnAcknowledgementThatIsSeenLeavingFirstIsNotBlocked) {
-  const packet::Digester digester{Key{}};
-  const Connection ends = lab::make_connection(packet::kTcp, "10.0.0.5", 40000, "198.51.100.9", 443);
-  const auto show = [&](Side side, uint32_t ack, Nanos ms) {
-    const lab::Frame frame = lab::build_frame({.connection = ends, .tcp_ack = ack});
-    if (side == Side::kIn) witness.enter(frame, digester.digest(frame), ms * kMillisecond);
-    if (side == Side::kOut) witness.leave(frame, digester.digest(frame), ms * kMillisecond);
-  };
-  leave(1, 2000);
-  enter(2, 2010);
-  leave(2, 2010);
-  show(Side::kIn, 100, 3000);
-  show(Side::kOut, 200, 3000);
-  show(Side::kIn, 200, 3000);
-  enter(3, 3100);
-  leave(3, 3100);
-  pull(5000);
-  EXPECT_EQ(entered.size(), 4);
-  EXPECT_THAT(absent, testing::Not(testing::Contains(entered.at(2))));
-}
 
 class StrictWitnessTest : public WitnessTest {
  protected:
@@ -108,24 +78,24 @@ TEST_F(StrictWitnessTest, HoldsNothingAndListsNothing) {
   EXPECT_TRUE(absent.empty());
 }
 
-TEST_F(WitnessTest, AnOvertakenPacketIsAbsentAfter50Milliseconds) {
+TEST_F(WitnessTest, AnOvertakenPacketIsAbsentAfter20Milliseconds) {
   for (const Digest digest : {1, 2, 3}) enter(digest, digest);
   leave(1, 9);
   leave(3, 10);
-  pull(59);
+  pull(29);
   EXPECT_THAT(entered, ElementsAre(1));
   EXPECT_EQ(in_through, 2 * kMillisecond - kMicrosecond);
-  pull(60);
+  pull(30);
   EXPECT_THAT(entered, ElementsAre(1, 2, 3));
   EXPECT_THAT(absent, ElementsAre(2));
-  EXPECT_EQ(in_through, 60 * kMillisecond);
+  EXPECT_EQ(in_through, 30 * kMillisecond);
 }
 
-TEST_F(WitnessTest, ALastPacketIsAbsentAfterSilence) {
+TEST_F(WitnessTest, ALastPacketIsAbsentAfter100Milliseconds) {
   enter(1, 10);
-  pull(1209);
+  pull(109);
   EXPECT_TRUE(entered.empty());
-  pull(1210);
+  pull(110);
   EXPECT_THAT(absent, ElementsAre(1));
 }
 
@@ -136,26 +106,14 @@ TEST_F(WitnessTest, APacketLaterThanThePullIsNotForgotten) {
   EXPECT_LT(in_through, 10 * kMillisecond);
 }
 
-TEST_F(WitnessTest, TheTapsOwnStallIsNotTheFunctionsSilence) {
+TEST_F(WitnessTest, AnAbsentPacketThatLeavesIsLoggedLikeAnyOther) {
   enter(1, 10);
-  logs.lapses().add({.kind = Lapse::Kind::kStall, .from = 0, .to = 3 * kSecond});
-  pull(3001);
-  leave(1, 3002);
-  pull(3003);
-  EXPECT_THAT(entered, ElementsAre(1));
-  EXPECT_TRUE(absent.empty());
-}
-
-TEST_F(WitnessTest, AnAbsentPacketReturnsOnceAndOnlyWhileRemembered) {
-  enter(1, 10);
-  enter(2, 10);
   pull(2000);
   leave(1, 3000);
-  leave(1, 3001);
-  leave(2, 31'000);
-  pull(32'000);
-  EXPECT_THAT(left, ElementsAre(1, 1, 2));
-  EXPECT_THAT(returned, ElementsAre(1));
+  const PullAnswer answer = puller.pull(4 * kSecond);
+  const tap::Run& run = answer.news.at(0).runs.at(0);
+  EXPECT_THAT(absent, ElementsAre(1));
+  EXPECT_EQ(run, (tap::Run{.count = 1, .first = 3 * kSecond, .last = 3 * kSecond, .sum = 1}));
 }
 
 TEST_F(WitnessTest, AMirroredReceiptCostsTwoBytes) {
@@ -197,7 +155,7 @@ TEST_F(StrictWitnessTest, ARunOfSeveralHeadersNamesNoneAndItsDetailsGiveEach) {
 }
 
 TEST_F(WitnessTest, AFunctionThatKeepsEverythingCannotExhaustMemory) {
-  for (Digest digest = 0; digest < Witness::kMaxWaiting + 5; ++digest) enter(digest, 1);
+  for (Digest digest = 0; digest < AbsenceLister::kMaxWaiting + 5; ++digest) enter(digest, 1);
   pull(2);
   EXPECT_EQ(absent.size(), 5);
 }
@@ -212,206 +170,40 @@ TEST(Witness, KeepsNoCopyOfWhatFollowsTheIpPacketInAFrame) {
   EXPECT_LE(mallinfo2().uordblks, before + WitnessTies::kMostBytes);
 }
 
-TEST_F(WitnessTest, TheBlockedCopiesOfAKeepaliveAreTheAbsentOnes) {
-  std::vector<size_t> blocked;
-  for (size_t copy = 0; copy < 1000; ++copy) {
-    enter(1, 10 * copy);
-    if (copy % 20 > 17) {
-      blocked.push_back(copy);
-    } else {
-      leave(1, 10 * copy + 1);
-    }
-    if (copy % 10 == 9) pull(10 * copy + 5);
+TEST_F(WitnessTest, ASlowFunctionHoldsItsLogBackNoLongerThanAQuickOne) {
+  for (Nanos ms = 0; ms < 3000; ++ms) {
+    enter(ms + 1, ms);
+    if (ms >= 1000) leave(ms - 999, ms);
+    if (ms % 100 != 99) continue;
+    pull(ms);
+    EXPECT_GE(in_through, ms * kMillisecond - AbsenceLister::kLongestWait - kMillisecond);
   }
-  pull(20'000);
-  EXPECT_EQ(absent_places, blocked);
-  EXPECT_THAT(doubts, Each(Doubt::kNone));
-  EXPECT_TRUE(returned.empty());
+  EXPECT_EQ(absent, entered);
 }
 
-TEST_F(WitnessTest, ASlowFunctionWithManyCopiesInsideDropsNone) {
-  constexpr Nanos kDelay = 200;
-  const auto digest_at = [](Nanos ms) -> Digest { return ms % 2 == 0 ? ms + 2 : 1; };
-  for (Nanos ms = 0; ms < 5000 + kDelay; ++ms) {
-    if (ms < 5000) enter(digest_at(ms), ms);
-    if (ms >= kDelay) leave(digest_at(ms - kDelay), ms);
-    if (ms % 100 == 99) pull(ms);
-  }
-  pull(10'000);
-  EXPECT_EQ(entered.size(), 5000);
-  EXPECT_TRUE(absent.empty());
-}
-
-// Every packet takes 0.6 s, and one in 25 is a keepalive. The firewall blocks one in 100 of the others.
-class SlowFirewall : public WitnessTest, public ::testing::WithParamInterface<bool> {
- protected:
-  SlowFirewall() : WitnessTest(true, GetParam()) {}
-};
-
-TEST_P(SlowFirewall, KeepalivesMakeNoOtherPacketSeemBlockedWhetherOrNotItHeldSomeAtTheStart) {
-  const Nanos first = GetParam() ? -600 : 0;
-  const auto digest_at = [](Nanos ms) -> Digest { return (ms + 1000) % 250 == 0 ? 1 : ms + 2000; };
-  const auto is_blocked = [](Nanos ms) { return ms % 1000 == 130; };
-  std::vector<Digest> blocked;
-  for (Nanos ms = 0; ms < 15'600; ms += 10) {
-    if (ms < 15'000) enter(digest_at(ms), ms);
-    if (ms < 15'000 && is_blocked(ms)) blocked.push_back(digest_at(ms));
-    if (ms - 600 >= first && !is_blocked(ms - 600)) leave(digest_at(ms - 600), ms);
-    if (ms % 100 == 90) pull(ms);
-  }
-  pull(20'000);
-  EXPECT_EQ(absent, blocked);
-  EXPECT_THAT(doubts, Each(Doubt::kNone));
-}
-
-INSTANTIATE_TEST_SUITE_P(Restarted, SlowFirewall, ::testing::Bool());
-
-TEST_F(WitnessTest, CopiesThatAStalledFunctionLetsOutSlowlyAreNotAbsent) {
-  Nanos inside = 0;
-  for (Nanos ms = 0; ms < 4000; ++ms) {
-    if (ms % 10 == 0) enter(1, ms);
-    inside += ms % 10 == 0 ? 1 : 0;
-    const bool stalled = ms >= 1000 && ms < 1500;
-    if (!stalled && ms % 4 == 1 && inside > 0) {
-      leave(1, ms);
-      --inside;
-    }
-    if (ms % 100 == 99) pull(ms);
-  }
-  pull(10'000);
-  EXPECT_EQ(entered.size(), left.size());
-  EXPECT_TRUE(absent.empty());
-}
-
-TEST_F(WitnessTest, WhatAStoppedFunctionKeepsIsInDoubtAndBalancesWhenItReturns) {
-  for (Nanos ms = 0; ms < 4000; ms += 10) {
-    enter(ms % 30 == 0 ? 1 : ms, ms);
-    pull(ms + 5);
-  }
-  for (Nanos ms = 0; ms < 4000; ms += 10) leave(ms % 30 == 0 ? 1 : ms, 4000 + ms / 100);
-  pull(10'000);
-  EXPECT_GT(absent.size(), 200);
-  EXPECT_THAT(doubts, Each(Doubt::kSilent));
-  EXPECT_THAT(returned, ::testing::UnorderedElementsAreArray(absent));
-}
-
-TEST_F(WitnessTest, ThreeLastPacketsAreBlockedAndAFourthIsASilence) {
-  for (const Digest digest : {1, 2, 3}) enter(digest, 10);
-  pull(2000);
-  enter(4, 2010);
-  pull(4000);
-  enter(5, 4010);
-  leave(5, 4011);
-  enter(6, 4020);
-  pull(6000);
-  EXPECT_THAT(doubts, ElementsAre(Doubt::kNone, Doubt::kNone, Doubt::kNone, Doubt::kSilent, Doubt::kNone));
-}
-
-TEST_F(WitnessTest, AnOverflowOnTheWayBackCastsDoubtOnlyOnWhatWasInside) {
-  enter(1, 10);
-  logs.lapses().add({.side = Side::kOut, .from = 11 * kMillisecond, .to = 12 * kMillisecond, .packets = 1});
-  logs.lapses().add({.side = Side::kIn, .from = 21 * kMillisecond, .to = 22 * kMillisecond, .packets = 1});
-  enter(2, 20);
-  enter(3, 30);
-  leave(3, 31);
-  pull(100);
-  EXPECT_THAT(doubts, ElementsAre(Doubt::kOverflow, Doubt::kNone));
-}
-
-TEST_F(WitnessTest, TheSidesMayBeReadOutOfOrder) {
-  for (const Digest digest : {1, 3, 9}) leave(digest, 10 + digest);
-  for (const Digest digest : {1, 2, 3}) enter(digest, 9 + digest);
-  enter(9, 30);  // Too long after its like left.
-  pull(2000);
-  EXPECT_THAT(absent, ElementsAre(2, 9));
-}
-
-TEST_F(WitnessTest, ACopyThatIsSeenLeavingFirstIsNotABlockedOnesReturn) {
-  enter(1, 10);
-  pull(2000);
-  leave(1, 3000);
-  enter(1, 3000);
-  pull(5000);
-  EXPECT_THAT(absent_places, ElementsAre(0));
-  EXPECT_TRUE(returned.empty());
-
-  leave(1, 6000);
-  enter(1, 6010);  // Too late to be that one.
-  pull(8000);
-  EXPECT_THAT(absent_places, ElementsAre(0, 2));
-  EXPECT_THAT(returned, ElementsAre(1));
-}
-
-TEST_F(WitnessTest, OnlyAPacketThatNeverEntersMayBeABlockedOnesAlteredForm) {
-  const auto of_one_connection = [](Digest digest) { return packet::Digested{.digest = digest, .tag = 7}; };
-  witness.enter({}, of_one_connection(1), 10 * kMillisecond);
-  witness.leave({}, of_one_connection(2), 20 * kMillisecond);
-  witness.enter({}, of_one_connection(2), 20 * kMillisecond);
-  pull(2000);
-  EXPECT_THAT(absent, ElementsAre(1));
-
-  witness.enter({}, of_one_connection(3), 3000 * kMillisecond);
-  witness.leave({}, of_one_connection(4), 3010 * kMillisecond);
-  witness.leave({}, of_one_connection(5), 3010 * kMillisecond);
-  witness.enter({}, of_one_connection(5), 3010 * kMillisecond);
-  pull(5000);
-  EXPECT_THAT(absent, ElementsAre(1));
-}
-
-TEST_F(WitnessTest, AReturnThatHasBeenReadStands) {
-  enter(1, 10);
-  pull(2000);
-  leave(1, 3000);
-  pull(3000);
-  enter(1, 3001);
-  pull(5000);
-  EXPECT_THAT(absent, ElementsAre(1, 1));
-  EXPECT_THAT(returned, ElementsAre(1));
-}
-
-// As after a pause, when all that entered is read first. The first two swap places in the function.
-TEST_F(WitnessTest, APacketIsNotTakenForACopyThatEnteredAfterItLeft) {
-  for (const Nanos ms : {1000, 2000, 3000}) {
-    enter(1, ms);
-    enter(2, ms);
-  }
-  leave(2, 1001);
-  leave(1, 1001);
-  for (const Nanos ms : {2001, 3001}) {
-    leave(1, ms);
-    leave(2, ms);
-  }
-  pull(6000);
-  EXPECT_TRUE(absent.empty());
-  EXPECT_TRUE(returned.empty());
-}
-
-// Few distinct digests, so that most packets have an identical twin in flight.
-TEST_F(WitnessTest, AccountsForEveryPacketUnderRepeatsDropsAndReordering) {
+TEST_F(WitnessTest, ListsJustTheBlockedPacketsUnderCopiesAndReordering) {
   std::mt19937_64 random(7);
   std::multimap<Nanos, Digest> inside;
-  std::map<Digest, int> kept;
-  for (Nanos ms = 1; ms < 30'000; ++ms) {
+  std::vector<Digest> blocked;
+  for (Nanos ms = 1; ms < 21'000; ++ms) {
+    if (ms < 20'000 && ms % 50 == 0) {
+      enter(1, ms);
+      inside.emplace(ms + 1, 1);
+    }
     for (int i = ms < 20'000 ? random() % 30 : 0; i > 0; --i) {
-      const Digest digest = random() % 2 ? random() % 50 : random() & kDigestMask;
+      const Digest digest = random() & kDigestMask;
       enter(digest, ms);
-      const uint64_t fate = random() % 1000;
-      if (fate < 100) {
-        ++kept[digest];
+      if (random() % 10 == 0) {
+        blocked.push_back(digest);
       } else {
-        inside.emplace(ms + (fate < 105 ? 3000 : fate < 300 ? random() % 30 : 1), digest);
+        inside.emplace(ms + (random() % 5 == 0 ? random() % 15 : 1), digest);
       }
     }
-    for (; !inside.empty() && inside.begin()->first <= ms; inside.erase(inside.begin())) {
+    for (; !inside.empty() && inside.begin()->first <= ms; inside.erase(inside.begin()))
       leave(inside.begin()->second, ms);
-    }
     if (ms % 100 == 99) pull(ms);
   }
-  for (const Digest digest : absent) --kept[digest];
-  for (const Digest digest : returned) ++kept[digest];
-  EXPECT_THAT(kept, ::testing::Each(::testing::Pair(::testing::_, 0)));
-  EXPECT_EQ(entered.size() - absent.size(), left.size() - returned.size());
-  EXPECT_GT(returned.size(), 100);
+  EXPECT_EQ(absent, blocked);
 }
 
 }  // namespace

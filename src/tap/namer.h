@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "packet/enveloper.h"
+#include "packet/field_code.h"
+#include "packet/vxlan.h"
+
+namespace cw::tap {
+
+// Gives packets their digests, tags and envelopes under one key.
+struct Namer {
+  // `rewritten`: some function of the chain may rewrite the fields of a packet::FieldCode.
+  Namer(const Key& key, bool rewritten)
+      : field_code(rewritten ? std::make_unique<packet::FieldCode>(key) : nullptr),
+        enveloper(key),
+        digester(key) {}
+
+  packet::Parsed begin(Bytes datagram, packet::Digested& result) const {
+    return digester.digest(datagram.subspan(packet::kVxlanSize), result);
+  }
+
+  // Takes what begin() gave.
+  void finish(Bytes datagram, const packet::Parsed& parsed, packet::Digested& result) {
+    if (field_code) [[unlikely]]
+      field_code->restate(digester, parsed, result);
+    result.envelope = enveloper.envelope(datagram, parsed, result.health);
+  }
+
+  std::unique_ptr<packet::FieldCode> field_code;
+  packet::Enveloper enveloper;
+  packet::Digester digester;
+};
+
+}  // namespace cw::tap
