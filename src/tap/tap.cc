@@ -117,14 +117,11 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
 
 Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now) {
   std::string wiring = wiring_of(settings, logs_.role(), place);
-  std::vector<Outlet::Route> former;
   std::unique_ptr<Namer> former_namer;
   Nanos overlap_until = kLongAgo;
   Chain* const old = find(settings.id());
   const bool is_seamless = old != nullptr && old->wiring == wiring && !old->removed;
   if (old != nullptr) {
-    if (now < old->former_until) former = old->former_instances;
-    former.insert(former.end(), old->instances.begin(), old->instances.end());
     const bool has_new_key = old->key != key;
     former_namer = has_new_key ? std::make_unique<Namer>(old->key, old->namer.field_code != nullptr)
                                : std::move(old->former_namer);
@@ -134,9 +131,6 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   end_chain(settings.id(), now);
 
   Chain& chain = *(chains_[settings.id()] = begin(settings, key, place, loggable(now)));
-  std::erase_if(former, [&](Outlet::Route route) { return std::ranges::count(chain.instances, route) > 0; });
-  chain.former_instances = std::move(former);
-  chain.former_until = now + kFunctionLingers;
   chain.former_namer = std::move(former_namer);
   chain.overlap_until = overlap_until;
   chain.wiring = std::move(wiring);
