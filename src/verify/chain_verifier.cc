@@ -110,6 +110,7 @@ struct ChainVerifier::Parts {
   Attribution attribution;
   Judge judge;
   LostTime lost_time;
+  Nanos logs_end = kForever;
   bool unfinished = false;
   bool must_save = false;
 };
@@ -147,6 +148,19 @@ void ChainVerifier::progress(size_t point, Nanos through, Nanos error) {
 
 void ChainVerifier::set_offset(size_t point, Nanos offset) {
   if (parts_->lost_time.started(point)) parts_->recovery.set_offset(point, offset);
+}
+
+void ChainVerifier::end_logs() {
+  if (!parts_->core) return;
+  parts_->logs_end = parts_->recovery.end_logs();
+  parts_->assembler.note_listed_through(parts_->logs_end + kStallLimit);
+}
+
+bool ChainVerifier::has_ended() const {
+  const Parts& parts = *parts_;
+  return !parts.core ||
+         (parts.logs_end < kForever && parts.recovery.idle() && parts.assembler.rounds().empty() &&
+          parts.attribution.idle() && parts.strays.empty());
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
