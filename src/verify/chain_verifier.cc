@@ -47,7 +47,7 @@ struct ChainVerifier::Parts {
         strays(options.wall_offset, std::min(options.began, options.called_complete)),
         attribution(layout, recovery, assembler, strays),
         judge(settings_version, options.mark, {layout, assembler, attribution, strays}),
-        lost_time(layout, saved, {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever}) {}
+        lost_time(layout, saved, {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}) {}
 
   // Returns false until every log has started.
   bool begin() {

@@ -55,13 +55,22 @@ void LostTime::note_gap(size_t point, Gap gap) {
          sum.since_verdict || gap.since_verdict};
 }
 
-void LostTime::note_first_starts(const Mark& mark, Nanos wall_offset) {
+// Every new chain in the kernel has such a moment. A short one counts as a change of its settings, which
+// raises an incident only if there was traffic around it.
+void LostTime::note_attachment(const Mark& mark, Strays& strays) {
+  if (mark.log != 0 || mark.stands_in() || options_.added_by == kForever) return;
+  const Nanos attached = points_.front().since;
+  const bool is_late = options_.added_by < attached - kTimeToAttach;
+  // The controller's date is on another clock, so it can only lengthen the record.
+  const Nanos wall_offset = is_late ? strays.wall_offset() : options_.wall_offset;
+  const Nanos from =
+      std::min({options_.added_by, attached, mark.last_time > 0 ? mark.last_time - wall_offset : kForever});
+  if (is_late) return note_gap(0, {from, attached});
+  strays.with_doubt(from, attached, Reason::kSettingsChanged, "");
+}
+
+void LostTime::note_first_starts() {
   const Nanos tagger_start = points_.front().since;
-  if (mark.log == 0 && !mark.stands_in() && options_.added_by < tagger_start - kTimeToAttach) {
-    // The controller's date is on another clock, so it can only lengthen the record.
-    const Nanos dated = mark.last_time > 0 ? mark.last_time - wall_offset : kForever;
-    note_gap(0, {std::min(options_.added_by, dated), tagger_start});
-  }
   // The record of the tagger's lost log ends where its new one begins, and another tap may have changed
   // later. The last verdict's time alone would not do, since the wall clock may have stepped back.
   for (size_t index = 1; index < points_.size(); ++index) {
@@ -73,7 +82,10 @@ void LostTime::note_first_starts(const Mark& mark, Nanos wall_offset) {
 }
 
 void LostTime::write(const Judge& judge, Strays& strays) {
-  if (!std::exchange(begun_, true)) note_first_starts(judge.mark(), strays.wall_offset());
+  if (!std::exchange(begun_, true)) {
+    note_attachment(judge.mark(), strays);
+    note_first_starts();
+  }
   for (const auto& [point, from, to, reason] : std::exchange(spells_, {}))
     strays.with_doubt(from, to, reason, layout_.tap_name(point));
   // Readers may have been told that the chain was complete up to `began`, so a record reaches that far.

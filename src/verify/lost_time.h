@@ -15,8 +15,9 @@ namespace cw::verify {
 class LostTime {
  public:
   struct Options {
-    Nanos began;     // As in ChainVerifier::Options.
-    Nanos added_by;  // The same, if packets pass a tagger that has no log yet. Otherwise kForever.
+    Nanos began;        // As in ChainVerifier::Options.
+    Nanos added_by;     // The same, if packets pass a tagger that has no log yet. Otherwise kForever.
+    Nanos wall_offset;  // From the timeline to the verifier's own wall clock.
   };
 
   // `saved` is the checkpoint from whose cursors the logs are read.
@@ -69,7 +70,8 @@ class LostTime {
   };
 
   void note_gap(size_t point, Gap gap);
-  void note_first_starts(const Mark& mark, Nanos wall_offset);
+  void note_attachment(const Mark& mark, Strays& strays);
+  void note_first_starts();
 
   const Layout& layout_;
   Options options_;

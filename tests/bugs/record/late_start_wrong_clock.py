@@ -7,7 +7,7 @@ default  The taps' wall clocks are 30 s behind; they are paused for 12 s while a
 """
 # Fixed: N592 --ahead
 # Fixed: N592
-# Open: N593 --short
+# Fixed: N593 --short
 
 import glob
 import struct
