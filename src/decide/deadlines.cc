@@ -33,7 +33,8 @@ void Shadow::add(const Gap& gap) {
   unlogged_ = std::min(kMost, (until_ < gap.from ? 0 : unlogged_) + gap.count);
   overtakers_ = in_row_ = 0;
   gap_end_ = std::max(gap_end_, gap.to);
-  unvouched_until_ = until_ = std::max(until_, gap.to + kStallLimit);
+  until_ = std::max(until_, gap.to + kStallLimit);
+  unvouched_until_ = gap.is_start ? std::max(unvouched_until_, gap.to) : until_;
   if (gap.count == Gap::kUnbounded) unbounded_until_ = std::max(unbounded_until_, gap.to + kStallLimit);
   cause_ = gap.cause;
 }

@@ -79,6 +79,11 @@ struct Gap {
   uint32_t count = kUnbounded;  // A proven upper bound. The smaller it is, the less the gap hides.
   Cause cause = 0;
   bool forgot = false;  // kUnlogged only: what was blocked or lost below, before it, is not known either.
+
+  // kUnlogged only: nothing is promised of those packets, since they came before the chain was watched. One
+  // that takes the place of its twin is then as good as that, so the shadow keeps no packet from being
+  // vouched for.
+  bool is_start = false;
 };
 
 }  // namespace cw::decide

@@ -119,6 +119,14 @@ Run Log::read(uint64_t run) const {
   return result;
 }
 
+Run Log::read_live(uint64_t run) const {
+  Run result = read(run);
+  if (owner_.role() != Role::kTagger || result.count == 0) return result;
+  result.contents = stored(run).sum;
+  result.sum = result.envelopes = result.manifest.marker = 0;
+  return result;
+}
+
 std::vector<Sum> Log::shares(const Stored& run) {
   Reader in(run.summary);
   RunCodec(run.first).read(in);

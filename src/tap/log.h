@@ -94,6 +94,7 @@ class alignas(kCacheLine) Log {
   // These need oldest_run() <= run, and run < open_run() (or equal, for start_at).
   LogStart start_at(uint64_t run) const;
   Run read(uint64_t run) const;
+  Run read_live(uint64_t run) const;  // With a tagger's Run::contents.
   Nanos first_time(uint64_t run) const { return stored(run).first; }
 
   Evidence answer(const Question& question) const;

@@ -227,7 +227,7 @@ bool PullService::Reading::can_read() const {
 
 void PullService::Reading::read_run(size_t& room) {
   if (!can_read()) return;
-  if (room > 0) room -= std::min(room, weight_of(news.runs.emplace_back(log->read(cursor->run++))));
+  if (room > 0) room -= std::min(room, weight_of(news.runs.emplace_back(log->read_live(cursor->run++))));
   before_unread = cursor->run < end_run ? log->first_time(cursor->run) - kMicrosecond : kForever;
 }
 

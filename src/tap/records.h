@@ -150,16 +150,19 @@ struct Run {
   // are of; it is 0 if the pool is the only flow.
   Sum sum = 0;
 
-  Sum envelopes = 0;               // Of witness_term() or tagger_term(), under kSumMask. An exit's is 0.
+  Sum envelopes = 0;  // Of witness_term() or tagger_term(), under kSumMask. An exit's is 0.
+
+  // A live tagger's, of mac_term(). It proves all that `sum`, `envelopes` and the marker suggest, and is sent
+  // in their place. No manifest file has it.
+  std::optional<Sum> contents;
+
   std::optional<Envelope> header;  // Witness, kIn only: the envelopes under kHeaderMask, if they agree.
 
   uint32_t link_talk = 0;  // Frames that passed unlogged since the run before, as the chain allows.
 
-  std::vector<Absent> absent;  // Witness, kIn only; by rising index.
-  std::vector<Digest>
-      returned;       // Witness, kOut only: those that were listed as absent, and have left after all.
-  Ties ties;          // Witness only.
-  Manifest manifest;  // Tagger only.
+  std::vector<Absent> absent;       // Witness, kIn only; by rising index.
+  Ties ties;                        // Witness only.
+  Manifest manifest;                // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.
 
   bool operator==(const Run&) const = default;
@@ -168,8 +171,8 @@ struct Run {
 // What a run takes in memory, and at most on the wire, in units of about one sighting.
 inline size_t weight_of(const Run& run) {
   const Manifest& manifest = run.manifest;
-  return 8 + run.sightings.size() + run.absent.size() + run.returned.size() + 2 * run.ties.size() +
-         2 * manifest.opened.size() + (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
+  return 8 + run.sightings.size() + run.absent.size() + 2 * run.ties.size() + 2 * manifest.opened.size() +
+         (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }
 

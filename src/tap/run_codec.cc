@@ -24,7 +24,7 @@ enum RunFlag : uint32_t {
   kHasArrivals = 1 << 10,
   kHasEnvelopeSum = 1 << 11,
   kHasHeader = 1 << 12,
-  kHasReturned = 1 << 13,
+  kHasContents = 1 << 13,
   kHasTies = 1 << 14,
   kHasSeat = 1 << 15,
   kHasGuests = 1 << 16,
@@ -42,7 +42,7 @@ uint32_t flags_of(const Run& run) {
          flag(!run.absent.empty(), kHasAbsent) | flag(run.manifest.marker != 0, kHasMarker) |
          flag(!run.manifest.opened.empty(), kHasOpened) | flag(run.manifest.round.has_value(), kHasRound) |
          flag(!run.sightings.empty(), kHasSightings) | flag(run.envelopes != 0, kHasEnvelopeSum) |
-         flag(run.header.has_value(), kHasHeader) | flag(!run.returned.empty(), kHasReturned) |
+         flag(run.header.has_value(), kHasHeader) | flag(run.contents.has_value(), kHasContents) |
          flag(run.unhealthy != 0, kHasUnhealthy) | flag(run.manifest.arrivals.has_value(), kHasArrivals) |
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished) |
          flag(run.manifest.round && run.manifest.round->seat, kHasSeat) |
@@ -305,8 +305,7 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasEnvelopeSum) out.fixed(run.envelopes, kSumBytes);
   if (flags & kHasHeader) write_header(out, *run.header);
   if (flags & kHasAbsent) write_absent(out, run.absent);
-  if (flags & kHasReturned) out.varint(run.returned.size());
-  for (const Digest digest : run.returned) out.fixed(digest, kDigestBytes);
+  if (flags & kHasContents) out.fixed(*run.contents, kSumBytes);
   if (flags & kHasTies) run.ties.write(out);
   if (flags & kHasMarker) out.fixed(run.manifest.marker, kMarkerBytes);
   if (flags & kHasOpened) write_opened(out, run.manifest.opened);
@@ -336,8 +335,7 @@ Run RunCodec::read(Reader& in) {
   if (flags & kHasEnvelopeSum) run.envelopes = in.fixed(kSumBytes);
   if (flags & kHasHeader) run.header = read_header(in);
   if (flags & kHasAbsent) run.absent = read_absent(in, run.count);
-  if (flags & kHasReturned) run.returned.resize(read_length(in));
-  for (Digest& digest : run.returned) digest = in.fixed(kDigestBytes);
+  if (flags & kHasContents) run.contents = in.fixed(kSumBytes);
   if (flags & kHasTies) run.ties = Ties::read(in, run.count, kMaxListed);
   if (flags & kHasMarker) run.manifest.marker = in.fixed(kMarkerBytes);
   if (flags & kHasOpened) run.manifest.opened = read_opened(in);

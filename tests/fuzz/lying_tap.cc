@@ -76,7 +76,7 @@ void change_run(const Lie& lie, tap::Run& run, int part) {
   if (part == 3)
     change_one(lie, run.count, run.first, run.last, run.unhealthy, run.sum, run.envelopes, run.header);
   if (part == 4)
-    change_one(lie, run.absent, run.returned, manifest.opened, manifest.round, manifest.arrivals);
+    change_one(lie, run.absent, run.contents, manifest.opened, manifest.round, manifest.arrivals);
   if (part == 5) {
     change(lie, run.first);
     change(lie, run.last);

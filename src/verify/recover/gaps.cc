@@ -42,8 +42,10 @@ void Gaps::add_blind(size_t point, Bounds time, Reason reason, bool forgot) {
 
 // An inline tap passes nothing on before it knows the chain.
 void Gaps::add_first_start(size_t point, Nanos since) {
-  if (in_kernel_[point]) return add_blind(point, {kLongAgo, since});
-  if (point > 0) add(point, Gap::kRefused, {kLongAgo, since}, Gap::kUnbounded, Reason::kTapBlind);
+  if (point == 0 && !in_kernel_[point]) return;
+  add(point, in_kernel_[point] ? Gap::kUnlogged : Gap::kRefused, {kLongAgo, since}, Gap::kUnbounded,
+      Reason::kTapBlind);
+  waiting_.back().is_start = true;
 }
 
 void Gaps::add(size_t point, Gap::Kind kind, Bounds time, uint64_t count, Reason reason) {

@@ -18,7 +18,9 @@ void PointLog::add(tap::Run&& run, Nanos offset, Nanos error) {
   packets_ += run.count;
   offset_ = offset;
   error_ = error;
-  runs_.push({.id = next_, .offset = offset, .error = error, .after = through_, .summary = std::move(run)});
+  Run& added = runs_.push(
+      {.id = next_, .offset = offset, .error = error, .after = through_, .summary = std::move(run)});
+  if (added.summary.contents) added.for_sum = Asked::kAnswered;
   ++next_.number;
 }
 
@@ -46,10 +48,10 @@ Bounds PointLog::stalled(Bounds bounds) const {
 }
 
 void PointLog::ask_sums() {
+  const auto lacks_sum = [](const Run& run) { return run.summary.count > 0 && !run.summary.contents; };
   Run* run = std::ranges::lower_bound(runs_, first_unasked_, {}, &Run::id);
   first_unasked_ = next_;
-  while ((run = std::find_if(run, runs_.end(), [](const Run& each) { return each.summary.count > 0; })) !=
-         runs_.end()) {
+  while ((run = std::find_if(run, runs_.end(), lacks_sum)) != runs_.end()) {
     const RunId first = run->id;
     uint32_t count = 0;
     for (; run != runs_.end() && run->id < RunId{first.life, first.number + kMostSums}; ++run, ++count)
@@ -82,7 +84,7 @@ bool PointLog::answer(tap::Evidence& evidence) {
   for (Run& run : runs) {
     if (const uint64_t index = run.id.number - question.run; question.sums > 0) {
       run.for_sum = index < evidence.sums.size() ? Asked::kAnswered : Asked::kGone;
-      if (index < evidence.sums.size()) run.sum = evidence.sums[index];
+      if (index < evidence.sums.size()) run.summary.contents = evidence.sums[index];
     } else {
       run.for_details = evidence.details.size() == run.summary.count ? Asked::kAnswered : Asked::kGone;
       run.details = std::move(evidence.details);

@@ -33,9 +33,8 @@ class PointLog {
     Nanos after = kLongAgo;  // The tap had said that all packets up to this were in earlier runs.
     tap::Run summary;
 
-    Asked for_sum = Asked::kNot;  // Only a tagger is. It is of mac_term().
+    Asked for_sum = Asked::kNot;  // For a tagger's `contents`, if they did not come with the run.
     Asked for_details = Asked::kNot;
-    tap::Sum sum = 0;
     std::vector<tap::Detail> details;
 
     Bounds place(Nanos first, Nanos last) const { return {first + offset - error, last + offset + error}; }

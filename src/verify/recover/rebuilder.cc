@@ -80,8 +80,8 @@ Rebuilder::Fit Rebuilder::try_from(uint64_t place, const PointLog::Run& run, std
   }
   guess_end_ = place;
   if (traces.size() < run.passed()) return Fit::kShort;
-  const bool adds_up =
-      point_ == 0 ? adds_up_at_tagger(run, traces) : adds_up_at_witness(run.summary, traces, point_ % 2 == 1);
+  const bool adds_up = point_ == 0 ? adds_up_at_tagger(run.summary, traces)
+                                   : adds_up_at_witness(run.summary, traces, point_ % 2 == 1);
   return adds_up ? Fit::kWhole : Fit::kDiffers;
 }
 
@@ -185,7 +185,7 @@ std::optional<uint64_t> Rebuilder::find_by_sum(const PointLog::Run& run) const {
   const auto term = [&](uint64_t place) {
     return point_ == 0 ? tap::mac_term(below[place]) : below[place].digest;
   };
-  tap::Sum wanted = point_ == 0 ? run.sum : run.summary.sum;
+  tap::Sum wanted = run.summary.contents.value_or(run.summary.sum);
   for (const tap::Absent& absent : run.summary.absent) wanted -= absent.digest;
   const uint64_t from = awaited.after_taken();
   for (uint64_t place = from; place < std::min(below.end(), from + kFarReach); ++place) {

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "verify/recover/point_log.h"
+#include "tap/records.h"
 #include "verify/recover/trace.h"
 
 // Whether some packets, in any order, are those of a run. Sums are keyed and have 48 bits, so a yes is proof.
@@ -12,7 +12,7 @@ namespace cw::recover {
 // usual changes to their envelopes, and on a yes has undone them.
 bool adds_up_at_witness(const tap::Run& run, std::span<Trace> packets, bool crossed_function);
 
-// Without the tagger's answer about its sum, a yes says only that they fit the manifest.
-bool adds_up_at_tagger(const PointLog::Run& run, std::span<const Trace> packets);
+// Without its `contents`, a yes says only that they fit the manifest.
+bool adds_up_at_tagger(const tap::Run& summary, std::span<const Trace> packets);
 
 }  // namespace cw::recover
