@@ -341,6 +341,17 @@ std::vector<std::string> list_acts(const History& history) {
   return lines;
 }
 
+void print_if_asked(std::vector<std::string> lines, const std::vector<Verdict>& verdicts) {
+  if (std::getenv("CW_VERBOSE") == nullptr) return;
+  for (Verdict verdict : verdicts) {
+    const std::vector<Finding> findings = std::exchange(verdict.findings, {});
+    lines.push_back(fmt::format("{} [from {}]", format_line("", verdict, false), format_time(verdict.first_time)));
+    for (const Finding& finding : findings) lines.back() += "\n    " + format_findings({finding});
+  }
+  std::ranges::stable_sort(lines, {}, [](const std::string& line) { return line.substr(0, line.find(' ')); });
+  fmt::print("{}\n", fmt::join(lines, "\n"));
+}
+
 Audit audit(const History& history, const MemoryLedger::Chain& chain) {
   return Auditor(history, chain).run();
 }

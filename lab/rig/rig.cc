@@ -134,6 +134,7 @@ Nanos Rig::lag() {
 
 Audit Rig::finish() {
   world_.run_for(kWindDown);
+  print_if_asked(list_acts(history()), verdicts());
   return audit_of(0);
 }
 

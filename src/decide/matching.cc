@@ -25,7 +25,6 @@ bool Matching::same_bytes(const Half& a, const Half& b) const {
   return a.names.digest == b.names.digest || (rewritten && a.names.family == b.names.family);
 }
 
-// Whether one deed can leave both, or none if either is a gap's count.
 bool Matching::fit(const Half& a, const Half& b) const {
   assert(a.extra != b.extra);
   const Half& missing = a.extra ? b : a;
@@ -58,9 +57,10 @@ void Matching::for_keys(const Half& half, Each each) const {
 
 // The first half on a shelf that fits and is accepted. Each one looked at takes one from `work`, down to -1.
 template <typename Each>
-Matching::Number Matching::find(const Half& half, Shelf shelf, int64_t& work, Each accept) const {
+Matching::Number Matching::find(const Half& half, Shelf shelf, int64_t& work, Each accept, bool by_bytes) const {
   Number found = kNone;
   for_keys(half, [&](Key key) {
+    if (by_bytes && key.lag == 0) return;
     const Listing first{key.key, !half.extra, shelf, half.from - (half.extra ? key.lag : 0)};
     for (auto at = index_.lower_bound(first); found == kNone && at != index_.end(); ++at) {
       if (at->key != first.key || at->extra != first.extra || at->shelf != shelf) break;
@@ -158,6 +158,16 @@ void Matching::want_clue(Number number, bool wanted) {
   if (std::exchange(node.wants_clue, wanted) != wanted) list(number, node.half, kWantsClue, wanted);
 }
 
+Matching::Number Matching::find_twin(const Half& half) const {
+  const auto is_twin = [&](Number number) {
+    const Half& other = nodes_.at(number).half;
+    return other.budget == 0 && !other.paired && same_bytes(half, other);
+  };
+  int64_t work = kGlance;
+  const Number taken = find(half, kTaken, work, is_twin, true);
+  return taken != kNone ? taken : find(half, kFree, work = kGlance, is_twin, true);
+}
+
 Matching::Number Matching::find_wanting(const Half& missing) const {
   int64_t work = kGlance;
   return find(missing, kWantsClue, work, [](Number) { return true; });
@@ -206,7 +216,7 @@ void Matching::transfer(Archive& archive) {
     bool is_gap = half.budget > 0;
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
-                  half.may_be_late);
+                  half.may_be_late, half.paired);
     archive.number(half.hop, last_hop);
     archive.time(half.from);
     archive.time(half.to);

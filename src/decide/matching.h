@@ -38,8 +38,14 @@ class Matching {
   // The half's mate, unless that is forgotten.
   Number mate_of(Number number) const;
 
+  // Whether one deed can leave both, or none if either is a gap's count.
+  bool fit(const Half& a, const Half& b) const;
+
   // Whether both may be one packet.
   bool same_bytes(const Half& a, const Half& b) const;
+
+  // One of the other kind that fits it, has the same bytes and is not paired. It looks at only a few.
+  Number find_twin(const Half& half) const;
 
   // Lists an extra half as wanting a clue, or takes it off the list.
   void want_clue(Number number, bool wanted);
@@ -87,12 +93,11 @@ class Matching {
     bool mirror = false;
   };
 
-  bool fit(const Half& a, const Half& b) const;
   bool is_near_forgotten(const Half& half) const;
   template <typename Each>
   void for_keys(const Half& half, Each each) const;
   template <typename Each>
-  Number find(const Half& half, Shelf shelf, int64_t& work, Each accept) const;
+  Number find(const Half& half, Shelf shelf, int64_t& work, Each accept, bool by_bytes = false) const;
   void list(Number number, const Half& half, Shelf shelf, bool listed);
   void list(Number number, const Node& node, bool listed);
   void set_mates(Number number, Number mate, int change);

@@ -1,23 +1,17 @@
 #include "decide/teller.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cassert>
+#include <ranges>
 
 namespace cw::decide {
 namespace {
 
-Finding finding_about(const Half& half, Kind kind) {
-  return {.kind = kind,
-          .hop = half.hop,
-          .last_hop = half.hop,
-          .sure = half.lone && !half.near_gap,
-          .named = half.named && !half.near_gap,
-          .seen = half.seen,
-          .from = half.from,
-          .to = half.to};
+// Whether no hop above can still turn out to owe its bytes.
+bool is_traced(const Half& extra, std::span<const Outlook> hops) {
+  return std::ranges::all_of(hops.first(extra.hop + 1), [&](const Outlook& hop) { return hop.traced > extra.to; });
 }
-
-Finding::Other at(Kind kind, int hop) { return {kind, hop, hop}; }
 
 }  // namespace
 
@@ -30,6 +24,7 @@ bool Teller::is_late_arrival(const Half& a, const Half& b) const {
 void Teller::add(Half half, Fates& fates) {
   const Id entry = std::exchange(half.entry, Id::kNone);
   Matching::News news{};
+  half.paired = half.shown;
   const Number number = matching_.add(half, news);
   if (half.budget > 0 || half.shown) return;
   untold_[number] = news == Matching::News::kNewDeed && !half.may_be_late;
@@ -63,75 +58,133 @@ bool Teller::is_ready(const Half& half, Nanos now, std::span<const Outlook> hops
     return std::ranges::all_of(hops.subspan(half.hop),
                                [&](const Outlook& hop) { return hop.read > half.to; });
   }
-  return hops[half.hop].owed > half.to &&
-         std::ranges::all_of(hops.first(half.hop + 1),
-                             [&](const Outlook& hop) { return hop.traced > half.to; });
+  return hops[half.hop].owed > half.to && is_traced(half, hops);
 }
 
-// The mate that is told together with it. One that has been told names it only if they have the same bytes.
-Teller::Number Teller::partner_of(Number number) const {
-  const Number mate = matching_.mate_of(number);
-  if (mate == Matching::kNone || matching_[mate].budget > 0) return Matching::kNone;
-  return untold_.contains(mate) || matching_.same_bytes(matching_[number], matching_[mate]) ? mate
-                                                                                            : Matching::kNone;
+// The half of the other kind that is the same packet, told or not.
+Teller::Number Teller::twin_of(Number number) const {
+  const Half& half = matching_[number];
+  Number twin = matching_.mate_of(number);
+  if (twin == Matching::kNone || matching_[twin].budget > 0 || matching_[twin].paired ||
+      !matching_.same_bytes(half, matching_[twin]))
+    twin = matching_.find_twin(half);
+  // One that a gap has excused passed a tap unlogged, and says nothing of what else the gap hides.
+  const bool was_excused = twin != Matching::kNone && !untold_.contains(twin) && matching_[twin].near_gap;
+  return was_excused && !half.extra && half.near_gap ? Matching::kNone : twin;
 }
 
-void Teller::close(Number number, Fates& fates, Output& out) {
+void Teller::close(Number number, Sitting& sitting) {
+  if (untold_.erase(number) == 0) return;
   const Id entry = std::exchange(matching_[number].entry, Id::kNone);
-  if (entry != Id::kNone) fates.release(entry, {}, out);
+  if (entry != Id::kNone) sitting.fates.release(entry, {}, sitting.out);
   matching_.want_clue(number, false);
 }
 
-// Matching only keeps the count down. A half that does not count is a sequel, unless a gap may explain it or
-// a finding has said all.
-bool Teller::is_hidden(Number number, Number partner, Output& out) const {
-  if (untold_.at(number) || untold_.contains(partner)) return false;
-  const Half& half = matching_[number];
-  if (half.near_gap && half.extra) out.excused.push_back({half.hop, half.seen, half.cause});
-  return half.near_gap || (partner != Matching::kNone && is_late_arrival(half, matching_[partner]));
-}
-
-// Gives nothing while it is too soon to say.
-std::optional<Finding> Teller::describe(Number number, Number partner, Nanos now,
-                                        std::span<const Outlook> hops, const Fates& fates) const {
-  const bool alone = partner == Matching::kNone;
-  const Half& half = matching_[number];
-  const Half& other = alone ? half : matching_[partner];
-  const Half& missing = half.extra ? other : half;
-  if (alone && !is_ready(half, now, hops)) return std::nullopt;
-  const auto origin =
-      fates.origin(missing.entry != Id::kNone ? missing.entry : (half.extra ? half : other).entry);
+// Gives nothing while the hops above have yet to say which packet it was.
+std::optional<Finding> Teller::describe(const Half& half, const Half* other, const Sitting& sitting) const {
+  const Half& missing = other != nullptr && half.extra ? *other : half;
+  const Half& extra = other != nullptr && !half.extra ? *other : half;
+  const auto origin = sitting.fates.origin(missing.entry != Id::kNone ? missing.entry : extra.entry);
   if (!origin) return std::nullopt;
-  Finding finding = !alone       ? of_pair(missing, half.extra ? half : other)
-                    : half.extra ? of_extra(half, hops)
-                                 : of_missing(half, hops);
+  const Readings readings(chain_, sitting.hops);
+  const Kind kind = missing.hop != extra.hop          ? Kind::kReroute
+                    : is_late_arrival(missing, extra) ? Kind::kDrop
+                                                      : Kind::kModify;
+  Finding finding = other != nullptr ? readings.of_pair(missing, extra, kind)
+                    : half.extra     ? readings.of_extra(half)
+                                     : readings.of_missing(half);
   finding.packet = origin->packet;
   finding.sure &= !origin->is_guess;
-  if (missing.near_gap) {  // It may as well be any of those that the gaps paid for.
-    finding.from = std::min(finding.from, hops[missing.hop].gaps_from - (missing.extra ? 0 : kStallLimit));
-    finding.to = std::max(finding.to, now);
+  if (other != nullptr && !extra.near_gap) {  // Its extra half shows which packet it is.
+    finding.named = missing.named;
+  } else if (missing.near_gap) {  // It may as well be any of those that the gaps paid for.
+    finding.from =
+        std::min(finding.from, sitting.hops[missing.hop].gaps_from - (missing.extra ? 0 : kStallLimit));
+    finding.to = std::max(finding.to, sitting.now);
   }
   return finding;
 }
 
+// Tells an untold half, with another if there is one. Returns false if it is too soon.
+bool Teller::tell(Number first, Number second, Sitting& sitting) {
+  Half& half = matching_[first];
+  Half* other = second == Matching::kNone ? nullptr : &matching_[second];
+  const bool both_untold = untold_.contains(second);
+  const int proven = untold_.at(first) + (both_untold && untold_.at(second));
+  const bool is_excused = proven == 0 && half.near_gap && (!both_untold || other->near_gap);
+  const bool is_no_news = other != nullptr && !both_untold && !other->near_gap && is_late_arrival(half, *other);
+  if (!is_excused && !is_no_news) {
+    std::optional<Finding> finding = describe(half, other, sitting);
+    if (!finding) return false;
+    // Its twin's finding has counted this deed.
+    const bool is_counted = other != nullptr && !both_untold && !other->near_gap;
+    const bool counts = !is_counted && (proven > 0 || (sitting.spare > 0 && !half.may_be_late));
+    sitting.spare -= counts ? 1 : 0;
+    (counts ? sitting.out.findings : sitting.out.sequels).push_back(*std::move(finding));
+  }
+  sitting.spare += proven;
+  for (const Half* each : {&half, both_untold ? other : nullptr}) {
+    if (is_excused && each != nullptr && each->extra)
+      sitting.out.excused.push_back({each->hop, each->seen, each->cause});
+  }
+  half.paired = other != nullptr ? !is_excused : half.entry != Id::kNone && half.extra;
+  if (other != nullptr) other->paired = !is_excused;
+  close(first, sitting);
+  close(second, sitting);
+  return true;
+}
+
+// Each missing packet is told with the first extra one of its connection that came out of its hop after it
+// went in. It waits while that may yet turn out to be another packet.
+void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sitting) {
+  const auto key_of = [&](const Half& half) {
+    return std::pair(half.hop, chain_[half.hop].rules.rewrites ? 0 : half.names.connection);
+  };
+  std::map<std::pair<int, uint32_t>, std::multimap<Nanos, Number>> extras;
+  for (const Number number : numbers) {
+    const Half& half = matching_[number];
+    if (half.extra && half.clue == Half::kNoClue) extras[key_of(half)].emplace(half.seen.hi, number);
+  }
+  boost::unordered_flat_set<Number> awaited;
+  // The latest first, so that an earlier loss does not take the altered form of a later packet.
+  for (const Number number : numbers | std::views::reverse) {
+    const Half& half = matching_[number];
+    if (half.extra) continue;
+    std::multimap<Nanos, Number>& near = extras[key_of(half)];
+    const auto next = near.lower_bound(half.seen.lo);
+    const bool fits = next != near.end() && matching_.fit(half, matching_[next->second]);
+    const Number altered = fits ? near.extract(next).mapped() : Matching::kNone;
+    const bool ready = is_ready(half, sitting.now, sitting.hops) &&
+                       (!fits || is_traced(matching_[altered], sitting.hops));
+    if (!ready || !tell(number, altered, sitting)) awaited.insert(altered);
+  }
+  for (const Number number : numbers) {
+    const Half& half = matching_[number];
+    if (half.extra && untold_.contains(number) && !awaited.contains(number) &&
+        is_ready(half, sitting.now, sitting.hops))
+      tell(number, Matching::kNone, sitting);
+  }
+}
+
 void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output& out) {
-  for (auto at = untold_.begin(); at != untold_.end();) {
-    auto [number, counts] = *at;
-    const Number partner = partner_of(number);
-    if (!is_hidden(number, partner, out)) {
-      std::optional<Finding> finding = describe(number, partner, now, hops, fates);
-      if (!finding) {
-        ++at;
-        continue;
-      }
-      if (const auto mate = untold_.extract(partner)) {
-        counts |= mate.mapped();
-        close(partner, fates, out);
-      }
-      (counts ? out.findings : out.sequels).push_back(*std::move(finding));
-    }
-    close(number, fates, out);
-    at = untold_.erase(at);
+  Sitting sitting{now, hops, fates, out};
+  std::vector<Number> numbers;
+  for (const auto& [number, is_proven] : untold_) numbers.push_back(number);
+  boost::unordered_flat_set<Number> awaited;
+  for (const Number number : numbers) {
+    if (!untold_.contains(number)) continue;
+    const Number twin = twin_of(number);
+    const bool is_excused = matching_[number].near_gap && !untold_.at(number);
+    if ((twin != Matching::kNone || is_excused) && !tell(number, twin, sitting)) awaited.insert({number, twin});
+  }
+  std::erase_if(numbers, [&](Number number) { return !untold_.contains(number) || awaited.contains(number); });
+  tell_alone_or_altered(numbers, sitting);
+
+  // The matching had paired these with halves that were told otherwise.
+  for (auto& [number, is_proven] : untold_) {
+    const Half& half = matching_[number];
+    if (sitting.spare == 0) break;
+    if (!half.may_be_late && !std::exchange(is_proven, true)) --sitting.spare;
   }
   std::erase_if(blocked_, [&](const Kept& kept) {
     const auto origin = fates.origin(kept.entry);
@@ -140,71 +193,6 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
     if (kept.entry != Id::kNone) fates.release(kept.entry, {}, out);
     return true;
   });
-}
-
-Finding Teller::of_pair(const Half& missing, const Half& extra) const {
-  const Kind kind = missing.hop != extra.hop          ? Kind::kReroute
-                    : is_late_arrival(missing, extra) ? Kind::kDrop
-                                                      : Kind::kModify;
-  Finding finding = finding_about(missing, kind);
-  finding.last_hop = extra.hop;
-  finding.sure &= extra.lone && !extra.near_gap;
-  finding.from = std::min(missing.from, extra.from);
-  finding.to = std::max(missing.to, extra.to);
-  if (!finding.sure && kind != Kind::kDrop)
-    finding.others = {at(Kind::kDrop, missing.hop), at(Kind::kInject, extra.hop)};
-  return finding;
-}
-
-// The extra half of a greater deed can hide in a gap, among a function's own packets, or among copies.
-Finding Teller::of_missing(const Half& half, std::span<const Outlook> hops) const {
-  Finding finding = finding_about(half, Kind::kDrop);
-  const auto hides = [&](const Outlook& hop) { return std::max(hop.entry_gap, hop.exit_gap) >= half.from; };
-  if (chain_[half.hop].rules.may_send || hides(hops[half.hop]))
-    finding.others.push_back(at(Kind::kModify, half.hop));
-  for (int hop = half.hop + 1; chain_[half.hop].kind == Hop::kLink && hop < std::ssize(hops); ++hop) {
-    if (chain_[hop].kind == Hop::kLink && (!half.lone || hides(hops[hop]))) {
-      finding.others.push_back({Kind::kReroute, half.hop, hop});
-    }
-  }
-  return finding;
-}
-
-// The missing half of a greater deed can hide in a gap, or in a stream that has not drained.
-Finding Teller::of_extra(const Half& half, std::span<const Outlook> hops) const {
-  Finding finding = finding_about(half, Kind::kInject);
-  if (half.clue != Half::kNoClue) {
-    finding.kind = half.clue == Half::kAltered ? Kind::kModify : Kind::kReroute;
-    finding.hop = half.clue_hop;
-    finding.sure &= half.clue != Half::kAltered && half.entry != Id::kNone;
-    finding.others = {at(Kind::kInject, half.hop)};
-  }
-  for (int hop = half.hop; hop >= 0; --hop) {
-    if (hop < half.hop && (chain_[hop].kind != Hop::kLink || chain_[half.hop].kind == Hop::kMirror)) continue;
-    Nanos since = kForever;
-    const auto look_up = [&](uint64_t name) {
-      const auto stream = hops[hop].streams.find(name);
-      if (stream != hops[hop].streams.end()) since = std::min(since, stream->second);
-    };
-    look_up(half.names.digest);
-    if (hop == half.hop) look_up(chain_[hop].rules.rewrites ? 0 : half.names.connection);
-    if (since > half.to && hops[hop].exit_gap < half.from - kStallLimit) continue;
-    const Finding::Other other{hop == half.hop ? Kind::kModify : Kind::kReroute, hop, half.hop};
-    if (other.kind != finding.kind || other.hop != finding.hop) finding.others.push_back(other);
-    finding.from = std::min(finding.from, since);
-  }
-  if (half.may_be_late) finding.others.push_back(at(Kind::kDrop, half.hop));
-  // It may have been forged further up, and have passed a witness that was blind.
-  if (half.hop > 0 && chain_[half.hop].rules.may_drop && hops[half.hop].entry_gap + kLateLimit >= half.from) {
-    finding.others.push_back(at(Kind::kInject, half.hop - 1));
-  }
-  for (const int point : chain_[half.hop].from) {
-    if (point < 2 || chain_[point - 1].kind != Hop::kFunction || hops[half.hop].entry_gap < half.from)
-      continue;
-    finding.others.push_back(at(Kind::kInject, point - 1));
-    finding.others.push_back(at(Kind::kInject, point - 2));
-  }
-  return finding;
 }
 
 void Teller::forget(Nanos now, size_t most) {

@@ -1,26 +1,15 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <span>
-
 #include "decide/matching.h"
+#include "decide/readings.h"
 
 namespace cw::decide {
 
-// What a hop's instances know at the end of a tick.
-struct Outlook {
-  Nanos read = kForever;       // No exit that is yet to be read came before this.
-  Nanos owed = kForever;       // No entry from before this can still go missing...
-  Nanos traced = kForever;     // ...and none whose bytes have turned up below can still give a clue.
-  Nanos entry_gap = kLongAgo;  // How far gaps reach.
-  Nanos exit_gap = kLongAgo;
-  Nanos gaps_from = kForever;  // When the latest unbroken series of them began.
-  // Since when each stream has not drained, by digest and by connection.
-  boost::unordered_flat_map<uint64_t, Nanos> streams;
-};
-
 // Turns halves into findings. A half waits until its other half, if it is a lone packet's, would be proven
 // too.
+//
+// The matching says only how many findings there may be. Which halves are told together goes by their bytes
+// first, and then by their connection. What is told beyond that number is a sequel.
 class Teller {
  public:
   explicit Teller(const Chain& chain) : chain_(chain), matching_(chain) {}
@@ -53,20 +42,26 @@ class Teller {
     Id entry = Id::kNone;
   };
 
+  // One call of tell().
+  struct Sitting {
+    Nanos now;
+    std::span<const Outlook> hops;
+    Fates& fates;
+    Output& out;
+    int spare = 0;  // Deeds that are proven, and that no finding has counted.
+  };
+
   bool is_late_arrival(const Half& a, const Half& b) const;
   bool is_ready(const Half& half, Nanos now, std::span<const Outlook> hops) const;
-  Number partner_of(Number number) const;
-  bool is_hidden(Number number, Number partner, Output& out) const;
-  std::optional<Finding> describe(Number number, Number partner, Nanos now, std::span<const Outlook> hops,
-                                  const Fates& fates) const;
-  void close(Number number, Fates& fates, Output& out);
-  Finding of_pair(const Half& missing, const Half& extra) const;
-  Finding of_missing(const Half& half, std::span<const Outlook> hops) const;
-  Finding of_extra(const Half& half, std::span<const Outlook> hops) const;
+  Number twin_of(Number number) const;
+  bool tell(Number first, Number second, Sitting& sitting);
+  void tell_alone_or_altered(std::span<const Number> numbers, Sitting& sitting);
+  std::optional<Finding> describe(const Half& half, const Half* other, const Sitting& sitting) const;
+  void close(Number number, Sitting& sitting);
 
   Chain chain_;
   Matching matching_;
-  std::map<Number, bool> untold_;  // Whether each counts as a finding.
+  std::map<Number, bool> untold_;  // Whether each has proven one more deed.
   std::vector<Kept> blocked_;
 };
 

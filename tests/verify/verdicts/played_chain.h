@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/rig/audit.h"
 #include "lab/rig/sim_chain.h"
 #include "lab/rig/sim_tap.h"
 #include "lab/sim/world.h"
@@ -114,6 +115,7 @@ class PlayedChain {
   // Sequels are counted apart, as "sequel drop dpi>exit".
   Counts findings() {
     world.run_for(20 * kSecond);
+    print_if_asked({}, saved().verdicts);
     constexpr std::array kKinds{"drop ", "modify ", "inject ", "reroute "};
     Counts counts;
     for (const Verdict& verdict : saved().verdicts) {

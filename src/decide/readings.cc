@@ -1,0 +1,117 @@
+#include "decide/readings.h"
+
+#include <algorithm>
+
+namespace cw::decide {
+namespace {
+
+// An altered packet that comes out later than this may as well be another, which was added.
+constexpr Nanos kSideBySide = 5 * kMillisecond;
+
+Finding finding_about(const Half& half, Kind kind) {
+  return {.kind = kind,
+          .hop = half.hop,
+          .last_hop = half.hop,
+          .sure = half.lone && !half.near_gap,
+          .named = half.named && !half.near_gap,
+          .seen = half.seen,
+          .from = half.from,
+          .to = half.to};
+}
+
+}  // namespace
+
+void add_other(Finding& finding, Kind kind, int hop, int last_hop) {
+  const Finding::Other other{kind, hop, last_hop};
+  const bool is_stated = other == Finding::Other{finding.kind, finding.hop, finding.last_hop};
+  if (!is_stated && std::ranges::count(finding.others, other) == 0) finding.others.push_back(other);
+}
+
+// Whether a gap anywhere, or a copy, may hide the other half of a greater deed.
+bool Readings::is_troubled(const Half& half) const {
+  return !half.lone || half.may_be_late || std::ranges::any_of(hops_, [&](const Outlook& hop) {
+    return std::max(hop.entry_gap, hop.exit_gap + kStallLimit) >= half.from;
+  });
+}
+
+// The packet may also have gone on unlogged, and have been harmed further down.
+void Readings::add_for_missing(Finding& finding, const Half& half) const {
+  for (int hop = half.hop; hop < std::ssize(hops_); ++hop) {
+    if (!chain_[hop].rules.may_drop) add_other(finding, Kind::kDrop, hop, hop);
+    add_other(finding, Kind::kModify, hop, hop);
+    for (int last = hop + 1; chain_[hop].kind != Hop::kMirror && last < std::ssize(hops_); ++last) {
+      if (chain_[last].kind == Hop::kLink) add_other(finding, Kind::kReroute, hop, last);
+    }
+    if (hops_[hop].exit_gap < half.from) return;
+  }
+}
+
+// Or it may have come in further up, and have passed unlogged.
+void Readings::add_for_extra(Finding& finding, const Half& half) const {
+  if (half.may_be_late) add_other(finding, Kind::kDrop, half.hop, half.hop);
+  for (std::vector<int> hops{half.hop}; !hops.empty();) {
+    const int hop = hops.back();
+    hops.pop_back();
+    if (!chain_[hop].rules.may_send) add_other(finding, Kind::kInject, hop, hop);
+    add_other(finding, Kind::kModify, hop, hop);
+    for (int first = 0; chain_[hop].kind != Hop::kMirror && first < hop; ++first) {
+      if (chain_[first].kind == Hop::kLink) add_other(finding, Kind::kReroute, first, hop);
+    }
+    if (hops_[hop].entry_gap + (chain_[hop].rules.may_drop ? kLateLimit : 0) < half.from) continue;
+    for (const int point : chain_[hop].from) {
+      if (point > 0 && std::ranges::count(hops, point - 1) == 0) hops.push_back(point - 1);
+    }
+    std::ranges::sort(hops);  // So none is looked at twice.
+  }
+}
+
+Finding Readings::of_missing(const Half& half) const {
+  Finding finding = finding_about(half, Kind::kDrop);
+  if (chain_[half.hop].rules.may_send) add_other(finding, Kind::kModify, half.hop, half.hop);
+  if (is_troubled(half)) add_for_missing(finding, half);
+  return finding;
+}
+
+Finding Readings::of_extra(const Half& half) const {
+  Finding finding = finding_about(half, Kind::kInject);
+  if (half.clue != Half::kNoClue) {
+    finding.kind = half.clue == Half::kAltered ? Kind::kModify : Kind::kReroute;
+    finding.hop = half.clue_hop;
+    finding.sure &= half.clue != Half::kAltered && half.entry != Id::kNone;
+    add_other(finding, Kind::kInject, half.hop, half.hop);
+  }
+  // The missing half of a greater deed can also hide in a stream that has not drained.
+  Nanos since = kForever;
+  for (int hop = 0; hop <= half.hop; ++hop) {
+    const auto look_up = [&](uint64_t name) {
+      const auto stream = hops_[hop].streams.find(name);
+      if (stream != hops_[hop].streams.end()) since = std::min(since, stream->second);
+    };
+    look_up(half.names.digest);
+    if (hop == half.hop) look_up(chain_[hop].rules.rewrites ? 0 : half.names.connection);
+  }
+  finding.from = std::min(finding.from, since);
+  const bool was_held = chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
+  if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
+  return finding;
+}
+
+Finding Readings::of_pair(const Half& missing, const Half& extra, Kind kind) const {
+  Finding finding = finding_about(missing, kind);
+  finding.last_hop = extra.hop;
+  finding.sure &= extra.lone;
+  finding.from = std::min(missing.from, extra.from);
+  finding.to = std::max(missing.to, extra.to);
+  const bool is_apart = kind == Kind::kModify && extra.seen.lo > missing.seen.hi + kSideBySide;
+  if (is_apart || !finding.sure || extra.near_gap) {
+    add_other(finding, Kind::kDrop, missing.hop, missing.hop);
+    add_other(finding, Kind::kInject, extra.hop, extra.hop);
+  }
+  if (is_troubled(missing) || is_troubled(extra)) {
+    add_for_missing(finding, missing);
+    add_for_extra(finding, extra);
+  }
+  return finding;
+}
+
+}  // namespace cw::decide
