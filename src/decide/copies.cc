@@ -37,7 +37,7 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   bool is_plain = entered == 1 && left == 0 && size() == 1 && must + may + open + credited + traced == 0 &&
                   exits.empty() && suspects == 0 && health == Health::kHealthy;
   bool has_ttl = most_ttl != 0;
-  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early);
+  archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early, steep);
   archive.names(names);
   if (has_ttl) archive.number(least_ttl);
   if (has_ttl) archive.number(most_ttl);
@@ -76,7 +76,15 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
 void Claim::transfer(Archive& archive, Fates& fates, size_t hops) {
   archive.list(entries, [&](Id& id) { fates.transfer_hold(archive, id); });
   archive.list(exits, [&](Id& id) { fates.transfer_id(archive, id); });
-  ending.transfer(archive, hops);
+  bool is_steep = steep.has_value();
+  bool has_ending = ending.fate != Fate::kVouched || ending.dies;
+  archive.flags(is_steep, has_ending);
+  archive.require(!entries.empty());
+  if (has_ending) ending.transfer(archive, hops);
+  if (!is_steep || !archive.ok()) return;
+  if (!steep) steep = Seen{source_of(entries.front())};
+  archive.number(steep->connection);
+  archive.bounds(steep->lo, steep->hi);
 }
 
 }  // namespace cw::decide

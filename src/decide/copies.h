@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "decide/deadlines.h"
 #include "decide/fates.h"
 
 namespace cw::decide {
@@ -52,9 +53,14 @@ struct Copies {
   bool shared = false;  // They are of several connections.
   bool spoilt =
       false;  // A count cannot vouch for them: one is overdue, or a harmed one could pass for another.
+  bool steep = false;  // A function has lowered a TTL by more than its routers can.
   bool early = false;  // One came out in a shadow, too soon to be vouched for.
 
   uint32_t size() const { return entries.size(); }
+
+  bool is_past(uint32_t index, Cutoff cutoff) const {
+    return index < size() && cutoff.covers(entries[index].lo, entries[index].hi);
+  }
 
   void add(const Sighting& entry, Id id, bool ttl_counts);
   // Lets go of the entries that all marks have passed, and the exits that no open entry can have been.
@@ -66,7 +72,8 @@ struct Copies {
 struct Claim {
   Few<Id> entries;
   Few<Id> exits;
-  Ending ending;  // The worst of the exits that are settled, and no longer listed.
+  Ending ending;              // The worst of the exits that are settled, and no longer listed.
+  std::optional<Seen> steep;  // The first entry, if its class was.
 
   void transfer(Archive& archive, Fates& fates, size_t hops);
 };

@@ -7,6 +7,8 @@
 namespace cw::decide {
 namespace {
 
+constexpr int kMostRouters = 7;  // In one function.
+
 void extend(Nanos& until, Nanos to) { until = std::max(until, to); }
 
 }  // namespace
@@ -118,6 +120,9 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   if (copies != nullptr && copies->must < copies->size()) {
     tick.fates.set_above(id, copies->entries[copies->must].id, copies->entered > 1 || was_recalled);
   }
+  if (copies != nullptr && kind_ == Hop::kFunction && copies->health == Health::kHealthy) {
+    copies->steep |= exit.ttl + kMostRouters < copies->least_ttl;
+  }
   if (exit.role == Sighting::kPiece && !harmed) return;
 
   if (copies != nullptr) {
@@ -148,7 +153,8 @@ void Counter::take_oldest(Classes::iterator found, const Sighting& exit, Id id, 
   Copies& copies = found->second;
   // Whichever entry this was, it came no earlier than the first. But a function's own packet proves nothing.
   if (++copies.left == 1 && !copies.mixed && (rules_.may_drop || !rules_.may_send)) {
-    lane_of(copies.source).add_overtaker(source_of(id).instance, copies.born, exit.hi, true);
+    lane_of(copies.source)
+        .add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, true);
   }
   if (++copies.may < copies.size()) return;
   claim(copies, copies.size(), ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
@@ -174,7 +180,8 @@ void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bo
     const bool is_own = rules_.may_send && !rules_.may_drop;
     lane.shadow.add_overtaker(copies.born, exit.hi,
                               !is_branched_ && !is_own && exit.lo > std::max(forgot_until_, shed_until_));
-    if (!copies.early && !is_own) lane.add_overtaker(source_of(id).instance, copies.born, exit.hi, false);
+    if (!copies.early && !is_own)
+      lane.add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, false);
   }
   if (copies.left < copies.entered || copies.must < copies.size()) return;
   for (uint32_t i = copies.may; i < copies.size(); ++i)
@@ -219,6 +226,8 @@ void Counter::claim(Copies& copies, uint32_t end, Ending ending, Tick& tick) {
     return;
   }
   Claim& claim = claims_.emplace_back();
+  if (copies.steep)
+    claim.steep = {source_of(entries[0].id), entries[0].connection, entries[0].lo, entries[0].hi};
   for (const Copies::Entry& entry : entries) claim.entries.push_back(entry.id);
   for (const Copies::Exit& exit : copies.exits) {
     if (exit.id != Id::kNone) claim.exits.push_back(exit.id);
@@ -232,7 +241,25 @@ void Counter::erase(Classes::iterator found) {
   classes_.erase(found);
 }
 
-void Counter::resolve(Fates& fates, Output& out) {
+// Functions could share the work of killing a packet, so that none takes it from healthy to dead. A steep
+// fall of its TTL is therefore an alteration, if the packet dies further down.
+void Counter::tell_killed(Claim& claim, Tick& tick) {
+  const uint64_t name = static_cast<uint64_t>(claim.entries.front());
+  Half half = half_of({name, name}, 0, *claim.steep);
+  half.from = half.seen.lo;
+  half.to = tick.now;
+  half.lone = half.named = claim.entries.size() == 1;
+  half.entry = claim.entries.front();
+  tick.teller.add(half, tick.fates);
+  half.extra = half.harmed = true;
+  half.entry = Id::kNone;
+  half.seen.hi = tick.now;
+  tick.teller.add(half, tick.fates);
+  claim.ending = ending(Fate::kMissing);
+}
+
+void Counter::resolve(Tick& tick) {
+  Fates& fates = tick.fates;
   std::erase_if(claims_, [&](Claim& claim) {
     const auto settled = std::ranges::remove_if(claim.exits, [&](Id exit) {
       const std::optional<Ending> ending = fates.ending(exit);
@@ -241,8 +268,9 @@ void Counter::resolve(Fates& fates, Output& out) {
     });
     claim.exits.erase(settled.begin(), settled.end());
     if (!claim.exits.empty()) return false;
+    if (claim.steep && claim.ending.dies) tell_killed(claim, tick);
     if (claim.ending.fate == Fate::kMissing && claim.entries.size() > 1) claim.ending.fate = Fate::kCopies;
-    for (const Id entry : claim.entries) fates.release(entry, claim.ending, out);
+    for (const Id entry : claim.entries) fates.release(entry, claim.ending, tick.out);
     return true;
   });
   for (auto& [key, copies] : classes_) {

@@ -57,7 +57,7 @@ class Counter {
   void look(Outlook& outlook) const;
 
   // Settles the entries whose exits are settled.
-  void resolve(Fates& fates, Output& out);
+  void resolve(Tick& tick);
   // Keeps at most so many in each list of recalled packets.
   void shed(size_t most);
 
@@ -99,16 +99,18 @@ class Counter {
   void add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
                     Tick& tick);
   void claim(Copies& copies, uint32_t end, Ending ending, Tick& tick);
+  void tell_killed(Claim& claim, Tick& tick);
   void erase(Classes::iterator found);
 
   struct Limits {
-    Nanos overdue = 0;
-    Nanos likely_overdue = 0;
+    Cutoff overdue;  // The entries that have been held too long.
+    Cutoff hidden;   // Those that are not worth waiting for, if they may have left unlogged.
   };
   Limits limits_of(const Copies& copies, Nanos bound);
   bool has_work(const Copies& copies, Limits limits, Nanos now) const;
   void expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick);
   void expire_kept(Copies& copies, Limits limits, Tick& tick);
+  void give_up_hidden(Copies& copies, Limits limits, Tick& tick);
   bool give_clue(Copies& copies, uint32_t index, Tick& tick);
   Ending ending(Fate fate, Cause cause = 0) const { return {fate, static_cast<uint8_t>(hop_), cause}; }
 

@@ -78,29 +78,43 @@ bool Counter::give_clue(Copies& copies, uint32_t index, Tick& tick) {
 
 // Copies from several sources have no common order, so only the longest limit holds for them.
 Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound) {
-  if (copies.mixed) return {bound - rules_.patience, bound - rules_.patience};
-  const Lane& lane = lane_of(copies.source);
-  const Nanos likely = std::max(lane.likely_overdue(), bound - rules_.patience);
-  // A function that may drop is accused of nothing by its limit.
-  return {rules_.may_drop ? likely : std::max(lane.overdue(), bound - rules_.patience), likely};
+  Limits limits{{bound - rules_.patience}, {bound - rules_.patience}};
+  if (!copies.mixed) {
+    const Lane& lane = lane_of(copies.source);
+    limits.hidden.overtaken = lane.likely_overdue();
+    // A function that may drop is accused of nothing by its limit.
+    limits.overdue.overtaken = rules_.may_drop ? lane.likely_overdue() : lane.overdue();
+  }
+  if (exit_gap_until_ + kOvertakenLimit < bound) {
+    limits.hidden.entered = std::max(limits.hidden.entered, unbounded_exit_gap_until_ + kOvertakenLimit);
+  }
+  return limits;
 }
 
 bool Counter::has_work(const Copies& copies, Limits limits, Nanos now) const {
-  if (copies.may > 0 || copies.entries.front().hi < limits.overdue) return true;
+  if (copies.may > 0 || copies.is_past(0, limits.overdue)) return true;
   if (copies.open == copies.size()) return false;
-  const Copies::Entry& oldest = copies.entries[copies.open];
-  if (oldest.hi < limits.likely_overdue && oldest.lo <= exit_gap_until_) return true;
+  if (copies.is_past(copies.open, limits.hidden) && copies.entries[copies.open].lo <= exit_gap_until_)
+    return true;
   return copies.suspects > 0 && copies.suspect_from + kDetourWait < now;
+}
+
+void Counter::give_up_hidden(Copies& copies, Limits limits, Tick& tick) {
+  uint32_t end = copies.open;
+  while (copies.is_past(end, limits.hidden) && copies.entries[end].lo <= exit_gap_until_) ++end;
+  claim(copies, end, ending(Fate::kGap, exit_gap_cause_), tick);
 }
 
 // Limits never fall along a class, so no other way of giving exits to entries leaves fewer overdue.
 void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick) {
-  const auto before = [&](Nanos time) -> uint32_t {
-    return std::ranges::lower_bound(copies.entries, time, {}, &Copies::Entry::hi) - copies.entries.begin();
+  const auto count = [&](Cutoff cutoff) {
+    uint32_t past = 0;
+    while (copies.is_past(past, cutoff)) ++past;
+    return past;
   };
   const auto in_gap = [&](uint32_t index) { return copies.entries[index].lo <= exit_gap_until_; };
   const Ending lost = ending(copies.entered == 1 ? Fate::kMissing : Fate::kCopies);
-  const uint32_t overdue = before(limits.overdue);
+  const uint32_t overdue = count(limits.overdue);
 
   if (copies.left == 0 && copies.suspects > 0 &&
       (copies.suspect_from + kDetourWait < tick.now || (overdue > 0 && in_gap(0)))) {
@@ -123,18 +137,15 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
       expect(copies.names, copies.entries[copies.may].hi, is_watched, tick.now);
   }
 
+  give_up_hidden(copies, limits, tick);
   // An entry waits for a cut until its limit, and for kLongestCopies if there can be one.
-  const uint32_t likely = before(limits.likely_overdue);
-  uint32_t hidden = copies.open;
-  while (hidden < likely && in_gap(hidden)) ++hidden;
-  claim(copies, hidden, ending(Fate::kGap, exit_gap_cause_), tick);
-  claim(copies, copies.spoilt ? overdue : std::min(overdue, before(tick.now - kLongestCopies)), lost, tick);
+  claim(copies, copies.spoilt ? overdue : std::min(overdue, count({tick.now - kLongestCopies})), lost, tick);
 }
 
 // A function that may drop owes nothing. An entry with no cut rests on every exit that may have been it.
 void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
   uint32_t due = 0;
-  for (; due < copies.size() && copies.entries[due].hi < limits.overdue; ++due) {
+  for (; copies.is_past(due, limits.overdue); ++due) {
     const Copies::Entry& entry = copies.entries[due];
     Ending fate;
     if (entry.lo <= exit_gap_until_) {
@@ -153,6 +164,7 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
     claim(copies, due + 1, fate, tick);
   }
   claim(copies, due, ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
+  give_up_hidden(copies, limits, tick);
   copies.may = std::max(copies.may, due);
   copies.must = std::max(copies.must, due);
 }

@@ -28,9 +28,10 @@ void Counter::rename(const std::function<void(Names&)>& rename) {
     while (classes_.contains(key)) ++key;
     classes_.emplace(key, std::move(copies));
   }
-  for (Recall* recall : {&recall_, &expected_}) {
-    recall->rename([&](uint64_t name) { return name_of(renamed({name, name})); });
-  }
+  const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
+  recall_.rename(new_name);
+  expected_.rename(new_name);
+  for (Lane& lane : lanes_) lane.rename(new_name);
 }
 
 void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
@@ -45,7 +46,9 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
     archive.number(forgot_cause_);
   }
   archive.time(last_exit_);
-  archive.list(lanes_, [&](Lane& lane) { lane.transfer(archive); });
+  archive.list(lanes_, [&](Lane& lane) {
+    lane.transfer(archive, !classes_.empty() || (!rules_.may_drop && recall_.size() > 0));
+  });
   recall_.transfer(archive, now);
   expected_.transfer(archive, now);
   archive.list(claims_, [&](Claim& claim) {

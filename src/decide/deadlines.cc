@@ -4,23 +4,33 @@
 
 namespace cw::decide {
 
-void Overtakers::add(Nanos entered, Nanos left) {
-  if (entered <= newest_[0]) return;
-  newest_[0] = entered;
-  for (int i = 1; i < kOvertakers && newest_[i - 1] > newest_[i]; ++i) std::swap(newest_[i - 1], newest_[i]);
+void Overtakers::add(uint64_t name, Nanos entered, Nanos left) {
+  if (entered <= newest_[0].entered) return;
+  size_t at = std::ranges::find(newest_, name, &Overtaker::name) - newest_.begin();
+  if (at == newest_.size()) at = 0;
+  newest_[at] = {name, std::max(entered, newest_[at].entered)};
+  while (++at < newest_.size() && newest_[at - 1].entered > newest_[at].entered)
+    std::swap(newest_[at - 1], newest_[at]);
   last_left_ = left;
 }
 
 void Overtakers::advance(Nanos bound) {
-  if (last_left_ != kLongAgo) limits_.push_back({newest_[0], last_left_ + kOvertakenLimit});
+  if (last_left_ != kLongAgo) limits_.push_back({newest_[0].entered, last_left_ + kOvertakenLimit});
   last_left_ = kLongAgo;
   auto limit = limits_.begin();
   for (; limit != limits_.end() && limit->due < bound; ++limit) passed_ = limit->entered;
   limits_.erase(limits_.begin(), limit);
 }
 
+void Overtakers::rename(const std::function<uint64_t(uint64_t)>& renamed) {
+  for (Overtaker& each : newest_) each.name = renamed(each.name);
+}
+
 void Overtakers::transfer(Archive& archive) {
-  for (Nanos& entered : newest_) archive.time(entered);
+  for (Overtaker& each : newest_) {
+    archive.time(each.entered);
+    if (each.entered != kLongAgo) archive.name(each.name);
+  }
   archive.time(passed_);
   archive.list(limits_, [&](Limit& limit) {
     archive.time(limit.entered);
@@ -40,12 +50,11 @@ void Shadow::add(const Gap& gap) {
 }
 
 void Shadow::add_overtaker(Nanos entered, Nanos left, bool counts) {
-  if (entered <= gap_end_) return;
+  if (entered + kTick <= gap_end_) return;  // The clocks' error must not cost the first run after the gap.
   const Nanos end = left + kOvertakenLimit;
-  if (counts && ++overtakers_ >= unlogged_ + kOvertakers) until_ = std::min(until_, end);
-  if (++in_row_ >= std::min(unlogged_, kMostTwinsInRow) + kOvertakers) {
-    unvouched_until_ = std::min(unvouched_until_, end);
-  }
+  if (counts && entered > gap_end_ && ++overtakers_ >= unlogged_ + kOvertakers)
+    until_ = std::min(until_, end);
+  if (++in_row_ >= kLongRow) unvouched_until_ = std::min(unvouched_until_, end);
 }
 
 void Shadow::add_stranger() {
@@ -61,10 +70,10 @@ void Shadow::transfer(Archive& archive) {
   archive.number(cause_);
 }
 
-void Lane::add_overtaker(uint8_t to, Nanos entered, Nanos left, bool proven) {
+void Lane::add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, bool proven) {
   auto way = std::ranges::find(ways_, to, &Way::to);
   if (way == ways_.end()) way = ways_.insert(way, {.to = to});
-  (proven ? way->proven : way->likely).add(entered, left);
+  (proven ? way->proven : way->likely).add(name, entered, left);
 }
 
 void Lane::advance(Nanos bound, std::span<const uint8_t> instances) {
@@ -83,10 +92,19 @@ void Lane::advance(Nanos bound, std::span<const uint8_t> instances) {
   likely_overdue_ = passed_on_any;
 }
 
-void Lane::transfer(Archive& archive) {
+void Lane::rename(const std::function<uint64_t(uint64_t)>& renamed) {
+  for (Way& way : ways_) {
+    way.proven.rename(renamed);
+    way.likely.rename(renamed);
+  }
+}
+
+void Lane::transfer(Archive& archive, bool has_packets) {
   archive.number(source_.point);
   archive.number(source_.instance);
   shadow.transfer(archive);
+  archive.flags(has_packets);
+  if (!has_packets) return;
   archive.list(ways_, [&](Way& way) {
     archive.number(way.to);
     way.proven.transfer(archive);

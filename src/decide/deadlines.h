@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -9,26 +10,42 @@
 
 namespace cw::decide {
 
+// The entries of one source that have had their time.
+struct Cutoff {
+  Nanos entered = kLongAgo;    // Those that entered before this...
+  Nanos overtaken = kLongAgo;  // ...and those that were logged before a packet whose `lo` is this.
+
+  // A log's order is exact from one run to the next, where bounds overlap by the clock's error. More than a
+  // tick of overlap may be a stall, in which the order proves nothing.
+  bool covers(Nanos lo, Nanos hi) const { return hi < entered || (lo < overtaken && hi < overtaken + kTick); }
+};
+
 // Tells from the packets that came out of a queue which earlier ones are overdue.
 class Overtakers {
  public:
-  // A packet unlike the others here has come out. It entered no earlier than `entered`.
-  void add(Nanos entered, Nanos left);
+  // A packet has come out. It entered no earlier than `entered`.
+  void add(uint64_t name, Nanos entered, Nanos left);
   // Ends a tick. No exit that is yet to be read came before `bound`.
   void advance(Nanos bound);
   // A packet that entered before this time is overdue.
   Nanos passed() const { return passed_; }
 
+  void rename(const std::function<uint64_t(uint64_t)>& renamed);
+
   void transfer(Archive& archive);
 
  private:
+  struct Overtaker {
+    uint64_t name = 0;
+    Nanos entered = kLongAgo;
+  };
   struct Limit {
     Nanos entered = 0;  // What entered before this...
     Nanos due = 0;      // ...must come out by this.
   };
 
-  std::array<Nanos, kOvertakers> newest_{kLongAgo, kLongAgo, kLongAgo};  // In order.
-  Nanos last_left_ = kLongAgo;                                           // Of this tick.
+  std::array<Overtaker, kOvertakers> newest_;  // Of different names, in the order of `entered`.
+  Nanos last_left_ = kLongAgo;                 // Of this tick.
   std::vector<Limit> limits_;
   Nanos passed_ = kLongAgo;
 };
@@ -45,7 +62,7 @@ class Overtakers {
 // twin.
 class Shadow {
  public:
-  static constexpr int64_t kMostTwinsInRow = 13;
+  static constexpr int64_t kLongRow = 16;
 
   void add(const Gap& gap);
   // A packet unlike any other has come out. `counts` if it must have overtaken all that entered before it.
@@ -80,16 +97,18 @@ class Lane {
   Source source() const { return source_; }
 
   // It is `proven` if it cannot be a copy that entered unlogged.
-  void add_overtaker(uint8_t to, Nanos entered, Nanos left, bool proven);
+  void add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, bool proven);
   // Ends a tick. `instances` are those at which a packet may yet come out.
   void advance(Nanos bound, std::span<const uint8_t> instances);
 
-  // A packet whose `hi` is before this has been overtaken for too long.
+  // A packet that entered before this has been overtaken for too long.
   Nanos overdue() const { return overdue_; }
   // One before this is hardly worth waiting for. Only a fate may rest on that, and never an accusation.
   Nanos likely_overdue() const { return likely_overdue_; }
 
-  void transfer(Archive& archive);
+  void rename(const std::function<uint64_t(uint64_t)>& renamed);
+  // What has overtaken matters only to packets that are inside.
+  void transfer(Archive& archive, bool has_packets);
 
   Shadow shadow;
 

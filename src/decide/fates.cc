@@ -6,6 +6,7 @@
 namespace cw::decide {
 
 void Ending::transfer(Archive& archive, size_t hops) {
+  archive.flags(dies);
   archive.number(fate, Fate::kMissing);
   if (fate == Fate::kVouched) return;
   archive.number(hop, static_cast<uint8_t>(hops - 1));
@@ -142,12 +143,22 @@ void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& mos
     if ((next += done) == size) break;
     Cell& cell = track.cells[next];
     bool has_above = cell.above != Id::kNone;
-    bool has_ending = cell.ending.fate != Fate::kVouched;
-    archive.flags(cell.read, cell.is_guess, has_above, has_ending);
-    archive.require(cell.read || !is_tagger);
+    bool has_ending = cell.ending.fate != Fate::kVouched || cell.ending.dies;
+    archive.flags(cell.is_guess, has_above, has_ending);
+
     if (has_above) transfer_id(archive, cell.above);
     if (has_ending) cell.ending.transfer(archive, tracks_.size() - 1);
     if (is_tagger) archive.number(cell.connection);
+  }
+}
+
+void Fates::transfer_unread(Archive& archive, Source source, size_t& count) {
+  archive.count(count);
+  archive.require(count == 0 || source.point > 0);
+  for (size_t i = 1; i <= count && archive.reading() && archive.ok(); ++i) {
+    Cell* cell = find(id_of(source, (end(source) - static_cast<Place>(i)) & kLastPlace));
+    archive.require(cell != nullptr);
+    if (cell != nullptr) cell->read = false;
   }
 }
 

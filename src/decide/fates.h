@@ -31,8 +31,12 @@ struct Ending {
   uint8_t hop = 0;
   Cause cause = 0;
 
+  bool dies = false;  // Its TTL runs out on the way.
+
   void worsen(const Ending& other) {
+    const bool either_dies = dies || other.dies;
     if (other.fate > fate) *this = other;
+    dies = either_dies;
   }
   void transfer(Archive& archive, size_t hops);
 };
@@ -78,6 +82,8 @@ class Fates {
   void transfer(Archive& archive, size_t most_places);
   void transfer_hold(Archive& archive, Id& id);
   void transfer_id(Archive& archive, Id& id);
+  // How many of a source's last sightings the hop above has yet to read.
+  void transfer_unread(Archive& archive, Source source, size_t& count);
 
  private:
   struct Cell {

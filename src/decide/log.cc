@@ -53,18 +53,17 @@ void Log::rename(const std::function<void(Names&)>& rename) {
   }
 }
 
-void Log::transfer(Archive& archive, Nanos now, Place taken) {
+void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
   bool is_new = from_ > now;
   bool leaves = until_ != kForever;
   archive.flags(is_new, leaves);
   if (is_new) archive.time(from_);
   if (leaves) archive.time(until_);
-  archive.count(taken_);
-  archive.require(static_cast<Place>(taken_) <= taken);
+  fates.transfer_unread(archive, source_, taken_);
   if (!archive.ok()) return;
   if (archive.reading()) {
     sightings_.resize(taken_);
-    first_ = taken - static_cast<Place>(taken_);
+    first_ = fates.end(source_) - static_cast<Place>(taken_);
     through_ = is_new ? std::max(now, from_ - 1) : now;
   }
   for (size_t i = 0; i < taken_; ++i) {

@@ -50,8 +50,8 @@ class Log {
   size_t bytes() const { return sightings_.capacity() * sizeof(Sighting); }
 
   void rename(const std::function<void(Names&)>& rename);
-  // Only what has been taken. `taken` is how many that are in all.
-  void transfer(Archive& archive, Nanos now, Place taken);
+  // Only what has been taken.
+  void transfer(Archive& archive, Fates& fates, Nanos now);
 
  private:
   Source source_;

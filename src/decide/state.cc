@@ -132,7 +132,7 @@ void Core::State::step(Output& out) {
   trace_strangers(out);
   sweep(tick);
   tell(out);
-  for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(fates, out);
+  for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(tick);
 
   fates.trim();
   for (auto& [source, log] : logs) log.trim();
@@ -164,6 +164,7 @@ void Core::State::gather() {
     for (size_t i = 0; i < batch.sightings.size() && source.point > 0; ++i) {
       const Id id = id_of(source, batch.first + i);
       fates.set_above(id, Id::kNone, false);
+      if (batch.sightings[i].health == Health::kDead) fates.worsen(id, {.dies = true});
       // No hop below will miss a packet that the last tap failed to send.
       if (unsent == unsent_.end() || batch.sightings[i].lo > unsent->second.to) continue;
       fates.worsen(id, {Fate::kGap, static_cast<uint8_t>(source.point - 1), unsent->second.cause});
@@ -323,7 +324,7 @@ void Core::State::transfer(Archive& archive) {
     if (archive.reading()) join(source, now);
   });
   fates.transfer(archive, kPlacesPerPacket * Caps().inside);
-  for (auto& [source, log] : logs) log.transfer(archive, now, fates.end(source));
+  for (auto& [source, log] : logs) log.transfer(archive, fates, now);
 
   std::vector<Gap> unsent;
   for (const auto& [source, gap] : unsent_) unsent.push_back(gap);

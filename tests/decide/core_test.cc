@@ -1,31 +1,181 @@
+// The contracts of core.h, on a chain of one firewall.
 #include "decide/core.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <boost/crc.hpp>
+
+#include "base/wire.h"
+#include "tests/decide/random.h"
 
 namespace cw::decide {
 namespace {
 
-TEST(Core, TellsOneDropAndVouchesForTheRest) {
-  const Chain chain = plain_chain(std::vector<Rules>{{.may_drop = true}});
-  Core core(chain, 0);
-  for (uint8_t point = 0; point < 4; ++point) {
-    for (uint64_t i = 1; i <= 100; ++i) {
-      const Nanos at = i * 10 * kMillisecond + point;
-      const Sighting sighting{{i, i, 0, 7}, at, at};
-      if ((i != 20 || point < 3) && (i != 30 || point < 2)) core.add({point}, {&sighting, 1});
-    }
-    core.reach({point}, kForever);
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+constexpr uint8_t kPoints = 4;
+constexpr uint32_t kConnection = 7;
+
+class Firewall : public testing::Test {
+ protected:
+  // Packet `name` is seen at the first `points` points.
+  void send(uint64_t name, Nanos at, uint8_t points = kPoints, Nanos error = 0) {
+    for (uint8_t point = 0; point < points; ++point)
+      add({point}, {{name, name, 0, kConnection}, at, at + error});
   }
+  void add(Source source, const Sighting& sighting) { core.add(source, {&sighting, 1}); }
+  void reach(Nanos through) {
+    for (uint8_t point = 0; point < kPoints; ++point) core.reach({point}, through);
+    core.advance(out);
+  }
+
+  const Chain chain = plain_chain(std::vector<Rules>{{.may_drop = true}});
+  Core core{chain, 0};
   Output out;
-  core.advance(out);
+};
+
+TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
+  for (int i = 0; i < 100; ++i) send(i + 1, (i + 1) * kTick, i == 20 ? 3 : i == 30 ? 2 : kPoints);
+  reach(kForever);
   ASSERT_EQ(out.findings.size(), 1);
   EXPECT_EQ(out.findings[0].hop, 2);
-  EXPECT_EQ(out.findings[0].packet, (Packet{{0}, 19, 7}));
-  EXPECT_EQ(out.doubts, (std::vector<Doubt>{{{{0}, 19, 7}, Fate::kMissing, 2}}));
-  EXPECT_EQ(out.blocked, (std::vector<Blocked>{{1, Packet{{0}, 29, 7}}}));
+  EXPECT_EQ(out.findings[0].packet, (Packet{{0}, 20, kConnection}));
+  EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 20, kConnection}, Fate::kMissing, 2}));
+  EXPECT_THAT(out.blocked, ElementsAre(Blocked{1, Packet{{0}, 30, kConnection}}));
   EXPECT_EQ(core.decided({0}), 100);
   EXPECT_TRUE(core.idle());
-  EXPECT_TRUE(Core::load(chain, core.now(), core.save()));
+}
+
+TEST_F(Firewall, WaitsForTheSlowestSource) {
+  send(1, kSecond);
+  for (uint8_t point = 1; point < kPoints; ++point) core.reach({point}, 10 * kSecond);
+  core.advance(out);
+  EXPECT_EQ(core.now(), 0);
+  reach(10 * kSecond);
+  EXPECT_EQ(core.now(), 10 * kSecond);
+  EXPECT_EQ(core.decided({0}), 1);
+}
+
+TEST_F(Firewall, DecidesLaterPacketsWhileAnEarlierOneIsOut) {
+  send(1, kSecond, 1);
+  send(2, kSecond);
+  reach(2 * kSecond);
+  EXPECT_EQ(core.decided({0}), 0);
+  EXPECT_FALSE(core.is_decided({0}, 0));
+  EXPECT_TRUE(core.is_decided({0}, 1));
+}
+
+TEST_F(Firewall, RaisesBoundsThatFallBack) {
+  reach(kSecond);
+  send(1, 0);
+  reach(2 * kSecond);
+  EXPECT_EQ(core.decided({0}), 1);
+  EXPECT_EQ(out, Output());
+}
+
+TEST_F(Firewall, DoesNotVouchForWhatTheExitFailedToSend) {
+  send(1, kSecond);
+  send(2, 2 * kSecond);
+  core.add({{3}, Gap::kUnsent, kSecond, kSecond, 1, 5});
+  reach(kForever);
+  EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 0, kConnection}, Fate::kGap, 2, 5}));
+}
+
+TEST_F(Firewall, DoesNotVouchForALatePacketWhileATapStalls) {
+  add({0}, {{1, 1}, kSecond, kSecond});
+  for (uint8_t point = 1; point < kPoints; ++point) add({point}, {{2, 2}, kSecond, 6 * kSecond});
+  for (uint8_t point = 1; point < kPoints; ++point) add({point}, {{1, 1}, 5 * kSecond, 6 * kSecond});
+  reach(kForever);
+  EXPECT_EQ(out.doubts.size(), 1);
+}
+
+TEST_F(Firewall, TellsASteepFallOfTheTtlOnlyIfThePacketDies) {
+  core = Core({{}, {Hop::kFunction}, {.rules = {.ttl_fall = 7}}}, 0);
+  for (const uint8_t last : {2, 1}) {
+    const Nanos at = (3 - last) * kSecond;
+    const auto seen = [&](uint8_t ttl, Health health) {
+      return Sighting{{last, last}, at, at, 1, ttl, health};
+    };
+    add({0}, seen(64, Health::kHealthy));
+    add({1}, seen(64, Health::kHealthy));
+    add({2}, seen(8, Health::kWeak));
+    add({3}, seen(last, last == 1 ? Health::kDead : Health::kWeak));
+  }
+  reach(kForever);
+  ASSERT_EQ(out.findings.size(), 1);
+  EXPECT_TRUE(out.findings[0].kind == Kind::kModify && out.findings[0].hop == 1);
+  EXPECT_EQ(out.findings[0].packet, (Packet{{0}, 1}));
+  EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::packet, Packet{{0}, 1})));
+}
+
+TEST_F(Firewall, SavesLittleWhenIdle) {
+  for (int i = 1; i <= 100; ++i) send(i, i * kTick, i == 30 ? 2 : kPoints);
+  reach(100 * kSecond);
+  EXPECT_LT(core.save().size(), 48);
+}
+
+TEST_F(Firewall, SavesLessIfItMustAndThenExcusesWhatItForgot) {
+  for (int i = 1; i <= 2000; ++i) send(i, i * kMillisecond, i % 2 == 0 ? 2 : kPoints);
+  reach(10 * kSecond);
+  ASSERT_GT(core.save().size(), 5000);
+  const std::string bytes = core.save(1000);
+  EXPECT_LE(bytes.size(), 1000);
+  core = std::move(*Core::load(chain, core.now(), bytes));
+  for (const uint8_t point : {2, 3}) add({point}, {{2, 2}, 11 * kSecond, 11 * kSecond});
+  reach(kForever);
+  EXPECT_THAT(out.findings, IsEmpty());
+  EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::cause, kOverCap)));
+}
+
+TEST_F(Firewall, RefusesAnotherChainsStateAndAnotherFormat) {
+  std::string bytes = core.save();
+  EXPECT_FALSE(Core::load(plain_chain(std::vector<Rules>(1)), 0, bytes));
+  EXPECT_FALSE(Core::load(chain, 0, ""));
+  ++bytes[0];
+  EXPECT_EQ(Core::load(chain, 0, bytes).error().message, "the saved counts are of an unknown format");
+}
+
+// A stolen server can write a checksum too.
+TEST_F(Firewall, SurvivesAnySavedBytes) {
+  test::Random random(0);
+  core.add({{1}, Gap::kUnlogged, 5 * kTick, 6 * kTick, 2});
+  core.add({{3}, Gap::kUnsent, 18 * kTick, 22 * kTick, 2});
+  for (int i = 1; i <= 40; ++i) {
+    const Nanos at = i * kTick / 2;
+    send(random.odds(0.3) ? 1 : random.bits(), at, random.odds(0.7) ? kPoints : random.pick(1, 3), kTick);
+    if (i % 8 == 0)
+      add({static_cast<uint8_t>(1 + i / 8 % 3)}, {{random.bits(), 0, 0, kConnection}, at, at + kTick});
+  }
+  reach(20 * kTick);
+  const std::string good = core.save();
+  const auto sum_of = [](std::string_view bytes) {
+    boost::crc_32_type crc;
+    crc.process_bytes(bytes.data(), bytes.size());
+    return crc.checksum();
+  };
+  const std::string body = good.substr(0, good.size() - 4);
+  const uint32_t chains_part = Reader(std::string_view(good).substr(body.size())).fixed(4) ^ sum_of(body);
+  int loaded = 0;
+  for (const uint64_t seed : test::seeds(3000)) {
+    random = test::Random(seed);
+    std::string bytes = body;
+    for (int changes = random.pick(1, 3); changes > 0; --changes) {
+      char& byte = bytes[random.in(1, std::ssize(bytes) - 1)];
+      byte = static_cast<char>(random.odds(0.5) ? random.bits() : byte + random.pick(-2, 2));
+    }
+    Writer(bytes).fixed(sum_of(bytes) ^ chains_part, 4);
+    Result<Core> result = Core::load(chain, 20 * kTick, bytes);
+    if (!result) continue;
+    ++loaded;
+    core = std::move(*result);
+    send(1, 30 * kTick, 3);
+    reach(kForever);
+    ASSERT_EQ(core.decided({0}), core.added({0})) << seed;
+    ASSERT_TRUE(Core::load(chain, core.now(), core.save())) << seed;
+  }
+  EXPECT_GT(loaded, 0);
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// Histories that an earlier verifier got wrong, named after their entries in journal/bugs. Each is played with many
-// phases and clock errors.
+// Histories that an earlier verifier got wrong, named after their entries in journal/bugs. Each is played
+// with many phases and clock errors.
 #include <gmock/gmock.h>
 
 #include "tests/decide/script.h"
@@ -136,7 +136,8 @@ TEST_P(HardCases, GetNoFalseAnswer) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, HardCases, testing::ValuesIn(kCases), [](const auto& info) { return info.param.name; });
+INSTANTIATE_TEST_SUITE_P(, HardCases, testing::ValuesIn(kCases),
+                         [](const auto& info) { return info.param.name; });
 
 }  // namespace
 }  // namespace cw::decide::test

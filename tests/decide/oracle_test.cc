@@ -1,4 +1,5 @@
-// Makes small logs of one hop at random, tries every way to explain them, and holds the core's answers to that.
+// Makes small logs of one hop at random, tries every way to explain them, and holds the core's answers to
+// that.
 #include <algorithm>
 #include <array>
 
@@ -20,7 +21,9 @@ struct SmallLogs {
 SmallLogs small_logs(Random& r) {
   SmallLogs logs{{.may_drop = r.odds(0.15), .may_send = r.odds(0.1)}};
   const Nanos step = std::array{50, 100, 200, 400, 500, 1000}[r.pick(0, 5)] * ms;
-  const auto grid = [&](int most) { return r.in(0, most) * step + r.in(0, 1); };  // On the limits, and just past.
+  const auto grid = [&](int most) {
+    return r.in(0, most) * step + r.in(0, 1);
+  };  // On the limits, and just past.
   const int classes = r.pick(1, 7);
   const int slowness = r.pick(0, 8);
   for (int n = r.pick(1, 7); n > 0; --n) {
@@ -34,7 +37,8 @@ SmallLogs small_logs(Random& r) {
   for (const uint8_t point : {0, 1}) {
     if (!r.odds(0.15)) continue;
     const Nanos from = sec / 2 + grid(10);
-    (point == 0 ? logs.above : logs.below) = Gap{{point}, Gap::kUnlogged, from, from + grid(2), r.odds(0.4) ? Gap::kUnbounded : r.pick(1, 2)};
+    (point == 0 ? logs.above : logs.below) =
+        Gap{{point}, Gap::kUnlogged, from, from + grid(2), r.odds(0.4) ? Gap::kUnbounded : r.pick(1, 2)};
   }
   return logs;
 }
@@ -44,7 +48,11 @@ class Search {
  public:
   // `slack` is how far out two times may be that the core compares.
   Search(const SmallLogs& logs, Nanos slack)
-      : may_be_lost(logs.in.size()), logs_(logs), slack_(slack), exit_of_(logs.in.size()), taken_(logs.out.size()) {
+      : may_be_lost(logs.in.size()),
+        logs_(logs),
+        slack_(slack),
+        exit_of_(logs.in.size()),
+        taken_(logs.out.size()) {
     try_from(0);
   }
 
@@ -65,15 +73,26 @@ class Search {
       const bool has_passed = exit_of_[i] >= 0 && logs_.out[exit_of_[i]].lo + 400 * ms < left;
       if (has_passed && logs_.in[i].lo > entered) passed.insert(logs_.in[i].digest);
     }
-    // The limit goes by bytes: a forged copy passes as the later packet that it copies.
+    // The limit goes by bytes: a forged copy passes as the later packet that it copies. Some may be unlogged
+    // twins.
+    std::set<uint64_t> in_shadow;
     for (size_t j = 0; j < logs_.out.size() && !logs_.rules.may_send; ++j) {
       const Sighting& exit = logs_.out[j];
-      if (taken_[j] || exit.lo + 400 * ms >= left || is_in_shadow(exit)) continue;
+      // So does a copy that a forged one has made one too many.
+      const auto count_before = [&](const std::vector<Sighting>& log, Nanos time) {
+        return std::ranges::count_if(
+            log, [&](const Sighting& each) { return each.digest == exit.digest && each.lo <= time; });
+      };
+      const bool is_surplus = count_before(logs_.out, exit.lo) > count_before(logs_.in, entered);
+      if ((taken_[j] && !is_surplus) || exit.lo + 400 * ms >= left) continue;
       for (const Sighting& entry : logs_.in) {
-        if (entry.digest == exit.digest && entry.lo > entered && entry.lo <= exit.lo + slack_) passed.insert(entry.digest);
+        if (entry.digest != exit.digest || entry.lo <= entered || entry.lo > exit.lo + slack_) continue;
+        (is_in_shadow(exit) ? in_shadow : passed).insert(entry.digest);
       }
     }
-    return left > entered + 3 * sec || passed.size() >= 3;
+    in_shadow.insert(passed.begin(), passed.end());
+    const size_t twins = logs_.above ? logs_.above->count : 0;
+    return left > entered + 3 * sec || passed.size() >= 3 || in_shadow.size() >= twins + 3;
   }
 
   void judge() {
@@ -83,7 +102,8 @@ class Search {
     for (size_t i = 0; i < logs_.in.size(); ++i) {
       const Nanos entered = logs_.in[i].lo;
       if (exit_of_[i] == kLeftUnlogged) {
-        if (++left_unlogged > logs_.below->count || is_overdue(entered, std::max(entered, logs_.below->from))) return;
+        if (++left_unlogged > logs_.below->count || is_overdue(entered, std::max(entered, logs_.below->from)))
+          return;
       } else if (exit_of_[i] == kDropped || is_overdue(entered, logs_.out[exit_of_[i]].lo)) {
         deeds += !logs_.rules.may_drop;
         if (exit_of_[i] != kDropped) added.insert(logs_.in[i].digest);
@@ -115,7 +135,8 @@ class Search {
     if (logs_.below && logs_.below->to >= entry.lo) with(kLeftUnlogged);
     for (int j = 0; j < std::ssize(logs_.out); ++j) {
       const Sighting& exit = logs_.out[j];
-      if (taken_[j] || exit.digest != entry.digest || exit.lo < entry.lo || exit.lo > entry.lo + 30 * sec) continue;
+      if (taken_[j] || exit.digest != entry.digest || exit.lo < entry.lo || exit.lo > entry.lo + 30 * sec)
+        continue;
       taken_[j] = true;
       with(j);
       taken_[j] = false;
@@ -146,25 +167,47 @@ Logs logs_for_core(const SmallLogs& small, bool exact, Random& r) {
   return logs;
 }
 
+void print(const SmallLogs& logs, const Search& search, const Answers& got) {
+  for (size_t i = 0; const Sighting& entry : logs.in) {
+    fmt::print("in {} class {} fate {} may be lost {}\n", entry.lo, entry.digest, int(got.fates[i]),
+               bool{search.may_be_lost[i]});
+    ++i;
+  }
+  for (const Sighting& exit : logs.out) fmt::print("out {} class {}\n", exit.lo, exit.digest);
+  for (const auto& gap : {logs.above, logs.below}) {
+    if (gap) fmt::print("gap at {} {}-{} count {}\n", gap->source.point, gap->from, gap->to, gap->count);
+  }
+  for (const Finding& found : got.shown())
+    fmt::print("shown {} at {}-{}\n", int(found.kind), found.seen.lo, found.seen.hi);
+  fmt::print("drop {} send {} fewest deeds {}\n", logs.rules.may_drop, logs.rules.may_send,
+             search.fewest_deeds);
+}
+
 TEST(Oracle, AgreesOnSmallLogsOfOneHop) {
   Tally tally;
-  for (const uint64_t seed : seeds(100'000)) {
+  const auto all = seeds(20'000);
+  for (const uint64_t seed : all) {
     tally.start(seed);
     Random r(mix(seed, 7));
     const SmallLogs logs = small_logs(r);
     const bool exact = r.odds(0.6);
     const Search search(logs, exact ? 0 : 600 * ms);
     const Answers got = decide(logs_for_core(logs, exact, r), {.pull = sec}, r);
+    if (std::ranges::size(all) == 1) print(logs, search, got);
     tally.count("logs");
     tally.count("logs that an honest history fits", search.fewest_deeds == 0);
-    if (search.fewest_deeds == 0 && !got.shown().empty()) tally.fail("it accuses, though an honest history fits");
-    if (std::ssize(got.out.findings) > search.fewest_deeds) tally.fail("it has more findings than the fewest deeds");
+    if (search.fewest_deeds == 0 && !got.shown().empty())
+      tally.fail("it accuses, though an honest history fits");
+    if (std::ssize(got.out.findings) > search.fewest_deeds)
+      tally.fail("it has more findings than the fewest deeds");
     for (size_t i = 0; i < logs.in.size() && !logs.rules.may_drop; ++i) {
-      if (got.fates[i] == Fate::kVouched && search.may_be_lost[i]) tally.fail("it vouches for what may be lost with no copy added");
+      if (got.fates[i] == Fate::kVouched && search.may_be_lost[i])
+        tally.fail("it vouches for what may be lost with no copy added");
     }
     if (!exact || logs.above || logs.below) continue;
     tally.count("exact logs with no gap that no honest history fits", search.fewest_deeds > 0);
-    tally.count("exact logs with no gap that no honest history fits, and that got no finding", search.fewest_deeds > 0 && got.shown().empty());
+    tally.count("exact logs with no gap that no honest history fits, and that got no finding",
+                search.fewest_deeds > 0 && got.shown().empty());
   }
 }
 

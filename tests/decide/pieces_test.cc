@@ -20,7 +20,7 @@ class Cutting {
       wire_.push_back({{sec + r.in(0, length), name, name, static_cast<uint32_t>(name % 4)}});
     }
     sort_wire();
-    for (int sent = 0; Carrier& each : wire_) {
+    for (int sent = 0; Carrier & each : wire_) {
       each.holds = {each.frame.sent = sent++};
       history.at[0].push_back(each.frame);
     }
@@ -74,15 +74,18 @@ class Cutting {
         deeds += !rules.may_drop;
         if (!rules.may_drop) harmed.insert(each.holds.begin(), each.holds.end());
         each.holds.clear();
-        if (r_.odds(0.5)) emit(hop + 1, made(each, r_.bits()), at, rules.may_drop ? Sighting::kOwn : Sighting::kWhole, {0});
+        if (r_.odds(0.5))
+          emit(hop + 1, made(each, r_.bits()), at, rules.may_drop ? Sighting::kOwn : Sighting::kWhole, {0});
       } else if (rules.rewrites && r_.odds(0.2)) {
         for (int left = r_.pick(1, 3); left >= 0; --left) {
-          emit(hop + 1, made(each, left + 1), at + 3 - left, left > 0 ? Sighting::kPiece : Sighting::kWhole, {family});
+          emit(hop + 1, made(each, left + 1), at + 3 - left, left > 0 ? Sighting::kPiece : Sighting::kWhole,
+               {family});
         }
       } else if (rules.rewrites && is_followed && r_.odds(0.2)) {
         const Carrier& next = entries[++i];
         each.holds.insert(each.holds.end(), next.holds.begin(), next.holds.end());
-        emit(hop + 1, made(each, next.frame.family), std::max(at, next.frame.at), Sighting::kWhole, {family, next.frame.family});
+        emit(hop + 1, made(each, next.frame.family), std::max(at, next.frame.at), Sighting::kWhole,
+             {family, next.frame.family});
       } else {
         emit(hop + 1, each, at, Sighting::kWhole, {0});
       }
@@ -101,15 +104,18 @@ TEST(Pieces, AreAllNeededToVouchAndEachDeedIsToldOnce) {
     tally.start(seed);
     Random r(mix(seed, 5));
     const Cutting truth(r);
-    const Knowledge knowledge{r.spread(1000, 100 * ms), r.in(80 * ms, 250 * ms), Knowledge::Fetch(r.pick(0, 3))};
+    const Knowledge knowledge{r.spread(1000, 100 * ms), r.in(80 * ms, 250 * ms),
+                              Knowledge::Fetch(r.pick(0, 3))};
     const Answers got = decide(logs_of(truth.history, knowledge, r), {.pull = 0, .handoff_odds = 0.05}, r);
     tally.count("histories");
     tally.count("deeds", truth.deeds);
     for (const std::string& promise : got.broken) tally.fail("not so that " + promise);
     if (got.out.findings.size() != truth.deeds) tally.fail("the findings are not as many as the deeds");
     for (int sent = 0; const Fate fate : got.fates) {
-      if (truth.harmed.contains(sent++) && fate == Fate::kVouched) tally.fail("a harmed packet is vouched for");
-      if (truth.deeds == 0 && !truth.repeats && fate > Fate::kSilent) tally.fail("an untouched lone packet is not");
+      if (truth.harmed.contains(sent++) && fate == Fate::kVouched)
+        tally.fail("a harmed packet is vouched for");
+      if (truth.deeds == 0 && !truth.repeats && fate > Fate::kSilent)
+        tally.fail("an untouched lone packet is not");
     }
   }
 }

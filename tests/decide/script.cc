@@ -3,7 +3,8 @@
 namespace cw::decide::test {
 
 size_t Outcome::false_vouches() const {
-  return std::ranges::count(truth.harmed_at | std::views::keys, Fate::kVouched, [&](int sent) { return got.fates[sent]; });
+  return std::ranges::count(truth.harmed_at | std::views::keys, Fate::kVouched,
+                            [&](int sent) { return got.fates[sent]; });
 }
 
 double Outcome::vouched_within(Nanos limit, const std::function<bool(const Frame&)>& counts) const {
@@ -16,13 +17,15 @@ double Outcome::vouched_within(Nanos limit, const std::function<bool(const Frame
   for (const Frame& frame : truth.at[0]) {
     if (counts && !counts(frame)) continue;
     ++all;
-    good += got.fates[frame.sent] == Fate::kVouched && got.decided_at[frame.sent] - last_seen[frame.sent] <= limit;
+    good += got.fates[frame.sent] == Fate::kVouched &&
+            got.decided_at[frame.sent] - last_seen[frame.sent] <= limit;
   }
   return good / all;
 }
 
 void Script::others(double rate, double length) {
-  for (int n = static_cast<int>(rate * length); n > 0; --n) story.sent.push_back(fresh_frame(random.in(at(0), at(length)), random));
+  for (int n = static_cast<int>(rate * length); n > 0; --n)
+    story.sent.push_back(fresh_frame(random.in(at(0), at(length)), random));
 }
 
 void Script::stream(double rate, double from, double to, bool lookalikes) {
@@ -61,7 +64,8 @@ void Script::instances(int point, int count) {
 
 void Script::once(int hop, double when, Act act) {
   acts.emplace_back([=, done = false](int each, uint8_t, const Frame& frame, Act& usual) mutable {
-    if (each != hop || done || frame.at < at(when) || frame.family != kStream || usual.what != Act::kPass) return;
+    if (each != hop || done || frame.at < at(when) || frame.family != kStream || usual.what != Act::kPass)
+      return;
     done = true;
     usual = {act.what, act.delay == 0 ? usual.delay : act.delay, act.last_hop};
   });

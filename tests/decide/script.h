@@ -13,7 +13,8 @@ struct Outcome {
 
   size_t shown(Kind kind) const { return std::ranges::count(got.shown(), kind, &Finding::kind); }
   size_t false_vouches() const;
-  // The share of the packets that pass `counts` which were vouched for within `limit` of when they were last seen.
+  // The share of the packets that pass `counts` which were vouched for within `limit` of when they were last
+  // seen.
   double vouched_within(Nanos limit, const std::function<bool(const Frame&)>& counts = nullptr) const;
 };
 

@@ -17,7 +17,9 @@ std::function<bool(const Frame&)> sent_between(double from, double to) {
 }
 
 // How many seconds' worth of 18 are not vouched for in time. The last packets have none to overtake them.
-double seconds_lost(const Outcome& outcome) { return 18 * (1 - outcome.vouched_within(kTimely, sent_between(0, 18))); }
+double seconds_lost(const Outcome& outcome) {
+  return 18 * (1 - outcome.vouched_within(kTimely, sent_between(0, 18)));
+}
 
 TEST(Honest, TrafficIsVouchedForInTime) {
   Script s;
@@ -51,12 +53,15 @@ TEST(Honest, AFunctionsOwnPacketsAreListed) {
 }
 
 TEST(Gaps, ARestartCostsLittleMoreThanItsOwnTime) {
-  for (const uint8_t point : {0, 1, 3, 7}) {
+  for (int each = 0; each < 8; ++each) {
+    const uint8_t point = std::array{0, 1, 3, 7}[each / 2];
+    const bool is_exact = each % 2 == 0;  // Otherwise only the bounds of runs of 240 ms are known.
     Script s;
+    s.knowledge.fetch = is_exact ? Knowledge::kAlways : Knowledge::kNever;
     s.others(625), s.blocks(1, 0.01);
     point == 0 || point == 7 ? s.trouble(kBlind, {point}, 5, 0.5) : s.witness(kBlind, point, 5, 0.5);
     const Outcome outcome = s.play();
-    EXPECT_LT(seconds_lost(outcome), 1.4) << int{point};
+    EXPECT_LT(seconds_lost(outcome), is_exact ? 1.1 : 1.8) << each;
     EXPECT_THAT(outcome.got.shown(), IsEmpty());
     EXPECT_EQ(outcome.false_vouches(), 0);
   }
@@ -65,8 +70,9 @@ TEST(Gaps, ARestartCostsLittleMoreThanItsOwnTime) {
 TEST(Gaps, SheddingAMomentInEveryThreeSecondsLeavesMostVouchedFor) {
   Script s;
   s.others(625), s.blocks(1, 0.01);
+  s.knowledge.fetch = Knowledge::kAlways;
   for (int when = 0; when < 18; when += 3) s.trouble(kShed, {0}, when, 0.005);
-  EXPECT_LT(seconds_lost(s.play()), 6 * 0.75);
+  EXPECT_LT(seconds_lost(s.play()), 6 * 0.5);
 }
 
 TEST(Gaps, ACountedShadowEndsSoonEnoughToTellAForgery) {
@@ -116,7 +122,8 @@ TEST(Bypasses, G35_ALastingOneIsToldWithinASecond) {
     for (size_t i = 0; const Finding& found : outcome.got.out.findings) {
       ASSERT_TRUE(found.kind == Kind::kReroute && found.hop == 2 && found.last_hop == 4 && found.packet);
       EXPECT_LE(outcome.got.found_at[i++] - outcome.truth.at[0][found.packet->place].at, sec);
-      EXPECT_LE(outcome.got.decided_at[found.packet->place] - outcome.truth.at[0][found.packet->place].at, sec);
+      EXPECT_LE(outcome.got.decided_at[found.packet->place] - outcome.truth.at[0][found.packet->place].at,
+                sec);
     }
   }
 }
@@ -221,7 +228,8 @@ TEST_P(Instances, OneThatPausesIsNotOvertakenByTheOther) {
   for (const int hop : {2, 3, 4}) {
     s.acts.emplace_back([hop](int each, uint8_t, const Frame& frame, Act& act) {
       const Nanos ends = Script::at(3 * hop);
-      if (each == hop && frame.flow % 2 == 1 && frame.at > ends - 2 * sec && frame.at < ends) act.delay = ends - frame.at;
+      if (each == hop && frame.flow % 2 == 1 && frame.at > ends - 2 * sec && frame.at < ends)
+        act.delay = ends - frame.at;
     });
   }
   const Outcome outcome = s.play();
@@ -301,7 +309,8 @@ TEST(Mirrors, WhatASensorMissedIsItsOwnFinding) {
 
 TEST(RoutedLinks, MayChangeOnlyWhatTheirRulesSay) {
   Script s;
-  s.others(100, 10), s.story.rules[2] = {.envelope = ~uint64_t{0xffff}, .ttl_fall = 2}, s.during(2, 5, 6, {kTweak});
+  s.others(100, 10), s.story.rules[2] = {.envelope = ~uint64_t{0xffff}, .ttl_fall = 2},
+                     s.during(2, 5, 6, {kTweak});
   const Outcome outcome = s.play();
   EXPECT_EQ(outcome.got.shown().size(), outcome.truth.deeds.size());
   EXPECT_EQ(outcome.shown(Kind::kModify), outcome.truth.deeds.size());

@@ -209,7 +209,16 @@ class Stage {
     for (const Addition& addition : story_.additions) {
       if (addition.hop == hop) add(addition, entries);
     }
-    for (const Passage& passage : passages) check_limit(hop, passage, entries);
+    // The limit goes by bytes: a spare copy of a later packet overtakes as that packet would.
+    std::vector<Passage> overtakers;
+    for (const Frame& spare : spares_[hop]) {
+      const auto latest = std::find_if(entries.rbegin(), entries.rend(), [&](const Frame& entry) {
+        return entry.at <= spare.at + 700 * ms &&
+               (out_.chain[hop].rules.rewrites ? entry.family == spare.family : entry.digest == spare.digest);
+      });
+      if (latest != entries.rend()) overtakers.push_back({*latest, spare.at});
+    }
+    for (const Passage& passage : passages) check_limit(hop, passage, overtakers);
   }
 
   void add(const Addition& addition, const std::vector<Frame>& entries) {
@@ -229,19 +238,12 @@ class Stage {
       out_.deeds.push_back({Kind::kInject, hop, hop, out_.at[hop + 1].back()});
   }
 
-  // The limit goes by bytes: a spare copy of a later packet overtakes as that packet would.
-  void check_limit(int hop, const Passage& passage, const std::vector<Frame>& entries) {
+  void check_limit(int hop, const Passage& passage, const std::vector<Passage>& spares) {
     const Rules& rules = out_.chain[hop].rules;
-    const auto overtakes = [&](const Frame& spare) {
-      return spare.at + 400 * ms < passage.left &&
-             std::ranges::any_of(
-                 entries,
-                 [&](const Frame& later) {
-                   return later.at > passage.entry.at && later.at <= spare.at + 700 * ms &&
-                          (rules.rewrites ? later.family == spare.family : later.digest == spare.digest);
-                 });
-    };
-    const bool is_overtaken = spares_[hop].size() >= 3 && std::ranges::count_if(spares_[hop], overtakes) >= 3;
+    const bool is_overtaken =
+        std::ranges::count_if(spares, [&](const Passage& spare) {
+          return spare.entry.at > passage.entry.at && spare.left + 400 * ms < passage.left;
+        }) >= 3;
     if (!is_overtaken && (!rules.may_drop || passage.left - passage.entry.at <= rules.patience)) return;
     out_.spares.push_back({passage.entry.family, hop, passage.entry.sent});
     out_.added.insert(passage.entry.family);
