@@ -91,6 +91,10 @@ Finding Readings::of_extra(const Half& half) const {
     if (hop == half.hop) look_up(chain_[hop].rules.rewrites ? 0 : half.names.connection);
   }
   finding.from = std::min(finding.from, since);
+  // Or a gap may have excused it, and then the deed may be as old as the packet.
+  const auto excuses = [&](const Outlook& hop) { return hop.exit_gap + kStallLimit >= half.from; };
+  if (half.clue == Half::kNoClue && std::ranges::any_of(hops_.first(half.hop + 1), excuses))
+    finding.from = std::min(finding.from, half.seen.lo - kStallLimit);
   const bool was_held = chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
   return finding;

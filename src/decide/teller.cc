@@ -58,7 +58,8 @@ bool Teller::is_ready(const Half& half, Nanos now, std::span<const Outlook> hops
     return std::ranges::all_of(hops.subspan(half.hop),
                                [&](const Outlook& hop) { return hop.read > half.to; });
   }
-  return hops[half.hop].owed > half.to && is_traced(half, hops);
+  return is_traced(half, hops) &&
+         std::ranges::all_of(hops.first(half.hop + 1), [&](const Outlook& hop) { return hop.owed > half.to; });
 }
 
 // The half of the other kind that is the same packet, told or not.
@@ -82,6 +83,13 @@ void Teller::close(Number number, Sitting& sitting) {
 
 // Gives nothing while the hops above have yet to say which packet it was.
 std::optional<Finding> Teller::describe(const Half& half, const Half* other, const Sitting& sitting) const {
+  // A packet that a gap has paid for was most likely lost by the tap, and this is a copy.
+  if (other != nullptr && half.extra && other->near_gap && other->entry == Id::kNone && is_late_arrival(half, *other)) {
+    Finding finding = Readings(chain_, sitting.hops).of_extra(half);
+    add_other(finding, Kind::kDrop, half.hop, half.hop);
+    finding.from = std::min(finding.from, other->from);
+    return finding;
+  }
   const Half& missing = other != nullptr && half.extra ? *other : half;
   const Half& extra = other != nullptr && !half.extra ? *other : half;
   const auto origin = sitting.fates.origin(missing.entry != Id::kNone ? missing.entry : extra.entry);

@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kMostSavedBytes = 256 << 10;
 constexpr size_t kMostSavedFindings = 1024;
 
+// While other packets pass, one that a finding may be about has its doubt so long after the finding's range.
+constexpr Nanos kLaterDoubts = decide::kOvertakenLimit + 2 * decide::kTick;
+
 LooseFinding shifted(LooseFinding loose, Nanos by) {
   for (Nanos* time : {&loose.seen.lo, &loose.seen.hi, &loose.from, &loose.to}) *time += by;
   return loose;
@@ -176,10 +179,14 @@ bool Attribution::try_to_name(LooseFinding& loose) {
 
 // Only a stray can hold a finding that may be about a block which has had its verdict.
 Block* Attribution::home_of(const LooseFinding& loose) {
-  if (!loose.lone && (loose.packet ? earliest_sent(loose) < told_.doubted : loose.from < told_.any)) return nullptr;
-  if (loose.packet) return assembler_.block_of(loose.packet->place, loose.packet->connection);
+  if (loose.packet) {
+    const bool may_be_told = !loose.lone && earliest_sent(loose) < told_.doubted;
+    return may_be_told ? nullptr : assembler_.block_of(loose.packet->place, loose.packet->connection);
+  }
   if (loose.finding.kind != Kind::kInject) return nullptr;
-  return assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
+  Block* block = assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
+  const bool is_older = loose.from < loose.seen.lo - tap::kMaxRunTime;
+  return block != nullptr && is_older && loose.from < block->origin.start ? nullptr : block;
 }
 
 bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
@@ -194,22 +201,25 @@ bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
   }
   if (!loose.lone && loose.packet) {
     if (core.decided({}) <= loose.packet->place) return false;
-    widen(*home, loose);
+    if (!widen(*home, loose, core.now())) return false;
   }
   home->noted().add(std::move(loose.finding));
   return true;
 }
 
 // The core vouches for no packet that the finding may be about, so only doubted blocks are in its range.
-void Attribution::widen(Block& home, const LooseFinding& loose) {
+// Returns false while a later one may yet be.
+bool Attribution::widen(Block& home, const LooseFinding& loose, Nanos now) {
+  bool waits = false;
   int newer = 0;
   int home_at = 0;
   int first = 0;
   int last = INT_MAX;
   assembler_.for_each_of_flow(home, [&](const Block& block) {
     if (block.origin.empty()) return;
-    const bool in_range =
-        block.notes && block.notes->has_doubt() && earliest_sent(loose) <= block.ended && block.origin.start <= loose.to;
+    const bool in_time = earliest_sent(loose) <= block.ended && block.origin.start <= loose.to;
+    const bool in_range = in_time && block.notes && block.notes->may_hold_harm();
+    waits |= in_time && !in_range && block.begin > home.begin && now <= loose.to + kLaterDoubts;
     if (&block == &home) home_at = newer;
     if (&block == &home || in_range) {
       first = newer;
@@ -217,7 +227,8 @@ void Attribution::widen(Block& home, const LooseFinding& loose) {
     }
     ++newer;
   });
-  if (last <= home_at) home.noted().widen(first - home_at, home_at - last);
+  if (!waits && last <= home_at) home.noted().widen(first - home_at, home_at - last);
+  return !waits;
 }
 
 bool Attribution::holds(const Round& round) const {

@@ -54,7 +54,7 @@ class Attribution {
   bool try_to_place(LooseFinding& loose, const decide::Core& core);
   bool try_to_name(LooseFinding& loose);
   Block* home_of(const LooseFinding& loose);
-  void widen(Block& home, const LooseFinding& loose);
+  bool widen(Block& home, const LooseFinding& loose, Nanos now);
   bool counts(const decide::Seen& extra, bool passed_unseen);
   void orphan(const Notes& notes);
   std::pair<Reason, std::string> reason_of(decide::Cause cause, int hop) const;

@@ -16,7 +16,7 @@ TEST(Homes, ATamperedBlocksDoubtKeepsItsReason) {
     const uint32_t serial = PlayedChain::serial(datagram);
     return (hop == 4 && serial == 5) || (hop == PlayedChain::kFirewall && serial >= 10);
   };
-  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 100 * kMillisecond);
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 2 * kMillisecond, 400 * kMillisecond);
   EXPECT_THAT(chain.findings(), testing::SizeIs(1));
   EXPECT_THAT(chain.saved().verdicts, Contains(AllOf(Field(&Verdict::flow, kStrayFlow),
                                                      Field(&Verdict::reason, Reason::kFunctionSilent),
