@@ -65,6 +65,19 @@ void Readings::add_for_extra(Finding& finding, const Half& half) const {
   }
 }
 
+Nanos Readings::stream_since(const Half& extra) const {
+  Nanos since = kForever;
+  for (int hop = 0; hop <= extra.hop; ++hop) {
+    const auto look_up = [&](uint64_t name) {
+      const auto stream = hops_[hop].streams.find(name);
+      if (stream != hops_[hop].streams.end()) since = std::min(since, stream->second);
+    };
+    look_up(extra.names.digest);
+    if (hop == extra.hop) look_up(chain_[hop].rules.rewrites ? 0 : extra.names.connection);
+  }
+  return since;
+}
+
 Finding Readings::of_missing(const Half& half) const {
   Finding finding = finding_about(half, Kind::kDrop);
   if (chain_[half.hop].rules.may_send) add_other(finding, Kind::kModify, half.hop, half.hop);
@@ -81,15 +94,7 @@ Finding Readings::of_extra(const Half& half) const {
     add_other(finding, Kind::kInject, half.hop, half.hop);
   }
   // The missing half of a greater deed can also hide in a stream that has not drained.
-  Nanos since = kForever;
-  for (int hop = 0; hop <= half.hop; ++hop) {
-    const auto look_up = [&](uint64_t name) {
-      const auto stream = hops_[hop].streams.find(name);
-      if (stream != hops_[hop].streams.end()) since = std::min(since, stream->second);
-    };
-    look_up(half.names.digest);
-    if (hop == half.hop) look_up(chain_[hop].rules.rewrites ? 0 : half.names.connection);
-  }
+  const Nanos since = stream_since(half);
   finding.from = std::min(finding.from, since);
   // Or a gap may have excused it, and then the deed may be as old as the packet.
   const auto excuses = [&](const Outlook& hop) { return hop.exit_gap + kStallLimit >= half.from; };

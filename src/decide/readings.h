@@ -29,6 +29,9 @@ class Readings {
   Finding of_extra(const Half& half) const;
   Finding of_pair(const Half& missing, const Half& extra, Kind kind) const;
 
+  // Since when there have been copies, not yet drained, of which this may be one that was altered or led round.
+  Nanos stream_since(const Half& extra) const;
+
  private:
   bool is_troubled(const Half& half) const;
   void add_for_missing(Finding& finding, const Half& half) const;

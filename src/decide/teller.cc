@@ -58,7 +58,9 @@ bool Teller::is_ready(const Half& half, Nanos now, std::span<const Outlook> hops
     return std::ranges::all_of(hops.subspan(half.hop),
                                [&](const Outlook& hop) { return hop.read > half.to; });
   }
-  return is_traced(half, hops) &&
+  // A few copies soon show which of them is missing. A stream may never.
+  const bool awaits_copies = now <= half.to + kLongestCopies && Readings(chain_, hops).stream_since(half) <= half.to;
+  return !awaits_copies && is_traced(half, hops) &&
          std::ranges::all_of(hops.first(half.hop + 1), [&](const Outlook& hop) { return hop.owed > half.to; });
 }
 

@@ -35,6 +35,7 @@ void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset) {
   point.is_new = point.cursor.log == 0 && start.run == 0;
   // What is earlier than the log's first run has been told of, or lies in a time whose log is lost.
   point.recorded_before = std::max(point.recorded_until, start.since);
+  for (const auto& [lapse, its_offset] : std::exchange(point.early, {})) add(index, lapse, its_offset);
 }
 
 void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset) {
@@ -43,6 +44,7 @@ void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset) {
   Point& point = points_[index];
   // What a capture file lacks shows in its own summary.
   if (options_.began <= kLongAgo || (!unwatched && lapse.kind != kUnlogged && lapse.kind != kUncut)) return;
+  if (point.log == 0) return point.early.push_back({lapse, offset});
   if (lapse.to <= point.recorded_before) return;
   spells_.push_back({index, std::max(lapse.from, point.recorded_before) + offset, lapse.to + offset,
                      unwatched ? Reason::kTapBlind : Reason::kTapOverflow});

@@ -54,6 +54,7 @@ class LostTime {
     // On the tap's clock: what it missed before has had its record from an earlier owner, and from any.
     Nanos recorded_before = kLongAgo;
     Nanos recorded_until = kLongAgo;
+    std::vector<std::pair<tap::Lapse, Nanos>> early;  // With their offsets, until its first start.
   };
 
   struct Spell {

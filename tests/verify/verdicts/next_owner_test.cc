@@ -38,20 +38,25 @@ TEST_P(NextOwner, AReplayOfAPacketThatCameLateIsTold) {
               ElementsAre(Pair("drop dpi>exit", 20), Pair("inject dpi>exit", 20)));
 }
 
-TEST_P(NextOwner, MoreLatePacketsThanACheckpointListsAreEachToldOnce) {
-  EXPECT_THAT(findings(6000, {12 * kSecond}), ElementsAre(Pair("drop dpi>exit", 6000)));
+// One that the next owner has not heard of may as well be forged, so it is shown as a sequel.
+TEST_P(NextOwner, MoreLatePacketsThanACheckpointListsAreEachCountedOnce) {
+  PlayedChain::Counts found = findings(6000, {12 * kSecond});
+  EXPECT_LE(found["sequel inject dpi>exit"], 6000);
+  found.erase("sequel inject dpi>exit");
+  EXPECT_THAT(found, ElementsAre(Pair("drop dpi>exit", 6000)));
 }
 
-TEST_P(NextOwner, ThoseThatAreNotListedExcuseNoMoreThanTheirNumber) {
+TEST_P(NextOwner, ThoseThatAreNotListedHideNoReplay) {
   PlayedChain::Counts found = findings(6000, {12 * kSecond, 17 * kSecond});
   EXPECT_EQ(found["drop dpi>exit"], 6000);
-  EXPECT_THAT(found["inject dpi>exit"], testing::AllOf(testing::Ge(4096), testing::Le(6000)));
+  EXPECT_LE(found["inject dpi>exit"], 6000);
+  EXPECT_GE(found["inject dpi>exit"] + found["sequel inject dpi>exit"], 6000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, NextOwner, testing::Values(7000, 10'000, 13'500));
 
-// The one finding may be about any of the packets that the exit lost, but only one was told as dropped.
-TEST(Overflow, WithOneDropInItExcusesNoLaterInjectionUnderANewOwner) {
+// The one finding may be about any of the packets that the exit lost, which are too many for a checkpoint.
+TEST(Overflow, WithOneDropInItHidesNoLaterInjectionUnderANewOwner) {
   PlayedChain chain;
   chain.play = [&](size_t hop, const Datagram& datagram) {
     const uint32_t serial = PlayedChain::serial(datagram);
@@ -66,7 +71,7 @@ TEST(Overflow, WithOneDropInItExcusesNoLaterInjectionUnderANewOwner) {
   chain.verifier->restart();
   chain.world.run_for(2 * kSecond);
   chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(kFirstHeld));
-  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1), Pair("inject dpi>exit", 1)));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 1), Pair("sequel inject dpi>exit", 1)));
 }
 
 // A function holds every packet, so a copy of each keepalive is in it wherever a replay begins. If it is the

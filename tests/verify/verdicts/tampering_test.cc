@@ -121,25 +121,19 @@ TEST(Verdicts, EveryPacketModifiedOrRerouted) {
   }
 }
 
-// A run's marker gives its last packet away, and the MAC decides where a run ends. So neighbours are tried.
-TEST(Verdicts, AModificationOnTheFirstLinkIsFoundByTimingThenProvedByReplay) {
-  std::multiset<uint64_t> replays;
+// A run's marker gives its last packet away. So neighbours are tried.
+TEST(Verdicts, AModificationOnTheFirstLinkIsProvedInTimeWithNoReplay) {
   for (const uint32_t altered : {101, 102, 103}) {
     Rig rig({.rate = 0, .path = {.loss = 0, .firewall_drops = 0}});
     for (uint32_t serial = 0; serial < 400; ++serial) {
       rig.send(kCall, serial, serial == altered ? std::optional(Tamper{Attack::kModify, 0}) : std::nullopt);
       rig.world().run_for(20 * kMillisecond);
-      if (serial == 100) {
-        EXPECT_EQ(rig.verifier_stats().questions, 0);
-      }
     }
     const Audit audit = rig.finish();
     expect_all_exact(audit);
-    replays.insert(rig.verifier_stats().replays);
+    EXPECT_EQ(rig.verifier_stats().replays, 1);
     EXPECT_LE(audit.delay.quantile(1), 2 * kSecond);
   }
-  EXPECT_GE(replays.count(2), 2);
-  EXPECT_EQ(*replays.rbegin(), 2);
 }
 
 }  // namespace
