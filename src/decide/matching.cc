@@ -57,7 +57,8 @@ void Matching::for_keys(const Half& half, Each each) const {
 
 // The first half on a shelf that fits and is accepted. Each one looked at takes one from `work`, down to -1.
 template <typename Each>
-Matching::Number Matching::find(const Half& half, Shelf shelf, int64_t& work, Each accept, bool by_bytes) const {
+Matching::Number Matching::find(const Half& half, Shelf shelf, int64_t& work, Each accept,
+                                bool by_bytes) const {
   Number found = kNone;
   for_keys(half, [&](Key key) {
     if (by_bytes && key.lag == 0) return;
@@ -104,6 +105,7 @@ Matching::Number Matching::add(const Half& half, News& news) {
   work_ = std::min(kMostWork, std::max(work_ + kWorkPerHalf, kGlance));
   // A gap comes before all that it pays for, so it has nothing to look for.
   news = half.budget > 0 ? News::kMatched : search(number);
+  if (budgets_.add(half, news == News::kNewDeed) && news == News::kUnproven) news = News::kNewDeed;
   return number;
 }
 
@@ -174,6 +176,7 @@ Matching::Number Matching::find_wanting(const Half& missing) const {
 }
 
 void Matching::forget(Nanos now, size_t most, Number keep) {
+  budgets_.forget(now - kKept);
   while (!nodes_.empty() && nodes_.begin()->first < keep) {
     const auto& [number, node] = *nodes_.begin();
     if (nodes_.size() <= most && node.half.to + kKept > now) break;
@@ -209,6 +212,7 @@ void Matching::transfer(Archive& archive) {
   archive.number(spent, kMostWork + 1);
   work_ = kMostWork - spent;
   for (Nanos& to : forgotten_to_) archive.time(to);
+  budgets_.transfer(archive);
   const int last_hop = static_cast<int>(shapes_.size()) - 1;
   for (Number number = last_ - count + 1; number <= last_ && archive.ok(); ++number) {
     Node& node = nodes_[number];

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "decide/budgets.h"
 #include "decide/chain.h"
 #include "decide/half.h"
 
@@ -107,6 +108,7 @@ class Matching {
   std::vector<Shape> shapes_;
   std::map<Number, Node> nodes_;
   std::set<Listing> index_;
+  Budgets budgets_;
   Number last_ = kNone;
   std::array<size_t, 2> free_{};                           // By `extra`.
   std::array<Nanos, 2> forgotten_to_{kLongAgo, kLongAgo};  // The latest `to` of any that is forgotten.

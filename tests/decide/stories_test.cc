@@ -165,6 +165,17 @@ TEST(Floods, G13_ForgeriesAfterSeventyThousandDropsAreTold) {
   }
 }
 
+TEST(Floods, OfATapHideNoMoreDropsThanItsCountsAllow) {
+  Script s;
+  s.others(5000, 8), s.during(6, 1, 3, {kDrop}, 0.1), s.plan.caps.halves = 500;
+  for (int i = 0; i < 70; ++i) s.trouble(kShed, {7}, 0.1 * i, 0.0999, 0.5);
+  const Outcome outcome = s.play();
+  size_t counted = 0;
+  for (const Gap& gap : outcome.truth.gaps) counted += gap.count;
+  EXPECT_GE(outcome.got.out.findings.size(), outcome.truth.harmed_at.size() - counted);
+  EXPECT_LE(outcome.got.shown().size(), outcome.truth.deeds.size());
+}
+
 TEST(Floods, EveryPacketOfOneConnectionIsAltered) {
   Script s;
   s.others(5000, 6), s.during(2, 1, 5, {kModify});
