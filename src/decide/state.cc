@@ -334,6 +334,20 @@ void Core::State::transfer(Archive& archive) {
     archive.number(gap.cause);
     unsent_.emplace(gap.source, gap);
   });
+  // These were added late, or at the start, and count from the next tick.
+  std::vector<Gap> begun;
+  for (auto at = gaps_.begin(); at != gaps_.end() && at->first <= now; ++at) begun.push_back(at->second);
+  archive.list(begun, [&](Gap& gap) {
+    transfer_source(gap.source);
+    archive.number(gap.kind, Gap::kUnsent);
+    archive.time(gap.from);
+    archive.time(gap.to);
+    archive.number(gap.count);
+    archive.number(gap.cause);
+    archive.flags(gap.forgot);
+    archive.require(logs.contains(gap.source));
+    if (archive.reading() && archive.ok()) add(gap);
+  });
   for (auto& [where, counter] : counters_) {
     bool is_blank = !archive.reading() && counter.is_blank(unread_from(where));
     archive.flags(is_blank);

@@ -161,7 +161,8 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
     const Half& half = matching_[number];
     if (half.extra) continue;
     std::multimap<Nanos, Number>& near = extras[key_of(half)];
-    const auto next = near.lower_bound(half.seen.lo);
+    auto next = near.lower_bound(half.seen.lo);
+    if (next == near.end()) next = near.lower_bound(half.from);  // It may stand for an earlier copy.
     const bool fits = next != near.end() && matching_.fit(half, matching_[next->second]);
     const Number altered = fits ? near.extract(next).mapped() : Matching::kNone;
     const bool ready = is_ready(half, sitting.now, sitting.hops) &&
