@@ -220,7 +220,7 @@ void Matching::transfer(Archive& archive) {
     bool is_gap = half.budget > 0;
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
-                  half.may_be_late, half.paired);
+                  half.may_be_late, half.paired, half.shown);
     archive.number(half.hop, last_hop);
     archive.time(half.from);
     archive.time(half.to);

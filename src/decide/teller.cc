@@ -26,6 +26,9 @@ void Teller::add(Half half, Fates& fates) {
   Matching::News news{};
   half.paired = half.shown;
   const Number number = matching_.add(half, news);
+  if (half.shown) {
+    if (const Number twin = twin_of(number); twin != Matching::kNone) matching_[twin].paired = true;
+  }
   if (half.budget > 0 || half.shown) return;
   untold_[number] = news == Matching::News::kNewDeed && !half.may_be_late;
   if (fates.hold(entry)) matching_[number].entry = entry;
@@ -122,8 +125,12 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
   const bool both_untold = untold_.contains(second);
   const int proven = untold_.at(first) + (both_untold && untold_.at(second));
   const bool is_excused = proven == 0 && half.near_gap && (!both_untold || other->near_gap);
-  const bool is_no_news = other != nullptr && !both_untold && !other->near_gap && is_late_arrival(half, *other);
+  const bool is_no_news =
+      other != nullptr && !both_untold && (other->shown || (!other->near_gap && is_late_arrival(half, *other)));
   if (!is_excused && !is_no_news) {
+    // If its mate is told with another half, one deed is left over for it.
+    const auto mate = untold_.find(matching_.mate_of(first));
+    if (proven == 0 && sitting.spare == 0 && other == nullptr && mate != untold_.end() && mate->second) return false;
     std::optional<Finding> finding = describe(half, other, sitting);
     if (!finding) return false;
     // Its twin's finding has counted this deed.
@@ -137,7 +144,8 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     if (is_excused && each != nullptr && each->extra)
       sitting.out.excused.push_back({each->hop, each->seen, each->cause});
   }
-  half.paired = other != nullptr ? !is_excused : half.entry != Id::kNone && half.extra;
+  half.shown = other == nullptr && half.clue == Half::kOwed;
+  half.paired = other != nullptr ? !is_excused : half.clue != Half::kNoClue && !half.shown;
   if (other != nullptr) other->paired = !is_excused;
   close(first, sitting);
   close(second, sitting);
