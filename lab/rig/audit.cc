@@ -267,6 +267,14 @@ class Auditor {
     });
   }
 
+  // Copies that a gap or its shadow has touched cannot be counted until they pause.
+  bool met_trouble(const CopyGroup& copies, const History::Packet& packet) const {
+    return may_have_been_blind(copies.first) ||
+           std::ranges::any_of(history_.allowances, [&](const History::Allowance& lapse) {
+             return lapse.from <= packet.last_seen + kVerifierSlack && copies.first <= lapse.to + kLongestWait;
+           });
+  }
+
   bool justified(size_t block) const {
     const Reason reason = verdicts_[block].reason;
     // A tampered block's doubt is told in the next verdict.
@@ -281,7 +289,7 @@ class Auditor {
       if (reason == Reason::kFunctionSilent) return group.blocked;
       const bool has_copies = group.packets > 1 || group.extra > 0;
       return reason == Reason::kIdenticalCopies && has_copies &&
-             (group.harmed || group.stream || may_have_been_blind(packet.departed) ||
+             (group.harmed || group.stream || met_trouble(group, packet) ||
               (group.blocked && may_have_lost(group)));
     });
   }

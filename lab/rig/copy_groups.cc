@@ -24,7 +24,7 @@ CopyGroups::CopyGroups(const History& history) {
     Latest& before = entry->second;
     if (fresh || entered > before.left + kLongestWait) {
       before = {groups_.size(), kLongAgo, entered};
-      groups_.emplace_back();
+      groups_.push_back({.first = entered});
     }
     if (entered > before.left + kVerifierSlack) before.streaming_since = entered;
     before.left = std::max(before.left, packet.last_seen);

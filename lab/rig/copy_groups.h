@@ -11,6 +11,7 @@ inline constexpr Nanos kLongestWait = 3 * kSecond + kVerifierSlack;
 
 // Identical packets that follow each other so closely that a verifier may take one for another.
 struct CopyGroup {
+  Nanos first = 0;       // When the first entered the chain.
   uint32_t packets = 0;  // That the tagger was given.
   uint32_t missing = 0;  // How often one failed to reach the next point, for any reason.
   uint32_t extra = 0;    // How often one appeared from elsewhere.
