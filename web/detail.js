@@ -72,6 +72,8 @@ async function describeBlock(chain, cursor, stop) {
       verdict.policy_drops > 0 &&
         fact('By policy', `${counted(verdict.policy_drops, 'packet')} dropped${dropper}`),
       verdict.policy_sends > 0 && fact('By policy', `${counted(verdict.policy_sends, 'packet')} sent`),
+      !!verdict.trailers && fact('By policy', `${counted(verdict.trailers, 'packet')} given a trailer`),
+      !!verdict.link_talk && fact('Not checked', `${counted(verdict.link_talk, 'frame')} of the links' own talk`),
       !!verdict.policy_changes && fact('By policy', `${counted(verdict.policy_changes, 'packet')} changed`),
       !!verdict.carried_by_neighbour &&
         fact('Carried by', 'another chain with the same entry and exit, since this one had too few packets'),

@@ -62,6 +62,8 @@ interface Verdict extends Connection {
   policy_drops: number;
   policy_sends: number;
   policy_changes?: number;
+  trailers?: number;
+  link_talk?: number;
   carried_by_neighbour?: true;
   dropped_by?: string;
   reason?: string;

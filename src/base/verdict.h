@@ -84,6 +84,9 @@ struct Verdict {
   uint32_t policy_drops = 0;
   uint32_t policy_sends = 0;
   uint32_t policy_changes = 0;  // Packets that a function changed as it is allowed to.
+  uint32_t trailers = 0;        // Packets to which a function gave a trailer, as it is allowed to.
+  uint32_t link_talk = 0;       // The links' own frames that passed unchecked, counted at each point.
+  bool mixed = false;  // Its flow is a connection's, but it has another's packets too, and so shows neither.
   uint32_t silenced = 0;  // Packets that a silent function kept. Not shown; the ledger finds blackouts by it.
   DarkEnd dark_head;      // These serve the same end, if some packet passed.
   DarkEnd dark_tail;

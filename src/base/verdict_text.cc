@@ -170,6 +170,8 @@ Verdict read_verdict(const json& object) {
                   .policy_drops = object.at("policy_drops"),
                   .policy_sends = object.at("policy_sends"),
                   .policy_changes = object.value("policy_changes", 0U),
+                  .trailers = object.value("trailers", 0U),
+                  .link_talk = object.value("link_talk", 0U),
                   .outcome = or_throw(parse_outcome(text_at(object, "verdict"))),
                   .reason = or_throw(parse_name<Reason>(kReasons, object.value("reason", "none"))),
                   .intact = object.value("contents", "") == "intact",
@@ -198,6 +200,8 @@ std::string describe(const Verdict& verdict) {
   }
   if (verdict.policy_sends != 0) text += fmt::format(" [{} sent by policy]", verdict.policy_sends);
   if (verdict.policy_changes != 0) text += fmt::format(" [{} changed by policy]", verdict.policy_changes);
+  if (verdict.trailers != 0) text += fmt::format(" [{} given a trailer]", verdict.trailers);
+  if (verdict.link_talk != 0) text += fmt::format(" [link talk: {}]", verdict.link_talk);
   if (verdict.carried_by_neighbour) text += " [another chain carried its MAC]";
   if (verdict.connection) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
   return text;
@@ -264,6 +268,8 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
          R"(","policy_drops":)", verdict.policy_drops);
   if (!verdict.dropped_by.empty()) append(out, R"(,"dropped_by":)", Quoted{verdict.dropped_by});
   if (verdict.policy_changes != 0) append(out, R"(,"policy_changes":)", verdict.policy_changes);
+  if (verdict.trailers != 0) append(out, R"(,"trailers":)", verdict.trailers);
+  if (verdict.link_talk != 0) append(out, R"(,"link_talk":)", verdict.link_talk);
   append(out, R"(,"policy_sends":)", verdict.policy_sends, R"(,"settings_version":)",
          verdict.settings_version, extra, "}");
 }

@@ -292,7 +292,9 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
            .is_exit = i + 1 == captures.size(),
            .may_drop = i % 2 == 1 && recording.chain.functions(i / 2).may_drop(),
            .may_send = i % 2 == 1 && recording.chain.functions(i / 2).may_send(),
-           .allowed = i % 2 == 1 ? permissions_of(recording.chain.functions(i / 2)) : Permissions{0},
+           .allowed = i % 2 == 1 ? static_cast<Permissions>(permissions_of(recording.chain.functions(i / 2)) &
+                                                            kPacketPermissions)
+                                 : Permissions{0},
            .guesses = guesses_.contains(i) ? &guesses_.at(i) : nullptr});
       if (!packets) return packets.error();
     }

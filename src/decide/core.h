@@ -76,7 +76,7 @@ class Core {
 
   // For a new key, once the taps have logged under both for kKeyOverlap. `rename` gets each name that the
   // core holds, added or taken in. It maps each field by itself, and leaves alone one that it does not know,
-  // such as 0.
+  // such as 0. A sighting's `was` is renamed as a family.
   void rename(const std::function<void(Names&)>& rename);
 
  private:

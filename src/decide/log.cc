@@ -49,7 +49,7 @@ void Log::rename(const std::function<void(Names&)>& rename) {
     if (sighting.was == 0) continue;
     Names was{sighting.was, sighting.was};
     rename(was);
-    sighting.was = was.family != sighting.was ? was.family : was.digest;
+    sighting.was = was.family;
   }
 }
 

@@ -22,7 +22,14 @@ constexpr uint8_t kCarriedByNeighbour = 0x08;  // Nothing follows for it.
 constexpr uint8_t kHasSilenced = 0x10;
 constexpr uint8_t kHasDarkHead = 0x20;
 constexpr uint8_t kHasDarkTail = 0x40;
-constexpr uint8_t kAllRareParts = 0x7f;
+constexpr uint8_t kHasRarerParts = 0x80;
+
+// And the byte that says which of those follow, after them.
+constexpr uint8_t kHasTrailers = 0x01;
+constexpr uint8_t kHasLinkTalk = 0x02;
+constexpr uint8_t kMixed = 0x04;            // Nothing follows for it.
+constexpr uint8_t kHasExplanations = 0x08;  // Each finding ends with a byte that has all its `explained_by`.
+constexpr uint8_t kAllRarerParts = 0x0f;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -42,13 +49,21 @@ uint64_t to_microseconds(Nanos time) { return static_cast<uint64_t>(time / kMicr
 Nanos to_nanos(uint64_t microseconds) { return static_cast<Nanos>(microseconds * kMicrosecond); }
 int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(value - base); }
 
+uint8_t rarer_parts_of(const Verdict& verdict) {
+  const auto needs_room = [](const Finding& finding) { return finding.explained_by > kPacketPermissions; };
+  return (verdict.trailers != 0 ? kHasTrailers : 0) | (verdict.link_talk != 0 ? kHasLinkTalk : 0) |
+         (verdict.mixed ? kMixed : 0) |
+         (std::ranges::any_of(verdict.findings, needs_room) ? kHasExplanations : 0);
+}
+
 uint8_t rare_parts_of(const Verdict& verdict, const PageContext& context) {
   return (verdict.blocks_before != 0 || verdict.blocks_after != 0 ? kHasRange : 0) |
          (verdict.policy_changes != 0 ? kHasChanges : 0) | (verdict.silenced != 0 ? kHasSilenced : 0) |
          (verdict.carried_by_neighbour ? kCarriedByNeighbour : 0) |
          (verdict.dark_head != DarkEnd() ? kHasDarkHead : 0) |
          (verdict.dark_tail != DarkEnd() ? kHasDarkTail : 0) |
-         (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0);
+         (verdict.policy_drops != 0 && verdict.dropped_by != context.dropped_by ? kHasDropper : 0) |
+         (rarer_parts_of(verdict) != 0 ? kHasRarerParts : 0);
 }
 
 void write_dark_end(Writer& out, DarkEnd end) {
@@ -72,6 +87,10 @@ void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context)
   if ((parts & kHasSilenced) != 0) out.varint(verdict.silenced);
   if ((parts & kHasDarkHead) != 0) write_dark_end(out, verdict.dark_head);
   if ((parts & kHasDarkTail) != 0) write_dark_end(out, verdict.dark_tail);
+  const uint8_t rarer = rarer_parts_of(verdict);
+  if (rarer != 0) out.fixed(rarer, 1);
+  if ((rarer & kHasTrailers) != 0) out.varint(verdict.trailers);
+  if ((rarer & kHasLinkTalk) != 0) out.varint(verdict.link_talk);
 }
 
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
@@ -102,10 +121,11 @@ void write_others(Writer& out, const std::vector<Alternative>& others) {
   }
 }
 
-void write_findings(Writer& out, const std::vector<Finding>& findings) {
+void write_findings(Writer& out, const std::vector<Finding>& findings, bool with_explanations) {
   out.varint(findings.size());
   for (const Finding& finding : findings) {
-    out.fixed(static_cast<uint8_t>(finding.kind) | finding.explained_by << kExplainedShift |
+    out.fixed(static_cast<uint8_t>(finding.kind) |
+                  (finding.explained_by & kPacketPermissions) << kExplainedShift |
                   (finding.connection ? kNamesConnection : 0) | (finding.others.empty() ? 0 : kHasOthers) |
                   (finding.sequels > 0 ? kHasSequels : 0),
               1);
@@ -114,6 +134,7 @@ void write_findings(Writer& out, const std::vector<Finding>& findings) {
     out.text(finding.where);
     if (finding.connection) write(out, *finding.connection);
     if (!finding.others.empty()) write_others(out, finding.others);
+    if (with_explanations) out.fixed(finding.explained_by, 1);
   }
 }
 
@@ -161,7 +182,8 @@ void PageWriter::add(const Verdict& verdict) {
   }
   if ((flags & kHasReason) != 0) write_reason(out, verdict);
   if ((flags & kHasConnection) != 0) write(out, *verdict.connection);
-  if ((flags & kHasFindings) != 0) write_findings(out, verdict.findings);
+  if ((flags & kHasFindings) != 0)
+    write_findings(out, verdict.findings, (rarer_parts_of(verdict) & kHasExplanations) != 0);
   context_ = {verdict.log,
               verdict.flow,
               verdict.block,
@@ -201,7 +223,7 @@ void PageReader::read_others(std::vector<Alternative>& others) {
                {static_cast<Kind>(in_.fixed(1) & kKindMask), std::string(read_place())});
 }
 
-void PageReader::read_findings(std::vector<Finding>& findings) {
+void PageReader::read_findings(std::vector<Finding>& findings, bool with_explanations) {
   for (size_t left = in_.count(); left > 0 && in_.ok(); --left) {
     Finding finding;
     const uint64_t byte = in_.fixed(1);
@@ -212,13 +234,15 @@ void PageReader::read_findings(std::vector<Finding>& findings) {
     finding.where = read_place();
     if ((byte & kNamesConnection) != 0) finding.connection = read_connection(in_);
     if ((byte & kHasOthers) != 0) read_others(finding.others);
+    if (with_explanations) finding.explained_by = in_.fixed(1) & kAllPermissions;
     add_within(kMaxPageFindings, findings, std::move(finding));
   }
 }
 
-void PageReader::read_rare_parts(Verdict& verdict) {
+// Returns the byte of the rarer parts.
+uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   const uint64_t parts = in_.fixed(1);
-  if (version_ == 1 || parts > kAllRareParts) return in_.fail();
+  if (version_ == 1) in_.fail();
   verdict.carried_by_neighbour = (parts & kCarriedByNeighbour) != 0;
   if ((parts & kHasRange) != 0) {
     verdict.blocks_before = in_.varint();
@@ -229,6 +253,12 @@ void PageReader::read_rare_parts(Verdict& verdict) {
   if ((parts & kHasSilenced) != 0) verdict.silenced = in_.varint();
   if ((parts & kHasDarkHead) != 0) verdict.dark_head = read_dark_end(in_);
   if ((parts & kHasDarkTail) != 0) verdict.dark_tail = read_dark_end(in_);
+  const uint8_t rarer = (parts & kHasRarerParts) != 0 ? in_.fixed(1) : 0;
+  if (rarer > kAllRarerParts) in_.fail();
+  if ((rarer & kHasTrailers) != 0) verdict.trailers = in_.varint();
+  if ((rarer & kHasLinkTalk) != 0) verdict.link_talk = in_.varint();
+  verdict.mixed = (rarer & kMixed) != 0;
+  return rarer;
 }
 
 bool PageReader::next(Verdict& verdict) {
@@ -252,8 +282,9 @@ bool PageReader::next(Verdict& verdict) {
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
   verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = verdict.silenced = 0;
   verdict.dark_head = verdict.dark_tail = {};
-  verdict.carried_by_neighbour = false;
-  if ((flags & kHasRareParts) != 0) read_rare_parts(verdict);
+  verdict.trailers = verdict.link_talk = 0;
+  verdict.carried_by_neighbour = verdict.mixed = false;
+  const uint8_t rarer = (flags & kHasRareParts) != 0 ? read_rare_parts(verdict) : 0;
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.policy_sends = (flags & kHasPolicy) != 0 ? in_.varint() : 0;
   verdict.dropped_by = verdict.policy_drops != 0 ? std::string_view(context_.dropped_by) : "";
@@ -261,7 +292,7 @@ bool PageReader::next(Verdict& verdict) {
   verdict.connection.reset();
   if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);
   verdict.findings.clear();
-  if ((flags & kHasFindings) != 0) read_findings(verdict.findings);
+  if ((flags & kHasFindings) != 0) read_findings(verdict.findings, (rarer & kHasExplanations) != 0);
   return in_.ok();
 }
 

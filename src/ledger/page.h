@@ -66,10 +66,10 @@ class PageReader {
 
  private:
   std::string_view read_place();
-  void read_rare_parts(Verdict& verdict);
+  uint8_t read_rare_parts(Verdict& verdict);
   void read_reason(uint8_t byte, Verdict& verdict);
   void read_others(std::vector<Alternative>& others);
-  void read_findings(std::vector<Finding>& findings);
+  void read_findings(std::vector<Finding>& findings, bool with_explanations);
   template <typename Item>
   void add_within(size_t limit, std::vector<Item>& items, Item item);
 

@@ -13,7 +13,9 @@ constexpr int64_t kWorkPerRead = 300'000;
 constexpr int64_t kWorkPerRow = 150;
 constexpr size_t kBytesPerWork = 16;
 
-bool lacks_connection(const Verdict& verdict) { return verdict.flow >= kFirstOwnFlow && !verdict.connection; }
+bool lacks_connection(const Verdict& verdict) {
+  return verdict.flow >= kFirstOwnFlow && !verdict.connection && !verdict.mixed;
+}
 
 // Walks the pages that a plan points to, until it has enough matches or has done its share of work.
 class Walk {

@@ -14,9 +14,10 @@ constexpr Health health_of_ttl(uint8_t ttl) {
   return ttl <= kMaxDead ? Health::kDead : ttl <= kMaxWeak ? Health::kWeak : Health::kHealthy;
 }
 
-// What a chain's key decides of the class that a packet is counted in.
+// All that a chain's key decides in a sighting.
 struct KeyedName {
   Digest digest = 0;
+  Tag tag = 0;
   Envelope envelope = 0;
 
   bool operator==(const KeyedName&) const = default;

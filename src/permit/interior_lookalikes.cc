@@ -58,8 +58,8 @@ Interior::Known Interior::known_from(const Choice& choice, const Leaving& left) 
     return {ends, true, true};
   const bool is_member = is_seen && forgotten_.find(left, left.way) == Forgotten::Match::kNone;
   return {.ends = ends,
-          .seq = is_member && !family->mixed_seq,
-          .ack = (is_member && !family->mixed_ack) ||
+          .seq = (is_member && !family->mixed_seq) || (left.seq != 0 && left.seq == packet.shape.seq),
+          .ack = (is_member && !family->mixed_ack) || (left.ack != 0 && left.ack == packet.shape.ack) ||
                  translations_.mirrors_opposite(packet.shape, left, packet.time)};
 }
 
@@ -90,8 +90,14 @@ bool Interior::take_displaced(const Leaving& left, bool of_any_connection) {
   }
   for (const Known known : {Known{true, true, true}, Known{.ends = true}, Known()}) {
     if (!known.ends && !of_any_connection) break;
-    if (take_displaced(families_.find(family_key(left, left.source, numbers, known), left.time).get()))
-      return true;
+    const auto family = families_.find(family_key(left, left.source, numbers, known), left.time);
+    if (!family) continue;
+    Header member = family->first;
+    if (family->mixed_seq) member.seq = numbers.seq;
+    if (family->mixed_ack) member.ack = numbers.ack;
+    const bool may_fit = family->mixed_ends || left.quoted || left.follows ||
+                         translations_.fit(member, left, left.time) != Fit::kBreaks;
+    if (may_fit && take_displaced(family.get())) return true;
   }
   return false;
 }

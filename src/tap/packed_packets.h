@@ -9,7 +9,7 @@
 
 namespace cw::tap {
 
-// The packets of one run, at 32 bytes each and 36 more for IPv6 or a VLAN, and 16 more after a new key. Their
+// The packets of one run, at 32 bytes each and 36 more for IPv6 or a VLAN, and 24 more after a new key. Their
 // times must rise, and span under 4 s.
 class PackedPackets {
  public:

@@ -238,12 +238,16 @@ void read_mixed(Reader& in, std::vector<Closed>& blocks) {
 }
 
 void write_former_names(Writer& out, const std::vector<Detail>& details) {
-  for (const Detail& detail : details) out.fixed(detail.former->digest, kDigestBytes);
+  for (const Detail& detail : details) {
+    out.fixed(detail.former->digest, kDigestBytes);
+    out.fixed(detail.former->tag, kTagBytes);
+  }
   write_envelopes_of(out, details, [](const Detail& detail) { return detail.former->envelope; });
 }
 
 void read_former_names(Reader& in, std::vector<Detail>& details) {
-  for (Detail& detail : details) detail.former = KeyedName{.digest = in.fixed(kDigestBytes)};
+  for (Detail& detail : details)
+    detail.former = KeyedName{.digest = in.fixed(kDigestBytes), .tag = static_cast<Tag>(in.fixed(kTagBytes))};
   read_envelopes_of(in, details, [](Detail& detail) -> Envelope& { return detail.former->envelope; });
 }
 

@@ -253,7 +253,7 @@ void Tap::name_by_former_key(Admitted& admitted, Bytes datagram) {
   packet::Digested named;
   chain.former_namer->finish(datagram, chain.former_namer->begin(datagram, named), named);
   admitted.packet.has_former = true;
-  admitted.packet.former = {named.digest, as_it_came(named.envelope, admitted.arrival)};
+  admitted.packet.former = {named.digest, named.tag, as_it_came(named.envelope, admitted.arrival)};
 }
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {

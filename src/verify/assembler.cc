@@ -50,6 +50,8 @@ Round* Assembler::begin_log(const SentRun& start) {
     block->ended = std::min(block->ended, block->last_seen + offset_ + tap::kMaxRunTime);
   }
   lost.new_log = true;
+  lost.continues = start.continues;
+  lost.settings_version = start.settings->version();
   lost.log = start.new_log;
   lost.first_number = start.blocks_before;
   lost.whole = start.run == 0;
@@ -184,7 +186,7 @@ void Assembler::time(Untimed& untimed) {
   const SentRun& run = untimed.run;
   Round* round = untimed.ends;
   if (round != nullptr) round->timed = true;
-  if (run.new_log != 0) return macs_.begin_log(run.new_log);
+  if (run.new_log != 0) return macs_.begin_log(run.new_log, *run.settings);
 
   timing_.waiting -= run.count;
   untimed_packets_ -= run.traces.size();
@@ -193,6 +195,7 @@ void Assembler::time(Untimed& untimed) {
   for (size_t index = 0; const recover::Trace& trace : run.traces) {
     Block& block = *untimed.homes[index++];
     block.policy_changes += trace.is(recover::Trace::kChanged) ? 1 : 0;
+    block.trailers += trace.is(recover::Trace::kTrailer) ? 1 : 0;
     trace.delivered() ? block.dark.pass(times, trace) : block.dark.keep(times);
   }
   if (round == nullptr) return;
@@ -221,6 +224,13 @@ Block* Assembler::find(std::optional<Tag> tag, Has has) {
   return nullptr;
 }
 
+template <typename Has>
+Block* Assembler::find_own(Tag tag, Has has) {
+  Block* block = find(tag, has);
+  const Tag own = own_tag_(tag);
+  return block != nullptr || own == tag ? block : find(own, has);
+}
+
 Block* Assembler::pool_at(decide::Place place) {
   Block* block =
       find(std::nullopt, [=](const Block& each) { return each.begin <= place && place < each.end; });
@@ -228,13 +238,13 @@ Block* Assembler::pool_at(decide::Place place) {
 }
 
 Block* Assembler::block_of(decide::Place place, Tag tag) {
-  Block* own = find(tag, [=](const Block& each) { return each.begin <= place && place < each.end; });
+  Block* own = find_own(tag, [=](const Block& each) { return each.begin <= place && place < each.end; });
   return own == nullptr ? pool_at(place) : own->told ? nullptr : own;
 }
 
 Block* Assembler::block_during(Nanos from, Nanos to, Tag tag) {
   const auto has = [=](const Block& each) { return each.origin.start <= to && from <= each.ended; };
-  Block* block = find(tag, has);
+  Block* block = find_own(tag, has);
   if (block == nullptr) block = find(std::nullopt, has);
   return block != nullptr && !block->told ? block : nullptr;
 }

@@ -22,7 +22,9 @@ struct TimingProgress {
 // later, when its packets have left the chain.
 class Assembler {
  public:
-  Assembler(const pb::Chain& chain, FoldBoard* folds) : macs_(chain, folds) {}
+  // `own_tag` is as in a recover::Recovery.
+  Assembler(const pb::Chain& chain, FoldBoard* folds, std::function<Tag(Tag)> own_tag = std::identity())
+      : macs_(chain, folds), own_tag_(std::move(own_tag)) {}
 
   // The tagger's log as it arrives: so many more packets, and all up to this time on the timeline.
   void note_listed(uint32_t packets) { timing_.waiting += packets; }
@@ -82,6 +84,10 @@ class Assembler {
   template <typename Has>
   Block* find(std::optional<Tag> tag, Has has);
 
+  // By a tag as the core gives it, which may be a former one.
+  template <typename Has>
+  Block* find_own(Tag tag, Has has);
+
   Round* begin_log(const recover::SentRun& start);
   void open(const recover::SentRun& run);
   std::vector<Block*> deal_packets(const recover::SentRun& run);
@@ -93,6 +99,7 @@ class Assembler {
   void survey();
 
   MacReader macs_;
+  std::function<Tag(Tag)> own_tag_;
   LogId log_ = 0;
   uint32_t life_ = 0;
   uint64_t next_run_ = 0;

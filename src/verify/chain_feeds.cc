@@ -32,6 +32,7 @@ void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos no
 void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present,
                            Nanos now) {
   ending_since_ = kForever;
+  later_versions_.clear();
   for (size_t index = 0; index < points_.size(); ++index) {
     Point& point = points_[index];
     using enum tap::Role;
@@ -49,6 +50,20 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
 
 void ChainFeeds::unsubscribe() {
   for (const Point& point : points_) point.link->unsubscribe(point.feed);
+}
+
+void ChainFeeds::add_settings(uint32_t version) {
+  later_versions_.push_back(settings_version_ = version);
+  for (Point& point : points_) point.feed.latest_version = version;
+}
+
+// A tap may have had settings that this verifier never heard of. Their log is passed over.
+void ChainFeeds::go_on() {
+  for (Point& point : points_) {
+    if (!point.feed.successor) continue;
+    const auto known = std::ranges::lower_bound(later_versions_, point.feed.successor->settings_version);
+    if (known != later_versions_.end()) point.link->go_on(point.feed, *known);
+  }
 }
 
 void ChainFeeds::set_reading(bool reading, bool exit_too) {

@@ -22,6 +22,11 @@ class ChainFeeds {
   void subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present, Nanos now);
   void unsubscribe();
 
+  // Each feed may go on into the log of these later settings, which have the same taps. Call go_on() after
+  // this, and when a feed has ended.
+  void add_settings(uint32_t version);
+  void go_on();
+
   // What is not read waits in the taps' logs.
   void set_reading(bool reading, bool exit_too);
   void hurry();
@@ -94,7 +99,8 @@ class ChainFeeds {
   boost::container::small_vector<const TapLink*, 5> links_;  // One for each tap.
   Nanos doubt_until_ = kLongAgo;
   std::vector<Point> points_;
-  uint32_t settings_version_ = 0;
+  uint32_t settings_version_ = 0;         // The latest.
+  std::vector<uint32_t> later_versions_;  // Since subscribe().
   Nanos linked_at_ = 0;
   Nanos ending_since_ = kForever;
 };

@@ -43,11 +43,13 @@ struct ChainVerifier::Parts {
         shape(recover::shape_of(chain)),
         saved(for_settings(options.checkpoint, settings_version, layout.points())),
         recovery(chain, recovery_options(chain, options, saved.place)),
-        assembler(chain, options.folds),
+        assembler(chain, options.folds, [this](Tag tag) { return recovery.own_tag(tag); }),
         strays(options.wall_offset, std::min(options.began, options.called_complete)),
         attribution(layout, recovery, assembler, strays),
         judge(settings_version, options.mark, {layout, assembler, attribution, strays}),
-        lost_time(layout, saved, {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}) {}
+        lost_time(
+            layout, saved,
+            {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}) {}
 
   // Returns false until every log has started.
   bool begin() {
@@ -77,6 +79,7 @@ struct ChainVerifier::Parts {
     core->advance(output);
     attribution.add(output, *core, judge.told());
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
+    for (const recover::LinkTalk& talk : recovery.take_link_talk()) judge.add(talk);
     lost_time.write(judge, strays);
 
     // A packet that is decided gets no exit time later. But a saved core decided what a replay has yet to
@@ -119,6 +122,11 @@ ChainVerifier::ChainVerifier(const pb::Chain& chain, const Options& options)
     : parts_(std::make_unique<Parts>(chain, options)) {}
 
 ChainVerifier::~ChainVerifier() = default;
+
+void ChainVerifier::add_settings(const pb::Chain& chain) {
+  parts_->recovery.add_settings(chain);
+  parts_->settings_version = chain.version();
+}
 
 void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error) {
   parts_->recovery.start(point, start, offset, error);
@@ -202,7 +210,9 @@ Checkpoint ChainVerifier::checkpoint() {
                         .now = now,
                         .open_since = std::min(parts.judge.mark().last_time, now),
                         .recorded_until = parts.lost_time.recorded_until()};
-  if (checkpoint.core.size() > kMostCoreBytes) checkpoint.core.clear();
+  if (checkpoint.core.size() > kMostCoreBytes ||
+      (parts.recovery.is_renaming() && checkpoint.place.overlap_left == 0))
+    checkpoint.core.clear();
   parts.attribution.save(checkpoint, core.now());
   if (checkpoint.blocks.empty() && checkpoint.findings.empty()) checkpoint.now = checkpoint.open_since = 0;
   return checkpoint;

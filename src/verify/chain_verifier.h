@@ -47,6 +47,9 @@ class ChainVerifier {
   ChainVerifier(const pb::Chain& chain, const Options& options);
   ~ChainVerifier();
 
+  // Logs of these settings may follow those of the last, with no gap. It needs recover::goes_on_under().
+  void add_settings(const pb::Chain& chain);
+
   // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
   void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error = kClockError / 2);
   void add(size_t point, tap::Run&& run, Nanos offset, Nanos error = kClockError / 2);

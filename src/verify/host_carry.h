@@ -35,7 +35,7 @@ class HostCarry : public SpellCarry {
   void publish();
 
   FoldBoard::Desk desk_;
-  const timing::Keys& keys_;
+  timing::Keys keys_;
   tap::Question question_;
   std::vector<tap::Seat> guests_;
   tap::Sum own_;

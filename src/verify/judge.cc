@@ -125,6 +125,7 @@ void Judge::tell_stray(const Stray& stray, Sitting& sitting) {
 void Judge::pass_over(const Round& round, Block& block) {
   block.told = true;
   if (block.origin.empty()) return;
+  if (saved(round.log, round.first_number + round.decided + 1)) take_link_talk(block);
   told_ = {std::max(told_.any, block.ended), std::max(told_.doubted, block.ended)};
   if (!block.notes || !block.notes->has_findings()) return;
   const Nanos offset = round.wall_offset - round.offset;
@@ -136,6 +137,7 @@ void Judge::change_log(Round& lost, Sitting& sitting) {
   lost.wall_offset = parts_.strays.wall_offset();
   for (const std::unique_ptr<Block>& block : lost.blocks) pass_over(lost, *block);
   tell_strays(sitting);
+  settings_version_ = lost.settings_version;
   if (mark_.log != lost.log) close_log(lost, sitting);
   // No later round need come to show that these are gone.
   if (lost.first_number > mark_.next_block) {
@@ -151,7 +153,7 @@ void Judge::close_log(const Round& next, Sitting& sitting) {
     mark_.next_block = next.first_number;
     return tell_lost_blocks(next, Reason::kNoEvidence, sitting);
   }
-  if (mark_.log != 0 || tap::follows_another(next.log)) {
+  if (!next.continues && (mark_.log != 0 || tap::follows_another(next.log))) {
     const bool changed = mark_.settings_version != settings_version_;
     tell_lost_blocks(next, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, sitting);
   }
@@ -231,6 +233,14 @@ bool Judge::awaits_mac(const Round& round, const Block& block) const {
   return (!ended && !hopeless && read <= deadline) || round.carry->awaited();
 }
 
+uint32_t Judge::take_link_talk(const Block& block) {
+  uint32_t frames = 0;
+  std::erase_if(link_talk_, [&](const recover::LinkTalk& talk) {
+    return talk.time <= block.ended && (frames += talk.frames, true);
+  });
+  return frames;
+}
+
 void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
   Verdict verdict{.log = round.log,
                   .flow = block.flow,
@@ -239,7 +249,10 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
                   .first_time = whole(block.closed.first + round.wall_offset, kMicrosecond),
                   .last_time = whole(block.closed.last + round.wall_offset, kMicrosecond),
                   .settings_version = settings_version_,
-                  .policy_changes = block.policy_changes};
+                  .policy_changes = block.policy_changes,
+                  .trailers = block.trailers,
+                  .link_talk = take_link_talk(block),
+                  .mixed = block.closed.mixed};
   if (block.connection && !block.closed.mixed) verdict.connection = *block.connection;
 
   // Unless its packets are known, its findings may be another block's.

@@ -40,6 +40,9 @@ class Judge {
   // No block that has no verdict began before this time on the timeline.
   void note_idle(Nanos until, Nanos wall_offset);
 
+  // The next block that ends after it counts it.
+  void add(const recover::LinkTalk& talk) { link_talk_.push_back(talk); }
+
   const Mark& mark() const { return mark_; }
 
   // Whether it has told a finding or a stray since the last call. A replay from before that would tell it
@@ -81,15 +84,17 @@ class Judge {
   void skip_lost_blocks(Round& round, Sitting& sitting);
   bool decide_round(Round& round, Sitting& sitting);
   bool awaits_mac(const Round& round, const Block& block) const;
+  uint32_t take_link_talk(const Block& block);
   void tell_block(const Round& round, Block& block, Sitting& sitting);
 
-  uint32_t settings_version_;
+  uint32_t settings_version_;  // Of the tagger's log that is being judged.
   Mark mark_;
   Parts parts_;
   Told told_;
   bool has_news_ = false;
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;
+  std::vector<recover::LinkTalk> link_talk_;
 };
 
 }  // namespace cw::verify

@@ -27,7 +27,7 @@ void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset) {
     point.recorded_before = point.recorded_until = kLongAgo;
   point.log = start.log;
   if (!is_first) {
-    if (index > 0) note_gap(index, {point.through, since});
+    if (index > 0 && !start.continues) note_gap(index, {point.through, since});
     return;
   }
   point.since = since;

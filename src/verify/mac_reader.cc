@@ -19,7 +19,8 @@ constexpr uint64_t kLeastFlood = 100;
 
 }  // namespace
 
-MacReader::MacReader(const pb::Chain& chain, FoldBoard* board) : keys_(chain), mac_bits_(chain.mac_bits()) {
+MacReader::MacReader(const pb::Chain& chain, FoldBoard* board)
+    : keys_(chain), mac_bits_(chain.mac_bits()), board_(board) {
   if (board != nullptr) desk_.emplace(*board, chain);
 }
 
@@ -38,6 +39,13 @@ void MacReader::begin_log(LogId log) {
   last_showed_ = false;
   legacy_.reset();
   feedback_ = {};
+}
+
+void MacReader::begin_log(LogId log, const pb::Chain& chain) {
+  begin_log(log);
+  keys_ = timing::Keys(chain);
+  if (std::exchange(mac_bits_, chain.mac_bits()) != chain.mac_bits() && board_ != nullptr)
+    desk_.emplace(*board_, chain);
 }
 
 void MacReader::read(const tap::Manifest& manifest, uint32_t count, Nanos first, Nanos last,

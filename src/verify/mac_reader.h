@@ -23,8 +23,9 @@ class MacReader {
   // With no board, no folded round is confirmed.
   explicit MacReader(const pb::Chain& chain, FoldBoard* board = nullptr);
 
-  // Forgets all but the keys.
+  // Forgets all that it has read. The second is for a log of other settings.
   void begin_log(LogId log);
+  void begin_log(LogId log, const pb::Chain& chain);
 
   // The arguments are the run's. `traces` are what was found for it, as in TimedRun. One with no exit time
   // gives no evidence, and a wrong one only costs some.
@@ -75,6 +76,7 @@ class MacReader {
   timing::RoundMac mac_;
   bool spoiled_ = false;
   Passage passage_;
+  FoldBoard* board_;
   std::optional<FoldBoard::Desk> desk_;
 
   // They are read in order, each with what the one before taught. There are several only while a host's

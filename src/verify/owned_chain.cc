@@ -151,6 +151,7 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
   const bool is_news = settings.version() != latest.version() || addresses(settings) != addresses(latest);
   const bool may_wait = verifier_ && feeds_.have_started() && !settings.removed();
   if (!is_news && (may_wait || later_settings_.empty())) return;
+  if (later_settings_.empty() && go_on_under(settings)) return;
   if (!may_wait || settings.version() <= latest.version() || later_settings_.size() == kMostLaterSettings) {
     later_settings_ = {settings};
     return take_next_settings();
@@ -159,7 +160,19 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
   stir();
 }
 
+// Returns false if these settings need a verifier of their own.
+bool OwnedChain::go_on_under(const pb::Chain& settings) {
+  if (!verifier_ || !recover::goes_on_under(settings_, settings)) return false;
+  settings_ = settings;
+  feeds_.add_settings(settings.version());
+  give([settings](ChainVerifier& verifier) { verifier.add_settings(settings); });
+  feeds_.go_on();
+  stir();
+  return true;
+}
+
 void OwnedChain::watch_change() {
+  feeds_.go_on();
   const Nanos now = host_.runtime.now();
   if (later_settings_.empty() || logs_ended_at_ < kForever || !feeds_.have_ended(now)) return;
   logs_ended_at_ = now;
@@ -173,6 +186,8 @@ void OwnedChain::take_next_settings() {
   logs_ended_at_ = kForever;
   feeds_.link(settings_, host_.link_to, host_.runtime.now());
   if (list_ && !claim_again_at_) resume();
+  while (!later_settings_.empty() && go_on_under(later_settings_.front()))
+    later_settings_.erase(later_settings_.begin());
 }
 
 void OwnedChain::wind_up(bool tap_lost) {
@@ -345,6 +360,11 @@ void OwnedChain::hurry() {
 void OwnedChain::set_reading(bool reading) {
   reading_ = reading;
   if (verifier_) feeds_.set_reading(reading_, !backed_up_);
+}
+
+void OwnedChain::on_end() {
+  stir();
+  host_.wake_now(settings_.id());
 }
 
 void OwnedChain::on_clock_jump() {

@@ -126,13 +126,14 @@ class OwnedChain final : private TapLink::Reader {
   void on_hurried(size_t point) override;
   void on_clock_jump() override;
   void on_lapse() override { stir(); }
-  void on_end() override { stir(); }
+  void on_end() override;
   void on_held() override { resting_ = false; }
   void expect_runs(size_t point) const override;
 
   void claim();
   void take_saved(const SavedChain& saved);
   void resume();
+  bool go_on_under(const pb::Chain& settings);
   void watch_change();
   void take_next_settings();
   bool rejects_saved();

@@ -31,6 +31,7 @@ struct Block {
   Nanos last_seen = 0;   // On the tagger's clock. Its last packet so far was no earlier.
   uint32_t packets = 0;  // Those that were found for it.
   uint32_t policy_changes = 0;
+  uint32_t trailers = 0;
   bool guessed = false;    // No evidence shows that those are its own.
   bool unchecked = false;  // Only its MAC can.
   bool told = false;
@@ -59,6 +60,8 @@ struct Block {
 struct Round {
   // If set, this is no round. The tagger's log before it is lost, with these blocks open, and `log` follows.
   bool new_log = false;
+  bool continues = false;  // With `new_log`: the one before has ended, and nothing is lost.
+  uint32_t settings_version = 0;
 
   LogId log = 0;
   uint32_t life = 0;          // As in recover::SentRun.

@@ -50,6 +50,16 @@ void TapLink::unpause(Feed& feed) {
   unsent_.push_back(feed.next.key);
 }
 
+void TapLink::go_on(Feed& feed, uint32_t settings_version) {
+  const tap::LogStart successor = *std::exchange(feed.successor, std::nullopt);
+  const bool was_paused = feed.state == Feed::State::kPaused;
+  pause(feed);
+  feed.continues_in = successor.continues ? successor.log : 0;
+  feed.settings_version = settings_version;
+  feed.next = {.key = feed.next.key, .settings_version = settings_version};
+  if (!was_paused) unpause(feed);
+}
+
 void TapLink::ask(const Feed& feed, tap::Question question) {
   question.key = feed.next.key;
   questions_.push(feed.reader->tenant(), {feed.serial, question});
@@ -278,13 +288,21 @@ void TapLink::take_news(Feed& feed, tap::News& news) {
 // A log of other settings says nothing about ours. The feed waits for the tap, or for new settings.
 void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
   freeze(feed, Feed::State::kSent);
+  if (start.settings_version == feed.latest_version && start.settings_version > feed.settings_version &&
+      !feed.successor) {
+    feed.next.settings_version = feed.settings_version = start.settings_version;
+    feed.continues_in = start.continues ? start.log : 0;
+  }
   if (start.settings_version > feed.settings_version && !feed.successor) {
     feed.successor = start;
     feed.reader->on_end();
   }
   if (start.settings_version != feed.settings_version) return;
+  tap::LogStart given = start;
+  given.continues = feed.started && feed.continues_in == start.log && start.run == 0;
+  feed.continues_in = 0;
   if (!std::exchange(feed.started, true) || start.log != feed.next.log || start.run != feed.next.run) {
-    feed.reader->on_start(feed.point, start, clock_.offset());
+    feed.reader->on_start(feed.point, given, clock_.offset());
   }
   feed.next.log = start.log;
   feed.next.run = start.run;

@@ -44,7 +44,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
     bool started = false;
+    uint32_t latest_version = 0;             // It goes on by itself into a log of these later settings.
     std::optional<tap::LogStart> successor;  // Of later settings. The feed has brought all of its own log.
+    LogId continues_in = 0;                  // If this log starts next, no packet is missing before it.
     uint64_t serial = 0;                     // Tells it from earlier feeds with its key.
     uint64_t started_in_sweep = 0;
     uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
@@ -62,6 +64,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   // A paused feed brings no runs, and later goes on where it stopped, if the tap's log still reaches there.
   void pause(Feed& feed);
   void unpause(Feed& feed);
+
+  // For a feed that has a successor: reads on in the log of these later settings.
+  void go_on(Feed& feed, uint32_t settings_version);
 
   // Tenants take turns. One tenant's questions are answered in order.
   void ask(const Feed& feed, tap::Question question);

@@ -46,6 +46,8 @@ bool VerdictPrinter::Incident::grow(const Verdict& verdict) {
   sum.policy_drops += verdict.policy_drops;
   sum.policy_sends += verdict.policy_sends;
   sum.policy_changes += verdict.policy_changes;
+  sum.trailers += verdict.trailers;
+  sum.link_talk += verdict.link_talk;
   sum.last_time = verdict.last_time;
   add_findings(verdict.findings, sum.findings);
   return true;

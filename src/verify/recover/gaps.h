@@ -31,6 +31,12 @@ class Gaps {
   // Nothing says what passed the point in that time. With `forgot`, nor what had been blocked or lost before.
   void add_blind(size_t point, Bounds time, Reason reason = Reason::kTapBlind, bool forgot = false);
 
+  // Only the last part of that.
+  void add_forgetting(size_t point, Nanos time, Reason reason) {
+    add(point, decide::Gap::kUnlogged, {time, time}, 0, reason);
+    waiting_.back().forgot = true;
+  }
+
   // Nothing says that what the point logged in that time went on.
   void add_unsent(size_t point, Bounds time, Reason reason) {
     add(point, decide::Gap::kUnsent, time, decide::Gap::kUnbounded, reason);

@@ -37,6 +37,7 @@ const Given::Run* Given::from(RunId id) const {
 
 void Given::remember(const tap::Detail& packet, Nanos time) {
   connections_.put(packet.sighting.tag, packet.connection, time);
+  if (packet.former) connections_.put(packet.former->tag, packet.connection, time);
 }
 
 const Given::Run* Given::holding(decide::Place place) const {

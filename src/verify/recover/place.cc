@@ -37,7 +37,9 @@ void Place::write(Writer& out) const {
     before = point.now;
     out.zigzag(point.error / kMillisecond);
   }
-  if (!cursors_only) out.varint(first_sent);
+  if (cursors_only) return;
+  out.varint(first_sent);
+  out.zigzag(overlap_left / kMillisecond);
 }
 
 Place Place::read(Reader& in) {
@@ -59,7 +61,10 @@ Place Place::read(Reader& in) {
       in.fail();
     before = in.ok() ? point.now : 0;
   }
-  if (!place.cursors_only) place.first_sent = static_cast<int64_t>(read_number(in));
+  if (place.cursors_only) return place;
+  place.first_sent = static_cast<int64_t>(read_number(in));
+  place.overlap_left = read_time(in);
+  if (place.overlap_left < 0 || place.overlap_left > tap::kKeyOverlap) in.fail();
   return place;
 }
 

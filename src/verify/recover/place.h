@@ -30,6 +30,10 @@ struct Place {
   // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
   bool cursors_only = true;
 
+  // Unless 0, the core knows packets by the key before, and the logs give those names for so much longer. In
+  // whole milliseconds.
+  Nanos overlap_left = 0;
+
   void write(Writer& out) const;
   static Place read(Reader& in);  // Fails `in` at nonsense.
 

@@ -150,7 +150,7 @@ bool Rebuilder::redeem(Trace& trace) const {
   const Trace* found = awaited.found(static_cast<uint64_t>(trace.exit_time) >> 8);
   if (found == nullptr) return false;
   trace.exit_time = found->exit_time;
-  trace.flags = found->flags | (trace.flags & (Trace::kChanged | Trace::kRepeat));
+  trace.flags = found->flags | (trace.flags & (Trace::kChanged | Trace::kTrailer | Trace::kRepeat));
   return true;
 }
 

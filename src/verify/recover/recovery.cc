@@ -1,5 +1,7 @@
 #include "verify/recover/recovery.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <ranges>
 
 #include "tap/log.h"
@@ -9,6 +11,7 @@ namespace {
 
 using Result = Rebuilder::Result;
 
+constexpr size_t kMostAskedAhead = 128;  // Runs, while each must be fetched.
 constexpr size_t kPacketsAtOnce = 4096;  // Of each point.
 
 // A point is recovered no further ahead of the others, so a backlog waits as runs and not in the core.
@@ -49,6 +52,17 @@ std::vector<T> take_if(std::vector<T>& items, const auto& is_due) {
 
 }  // namespace
 
+bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
+  pb::Chain rest = after;
+  rest.set_version(before.version());
+  rest.set_key(before.key());
+  rest.set_flows(before.flows());
+  rest.set_max_delay_us(before.max_delay_us());
+  rest.set_mac_bits(before.mac_bits());
+  return after.version() > before.version() &&
+         google::protobuf::util::MessageDifferencer::Equals(before, rest);
+}
+
 decide::Chain shape_of(const pb::Chain& chain) {
   std::vector<decide::Rules> functions;
   for (const pb::Function& function : chain.functions()) {
@@ -63,23 +77,42 @@ decide::Chain shape_of(const pb::Chain& chain) {
 }
 
 Recovery::Recovery(const pb::Chain& chain, Options options)
-    : options_(std::move(options)),
-      key_(*Key::from_bytes(chain.key())),
-      max_delay_(chain.max_delay_us() * kMicrosecond),
-      may_drop_(2 * chain.functions_size() + 2),
-      gaps_(chain) {
+    : options_(std::move(options)), may_drop_(2 * chain.functions_size() + 2), gaps_(chain) {
   for (int function = 0; function < chain.functions_size(); ++function)
     may_drop_[2 * function + 1] = chain.functions(function).may_drop();
   sources_.reserve(may_drop_.size());
   while (sources_.size() < may_drop_.size()) sources_.emplace_back(sources_.size());
   if (options_.saved.points.size() != sources_.size()) options_.saved = {};
+  add_settings(chain);
+}
+
+void Recovery::add_settings(const pb::Chain& chain) {
+  const Version* last = versions_.empty() ? nullptr : &versions_.back();
+  const uint32_t key =
+      last == nullptr ? Renamer::kFirstKey : last->key + (last->settings->key() != chain.key() ? 1 : 0);
+  versions_.push_back({std::make_shared<pb::Chain>(chain), key});
+  max_delay_ = std::max(max_delay_, chain.max_delay_us() * kMicrosecond);
+}
+
+// The logs that are made from capture files have no version.
+Recovery::Version& Recovery::version_of(const PointLog::Life& life) {
+  return *std::ranges::lower_bound(versions_.begin(), versions_.end() - 1, life.start.settings_version, {},
+                                   [](const Version& each) { return each.settings->version(); });
 }
 
 void Recovery::start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error) {
   PointLog& log = sources_[point].log;
   log.start(start, offset, error);
   const PointLog::Life& life = log.lives().back();
-  if (log.lives().size() > 1)
+  std::vector<Renamer::Keys>& keys = sources_[point].keys;
+  Renamer::Keys own{.own = version_of(life).key, .since = life.since()};
+  const bool is_same_log = !keys.empty() && log.lives()[keys.size() - 1].start.log == start.log;
+  if (is_same_log || (!keys.empty() && start.continues)) {
+    own.former = keys.back().own;
+    if (keys.back().own == own.own) own = keys.back();
+  }
+  keys.push_back(own);
+  if (log.lives().size() > 1 && !start.continues)
     gaps_.add_blind(point, {life.after, std::max(life.after, life.since_at_most())});
 }
 
@@ -176,7 +209,22 @@ std::optional<Nanos> Recovery::resume() {
     }
   }
   next_sent_ = goes_on(0) ? options_.saved.first_sent : -1;
+  if (options_.saved.overlap_left > 0) resume_renaming(now.lo);
   return now.lo;
+}
+
+// The saved core is under the key before the first settings'. Only the logs that it was reading name packets
+// so.
+void Recovery::resume_renaming(Nanos now) {
+  renamer_.resume(now);
+  for (Source& source : sources_) {
+    for (size_t life = 0; life < source.keys.size() && source.keys[life].own == Renamer::kFirstKey; ++life) {
+      const tap::LogStart& start = source.log.lives()[life].start;
+      if (start.log != options_.saved.points[source.id.point].log && (life == 0 || !start.continues)) break;
+      source.keys[life].former = renamer_.key();
+      source.keys[life].since = now + options_.saved.overlap_left - Renamer::kLongest;
+    }
+  }
 }
 
 // `lost` says that a saved core cannot go on. The logs may then show again what it had told.
@@ -191,6 +239,7 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
 
   seam_error_ = 0;
   next_sent_ = 0;
+  renamer_ = {};
   for (Source& source : sources_) {
     const size_t point = source.id.point;
     const PointLog::Life& life = source.log.lives().front();
@@ -221,6 +270,14 @@ bool Recovery::advance(decide::Core& core) {
   const Nanos lead = through() + kLead;
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
 
+  // An idle chain has no run to end the overlap.
+  const auto is_past_overlap = [&](const Source& source) {
+    return source.keys.back().own == versions_.back().key &&
+           through() >= source.keys.back().since + Renamer::kLongest;
+  };
+  while (is_renaming() && std::ranges::all_of(sources_, is_past_overlap))
+    rename(sources_.front().keys.back(), core);
+
   gaps_.give(core, start_, seam_error_, [&](size_t point) -> const PointLog& { return sources_[point].log; });
   for (const Source& source : sources_) core.reach(source.id, through(source));
   forget();
@@ -242,7 +299,7 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
         log.cursor_time() <= lead || waited || (above != nullptr && above->waits_for_below);
     source.held_back = packets >= kPacketsAtOnce || !is_wanted;
     if (source.held_back) break;
-    const Result result = recover(source);
+    const Result result = recover(source, find_way(source, core));
     source.waits_for_below = result == Result::kWaitsForBelow;
     if (result == Result::kWaitsForBelow || result == Result::kWaitsForTap) break;
     packets += log.runs().front().summary.count + 1;
@@ -253,13 +310,54 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
   return moved || (source.waits_for_below && !waited);
 }
 
-Result Recovery::recover(Source& source) {
+// After a replay the core may be under a key that this verifier never had.
+const packet::FieldCode& Recovery::code_of(uint32_t key) {
+  Version& version = *std::ranges::lower_bound(versions_, key, {}, &Version::key);
+  if (!version.code)
+    version.code = std::make_unique<packet::FieldCode>(*Key::from_bytes(version.settings->key()));
+  return *version.code;
+}
+
+// For the source's first run.
+Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
   const PointLog::Run& run = source.log.runs().front();
+  const Renamer::Keys& keys = source.keys[run.id.life];
+  while (renamer_.way_of(keys, run.bounds().hi) == Renamer::Way::kAfterRename) rename(keys, core);
+  return renamer_.way_of(keys, run.bounds().hi);
+}
+
+// If it must be early, packets that have only a former name may be inside a hop, or blocked and yet to
+// return.
+void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
+  const Nanos unnamed_until = renamer_.finish(core, keys, core.decided({}) >= sent_as_logged_);
+  const Nanos now = std::max(core.now(), through());
+  for (size_t point = 0; point < sources_.size(); ++point) {
+    if (now < unnamed_until + kSeam) {
+      gaps_.add_blind(point, {core.now(), std::max(now, unnamed_until)}, Reason::kSettingsChanged,
+                      may_drop_[point]);
+    } else if (may_drop_[point] && now < unnamed_until + decide::kLateLimit) {
+      gaps_.add_forgetting(point, now, Reason::kSettingsChanged);
+    }
+  }
+}
+
+Result Recovery::recover(Source& source, Renamer::Way way) {
+  PointLog::Run& run = source.log.runs().front();
   packets_.traces.clear();
   if (run.summary.count == 0) return Result::kSummed;
+  const bool by_former = way == Renamer::Way::kByFormer;
+  if (by_former) {
+    for (PointLog::Run& each : source.log.runs() | std::views::take(kMostAskedAhead))
+      source.log.ask_details(each);
+    if (run.for_details == PointLog::Asked::kWaiting) return Result::kWaitsForTap;
+  }
+  const bool is_named = by_former
+                            ? run.for_details == PointLog::Asked::kAnswered && run.details.front().former
+                            : way == Renamer::Way::kAsLogged;
+  if (!is_named) return Result::kLost;
   if (&source != &sources_.back()) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
-    const bool in_full = run.id == source.first_new && source.sightings_had > 0;
+    const bool in_full = by_former || (run.id == source.first_new && source.sightings_had > 0);
     const Result result = source.rebuilder.rebuild(source.log, in_full, packets_.traces);
     const bool is_unproven =
         (result == Result::kUnchecked && options_.live) || (result == Result::kSummed && in_full);
@@ -282,6 +380,8 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   bounds.hi = source.latest = std::max(source.latest, bounds.hi);
 
   sight(source, result);
+  if (result != Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
+  if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
   if (result == Result::kLost && is_new) lose_run(source, bounds);
   if (result != Result::kLost && !run.summary.ties.empty()) read_ties(source, is_new);
 
@@ -328,11 +428,23 @@ void Recovery::sight(Source& source, Result result) {
   }
 }
 
+void Recovery::name_for_core(const Source& source, Bounds bounds) {
+  const PointLog::Run& run = source.log.runs().front();
+  const Renamer::Keys& keys = source.keys[run.id.life];
+  renamer_.note_given(keys, bounds.hi);
+  if (source.id.point == 0 && keys.own == renamer_.key()) sent_as_logged_ = next_sent_ + run.summary.count;
+  for (size_t index = 0; keys.own != renamer_.key() && index < run.details.size(); ++index) {
+    const tap::KeyedName& former = *run.details[index].former;
+    renamer_.give_former(
+        sighting_of({.digest = former.digest, .envelope = former.envelope, .tag = former.tag}, bounds),
+        packets_.sightings[index]);
+  }
+}
+
 void Recovery::read_ties(const Source& source, bool is_new) {
   const tap::Ties& ties = source.log.runs().front().summary.ties;
   if (source.id.point % 2 == 1) return name_families(ties, packets_);
-  if (!code_) code_ = std::make_unique<packet::FieldCode>(key_);
-  untie(ties, *code_, packets_);
+  untie(ties, code_of(source.keys[source.log.cursor().life].own), code_of(renamer_.key()), packets_);
   const int hop = source.id.point - 1;
   for (const Remark& remark : std::exchange(packets_.remarks, {})) {
     const decide::Sighting& seen = packets_.sightings[remark.sighting];
@@ -359,6 +471,8 @@ void Recovery::note_sent_starts() {
     const PointLog::Life& life = log.lives()[sent_lives_];
     sent_.push({.new_log = life.start.log,
                 .blocks_before = life.start.blocks,
+                .settings = version_of(life).settings,
+                .continues = sent_lives_ > 0 && life.start.continues,
                 .life = sent_lives_,
                 .run = life.start.run,
                 .first = life.since(),
@@ -435,6 +549,7 @@ std::vector<decide::Extra> Recovery::take_unchecked(Nanos now) {
 
 Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nanos sent) {
   Place place{.cursors_only = false};
+  Nanos overlap_end = core.now() + Renamer::kLongest;
   const Nanos seam = core.now() <= start_ + kSeam ? seam_error_ : 0;
   for (Source& source : sources_) {
     const PointLog& log = source.log;
@@ -443,6 +558,11 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
     const RunId wanted = source.id.point == 0 ? RunId{life, run} : reaching != nullptr ? reaching->id : next;
     const RunId earliest{next.life, log.lives()[next.life].start.run};
     source.read_from = std::min(std::max({wanted, source.read_from, earliest}), next);
+    const Renamer::Keys& keys = source.keys[next.life];
+    if (is_renaming()) {
+      const bool is_bridge = keys.own == versions_.back().key && keys.former == renamer_.key();
+      overlap_end = std::min(overlap_end, is_bridge ? keys.since + Renamer::kLongest : kLongAgo);
+    }
     const Nanos offset = next.life + 1 == log.lives().size() ? log.offset() : log.lives()[next.life].offset;
     place.points.push_back({.log = log.log_of(next),
                             .run = source.read_from.number,
@@ -453,6 +573,8 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
   }
   const Given::Run* first = sources_.front().given.from(sources_.front().read_from);
   place.first_sent = first != nullptr ? first->place : next_sent_ < 0 ? core.added({}) : next_sent_;
+  if (is_renaming())
+    place.overlap_left = tap::floor_to(std::max(overlap_end, core.now()) - core.now(), kMillisecond);
   return place;
 }
 
@@ -502,7 +624,7 @@ size_t Recovery::backlog() const {
 
 // Queues have as much again of room to grow.
 size_t Recovery::bytes_held() const {
-  size_t bytes = backlog() * sizeof(Trace);
+  size_t bytes = backlog() * sizeof(Trace) + renamer_.bytes() / 2;
   for (const Source& source : sources_) bytes += source.rebuilder.awaited.bytes();
   for (const SentRun& run : sent_) bytes += run.traces.size() * sizeof(Trace);
   return 2 * bytes;

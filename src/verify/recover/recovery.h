@@ -6,6 +6,7 @@
 #include "verify/recover/given.h"
 #include "verify/recover/place.h"
 #include "verify/recover/rebuilder.h"
+#include "verify/recover/renamer.h"
 #include "verify/recover/untie.h"
 
 namespace cw::recover {
@@ -22,6 +23,9 @@ struct SentRun {
   // timeline.
   LogId new_log = 0;
   uint64_t blocks_before = 0;
+  std::shared_ptr<const pb::Chain> settings;
+  bool continues =
+      false;  // The log before has been read to its end, and no packet is missing between the two.
 
   uint32_t life = 0;  // Counts the starts before this one.
   uint64_t run = 0;
@@ -46,6 +50,15 @@ struct LostLog {
   Nanos from = 0;  // On the timeline.
   Nanos to = 0;
 };
+
+// Frames that passed some point unchecked, as the chain's `link_talk` allows.
+struct LinkTalk {
+  Nanos time = 0;  // On the timeline. They had passed by then.
+  uint32_t frames = 0;
+};
+
+// Whether one core can go on from the logs of the one settings to those of the other.
+bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
 
 // The chain as the core sees it.
 decide::Chain shape_of(const pb::Chain& chain);
@@ -80,6 +93,16 @@ class Recovery {
   };
 
   Recovery(const pb::Chain& chain, Options options);
+
+  // Logs of these later settings may follow. It needs goes_on_under().
+  void add_settings(const pb::Chain& chain);
+
+  // The core's names are by an earlier key than the last settings'. A next owner can then use it only if its
+  // Place has some overlap left.
+  bool is_renaming() const { return renamer_.key() != versions_.back().key; }
+
+  // The tag of a connection that the core may know by its former one.
+  Tag own_tag(Tag tag) const { return renamer_.own_tag(tag); }
 
   void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t point, tap::Run&& run, Nanos offset, Nanos error);
@@ -121,6 +144,8 @@ class Recovery {
   // anything.
   Permissions lacks(size_t hop, Tag tag) const;
 
+  std::vector<LinkTalk> take_link_talk() { return std::exchange(link_talk_, {}); }
+
   // These give what the core has passed at `now`, since a replay goes on from there.
   std::vector<LostLog> take_lost_logs(
       Nanos now);  // Runs that could not be recovered. Starts show the other losses.
@@ -145,14 +170,21 @@ class Recovery {
     PointLog log;
     Rebuilder rebuilder;  // The exit needs none.
     Given given;
-    Nanos latest = kLongAgo;  // The highest bound so far.
-    RunId read_from;          // By the last place().
+    std::vector<Renamer::Keys> keys;  // By life.
+    Nanos latest = kLongAgo;          // The highest bound so far.
+    RunId read_from;                  // By the last place().
     bool waits_for_below = false;
     bool held_back = false;  // It could have gone on.
 
     // In a replay, the saved core has had the runs before this one, and so many of its sightings.
     RunId first_new;
     size_t sightings_had = 0;
+  };
+
+  struct Version {
+    std::shared_ptr<const pb::Chain> settings;
+    uint32_t key = 0;                         // As in the Renamer.
+    std::unique_ptr<packet::FieldCode> code;  // From the first tie on.
   };
 
   struct Remarked {
@@ -163,10 +195,16 @@ class Recovery {
   std::optional<Nanos> resume();
   std::optional<Nanos> start_anew(bool lost);
   bool work_on(Source& source, Nanos lead, decide::Core& core);
-  Rebuilder::Result recover(Source& source);
+  Version& version_of(const PointLog::Life& life);
+  const packet::FieldCode& code_of(uint32_t key);
+  void resume_renaming(Nanos now);
+  Renamer::Way find_way(const Source& source, decide::Core& core);
+  void rename(const Renamer::Keys& keys, decide::Core& core);
+  Rebuilder::Result recover(Source& source, Renamer::Way way);
   void give_run(Source& source, Rebuilder::Result result, decide::Core& core);
   Bounds bounds_of(const Source& source, Nanos first, Nanos last) const;
   void sight(Source& source, Rebuilder::Result result);
+  void name_for_core(const Source& source, Bounds bounds);
   void read_ties(const Source& source, bool is_new);
   void lose_run(const Source& source, Bounds bounds);
   void note_sent_starts();
@@ -176,13 +214,13 @@ class Recovery {
   void forget();
 
   Options options_;
-  Key key_;
-  Nanos max_delay_;
+  std::vector<Version> versions_;
+  Renamer renamer_;
+  Nanos max_delay_ = 0;          // The longest of any settings.
   std::vector<bool> may_drop_;   // By the point above the function.
   std::vector<Source> sources_;  // By point.
   Gaps gaps_;
-  Repeats repeats_;                          // At the exit.
-  std::unique_ptr<packet::FieldCode> code_;  // From the first tie on.
+  Repeats repeats_;  // At the exit.
   packet::RecentTable<Remarked> remarks_{2 * decide::kStallLimit};
   Packets packets_;  // Of the run at hand.
 
@@ -193,7 +231,9 @@ class Recovery {
   verify::Fifo<SentRun> sent_;
   uint32_t sent_lives_ = 0;
   decide::Place next_sent_ = 0;
+  decide::Place sent_as_logged_ = 0;  // From here on, the core knows the packets by their former tags.
   std::vector<LostLog> lost_logs_;
+  std::vector<LinkTalk> link_talk_;
   std::vector<decide::Extra> unchecked_;
 };
 

@@ -10,8 +10,9 @@ namespace cw::recover {
 // MACs.
 struct Trace {
   enum Flag : uint8_t {
-    kMissing = 1,  // It has no exit time.
-    kChanged = 2,  // A function further on changed it as allowed.
+    kMissing = 1,   // It has no exit time.
+    kChanged = 2,   // A function further on changed it as allowed.
+    kTrailer = 32,  // Or gave it a trailer.
 
     // The rest are for the recovery alone.
     kAwaited = 4,  // With kMissing: it may yet get one. `exit_time` is its ticket in ExitTimes.

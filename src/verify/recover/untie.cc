@@ -23,17 +23,19 @@ std::vector<std::pair<uint32_t, uint32_t>> by_place(const tap::Ties& ties, std::
   return tied;
 }
 
-void add_tied(const tap::Edit& edit, const FieldCode& code, Trace trace, Sighting sighting,
-              Packets& packets) {
+void add_tied(const tap::Edit& edit, const FieldCode& code, const FieldCode& cores_code, Trace trace,
+              Sighting sighting, Packets& packets) {
   const FieldCode::Shift shift = code.shift_of(edit.difference, edit.rest);
   switch (edit.kind) {
     case TieKind::kChanged:
       trace.digest = FieldCode::shifted_digest(trace.digest, shift.digest);
       trace.tag = FieldCode::shifted_tag(trace.tag, shift.tag);
       trace.flags |= Trace::kChanged;
+      sighting.was = trace.digest;
       [[fallthrough]];
     case TieKind::kSame:
-      sighting.was = edit.family != 0 ? edit.family : trace.digest;
+      if (edit.family != 0) sighting.was = edit.family;
+      if (edit.trailer) trace.flags |= Trace::kTrailer;
       packets.traces.push_back(trace);
       break;
     case TieKind::kPiece:
@@ -50,7 +52,8 @@ void add_tied(const tap::Edit& edit, const FieldCode& code, Trace trace, Sightin
       [[fallthrough]];
     case TieKind::kUnknown:
       // It takes the connection that it seems to be of, so that it reads as that one's packet, altered.
-      sighting.connection = FieldCode::shifted_tag(trace.tag, shift.tag);
+      sighting.connection =
+          FieldCode::shifted_tag(sighting.connection, cores_code.shift_of(edit.difference, edit.rest).tag);
       packets.traces.push_back(trace);
       break;
   }
@@ -67,7 +70,7 @@ void name_families(const tap::Ties& ties, Packets& packets) {
   }
 }
 
-void untie(const tap::Ties& ties, const FieldCode& code, Packets& packets) {
+void untie(const tap::Ties& ties, const FieldCode& code, const FieldCode& cores_code, Packets& packets) {
   const auto tied = by_place(ties, packets.traces);
   const Packets left = std::exchange(packets, {});
   packets.traces.reserve(left.traces.size());
@@ -80,7 +83,7 @@ void untie(const tap::Ties& ties, const FieldCode& code, Packets& packets) {
       packets.sightings.push_back(sighting);
     }
     for (; next != tied.end() && next->first == place; ++next, sighting.again = true)
-      add_tied(ties.edit(next->second), code, left.traces[place], sighting, packets);
+      add_tied(ties.edit(next->second), code, cores_code, left.traces[place], sighting, packets);
   }
 }
 

@@ -26,6 +26,9 @@ void name_families(const tap::Ties& ties, Packets& packets);
 
 // Reads the ties of a run that left a function. The sightings stay as the packets left, and say what each
 // stands for. The traces become the packets that entered, as far as the witness knows them.
-void untie(const tap::Ties& ties, const packet::FieldCode& code, Packets& packets);
+//
+// `code` is by the log's key, and `cores_code` by that of the sightings' names.
+void untie(const tap::Ties& ties, const packet::FieldCode& code, const packet::FieldCode& cores_code,
+           Packets& packets);
 
 }  // namespace cw::recover

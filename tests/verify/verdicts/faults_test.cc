@@ -128,7 +128,8 @@ TEST_P(Faults, AKeyRotatesUnderTraffic) {
   }
   rig.run_traffic(6 * kSecond);
   EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
-  EXPECT_EQ(std::ranges::count(rig.verdicts(), Reason::kSettingsChanged, &Verdict::reason), 3);
+  EXPECT_THAT(rig.verdicts(), testing::Each(testing::Field(&Verdict::open_ended, false)));
+  EXPECT_EQ(rig.verdicts().back().settings_version, 4);
 }
 
 TEST_P(Faults, ATapsOwnLossesAreUnverifiableAndNameIt) {
@@ -389,8 +390,7 @@ TEST(Freshness, ANewKeyPutsNeitherAnIdleNorABusyChainBehind) {
       most = std::max(most, rig.lag());
     }
     EXPECT_LT(most, kSecond) << rate;
-    EXPECT_THAT(rig.verdicts(),
-                testing::Contains(testing::Field(&Verdict::reason, Reason::kSettingsChanged)));
+    EXPECT_EQ(std::ranges::count(rig.verdicts(), Reason::kSettingsChanged, &Verdict::reason), 0);
   }
 }
 

@@ -1,6 +1,4 @@
 // A hop holds a packet for many seconds, and a tap begins a new log meanwhile.
-#include <gtest/gtest-spi.h>
-
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -69,7 +67,7 @@ TEST(HeldPackets, ANewKeyExcusesNoOtherPacket) {
   EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {8, 10}}), one_injection());
   EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {4, 10}}), one_injection());
   EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {2, 10}}), one_injection());
-  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {32}}), one_injection());
+  EXPECT_THAT(findings_of({.new_keys = {3}, .leaves = {34}}), one_injection());
 }
 
 TEST(HeldPackets, OneThatWasBlockedIsNoInjectionAfterARestart) {
@@ -81,14 +79,13 @@ TEST(HeldPackets, OneThatWasBlockedIsNoInjectionAfterARestart) {
 TEST(HeldPackets, ARestartExcusesNoOtherPacket) {
   EXPECT_THAT(findings_of({.restarts = {3}, .forgeries = {8}}), one_injection());
   EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {8, 10}}), one_injection());
-  EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {32}}), one_injection());
+  EXPECT_THAT(findings_of({.restarts = {3}, .leaves = {37}}), one_injection());
 }
 
-TEST(HeldPackets, Open_N386_OneThatWasToldAsDroppedIsNoInjectionAfterANewKey) {
+TEST(HeldPackets, N386_OneThatWasToldAsDroppedIsNoInjectionAfterANewKey) {
   const auto only_dropped = ElementsAre(Pair("drop firewall>ids", 1));
   EXPECT_THAT(findings_of({.hop = 2, .leaves = {8}}), only_dropped);
-  const PlayedChain::Counts findings = findings_of({.hop = 2, .new_keys = {3}, .leaves = {8}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, only_dropped), "inject firewall>ids");
+  EXPECT_THAT(findings_of({.hop = 2, .new_keys = {3}, .leaves = {8}}), only_dropped);
 }
 
 TEST(HeldPackets, OneThatIsTranslatedIsNoInjectionAfterANewKey) {
@@ -128,31 +125,27 @@ TEST(HeldPackets, OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder) {
   }
 }
 
-TEST(HeldPackets, Open_N750_OneThatEntersAfterANewKeyMayNotLeaveTwiceEither) {
+TEST(HeldPackets, N750_OneThatEntersAfterANewKeyMayNotLeaveTwiceEither) {
   Hold hold{.allowed = {"nat"}, .leaves = {5}, .leaves_unchanged = {7}, .leaves_to = 81};
   EXPECT_THAT(findings_of(hold), one_injection());
   hold.new_keys = {-1};
-  const PlayedChain::Counts findings = findings_of(hold);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, one_injection()), "Actual: {}");
+  EXPECT_THAT(findings_of(hold), one_injection());
 }
 
-void expect_n387(const Hold& hold) {
-  const PlayedChain::Counts findings = findings_of(hold);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, IsEmpty()), "inject firewall");
-}
+void expect_n387(const Hold& hold) { EXPECT_THAT(findings_of(hold), IsEmpty()); }
 
-TEST(HeldPackets, Open_N387_OneOfManyBlockedLongBeforeARestartIsNoInjection) {
+TEST(HeldPackets, N387_OneOfManyBlockedLongBeforeARestartIsNoInjection) {
   expect_n387({.restarts = {12}, .leaves = {20}, .blocks_all = true});
 }
 
-TEST(HeldPackets, Open_N387_OneIsNoInjectionAfterARestartAndANewKeyOrVerifier) {
+TEST(HeldPackets, N387_OneIsNoInjectionAfterARestartAndANewKeyOrVerifier) {
   expect_n387({.new_keys = {3.5}, .restarts = {2}, .leaves = {8}});
   expect_n387({.allowed = {"nat"}, .new_keys = {3.5}, .restarts = {2}, .leaves = {8}});
   expect_n387({.restarts = {2}, .verifier_restarts = {10}, .leaves = {16}});
   expect_n387({.restarts = {10}, .verifier_restarts = {8}, .leaves = {16}});
 }
 
-TEST(HeldPackets, Open_N387_OneThatIsTranslatedIsNoInjectionAfterARestart) {
+TEST(HeldPackets, N387_OneThatIsTranslatedIsNoInjectionAfterARestart) {
   expect_n387({.allowed = {"nat"}, .restarts = {3}, .leaves = {8}, .leaves_to = 81});
 }
 

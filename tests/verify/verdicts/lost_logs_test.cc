@@ -104,9 +104,9 @@ TEST_F(RecordOnAnIdleChain, LastsAsLongAsTheTaggerWasDown) {
   EXPECT_THAT(length(), testing::AllOf(testing::Ge(40 * kSecond), testing::Le(42 * kSecond)));
 }
 
-TEST_F(RecordOnAnIdleChain, IsShortAfterANewKey) {
+TEST_F(RecordOnAnIdleChain, IsNotNeededAfterANewKey) {
   rig.change_key(100 * kMillisecond);
-  EXPECT_THAT(length(), testing::AllOf(testing::Gt(0), testing::Le(2 * kSecond)));
+  EXPECT_EQ(length(), 0);
 }
 
 // The verifier is down for 8 s, in which every tap restarts and the tagger's wall clock steps.

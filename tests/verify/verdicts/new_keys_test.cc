@@ -1,6 +1,4 @@
 // A firewall shifts a connection's sequence numbers, and the chain gets a new key.
-#include <gtest/gtest-spi.h>
-
 #include "lab/traffic/packet_builder.h"
 #include "permit/change.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -101,14 +99,13 @@ TEST(NewKeys, ASlowShifterIsSoonVerifiedAgain) {
   for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(play(slow, seed).late_doubts, 0) << seed;
 }
 
-TEST(NewKeys, Open_N752_SoIsOneThatOtherPacketsOvertake) {
+TEST(NewKeys, N752_SoIsOneThatOtherPacketsOvertake) {
   Download slow{.may_drop = true,
                 .delay = 700 * kMillisecond,
                 .gap = 100 * kMillisecond,
                 .time = 20 * kSecond,
                 .others_are_quick = true};
-  const size_t late_doubts = play(slow).late_doubts;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_doubts, 0), "late_doubts");
+  EXPECT_EQ(play(slow).late_doubts, 0);
   slow.has_new_key = false;
   EXPECT_EQ(play(slow).late_doubts, 0);
 }

@@ -82,8 +82,10 @@ class PlayedChain {
     chain_.set_version(chain_.version() + 1);
     chain_.set_key(sim_chain(1, path_, pb::FLOWS_AUTO, random.bits()).key());
     const auto soon = [&] { return static_cast<Nanos>(random.below(100 * kMillisecond)); };
-    for (sim::Process* each : taps_)
+    for (sim::Process* each : taps_) {
+      if (deaf && each == taps_[*deaf]) continue;
       each->after(soon(), [=, this] { each->program<SimTap>()->set_chain(chain_); });
+    }
     verifier->after(soon(), [this] { verifier->program<SimVerifier>()->service.assign(chain_, 1, 1); });
   }
 
@@ -130,6 +132,8 @@ class PlayedChain {
 
   // Is given each datagram that enters a hop, and returns whether it has dealt with it.
   std::function<bool(size_t hop, const Datagram&)> play = [](size_t, const Datagram&) { return false; };
+
+  std::optional<size_t> deaf;  // The place of a tap that hears of no new key.
 
   bool passive = false;  // Packets pass a tap that is down.
 

@@ -34,20 +34,20 @@ PlayedChain::Counts findings_after_new_key(size_t slow_hop, int tries, std::opti
   return chain.findings();
 }
 
-TEST(SlowHops, Open_N1021_RetriesAfterANewKeyAccuseNothing) {
+TEST(SlowHops, N1021_RetriesAfterANewKeyAccuseNothing) {
   int wrong = 0;
   for (const size_t hop : {0, 1, 2, 6}) {
     for (const int tries : {2, 3, 4}) wrong += !findings_after_new_key(hop, tries).empty();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "");
+  EXPECT_EQ(wrong, 0);
 }
 
-TEST(SlowHops, Open_N1021_ADropAmongThoseRetriesIsToldAlone) {
+TEST(SlowHops, N1021_ADropAmongThoseRetriesIsToldAlone) {
   const PlayedChain::Counts expected{{"drop dpi>exit", 1}};
   int wrong = 0;
   for (const uint32_t dropped : {280, 320, 380, 420, 600})
     wrong += findings_after_new_key(PlayedChain::kLastLink, 2, dropped) != expected;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "");
+  EXPECT_EQ(wrong, 0);
 }
 
 TEST(SlowHops, APacketThatIsOvertakenJustAfterANewKeyIsNotVouchedFor) {

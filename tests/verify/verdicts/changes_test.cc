@@ -1,0 +1,108 @@
+// The chain gets a new key, or a new permission, under traffic.
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr Nanos kGap = 2 * kMillisecond;
+constexpr size_t kMiddleLink = 2;
+
+struct Changes : testing::TestWithParam<uint64_t> {
+  void rotate_at(Nanos time) {
+    chain.world.after(time, [this] { chain.rotate_key(random); });
+  }
+
+  // Every tenth packet is a keepalive.
+  void send_for(Nanos time) {
+    chain.send(
+        [](uint32_t nth) { return nth % 10 == 0 ? PlayedChain::packet(0, 7) : PlayedChain::packet(nth); },
+        kGap, time);
+    sent += time / kGap;
+  }
+
+  size_t count(const std::function<bool(const Verdict&)>& is_counted) {
+    size_t packets = 0;
+    for (const Verdict& verdict : chain.saved().verdicts)
+      packets += is_counted(verdict) ? std::max(verdict.packets, 1U) : 0;
+    return packets;
+  }
+  size_t unknown() {
+    return count([](const Verdict& each) { return each.outcome == Outcome::kUnverifiable && !each.intact; });
+  }
+  size_t clean() {
+    return count([](const Verdict& each) { return each.outcome == Outcome::kClean; });
+  }
+
+  PlayedChain chain{GetParam()};
+  Random random{GetParam()};
+  size_t sent = 0;
+};
+
+TEST_P(Changes, ANewKeyOpensNoGapBehindASlowLink) {
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    if (hop == kMiddleLink) chain.deliver(hop, datagram, 8 * kMillisecond);
+    return hop == kMiddleLink;
+  };
+  rotate_at(3 * kSecond);
+  send_for(45 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_EQ(unknown(), 0);
+  EXPECT_EQ(count([](const Verdict&) { return true; }), sent);
+  EXPECT_GT(clean(), sent * 0.95);
+  EXPECT_EQ(chain.saved().verdicts.back().settings_version, 2);
+}
+
+TEST_P(Changes, KeysInQuickSuccessionAccuseNobodyAndLoseNoBlock) {
+  for (const Nanos time : {2000, 2200, 2400, 4000, 9000}) rotate_at(time * kMillisecond);
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kGap, 20 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_EQ(count([](const Verdict& each) { return each.flow != kStrayFlow; }), 20 * kSecond / kGap);
+  EXPECT_GT(clean(), 12 * kSecond / kGap);
+}
+
+TEST_P(Changes, EveryDropAroundANewKeyIsTold) {
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    return hop == kMiddleLink && serial % 10 == 3 && serial > 1000 && serial < 2000;
+  };
+  rotate_at(3 * kSecond);
+  send_for(8 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 100)));
+}
+
+TEST_P(Changes, G10_NoneSwallowsABypassThatCameBeforeIt) {
+  constexpr size_t kBehindIds = 4;
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    if (hop != kMiddleLink || serial < 1000 || serial >= 1500) return false;
+    chain.deliver(kBehindIds, datagram);
+    return true;
+  };
+  if (GetParam() % 2 == 0) chain.allow("reject");
+  rotate_at(3 * kSecond);
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kGap, 8 * kSecond);
+  const PlayedChain::Counts findings = chain.findings();
+  // A new permission is a gap, in which the last of them may yet have come to the function.
+  EXPECT_GE(findings.at("reroute ids"), GetParam() % 2 == 0 ? 100 : 500) << testing::PrintToString(findings);
+}
+
+TEST_P(Changes, NoBlockIsCleanWhileATapHasOnlyTheOldKey) {
+  chain.deaf = 2;
+  rotate_at(2 * kSecond);
+  send_for(12 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_GT(count([](const Verdict& each) { return each.settings_version == 2; }), 4000);
+  EXPECT_EQ(count([](const Verdict& each) {
+              return each.settings_version == 2 && each.outcome == Outcome::kClean;
+            }),
+            0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Changes, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace cw::lab
