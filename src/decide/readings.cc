@@ -30,7 +30,7 @@ void add_other(Finding& finding, Kind kind, int hop, int last_hop) {
 // Whether a gap anywhere, or a copy, may hide the other half of a greater deed.
 bool Readings::is_troubled(const Half& half) const {
   return !half.lone || half.may_be_late || std::ranges::any_of(hops_, [&](const Outlook& hop) {
-    return std::max(hop.entry_gap, hop.exit_gap + kStallLimit) >= half.from;
+    return std::max(hop.entry_gap, hop.exit_gap) + kStallLimit >= half.from;
   });
 }
 
