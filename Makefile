@@ -4,13 +4,14 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable/ { fit = int($$2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 
-# Some tests use real sockets and time limits, so they are left half of the cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# In halves of a core. tests/CMakeLists.txt says how many each test takes.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 2 )))
 
 # Checkouts in different folders share what they have compiled.
 export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
-.PHONY: all demo test test-unskipped sanitize fuzz lint format package test-package test-kernel drill configure promtool clean
+.PHONY: all demo test test-programs check test-unskipped sanitize fuzz lint format package test-package test-kernel drill configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -29,10 +30,18 @@ promtool: configure
 	@command -v promtool >/dev/null || \
 	  (cd build && apt-get -qq download prometheus && dpkg-deb --extract prometheus_*.deb unpacked && rm prometheus_*.deb)
 
-test: configure promtool
+test-programs: configure promtool
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
-	ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600 --output-junit tests.xml
+
+CTEST = ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
+test: test-programs
+	$(CTEST) --output-junit tests.xml
+
+# Before a commit: the tests that start no cluster, and the linters on what has not been pushed.
+check: SINCE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || echo HEAD)
+check: test-programs lint
+	$(CTEST) -LE '^(access|bugs|cli|faults|live|scripts|setup)$$' -E '^RestartModel\.'
 
 # For a release. A test that this machine had to skip fails it.
 test-unskipped: test
@@ -40,12 +49,12 @@ test-unskipped: test
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
 # runs none of their code.
-UNITS := $(filter-out cli,$(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))) captures fuzz verdicts
+UNITS := $(filter-out cli,$(filter $(notdir $(wildcard src/*)),$(notdir $(wildcard tests/*)))) fuzz verdicts
 sanitize: promtool
 	@tools/install-packages test
 	cmake --preset sanitize
 	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --timeout 1500 \
+	ctest --test-dir build-sanitize -j $(TEST_JOBS) --output-on-failure --timeout 1500 \
 	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -E '^RestartModel\.'
 
 fuzz:

@@ -1,9 +1,15 @@
 include(GoogleTest)
 
+# `make test` gives ctest two slots for each core. A test takes as many as it needs to keep its time limits. The longest
+# start first.
+set(waiting_properties PROCESSORS 1 COST 200)  # A bug's script mostly sleeps.
+set(computing_properties PROCESSORS 2)
+set(socket_properties PROCESSORS 4)
+set(cluster_properties PROCESSORS 8 COST 300)
+
 # Two clusters that start together can choose the same free port. So each test has its own network namespace, or, for a
-# user who may not make one, each cluster runs alone. Clusters take longest, so they start first.
+# user who may not make one, each cluster runs alone.
 execute_process(COMMAND unshare --net true RESULT_VARIABLE no_namespaces ERROR_QUIET)
-set(cluster_properties COST 100 PROCESSORS 2)
 if(no_namespaces)
   list(APPEND cluster_properties RUN_SERIAL ON)
 else()
@@ -11,7 +17,9 @@ else()
 endif()
 
 # These start real clusters.
-set(cluster_folders access cli faults live setup tapd)
+set(cluster_folders access cli faults live setup)
+# These use real sockets and clocks.
+set(socket_folders gateway kernel lab net os tapd)
 # These have simulations that take a minute, so they start early too.
 set(slow_folders control raft verdicts)
 # These need only the lab's models.
@@ -45,8 +53,13 @@ foreach(path ${paths})
   if(folder IN_LIST cluster_folders)
     list(APPEND properties ${cluster_properties})
     add_dependencies(${folder}_tests chainwitness)
-  elseif(folder IN_LIST slow_folders)
-    list(APPEND properties COST 50)
+  elseif(folder IN_LIST socket_folders)
+    list(APPEND properties ${socket_properties} COST 250)
+  else()
+    list(APPEND properties ${computing_properties})
+  endif()
+  if(folder IN_LIST slow_folders)
+    list(APPEND properties COST 240)
   endif()
   gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES ${properties})
 endforeach()
@@ -65,7 +78,7 @@ add_test(NAME AlertRules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}
 # A script that starts a cluster. It ends with 77 if it cannot run here.
 function(cluster_script name)
   add_test(NAME ${name} COMMAND ${launcher} ${ARGN})
-  set_tests_properties(${name} PROPERTIES ${cluster_properties} COST 200 LABELS scripts SKIP_RETURN_CODE 77)
+  set_tests_properties(${name} PROPERTIES ${cluster_properties} LABELS scripts SKIP_RETURN_CODE 77)
 endfunction()
 
 cluster_script(WitnessInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
@@ -87,7 +100,7 @@ foreach(script ${bug_scripts})
     list(POP_FRONT flags state id)
     string(JOIN "" name ${state}_${id}_${stem} ${flags})
     cluster_script(${name} ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh ${state} ${script} ${flags})
-    set_tests_properties(${name} PROPERTIES LABELS bugs ENVIRONMENT
+    set_tests_properties(${name} PROPERTIES ${waiting_properties} LABELS bugs ENVIRONMENT
       "CHAINWITNESS=${CMAKE_BINARY_DIR}/chainwitness;CHAINWITNESS_LAB=${CMAKE_BINARY_DIR}/chainwitness-lab")
   endforeach()
 endforeach()
