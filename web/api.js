@@ -20,12 +20,17 @@ export const session = {
   set token(value) {
     value === null ? sessionStorage.removeItem('token') : sessionStorage.setItem('token', value);
   },
-  // Changes at each signing out. Every entry in the tab's history bears the one that it was made under.
+  // Changes whenever a tenant's stay ends. Every entry in the tab's history bears the one that it was made under.
   get visit() {
     return sessionStorage.getItem('visit') ?? '';
   },
+  // Whether the gateway has ever taken this token, so that the tab may show what is its tenant's.
+  get accepted() {
+    return sessionStorage.getItem('accepted') !== null;
+  },
   signOut() {
     [this.token, this.readsAll] = [null, false];
+    sessionStorage.removeItem('accepted');
     sessionStorage.setItem('visit', crypto.getRandomValues(new Uint32Array(2)).join());
   },
   readsAll: false, // Whether the token is the operator's.
@@ -57,6 +62,7 @@ async function request(path, query, signal) {
     cache: 'no-store',
     signal,
   }).catch(() => Promise.reject(new Error('the gateway does not answer')));
+  if (response.ok && token === session.token) sessionStorage.setItem('accepted', '');
   if (response.ok) return response;
   if (response.status === 401 && token === session.token) session.onRefused();
   const {error} = await response.json().catch(() => ({error: `the gateway answered ${response.status}`}));

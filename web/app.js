@@ -6,6 +6,8 @@ import {byId, field, html, mount} from './dom.js';
 import {openOverview} from './overview.js';
 import {PERIODS, Part, arrival, go, periodOf, route} from './route.js';
 
+const RETAKE_MS = 50; // Sooner than anyone can leave the entry.
+
 const view = new Part(new AbortController().signal);
 let update = () => {};
 let refusal = '';
@@ -36,7 +38,7 @@ function render() {
   const at = route();
   const signedIn = session.token !== null;
   byId('controls').hidden = !signedIn;
-  byId('set-times').hidden = !(at.chain && (at.from || at.to));
+  byId('set-times').hidden = !(at.from || at.to);
   field('period').value = byId('set-times').hidden ? periodOf(at) : '';
   view.keep([session.token, session.visit, at.chain, at.id], (stop) => {
     if (!signedIn) update = openSignIn();
@@ -47,22 +49,29 @@ function render() {
   update();
 }
 
-// A link that was followed still leads to its view after the right token.
+/** @param {string} why */
+function endVisit(why) {
+  takeEntry();
+  session.signOut();
+  refusal = why;
+  render();
+}
+
+// A link that was followed still leads to its view after a mistyped token. One that was withdrawn ends the visit.
 session.onRefused = () => {
+  if (session.accepted) return endVisit('That token is not valid any more.');
   [session.token, refusal] = [null, 'That token is not valid.'];
   render();
 };
 
-byId('sign-out').addEventListener('click', () => {
-  session.signOut();
-  refusal = '';
-  render();
-});
+byId('sign-out').addEventListener('click', () => endVisit(''));
 
 field('period').append(...Object.entries(PERIODS).map(([value, {words}]) => html('option', {value}, words)));
 field('period').addEventListener('change', () =>
   go({period: field('period').value, from: undefined, to: undefined}),
 );
+// Going to the address that is already shown empties the entry's state, and Firefox then fires no event.
+setInterval(() => history.state === null && render(), RETAKE_MS);
 addEventListener('hashchange', render);
 
 // The browser may keep a page that was left, and show it again to whoever has the tab by then.

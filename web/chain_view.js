@@ -64,7 +64,7 @@ export function openChain(name, id, stop) {
 
   function update() {
     const at = route();
-    byId('back').setAttribute('href', link({period: at.period}));
+    byId('back').setAttribute('href', link({period: at.period, from: at.to ? undefined : at.from}));
     byId('chain-body').hidden = !chain;
     if (!chain) return;
     const known = chain;

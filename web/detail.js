@@ -7,7 +7,7 @@ import {plotTiming} from './plots.js';
 import {go, linkHere} from './route.js';
 import {TYPES, verdictRow} from './rows.js';
 import {PAGE, verdictList} from './verdict_list.js';
-import {TONES, aboutIncident, aboutVerdict, adviceBox, finding, victim} from './words.js';
+import {TONES, aboutEachKind, aboutIncident, aboutVerdict, adviceBox, finding, victim} from './words.js';
 
 const panel = /** @type {HTMLDialogElement} */ (byId('detail'));
 const close = () => go({incident: undefined, block: undefined}, true);
@@ -53,7 +53,7 @@ async function describeBlock(chain, cursor, stop) {
   const [first, last] = verdict.range;
   const dropper = verdict.dropped_by ? `, most or all by ${verdict.dropped_by}` : '';
   return [
-    adviceBox(aboutVerdict(verdict)),
+    (verdict.verdict === 'tampered' ? aboutEachKind(verdict.findings) : [aboutVerdict(verdict)]).map((each) => adviceBox(each)),
     html(
       'dl',
       {},
@@ -111,7 +111,7 @@ async function describeIncident(chain, id, stop) {
   ];
   const advice = aboutIncident(incident);
   return [
-    adviceBox(advice),
+    (findings.length > 0 ? aboutEachKind(findings, incident.chain_drop_rate) : [advice]).map((each) => adviceBox(each)),
     html(
       'dl',
       {},

@@ -7,11 +7,14 @@ import {FreshnessBadge} from './freshness.js';
 import {listIncidents} from './incident_list.js';
 import {IncidentSet} from './incident_set.js';
 import {gapNotes, isWhole} from './proof.js';
-import {Part, go, linkToChain, route, spanOf} from './route.js';
-import {HEAVY_DROP_RATE} from './words.js';
+import {Part, go, linkToChain, noteHarm, route, spanOf} from './route.js';
+import {HEAVY_DROP_RATE, isLastingDoubt} from './words.js';
 
 const POLL_MS = 400;
 const PAGE = 20;
+
+// In two minutes, this many packets are enough to carry their own proof, and timing should confirm this share of them.
+const [BUSY_PACKETS, LEAST_COVERAGE] = [3000, 0.9];
 
 /** A clock that has stepped may have dated a chain's `latest` outside the period. So the gateway is also asked for
  * this many of the period's newest incidents, in reads that keep the slighter from crowding out the graver.
@@ -44,6 +47,7 @@ const STANDINGS = {
     tone: 'warn',
     text: 'Has incidents from before an upgrade',
   },
+  unconfirmed: {sort: 'lasting_doubt', name: 'Unconfirmed', tone: 'warn', text: 'Timing could not confirm some packets'},
   behind: {name: 'Behind', tone: 'warn', text: 'Its newest verdicts are not in'},
   intact: {sort: 'coverage_lost', name: 'No findings', tone: 'good', text: 'Partly unconfirmed'},
   clean: {name: 'No findings', tone: 'good', text: ''},
@@ -53,9 +57,11 @@ const STANDINGS = {
 const ORDER = Object.values(STANDINGS);
 
 /** @type {(incident: Incident) => string} */
-function sortOf({type, chain_drop_rate: rate = 0, contents}) {
+function sortOf(incident) {
+  const {type, chain_drop_rate: rate = 0, contents} = incident;
   if (type === 'drop' && rate >= HEAVY_DROP_RATE) return STANDINGS.heavyLoss.sort;
-  return contents === 'unknown' ? STANDINGS.unchecked.sort : type;
+  if (contents === 'unknown') return STANDINGS.unchecked.sort;
+  return isLastingDoubt(incident) ? STANDINGS.unconfirmed.sort : type;
 }
 
 /** @type {(chain: Chain, incidents: Incident[], from: number, stale: boolean) => Entry} */
@@ -65,10 +71,16 @@ function entryOf(chain, incidents, from, stale) {
   /** @type {(standing: Standing) => string | undefined} */
   const timeOf = ({sort = ''}) =>
     within(chain.latest?.[sort]) ? chain.latest?.[sort] : incidents.find((each) => sortOf(each) === sort)?.last_time;
-  const standing =
-    ORDER.find((each) => (each === STANDINGS.behind ? stale || chain.freshness.behind : timeOf(each))) ??
-    (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
-  return {chain, standing, time: timeOf(standing), hasGaps: [STANDINGS.unchecked, STANDINGS.unsorted].some(timeOf)};
+  const {packets = 0, unverifiable = 0} = chain.recent ?? {};
+  /** @type {(standing: Standing) => boolean} */
+  function holds(standing) {
+    if (standing === STANDINGS.behind) return stale || chain.freshness.behind;
+    const thin = packets >= BUSY_PACKETS && 1 - unverifiable / packets < LEAST_COVERAGE;
+    return !!timeOf(standing) || (standing === STANDINGS.unconfirmed && thin);
+  }
+  const standing = ORDER.find(holds) ?? (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
+  const hasGaps = [STANDINGS.unchecked, STANDINGS.unsorted, STANDINGS.unconfirmed].some(holds);
+  return {chain, standing, time: timeOf(standing), hasGaps};
 }
 
 /** @type {(entry: Entry) => HTMLElement} */
@@ -180,7 +192,7 @@ export function openOverview(stop) {
 
   function draw() {
     if (!chains) return;
-    const span = spanOf({period: route().period});
+    const span = spanOf({period: route().period, from: route().from});
     const stale = performance.now() - readAt > BEHIND_MS + 2 * readTook;
     reads.keep([span.query], (signal) => {
       sets = READS.map(([query, size]) => new IncidentSet(query, span, size, signal, () => awaited && draw()));
@@ -194,6 +206,11 @@ export function openOverview(stop) {
       .map((chain) => entryOf(chain, found.get(chain.id) ?? [], span.from(chain.id), stale && !chain.removed))
       .filter(({chain, standing}) => !chain.removed || standing !== STANDINGS.idle);
     entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
+    const noted = [
+      ...entries.filter(({standing}) => standing.tone !== 'good').map(({time}) => time),
+      ...[...found.values()].flat().filter(({findings}) => findings).map(({first_time}) => first_time),
+    ];
+    if (!awaited && !route().from) noteHarm(noted.sort()[0]);
     show(byId('answer'), entries.length > 0 ? answer(entries, sets, span, stale) : note('You have no chains yet.'));
 
     const words = plain(field('chain-filter').value).split(/\s+/);
@@ -227,9 +244,9 @@ export function openOverview(stop) {
   );
 
   return () => {
-    const {period, type = 'serious', filter = ''} = route();
+    const {period, from, type = 'serious', filter = ''} = route();
     if (document.activeElement !== field('chain-filter')) field('chain-filter').value = filter;
-    incidents.keep([period, type], (signal) => listIncidents({}, type, spanOf({period}), signal));
+    incidents.keep([period, from, type], (signal) => listIncidents({}, type, spanOf({period, from}), signal));
     draw();
   };
 }

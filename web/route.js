@@ -43,7 +43,7 @@ export function arrival() {
 /** The id tells apart the chains that have had one name.
  * @type {(chain: string, id: number, rest?: Route) => string} */
 export const linkToChain = (chain, id, rest = {}) =>
-  link({chain, id: String(id), period: route().period, ...rest});
+  link({chain, id: String(id), period: route().period, from: route().from, ...rest});
 
 /** Typing and closing replace the history's entry, so that Back does not retrace them.
  * @type {(changes: Route, replace?: boolean) => void} */

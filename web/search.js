@@ -4,7 +4,7 @@ import {causeOf, getVerdicts} from './api.js';
 import {byId, html, note} from './dom.js';
 import {isOpenEnded} from './format.js';
 import {verdictRow} from './rows.js';
-import {hidesPorts, matches, parseSearch} from './search_query.js';
+import {describeSearch, hidesPorts, matches, parseSearch} from './search_query.js';
 import {PAGE, verdictList} from './verdict_list.js';
 
 const CONNECTION_PARTS = 5;
@@ -100,7 +100,10 @@ export function search(chain, {find, verdict = ''}, span, stop) {
     const wanted = parseSearch(find);
     const one = ['tampered', 'unverifiable', 'clean'].includes(verdict);
     const lists = one ? [verdict] : ['tampered', 'clean,unverifiable'];
-    results.replaceChildren(...lists.map((outcomes) => ofConnection(chain, wanted, outcomes, span, stop)));
+    results.replaceChildren(
+      note(describeSearch(wanted)),
+      ...lists.map((outcomes) => ofConnection(chain, wanted, outcomes, span, stop)),
+    );
     if (Object.keys(wanted.query).length > 0)
       results.append(ofPool(chain, one ? verdict : 'tampered,unverifiable', span, stop));
   } catch (error) {

@@ -9,7 +9,9 @@ const PROTOCOLS = /^(tcp|udp|icmp|ipv6-icmp|igmp|gre|esp|ah|sctp)$/i;
 const canonical = (ip) =>
   ip.includes(':') && URL.canParse(`http://[${ip}]`) ? new URL(`http://[${ip}]`).hostname.slice(1, -1) : ip;
 
-/** @type {(word: string) => {ip?: string, port?: number, joined: boolean}} */
+/** @typedef {{ip?: string, port?: number, joined?: boolean, side?: 'src' | 'dest'}} End */
+
+/** @type {(word: string) => End} */
 function readEndpoint(word) {
   const ipv6 =
     /^\[(?<ip>[\da-f:.]+)\](:(?<port>\d+))?$/i.exec(word) ?? /^(?<ip>[\da-f.]*(:[\da-f.]*){2,})$/i.exec(word);
@@ -19,23 +21,60 @@ function readEndpoint(word) {
   return {ip: ip && canonical(ip), port: port === undefined ? undefined : Number(port), joined: !!ip && !!port};
 }
 
-/** Gives the API's parameters. One endpoint may be at either end; of two, the first is the source.
+/** @type {Record<string, End['side']>} */
+const SIDES = {from: 'src', to: 'dest', '>': 'dest', '->': 'dest', '→': 'dest'};
+
+/** An address and a port that stand together are one end, unless a word like "to" parts them.
+ * @type {(words: string[]) => End[]} */
+function readEnds(words) {
+  /** @type {End[]} */
+  const ends = [];
+  for (const word of words) {
+    const side = Object.hasOwn(SIDES, word.toLowerCase()) ? SIDES[word.toLowerCase()] : undefined;
+    const {ip, port, joined} = side ? /** @type {End} */ ({}) : readEndpoint(word);
+    const last = ends.at(-1);
+    const fits = last && !side && !(ip && last.ip) && (port === undefined || last.port === undefined);
+    if (fits) Object.assign(last, {ip: last.ip ?? ip, port: last.port ?? port, joined});
+    else ends.push({ip, port, joined, side});
+  }
+  if (ends.some(({ip, port}) => !ip && port === undefined))
+    throw new Error('“from” and “to” need an address or a port after them');
+  return ends;
+}
+
+/** Gives the API's parameters. An end with no "from" or "to" may be either, but beside another it is the side that is left.
  * @type {(text: string) => Wanted} */
 export function parseSearch(text) {
-  const words = text.split(/(?:\s|,|-?>|→|\bport\b|\bfrom\b|\bto\b)+/i).filter(Boolean);
+  const words = text.replaceAll(/-?>|→/g, ' $& ').split(/(?:\s|,|\bport\b)+/i).filter(Boolean);
   const protocols = words.filter((word) => PROTOCOLS.test(word));
-  /** @type {{ip?: string, port?: number, joined?: boolean}[]} */
-  const ends = [];
-  for (const end of words.filter((word) => !PROTOCOLS.test(word)).map(readEndpoint)) {
-    const last = ends.at(-1);
-    if (last && !end.ip && last.port === undefined) last.port = end.port;
-    else ends.push(end);
-  }
+  const ends = readEnds(words.filter((word) => !PROTOCOLS.test(word)));
   if (ends.length > 2 || protocols.length > 1) throw new Error('give at most two addresses and one protocol');
-  const [a = {}, b] = ends;
-  const named = b ? {src_ip: a.ip, src_port: a.port, dest_ip: b.ip, dest_port: b.port} : {ip: a.ip, port: a.port};
-  const all = Object.entries({...named, proto: protocols[0]?.toUpperCase()});
-  return {query: Object.fromEntries(all.filter(([, value]) => value !== undefined)), oneEnd: !b && !!a.joined};
+  const [a, b] = ends;
+  // In "port 53 from 192.0.2.7" the port may be that address's or the other's.
+  const loosePort = b && !a.side && !a.ip && b.side && b.port === undefined;
+  if (b && !loosePort) {
+    a.side ??= b.side === 'src' ? 'dest' : 'src';
+    b.side ??= a.side === 'src' ? 'dest' : 'src';
+    if (a.side === b.side) throw new Error('give one “from” and one “to” at most');
+  }
+  const named = ends.flatMap(({side, ip, port}) =>
+    Object.entries({ip, port}).map(([name, value]) => [side ? `${side}_${name}` : name, value]),
+  );
+  const all = [...named, ['proto', protocols[0]?.toUpperCase()]];
+  const oneEnd = ends.length === 1 && !a.side && !!a.joined;
+  return {query: Object.fromEntries(all.filter(([, value]) => value !== undefined)), oneEnd};
+}
+
+/** Says how a search was read.
+ * @type {(wanted: Wanted) => string} */
+export function describeSearch({query, oneEnd}) {
+  /** @type {(prefix: string) => string} */
+  const end = (prefix) =>
+    [query[`${prefix}ip`], `${prefix}port` in query && `port ${query[`${prefix}port`]}`]
+      .filter(Boolean)
+      .join(prefix || oneEnd ? ' ' : ' and ');
+  const parts = [end('src_') && `from ${end('src_')}`, end('dest_') && `to ${end('dest_')}`, end('') && `with ${end('')} at either end`];
+  return [`Looking for ${query.proto ?? 'any'} traffic`, ...parts].filter(Boolean).join(' ') + '.';
 }
 
 const WITH_PORTS = /^(tcp|udp|sctp)$/i;

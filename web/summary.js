@@ -8,18 +8,14 @@ import {IncidentSet} from './incident_set.js';
 import {drawPath} from './path.js';
 import {gapNotes, isWhole} from './proof.js';
 import {linkHere, noteHarm, route} from './route.js';
-import {aboutFindings, aboutIncident, adviceBox, finding, summed} from './words.js';
+import {aboutFindings, aboutIncident, adviceBox, finding, isLastingDoubt, summed} from './words.js';
 
 // Each type is read apart, so that a flood of one cannot hide another.
 const MOST_OF_A_TYPE = 1000;
 const REDRAW_MS = 500;
-const BRIEF_MS = 5000;
 
 /** @type {Kind[]} */
 const KINDS = ['inject', 'modify', 'reroute'];
-
-/** @type {(incident: Incident) => boolean} */
-const isLasting = ({first_time, last_time}) => Date.parse(last_time) - Date.parse(first_time) > BRIEF_MS;
 
 /** @type {(incident: Incident, span: Span) => HTMLElement} */
 const newest = ({id, last_time}, span) =>
@@ -118,7 +114,7 @@ export function summarize(latest, span, stop) {
     const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(({cutShort}) => cutShort);
     const doubt =
       unverified.find(({contents}) => contents === 'unknown') ??
-      unverified.find((incident) => aboutIncident(incident).tone === 'warn' && isLasting(incident));
+      unverified.find(isLastingDoubt);
     const current = sets.every((set) => set.current);
     const cutShort = fewTampering || fewBlackouts || fewDrops;
     const harmed = [...tampering, ...blackouts, ...drops];

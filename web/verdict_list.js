@@ -8,7 +8,7 @@ import {gapNotes, isWhole} from './proof.js';
 export const PAGE = 10;
 const READS_PER_PRESS = 5; // A read may search for a second and find nothing.
 const POLL_MS = 1000;
-const MOST_NEWER = 100;
+const NEWER_PER_PRESS = 100; // A list that is left open must not grow without end.
 
 /**
  * @typedef {object} Listing
@@ -32,7 +32,8 @@ export function verdictList(listing, stop) {
   let place;
   /** @type {VerdictsAnswer | undefined} */
   let newest;
-  let [expired, lost, busy, failure, readAt, newer] = [false, false, false, '', 0, 0];
+  let [expired, lost, busy, failure, readAt] = [false, false, false, '', 0];
+  let [roomForNewer, outOfTouch] = [NEWER_PER_PRESS, false];
 
   /** @type {(answer: VerdictsAnswer) => HTMLElement[]} */
   function take(answer) {
@@ -53,24 +54,36 @@ export function verdictList(listing, stop) {
   }
 
   async function readNewer() {
-    if (!newest || !listing.readNewer || newer >= MOST_NEWER) return;
-    newest = await listing.readNewer(newest.cursor);
-    rows.unshift(...take(newest));
-    newer += newest.verdicts.length;
-    if (!newest.more) readAt = now();
+    if (!newest || !listing.readNewer) return;
+    for (let reads = 0; reads < READS_PER_PRESS && roomForNewer > 0; ++reads) {
+      newest = await listing.readNewer(newest.cursor);
+      rows.unshift(...take(newest));
+      roomForNewer -= newest.verdicts.length;
+      if (newest.more) continue;
+      readAt = now();
+      return;
+    }
   }
 
   // The list may stand still while the page goes on, so it says of when it speaks.
   function draw() {
     const cutShort = failure !== '' || place !== undefined;
-    const current = !!newest && !newest.freshness.behind;
-    const progress = {current, cutShort, expired, lost};
+    const current = !!newest && !newest.freshness.behind && !outOfTouch;
+    const lacksNewer = roomForNewer <= 0 || (newest !== first && !!newest?.more);
+    const progress = {current, cutShort: cutShort || lacksNewer, expired, lost};
     const asOf = `as of ${moment(readAt)}`;
     const whole = rows.length > 0 ? `That is all: ${counted(rows.length, 'block')}` : listing.none;
     show(
       list,
       first && listing.preface?.(first),
       newest && !current && note('These results are behind, so the newest blocks may be missing.', 'warn'),
+      roomForNewer <= 0 &&
+        html(
+          'div',
+          {class: 'more'},
+          note('Newer blocks are not listed yet.', 'warn'),
+          html('button', {onclick: () => (roomForNewer = NEWER_PER_PRESS)}, 'Show newer'),
+        ),
       rows.map((row) => row.cloneNode(true)),
       failure && note(`Cannot search: ${failure}.`, 'warn'),
       gapNotes(progress),
@@ -97,6 +110,10 @@ export function verdictList(listing, stop) {
   }
 
   readOn();
-  if (listing.readNewer) repeat(stop, POLL_MS, readNewer, () => busy || draw());
+  if (listing.readNewer)
+    repeat(stop, POLL_MS, readNewer, (cause) => {
+      outOfTouch = cause !== null;
+      if (!busy) draw();
+    });
   return list;
 }

@@ -51,12 +51,12 @@ const KINDS = {
     `Look in the receiver’s logs for requests or resets that you did not send. ${REPORT}`,
   ],
   reroute: [
-    'These packets skipped a function, which therefore neither inspected nor blocked them.',
+    'These packets turned up beyond a function without coming out of it. Either it never saw them, or it had blocked them.',
     `Assume that they went through unfiltered, and check the hosts that received them. ${REPORT}`,
   ],
   drop: [
     'These packets went in there and never came out, and no function’s policy explains it. ChainWitness proves the loss, but not its motive.',
-    `Expect slow or broken connections at that time. ${REPORT}`,
+    'Any network loses a few packets. If the loss is over 0.1% of the chain’s, or keeps hitting one connection, send this page’s link to your provider, and ask for the cause.',
   ],
 };
 
@@ -78,14 +78,16 @@ export function aboutFindings(findings, dropRate) {
   const advice = {tone: 'bad', title: finding(worst), meaning, action};
   if (worst.kind !== 'drop' || dropRate === undefined) return advice;
   advice.meaning += ` The chain was losing ${dropRate < HEAVY_DROP_RATE ? 'no more than' : 'up to'} ${rate(dropRate)} of its packets.`;
-  if (dropRate >= HEAVY_DROP_RATE) return advice;
-  return {
-    ...advice,
-    tone: 'warn',
-    action:
-      'Nothing, as a rule: any network loses a few packets. Report it if it keeps hitting one connection.',
-  };
+  return dropRate < HEAVY_DROP_RATE ? {...advice, tone: 'warn'} : advice;
 }
+
+/** Advice for each kind that was found, the gravest first.
+ * @type {(findings: Finding[], dropRate?: number) => Advice[]} */
+export const aboutEachKind = (findings, dropRate) =>
+  Object.keys(KINDS)
+    .map((kind) => findings.filter((found) => found.kind === kind))
+    .filter((ofKind) => ofKind.length > 0)
+    .map((ofKind) => aboutFindings(ofKind, dropRate));
 
 const IF_REPEATED =
   'Nothing, if it is brief and rare. If it keeps happening, send this page’s link to your provider.';
@@ -115,7 +117,7 @@ const REASONS = {
   ],
   tap_blind: [
     'A checkpoint was not recording',
-    'ChainWitness’s own checkpoint had just started, or had run out of room for its records.',
+    'ChainWitness’s own checkpoint has no sure record of this time. That happens when it starts or is down, when the chain’s key or settings change, when it runs out of room, and when traffic gets past it unseen.',
     IF_REPEATED,
   ],
   tagger_restarted: [
@@ -203,6 +205,15 @@ export function aboutIncident(incident) {
   }
   return {tone: 'plain', title: incident.change ?? incident.summary, meaning: '', action: ''};
 }
+
+const BRIEF_MS = 5000;
+
+/** Lost coverage that is worth a warning though the records show no difference, as when the timing is jammed.
+ * @type {(incident: Incident) => boolean} */
+export const isLastingDoubt = (incident) =>
+  incident.type === 'coverage_lost' &&
+  aboutReason(incident).tone === 'warn' &&
+  Date.parse(incident.last_time) - Date.parse(incident.first_time) > BRIEF_MS;
 
 /** @type {(advice: Advice, detail?: Child) => HTMLElement} */
 export const adviceBox = ({tone, title, meaning, action}, detail) =>

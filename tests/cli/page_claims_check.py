@@ -1,5 +1,6 @@
 """What the web page claims in Chromium, given answers that a check writes."""
 
+import itertools
 import time
 import unittest
 from typing import Any, Iterator
@@ -36,6 +37,9 @@ class Claims(Browser):
         self.days_later = 0
         self.incidents_take = 0.0
         self.streams = 0
+        self.withdrawn = {"mistyped"}
+        self.stalled = False
+        self.searches: list[Any] = []
         self.url = Gateway(self, self.answer).url
         super().setUp()
         self.resize(1440, 1330)
@@ -43,6 +47,10 @@ class Claims(Browser):
         self.see("#chains a")
 
     def answer(self, path: str, query: dict[str, str], token: str) -> Any:
+        if token in self.withdrawn:
+            return 401, "unknown token"
+        if self.stalled:
+            return 503, "the ledger does not answer"
         own = [each for each in self.chains if token in (each["tenant"], "operator")]
         if path == "chains":
             own = [each for each in own if each["id"] > int(query.get("cursor", 0))]
@@ -56,13 +64,16 @@ class Claims(Browser):
             return page(incidents=found if token == "acme" else [], **self.gap)
         if "follow" in query:
             self.streams += 1
-            return statuses()
+            return itertools.takewhile(lambda _: not self.stalled, statuses())
         if path.endswith("timing"):
             return 404, "forgotten"
+        self.searches.append({name: value for name, value in query.items() if name in [*CALL, "ip", "port"]})
         found = [each for each in self.verdicts if each["verdict"] in query.get("verdict", each["verdict"])]
         found = [each for each in found if each["sequence"] >= int(query.get("cursor", "1.0")[2:])]
         if "pool" in query or path.endswith("connection"):
             found = [each for each in found if each["flow"].endswith("-0") == ("pool" in query)]
+        if len(found) > (limit := int(query.get("limit", len(found)))) and "cursor" in query:
+            return page(verdicts=found[:limit], cursor=found[limit - 1]["cursor"], more=True)
         return page(verdicts=found, cursor=f"1.{len(self.verdicts)}", **self.gap)
 
     def all_shown(self) -> str:
@@ -87,6 +98,94 @@ class Claims(Browser):
             time.sleep(0.5)
             self.see("#chains a", "shop")
             self.assertNotRegex(self.all_shown(), r"web|203\.0\.113\.9|altered")
+
+    def test_a_withdrawn_token_ends_the_visit_and_a_mistyped_one_does_not(self) -> None:
+        self.visit("chain=web&find=203.0.113.9")
+        self.see(HARMED, "No finding")
+        self.withdrawn.add("acme")
+        self.see("#sign-in-error", "not valid any more")
+        self.assertNotRegex(self.all_shown(), r"web|203\.0\.113\.9")
+        self.visit("chain=shop")
+        self.enter("token", "mistyped")
+        self.see("#sign-in-error", "not valid.")
+        self.enter("token", "zeta")
+        self.see("#chain-name", "shop")
+
+    def test_an_open_search_lists_every_block_or_says_that_there_are_more(self) -> None:
+        self.visit("chain=web&find=192.0.2.7")
+        self.see(HARMED, "No finding")
+        findings = [{"kind": "modify", "packets": 1, "where": "fw>ids"} | CALL]
+        self.verdicts = [verdict(number, "tampered", findings=findings) for number in range(230)]
+        for listed in (100, 200):
+            self.see(HARMED, f"{listed} blocks so far")
+            self.assertNotIn("That is all", self.texts(HARMED)[0])
+            self.press(f"{HARMED} button", "Show newer")
+        self.see(HARMED, "That is all: 230 blocks")
+
+    def test_from_and_to_name_the_sides_in_any_order(self) -> None:
+        self.visit("chain=web")
+        a, b = CALL["src_ip"], CALL["dest_ip"]
+        for text, reading, asked in [
+            (f"port 5060 from {a}", f"from {a} with port 5060 at either end", {"src_ip": a, "port": "5060"}),
+            (f"to {b} from {a}", f"any traffic from {a} to {b}.", {"src_ip": a, "dest_ip": b}),
+            (f"from {b}", f"any traffic from {b}.", {"src_ip": b}),
+            ("udp to port 53", "UDP traffic to port 53.", {"proto": "UDP", "dest_port": "53"}),
+            (f"{b} from {a} port 7", f"from {a} port 7 to {b}.", {"src_ip": a, "src_port": "7", "dest_ip": b}),
+            (f"5060 {a}", f"with {a} and port 5060 at either end", {"ip": a, "port": "5060"}),
+            (f"{a}->{b}:53", f"from {a} to {b} port 53.", {"src_ip": a, "dest_ip": b, "dest_port": "53"}),
+        ]:
+            self.enter("find", text)
+            self.see("#found", reading)
+            wait_for(f"the query of {text}", lambda: asked in self.searches)
+        for text in ("from 192.0.2.7 from 192.0.2.8", "192.0.2.7 to"):
+            self.enter("find", text)
+            self.see("#found", "Cannot search")
+
+    def test_a_block_and_its_incident_explain_every_kind_alike(self) -> None:
+        findings = [{"kind": "drop", "packets": 1, "where": "fw>ids"}, {"kind": "reroute", "packets": 1, "where": "fw"}]
+        self.verdicts = [verdict(0, "tampered", findings=findings)]
+        self.incidents = [incident(1, findings=findings, chain_drop_rate=0.00001, start="1.0")]
+        advice = []
+        for place, title in (("block=1.0", "A block"), ("incident=1.1", "An incident")):
+            self.visit(f"chain=web&{place}")
+            self.see("#detail-title", title)
+            self.see("#detail-body .advice", "or it had blocked them")
+            advice.append([text for text in self.texts("#detail-body .advice p") if "What to do" in text])
+        self.assertEqual(len(advice[0]), 2)
+        self.assertEqual(advice[0], advice[1])
+        self.picture("two-kinds")
+
+    def test_a_link_to_all_chains_shows_its_harm_later_too(self) -> None:
+        self.chains[0]["latest"] = {"tampering": ago(60)}
+        self.visit("period=5m")
+        wait_for("the harm's time in the address", lambda: "harmed=" in self.browser.current_url)
+        address = self.browser.current_url
+        self.browser.switch_to.new_window("tab")
+        self.days_later = 1
+        self.browser.get(address)
+        self.enter("token", "acme")
+        self.see("#answer h2", "1 of 1 chain was harmed in the time from")
+
+    def test_a_stall_shows_however_far_the_page_is_scrolled(self) -> None:
+        self.resize(1000, 500)
+        self.visit("chain=web&find=192.0.2.7")
+        self.see(HARMED, "No finding")
+        self.stalled = True
+        self.see(HARMED, "These results are behind")
+        self.see("#freshness", "Behind")
+        script = "return [scrollY, document.getElementById('freshness').getBoundingClientRect().top]"
+        scrolled, top = self.browser.execute_script(script)
+        self.assertTrue(scrolled > 200 and 0 < top < 500, (scrolled, top))
+        self.picture("stalled")
+
+    def test_a_jammed_chain_is_not_green(self) -> None:
+        jam = {"type": "coverage_lost", "reason": "timing_noise", "contents": "intact", "findings": None}
+        thin = {"packets": 9000, "tampered": 0, "unverifiable": 8838, "coverage": 0.018}
+        for incidents, recent in (([incident(1, first_time=ago(90), **jam)], None), ([], thin), ([], None)):
+            self.incidents, self.chains[0]["recent"] = incidents, recent
+            self.browser.refresh()
+            self.see("#chains a", "Unconfirmed" if incidents or recent else "No findings")
+            self.see("#answer .advice.warn" if incidents or recent else "#answer .advice.good")
 
     def test_a_search_does_not_clear_a_connection_that_went_unnamed(self) -> None:
         findings = [{"kind": "modify", "packets": 1, "where": "fw>ids"} | CALL | {"src_ip": "192.0.2.8"}]
