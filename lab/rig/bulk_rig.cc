@@ -92,7 +92,7 @@ void BulkRig::pass(size_t place, tap::Side side, const Batch& batch) {
 
 void BulkRig::on_sent(size_t place, tap::Side side, Bytes datagram) {
   if (place > path_.functions.size()) return;
-  Truth& truth = unreported_[*packet::read_vxlan(datagram)];
+  Truth& truth = unreported_[packet::read_vxlan(datagram).value()];
   const Bytes frame = datagram.subspan(packet::kVxlanSize);
   if (place > 0 && side == tap::Side::kIn) {
     if (policy_blocks(path_.functions[place - 1], place, serial_of(frame))) {

@@ -63,7 +63,7 @@ void Rig::add_tap(Chain& owner, size_t place) {
 }
 
 void Rig::pass_on(sim::Process& process, const SimTap::Sent& sent) {
-  Chain& chain = chains_[*packet::read_vxlan(sent.datagram) - 1];
+  Chain& chain = chains_[packet::read_vxlan(sent.datagram).value() - 1];
   if (chain.jam == 0 || &process != &tap(0)) return chain.path.on_sent(process, sent);
   chain.jammed_until =
       std::max(chain.jammed_until, world_.now() + static_cast<Nanos>(chain.path.random().below(chain.jam)));

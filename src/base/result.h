@@ -18,7 +18,7 @@ enum class Code : uint8_t {
   kIo,
 };
 
-struct Error {
+struct Error {  // NOLINT(clang-analyzer-core.uninitialized.Assign): it loses track of std::variant.
   Code code = Code::kInvalid;
   std::string message;  // Names the cause, in words fit to show a user.
 };

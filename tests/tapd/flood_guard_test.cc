@@ -66,7 +66,7 @@ class FloodGuardTest : public ::testing::Test {
   Chain quiet{2, 20 * kMicrosecond};
   std::deque<tap::Arrival> socket;
   FloodGuard guard{[this](Bytes datagram) {
-    const uint32_t vni = *packet::read_vxlan(datagram);
+    const uint32_t vni = packet::read_vxlan(datagram).value();
     return tap::Owner{.chain = vni == 1 ? 10 + turn++ % loud_chains : vni, .tenant = vni};
   }};
 };

@@ -1,4 +1,4 @@
-"""The package starts every node with the capabilities that taps need. All other nodes must give them up, in each thread."""
+"""The package starts every node with the capabilities that taps need. All others must give them up, in each thread."""
 
 # Fixed: G19
 
