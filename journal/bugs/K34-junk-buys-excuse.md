@@ -1,6 +1,6 @@
 # K34: junk that overflows an inline tap's socket lets a link's drops in that time read `tap_overflow`
 
-Status: open
+Status: limit
 
 **Found by.** The project's own documents.
 

@@ -1,6 +1,6 @@
 # K94: A paused gateway cannot warn its readers, so an HTTP client must count the last status's age on by itself
 
-Status: open
+Status: limit
 
 **Found by.** A stated limit of the project.
 
