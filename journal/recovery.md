@@ -1,5 +1,7 @@
 # Restoring without reusing a number
 
+[incarnations.md](incarnations.md) has replaced how a restore is done. The leaps, the pulse, write-offs and the signing of exports stand.
+
 [docs/backup.md](../docs/backup.md) and [docs/export.md](../docs/export.md) say how it works. Only the chosen designs were built; the
 others were weighed on paper.
 

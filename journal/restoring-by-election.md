@@ -1,5 +1,7 @@
 # Restoring by election
 
+[incarnations.md](incarnations.md) has replaced all of this.
+
 This replaces the part of [recovery.md](recovery.md) in which "the latest stamp wins". Only the chosen designs were built. The others
 were weighed on paper.
 

@@ -1,6 +1,6 @@
 # K13: group 0 can lose an acknowledged write if a replaced member returns beside an emptied former member and a rolled-back one, all cut off from the rest
 
-Status: open
+Status: limit
 
 **Found by.** The project's own earlier checks; it was on the list of known bugs.
 
@@ -55,4 +55,4 @@ I found no fix that keeps S1, S3 and S10.
 
 **Test.** `Members.Open_K13_AWipedReplicaOfGroupZeroElectsNoLeaderByTheOldList` and `Members.Open_K13_ARolledBackFormerMemberElectsNoLeaderByTheOldList`, expected to fail.
 
-**Cost.** The manual tells the operator to empty the disk of a member that was replaced while it was away.
+**Cost.** [The manual](../../docs/replication.md#changing-members) states the limit, and tells the operator to empty the disk of a member that was replaced while it was away.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_reuses_id_before_tap_is_heard.py` and `Incarnations.GiveNoIdOrVersionTwiceFromOneBackupWhateverTheClockSays` passes. What follows is about the design before that.
+
 **Found by.** A tester (a model), on the real programs.
 
 **How it showed.** The ledgers' and the gateway's disks were lost, and a backup was restored while the edge server was off. A chain that was then added took a lost chain's id.

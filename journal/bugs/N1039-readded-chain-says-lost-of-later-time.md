@@ -1,6 +1,8 @@
 # N1039: a chain that is added again says `lost` of a time after its return
 
-Status: open
+Status: fixed
+
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/clients/readded_chain_says_lost_of_later_time.py` passes. What follows is about the design before that.
 
 **Found by.** A tester (a model), on the real programs.
 

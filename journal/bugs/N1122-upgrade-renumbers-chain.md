@@ -24,3 +24,5 @@ By that reading, the first and the last can still make replicas differ in an upg
 **Test.** `Commands.AStoredCommandOfAnEarlierEditionSkipsNoIdsAfterARestore`. `tests/bugs/clients/upgrade_renumbers_chain.py` shows it on the real programs. It is not in CI, which lacks the earlier build.
 
 **Cost.** None known.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

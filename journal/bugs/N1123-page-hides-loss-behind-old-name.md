@@ -1,6 +1,8 @@
 # N1123: on the page, a removed namesake hides a restore's loss
 
-Status: open
+Status: fixed
+
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/clients/page_hides_loss_behind_old_name.py` passes. What follows is about the design before that.
 
 **Found by.** A tester (a model), on the real programs.
 

@@ -1,6 +1,8 @@
 # N1124: a lost chain's id is given again if its server joined after the backup
 
-Status: open
+Status: fixed
+
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_reuses_id_of_later_servers_chain.py` passes. What follows is about the design before that.
 
 **Found by.** A tester (a model), on the real programs.
 

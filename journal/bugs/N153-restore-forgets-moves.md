@@ -29,4 +29,4 @@ machines have lost their caches, passed before the fix too: it guards the other 
 keeps its own connection to the ledgers until they are. A bundle that an earlier release made has no raised enrolment, so a move by one is not
 remembered across a restore.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), and a VNI stays with its tenant. The script, which did one of those, went with that code.
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -16,3 +16,5 @@ and that the backup lists, is now written off in the same way.
 **Test.** `tests/bugs/operator/restore_cancels_write_off.py`; `Expulsions.AWriteOffOutlastsARestore` and `Expulsions.AWriteOffEndsWhenTheRebuiltNodeIsBack`.
 
 **Cost.** None.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -1,8 +1,8 @@
 # N188: If a replica had moved since the backup, and one ledger machine was not restored, groups elected no leader
 
-Status: open
+Status: fixed
 
-Its first form is fixed. The fix of its second form was undone, and that form is tracked, and listed in the known issues, as [N784](N784-left-replica-blocks-a-restore.md).
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_with_newer_member.py` passes. What follows is about the design before that.
 
 **Found by.** A tester (a model), on the real programs. It is new since 9bb1a7a. I found the second form in trying the other choices of machine.
 

@@ -23,4 +23,4 @@ A tester then ran two of them (N413 to N415), and found that this fix caused N41
 **Cost.** A move takes about 0.1 s longer. A move to another machine is two changes, the new key and then the address, so
 `Agent.TapAtANewAddressChangesItsChainsOnceEvenIfTheOldProcessRuns` now expects exactly those two.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -15,3 +15,5 @@ is not safe to stop.
 **Test.** `restore_stops_later_chain.py` and `drain_ignores_lost_chain.py`, in `tests/bugs/operator`.
 
 **Cost.** None.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

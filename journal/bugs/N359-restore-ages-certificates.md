@@ -17,3 +17,5 @@ meanwhile, so a second restore that comes more than `certificate_life` later fin
 **Test.** `tests/bugs/operator/second_restore_expires_certificates.py`.
 
 **Cost.** While the certificate clock is behind, a new bundle's certificate keeps its date, and so lasts longer.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

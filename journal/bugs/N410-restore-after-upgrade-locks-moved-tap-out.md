@@ -16,3 +16,5 @@ A tap that the upgraded cluster never served before the restore cannot be told f
 **Test.** `EarlierCertificates.ARestartedTapThatWasServedUntilARestoreIsTakenBack`. `tests/bugs/operator/restore_after_upgrade_locks_moved_tap_out.py` needs a build of 0.3.0, so CI does not run it.
 
 **Cost.** None.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

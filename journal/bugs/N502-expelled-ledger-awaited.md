@@ -16,3 +16,5 @@ A node with no replica of group 0 learns those of 0.3.0 from nobody, so with mor
 `upgrade_with_expelled_ledger.py` passes too; it needs a build of 0.3.0, so CI does not run it.
 
 **Cost.** None.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

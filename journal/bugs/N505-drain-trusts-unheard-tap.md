@@ -14,3 +14,5 @@ that is unheard gets 8 s to speak. [N509](N509-drain-calls-silent-tap-safe.md) h
 **Test.** `tests/bugs/operator/drain_after_election_ignores_lost_chain.py` and `Recovery.ATapThatHasNotBeenHeardSinceItIsNotSafeToStop`.
 
 **Cost.** While there are lost chains, a dead tap that the controller never heard is not called safe. It can still be removed.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

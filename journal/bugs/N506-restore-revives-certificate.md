@@ -14,3 +14,5 @@ N359's remainders. If none of them has kept its disk, the backup's clock holds.
 **Test.** `tests/bugs/operator/restore_revives_expired_certificate.py`.
 
 **Cost.** None.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/bugs/operator/restore_after_founders_left.py`.
 
 **Cost.** None.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

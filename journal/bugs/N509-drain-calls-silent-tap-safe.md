@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A field in a node's record and one in its report, and a write for each node after a restore. A tap that has been dead ever since the restore is never called safe. It can still be removed.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), and a VNI stays with its tenant. The script, which did one of those, went with that code.
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

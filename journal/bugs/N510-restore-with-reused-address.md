@@ -14,3 +14,5 @@ Giving it no replicas would not do: it would still be at a voter's address, and 
 **Test.** `tests/bugs/operator/restore_with_reused_address_sticks.py`, with and without `--expel`.
 
 **Cost.** Every key is rotated once more.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -15,3 +15,5 @@ That wait left holes, and N601's rule has replaced it.
 **Test.** `tests/bugs/operator/expired_server_renews_after_restore.py`.
 
 **Cost.** Such a renewal can be two minutes late. The expired server may take part until a gateway speaks (N600). If the only gateway that remembers starts after the wait, it is too late, as if it had lost its disk (N601). So is one that joined after the backup (N611).
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

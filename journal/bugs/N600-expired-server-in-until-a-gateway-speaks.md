@@ -1,6 +1,8 @@
 # N600: after a restore, an expired server takes part until a gateway that remembers is up
 
-Status: open
+Status: fixed
+
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/expired_server_returns_before_gateway.py` passes. What follows is about the design before that.
 
 **Found by.** A developer (a model), in what N511 left. Shown on the real programs.
 

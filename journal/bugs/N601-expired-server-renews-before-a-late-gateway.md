@@ -20,3 +20,5 @@ stands still, so the late gateway's own 30 s certificate expires. The script now
 `lapsed_server_survives_restores.py` tries the honest case.
 
 **Cost.** A list in certificates, in the settings and in news, each of at most 16 restores. No renewal waits any more.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

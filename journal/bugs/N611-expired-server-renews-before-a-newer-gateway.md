@@ -14,3 +14,5 @@ late. The expired server had renewed its certificate, and stayed in, against pro
 **Test.** `tests/bugs/operator/expired_server_renews_before_later_gateway.py`.
 
 **Cost.** See N601.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

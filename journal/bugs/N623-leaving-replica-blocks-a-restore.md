@@ -1,8 +1,8 @@
 # N623: after a restore, a group could elect no leader if a just-drained machine was not restored
 
-Status: open
+Status: fixed
 
-The fix below was undone, so this bug is back. It is tracked, and listed in the known issues, as [N784](N784-left-replica-blocks-a-restore.md).
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_with_newer_member.py` passes. What follows is about the design before that.
 
 **Found by.** CI. The script of [N188](N188-restore-with-a-newer-member.md) failed by chance, with `--left`.
 

@@ -1,6 +1,8 @@
 # N784: a restore waits for a drained machine that was not restored
 
-Status: open
+Status: fixed
+
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_with_newer_member.py` passes. What follows is about the design before that.
 
 **Found by.** A developer (a model). It is the price of [N780](N780-restored-old-members-beat-running-majority.md)'s fix, and brings back
 [N623](N623-leaving-replica-blocks-a-restore.md) and the second form of [N188](N188-restore-with-a-newer-member.md).
@@ -12,7 +14,7 @@ Status: open
 
 **Fix.** None. Letting it vote was tried twice, and lost data both times. One rule is left to try: it votes once so many of its later list have said that they are restored that
 the rest are no majority. It must then keep that list when it erases its copy, and the list may have changed again, so that rule is not yet shown to be safe.
-The operator can restore that machine too, or write it off for a moment, as [the manual](../../docs/backup.md#a-group-has-no-leader-after-a-restore) says.
+The operator can restore that machine too, or write it off for a moment, as the manual says.
 
 **Test.** `Schedule.Open_N784_AReplicaThatHasLeftDoesNotBlockARestore`, and on the real programs
 `tests/bugs/operator/restore_with_newer_member.py --left --no-way-out`. The ways out are in `Schedule.ARestoreGoesOnOnceTheReplicaThatLeftIsRestoredToo` and

@@ -1,6 +1,8 @@
 # N785: restoring all of a backup's members overrules later members that still run
 
-Status: open
+Status: fixed
+
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_overrules_running_members.py` passes. What follows is about the design before that.
 
 **Found by.** A developer (a model), in working out how far [N780](N780-restored-old-members-beat-running-majority.md)'s fix reaches. It is older than that fix.
 

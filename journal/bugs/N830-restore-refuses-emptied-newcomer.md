@@ -14,3 +14,5 @@ It exited 2 with "no ledger node here has an address that the backup's had". So 
 **Test.** `tests/bugs/operator/restore_refuses_emptied_newcomer.py`, in both forms.
 
 **Cost.** A new machine with a mistyped address no longer gets that error, if its bundle names another of the backup's. It is told that it "got no replica, and starts empty".
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The command looked only at its own machine's locks.
 
-**Fix.** It asks every ledger node that the copies, the settings or the cache list, and all whom those name, and refuses in [four cases](../../docs/backup.md#when-restore-refuses). No voting rule changed.
+**Fix.** It asks every ledger node that the copies, the settings or the cache list, and all whom those name, and refuses in four cases. No voting rule changed.
 
 A group can commit without any of the backup's members only if half or more of its voters are later ones. Otherwise each of its quorums has a member that refuses the backup's log.
 So that count is the rule, whether or not the group has a leader just then. A leader is reason enough too, unless its term shows a restore since the copy.
@@ -26,3 +26,5 @@ There the restored cluster then stuck ([N833](N833-restore-sticks-after-all-were
 
 **Cost.** One new call between ledger nodes. `restore` needs the machine's certificate, and takes 2 to 3 s longer if a known address gives no answer. It no longer runs on one machine of a working cluster,
 where it had no effect. If half or more of a group joined after the backup and their machines are off or gone, a machine that remembers them needs `write-off` first.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -15,3 +15,5 @@ A gateway then told of the expiry. After its restart the server was refused as e
 **Test.** `tests/bugs/operator/renewal_overwrites_bundle_after_restore.py`, with the bundle before and after the first renewal. Both fail on the earlier program. Each takes about 55 s, since a certificate lasts at least 30 s.
 
 **Cost.** One more renewal after a bundle is copied to a running node.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -14,3 +14,5 @@ and `status` failed. Nothing was lost. It worked if the first three had lost the
 **Test.** `tests/bugs/operator/restore_after_all_were_replaced_sticks.py`.
 
 **Cost.** This wait also kept some unwanted restores from taking effect ([N785](N785-whole-old-list-beats-running-majority.md)). It did so only where the caches listed the later members, and there N831's fix refuses the command.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

@@ -14,3 +14,5 @@ To refuse the renewal instead could have let an innocent server expire, if the n
 **Test.** `tests/bugs/operator/renewal_drops_node_moved_before_upgrade.py`. It needs a build of 0.3.0, so CI does not run it.
 
 **Cost.** A machine that a node left under an earlier release may keep that name in its certificate for longer. Its registration is checked as before.
+
+**Since then.** The design that this mended is gone, with its script. [incarnations.md](../incarnations.md#what-guards-the-old-promises) names the test that guards the promise now.

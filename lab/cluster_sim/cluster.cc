@@ -34,7 +34,7 @@ struct TapProgram {
                .on_chain_gone = [this](ChainId id) { tap.remove_chain(id); },
                .save = membership.save}),
         gate(process, agent.directory(), [this] { agent.expect_news(); }) {
-    agent.start(membership.cache);
+    agent.start(membership.cache, process.identity().incarnation());
   }
 
   static tap::Role role_of(const pb::NodeSpec& spec) {

@@ -146,6 +146,7 @@ std::shared_ptr<void> Fleet::boot_ledger(Node& node) {
       .stopped = [&node](const Error&) { node.process->exit(); },
       .cache = node.cache,
       .save = std::bind_front(&Node::save, &node)};
+  options.identity.set_incarnation(node.process->identity().incarnation());
   return std::make_shared<LedgerProgram>(*node.process, std::move(options));
 }
 
@@ -174,7 +175,7 @@ std::shared_ptr<void> Fleet::boot_agent(Node& node) {
   }
   program->agent
       .emplace(*node.process, node.spec, control::Ways{first_addresses_, node.seniors}, std::move(hooks))
-      .start(node.cache);
+      .start(node.cache, node.process->identity().incarnation());
   return program;
 }
 

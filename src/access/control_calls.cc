@@ -20,17 +20,13 @@ Status check_admitted(const raft::Host& host, const pb::NodeSpec& node, uint64_t
   return fail(Code::kDenied, "node '{}' was removed or has moved, or its server was expelled", node.name());
 }
 
-// An earlier release's certificate cannot show that its machine is the later of two. So it moves a node only
-// for a machine that the cluster served until a restore took the record back. One that the node left under
-// that release has no mark, since only later ones give any.
+// An earlier release's certificate cannot show that its machine is the later of two.
 Status check_may_move(const ClusterState* state, const pb::Identity& caller, const pb::SyncRequest& sync) {
   if (caller.may_move() || state == nullptr || state->revision() < sync.revision()) return {};
   const pb::NodeRecord* known = state->node(sync.node().name());
   if (known == nullptr) return {};
   const pb::NodeSpec& spec = known->spec();
   if (spec.host() == caller.server() && is_at(caller, spec.rpc_address())) return {};
-  const bool was_served = !sync.first() || sync.mark().revision() != 0;
-  if (was_served && sync.restored_at() != state->settings().restored_at()) return {};
   return fail(Code::kDenied, "node '{}' is at {}; to move it here, make this server a new bundle",
               spec.name(), spec.rpc_address());
 }
@@ -110,8 +106,7 @@ bool has_left(const raft::Host& host, const ClusterState& state, const pb::Ident
   const pb::NodeRecord* known = state.node(node);
   if (known == nullptr || known->spec().host() == caller.server()) return false;
   if (caller.may_move()) return caller.enrolment() <= known->enrolment();
-  return !host.status(control::kControlGroup)->leader.empty() &&
-         known->restored_at() == state.settings().restored_at();
+  return !host.status(control::kControlGroup)->leader.empty();
 }
 
 // A node that the operator has moved to another server drops out of its old server's certificate.
@@ -130,8 +125,6 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
   if (time == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
   if (const auto stands = state->trust().standing(caller, io::wall_now()); !stands)
     return reply(stands.error());
-  control::note_lapse(holder, state->settings().restored_at(), io::wall_now());
-  // A restore may have taken that clock back, and the next may bring it forward again.
   holder.set_issued(std::max(time, std::min(caller.issued(), io::wall_now())));
   handler(renewal->SerializeAsString(), std::move(reply));
 }

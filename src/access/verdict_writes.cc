@@ -4,7 +4,6 @@
 #include "access/report_check.h"
 #include "access/write_lanes.h"
 #include "control/machine.h"
-#include "control/recovery.h"
 #include "control/token.h"
 #include "ledger/command.h"
 #include "ledger/machine.h"
@@ -79,18 +78,8 @@ struct WriteInspector {
                                                                                                    : heard;
   }
 
-  // After a restore, an assignment counts only once this node has heard all that group 0 made of it.
-  bool takes_claims(raft::GroupId id) const {
-    const auto group = directory.groups().find(id);
-    const uint64_t restored = static_cast<const ledger::Machine*>(host.machine(id))->meta().restored();
-    if (group == directory.groups().end()) return false;
-    return control::agrees_on_restore(group->second, restored) &&
-           directory.whole_revision() >= group->second.revision();
-  }
-
-  bool is_unheard_of(raft::GroupId group, const Write& write) const {
+  bool is_unheard_of(const Write& write) const {
     if (!write.has_claim()) return false;
-    if (!takes_claims(group)) return true;
     const pb::ChainRecord* record = assignment_of(write.claim().chain());
     return record == nullptr || record->assignment() < write.claim().assignment();
   }
@@ -104,7 +93,7 @@ struct WriteInspector {
     if (head.owner() == owner && head.assignment() == assignment) return true;
     const pb::ChainRecord* record = assignment_of(write.claim().chain());
     return record != nullptr && record->group() == group && record->assignment() == assignment &&
-           is_verifier_of(caller, *record) && takes_claims(group);
+           is_verifier_of(caller, *record);
   }
 
   void inspect(const pb::Identity& caller, raft::GroupId group, const std::shared_ptr<Command>& command,
@@ -112,9 +101,8 @@ struct WriteInspector {
     const ledger::Machine* machine = led_machine(host, group);
     if (machine == nullptr) return handler(framing::request({}, group), std::move(reply));  // For its hint.
     pb::LedgerCommand* unpacked = &command->unpacked;
-    if (runtime.now() < deadline && std::ranges::any_of(unpacked->writes(), [&](const Write& write) {
-          return is_unheard_of(group, write);
-        })) {
+    if (runtime.now() < deadline &&
+        std::ranges::any_of(unpacked->writes(), [&](const Write& write) { return is_unheard_of(write); })) {
       return runtime.after(kCatchUpStep,
                            [=, this] { inspect(caller, group, command, reply, handler, deadline); });
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -14,5 +15,10 @@ inline Nanos time_of_stamp(uint64_t stamp) { return static_cast<Nanos>(stamp) * 
 
 // A chain's assignment rises by one with each move, and by more than this only in a restore.
 inline constexpr uint64_t kLeastLeap = 1 << 20;
+
+// The stamp for that time, unless the clock is behind a number that has been used.
+inline uint64_t stamp_past(Nanos wall, uint64_t highest) {
+  return std::max(stamp_at(wall), highest + 2 * kLeastLeap);
+}
 
 }  // namespace cw

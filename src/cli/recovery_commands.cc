@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <list>
 #include <random>
 
 #include "base/text.h"
@@ -11,11 +12,13 @@
 #include "cli/operator_commands.h"
 #include "cli/up.h"
 #include "os/clock.h"
+#include "os/files.h"
 #include "setup/recovery/backup_file.h"
 #include "setup/recovery/restore.h"
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
 #include "setup/settings_file.h"
+#include "setup/setup.h"
 
 namespace cw::cli {
 namespace {
@@ -87,20 +90,97 @@ Result<int> back_up(OperatorClient& client, const std::string& path) {
   return 0;
 }
 
-Status restore(node::BackupReader* backup, const node::Settings& settings) {
-  const auto restored = node::restore_ledgers(settings, backup);
-  if (!restored) return restored.error();
+struct RestoreFlags {
+  std::vector<std::filesystem::path> sources;
+  bool in_place = false;
+  std::string bundles;
+  bool force = false;
+};
+
+// It asks only this folder's own gateways, with its own token, whatever the environment says.
+Status check_cluster_is_down(const node::DataFolder& data) {
+  auto urls = io::read_words(data.gateways());
+  auto token = io::read_trimmed(data.operator_token());
+  if (!urls || !token) return {};
+  auto http = http::Client::open({std::move(*urls), std::move(*token), data.authority()});
+  if (!http) return {};
+  const auto status = OperatorClient(std::move(*http), false).ask<pb::ClusterStatus>("GET", "status");
+  if (!status || std::ranges::any_of(status->nodes(), &pb::NodeStatus::ahead) ||
+      std::ranges::any_of(status->groups(), &std::string::empty, &pb::GroupStatus::leader))
+    return {};
+  return fail(Code::kConflict,
+              "the cluster of {} still works, and a restore would give up all that it has saved since; stop "
+              "every ledger node first, or add --force",
+              data.root.string());
+}
+
+void print_next_steps(const node::Restored& restored, const std::string& bundles) {
+  const node::DataFolder& data = restored.members.data;
+  const Nanos made_at = restored.restore.lost_from();
+  fmt::print("{} is now set up for a new incarnation, with {} chain(s) of {} tenant(s) as of {}.\n",
+             data.root.string(), restored.chains, restored.tenants,
+             made_at != 0 ? format_time(made_at) : "the newest copies");
+  if (restored.kept) fmt::print("Its former authority and tokens are in {}.\n", restored.kept->string());
+  if (!restored.expelled.empty()) {
+    fmt::print("These nodes were expelled, and stay out until `server admit`: {}\n",
+               fmt::join(restored.expelled, ", "));
+  }
+  if (!restored.absent.empty())
+    fmt::print("Chains name these taps, which the settings lack: {}\n", fmt::join(restored.absent, ", "));
+  const std::string change_over =
+      bundles.empty() ? "Restart every node that runs from this folder. For other machines, make bundles "
+                        "with `chainwitness init --bundles`."
+                      : fmt::format(
+                            "Copy each folder in {} over its machine's data folder, and restart its nodes: "
+                            "the ledgers first. Give none to a machine that you no longer trust.",
+                            bundles);
   fmt::print(
-      "restored {} {}\n", fmt::join(restored->nodes, ", "),
-      restored->backed_up_at ? "as of " + format_time(*restored->backed_up_at) : "from their own stores");
-  for (const std::string& node : restored->empty) fmt::print("{} got no replica, and starts empty\n", node);
-  for (const std::filesystem::path& store : restored->set_aside)
-    fmt::print("kept the former store as {}\n", store.string());
-  fmt::print(
-      "Do the same on every other machine with a ledger node, and only then start them: each group goes on "
-      "from\n"
-      "its newest copy. Then repeat any later change to chains and tenants.\n");
-  return {};
+      "Next:\n  1. {}\n  2. Give each tenant its new token from {}, and the new {}.\n"
+      "  3. Repeat every later change to tenants and chains. `chainwitness status` names the chains.\n",
+      change_over, data.tenant_token("").parent_path().string(), data.authority().string());
+}
+
+// The backups are opened first, since root may be able to read what the folder's owner cannot.
+Result<int> restore(const MachineFlags& machine, const RestoreFlags& flags) {
+  if (flags.sources.empty() && !flags.in_place)
+    return fail(Code::kInvalid, "name a backup or ledger nodes' stores, or give --in-place");
+  std::list<node::BackupReader> backups;
+  std::vector<std::filesystem::path> stores;
+  std::error_code ignored;
+  for (const std::filesystem::path& source : flags.sources) {
+    if (is_directory(source, ignored)) {
+      stores.push_back(source);
+    } else if (const Status opened = backups.emplace_back().open(source); !opened) {
+      return opened.error();
+    }
+  }
+  node::Restored restored;
+  const auto done = machine.act([&](const node::Settings& settings) -> Status {
+    for (const node::NodeSettings& node : settings.nodes) {
+      if (flags.in_place && exists(settings.data.store(node.name), ignored))
+        stores.push_back(settings.data.store(node.name));
+    }
+    const auto gather = [&](node::Salvage& salvage) {
+      Status status;
+      for (node::BackupReader& backup : backups) status = status ? salvage.add_backup(backup) : status;
+      if (status && !flags.force) status = check_cluster_is_down(settings.data);
+      for (const std::filesystem::path& store : stores) status = status ? salvage.add_store(store) : status;
+      return status;
+    };
+    auto made = node::restore(settings, gather, flags.force);
+    if (made) restored = std::move(*made);
+    return made ? Status() : made.error();
+  });
+  if (!done) return done;
+  const Status written =
+      flags.bundles.empty() ? Status() : node::write_bundles(restored.members, flags.bundles);
+  if (!written) {
+    return fail(written.error().code,
+                "{}. The restore itself is done: make the bundles with `chainwitness init --bundles`",
+                written.error().message);
+  }
+  print_next_steps(restored, flags.bundles);
+  return 0;
 }
 
 // As in `rotate-operator-token`, the token is on disk before the cluster hears of it.
@@ -140,19 +220,17 @@ void add_recovery_commands(CLI::App& app) {
   backup.add_option("FILE", *path, "The file to create")->required();
   on_operator_run(backup, [path](OperatorClient& client) { return back_up(client, *path); });
 
-  CLI::App& back = *app.add_subcommand("restore", "Put this machine's stopped ledger nodes back to a backup");
-  CLI::Option* file = back.add_option("FILE", *path, "The backup");
-  const CLI::Option* in_place =
-      back.add_flag("--in-place")
-          ->description("Go on from the nodes' own stores instead, once those have been put back from copies")
-          ->excludes(file);
+  CLI::App& back =
+      *app.add_subcommand("restore", "In the set-up folder, found the cluster anew from a backup");
+  const auto flags = std::make_shared<RestoreFlags>();
+  back.add_option("SOURCE", flags->sources,
+                  "A backup, or a ledger node's store. Of several, each group takes its newest copy");
+  back.add_flag("--in-place", flags->in_place, "Take the stores that are in the data folder");
+  back.add_option("--bundles", flags->bundles, "Also write a data folder for each host into this folder");
+  back.add_flag("--force", flags->force,
+                "Even if the cluster still works, the backup is another's, or a group has no copy");
   machine->add_to(back);
-  on_run(back, [=]() -> Result<int> {
-    if (!*file && !*in_place) return fail(Code::kInvalid, "name the backup's file, or give --in-place");
-    node::BackupReader reader;
-    if (const Status opened = *file ? reader.open(*path) : Status(); !opened) return opened.error();
-    return machine->act(std::bind_front(restore, *file ? &reader : nullptr));
-  });
+  on_run(back, [=] { return restore(*machine, *flags); });
 
   CLI::App& off =
       *app.add_subcommand("write-off", "After a power cut, go on without a ledger node whose disk is lost");

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/restore_stamp.h"
 #include "base/version.h"
 #include "control/path.h"
 #include "control/protocol.h"
@@ -22,14 +21,17 @@ Agent::Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks)
   runtime_.serve(kProbe, [](const std::string&, const Runtime::Reply& reply) { reply(std::string()); });
 }
 
-void Agent::start(const std::string& cache) {
+void Agent::start(const std::string& cache, uint64_t incarnation) {
+  changeover_ = {self_.name(), incarnation};
   if (!cache.empty()) {
     auto saved = parse_message<pb::SyncUpdate>(cache);
     if (saved && saved->format() == kFormat) {
       for (pb::ChainRecord& record : *saved->mutable_chains()) record.mutable_chain()->set_remembered(true);
-      // An earlier release's cache has no tenures, which come only with their chains.
-      if (!saved->chains().empty() && saved->memory().tenures().empty()) saved->clear_revision();
-      recollection_.load(*saved);
+      // An earlier release's cache has no mark, and its records may lack fields, so they are all fetched
+      // again.
+      if (!saved->has_mark()) saved->clear_revision();
+      changeover_.load(*saved);
+      mark_ = saved->mark();
       learn_trust(*saved);
       learn(*saved);
     } else {
@@ -47,34 +49,25 @@ pb::SyncRequest Agent::request() const {
   request.set_first(!answered_);
   if (synced_at_ == kLongAgo) request.set_life(life_);
   request.mutable_report()->set_version(std::string(version()));
-  recollection_.add_to(request);
+  *request.mutable_mark() = mark_;
+  changeover_.add_to(request);
   if (saved_) request.mutable_report()->set_saved(*saved_);
   request.mutable_report()->set_disk_full(!disk_);
-  request.mutable_report()->set_has_chains(is_tap(self_.role()) && !directory_.chains().empty());
-  if (is_tap(self_.role()) && recollection_.restored_at() != 0) {
-    const auto is_old = [stamp = stamp_at(recollection_.restored_at())](const auto& chain) {
-      return chain.second.revision() < stamp;
-    };
-    request.mutable_report()->set_has_old_chains(std::ranges::any_of(directory_.chains(), is_old));
-  }
   if (hooks_.report) hooks_.report(*request.mutable_report());
   return request;
 }
 
-void Agent::on_update(const pb::SyncUpdate& update, Nanos asked_at) {
-  if (!recollection_.is_news(update)) return;
+void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
+  if (is_tap(self_.role())) changeover_.sift(update, directory_);
+  if (update.mark().revision() > mark_.revision()) mark_ = update.mark();
   answered_ = true;
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
-  if (self_.role() == pb::NodeSpec::LEDGER && directory_.trust().confirm() && hooks_.on_trust)
-    hooks_.on_trust();
-  const bool tokens_changed = recollection_.learn(update);
   const uint64_t before = directory_.revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
-  if (hooks_.save && (chains_changed || trust_changed || tokens_changed || !update.groups().empty()))
-    save(before);
+  if (hooks_.save && (chains_changed || trust_changed || !update.groups().empty())) save(before);
 }
 
 // A tap starts again from its cache, so it has not confirmed a change until that is saved.
@@ -115,7 +108,7 @@ bool Agent::learn_trust(const pb::SyncUpdate& update) {
 
 bool Agent::is_news(const pb::ChainRecord& record) const {
   const pb::ChainRecord* held = directory_.find_chain(record.chain().id());
-  if (held == nullptr) return true;
+  if (held == nullptr || held->inherited()) return true;
   return held->chain().version() != record.chain().version() ||
          held->chain().removed() != record.chain().removed() ||
          held->chain().shut() != record.chain().shut() ||
@@ -133,7 +126,8 @@ std::string Agent::cache() const {
   if (control != directory_.groups().end()) *saved.add_groups() = control->second;
   saved.set_servers(directory_.servers());
   directory_.trust().tell(0, saved);
-  recollection_.save(saved);
+  *saved.mutable_mark() = mark_;
+  changeover_.save(saved);
   saved.set_more(!is_tap(self_.role()));
   if (is_tap(self_.role())) {
     saved.set_revision(directory_.revision());

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "control/changeover.h"
 #include "control/directory.h"
-#include "control/recollection.h"
 #include "control/uplink.h"
 
 namespace cw::control {
@@ -39,8 +39,9 @@ class Agent {
   Agent(Runtime& runtime, pb::NodeSpec self, Ways ways, AgentHooks hooks);
 
   // Runs the hooks for what `cache` holds before it returns, so a tap forwards with the cluster unreachable.
-  // The cache may be empty. An unreadable one is logged and left aside.
-  void start(const std::string& cache = {});
+  // The cache may be empty. An unreadable one is logged and left aside. Of one that is from another
+  // incarnation than the node's certificate, only a tap's chains are kept.
+  void start(const std::string& cache = {}, uint64_t incarnation = 0);
 
   const pb::NodeSpec& self() const { return self_; }
   const Directory& directory() const { return directory_; }
@@ -59,7 +60,7 @@ class Agent {
 
  private:
   pb::SyncRequest request() const;
-  void on_update(const pb::SyncUpdate& update, Nanos asked_at);
+  void on_update(pb::SyncUpdate update, Nanos asked_at);
   void learn(const pb::SyncUpdate& update);
   bool learn_trust(const pb::SyncUpdate& update);
   bool is_news(const pb::ChainRecord& record) const;
@@ -71,7 +72,8 @@ class Agent {
   const AgentHooks hooks_;
   const uint64_t life_;
   Directory directory_;
-  Recollection recollection_{directory_.trust()};
+  Changeover changeover_{self_.name(), 0};
+  pb::Mark mark_;  // The latest that it has had.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
   std::optional<uint64_t> saved_;  // As in NodeReport.

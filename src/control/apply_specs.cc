@@ -3,7 +3,6 @@
 #include "control/groups.h"
 #include "control/limits.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
 
@@ -15,7 +14,7 @@ Status check_room(std::string_view what, size_t wanted, size_t limit) {
   return fail(Code::kLimit, "the limit of {} {} would be passed", limit, what);
 }
 
-// The node's gate has checked this, but another registration or a memory may have come in between.
+// The node's gate has checked this, but another registration may have come in between.
 Status check_enrolment(Edit edit, const pb::NodeSpec& node) {
   const uint64_t enrolment = edit.command.enrolment();
   if (enrolment == 0) return {};
@@ -33,20 +32,24 @@ const pb::NodeRecord* rival_of(const ClusterState& state, const pb::NodeSpec& no
   return nullptr;
 }
 
-bool is_only_in_backup(const ClusterState& state, const pb::NodeRecord& node) {
-  return node.restored_at() != state.settings().restored_at() && !has_caught_up(state, node);
+// The cluster knows of a VNI that was given out after its backup only from the taps that had it.
+Status check_no_former_owner(const ClusterState& state, const pb::ChainSpec& spec) {
+  const auto end = state.former_vnis().lower_bound({spec.vni() + 1, "", ""});
+  for (auto at = state.former_vnis().lower_bound({spec.vni(), "", ""}); at != end; ++at) {
+    const auto& [vni, tenant, tap] = *at;
+    if (tenant == spec.tenant()) continue;
+    return fail(Code::kConflict, "VNI {} was given to tenant '{}' after the backup, says {}; use another",
+                vni, tenant, tap);
+  }
+  return {};
 }
 
-// A restore has brought back a ledger node that was removed, and whose address has gone to `heir`. Replicas
-// are known by address, so they are the heir's already.
-void succeed(Edit edit, const pb::NodeSpec& heir, const std::string& former) {
-  for (auto [id, group] : edit.state.groups()) {
-    if (!is_member(group, former)) continue;
-    *std::ranges::find(*group.mutable_members(), former, &pb::GroupMember::node) = member_for(heir);
-    std::ranges::replace(*group.mutable_target(), former, heir.name());
-    edit.state.put(std::move(group));
-  }
-  (void)expel_node(edit, former);  // It holds nothing now.
+void end_orphan(ClusterState& state, uint32_t vni) {
+  const auto found = state.orphans().find(vni);
+  if (found == state.orphans().end()) return;
+  pb::ChainRecord orphan = *state.chain(found->second);
+  orphan.mutable_chain()->clear_vni();
+  state.put(std::move(orphan));
 }
 
 Status admit_nodes(const ClusterState& state, const pb::ApplySpecs& specs) {
@@ -62,8 +65,7 @@ Status admit_nodes(const ClusterState& state, const pb::ApplySpecs& specs) {
       return fail(Code::kConflict, "ledger node '{}' is known at {}; at another address it needs a new name",
                   node.name(), old->spec().rpc_address());
     }
-    if (const pb::NodeRecord* rival = rival_of(state, node);
-        rival != nullptr && !is_only_in_backup(state, *rival))
+    if (const pb::NodeRecord* rival = rival_of(state, node))
       return fail(Code::kConflict, "{} is the address of ledger node '{}'", node.rpc_address(),
                   rival->spec().name());
   }
@@ -92,7 +94,8 @@ Status admit_name(const ClusterState& state, const pb::ChainSpec& spec, bool onl
   if (old != nullptr && old->chain().removed())
     return fail(Code::kConflict, "it was just removed, and is still closing; try again shortly");
   if (old != nullptr && only_new) return fail(Code::kConflict, "it already exists");
-  if (Status free = check_no_orphan(state, spec.vni(), spec.tenant()); !free) return free;
+  const bool keeps_vni = old != nullptr && old->chain().vni() == spec.vni();
+  if (Status free = keeps_vni ? Status() : check_no_former_owner(state, spec); !free) return free;
   const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
   if (holder == nullptr || holder == old) return {};
   return fail(Code::kConflict, "VNI {} belongs to chain '{}' of tenant '{}'{}", spec.vni(),
@@ -119,9 +122,6 @@ Status admit_names(const ClusterState& state, const pb::ApplySpecs& specs) {
     }
     if (!admitted) return about_chain(spec, admitted.error());
   }
-  if (added > 0 && waits_for_groups(state))
-    return fail(Code::kUnavailable,
-                "after a restore, no chain is added until every group has had a leader, or for two minutes");
   if (Status room = check_room("chains", state.chains_by_name().size() + added, kMaxChains); !room)
     return room;
   return check_room("chains, counting removed ones,", state.chains().size() + added, kMaxChainsEver);
@@ -131,14 +131,10 @@ Status admit_names(const ClusterState& state, const pb::ApplySpecs& specs) {
 void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const pb::NodeRecord* old = edit.state.node(spec.name());
   if (old != nullptr && old->spec().SerializeAsString() == spec.SerializeAsString()) return;
-  if (const pb::NodeRecord* rival = rival_of(edit.state, spec);
-      rival != nullptr && is_only_in_backup(edit.state, *rival))
-    succeed(edit, spec, std::string(rival->spec().name()));
   pb::NodeRecord record = old == nullptr ? pb::NodeRecord() : *old;
   const uint64_t began = edit.state.revision();
   const bool has_moved = old != nullptr && note_move(edit, spec, record);
   if (edit.command.enrolment() != 0) record.set_enrolment(edit.command.enrolment());
-  record.set_restored_at(edit.state.settings().restored_at());
   *record.mutable_spec() = spec;
   edit.state.put(std::move(record));
   if (spec.role() == pb::NodeSpec::LEDGER) end_write_off(edit.state, spec.name());
@@ -179,7 +175,6 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
 
   std::map<std::string_view, const pb::NodeSpec*> listed_nodes;
   for (const pb::NodeSpec& node : specs.nodes()) listed_nodes[node.name()] = &node;
-  // After a restore, the records of the others may be older than their chains' settings.
   const FindNode find_listed = [&](const std::string& name) {
     const auto listed = listed_nodes.find(name);
     return listed == listed_nodes.end() ? nullptr : listed->second;
@@ -208,7 +203,6 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   for (pb::Chain& chain : chains) {
     end_orphan(edit.state, chain.vni());
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
-    if (old == nullptr) skip_unheard_ids(edit);
     save_chain(edit, old, std::move(chain));
   }
   return {};

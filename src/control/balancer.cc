@@ -73,10 +73,10 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
 
 void Balancer::rescue(Round& round, const Verifier& owner, const std::vector<ChainId>& chains) {
   std::set<ClusterState::PairId> pairs;
-  for (const ChainId id : chains) pairs.insert(round.state.placings()[id].pair);
+  for (const ChainId id : chains) pairs.insert(round.state.placing(id).pair);
   bool moved = false;
   for (const Bundle& bundle : round.pool.bundles({owner.work->chains.begin(), owner.work->chains.end()})) {
-    if (!pairs.contains(round.state.placings()[bundle.chains.front()].pair)) continue;
+    if (!pairs.contains(round.state.placing(bundle.chains.front()).pair)) continue;
     const Verifier* to =
         round.pool.heir_of(owner, [&](const Verifier& heir) { return heir.share(bundle.load) <= kRoom; });
     if (to == nullptr) to = round.pool.heir_of(owner, [](const Verifier&) { return true; });
@@ -95,7 +95,7 @@ std::vector<VerifierPool::Bundle> Balancer::movable(const Round& round, const Ve
   const std::vector<ChainId>& unreached = round.roster.find(*owner.name)->unreached;
   const auto rests = [&](ChainId id) { return moved_at_.contains(id); };
   const auto stays = [&](ChainId id) {
-    return round.state.placings()[id].removed || std::ranges::binary_search(unreached, id);
+    return round.state.placing(id).removed || std::ranges::binary_search(unreached, id);
   };
   std::vector<Bundle> bundles = round.pool.bundles({owner.work->chains.begin(), owner.work->chains.end()});
   std::erase_if(bundles, [&](const Bundle& bundle) {

@@ -40,7 +40,7 @@ uint32_t new_version(pb::ChainRecord& record) {
 
 void add_chain(Edit edit, pb::Chain chain) {
   pb::ChainRecord record;
-  chain.set_id(edit.state.chains().size() + 1);
+  chain.set_id(edit.state.next_chain_id());
   chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
   chain.set_added_at(edit.command.time());
@@ -100,6 +100,11 @@ Result<int> function_index(const pb::ChainSpec& spec, const std::string& name) {
 
 // A new inline chain loses packets, and a changed one is blind, until its new taps have heard.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
+  if (old != nullptr && old->from_backup()) {
+    pb::ChainRecord applied = *old;
+    applied.clear_from_backup();
+    put_changed(edit, std::move(applied));
+  }
   if (old != nullptr && describe_change(old->chain(), chain).empty())
     return edit.result.set_unchanged(edit.result.unchanged() + 1);
   edit.state.give_vni(chain.vni(), chain.tenant());
@@ -112,10 +117,7 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
     add_chain(edit, std::move(chain));
     return edit.result.set_added(edit.result.added() + 1);
   }
-  pb::ChainRecord record = *old;
-  record.clear_ran();
-  if (!std::ranges::includes(places_of(record.chain()), places_of(chain))) record.clear_as_of();
-  change_chain(edit, std::move(record), std::move(chain));
+  change_chain(edit, *old, std::move(chain));
   edit.result.set_changed(edit.result.changed() + 1);
 }
 
@@ -161,11 +163,6 @@ Status remove_chain(Edit edit, const pb::ChainName& name) {
   edit.result.mutable_audience()->add_taps((*found)->chain().tagger().node());
   begin_closing(edit, **found);
   return {};
-}
-
-void evict_chain(Edit edit, pb::ChainRecord record) {
-  record.mutable_chain()->set_evicted(true);
-  (record.chain().removed() ? put_changed : begin_closing)(edit, std::move(record));
 }
 
 Status rotate_key(Edit edit, const pb::ChainName& name) {

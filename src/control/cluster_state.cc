@@ -39,8 +39,6 @@ const typename Map::mapped_type* find_in(const Map& map, const typename Map::key
 
 }  // namespace
 
-std::string settings_key() { return key_of(kSettings); }
-
 Status ClusterState::load(const raft::View& saved) {
   const auto header = saved.get(key_of(kHeader));
   if (!header) return header.error();
@@ -54,7 +52,6 @@ Status ClusterState::load(const raft::View& saved) {
   if (!scanned) return scanned;
   if (!readable) return saved.condemn("the cluster's saved state is damaged");
   trust_.set_time(settings_.certificate_time());
-  trust_.learn(settings_.lost_clocks());
   for (const auto& [name, node] : nodes_) index(node);
   for (const pb::ChainRecord& record : chains_) index(record);
   return {};
@@ -71,8 +68,10 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
     }
     case kAnswered:
       return answered_[raft::read_ordered(name)].ParseFromString(value);
-    case kChain:
-      return chains_.emplace_back().ParseFromString(value) && chains_.back().chain().id() == chains_.size();
+    case kChain: {
+      const uint64_t id = raft::read_ordered(name);
+      return append_chain(id).ParseFromString(value) && chains_.back().chain().id() == id;
+    }
     case kGroup:
       return groups_[raft::read_ordered(name)].ParseFromString(value);
     case kNode:
@@ -121,8 +120,26 @@ const pb::TenantRecord* ClusterState::tenant(const std::string& name) const {
   return find_in(tenants_, name);
 }
 
+ChainId ClusterState::next_chain_id() const {
+  const ChainId first = settings_.restores().empty() ? 1 : settings_.restores().rbegin()->first_chain();
+  return chains_.empty() ? first : std::max(first, chains_.back().chain().id() + 1);
+}
+
+pb::ChainRecord& ClusterState::append_chain(ChainId id) {
+  if (chains_.empty() || chains_.back().chain().id() + 1 != id) runs_[id] = chains_.size();
+  return chains_.emplace_back();
+}
+
+std::optional<size_t> ClusterState::index_of(ChainId id) const {
+  const auto next = runs_.upper_bound(id);
+  if (next == runs_.begin()) return std::nullopt;
+  const size_t index = std::prev(next)->second + (id - std::prev(next)->first);
+  return index < (next == runs_.end() ? chains_.size() : next->second) ? std::optional(index) : std::nullopt;
+}
+
 const pb::ChainRecord* ClusterState::chain(ChainId id) const {
-  return id == 0 || id > chains_.size() ? nullptr : &chains_[id - 1];
+  const std::optional<size_t> index = index_of(id);
+  return index ? &chains_[*index] : nullptr;
 }
 
 const pb::ChainRecord* ClusterState::chain(const std::string& tenant, const std::string& name) const {
@@ -179,8 +196,6 @@ bool ClusterState::has_taps(HostId host) const {
 
 void ClusterState::put(pb::ClusterSettings settings) {
   trust_.set_time(settings.certificate_time());
-  trust_.learn(settings.lost_clocks());
-  *settings.mutable_lost_clocks() = trust_.lost_clocks();
   settings.set_revision(++revision_);
   unsaved_.put(key_of(kSettings), settings.SerializeAsString());
   settings_ = std::move(settings);
@@ -189,6 +204,7 @@ void ClusterState::put(pb::ClusterSettings settings) {
 void ClusterState::put(pb::NodeRecord node) {
   const std::string name = node.spec().name();
   ++revision_;
+  if (const pb::NodeRecord* old = this->node(name)) unindex(*old);
   index(node);
   unsaved_.put(key_of(kNode, name), node.SerializeAsString());
   nodes_[name] = std::move(node);
@@ -217,17 +233,16 @@ void ClusterState::put(pb::Expulsion expulsion) {
 
 void ClusterState::put(pb::ChainRecord record) {
   const ChainId id = record.chain().id();
-  assert(id >= 1 && id <= chains_.size() + 1);
+  assert(chain(id) != nullptr || id == next_chain_id());
   record.set_revision(++revision_);
 
   bool concerns_taps = true;
-  if (id > chains_.size()) {
-    chains_.emplace_back();
+  if (chain(id) == nullptr) {
+    append_chain(id);
   } else {
-    const pb::ChainRecord& old = chains_[id - 1];
+    const pb::ChainRecord& old = *chain(id);
     concerns_taps =
         old.changed_at() != record.changed_at() || record.retired() || old.verifier() != record.verifier();
-    if (old.chain().vni() != record.chain().vni() && !record.lost()) record.clear_as_of();
     if (old.lost() && old.chain().vni() != 0) touch_all();
     if (concerns_taps) note_former_holders(old, record);
     touch(old, concerns_taps);
@@ -236,7 +251,7 @@ void ClusterState::put(pb::ChainRecord record) {
   unsaved_.put(key_of(kChain, id), record.SerializeAsString());
   touch(record, concerns_taps);
   index(record);
-  chains_[id - 1] = std::move(record);
+  chains_[*index_of(id)] = std::move(record);
 }
 
 void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const {
@@ -251,6 +266,7 @@ void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainReco
 }
 
 void ClusterState::erase_node(const std::string& name) {
+  unindex(nodes_.at(name));
   taps_by_host_.erase({work(name).host, name});
   ++revision_;
   unsaved_.erase(key_of(kNode, name));
@@ -276,7 +292,7 @@ void ClusterState::note_start(const std::string& tap, uint64_t life) {
   const auto found = nodes_.find(tap);
   if (found == nodes_.end() || found->second.life() == life) return;
   pb::NodeRecord& node = found->second;
-  if (node.life() != 0) node.set_chains_at_restart(chains_.size());
+  if (node.life() != 0) node.set_chains_at_restart(next_chain_id() - 1);
   node.set_life(life);
   unsaved_.put(key_of(kNode, tap), node.SerializeAsString());
 }
@@ -314,23 +330,32 @@ void ClusterState::index(const pb::NodeRecord& record) {
   if (is_tap(node.role())) taps_by_host_.emplace(work.host, node.name());
   if (node.role() == pb::NodeSpec::EXIT) {
     for (const ChainId id : work.chains) {
-      if (chain(id)->chain().exit().node() == node.name()) placings_[id].host = work.host;
+      if (chain(id)->chain().exit().node() == node.name()) placings_[*index_of(id)].host = work.host;
     }
   }
   if (node.role() == pb::NodeSpec::VERIFIER) verifiers_.insert(node.name());
   if (node.role() == pb::NodeSpec::LEDGER) ledgers_.insert(node.name());
   draining_.erase(node.name());
   if (record.draining()) draining_.insert(node.name());
+  for (const pb::Leftover& leftover : record.leftovers().list()) {
+    if (leftover.state() != pb::Leftover::DECLINED)
+      former_vnis_.emplace(leftover.vni(), leftover.tenant(), node.name());
+  }
+}
+
+void ClusterState::unindex(const pb::NodeRecord& record) {
+  for (const pb::Leftover& leftover : record.leftovers().list())
+    former_vnis_.erase({leftover.vni(), leftover.tenant(), record.spec().name()});
 }
 
 void ClusterState::index(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_[record.revision()] = chain.id();
-  placings_.resize(chains_.size() + 1);
-  placings_[chain.id()] = {work(chain.exit().node()).host, record.group(), chain.removed(),
-                           std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
+  placings_.resize(chains_.size());
+  placings_[*index_of(chain.id())] = {
+      work(chain.exit().node()).host, record.group(), chain.removed(),
+      std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
-  if (record.has_was() && !record.was().has_heir()) heirless_.emplace(record.was().tenant(), chain.id());
   for (const auto& former : record.given_up()) by_former_vni_.emplace(former.vni(), chain.id());
   for (const Place& place : held_places(record)) by_place_.emplace(place, chain.id());
   if (!record.given_up().empty()) releasing_.insert(chain.id());
@@ -347,7 +372,6 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_.erase(record.revision());
   if (record.lost()) orphans_.erase(chain.vni());
-  heirless_.erase({record.was().tenant(), chain.id()});
   for (const auto& former : record.given_up()) by_former_vni_.erase({former.vni(), chain.id()});
   for (const Place& place : held_places(record)) by_place_.erase({place, chain.id()});
   releasing_.erase(chain.id());

@@ -54,19 +54,27 @@ class ClusterState {
   const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
   const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
 
-  // A chain's id is its place here, from 1.
+  // The stamp of the last restore, or 0: incarnation.h.
+  uint64_t incarnation() const {
+    return settings_.restores().empty() ? 0 : settings_.restores().rbegin()->stamp();
+  }
+
+  // Both are in the order of the ids, which count from 1 and leap at each restore.
   const std::deque<pb::ChainRecord>& chains() const { return chains_; }
-  const std::vector<Placing>& placings() const { return placings_; }  // By id; the first is unused.
+  const std::vector<Placing>& placings() const { return placings_; }
+  const Placing& placing(ChainId id) const { return placings_[*index_of(id)]; }
+  ChainId next_chain_id() const;
   const std::map<uint64_t, ChainId>& chains_by_revision() const { return by_revision_; }
 
   // Chains that are not retired, by tenant and name.
   const std::map<std::pair<std::string, std::string>, ChainId>& chains_by_name() const { return by_name_; }
   const std::set<ChainId>& unplaced() const { return unplaced_; }
   const std::set<ChainId>& closing() const { return closing_; }  // Removed, and not yet retired.
-  // By VNI, the chains that a restore has lost and that taps still forward.
+  // By VNI, the chains that a restore of release 0.4.0 has lost, and that taps still forward.
   const std::map<uint32_t, ChainId>& orphans() const { return orphans_; }
-  // Lost chains that have not been added again, where their tenant is known.
-  const std::set<std::pair<std::string, ChainId>>& heirless() const { return heirless_; }
+  // Each VNI that a tap had before a restore, with that tenant and that tap.
+  using FormerVni = std::tuple<uint32_t, std::string, std::string>;
+  const std::set<FormerVni>& former_vnis() const { return former_vnis_; }
   const std::set<ChainId>& releasing() const { return releasing_; }  // Those that hold what they gave up.
   size_t chain_count(const std::string& tenant) const;
 
@@ -112,7 +120,10 @@ class ClusterState {
 
  private:
   bool load_record(std::string_view key, const std::string& value);
+  pb::ChainRecord& append_chain(ChainId id);
+  std::optional<size_t> index_of(ChainId id) const;
   void index(const pb::NodeRecord& record);
+  void unindex(const pb::NodeRecord& record);
   void index(const pb::ChainRecord& record);
   void unindex(const pb::ChainRecord& record);
   void note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const;
@@ -126,6 +137,7 @@ class ClusterState {
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<uint32_t, pb::Group> groups_;
   std::deque<pb::ChainRecord> chains_;
+  std::map<ChainId, size_t> runs_;  // Where each run of consecutive ids begins in `chains_`.
   std::unordered_map<uint32_t, std::string> vni_owners_;
   std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
 
@@ -135,7 +147,7 @@ class ClusterState {
   std::set<std::pair<uint32_t, ChainId>> by_former_vni_;
   std::set<std::pair<Place, ChainId>> by_place_;
   std::map<uint32_t, ChainId> orphans_;
-  std::set<std::pair<std::string, ChainId>> heirless_;
+  std::set<FormerVni> former_vnis_;
   std::map<std::string, size_t> chain_counts_;
   std::unordered_map<std::string, Work> work_;
   std::unordered_map<std::string, HostId> host_ids_;
@@ -154,8 +166,5 @@ class ClusterState {
 
 // Keys from this one on are no part of the state: upgrade.h gathers rows there.
 inline constexpr const char* kRestatedKeys = "~";
-
-// Under which the saved state has its ClusterSettings.
-std::string settings_key();
 
 }  // namespace cw::control

@@ -6,7 +6,7 @@
 #include "base/text.h"
 #include "control/edit.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
+#include "control/rollback.h"
 #include "control/token.h"
 
 namespace cw::control {
@@ -58,7 +58,6 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   if (Status empty = check_no_chains(state, name); !empty) return empty;
   tenant->set_removed(true);
   tenant->clear_token_hash();
-  tenant->clear_as_of();
   state.put(std::move(*tenant));
   return {};
 }
@@ -94,7 +93,6 @@ Status rotate_token(ClusterState& state, const pb::TenantSpec& spec) {
   if (!tenant) return tenant.error();
   if (Status hashed = check_token_hash(spec.token_hash()); !hashed) return hashed;
   tenant->set_token_hash(spec.token_hash());
-  tenant->clear_as_of();
   state.put(std::move(*tenant));
   return {};
 }
@@ -103,7 +101,6 @@ Status rotate_operator_token(ClusterState& state, const std::string& hash) {
   if (Status hashed = check_token_hash(hash); !hashed) return hashed;
   pb::ClusterSettings settings = state.settings();
   settings.set_operator_token_hash(hash);
-  settings.clear_operator_token_as_of();
   state.put(std::move(settings));
   return {};
 }
@@ -145,8 +142,7 @@ void move_chain(Edit edit, const Command::Move& move) {
   if (record.group() == kControlGroup || !state.groups().contains(record.group())) return;
   record.set_verifier(move.verifier());
   record.set_verifier_address(state.node(move.verifier())->spec().rpc_address());
-  const uint64_t least = old->group() == kControlGroup ? first_assignment(edit, record.chain()) : 0;
-  record.set_assignment(std::max(record.assignment(), least) + 1);
+  record.set_assignment(record.assignment() + 1);
   state.put(std::move(record));
 }
 
@@ -193,17 +189,19 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
   for (const Command::Released& released : decisions.released()) release(state, released);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
-  for (const Command::Heard& heard : decisions.heard()) hear_group(edit, heard);
-  for (const Command::Move& chain : decisions.gone_back()) restore_list(edit, chain);
+  for (const Command::Move& chain : decisions.gone_back()) restart_list(edit, chain);
   for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);
-  for (const std::string& node : decisions.returned()) end_write_off(state, node);
-  for (const std::string& node : decisions.caught_up())
-    note_caught_up(state, node, decisions.caught_up_with());
   return {};
 }
 
 Status note_starts(ClusterState& state, const Command::Starts& starts) {
-  for (const Command::Starts::Start& start : starts.taps()) state.note_start(start.node(), start.life());
+  for (const Command::Starts::Start& start : starts.taps()) {
+    if (start.life() != 0) state.note_start(start.node(), start.life());
+    if (!start.has_leftovers() || state.node(start.node()) == nullptr) continue;
+    pb::NodeRecord node = *state.node(start.node());
+    *node.mutable_leftovers() = start.leftovers();
+    state.put(std::move(node));
+  }
   return {};
 }
 
@@ -253,8 +251,8 @@ Status dispatch(Edit edit) {
       return set_certificate_time(edit.state, command.set_certificate_time());
     case Command::kDecisions:
       return decide(edit, command.decisions());
-    case Command::kRecovery:
-      return recover(edit, command.recovery());
+    case Command::kSeen:
+      return compare_with(edit, command.seen());
     case Command::kStarts:
       return note_starts(edit.state, command.starts());
     case Command::kRestatement:  // The Machine applies it.
@@ -278,7 +276,7 @@ void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t
 
 pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command) {
   // Decisions, starts, pulses and registrations are too many to remember, and a repeat of one does no harm.
-  const bool may_repeat = !command.has_decisions() && !command.has_starts() && !command.has_recovery() &&
+  const bool may_repeat = !command.has_decisions() && !command.has_starts() && !command.has_seen() &&
                           command.apply().nodes().empty();
   if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
 

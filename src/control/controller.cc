@@ -4,12 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "control/commands.h"
+#include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/placement.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
-#include "control/recovery_plan.h"
 #include "control/replica_plan.h"
+#include "control/rollback.h"
 #include "raft/beat.h"
 
 namespace cw::control {
@@ -54,10 +54,15 @@ void Controller::tick() {
   if (std::exchange(led_at_, now) < now - kStall) roster_.begin_listening(now);
   if (proposing_) return;
 
-  Decisions decisions = decide(*state, now);
+  pb::ControlCommand command;
+  if (const auto ahead = find_group_ahead(*state, roster_)) {
+    *command.mutable_seen() = *ahead;
+    return propose(std::move(command));
+  }
+  const Decisions& decisions = *command.mutable_decisions() = decide(*state, now);
   if (decisions.ByteSizeLong() == 0) return;
   log_decisions(*state, decisions);
-  propose(std::move(decisions));
+  propose(std::move(command));
 }
 
 Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
@@ -69,8 +74,9 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   close_chains(state, now, decisions);
   retire_closed_chains(state, now, decisions);
   release(state, decisions);
-  plan_recovery(state, roster_, now, decisions);
-  if (now >= next_replica_plan_ && !waits_for_groups(state)) {
+  plan_short_lists(state, roster_, decisions);
+  plan_owed_keys(state, roster_, now, decisions);
+  if (now >= next_replica_plan_) {
     next_replica_plan_ = now + kReplicaPeriod;
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }
@@ -130,9 +136,7 @@ void Controller::retire_closed_chains(const ClusterState& state, Nanos now, Deci
   }
 }
 
-void Controller::propose(Decisions decisions) {
-  pb::ControlCommand command;
-  *command.mutable_decisions() = std::move(decisions);
+void Controller::propose(pb::ControlCommand command) {
   stamp(command, runtime_.wall(), [this] { return runtime_.random(); });
   proposing_ = true;
   // If it fails, the next tick decides afresh.

@@ -24,7 +24,7 @@ class Controller {
   void release(const ClusterState& state, Decisions& decisions);
   void close_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions);
-  void propose(Decisions decisions);
+  void propose(pb::ControlCommand command);
 
   Runtime& runtime_;
   raft::Host& host_;

@@ -12,27 +12,24 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   servers_ = update.servers();
   if (!update.more()) whole_at_ = revision_;
   draining_.assign(update.draining().begin(), update.draining().end());
-  if (update.has_settings() && update.settings().restored_at() != settings_.restored_at()) {
-    tenants_.clear();  // Those that the restore kept are in this update.
-    tenant_by_hash_.clear();
-  }
+  went_back_ = update.went_back();
   if (update.has_settings()) settings_ = update.settings();
   for (const pb::Group& group : update.groups()) groups_[group.id()] = group;
   for (const pb::TenantRecord& tenant : update.tenants()) put_tenant(tenant);
   for (const pb::ChainRecord& record : update.chains()) {
     const pb::Chain& chain = record.chain();
     if (record.lost()) {
-      lose_chain(chain.id());
-      *lost_[chain.id()].mutable_was() = record.was();
+      lost_.insert(chain.id());
+      if (record.has_was() && !record.was().has_heir()) last_untold_ = std::max(last_untold_, chain.id());
       continue;
     }
-    lost_.erase(chain.id());
     chains_[chain.id()] = record;
     ids_by_tenant_[chain.tenant()].insert(chain.id());
     ChainId& newest = newest_by_name_[{chain.tenant(), chain.name()}];
     newest = std::max(newest, chain.id());
   }
-  while (find_chain(known_through_ + 1) != nullptr) ++known_through_;
+  list_restores();
+  advance_known_through();
 
   std::vector<pb::Chain> gone;
   if (!update.has_keep()) return gone;
@@ -51,16 +48,24 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   return gone;
 }
 
-void Directory::lose_chain(ChainId id) {
-  lost_[id].mutable_chain()->set_id(id);
-  const auto held = chains_.extract(id);
-  if (!held) return;
-  const pb::Chain& chain = held.mapped().chain();
-  ids_by_tenant_[chain.tenant()].erase(id);
-  newest_by_name_.erase({chain.tenant(), chain.name()});
-  for (const pb::ChainRecord* other : chains_of(chain.tenant())) {
-    if (other->chain().name() == chain.name())
-      newest_by_name_[{chain.tenant(), chain.name()}] = other->chain().id();
+// A restore of release 0.4.0 left no record but those of the chains that it lost.
+void Directory::list_restores() {
+  restores_.assign(settings_.restores().begin(), settings_.restores().end());
+  if (last_untold_ == 0) return;
+  pb::Restore& earlier = *restores_.emplace(restores_.begin());
+  earlier.set_stamp(stamp_at(settings_.restored_at()));
+  earlier.set_lost_until(settings_.restored_at());
+  earlier.set_last_chain(last_untold_);
+  earlier.set_first_chain(last_untold_ + 1);
+}
+
+void Directory::advance_known_through() {
+  for (;; ++known_through_) {
+    for (const pb::Restore& restore : settings_.restores()) {
+      if (known_through_ >= restore.last_chain())
+        known_through_ = std::max(known_through_, restore.first_chain() - 1);
+    }
+    if (!chains_.contains(known_through_ + 1) && !lost_.contains(known_through_ + 1)) return;
   }
 }
 
@@ -81,9 +86,8 @@ std::optional<Principal> Directory::authenticate(std::string_view token) const {
 }
 
 const pb::ChainRecord* Directory::find_chain(ChainId id) const {
-  if (const auto found = chains_.find(id); found != chains_.end()) return &found->second;
-  const auto lost = lost_.find(id);
-  return lost == lost_.end() ? nullptr : &lost->second;
+  const auto found = chains_.find(id);
+  return found == chains_.end() ? nullptr : &found->second;
 }
 
 const pb::ChainRecord* Directory::find_chain(const std::string& tenant, const std::string& name) const {
@@ -97,30 +101,6 @@ std::vector<const pb::ChainRecord*> Directory::chains_of(const std::string& tena
   if (found == ids_by_tenant_.end()) return records;
   for (const ChainId id : found->second) records.push_back(find_chain(id));
   return records;
-}
-
-std::vector<ChainId> Directory::lost_chains_of(const std::string& tenant) const {
-  std::vector<ChainId> ids;
-  for (const auto& [id, record] : lost_) {
-    const pb::ChainRecord::Was& was = record.was();
-    if (!was.tenant().empty() && !was.has_heir() && (tenant.empty() || was.tenant() == tenant))
-      ids.push_back(id);
-  }
-  return ids;
-}
-
-bool Directory::took_name_of(ChainId lost, ChainId earlier) const {
-  if (lost < earlier || !is_lost(lost) || !chains_.contains(earlier)) return false;
-  const pb::ChainRecord::Was& was = lost_.at(lost).was();
-  const pb::Chain& chain = chains_.at(earlier).chain();
-  return was.tenant() == chain.tenant() && was.name() == chain.name();
-}
-
-bool Directory::hides_loss(const pb::ChainRecord& record) const {
-  return record.retired() && record.assignment() < stamp_at(restored_at()) &&
-         std::ranges::any_of(
-             lost_chains_of(record.chain().tenant()),
-             [&](ChainId lost) { return took_name_of(lost, record.chain().id()); });
 }
 
 bool Directory::is_draining(const std::string& ledger) const {

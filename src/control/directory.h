@@ -45,9 +45,11 @@ class Directory {
   // The greatest id of a chain that it holds, or 0.
   ChainId last_chain() const { return chains_.empty() ? 0 : chains_.rbegin()->first; }
 
-  uint32_t servers() const { return servers_; }                      // In the whole cluster.
-  bool went_back() const { return !settings_.went_back().empty(); }  // And has not been restored since.
-  Nanos restored_at() const { return settings_.restored_at(); }
+  uint32_t servers() const { return servers_; }  // In the whole cluster.
+  bool went_back() const { return went_back_; }  // See rollback.h.
+
+  // For gateways and ledger nodes: the restores, oldest first.
+  const std::vector<pb::Restore>& restores() const { return restores_; }
 
   // Empty until the cluster has made it.
   const std::string& export_key() const { return settings_.export_key(); }
@@ -61,17 +63,6 @@ class Directory {
 
   // The tenant's chains, removed ones included, oldest first.
   std::vector<const pb::ChainRecord*> chains_of(const std::string& tenant) const;
-
-  // The tenant's chains that a restore has lost, and that have not been added again. All tenants' for "".
-  std::vector<ChainId> lost_chains_of(const std::string& tenant) const;
-
-  bool is_lost(ChainId id) const { return lost_.contains(id); }
-
-  // Whether a restore has lost the first, which had replaced the second.
-  bool took_name_of(ChainId lost, ChainId earlier) const;
-
-  // Whether a restore gave this chain its name back, and its list does not tell of that restore.
-  bool hides_loss(const pb::ChainRecord& record) const;
 
   // The RPC addresses of a group's replicas. Empty if the group is unknown.
   std::vector<std::string> group_addresses(uint32_t group) const;
@@ -90,18 +81,21 @@ class Directory {
 
  private:
   void put_tenant(const pb::TenantRecord& tenant);
-  void lose_chain(ChainId id);
+  void list_restores();
+  void advance_known_through();
 
   uint64_t revision_ = 0;
   std::optional<uint64_t> whole_at_;
   ChainId known_through_ = 0;
   uint32_t servers_ = 0;
+  bool went_back_ = false;
   pb::ClusterSettings settings_;
   Trust trust_;
   std::vector<std::string> draining_;
   std::map<ChainId, pb::ChainRecord> chains_;
-  std::map<ChainId, pb::ChainRecord>
-      lost_;  // In a restore. Only their ids find them, for readers that hold one.
+  std::vector<pb::Restore> restores_;
+  std::set<ChainId> lost_;   // The ids that restores of release 0.4.0 have lost.
+  ChainId last_untold_ = 0;  // The last of those of whose loss no list tells.
   std::map<uint32_t, pb::Group> groups_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<std::string, std::string> tenant_by_hash_;

@@ -5,7 +5,6 @@
 #include "control/groups.h"
 #include "control/path.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
 #include "control/replica_plan.h"
 
 namespace cw::control {
@@ -14,22 +13,22 @@ namespace {
 constexpr size_t kChainsNamed = 10;
 constexpr std::string_view kOperatorsTurn = "which only you can move, replace or remove";
 
-// Only the tap itself can say that it has no chain that a restore has lost. One that is silent may be cut
-// off.
-bool may_carry_lost_chain(const ClusterState& state, const Roster& roster, const std::string& name) {
-  const Roster::Entry* heard = roster.find(name);
-  return !has_caught_up(state, *state.node(name)) && (heard == nullptr || heard->has_chains);
+// A tap that has not been heard since a restore may run chains of which nobody else knows.
+std::string doubt_after_restore(const ClusterState& state, const std::string& name) {
+  const pb::NodeRecord& node = *state.node(name);
+  if (std::ranges::count(node.leftovers().list(), pb::Leftover::RUNNING, &pb::Leftover::state) > 0)
+    return "it runs a chain that a restore has lost; add that again, and move or remove it";
+  if (state.incarnation() != 0 && !node.has_leftovers())
+    return "it has yet to say whether it runs a chain that a restore has lost";
+  return "";
 }
 
-DrainProgress drain_tap(const ClusterState& state, const Roster& roster, const std::string& name) {
+DrainProgress drain_tap(const ClusterState& state, const std::string& name) {
   const std::set<ChainId>& chains = state.work(name).chains;
-  if (chains.empty() && may_carry_lost_chain(state, roster, name)) {
-    const Roster::Entry* heard = roster.find(name);
-    return {false, heard == nullptr || !heard->has_old_chains || state.orphans().empty()
-                       ? "it has yet to say whether it carries a chain that a restore has lost"
-                       : "it carries a chain that a restore has lost; add that again, and move or remove it"};
+  if (chains.empty()) {
+    std::string doubt = doubt_after_restore(state, name);
+    return {doubt.empty(), std::move(doubt)};
   }
-  if (chains.empty()) return {true};
   if (std::ranges::all_of(chains, [&](ChainId id) { return state.closing().contains(id); }))
     return {false, "its chains are closing"};
   std::vector<std::string> names;
@@ -114,7 +113,7 @@ DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, cons
 
 DrainProgress drain_progress(const ClusterState& state, const Roster& roster, const pb::NodeSpec& node,
                              Nanos now) {
-  if (is_tap(node.role())) return drain_tap(state, roster, node.name());
+  if (is_tap(node.role())) return drain_tap(state, node.name());
   if (node.role() == pb::NodeSpec::VERIFIER) return drain_verifier(state, roster, node.name(), now);
   if (node.role() == pb::NodeSpec::LEDGER) return drain_ledger(state, roster, node, now);
   return {true, "its readers will resume on another gateway, if they were given one"};

@@ -41,8 +41,6 @@ void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
 // Takes a closing chain's next step, unless the chain has changed since.
 void continue_closing(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 Status remove_chain(Edit edit, const pb::ChainName& name);
-// Removes it if need be, and has its taps take no packet for it while it closes.
-void evict_chain(Edit edit, pb::ChainRecord record);
 Status rotate_key(Edit edit, const pb::ChainName& name);
 void give_new_key(Edit edit, pb::ChainRecord record, std::string why = "key rotated");
 // The same for a version that this very command has made, and so no node has seen.
@@ -60,8 +58,6 @@ Status admit(Edit edit, const pb::Admission& admission);
 // A ledger node may know every key. One that is expelled has a replica to the last, and would see the new
 // keys too, so they are made only once it is cut off.
 void rotate_owed_keys(Edit edit, const std::string& server);
-// Puts back an expulsion, or an admission, that a restore had lost.
-void repeat_expulsion(Edit edit, pb::Expulsion expulsion);
 // For a ledger node that the cluster admits at an address that is written off: a new one, or one rebuilt.
 void end_write_off(ClusterState& state, const std::string& name);
 // `began` is the revision before this command, if it may have changed chains already.

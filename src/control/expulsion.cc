@@ -5,7 +5,6 @@
 #include "base/text.h"
 #include "control/edit.h"
 #include "control/groups.h"
-#include "control/memory.h"
 
 namespace cw::control {
 namespace {
@@ -175,19 +174,6 @@ void rotate_owed_keys(Edit edit, const std::string& server) {
   rotate_all_keys(edit);
 }
 
-void repeat_expulsion(Edit edit, pb::Expulsion expulsion) {
-  const NodeNames nodes =
-      expulsion.whole_server() ? nodes_on(edit.state, expulsion.name()) : NodeNames{expulsion.name()};
-  expulsion.set_as_of(as_of(expulsion));
-  expulsion.clear_seal();
-  expulsion.set_listed(std::ranges::any_of(
-      nodes, [&](const std::string& name) { return edit.state.ledgers().contains(name); }));
-  if (!expulsion.has_admitted_from()) write_off(edit.state, nodes, expulsion);
-  expulsion.set_keys_owed(expulsion.listed() && expulsion.whole_server());
-  edit.state.put(std::move(expulsion));
-  rotate_keys_known_to(edit, nodes);
-}
-
 void end_write_off(ClusterState& state, const std::string& name) {
   if (state.node(name) == nullptr) return;
   const std::string& own = state.node(name)->spec().rpc_address();
@@ -206,12 +192,10 @@ bool note_move(Edit edit, const pb::NodeSpec& to, pb::NodeRecord& record) {
   former.erase(std::remove_if(former.begin(), former.end(), std::bind_front(is_on, to)), former.end());
   *former.Add() = std::move(from);
 
-  // Enrolments order a node's moves across restores, as revisions cannot.
   pb::Expulsion left;
   left.set_name(to.name());
   left.set_moved(true);
   left.set_admitted_from(edit.command.enrolment());
-  left.set_as_of(edit.command.enrolment());
   if (edit.command.enrolment() != 0) edit.state.put(std::move(left));
   return true;
 }
@@ -239,7 +223,6 @@ Status admit(Edit edit, const pb::Admission& admission) {
                   "give the enrolment of the server's new certificate, or the old one would count");
     pb::Expulsion expulsion = found->second;
     expulsion.set_admitted_from(std::max(expulsion.admitted_from(), admission.enrolment()));
-    expulsion.clear_as_of();
     expulsion.clear_ledgers();
     state.put(std::move(expulsion));
   }

@@ -3,7 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <functional>
+#include <set>
 #include <vector>
+
+#include "control/rollback.h"
 
 namespace cw::control {
 namespace {
@@ -37,24 +40,38 @@ void check_groups(pb::ClusterStatus& status, std::string_view what,
   add_problem(status, what, std::move(ids));
 }
 
+void check_leftovers(pb::ClusterStatus& status, std::string_view what, pb::Leftover::State state) {
+  std::set<std::string> chains;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    for (const pb::Leftover& chain : node.leftovers()) {
+      if (chain.state() == state)
+        chains.insert(fmt::format("{}/{} (VNI {})", chain.tenant(), chain.name(), chain.vni()));
+    }
+  }
+  add_problem(status, what, {chains.begin(), chains.end()});
+}
+
 }  // namespace
 
 // A verifier's lag ends where its verdicts are saved, so it shows whatever holds them up. The other checks
 // are for chains that no verifier is working on, and for causes that the lag does not name.
 void judge_health(pb::ClusterStatus& status) {
-  check_nodes(status,
-              "the ledgers have gone back in time, so stop them and run `chainwitness restore --in-place`; "
-              "these nodes know of later changes",
+  check_nodes(status, fmt::format("{}; these nodes know of later changes", kWentBackAdvice),
               &pb::NodeStatus::ahead);
   check_groups(status, "groups with no leader", [](const auto& group) { return group.leader().empty(); });
   if (status.unowned_chains() > 0)
     status.add_problems(fmt::format("chains with no verifier that is up: {}", status.unowned_chains()));
   check_nodes(status, "verifiers whose verdicts are over 2 s late",
               [](const auto& node) { return node.chains() > 0 && node.max_lag_ms() > kBehindMs; });
+  check_leftovers(status,
+                  "chains that differ from what their taps ran before the restore; apply or remove each",
+                  pb::Leftover::DECLINED);
   const bool stuck = !status.problems().empty();
 
   check_nodes(status, "nodes that are down", [](const auto& node) { return !node.up(); });
   check_nodes(status, "taps that cannot watch a chain (their /healthz says why)", &pb::NodeStatus::unwatched);
+  check_leftovers(status, "chains that the restore lost, which taps still run unverified; add each again",
+                  pb::Leftover::RUNNING);
   check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);
   check_groups(status, "groups that are short of healthy replicas",
                [](const auto& group) { return group.healthy() < group.wanted(); });

@@ -1,10 +1,8 @@
 #include "control/ledger_role.h"
 
-#include "base/restore_stamp.h"
+#include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
-#include "control/recovery_plan.h"
 #include "control/replica_keeper.h"
 #include "control/status.h"
 #include "control/unheard.h"
@@ -16,8 +14,8 @@ namespace {
 constexpr int kBeatsPerTick = 3;
 constexpr Nanos kJoinUnasked = kSecond;
 
-// Whom a node asks for group 0's leader until it has news. After a restore that may be none of the members
-// that it remembers, and no node gets news before the leader has found itself.
+// Whom a node asks for group 0's leader until it has news. No node gets news before the leader has found
+// itself.
 raft::Addresses first_to_ask(const Directory& directory, const LedgerRole::Options& options) {
   raft::Addresses members = directory.group_addresses(kControlGroup);
   if (members.empty()) members = options.ledgers;
@@ -42,12 +40,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
     take_command(std::move(command), std::move(reply));
   });
-  runtime.serve(kListGroups, [this](const std::string&, const Runtime::Reply& reply) {
-    pb::SyncUpdate listed;
-    for (const auto& [id, group] : agent_.directory().groups()) *listed.add_groups() = group;
-    reply(listed.SerializeAsString());
-  });
-  agent_.start(options.cache);
+  agent_.start(options.cache, options.identity.incarnation());
   groups_.set_members(kControlGroup, first_to_ask(agent_.directory(), options));
   runtime.after(kJoinUnasked, [this] { offer_a_vote(); });
   tick();
@@ -68,12 +61,7 @@ raft::HostOptions LedgerRole::host_options(const Options& options) {
   return {.address = options.self.rpc_address(),
           .make_machine = std::move(make_machine),
           .stopped = options.stopped,
-          .limits = options.limits,
-          .restore_command = [this, others = options.restore_command](raft::GroupId group, raft::Term term) {
-            if (group != kControlGroup) return others(std::max(term, stamp_at(runtime_.wall())));
-            return restore_command(term, runtime_.wall(), [this] { return runtime_.random(); })
-                .SerializeAsString();
-          }};
+          .limits = options.limits};
 }
 
 AgentHooks LedgerRole::agent_hooks(const Options& options) {
@@ -84,9 +72,12 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
               },
           .on_trust = options.on_trust,
           .report =
-              [this, describe = options.describe](pb::NodeReport& report) {
+              [this, last_chain = options.last_chain](pb::NodeReport& report) {
                 report_replicas(host_, agent_.directory(), report);
-                report_holdings(host_, agent_.directory(), describe, report);
+                for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
+                  if (last_chain && replica.leader() && replica.group() != kControlGroup)
+                    replica.set_last_chain(last_chain(*host_.machine(replica.group())));
+                }
               },
           .save = options.save};
 }

@@ -4,7 +4,6 @@
 #include "control/certificate_clock.h"
 #include "control/client.h"
 #include "control/controller.h"
-#include "control/recovery_plan.h"
 #include "control/sync_server.h"
 #include "control/upgrade.h"
 
@@ -25,9 +24,8 @@ class LedgerRole {
     pb::Identity identity;           // This node's own.
     std::function<void()> on_trust;  // As for Agent.
 
-    // For every group but 0: as in raft::HostOptions, and what its leader tells group 0.
-    std::function<std::string(uint64_t stamp)> restore_command;
-    DescribeGroup describe;
+    // For every group but 0: the greatest id of a chain that has a list there.
+    std::function<ChainId(const raft::StateMachine&)> last_chain;
   };
 
   // `store` holds what found_groups() wrote, or nothing if the node is joining a running cluster.

@@ -12,6 +12,7 @@ inline constexpr size_t kMaxTenants = 100'000;  // Removed ones count.
 inline constexpr size_t kMaxChains = 400'000;
 inline constexpr size_t kMaxChainsEver = 4'000'000;  // A removed chain keeps a small record.
 inline constexpr size_t kMaxChainsPerTenant = 50'000;
+inline constexpr int kMaxLeftovers = 10'000;  // That one tap tells of.
 inline constexpr int kMaxFunctions = 8;
 inline constexpr int kMaxInstances = 63;  // Of one function, beside its first.
 inline constexpr int kMaxPoints = 128;    // Of one tap, on one side.

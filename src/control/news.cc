@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "control/memory.h"
 #include "control/protocol.h"
+#include "control/rollback.h"
 
 namespace cw::control {
 namespace {
@@ -54,11 +54,31 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
   }
 }
 
+// The operator has applied or removed that chain, or added it again, and perhaps without this tap.
+bool is_superseded(const ClusterState& state, const pb::Leftover& leftover) {
+  const auto is_operators = [&](const pb::ChainRecord* record) {
+    return record != nullptr && record->chain().tenant() == leftover.tenant() &&
+           (record->chain().removed() || !record->from_backup()) &&
+           (record->assignment() >= state.incarnation() || !record->retired());
+  };
+  return leftover.state() == pb::Leftover::RUNNING &&
+         (is_operators(state.chain(leftover.chain())) || is_operators(state.chain_with_vni(leftover.vni())));
+}
+
+void add_leftovers(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {
+  const pb::NodeRecord* known = state.node(node.name());
+  if (known == nullptr) return;
+  update.set_leftovers_sum(known->leftovers().sum());
+  for (const pb::Leftover& leftover : known->leftovers().list()) {
+    if (is_superseded(state, leftover)) update.add_superseded(leftover.chain());
+  }
+}
+
 void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t since, pb::SyncUpdate& update) {
   const ClusterState::Work& work = state.work(node.name());
   pb::SyncUpdate::ChainIds keep;
   Changes changes;
-  if (work.revision <= since) return;
+  if (work.revision <= since && update.superseded().empty()) return;
   for (const ChainId id : work.chains) {
     keep.add_ids(id);
     const pb::ChainRecord& record = *state.chain(id);
@@ -84,13 +104,17 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   update.set_format(kFormat);
   update.set_revision(state.revision());
   update.set_servers(state.servers());
-  update.set_restored_at(state.settings().restored_at());
+  add_leftovers(state, node, update);
   if (node.role() == pb::NodeSpec::LEDGER) {
     for (const std::string& name : state.draining()) {
       if (state.ledgers().contains(name)) update.add_draining(name);
     }
   }
-  if (since >= state.revision()) return update;
+  // A node's own settings are then later than the cluster's. A gateway needs some in order to say so.
+  update.set_went_back(!state.settings().went_back().empty());
+  if (update.went_back() && (since > state.revision() || !syncs_with_leader(node.role())))
+    update.set_revision(since);
+  if (since >= update.revision()) return update;
 
   state.trust().tell(since, update);
   if (syncs_with_leader(node.role())) {
@@ -105,7 +129,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   }
   const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
   if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();
-  seal_news(state, node, update);
+  *update.mutable_mark() = mark_of(state);
   return update;
 }
 

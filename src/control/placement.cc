@@ -22,17 +22,17 @@ class GroupPicker {
   explicit GroupPicker(const ClusterState& state) : state_(state) {
     if (state.unplaced().empty()) return;
     for (const auto& [id, group] : state.groups()) {
-      if (id != kControlGroup) chain_counts_[id] = group.unheard() ? kShunned : 0;
+      if (id != kControlGroup) chain_counts_[id] = 0;
     }
     for (const ClusterState::Placing& placing : state.placings()) {
       if (placing.removed || placing.group == kControlGroup) continue;
-      if (chain_counts_[placing.group] < kShunned) by_host_.try_emplace(placing.host, placing.group);
+      by_host_.try_emplace(placing.host, placing.group);
       ++chain_counts_[placing.group];
     }
   }
 
   uint32_t pick(const Bundle& bundle) {
-    const ClusterState::Placing& placing = state_.placings()[bundle.chains.front()];
+    const ClusterState::Placing& placing = state_.placing(bundle.chains.front());
     if (placing.group != kControlGroup) return placing.group;
     const auto [entry, is_new] = by_host_.emplace(placing.host, 0);
     if (is_new) {
@@ -44,8 +44,6 @@ class GroupPicker {
   }
 
  private:
-  static constexpr size_t kShunned = SIZE_MAX / 2;  // A group that has not been heard since a restore.
-
   const ClusterState& state_;
   std::unordered_map<ClusterState::HostId, uint32_t> by_host_;
   std::map<uint32_t, size_t> chain_counts_;

@@ -29,8 +29,7 @@ inline constexpr Method kJuniorSync = 66;  // As kSync.
 inline constexpr Method kInTouch = 67;     // Both are empty. It fails unless group 0 has lately answered.
 
 // Served by every ledger node.
-inline constexpr Method kRenew = 70;       // RenewalRequest -> Renewal
-inline constexpr Method kListGroups = 71;  // Nothing -> a SyncUpdate with only the groups that it knows
+inline constexpr Method kRenew = 70;  // RenewalRequest -> Renewal
 
 inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;

@@ -12,11 +12,13 @@ constexpr Nanos kOutOfTouch = kSecond;
 
 }  // namespace
 
-Pulse::Pulse(Runtime& runtime, const Agent& agent, const std::string& saved,
+Pulse::Pulse(Runtime& runtime, const Agent& agent, uint64_t incarnation, const std::string& saved,
              std::function<void(std::string)> save)
     : runtime_(runtime), agent_(agent), save_(std::move(save)), groups_(runtime), client_(runtime, groups_) {
-  if (!seen_.ParseFromString(saved)) seen_.Clear();
-  seen_.clear_restored();
+  if (!seen_.ParseFromString(saved) || seen_.incarnation() != incarnation) seen_.Clear();
+  seen_.DiscardUnknownFields();
+  seen_.set_node(agent.self().name());
+  seen_.set_incarnation(incarnation);
   wait();
 }
 
@@ -28,7 +30,7 @@ bool Pulse::due() const {
   const Directory& directory = agent_.directory();
   if (!directory.groups().contains(kControlGroup)) return false;
   return runtime_.now() >= next_beat_ || agent_.synced_at() < runtime_.now() - kOutOfTouch ||
-         directory.restored_at() != restored_at_ || directory.last_chain() > seen_.last_chain();
+         directory.last_chain() > seen_.last_chain();
 }
 
 void Pulse::beat() {
@@ -36,9 +38,8 @@ void Pulse::beat() {
   groups_.set_members(kControlGroup, directory.group_addresses(kControlGroup));
   seen_.set_revision(std::max(seen_.revision(), directory.revision()));
   seen_.set_last_chain(std::max(seen_.last_chain(), directory.last_chain()));
-  restored_at_ = directory.restored_at();
   pb::ControlCommand command;
-  *command.mutable_recovery() = seen_;
+  *command.mutable_seen() = seen_;
   client_.submit(std::move(command), [this](const Result<pb::ControlResult>& result) {
     wait();
     next_beat_ = result ? runtime_.now() + kPulseEvery : kLongAgo;

@@ -1,10 +1,12 @@
 #include "control/registrar.h"
 
-#include "control/memory.h"
 #include "control/protocol.h"
+#include "control/rollback.h"
 
 namespace cw::control {
 namespace {
+
+constexpr size_t kMostStartBytes = 1 << 20;
 
 Result<pb::SyncUpdate> ask_again_after(const Result<pb::ControlResult>& result) {
   if (!result) return result.error();
@@ -22,40 +24,25 @@ void Registrar::register_node(const pb::SyncRequest& request, SyncAnswer answer)
   });
 }
 
-void Registrar::note_start(const std::string& tap, uint64_t life, SyncAnswer answer) {
+void Registrar::note_start(const pb::SyncRequest& request, SyncAnswer answer) {
+  const std::string& tap = request.node().name();
+  pb::ControlCommand::Starts::Start start;
+  start.set_node(tap);
+  start.set_life(request.life());
+  if (request.has_leftovers()) *start.mutable_leftovers() = request.leftovers();
   // A tap in a hurry may ask both through its senior and directly.
   if (const auto earlier = starting_.extract(tap)) earlier.mapped().answer(ask_again());
-  starting_[tap] = {life, std::move(answer)};
+  starting_[tap] = {std::move(start), std::move(answer)};
   submit_starts();
 }
 
-// Most nodes remember the same, so each waits for the command before it.
-void Registrar::take_memory(const ClusterState& state, const pb::SyncRequest& request, SyncAnswer answer) {
-  pb::ControlCommand command;
-  pb::Memory& news = *command.mutable_recovery()->mutable_memory() =
-      news_in(state, believed(state, request.node().role(), request.memory()));
-  if (news.ByteSizeLong() == 0) {
-    pb::SyncUpdate reminded;
-    reminded.set_revision(request.revision());
-    reminded.set_restored_at(state.settings().restored_at());
-    reminded.set_reminded(true);
-    return answer(std::move(reminded));
-  }
-  if (std::exchange(reminding_, true)) return answer(ask_again());
-  client_.submit(std::move(command),
-                 [this, answer = std::move(answer)](const Result<pb::ControlResult>& result) {
-                   reminding_ = false;
-                   answer(ask_again_after(result));
-                 });
-}
-
-// A gateway's own pulse would restore the cluster.
+// A gateway has its own pulse, and a ledger node's cache was put back with its store.
 void Registrar::check_mark(const ClusterState& state, const pb::SyncRequest& request) {
   if (syncs_with_leader(request.node().role()) || !state.settings().went_back().empty()) return;
   if (!is_ahead(state, request.mark()) || std::exchange(alarming_, true)) return;
   pb::ControlCommand command;
-  command.mutable_recovery()->set_witness(request.node().name());
-  command.mutable_recovery()->set_revision(request.mark().revision());
+  command.mutable_seen()->set_node(request.node().name());
+  command.mutable_seen()->set_revision(request.mark().revision());
   client_.submit(std::move(command), [this](const Result<pb::ControlResult>&) { alarming_ = false; });
 }
 
@@ -63,13 +50,14 @@ void Registrar::check_mark(const ClusterState& state, const pb::SyncRequest& req
 void Registrar::submit_starts() {
   if (starting_.empty() || std::exchange(submitting_, true)) return;
   pb::ControlCommand command;
-  for (const auto& [node, start] : starting_) {
-    pb::ControlCommand::Starts::Start& tap = *command.mutable_starts()->add_taps();
-    tap.set_node(node);
-    tap.set_life(start.life);
+  std::map<std::string, Starting> noted;
+  for (size_t bytes = 0; !starting_.empty() && bytes < kMostStartBytes;) {
+    const auto& start = noted.insert(starting_.extract(starting_.begin())).position->second.start;
+    *command.mutable_starts()->add_taps() = start;
+    bytes += start.ByteSizeLong();
   }
   client_.submit(std::move(command),
-                 [this, noted = std::exchange(starting_, {})](const Result<pb::ControlResult>& result) {
+                 [this, noted = std::move(noted)](const Result<pb::ControlResult>& result) {
                    submitting_ = false;
                    for (const auto& [node, start] : noted) start.answer(ask_again_after(result));
                    submit_starts();

@@ -18,11 +18,8 @@ class Registrar {
   // The node is new, or has new addresses.
   void register_node(const pb::SyncRequest& request, SyncAnswer answer);
 
-  // A tagger or an exit has a new process.
-  void note_start(const std::string& tap, uint64_t life, SyncAnswer answer);
-
-  // The node tells a page of what it remembers. It goes on to the next once the state has all of this one.
-  void take_memory(const ClusterState& state, const pb::SyncRequest& request, SyncAnswer answer);
+  // A tagger or an exit has a new process, or a tap has other leftovers.
+  void note_start(const pb::SyncRequest& request, SyncAnswer answer);
 
   // Raises the alarm if the node's mark is of a later state. The log decides, since this replica may only
   // lag.
@@ -30,7 +27,7 @@ class Registrar {
 
  private:
   struct Starting {
-    uint64_t life = 0;
+    pb::ControlCommand::Starts::Start start;
     SyncAnswer answer;
   };
 
@@ -39,7 +36,6 @@ class Registrar {
   Client& client_;
   std::map<std::string, Starting> starting_;  // By node, for the next command.
   bool submitting_ = false;
-  bool reminding_ = false;
   bool alarming_ = false;
 };
 

@@ -24,10 +24,7 @@ Status hand_over(raft::Host& host, const raft::ReplicaStatus& status, const pb::
 Status keep_replica(raft::Host& host, const pb::Group& group, const Directory& directory,
                     const pb::NodeSpec& self) {
   const auto status = host.status(group.id());
-  if (status && group.unheard()) return {};
-  // Restored, group 0 may not know the members of the group's newest copy, whose election needs them all.
-  const bool needed = host.take_missed_vote(group.id()) && group.unheard();
-  if (!is_member(group, self.name()) && !needed) return status ? host.leave(group.id()) : Status();
+  if (!is_member(group, self.name())) return status ? host.leave(group.id()) : Status();
   if (!status) return host.join_after(group.id(), {group.moved_term(), group.moved_index()});
   if (!status->leading) return {};
   if (!has_reached(*status, group)) return host.change_members(group.id(), wanted_addresses(group));

@@ -157,7 +157,6 @@ std::vector<pb::Group> plan_replicas(const ClusterState& state, const Roster& ro
   Planner planner(state, roster, now);
   std::vector<pb::Group> changed;
   for (const auto& [id, group] : state.groups()) {
-    if (group.unheard()) continue;
     if (auto next = planner.plan(group)) changed.push_back(std::move(*next));
   }
   return changed;

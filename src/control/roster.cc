@@ -14,13 +14,11 @@ constexpr Nanos kSmoothing = 2 * kSecond;
 }  // namespace
 
 void Roster::hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now) {
-  rates_.resize(state.chains().size() + 1);
   note(state, request.node().name(), request.first(), request.revision(), request.report(), now).relay =
       nullptr;
 }
 
 void Roster::hear(const ClusterState& state, const pb::Heartbeats& batch, Nanos now) {
-  rates_.resize(state.chains().size() + 1);
   Relay& relay = relays_[batch.relay()];
   if (std::exchange(relay.heard_at, now) < now - kRelayBreak) relay.resumed_at = now;
   for (const pb::Heartbeats::Beat& beat : batch.beats()) {
@@ -42,8 +40,6 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.disk_full = report.disk_full();
   if (entry.disk_full) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
-  entry.has_chains = report.has_chains();
-  entry.has_old_chains = report.has_old_chains();
   entry.finished.clear();
   for (int i = 0; i < report.finished_size(); ++i)
     entry.finished[report.finished(i)] = i < report.list_ends_size() ? report.list_ends(i) : 0;

@@ -38,8 +38,6 @@ class Roster {
     Nanos disk_full_at = kLongAgo;  // When it last said so.
     std::string version;
     bool unwatched = false;
-    bool has_chains = false;
-    bool has_old_chains = false;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
     std::map<ChainId, uint64_t> finished;  // With the ends of their lists.
@@ -71,7 +69,10 @@ class Roster {
 
   // Smoothed over about two seconds, and carried over when the chain moves. Only the chain's own verifier
   // is believed.
-  double pps(ChainId chain) const { return chain < rates_.size() ? rates_[chain].pps : 0; }
+  double pps(ChainId chain) const {
+    const auto found = rates_.find(chain);
+    return found == rates_.end() ? 0 : found->second.pps;
+  }
 
  private:
   struct Rate {
@@ -87,7 +88,7 @@ class Roster {
 
   std::unordered_map<std::string, Entry> entries_;
   std::unordered_map<std::string, Relay> relays_;
-  std::vector<Rate> rates_;  // By chain id.
+  std::unordered_map<ChainId, Rate> rates_;
   Nanos counts_from_ = 0;
 };
 

@@ -101,14 +101,18 @@ pb::ControlCommand seed_command(pb::ClusterSeed seed, Nanos wall, const std::fun
   return command;
 }
 
-Status found_groups(raft::Store& store, const std::string& node, const pb::ControlCommand& seed) {
+Status found_groups(raft::Store& store, const std::string& node, const pb::ControlCommand& seed,
+                    const std::function<Status(uint32_t group)>& import) {
+  const bool restores = seed.seed().incarnation() != 0;
   for (const pb::Group& group : seed.seed().groups()) {
     if (!is_member(group, node)) continue;
     std::vector<std::string> commands;
-    if (group.id() == kControlGroup) commands = as_log_entries(seed);
-    if (Status founded = raft::seed_group(store, group.id(), wanted_addresses(group), commands); !founded) {
-      return founded;
-    }
+    if (!restores && group.id() == kControlGroup) commands = as_log_entries(seed);
+    if (const auto& first = seed.seed().first_commands(); first.contains(group.id()))
+      commands.assign(first.at(group.id()).commands().begin(), first.at(group.id()).commands().end());
+    const Status founded = raft::seed_group(store, group.id(), wanted_addresses(group), commands,
+                                            [&] { return restores ? import(group.id()) : Status(); });
+    if (!founded) return founded;
   }
   return {};
 }

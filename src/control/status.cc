@@ -31,6 +31,9 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   *status.mutable_record()->mutable_spec() = node;
   status.mutable_record()->set_draining(record.draining());
   status.set_ahead(node.name() == state.settings().went_back());
+  for (const pb::Leftover& leftover : record.leftovers().list()) {
+    if (leftover.state() != pb::Leftover::FORMER) *status.add_leftovers() = leftover;
+  }
   if (const auto word = last_word(roster, taps, node, now)) {
     status.set_silent_ms(in_milliseconds(word->silence));
     status.set_version(word->version);
@@ -46,7 +49,6 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
     status.set_max_lag_ms(entry->max_lag_ms);
     status.set_disk_full(entry->disk_full);
     status.mutable_replicas()->Assign(entry->replicas.begin(), entry->replicas.end());
-    for (pb::ReplicaReport& replica : *status.mutable_replicas()) replica.clear_holdings();
   }
   if (record.draining()) {
     DrainProgress progress = drain_progress(state, roster, node, now);

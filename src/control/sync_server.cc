@@ -1,7 +1,9 @@
 #include "control/sync_server.h"
 
+#include "control/limits.h"
 #include "control/news.h"
 #include "control/protocol.h"
+#include "control/spec_rules.h"
 #include "raft/beat.h"
 
 namespace cw::control {
@@ -35,6 +37,21 @@ void trim_report(const ClusterState& state, pb::SyncRequest& request) {
   if (report.loads_size() > most) report.mutable_loads()->DeleteSubrange(most, report.loads_size() - most);
 }
 
+// Leftovers go into the log and into `status`, and are worth that only as news, from a tap, after a restore.
+void trim_leftovers(const ClusterState& state, const pb::NodeRecord& known, pb::SyncRequest& request) {
+  if (!request.has_leftovers()) return;
+  pb::Leftovers& leftovers = *request.mutable_leftovers();
+  const auto is_sound = [](const pb::Leftover& one) {
+    return one.vni() <= kMaxVni && check_name("tenant", one.tenant()) &&
+           (one.name().empty() || check_name("chain", one.name()));
+  };
+  leftovers.DiscardUnknownFields();
+  const bool is_news = !known.has_leftovers() || known.leftovers().sum() != leftovers.sum();
+  if (!is_news || state.incarnation() == 0 || !is_tap(known.spec().role()) ||
+      leftovers.list_size() > kMaxLeftovers || !std::ranges::all_of(leftovers.list(), is_sound))
+    request.clear_leftovers();
+}
+
 }  // namespace
 
 SyncServer::SyncServer(Runtime& runtime, raft::Host& host, Client& client, Roster& roster,
@@ -63,21 +80,19 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return answer(router_.redirect(node.role()));
 
-  if (request.has_memory()) return registrar_.take_memory(*state, request, std::move(answer));
   registrar_.check_mark(*state, request);
 
   const pb::NodeRecord* known = state->node(node.name());
   if (known == nullptr || !same_spec(known->spec(), node)) {
     if (state->revision() < request.revision()) return answer(router_.redirect(node.role()));
-    const bool missed_restore = request.restored_at() != state->settings().restored_at();
-    if (known == nullptr || request.first() || missed_restore || request.enrolment() > known->enrolment())
+    if (known == nullptr || request.first() || request.enrolment() > known->enrolment())
       return registrar_.register_node(request, std::move(answer));
     return answer(fail(Code::kConflict, "another process has since registered as '{}', at {}", node.name(),
                        known->spec().rpc_address()));
   }
-  if (request.life() != 0 && request.life() != known->life()) {
-    return registrar_.note_start(node.name(), request.life(), std::move(answer));
-  }
+  trim_leftovers(*state, *known, request);
+  if (request.has_leftovers() || (request.life() != 0 && request.life() != known->life()))
+    return registrar_.note_start(request, std::move(answer));
   trim_report(*state, request);
   roster_.hear(*state, request, runtime_.now());
   relay_.pass_on(request);

@@ -39,7 +39,7 @@ VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nano
       load += cost(id);
       if (!verifier.open) continue;
       const Partner candidate{cost(id), index};
-      Partner& partner = partners_.try_emplace(state.placings()[id].pair, candidate).first->second;
+      Partner& partner = partners_.try_emplace(state.placing(id).pair, candidate).first->second;
       if (candidate.cost < partner.cost) partner = candidate;
     }
     count(verifier, load, std::ssize(work.chains));
@@ -76,7 +76,7 @@ const VerifierPool::Verifier& VerifierPool::find(const std::string& name) const 
 }
 
 std::vector<VerifierPool::Bundle> VerifierPool::bundles(std::vector<ChainId> chains) const {
-  const auto pair_of = [&](ChainId id) { return state_.placings()[id].pair; };
+  const auto pair_of = [&](ChainId id) { return state_.placing(id).pair; };
   std::ranges::sort(chains, {}, [&](ChainId id) { return std::tuple(pair_of(id), -cost(id), id); });
   std::vector<Bundle> bundles;
   for (const ChainId id : chains) {

@@ -98,7 +98,7 @@ class VerifierPool {
   // In packets a second. An idle chain counts as a few, so that idle chains are spread too.
   double cost(ChainId chain) const;
   const ClusterState::Placing& placing(const Bundle& bundle) const {
-    return state_.placings()[bundle.chains.front()];
+    return state_.placing(bundle.chains.front());
   }
   size_t index_of(const Verifier& verifier) const { return &verifier - verifiers_.data(); }
   void count(const Verifier& verifier, double load, ptrdiff_t chains);

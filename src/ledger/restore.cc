@@ -49,6 +49,13 @@ void note_lost_span(const Verdict& verdict, pb::ChainHead& head) {
   head.set_loss_open(!closes_log(verdict) && (verdict.packets == 0 || verdict.flow == kStrayFlow));
 }
 
+uint64_t stamp_in(std::string_view key, const std::string& value) {
+  pb::LedgerMeta meta;
+  if (key == RowKey(Table::kMeta) && meta.ParseFromString(value)) return meta.incidents();
+  pb::ChainHead head;
+  return key.starts_with(RowKey(Table::kHead)) && head.ParseFromString(value) ? head.assignment() : 0;
+}
+
 std::string restore_command(uint64_t stamp) {
   pb::LedgerCommand command;
   command.set_format(kFormat);

@@ -15,10 +15,13 @@ void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
 // So the span reaches on to the first block, or end of a log, that follows it.
 void note_lost_span(const Verdict& verdict, pb::ChainHead& head);
 
-// The first command of a leader that restored disks have elected (raft::HostOptions).
+// The greatest stamp that this row of a group's state shows, or 0.
+uint64_t stamp_in(std::string_view key, const std::string& value);
+
+// The first command of a group that a restore has founded.
 std::string restore_command(uint64_t stamp);
 
-// Applies it. Takes every chain from its owner, so that no verifier writes until it has heard of the restore.
+// Applies it. Takes every chain from its owner, and makes the group's counters leap.
 void disown_chains(Chains& chains, uint64_t stamp, Transaction& transaction);
 
 }  // namespace cw::ledger

@@ -18,7 +18,6 @@
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
 #include "setup/renewal.h"
-#include "store/rocks_store.h"
 
 namespace cw::node {
 namespace {
@@ -118,8 +117,8 @@ class Process {
 
   Status start_ledger(Membership membership) {
     if (Status serving = serve_renewals(*runtime_, data_, node_.name); !serving) return serving;
-    if (Status founded = found_store(data_, node_.name); !founded) return founded;
-    if (Status opened = keep(store_, io::open_rocks_store(data_.store(node_.name))); !opened) return opened;
+    const uint64_t incarnation = runtime_->identity().incarnation();
+    if (Status opened = keep(store_, open_store(data_, node_.name, incarnation)); !opened) return opened;
     service_ =
         std::make_unique<LedgerNode>(*runtime_, *store_, std::move(membership), [this](const Error& why) {
           outcome_ = why;
@@ -184,6 +183,10 @@ Status run_node(const RunOptions& options) {
                 options.data.root.string(), options.node.name);
   }
   if (Status dropped = options.node.is_tap() ? Status() : io::drop_tap_privileges(); !dropped) return dropped;
+  if (!options.node.is_tap() && exists(options.data.restored(), ignored)) {
+    return fail(Code::kUnavailable, "a restore of {} was cut short; run `chainwitness init` to finish it",
+                options.data.root.string());
+  }
   raise_descriptor_limit();
   return Process(options).run();
 }

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "raft/members.h"
-#include "raft/restore_mark.h"
 #include "raft/saved_state.h"
 
 namespace cw::raft {
@@ -21,8 +20,7 @@ struct Core {
         boot(boot_id),
         limits(sizes),
         log(store, group_id, sizes),
-        state(store, group_id),
-        restored(store, group_id) {}
+        state(store, group_id) {}
 
   // Each returns a message to fill in. The second kind leaves only once all that was written before it is
   // on disk.
@@ -45,8 +43,6 @@ struct Core {
 
   Log log;
   SavedState state;
-  RestoreMark restored;
-  std::function<std::string(Term)> restore_command;  // See HostOptions.
   Index commit = 0;
   Index trim = 0;  // No member needs the entries up to here.
 

@@ -23,8 +23,6 @@ Driver::Driver(Runtime& runtime, Store& store, HostOptions options)
         if (Group* group = find(message.group())) {
           group->replica().receive(from, message);
           wake(message.group());
-        } else if (message.has_vote_request()) {
-          missed_votes_.insert(message.group());
         }
       }) {}
 
@@ -90,8 +88,6 @@ Status Driver::open_all() {
 Status Driver::open(GroupId id) {
   auto group = std::make_shared<Group>(runtime_, store_, id, address(), options_.limits);
   if (Status loaded = group->load(options_.make_machine); !loaded) return loaded;
-  if (options_.restore_command)
-    group->replica().core().restore_command = std::bind_front(options_.restore_command, id);
   group->replica().core().written_off = written_off_;
   groups_[id] = std::move(group);
   wake(id);

@@ -19,7 +19,6 @@ class Driver {
   Status join(GroupId id, const Addresses& founders, Milestone passed);
   Status leave(GroupId id);
   void write_off(const Address& member);
-  bool take_missed_vote(GroupId id) { return missed_votes_.erase(id) > 0; }
 
   Group* find(GroupId id) const;
   std::vector<GroupId> ids() const;
@@ -48,7 +47,6 @@ class Driver {
   // Shared, since a group's callbacks may make it leave while it is running them.
   std::map<GroupId, std::shared_ptr<Group>> groups_;
   std::set<GroupId> awake_;
-  std::set<GroupId> missed_votes_;
   std::set<Address> written_off_;  // For the replicas that are opened later, as after a full disk.
   uint64_t ticks_ = 0;
   bool syncing_ = false;

@@ -57,13 +57,13 @@ bool Follower::agrees_at(Index index, Term term) const {
   return index <= std::max(agreed_, core_.commit) || core_.log.holds(index, term);
 }
 
-// A leader differs from what is committed here only if the group was restored without this replica. All that
-// the replica has is then of a history that the group has left, so it begins again as a blank one.
+// A leader differs from what is committed here only if more disks were damaged than the rule allows for. All
+// that the replica has is then of a history that the group has left, so it begins again as a blank one.
 bool Follower::forsake_if_contradicted(Index index, Term term) {
   Log& log = core_.log;
   if (index > core_.commit) return false;
   if (index < log.base() ? term <= log.term_at(log.base()) : term == log.term_at(index)) return false;
-  spdlog::warn("group {} was restored without this replica, whose copy is now replaced", core_.group);
+  spdlog::warn("group {} has lost entries that this replica had, whose copy is now replaced", core_.group);
   core_.state.clear_spare();
   core_.state.install_spare({}, log);
   core_.commit = agreed_ = reported_durable_ = 0;

@@ -23,8 +23,6 @@ Status Host::join_after(GroupId group, Milestone passed) { return driver_->join(
 
 Status Host::leave(GroupId group) { return driver_->leave(group); }
 
-bool Host::take_missed_vote(GroupId group) { return driver_->take_missed_vote(group); }
-
 void Host::write_off(const Address& member) { driver_->write_off(member); }
 
 void Host::propose(GroupId group, std::string command, Runtime::Reply done) {

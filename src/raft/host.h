@@ -23,9 +23,6 @@ struct HostOptions {
   // come here: the host waits for room, and then recovers as from a restart.
   std::function<void(const Error&)> stopped;
   Limits limits;
-  // Gives the first command of a leader whose group may have gone back in time: for want of a healthy
-  // majority, it was elected with a restored disk (seed.h), or mostly by empty and newly seeded ones.
-  std::function<std::string(GroupId, Term)> restore_command;
 };
 
 // Every replica of one process. They share one sync of the store, and one message to each other process.
@@ -51,9 +48,6 @@ class Host {
 
   // Stops the replica and erases its data. Only for a replica that a settled leader does not list.
   Status leave(GroupId group);
-
-  // Whether, since the last call, a candidate has asked for a vote in a group that had no replica here.
-  bool take_missed_vote(GroupId group);
 
   // Takes the operator's word that a member's disk is lost. Until it is heard from, or this process ends, a
   // quorum of all the voters needs only the others. It counts as one of the damaged minority meanwhile.

@@ -3,15 +3,7 @@
 namespace cw::raft::layout {
 namespace {
 
-enum Table : char {
-  kApplied = 'a',
-  kBase = 'b',
-  kFarewell = 'f',
-  kTerm = 'g',
-  kLog = 'l',
-  kRestored = 'r',
-  kState = 's'
-};
+enum Table : char { kApplied = 'a', kBase = 'b', kFarewell = 'f', kTerm = 'g', kLog = 'l', kState = 's' };
 
 std::string key(Table table, GroupId group) {
   std::string key(1, table);
@@ -25,7 +17,6 @@ std::string term_key(GroupId group) { return key(kTerm, group); }
 std::string base_key(GroupId group) { return key(kBase, group); }
 std::string applied_key(GroupId group) { return key(kApplied, group); }
 std::string farewell_key(GroupId group) { return key(kFarewell, group); }
-std::string restored_key(GroupId group) { return key(kRestored, group); }
 std::string entry_prefix(GroupId group) { return key(kLog, group); }
 std::string entry_key(GroupId group, Index index) { return entry_prefix(group) + number(index); }
 std::string state_prefix(GroupId group, bool slot) { return key(kState, group) + static_cast<char>(slot); }
@@ -49,7 +40,7 @@ Result<std::vector<GroupId>> list_groups(const View& store) {
 
 Batch erase_group(GroupId group) {
   Batch batch;
-  for (const Table table : {kApplied, kBase, kRestored, kTerm}) batch.erase(key(table, group));
+  for (const Table table : {kApplied, kBase, kTerm}) batch.erase(key(table, group));
   for (const Table table : {kLog, kState})
     batch.erase_range(key(table, group), prefix_end(key(table, group)));
   return batch;

@@ -10,7 +10,6 @@ std::string term_key(GroupId group);  // It exists for exactly the groups that t
 std::string base_key(GroupId group);
 std::string applied_key(GroupId group);
 std::string farewell_key(GroupId group);
-std::string restored_key(GroupId group);
 std::string entry_prefix(GroupId group);
 std::string entry_key(GroupId group, Index index);
 std::string state_prefix(GroupId group, bool slot);

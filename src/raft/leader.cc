@@ -4,9 +4,9 @@
 
 namespace cw::raft {
 
-Leader::Leader(Core& core, pb::Entry first) : core_(core) {
+Leader::Leader(Core& core) : core_(core) {
   match_peers_to_members();
-  first_index_ = append(std::move(first));
+  first_index_ = append({});
 }
 
 void Leader::tick(bool heartbeat) {

@@ -10,8 +10,7 @@ namespace cw::raft {
 // Leads a group for one term.
 class Leader {
  public:
-  // `first` begins its term.
-  Leader(Core& core, pb::Entry first);
+  explicit Leader(Core& core);
 
   void tick(bool heartbeat);
   // Takes an Ack or a ChunkAck of this term.

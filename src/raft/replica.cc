@@ -10,7 +10,6 @@ Replica::Replica(Store& store, GroupId group, Address self, uint64_t random, con
 Status Replica::load() {
   if (Status loaded = core_.log.load(); !loaded) return loaded;
   if (Status loaded = core_.state.load(); !loaded) return loaded;
-  if (Status loaded = core_.restored.load(); !loaded) return loaded;
   core_.commit = core_.state.applied();
   if (core_.commit < core_.log.base() || core_.commit > core_.log.last()) {
     return core_.state.view().condemn(fmt::format("the state of group {} does not fit its log", core_.group));
@@ -81,11 +80,10 @@ void Replica::receive(const Address& from, pb::Message& message) {
 void Replica::flush() {
   if (has_quorum(poll_)) campaign();
   if (core_.log.term_is_durable() && has_quorum(votes_)) {
-    leader_.emplace(core_, first_entry());
+    leader_.emplace(core_);
     poll_.reset();
     votes_.reset();
   }
-  if (!core_.recovering) core_.restored.set(false);
   if (follower_) follower_->flush();
   if (leader_) leader_->flush();
   if (leader_ && leader_->must_resign()) {
@@ -114,8 +112,6 @@ void Replica::campaign() {
   wait_ticks(kElectionTicks);
   roll_ = std::exchange(polled_, {});
   votes_ = ask_for_votes(false);
-  restored_voter_ = core_.restored.held();
-  empty_voters_.clear();
 }
 
 Address Replica::leader_address() const {
@@ -203,8 +199,6 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   const pb::VoteRequest& request = message.vote_request();
   const Log& log = core_.log;
   const bool willing = request.poll() ? !leader_ && loyal_ticks_ == 0 : may_vote_;
-  // A restored candidate is no exception, even for a replica that has left. That replica may be the only one
-  // on the candidate's list to know that the group lives on with other members.
   const bool up_to_date = Log::End(request.last_term(), request.last_index()) >= log.furthest_end();
   if (!willing || !up_to_date) return;
 
@@ -212,9 +206,8 @@ void Replica::on_vote_request(const Address& from, const pb::Message& message) {
   answer.set_term(message.term());
   answer.mutable_vote()->set_poll(request.poll());
   answer.mutable_vote()->set_candidate_boot(message.boot());
-  answer.mutable_vote()->set_blank(log.last() == 0);
-  answer.mutable_vote()->set_seeded(request.founded() && log.end().first <= kSeeded.term);
-  answer.mutable_vote()->set_restored(core_.restored.held());
+  // A founder that was seeded again has lost its disk, just as an empty one has.
+  answer.mutable_vote()->set_blank(log.last() == 0 || (request.founded() && log.end().first <= kSeeded.term));
   if (request.poll()) {
     // Stand aside for a moment, so that two polls do not both succeed and split the vote.
     if (from < core_.self) poll_.reset();
@@ -231,8 +224,6 @@ void Replica::on_vote(const Address& from, const pb::Message& message) {
   std::optional<Tally>& tally = poll ? poll_ : votes_;
   if (!tally || message.vote().candidate_boot() != core_.boot) return;
   if (poll) polled_[from] = message.boot();
-  restored_voter_ |= !poll && message.vote().restored();
-  if (!poll && (message.vote().blank() || message.vote().seeded())) empty_voters_.insert(from);
   const auto called = roll_.find(from);
   (*tally)[from] = Claim{.value = 1,
                          .recovering = message.recovering(),
@@ -245,19 +236,6 @@ bool Replica::has_quorum(const std::optional<Tally>& tally) const {
     const auto vote = tally->find(voter);
     return vote == tally->end() ? Claim{} : vote->second;
   }) > 0;
-}
-
-// A majority that is not recovering has all that was committed, whatever was done to the other disks.
-pb::Entry Replica::first_entry() const {
-  Tally healthy;
-  for (const auto& [voter, claim] : *votes_) {
-    if (!claim.recovering) healthy[voter] = claim;
-  }
-  pb::Entry entry;
-  const bool most_lost = 2 * std::ssize(empty_voters_) > core_.log.members().voters_size();
-  if ((restored_voter_ || most_lost) && !has_quorum(healthy) && core_.restore_command)
-    entry.set_command(core_.restore_command(core_.log.term()));
-  return entry;
 }
 
 }  // namespace cw::raft

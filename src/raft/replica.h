@@ -57,7 +57,6 @@ class Replica {
   void on_vote_request(const Address& from, const pb::Message& message);
   void on_vote(const Address& from, const pb::Message& message);
   bool has_quorum(const std::optional<Tally>& tally) const;
-  pb::Entry first_entry() const;
 
   Core core_;
   std::minstd_rand dice_;
@@ -77,8 +76,6 @@ class Replica {
   // was running then.
   Boots polled_;
   Boots roll_;
-  bool restored_voter_ = false;  // These two are of `votes_`.
-  std::set<Address> empty_voters_;
 };
 
 }  // namespace cw::raft

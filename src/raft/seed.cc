@@ -2,7 +2,6 @@
 
 #include "raft/layout.h"
 #include "raft/members.h"
-#include "raft/restore_mark.h"
 #include "raft/saved_state.h"
 
 namespace cw::raft {
@@ -22,7 +21,7 @@ void begin_log(Log& log, Term term, const std::vector<std::string>& commands) {
 
 // The log begins after entry 1, so that a blank replica must take a snapshot, which names the members.
 Status write_seed(Store& store, GroupId group, const Addresses& founders,
-                  const std::vector<std::string>& commands) {
+                  const std::vector<std::string>& commands, const std::function<Status()>& import) {
   const auto voters = checked_voters(founders);
   if (!voters) return voters.error();
   const auto term = store.get(layout::term_key(group));
@@ -31,6 +30,7 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
 
   // The term is written last, and the group exists only from then, so a crash here leaves no half of one.
   (void)store.write(layout::erase_group(group));
+  if (Status imported = import ? import() : Status(); !imported) return imported;
   pb::Position start;
   start.set_index(kSeeded.index);
   start.set_term(kSeeded.term);
@@ -45,18 +45,6 @@ Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk) {
   SavedState state(store, group);
   if (chunk.number() == 0) state.clear_spare();
   state.fill_spare(chunk);
-  return store.failure();
-}
-
-Status put_back(Store& store, GroupId group, uint64_t stamp, const std::optional<pb::Position>& copied) {
-  Log log(store, group, {});
-  if (copied) {
-    SavedState(store, group).install_spare(*copied, log);
-  } else if (Status loaded = log.load(); !loaded) {
-    return loaded;
-  }
-  RestoreMark(store, group).set(true);
-  log.set_term(std::max(stamp, std::max(log.term(), log.end().first) + kLeastTermLeap));
   return store.failure();
 }
 
@@ -77,8 +65,8 @@ Status write_blank(Store& store, GroupId group, Milestone passed) {
 }
 
 Status seed_group(Store& store, GroupId group, const Addresses& founders,
-                  const std::vector<std::string>& commands) {
-  const Status written = write_seed(store, group, founders, commands);
+                  const std::vector<std::string>& commands, const std::function<Status()>& import) {
+  const Status written = write_seed(store, group, founders, commands, import);
   return written ? store.sync() : written;
 }
 

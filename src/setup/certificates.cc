@@ -6,6 +6,7 @@
 #include "net/certificate.h"
 #include "os/clock.h"
 #include "os/files.h"
+#include "setup/incarnation_files.h"
 
 namespace cw::node {
 namespace {
@@ -48,6 +49,8 @@ bool can_sign(const DataFolder& data, const io::Authority& authority, const std:
 
 Status issue_with(const io::Authority& authority, const Settings& settings, Reissue reissue,
                   uint64_t least_enrolment = 0) {
+  const auto restore = read_last_restore(settings.data);
+  if (!restore) return restore.error();
   Servers servers;
   for (const NodeSettings& node : settings.nodes)
     servers[{node.spec().host(), node.host}].push_back(node.spec());
@@ -55,6 +58,7 @@ Status issue_with(const io::Authority& authority, const Settings& settings, Reis
   for (const auto& [server, nodes] : servers) {
     pb::Identity identity = identity_for(nodes, now, settings.certificate_life);
     identity.set_enrolment(least_enrolment);
+    identity.set_incarnation(restore->stamp());
     // `up` may be run with a stale copy of the settings, so only the operator's own act gives this right.
     identity.set_may_move(reissue != Reissue::kStale);
     bool current = reissue != Reissue::kAuthority;

@@ -25,6 +25,12 @@ struct DataFolder {
   Path unfinished() const { return root / "setup-unfinished"; }      // There only during the first set-up.
   Path authority_unfinished() const { return root / "authority-unfinished"; }  // While it is replaced.
   Path founding() const { return root / "founding"; }  // A hash of the settings that count only at first.
+  Path setup_lock() const { return root / "setup.lock"; }
+  Path cluster() const { return root / "cluster"; }  // This and the next four: incarnation_files.h.
+  Path incarnation() const { return root / "incarnation"; }
+  Path restoring() const { return root / "restoring"; }  // The next incarnation's set-up, until it is whole,
+  Path restored() const { return root / "restored"; }    // and then until it is in place.
+  Path before(uint64_t stamp) const { return root / ("before-" + std::to_string(stamp)); }
   Path operator_token() const { return root / "operator.token"; }
   Path tenant_token(const std::string& tenant) const {
     return root / "tenants" / (http::escape(tenant) + ".token");
@@ -46,6 +52,10 @@ struct DataFolder {
   Path pulse(const std::string& node) const { return state(node) / "pulse"; }  // A gateway's.
   // A founder's first command, until its first start has made its store from that.
   Path seed(const std::string& node) const { return state(node) / "seed"; }
+  // With the seed of a restore, the state of one of the founder's groups.
+  Path import(const std::string& node, uint32_t group) const {
+    return state(node) / ("seed-" + std::to_string(group));
+  }
   // What the operator leaves for a ledger node, until it has read them: a file for each address that is
   // written off, and the hash of a new operator's token.
   Path write_offs(const std::string& node) const { return state(node) / "written-off"; }

@@ -1,17 +1,27 @@
 #pragma once
 
 #include "control.pb.h"
+#include "raft/store.h"
 #include "setup/settings.h"
 
 // How a cluster's first ledger nodes get their stores. Set-up and bundles carry only a seed, from which a
 // node makes its store if it has none. So no copy of either can land on a live store.
 namespace cw::node {
 
-// Leaves the seed for each ledger node that it gives a replica. Sync the disk afterward.
+// Leaves the seed for each ledger node that it gives a replica. For a restore, each also gets its groups'
+// files, which must be at data.import("", group). Sync the disk afterward.
 Status sow(const DataFolder& data, const pb::ControlCommand& seed);
 
-// For a ledger node that is starting. Uses its seed if it has one and no store, and then removes the seed.
-Status found_store(const DataFolder& data, const std::string& node);
+// Makes the node's seed in `to` what it is in `from`, which may be none.
+Status copy_seed(const DataFolder& from, const DataFolder& to, const std::string& node);
+
+// For a ledger node that is starting with a certificate of that incarnation. A store of an earlier one is set
+// aside, and one of a later is refused. With no store left, the node uses its seed if it has one. The seed is
+// then removed.
+Result<std::unique_ptr<raft::Store>> open_store(const DataFolder& data, const std::string& node,
+                                                uint64_t incarnation);
+
+Result<uint64_t> incarnation_of(const raft::View& store);
 
 // Fails if the settings have moved a founder that still has its seed, since its bundle would found nothing.
 Status check_founders(const Settings& settings);

@@ -36,6 +36,16 @@ Status store(const std::filesystem::path& path, const Words& words) {
 
 }  // namespace
 
+Result<Words> read_bars(const DataFolder& data) { return read_marks(data); }
+
+std::optional<pb::Expulsion> bar_on(const Words& bars, const pb::NodeSpec& node) {
+  if (!is_barred(bars, node)) return std::nullopt;
+  pb::Expulsion expulsion;
+  expulsion.set_whole_server(std::ranges::count(bars, mark_of(node.host())) > 0);
+  expulsion.set_name(expulsion.whole_server() ? node.host() : node.name());
+  return expulsion;
+}
+
 Status list_gateways(const Settings& settings) {
   const Result<Words> marks = read_marks(settings.data);
   if (!marks) return marks.error();

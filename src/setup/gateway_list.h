@@ -22,4 +22,8 @@ std::function<Status()> undo_for_bars(const DataFolder& data);
 // The next set-up lists the server's gateways again.
 Status unbar_gateways(const DataFolder& data, const std::string& server);
 
+// What was put out from this folder and has not been admitted, and the part of that which covers a node.
+Result<std::vector<std::string>> read_bars(const DataFolder& data);
+std::optional<pb::Expulsion> bar_on(const std::vector<std::string>& bars, const pb::NodeSpec& node);
+
 }  // namespace cw::node

@@ -45,7 +45,7 @@ void Renewer::renew() {
 }
 
 // The certificate clock stands still while the cluster is down, and the clocks of a gateway's clients do not.
-// A restore takes it back, so a certificate is from the future only if the wall clock says so too.
+// A certificate is from the future only if the wall clock says so too.
 bool Renewer::is_due() const {
   const pb::Identity& own = runtime_.identity();
   const Nanos time = agent_.directory().trust().time();
@@ -57,8 +57,7 @@ bool Renewer::is_due() const {
 }
 
 // kConflict if the file holds a certificate that this node can take into use. One that is unreadable, stale
-// or says nothing new is no replacement. To be later is news, and so is to have no lapse: after a restore the
-// one in use may yet prove to have expired.
+// or says nothing new is no replacement. To be later is news.
 Status Renewer::check_unreplaced(const pb::Identity& own) const {
   if (const auto authority = io::read_file(authority_file_);
       authority && authority_ && *authority != *authority_)

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/text.h"
+#include "control/commands.h"
 #include "control/protocol.h"
 #include "control/seed.h"
 #include "control/token.h"
@@ -16,6 +17,7 @@
 #include "setup/chain_file.h"
 #include "setup/founding.h"
 #include "setup/gateway_list.h"
+#include "setup/incarnation_files.h"
 #include "setup/settings_file.h"
 
 namespace cw::node {
@@ -36,22 +38,7 @@ Status write_all(const Files& files) {
   return {};
 }
 
-Status sync_disk(const fs::path& folder) {
-  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return fail(Code::kIo, "cannot open {}", folder.string());
-  const bool synced = syncfs(descriptor) == 0;
-  close(descriptor);
-  return synced ? Status() : fail(Code::kIo, "cannot sync the disk of {}", folder.string());
-}
-
 std::string lines(const std::vector<std::string>& all) { return fmt::format("{}\n", fmt::join(all, "\n")); }
-
-std::string founding_hash(const Settings& settings) {
-  std::string text = fmt::format("{} {} {} {}", settings.groups, settings.replicas, settings.retention,
-                                 lines(settings.tenants));
-  for (const pb::ChainSpec& chain : settings.chains) text += chain.SerializeAsString();
-  return format_hex(control::hash_token(text));
-}
 
 uint64_t secret_number() {
   uint64_t number = 0;
@@ -92,16 +79,14 @@ Status found_cluster(const Settings& settings) {
     return fail(Code::kInvalid, "{} holds nodes' data, but {} is missing; restore it, or use another folder",
                 data.root.string(), data.authority().string());
   }
-  const auto authority = io::Authority::create();
-  if (!authority) return authority.error();
-  Files files{{data.authority(), authority->certificate_pem()}, {data.authority_key(), authority->key_pem()}};
-  const auto seed = plan_cluster(settings, files);
-  if (!seed) return seed.error();
-
   Status status = io::write_file(data.unfinished(), "");
   if (!status) return status;
   fs::remove_all(data.state(""));
-  status = write_all(files);
+  const auto seed = write_secrets(settings);
+  if (!seed) return seed.error();
+  control::ClusterState first;
+  control::execute(first, *seed);
+  status = io::write_file(data.cluster(), cluster_name(first), io::Sync::kNo);
   if (status) status = sow(data, *seed);
   if (status) status = sync_disk(data.root);
   if (status) fs::remove(data.unfinished());
@@ -122,9 +107,10 @@ Status change_authority(const Settings& settings) {
 
 Status set_up_locked(const Settings& settings, Reissue reissue) {
   const DataFolder& data = settings.data;
-  const auto lock = io::lock_file(data.root / "setup.lock");
+  const auto lock = io::lock_file(data.setup_lock());
   if (!lock) return lock.error();
-  Status status;
+  Status status = finish_restore(data);
+  if (!status) return status;
   if (is_there(data.unfinished()) || !is_there(data.authority())) {
     status = found_cluster(settings);
     reissue = Reissue::kStale;
@@ -149,14 +135,40 @@ Status write_bundle(const Settings& settings, const DataFolder& to, const std::v
     copies.emplace_back(from.identity(node.name), to.identity(node.name));
     if (node.role == Role::kLedger)
       copies.emplace_back(from.signing_key(node.name), to.signing_key(node.name));
-    fs::remove(to.seed(node.name));
-    if (is_there(from.seed(node.name))) copies.emplace_back(from.seed(node.name), to.seed(node.name));
+    if (Status sown = copy_seed(from, to, node.name); !sown) return sown;
   }
   for (const auto& [source, target] : copies) {
     if (Status made = io::make_folders(target.parent_path()); !made) return made;
     fs::copy_file(source, target, fs::copy_options::overwrite_existing);
   }
   return write_all({{to.settings(), format_nodes(nodes, settings.control)}});
+}
+
+}  // namespace
+
+Result<pb::ControlCommand> write_secrets(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  const auto authority = io::Authority::create();
+  if (!authority) return authority.error();
+  Files files{{data.authority(), authority->certificate_pem()}, {data.authority_key(), authority->key_pem()}};
+  auto seed = plan_cluster(settings, files);
+  const Status written = seed ? write_all(files) : Status();
+  return written ? seed : written.error();
+}
+
+Status sync_disk(const fs::path& folder) {
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return fail(Code::kIo, "cannot open {}", folder.string());
+  const bool synced = syncfs(descriptor) == 0;
+  close(descriptor);
+  return synced ? Status() : fail(Code::kIo, "cannot sync the disk of {}", folder.string());
+}
+
+std::string founding_hash(const Settings& settings) {
+  std::string text = fmt::format("{} {} {} {}", settings.groups, settings.replicas, settings.retention,
+                                 lines(settings.tenants));
+  for (const pb::ChainSpec& chain : settings.chains) text += chain.SerializeAsString();
+  return format_hex(control::hash_token(text));
 }
 
 Status catching_file_errors(const std::function<Status()>& work) {
@@ -166,8 +178,6 @@ Status catching_file_errors(const std::function<Status()>& work) {
     return Error{Code::kIo, error.what()};
   }
 }
-
-}  // namespace
 
 Status set_up(const Settings& settings, Reissue reissue) {
   if (Status sound = settings.check(); !sound) return sound;

@@ -12,6 +12,13 @@ Status set_up(const Settings& settings, Reissue reissue = Reissue::kStale);
 // Whether every node in the settings has what it needs to start, even if set_up() has failed.
 bool can_start(const Settings& settings);
 
+// The parts of that which a restore needs too. The first writes a new authority and tokens, and gives the
+// seed command that has them. Follow it with the last.
+Result<pb::ControlCommand> write_secrets(const Settings& settings);
+std::string founding_hash(const Settings& settings);
+Status catching_file_errors(const std::function<Status()>& work);
+Status sync_disk(const std::filesystem::path& folder);
+
 // Whether the tenants, chains, groups, replicas or retention differ from those that the cluster was made
 // with. Such a change has no effect.
 bool founding_changed(const Settings& settings);

@@ -26,8 +26,7 @@ TEST_F(Access, EachCallIsHeldToTheRolesInTheCallersCertificate) {
   const std::set<Method> reads{ledger::kReadVerdicts,  ledger::kReadFlows,     ledger::kPoll,
                                ledger::kReadSummaries, ledger::kReadIncidents, control::kStatus,
                                control::kCommand};
-  const std::set<Method> ledgers_own{raft::kDeliverMethod, control::kPresence, control::kRelay,
-                                     control::kListGroups};
+  const std::set<Method> ledgers_own{raft::kDeliverMethod, control::kPresence, control::kRelay};
   const std::set<Method> writes{ledger::kWrite, ledger::kReport};
   const std::map<std::string, std::vector<std::set<Method>>> refused{
       {"witness-1", {reads, ledgers_own, writes, {raft::kFindLeaderMethod}}},
@@ -219,18 +218,6 @@ TEST_F(EarlierCertificates, AMachineThatATapLeftCannotTakeItBack) {
   ASSERT_NO_FATAL_FAILURE(start());
   EXPECT_THAT(boot(false), IsDenied("a new bundle"));
   EXPECT_TRUE(boot(true));
-}
-
-TEST_F(EarlierCertificates, ARestartedTapThatWasServedUntilARestoreIsTakenBack) {
-  ASSERT_NO_FATAL_FAILURE(start());
-  pb::SyncRequest missed_restore;
-  missed_restore.set_restored_at(1);  // Any but the cluster's.
-  EXPECT_THAT(boot(false, missed_restore), IsDenied("a new bundle"));
-  pb::SyncRequest served;
-  served.mutable_mark()->set_revision(1);
-  EXPECT_THAT(boot(false, served), IsDenied("a new bundle"));
-  served.MergeFrom(missed_restore);
-  EXPECT_TRUE(boot(false, served));
 }
 
 TEST_F(Access, OnlyAChainsVerifierReadsItsLogs) {

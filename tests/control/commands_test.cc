@@ -366,22 +366,6 @@ TEST_F(Commands, ChainsGetDistinctKeysAndARepeatedRotationCountsOnce) {
   EXPECT_EQ(keys.size(), 4);
 }
 
-TEST_F(Commands, AStoredCommandOfAnEarlierEditionSkipsNoIdsAfterARestore) {
-  pb::ClusterSettings settings = state_.settings();
-  settings.set_restored_at(1'800'000'000 * kSecond);
-  state_.put(settings);
-  const auto id_under = [&](uint32_t edition) {
-    const uint32_t vni = 10 + edition;
-    Command command = stamped(apply({chain(fmt::format("chain-{}", vni), vni)}));
-    command.set_edition(edition);
-    EXPECT_EQ(execute(state_, command).error(), "");
-    return state_.chains().size();
-  };
-  EXPECT_EQ(id_under(0), 2);
-  EXPECT_EQ(id_under(1), 3);
-  EXPECT_EQ(id_under(kEdition), 1004);
-}
-
 TEST_F(Commands, HistoryIsBounded) {
   Command rotate;
   rotate.mutable_rotate_key()->set_name("web");
@@ -398,16 +382,6 @@ TEST_F(Commands, NameThatTwoTenantsUseNeedsItsTenant) {
   remove.mutable_remove_chain()->set_tenant("other");
   EXPECT_EQ(run(remove).error(), "");
   EXPECT_FALSE(web().removed());
-}
-
-TEST_F(Commands, AGroupThatARestoreLostDoesNotKeepChainsOutForGood) {
-  Command pulse;
-  pulse.mutable_recovery()->set_restored(true);
-  run(pulse);
-  EXPECT_THAT(run(apply({chain("mail", 2)})).error(), HasSubstr("after a restore"));
-  pulse.mutable_recovery()->clear_restored();
-  for (int beat = 0; beat < 60; ++beat) run(pulse);
-  EXPECT_EQ(run(apply({chain("mail", 2)})).added(), 1);
 }
 
 TEST_F(Commands, RemovedChainFreesItsNameAndVniOnceRetiredButNeverItsId) {

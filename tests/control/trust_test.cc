@@ -67,50 +67,6 @@ TEST(Trust, OnlyTheCertificateClockEndsACertificateAndNeverALedgers) {
   EXPECT_THAT(trust.standing({}).error().message, HasSubstr("names no node"));
 }
 
-control::Trust trust_after(Nanos restored_at, Nanos reached) {
-  control::Trust::RestoreTimes lost;
-  lost.Add()->set_restored_at(restored_at);
-  lost[0].set_time(reached);
-  control::Trust told;
-  told.learn(lost);
-  pb::SyncUpdate update;
-  told.tell(0, update);
-  control::Trust trust;
-  EXPECT_TRUE(trust.learn(update));
-  EXPECT_FALSE(trust.learn(update));
-  return trust;
-}
-
-TEST(Trust, ARenewalAfterARestoreDoesNotUndoAnExpiryInTheLostHistory) {
-  pb::Identity exit = identity_of(node_spec(pb::NodeSpec::EXIT, 0, "edge"), kSecond);
-  const Nanos end = exit.issued() + exit.life();
-  const Nanos restore = end + 100 * kSecond;
-  Nanos wall = restore;
-  for (int renewals = 0; renewals < 3; ++renewals, wall += 2 * exit.life()) {
-    control::note_lapse(exit, restore, wall);
-    exit.set_issued(wall);
-    EXPECT_FALSE(trust_after(0, end + 1).standing(exit, wall));
-    EXPECT_TRUE(trust_after(0, end).standing(exit, wall));         // The cluster was down when it lapsed.
-    EXPECT_TRUE(trust_after(restore, wall).standing(exit, wall));  // It was renewed in that history.
-  }
-}
-
-TEST(Trust, ACertificateThatIsNewByTheWallClockHasNotLapsed) {
-  pb::Identity exit = identity_of(node_spec(pb::NodeSpec::EXIT, 0, "edge"), kSecond);
-  control::note_lapse(exit, kSecond, 2 * kSecond);
-  EXPECT_TRUE(trust_after(0, 10 * exit.life()).standing(exit, 2 * kSecond));
-}
-
-TEST(Trust, KeepsTheClocksOfTheLatestHistories) {
-  control::Trust::RestoreTimes lost;
-  for (int i = 0; i < 40; ++i) lost.Add()->set_restored_at(i * 7 % 40);
-  control::Trust trust;
-  EXPECT_TRUE(trust.learn(lost));
-  EXPECT_FALSE(trust.learn(lost));
-  ASSERT_EQ(trust.lost_clocks().size(), 16);
-  for (int i = 0; i < 16; ++i) EXPECT_EQ(trust.lost_clocks()[i].restored_at(), 24 + i);
-}
-
 TEST(Expulsion, RotatesTheKeysOfChainsThatTheServerHasOrOnceHad) {
   Started fleet({.servers = 3}, 3);
   const Clocks clocks(fleet);

@@ -268,6 +268,7 @@ TEST_F(HostTest, FoundersToldAgainToFoundAGroupCannotReplaceItsHistory) {
 
   cluster->node(3).power_off();
   cluster->node(4).power_off();
+  const auto found_again = cluster->node(2).disk().image();
   for (int i = 0; i < 3; ++i) {
     restart_wiped(i);
     ASSERT_TRUE(cluster->host(i)->join(7, founders));
@@ -275,6 +276,10 @@ TEST_F(HostTest, FoundersToldAgainToFoundAGroupCannotReplaceItsHistory) {
   EXPECT_EQ(cluster->await_leader(7), -1);
   cluster->node(3).start();
   cluster->node(4).start();
+  EXPECT_EQ(cluster->await_leader(7), -1);  // Most disks are lost, so it is for the operator to restore.
+  cluster->node(2).kill();
+  cluster->node(2).disk().restore(found_again);
+  cluster->node(2).start();
   ASSERT_GE(cluster->await_health(7), 0);
   EXPECT_THAT(cluster->machine(0, 7)->commands(), ElementsAre("history"));
 }

@@ -307,79 +307,13 @@ TEST(Schedule, AWrittenOffReplicaStandsInForAnEmptyDiskAndLosesNothing) {
   EXPECT_FALSE(script.core(kB).recovering);
 }
 
-// Restores a replica from `image`, by a clock that shows `stamp`.
-void restore(Script& script, int i, const sim::Disk::Image& image, uint64_t stamp) {
-  script.disk(i).restore(image);
-  ASSERT_TRUE(put_back(script.disk(i), 0, stamp, std::nullopt) && script.disk(i).sync());
-  script.restart(i);
-  script.core(i).restore_command = [](Term) { return "restored"; };
-}
-
-TEST(Schedule, RestoredDisksElectTheBestLogWhateverTheirClocks) {
-  Script script(3);
-  const auto old_disk = script.disk(kC).image();
-  const Index x = script.propose(kA, "X");
-  script.talk({kA, kB});
-  restore(script, kA, sim::Disk::Image(script.disk(kA).image()), 5'000'000);
-  restore(script, kB, sim::Disk::Image(script.disk(kB).image()), 6'000'000);
-  restore(script, kC, old_disk, 9'000'000);
-  script.wait({kA, kB, kC});
-  EXPECT_TRUE(script.committed("restored"));
-  for (const int i : {kA, kB, kC}) {
-    EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
-    EXPECT_FALSE(script.core(i).recovering || script.core(i).restored.held());
-  }
-}
-
-TEST(Schedule, AHealthyMajorityRefillsARestoredDiskAndDeclaresNoRestore) {
-  Script script(3);
-  const auto old_disk = script.disk(kC).image();
-  const Index x = script.propose(kA, "X");
-  script.talk({kA, kB, kC});
-  for (const int i : {kA, kB}) script.core(i).restore_command = [](Term) { return "restored"; };
-  restore(script, kC, old_disk, 9'000'000);
-  script.wait({kA, kB, kC});
-  EXPECT_FALSE(script.committed("restored"));
-  EXPECT_EQ(*script.core(kC).state.view().get(std::to_string(x)), "X");
-}
-
 void erase_copy(Script& script, int i) {
   ASSERT_TRUE(script.core(i).log.erase() && write_blank(script.disk(i), 0) && script.disk(i).sync());
   script.restart(i);
 }
 
-// A leaves after the backup, and both of the members that stay are restored. Returns the backup.
-sim::Disk::Image restore_all_but_the_one_that_left(Script& script, bool erased) {
-  auto backup = script.disk(kB).image();
-  script[kA].leader()->change_members({"1", "2"});
-  script.wait({kA, kB, kC});
-  EXPECT_FALSE(is_voter(script.core(kA).log.members(), "0"));
-  if (erased) erase_copy(script, kA);
-  script.forget_history();
-  for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
-  script.wait({kA, kB, kC});
-  return backup;
-}
-
-TEST(Schedule, Open_N784_AReplicaThatHasLeftDoesNotBlockARestore) {
-  for (const bool erased : {false, true}) {
-    Script script(3);
-    restore_all_but_the_one_that_left(script, erased);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(script.committed("restored")), "restored");
-  }
-}
-
-TEST(Schedule, ARestoreGoesOnOnceTheReplicaThatLeftIsRestoredToo) {
-  for (const bool erased : {false, true}) {
-    Script script(3);
-    restore(script, kA, restore_all_but_the_one_that_left(script, erased), 5'000'000);
-    script.wait({kA, kB, kC});
-    EXPECT_TRUE(script.committed("restored")) << erased;
-  }
-}
-
 // They are a majority of the backup's list, but the group lives on without them.
-TEST(Schedule, ReplicasThatHaveLeftAreNoHealthyMajorityForARestoredDisk) {
+TEST(Schedule, ReplicasThatHaveLeftAreNoHealthyMajorityForAnOldDisk) {
   Script script(5);
   script[kA].leader()->change_members({"0", "1", "2"});
   script.wait({kA, kB, kC, kD, kE});
@@ -400,15 +334,14 @@ TEST(Schedule, ReplicasThatHaveLeftAreNoHealthyMajorityForARestoredDisk) {
   script.talk({kC, kD, kE});
   ASSERT_TRUE(script.committed("X"));
 
-  restore(script, kC, backup, 5'000'000);
+  script.restart_from(kC, backup);
   script.wait({kA, kB, kC});
   ASSERT_FALSE(script.leads(kC));
   script.wait({kA, kB, kC, kD, kE});
-  EXPECT_FALSE(script.committed("restored"));
   for (const int i : {kC, kD, kE}) EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
 }
 
-TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneRestoredDiskWithALaggard) {
+TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneOldDiskWithALaggard) {
   for (const bool erased : {false, true}) {
     Script script(4);
     script[kA].leader()->change_members({"0", "1", "2"});
@@ -422,7 +355,7 @@ TEST(Schedule, AReplicaThatHasLeftDoesNotElectOneRestoredDiskWithALaggard) {
     ASSERT_TRUE(script.committed("X"));
     if (erased) erase_copy(script, kA);
 
-    restore(script, kC, backup, 5'000'000);
+    script.restart_from(kC, backup);
     script.wait({kA, kB, kC});
     ASSERT_FALSE(script.leads(kC)) << erased;
     script.wait({kA, kB, kC, kD});
@@ -444,41 +377,30 @@ sim::Disk::Image move_on_from_a_backup(Script& script) {
   return backup;
 }
 
-TEST(Schedule, TwoRestoredOldMembersDoNotOverruleARunningMajority) {
+TEST(Schedule, TwoOldDisksDoNotOverruleARunningMajority) {
   for (const bool erased : {false, true}) {
     Script script(5);
     const auto backup = move_on_from_a_backup(script);
     const Index x = script.core(kD).commit;
     if (erased) erase_copy(script, kA);
-    for (const int i : {kB, kC}) restore(script, i, backup, 5'000'000);
+    for (const int i : {kB, kC}) script.restart_from(i, backup);
     script.wait({kA, kB, kC});
     ASSERT_FALSE(script.leads(kB) || script.leads(kC)) << erased;
     script.wait({kA, kB, kC, kD, kE});
-    EXPECT_FALSE(script.committed("restored"));
     for (const int i : {kC, kD, kE}) EXPECT_EQ(*script.core(i).state.view().get(std::to_string(x)), "X");
   }
 }
 
-TEST(Schedule, Open_N785_AWholeRestoredOldListDoesNotOverruleARunningMajority) {
-  Script script(5);
-  const auto backup = move_on_from_a_backup(script);
-  script.forget_history();
-  for (const int i : {kA, kB, kC}) restore(script, i, backup, 5'000'000);
-  script.wait({kA, kB, kC});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(script.committed("restored")), "restored");
-}
-
-TEST(Schedule, AMajorityThatIsSeededAgainDeclaresARestore) {
+TEST(Schedule, AMajorityThatIsSeededAgainElectsNoOne) {
   Script script(3);
   script.propose(kA, "X");
   script.talk({kA, kB, kC});
   script.restart(kA);
-  script.core(kA).restore_command = [](Term) { return "restored"; };
   sim::Disk seeded(1);
   ASSERT_TRUE(seed_group(seeded, 0, {"0", "1", "2"}));
   for (const int i : {kB, kC}) script.restart_from(i, seeded.image());
   script.wait({kA, kB, kC});
-  EXPECT_TRUE(script.leads(kA) && script.committed("restored"));
+  EXPECT_FALSE(script.leads(kA) || script.leads(kB) || script.leads(kC));
 }
 
 TEST(Schedule, AMajorityOfBlankDisksElectsNoOne) {

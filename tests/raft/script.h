@@ -29,7 +29,6 @@ class Script {
   sim::Disk& disk(int i) { return *disks_[i]; }
   bool leads(int i) { return replicas_[i]->leader() != nullptr; }
   bool committed(const std::string& command) const;
-  void forget_history() { committed_.clear(); }  // For a restore that is meant to lose some.
 
   void restart(int i);
   void restart_from(int i, const sim::Disk::Image& image);

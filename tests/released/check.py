@@ -92,7 +92,6 @@ class Released(unittest.TestCase):
 
     def test_a_backup_restores_whole_and_its_signer_stays(self) -> None:
         for cluster, answers in self.releases("backup.cwb"):
-            cluster.run("init", "cluster.toml", "--new-authority")
             for store in cluster.folder.glob("chainwitness-data/state/ledger-*"):
                 shutil.rmtree(store)
             cluster.run("restore", "backup.cwb", "--settings", "cluster.toml")

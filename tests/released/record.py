@@ -139,6 +139,8 @@ def main(programs: str, archive: str) -> None:
         (folder / "answers.json").write_text(json.dumps(record(Deployment(Path(programs), folder))))
         shutil.rmtree(folder / "chainwitness-data/logs")
         (folder / "chainwitness-data/ca.key").unlink()
+        for former in list(folder.rglob("*before-*")):
+            shutil.rmtree(former)
         for diary in list(folder.rglob("LOG*")):
             diary.unlink()
         with tarfile.open(archive, "w:xz") as out:

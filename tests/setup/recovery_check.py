@@ -108,6 +108,10 @@ class Recovery(unittest.TestCase):
         for name in names:
             shutil.rmtree(self.data / "state" / name)
 
+    def change_over(self, *names: str) -> None:
+        self.kill(*(name for name in names if name in self.nodes))
+        self.start(*names)
+
     def add_chain(self, name: str, vni: int) -> int:
         taps = ["--tagger", "tagger-1", "--exit", "exit-1", "--egress", f"127.0.0.1:{self.ports['egress']}"]
         self.run_ok("chain", "add", name, "--tenant", "acme", "--vni", vni, *taps)
@@ -147,26 +151,28 @@ class Recovery(unittest.TestCase):
         self.assertIn("verdicts_lost", [incident.get("reason") for incident in incidents])
         return verdicts
 
-    def test_a_backup_restores_every_ledger_twice_while_the_rest_run_on(self) -> None:
+    def test_a_backup_restores_every_ledger_twice(self) -> None:
         backup, signer = self.folder / "backup", self.run_ok("signer").strip()
         kept = self.wait_verdicts()
         self.run_ok("backup", backup)
         self.assertEqual(backup.stat().st_mode & 0o077, 0)
         self.assertIn("ledger-1 is running", self.attempt("restore", backup).stderr)
-        ids = []
+        ids = [self.add_chain("later", 200)]
         for _ in range(2):
-            token = self.run_ok("tenant", "add", "later").strip()
-            ids.append(self.add_chain("later", 200))
+            tokens = [self.run_ok("tenant", "add", "later"), (self.data / "operator.token").read_text()]
             shown = self.wait_verdicts()
             self.kill(*LEDGERS)
             self.erase(*LEDGERS[1:])
             self.run_ok("restore", backup)
-            self.start(*LEDGERS)
-            self.check_resumed(kept, shown)
+            self.change_over(*LEDGERS, *OTHERS)
+            wait_for("the lost chain's name", lambda: "acme/later" in self.attempt("status").stdout)
             self.assertEqual([chain["name"] for chain in self.objects("chains")], ["web"])
-            (self.folder / "token").write_text(token)
-            self.assertIn("unknown", self.attempt("chains", "--token-file", self.folder / "token").stderr)
-        self.assertLess(ids[0], ids[1])
+            ids.append(self.add_chain("later", 200))
+            self.check_resumed(kept, shown)
+            for token in tokens:
+                (self.folder / "token").write_text(token)
+                self.assertIn("unknown", self.attempt("chains", "--token-file", self.folder / "token").stderr)
+        self.assertEqual(ids, sorted(set(ids)))
 
         export = self.folder / "export"
         self.run_ok("export", "web", "--out", export)
@@ -175,6 +181,7 @@ class Recovery(unittest.TestCase):
         self.assertEqual(checked.returncode, 3)
         self.assertEqual(self.attempt("check-export", export, "--signer", "0" * 64).returncode, 1)
 
+        self.kill(*LEDGERS)
         whole = backup.read_bytes()
         flipped = whole[:99] + bytes([whole[99] ^ 1]) + whole[100:]
         for bad, cause in ((whole[:-40], "cut off"), (flipped, "damaged")):
@@ -194,22 +201,37 @@ class Recovery(unittest.TestCase):
         shutil.copytree(self.folder / "copy", self.data / "state", dirs_exist_ok=True)
         return kept, shown
 
-    def test_plain_copies_are_noticed_by_a_gateway(self) -> None:
-        kept, shown = self.put_back_copies()
-        self.start(*LEDGERS)
+    def check_stuck_until_restored_in_place(self, kept: list[Any], shown: list[Any]) -> None:
+        wait_for("the advice", lambda: "restore --in-place" in self.attempt("status").stdout)
+        self.assertEqual(self.objects("status")[0]["health"], "stuck")
+        wait_for("the refusal", lambda: "gone back in time" in self.attempt("observe", "web").stderr)
+        self.assertIn("gone back in time", self.attempt("tenant", "add", "later").stderr)
+        self.kill(*LEDGERS)
+        self.run_ok("restore", "--in-place")
+        self.change_over(*LEDGERS, *OTHERS)
         self.check_resumed(kept, shown)
 
-    def test_plain_copies_that_no_gateway_notices_are_stuck_until_restored_in_place(self) -> None:
+    def test_plain_copies_are_noticed_by_a_gateway(self) -> None:
+        kept, shown = self.put_back_copies()
+        self.kill("tagger-1", "exit-1", "verifier-1")
+        self.start(*LEDGERS)
+        self.check_stuck_until_restored_in_place(kept, shown)
+
+    def test_plain_copies_are_noticed_by_a_tap(self) -> None:
         kept, shown = self.put_back_copies()
         self.kill("gateway-1")
         self.erase("gateway-1")
         self.start(*LEDGERS, "gateway-1")
-        wait_for("the advice", lambda: "restore --in-place" in self.attempt("status").stdout)
-        self.assertEqual(self.objects("status")[0]["health"], "stuck")
-        self.kill(*LEDGERS)
+        self.check_stuck_until_restored_in_place(kept, shown)
+
+    def test_stores_restore_all_that_was_shown_though_one_is_old(self) -> None:
+        self.kill("ledger-1")
+        self.wait_verdicts()
+        shown = self.wait_verdicts()
+        self.kill(*LEDGERS[1:])
         self.run_ok("restore", "--in-place")
-        self.start(*LEDGERS)
-        self.check_resumed(kept, shown)
+        self.change_over(*LEDGERS, *OTHERS)
+        self.assertEqual(self.wait_verdicts()[: len(shown)], shown)
 
     def test_a_replica_that_is_gone_in_a_power_cut_is_written_off(self) -> None:
         shown = self.wait_verdicts()
@@ -221,14 +243,9 @@ class Recovery(unittest.TestCase):
         self.assertEqual(self.wait_verdicts()[: len(shown)], shown)
         wait_for("the loss", lambda: [status["health"] for status in self.objects("status")] == ["degraded"])
 
-    def test_an_operator_whose_token_a_restore_has_ended_gets_back_in(self) -> None:
-        self.run_ok("backup", self.folder / "backup")
+    def test_an_operator_who_has_lost_the_token_gets_back_in(self) -> None:
         self.run_ok("rotate-operator-token", self.folder / "token")
-        (self.folder / "token").replace(self.data / "operator.token")
-        self.kill("gateway-1", *LEDGERS)
-        self.erase("gateway-1", *LEDGERS)
-        self.run_ok("restore", self.folder / "backup")
-        self.start("gateway-1", *LEDGERS)
+        (self.folder / "token").unlink()
         wait_for("the refusal", lambda: "unknown" in self.attempt("status").stderr)
         self.run_ok("reset-operator-token", self.folder / "token")
         (self.folder / "token").replace(self.data / "operator.token")

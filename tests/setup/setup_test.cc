@@ -168,7 +168,7 @@ TEST_F(SetupTest, ABundleHoldsOneMachineAndGetsItsSeedUntilTheClusterHasRun) {
   const auto bundle = read_settings(DataFolder{folder_.path() / "first/b"}.settings());
   EXPECT_THAT(bundle->nodes, testing::ElementsAre(settings_.nodes[1]));
   EXPECT_TRUE(set_up(*bundle));
-  EXPECT_TRUE(found_store(bundle->data, "ledger-b"));
+  EXPECT_TRUE(open_store(bundle->data, "ledger-b", 0));
   EXPECT_TRUE(exists(bundle->data.store("ledger-b")) && !exists(bundle->data.seed("ledger-b")));
   EXPECT_FALSE(exists(DataFolder{folder_.path() / "again/b"}.seed("ledger-b")));
   for (const fs::path& secret :
@@ -183,11 +183,12 @@ TEST_F(SetupTest, NoBundleLandsOnALiveStore) {
   ASSERT_TRUE(io::write_file(data_.store("ledger-b") / "CURRENT", "first"));
   ASSERT_TRUE(write_bundles(settings_, folder_.path() / "bundles"));
   const DataFolder machine{folder_.path() / "machine"};
-  ASSERT_TRUE(io::write_file(machine.store("ledger-b") / "CURRENT", "live"));
+  raft::Batch live;
+  live.put("row", "live");
+  ASSERT_TRUE((*open_store(machine, "ledger-b", 0))->write(live));
   fs::copy(folder_.path() / "bundles/b", machine.root,
            fs::copy_options::recursive | fs::copy_options::overwrite_existing);
-  EXPECT_TRUE(found_store(machine, "ledger-b"));
-  EXPECT_EQ(*io::read_file(machine.store("ledger-b") / "CURRENT"), "live");
+  EXPECT_EQ(*(*open_store(machine, "ledger-b", 0))->get("row"), "live");
   EXPECT_FALSE(exists(machine.seed("ledger-b")));
 }
 
@@ -203,7 +204,7 @@ TEST_F(SetupTest, NoBundlesAreMadeThatCouldNeverFoundTheCluster) {
 TEST_F(SetupTest, ADamagedSeedFoundsNothing) {
   ASSERT_TRUE(set_up(settings_));
   fs::resize_file(data_.seed("ledger-a"), fs::file_size(data_.seed("ledger-a")) - 1);
-  EXPECT_THAT(found_store(data_, "ledger-a").error().message, HasSubstr("damaged"));
+  EXPECT_THAT(open_store(data_, "ledger-a", 0).error().message, HasSubstr("damaged"));
   EXPECT_FALSE(exists(data_.store("ledger-a")));
 }
 

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "control/protocol.h"
+#include "control/rollback.h"
 #include "control/token.h"
 #include "gateway/operator/listings.h"
 #include "gateway/operator/proto_json.h"
@@ -103,6 +104,8 @@ http::Handler OperatorApi::guarded(http::Handler handler) {
           "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
     }
     const auto principal = directory.authenticate(request.bearer_token());
+    if (directory.went_back() && (!principal || !request.target.ends_with("/operator/status")))
+      return responder->respond(http::error_response(503, std::string(control::kWentBackAdvice)));
     if (!principal) return responder->respond(http::error_response(401, "the token is missing or unknown"));
     if (!principal->is_operator) {
       return responder->respond(http::error_response(403, "this needs the operator's token, not a tenant's"));

@@ -126,12 +126,9 @@ Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::str
       found = chain;
     }
   }
-  if (found == nullptr) return fail(Code::kNotFound, "there is no chain named '{}'", name);
-  if (directory_.hides_loss(*found)) {
-    return fail(Code::kNotFound,
-                "the cluster was restored from a backup that lacks the latest chain named '{}'; an earlier "
-                "one has the id {}",
-                name, found->chain().id());
+  if (found == nullptr) {
+    return fail(Code::kNotFound, "there is no chain named '{}'{}", name,
+                directory_.restores().empty() ? "" : "; if there was, a restore from a backup has lost it");
   }
   return ChainRef::of(*found);
 }

@@ -4,6 +4,7 @@
 #include "gateway/tenant/api.h"
 #include "gateway/tenant/json_shape.h"
 #include "gateway/tenant/limits.h"
+#include "gateway/tenant/lost_time.h"
 
 namespace cw::node {
 
@@ -108,21 +109,24 @@ Status TenantApi::list_flows(Call& call) {
   if (Status valid = call.params.status(); !valid) return valid;
 
   const uint64_t list_end = directory_.find_chain(chain->id)->list_end();
-  ledger_.read<pb::FlowList>(
-      call.share(), chain->group, ledger::kReadFlows, query,
-      [this, id = chain->id, list_end, responder = call.responder](const auto& list, Nanos asked_at) {
-        if (!list) return respond(*responder, list.error());
-        const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
-        Json json{{"cursor", format_flows_cursor(id, *list)},
-                  {"more", list->more()},
-                  {"freshness", freshness_json(complete_at, runtime_.now())}};
-        if (list->expired()) json["expired"] = true;
-        if (list->lost() || list_end > list->next_sequence()) json["lost"] = true;
-        if (const auto newest = replacement_of(directory_, id)) json["replaced_by"] = *newest;
-        std::string body = dump(json);
-        add_flows(body, *list);
-        responder->respond({.body = std::move(body)});
-      });
+  ledger_.read<pb::FlowList>(call.share(), chain->group, ledger::kReadFlows, query,
+                             [this, id = chain->id, list_end, from = query.sequence(),
+                              responder = call.responder](const auto& list, Nanos asked_at) {
+                               if (!list) return respond(*responder, list.error());
+                               const Nanos complete_at = ledger_.complete_at(id, list->age(), asked_at);
+                               Json json{{"cursor", format_flows_cursor(id, *list)},
+                                         {"more", list->more()},
+                                         {"freshness", freshness_json(complete_at, runtime_.now())}};
+                               if (list->expired()) json["expired"] = true;
+                               if (list->lost() || list_end > list->next_sequence() ||
+                                   untold_loss(directory_, id, {}, from, list->next_sequence()).reached)
+                                 json["lost"] = true;
+                               if (const auto newest = replacement_of(directory_, id))
+                                 json["replaced_by"] = *newest;
+                               std::string body = dump(json);
+                               add_flows(body, *list);
+                               responder->respond({.body = std::move(body)});
+                             });
   return {};
 }
 

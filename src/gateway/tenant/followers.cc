@@ -1,5 +1,6 @@
 #include "gateway/tenant/followers.h"
 
+#include "gateway/tenant/lost_time.h"
 #include "gateway/tenant/params.h"
 #include "ledger/filter.h"
 #include "ledger/period.h"
@@ -166,7 +167,11 @@ void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
   stream->news_filter = ledger::for_news(stream->filter);
   stream->on_written = [this, weak = std::weak_ptr(stream)] { read_lagging(weak.lock()); };
   std::vector<VerdictStream::Place*> places;
-  for (VerdictStream::Place& place : stream->places) places.push_back(&place);
+  for (VerdictStream::Place& place : stream->places) {
+    places.push_back(&place);
+    if (untold_loss(ledger_.directory(), place.chain.id, stream->filter, place.next, UINT64_MAX).reached)
+      place.note_cut_short();
+  }
   join_groups(stream, std::move(places));
 }
 

@@ -1,6 +1,5 @@
 #include "gateway/tenant/incident_feed.h"
 
-#include "base/restore_stamp.h"
 #include "gateway/tenant/incident_json.h"
 #include "gateway/tenant/limits.h"
 #include "ledger/period.h"
@@ -41,7 +40,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const control::Directory& directory = ledger_.directory();
     const std::vector<const pb::ChainRecord*> chains = chains_of(directory, query_);
     offer_settings(chains);
-    note_lost_chains(directory);
+    note_restores(directory);
     std::map<Source, pb::IncidentQuery> groups;
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
     std::map<Source, std::set<ChainId>> retired;
@@ -76,14 +75,14 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
  private:
-  // They have no list to tell of it. Revisions leap to a restore's stamp, so a cursor shows whether it is
-  // older.
-  void note_lost_chains(const control::Directory& directory) {
-    const Nanos restored_at = directory.restored_at();
-    if (query_.filter.since() > restored_at || query_.cursor.at(kSettings) >= stamp_at(restored_at)) return;
-    for (const ChainId id : directory.lost_chains_of(query_.tenant)) {
-      if (!query_.chain || (query_.heirs && directory.took_name_of(id, *query_.chain)))
-        page_.cut_short.insert(id);
+  // A chain that a restore has lost has no list to tell of it. Revisions leap to the restore's stamp, so a
+  // cursor shows whether it is older.
+  void note_restores(const control::Directory& directory) {
+    for (const pb::Restore& restore : directory.restores()) {
+      page_.lost |=
+          query_.cursor.at(kSettings) < restore.stamp() && query_.filter.since() <= restore.lost_until();
+      uint64_t& position = offers_[kSettings].position;
+      position = std::max(position, std::min(restore.stamp(), directory.whole_revision()));
     }
   }
 

@@ -27,7 +27,7 @@ struct FeedPage {
   std::optional<FeedCursor> earlier;  // In a read of the newest: older matches may lie before this.
   bool expired = false;
   bool lost = false;
-  std::set<ChainId> cut_short;  // Chains whose lists have lost their ends or are gone, and cannot say so.
+  std::set<ChainId> cut_short;  // Chains whose lists have lost their ends, and cannot say so.
   std::set<Source> silent;      // The groups that did not answer.
   bool answered = false;        // By any group.
   Nanos ends_read_at = 0;       // When the last group said where its feed ends, or was given up on.

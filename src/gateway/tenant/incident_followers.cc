@@ -52,7 +52,7 @@ void IncidentFollowers::poll(const std::string& tenant) {
   feed_.read({tenant, true}, query, [this, tenant, &poll](const Result<FeedPage>& page) {
     if (page && poll.cursor) deliver(poll, *page);
     if (page && (poll.cursor || page->silent.empty())) poll.cursor = page->cursor;
-    if (!page && page.error().code == Code::kInvalid) poll.cursor.reset();  // The ledger was restored.
+    if (!page && page.error().code == Code::kInvalid) poll.cursor.reset();  // The ledger has gone back.
     for (const auto& stream : poll.streams) {
       if (!poll.cursor || !keeps_up(*stream, *poll.cursor))
         catch_up(stream, poll.cursor.value_or(FeedCursor()));
@@ -174,10 +174,6 @@ void IncidentFollowers::reach_back(const std::shared_ptr<IncidentStream>& stream
 
 void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream& stream) const {
   FeedQuery& query = stream.query_;
-  // Its reader asks again, and so learns what the name means now.
-  if (query.chain && ledger_.directory().is_lost(*query.chain))
-    return stream.end(
-        fail(Code::kUnavailable, "the cluster was restored from a backup that lacks this chain"));
   std::set<ChainId> own;
   if (query.chain) {
     for (const pb::ChainRecord* record : chains_of(ledger_.directory(), query))
@@ -202,9 +198,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;
   for (const ChainId id : page.cut_short) {
-    if (!query.chain || own.contains(id) ||
-        (query.heirs && ledger_.directory().took_name_of(id, *query.chain)))
-      stream.lost_ |= stream.cut_short_.insert(id).second;
+    if (!query.chain || own.contains(id)) stream.lost_ |= stream.cut_short_.insert(id).second;
   }
   if (page.more) return;
   if (page.silent.empty()) query.filter = ledger::for_news(query.filter);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "gateway/tenant/limits.h"
+#include "gateway/tenant/lost_time.h"
 #include "ledger/filter.h"
 #include "ledger/period.h"
 
@@ -48,14 +49,21 @@ class Search : public std::enable_shared_from_this<Search> {
         range_.taggers_time = ledger::moment_of(slice.age(), slice.clock());
     }
     if (std::exchange(first_, false)) {
+      asked_ = query_.filter();
+      // A date may be one that a fast tagger gave.
+      const Nanos fast = std::max<Nanos>(ledger::skew_of(slice.clock(), query_.wall()), 0);
+      if (asked_.since() > fast && !asked_.durations().since()) asked_.set_since(asked_.since() - fast);
       range_.skew = ledger::skew_of(slice);
       *query_.mutable_filter() = ledger::on_taggers_clock(query_.filter(), range_.skew);
     }
     range_.expired |= slice.expired();
     // No verifier is left to put the record of a loss into a retired chain's list.
-    range_.cut_short |= list_end_ > slice.next_sequence();
+    const bool is_short = list_end_ > slice.next_sequence();
+    const LostTime untold =
+        untold_loss(ledger_.directory(), query_.chain(), asked_, slice.from(), slice.next_sequence());
+    range_.cut_short |= is_short || untold.reached;
     range_.lost |= slice.lost() || range_.cut_short;
-    range_.lost_within |= slice.lost_within() || range_.cut_short;
+    range_.lost_within |= slice.lost_within() || is_short || untold.overlapped;
     range_.stepped |= slice.stepped();
     bytes_ += slice.page().size();
     advance(slice);
@@ -81,7 +89,8 @@ class Search : public std::enable_shared_from_this<Search> {
   pb::VerdictQuery query_;
   const VerdictsDone done_;
   const Nanos deadline_;
-  uint64_t list_end_ = 0;  // As it was known before the read, which is therefore not too early for it.
+  uint64_t list_end_ = 0;    // As it was known before the read, which is therefore not too early for it.
+  pb::VerdictFilter asked_;  // Its start is on this gateway's clock.
   bool first_ = true;
   size_t bytes_ = 0;
   VerdictRange range_;

@@ -7,7 +7,8 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              {.on_trust = reviewing_peers(runtime), .save = std::move(membership.save)}),
       gate_(runtime, agent_.directory()),
-      pulse_(runtime, agent_, membership.pulse, std::move(membership.save_pulse)),
+      pulse_(runtime, agent_, runtime.identity().incarnation(), membership.pulse,
+             std::move(membership.save_pulse)),
       operator_api_(runtime, agent_),
       tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }) {
   tenant_api_.add_routes(router_);
@@ -15,7 +16,7 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
   router_.add("GET", "/healthz", [this](const http::Request&, const std::shared_ptr<http::Responder>& out) {
     out->respond(health_response(health()));
   });
-  agent_.start(membership.cache);
+  agent_.start(membership.cache, runtime.identity().incarnation());
 }
 
 void GatewayNode::report(io::Metrics& metrics) {

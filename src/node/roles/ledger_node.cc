@@ -6,8 +6,6 @@
 #include "access/verdict_writes.h"
 #include "base/verdict_text.h"
 #include "control/protocol.h"
-#include "control/recovery.h"
-#include "ledger/restore.h"
 
 namespace cw::node {
 namespace {
@@ -18,13 +16,9 @@ std::unique_ptr<raft::StateMachine> make_verdict_machine(raft::GroupId, const ra
   return std::make_unique<ledger::Machine>(state);
 }
 
-void describe_group(const raft::StateMachine& state, const pb::Group& group, pb::Holdings& holdings) {
-  const auto& machine = static_cast<const ledger::Machine&>(state);
-  holdings.set_restored(machine.meta().restored());
-  if (!machine.chains().empty()) holdings.set_last_chain(machine.chains().rbegin()->first);
-  if (control::agrees_on_restore(group, holdings.restored())) return;
-  for (const auto& [id, chain] : machine.chains())
-    holdings.set_last_assignment(std::max(holdings.last_assignment(), chain.head().assignment()));
+ChainId last_chain_in(const raft::StateMachine& state) {
+  const ledger::Chains& chains = static_cast<const ledger::Machine&>(state).chains();
+  return chains.empty() ? 0 : chains.rbegin()->first;
 }
 
 void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
@@ -59,8 +53,7 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .limits = limits,
              .identity = runtime.identity(),
              .on_trust = reviewing_peers(runtime),
-             .restore_command = ledger::restore_command,
-             .describe = describe_group}),
+             .last_chain = last_chain_in}),
       service_(
           runtime, role_.host(), [this] { return retention(); },
           [this](ChainId chain) {

@@ -50,7 +50,7 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
                   },
               .save = confirming_once_able(*server_, std::move(membership.save))}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
-  agent_.start(membership.cache);
+  agent_.start(membership.cache, runtime.identity().incarnation());
   set_cached_chains();
 }
 

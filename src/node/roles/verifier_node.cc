@@ -22,7 +22,7 @@ VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify:
       gate_(runtime, agent_.directory()) {
   verifier_.limit_memory(memory_bytes);
   // A cached assignment may be stale. That is safe, since the ledger refuses its claim.
-  agent_.start(membership.cache);
+  agent_.start(membership.cache, runtime.identity().incarnation());
 }
 
 control::AgentHooks VerifierNode::hooks(control::SaveCache save) {

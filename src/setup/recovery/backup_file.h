@@ -37,6 +37,8 @@ class BackupReader {
  public:
   Status open(const std::filesystem::path& path);
 
+  std::string name() const { return path_.string(); }
+
   // Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read
   // once with no visitor first.
   Result<Nanos> read(const ChunkVisitor& visit = {});

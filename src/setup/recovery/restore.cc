@@ -1,226 +1,224 @@
 #include "setup/recovery/restore.h"
 
-#include <fmt/ranges.h>
-
-#include "base/restore_stamp.h"
-#include "control/memory.h"
+#include "control/incarnation.h"
 #include "control/protocol.h"
+#include "ledger/restore.h"
 #include "os/clock.h"
 #include "os/files.h"
-#include "raft/layout.h"
-#include "raft/log.h"
-#include "raft/seed.h"
-#include "setup/cache_file.h"
-#include "setup/recovery/backup_loader.h"
-#include "setup/recovery/running_members.h"
-#include "setup/recovery/write_offs.h"
-#include "store/rocks_store.h"
+#include "setup/founding.h"
+#include "setup/gateway_list.h"
+#include "setup/incarnation_files.h"
+#include "setup/setup.h"
 
 namespace cw::node {
 namespace {
 
 namespace fs = std::filesystem;
 
-struct Ledger {
-  const NodeSettings* node;
-  fs::path folder;
-  std::shared_ptr<void> lock;
-  std::unique_ptr<raft::Store> store;
+using Locks = std::vector<std::shared_ptr<void>>;
 
-  fs::path staging() const { return fs::path(folder) += ".restoring"; }
-};
+constexpr size_t kChunkBytes = 1 << 20;
 
-Result<std::vector<Ledger>> lock_ledgers(const Settings& settings, bool in_place) {
-  std::vector<Ledger> ledgers;
+Result<Locks> lock_folder(const Settings& settings) {
+  const DataFolder& data = settings.data;
+  auto own = io::lock_file(data.setup_lock());
+  if (!own) return own.error();
+  if (Status finished = finish_restore(data); !finished) return finished.error();
+  if (exists(data.authority()) && !exists(data.founding())) {
+    return fail(Code::kInvalid,
+                "{} is one machine's bundle. Run `restore` once, where you ran `init`, or with --settings in "
+                "a new folder if that one is lost",
+                data.root.string());
+  }
+  Locks locks{std::move(*own)};
   for (const NodeSettings& node : settings.nodes) {
-    if (node.role != Role::kLedger || (in_place && !exists(settings.data.store(node.name)))) continue;
-    auto lock = io::lock_file(settings.data.lock(node.name));
+    if (node.role != Role::kLedger || !exists(data.lock(node.name))) continue;
+    auto lock = io::lock_file(data.lock(node.name));
     if (!lock && lock.error().code == Code::kConflict)
       return fail(Code::kConflict, "{} is running; stop every ledger node first", node.name);
     if (!lock) return lock.error();
-    ledgers.push_back({&node, settings.data.store(node.name), std::move(*lock)});
+    locks.push_back(std::move(*lock));
   }
-  if (ledgers.empty())
-    return fail(Code::kNotFound, "{} has no ledger node to restore", settings.data.root.string());
-  return ledgers;
+  return locks;
 }
 
-Status open_at(const fs::path& folder, Ledger& ledger) {
-  auto store = io::open_rocks_store(folder);
-  if (!store) return store.error();
-  ledger.store = std::move(*store);
-  return {};
-}
-
-Result<std::vector<raft::GroupId>> note_restored(const Ledger& ledger, Restored& restored) {
-  auto groups = raft::layout::list_groups(*ledger.store);
-  restored.nodes.push_back(ledger.node->name);
-  if (groups && groups->empty()) restored.empty.push_back(ledger.node->name);
-  return groups;
-}
-
-// The cluster that a backup was taken of.
-struct Origin {
-  std::set<raft::Address> members;
-  CopyEnds ends;
-  pb::ClusterSettings settings;
-};
-
-Result<Origin> stage(BackupReader& backup, std::vector<Ledger>& ledgers, uint64_t stamp) {
-  Origin origin;
-  std::vector<BackupLoader> loaders;
-  for (Ledger& ledger : ledgers) {
-    fs::remove_all(ledger.staging());
-    if (Status opened = open_at(ledger.staging(), ledger); !opened) return opened.error();
-    loaders.emplace_back(*ledger.store, ledger.node->address(ledger.node->port));
-  }
-  const auto read = backup.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
-    for (const raft::pb::Row& row : chunk.rows()) {
-      if (group == control::kControlGroup && row.key() == control::settings_key() &&
-          !origin.settings.ParseFromString(row.value()))
-        return fail(Code::kInvalid, "the backup's settings are damaged");
-    }
-    for (BackupLoader& loader : loaders) {
-      if (Status added = loader.add(group, chunk); !added) return added;
-    }
-    return {};
-  });
-  if (!read) return read.error();
-  for (BackupLoader& loader : loaders) {
-    if (Status finished = loader.finish(stamp); !finished) return finished.error();
-  }
-  origin.members = loaders.front().members();
-  origin.ends = loaders.front().ends();
-  return origin;
-}
-
-// Empty if the node has none.
-pb::SyncUpdate cache_of(const Settings& settings, const Ledger& ledger) {
-  const auto cache = parse_message<pb::SyncUpdate>(CacheFile::read(settings.data.cache(ledger.node->name)));
-  return cache ? *cache : pb::SyncUpdate();
-}
-
-// Those through which this machine finds group 0, and its members as this machine's ledger nodes last heard
-// of them.
-raft::Addresses known_members(const Settings& settings, const std::vector<Ledger>& ledgers) {
-  raft::Addresses known = settings.control;
-  if (const auto founders = io::read_words(settings.data.control()))
-    known.insert(known.end(), founders->begin(), founders->end());
-  for (const Ledger& ledger : ledgers) {
-    const pb::SyncUpdate cache = cache_of(settings, ledger);
-    if (cache.groups().empty()) continue;
-    for (const pb::GroupMember& member : cache.groups(0).members()) known.push_back(member.address());
-  }
-  return known;
-}
-
-// The node that heard of group 0 last does the asking.
-Status check_stopped(const Settings& settings, const std::vector<Ledger>& ledgers, const CopyEnds& copies) {
-  const Ledger& asker = *std::ranges::max_element(ledgers, {}, [&](const Ledger& ledger) {
-    const pb::SyncUpdate cache = cache_of(settings, ledger);
-    return cache.groups().empty() ? 0 : cache.groups(0).revision();
-  });
-  return check_none_runs_on(copies,
-                            {.credentials = settings.data.credentials(asker.node->name),
-                             .cache = cache_of(settings, asker),
-                             .known = known_members(settings, ledgers),
-                             .written_off = waiting_write_offs(settings.data.write_offs(asker.node->name))});
-}
-
-Status add_ends(const Ledger& ledger, const std::vector<raft::GroupId>& groups, CopyEnds& ends) {
-  for (const raft::GroupId group : groups) {
-    raft::Log log(*ledger.store, group, {});
-    if (Status loaded = log.load(); !loaded) return loaded;
-    if (log.last() > 0) ends.emplace(group, log.position_at(log.last()));
-  }
-  return {};
-}
-
-Status mark_restored(raft::Store& store, uint64_t stamp) {
-  const auto groups = raft::layout::list_groups(store);
-  if (!groups) return groups.error();
-  for (const raft::GroupId group : *groups) {
-    if (Status put = raft::put_back(store, group, stamp, std::nullopt); !put) return put;
-  }
-  return store.sync();
-}
-
-Status restore_in_place(const Settings& settings, std::vector<Ledger>& ledgers, uint64_t stamp,
-                        Restored& restored) {
-  CopyEnds ends;
-  for (Ledger& ledger : ledgers) {
-    if (Status opened = open_at(ledger.folder, ledger); !opened) return opened;
-    const auto groups = note_restored(ledger, restored);
-    if (Status added = groups ? add_ends(ledger, *groups, ends) : groups.error(); !added) return added;
-  }
-  if (Status stopped = check_stopped(settings, ledgers, ends); !stopped) return stopped;
-  for (const Ledger& ledger : ledgers) {
-    if (Status marked = mark_restored(*ledger.store, stamp); !marked) return marked;
-  }
-  return {};
-}
-
-// A machine that had no replica then must still give up its store, or its later copy would win an election.
-// But the backup must be its own cluster's.
-bool is_later_member(const Settings& settings, const std::vector<Ledger>& ledgers, const Origin& origin) {
-  const auto is_stranger = [&](const Ledger& ledger) {
-    return control::is_of_another_cluster(origin.settings, cache_of(settings, ledger).memory().mark());
+// A folder of release 0.4.0 or earlier, or a new one, does not name its cluster.
+Status check_own_cluster(const Settings& settings, const control::ClusterState& state) {
+  const auto own = io::read_trimmed(settings.data.cluster());
+  const auto is_in_backup = [&](const NodeSettings& node) {
+    const pb::NodeRecord* known = state.node(node.name);
+    return known != nullptr && known->spec().rpc_address() == node.address(node.port);
   };
-  return std::ranges::none_of(ledgers, is_stranger) &&
-         std::ranges::any_of(known_members(settings, ledgers),
-                             [&](const raft::Address& known) { return origin.members.contains(known); });
+  if (own ? *own == cluster_name(state) : std::ranges::any_of(settings.nodes, is_in_backup)) return {};
+  return fail(Code::kConflict, "the backup {}; to restore it here all the same, add --force",
+              own ? fmt::format("is of another cluster than {}", settings.data.root.string())
+                  : "has none of the settings' nodes at its address, and may be of another cluster");
 }
 
-Status restore_from(const Settings& settings, BackupReader& backup, std::vector<Ledger>& ledgers,
-                    uint64_t stamp, Restored& restored) {
-  const auto origin = stage(backup, ledgers, stamp);
-  if (!origin) return origin.error();
-  for (Ledger& ledger : ledgers) {
-    if (const auto groups = note_restored(ledger, restored); !groups) return groups.error();
-    ledger.store.reset();
-  }
-  if (restored.empty == restored.nodes && !is_later_member(settings, ledgers, *origin)) {
-    return fail(Code::kInvalid, "no ledger node here has an address that the backup's had: {}",
-                fmt::join(origin->members, ", "));
-  }
-  if (Status stopped = check_stopped(settings, ledgers, origin->ends); !stopped) return stopped;
-  for (const Ledger& ledger : ledgers) {
-    if (exists(ledger.folder)) {
-      fs::rename(ledger.folder, restored.set_aside.emplace_back(fs::path(ledger.folder) +=
-                                                                fmt::format(".before-{}", stamp)));
-    }
-    if (Status moved = io::rename_synced(ledger.staging(), ledger.folder); !moved) return moved;
-  }
+// Whoever was out in the backup, or has been put out from this folder, gets no certificate and stays out.
+Status leave_out_expelled(control::ClusterState& state, Restored& restored) {
+  const auto bars = read_bars(restored.members.data);
+  if (!bars) return bars.error();
+  std::erase_if(restored.members.nodes, [&](const NodeSettings& node) {
+    if (const std::optional<pb::Expulsion> expulsion = bar_on(*bars, node.spec())) state.put(*expulsion);
+    if (!state.trust().is_out(node.spec())) return false;
+    restored.expelled.push_back(node.name);
+    return true;
+  });
   return {};
 }
 
-Result<Restored> restore(const Settings& settings, BackupReader* backup) {
-  Restored restored;
-  if (backup != nullptr) {
-    const auto made_at = backup->read();
-    if (!made_at) return made_at.error();
-    restored.backed_up_at = *made_at;
+// Gives the greatest stamp in them.
+Result<uint64_t> write_verdict_groups(const Salvage& salvage, const DataFolder& draft) {
+  uint64_t stamp = 0;
+  std::map<raft::GroupId, BackupWriter> files;
+  const Status read = salvage.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
+    for (const raft::pb::Row& row : chunk.rows())
+      stamp = std::max(stamp, ledger::stamp_in(row.key(), row.value()));
+    if (chunk.number() == 0) {
+      files.erase(group);
+      fs::remove(draft.import("", group));
+      if (Status opened = files[group].open(draft.import("", group), 0); !opened) return opened;
+    }
+    if (Status added = files.at(group).add(group, chunk); !added || !chunk.last()) return added;
+    const auto size = files.extract(group).mapped().finish();
+    return size ? Status() : size.error();
+  });
+  return read ? Result<uint64_t>(stamp) : read.error();
+}
+
+Status write_rows(const raft::View& rows, raft::GroupId group, const DataFolder& draft) {
+  BackupWriter file;
+  Status status = file.open(draft.import("", group), 0);
+  raft::pb::Chunk chunk;
+  size_t bytes = 0;
+  const Status scanned = rows.scan("", "", [&](std::string_view key, std::string_view value) {
+    raft::pb::Row& row = *chunk.add_rows();
+    row.set_key(key.data(), key.size());
+    row.set_value(value.data(), value.size());
+    if ((bytes += key.size() + value.size()) < kChunkBytes) return true;
+    if (status) status = file.add(group, chunk);
+    chunk.clear_rows();
+    chunk.set_number(chunk.number() + 1);
+    bytes = 0;
+    return true;
+  });
+  chunk.set_last(true);
+  if (status) status = scanned ? file.add(group, chunk) : scanned;
+  const auto size = status ? file.finish() : status.error();
+  return size ? Status() : size.error();
+}
+
+// The founders need only the groups' members and first commands, and get no secret but the imports.
+pb::ControlCommand founders_seed(const pb::ControlCommand& founding, const Salvage& salvage, uint64_t stamp) {
+  pb::ControlCommand command;
+  pb::ClusterSeed& seed = *command.mutable_seed();
+  *seed.mutable_groups() = founding.seed().groups();
+  seed.set_incarnation(stamp);
+  for (const pb::Group& group : seed.groups()) {
+    if (group.id() == control::kControlGroup) continue;
+    auto& first = *(*seed.mutable_first_commands())[group.id()].mutable_commands();
+    if (salvage.has(group.id()))
+      first.Assign(salvage.commands(group.id()).begin(), salvage.commands(group.id()).end());
+    first.Add(ledger::restore_command(stamp));
   }
-  const uint64_t stamp = stamp_at(std::max(io::wall_now(), restored.backed_up_at.value_or(0)));
-  auto ledgers = lock_ledgers(settings, backup == nullptr);
-  if (!ledgers) return ledgers.error();
-  const Status status = backup == nullptr ? restore_in_place(settings, *ledgers, stamp, restored)
-                                          : restore_from(settings, *backup, *ledgers, stamp, restored);
-  for (Ledger& ledger : *ledgers) {
-    ledger.store.reset();
-    fs::remove_all(ledger.staging());
+  return command;
+}
+
+Status write_groups(const Salvage& salvage, const control::ClusterState& state, const DataFolder& draft,
+                    bool force, control::Past& past) {
+  for (const auto& [id, group] : state.groups()) {
+    if (salvage.has(id)) continue;
+    if (!force) {
+      return fail(Code::kNotFound,
+                  "there is no copy of group {} here; name a backup or more stores too, or give its verdicts "
+                  "up with --force",
+                  id);
+    }
+    if (Status written = write_rows(raft::MemoryStore(), id, draft); !written) return written;
   }
-  return status ? Result<Restored>(restored) : status.error();
+  const auto stamp = write_verdict_groups(salvage, draft);
+  if (stamp) past.last_stamp = *stamp;
+  return stamp ? Status() : stamp.error();
+}
+
+// Writes the whole new set-up into `draft`.
+Status make_draft(const Salvage& salvage, const DataFolder& draft, bool force, Restored& restored) {
+  const DataFolder& data = restored.members.data;
+  control::ClusterState state;
+  raft::MemoryStore rows;
+  Status status = salvage.load_state(state, rows);
+  if (status && !force) status = check_own_cluster(restored.members, state);
+  if (status) status = leave_out_expelled(state, restored);
+  const auto last = status ? read_last_restore(data) : status.error();
+  if (!last) return last.error();
+
+  Settings settings = restored.members;
+  settings.data = draft;
+  settings.groups = state.groups().size() - 1;
+  settings.chains.clear();
+  settings.tenants.clear();
+  for (const auto& [name, tenant] : state.tenants()) {
+    if (!tenant.removed()) settings.tenants.push_back(name);
+  }
+  const auto founding = write_secrets(settings);
+  if (!founding) return founding.error();
+
+  control::Past past{.backed_up_at = salvage.made_at(), .last_restore = *last};
+  status = write_groups(salvage, state, draft, force, past);
+  const auto restore =
+      status ? control::plan_restore(state, past, io::wall_now(), founding->id()) : status.error();
+  if (!restore) return restore.error();
+  if (Status reborn = control::reincarnate(state, *restore, *founding); !reborn) return reborn;
+  raft::Batch changes;
+  state.flush(changes);
+  status = rows.write(changes);
+  if (status) status = write_rows(rows, control::kControlGroup, draft);
+  if (status) status = sow(draft, founders_seed(*founding, salvage, restore->stamp()));
+  if (status) status = write_last_restore(draft, *restore);
+  if (status) status = io::write_file(draft.founding(), founding_hash(restored.members));
+  if (status) status = io::write_file(draft.cluster(), cluster_name(state));
+  if (status) status = issue_certificates(settings, Reissue::kLedgers);
+
+  restored.restore = *restore;
+  restored.tenants = settings.tenants.size();
+  restored.chains = state.chains_by_name().size();
+  std::set<std::string_view> listed;
+  for (const NodeSettings& node : settings.nodes) listed.insert(node.name);
+  for (const auto& [name, node] : state.nodes()) {
+    if (!listed.contains(name)) restored.absent.push_back(name);
+  }
+  return status ? sync_disk(draft.root) : status;
+}
+
+Status restore_locked(const std::function<Status(Salvage&)>& gather, bool force, Restored& restored) {
+  const DataFolder data = restored.members.data;
+  const auto locks = lock_folder(restored.members);
+  if (!locks) return locks.error();
+  const DataFolder draft{data.restoring()};
+  fs::remove_all(draft.root);
+  Salvage salvage;
+  Status status = gather(salvage);
+  if (status) status = make_draft(salvage, draft, force, restored);
+  if (!status) {
+    fs::remove_all(draft.root);
+    return status;
+  }
+  if (exists(data.authority())) restored.kept = data.before(restored.restore.stamp());
+  forget_seeds(data);
+  status = io::rename_synced(draft.root, data.restored());
+  if (status) status = finish_restore(data);
+  return status ? list_gateways(restored.members) : status;
 }
 
 }  // namespace
 
-Result<Restored> restore_ledgers(const Settings& settings, BackupReader* backup) {
-  try {
-    return restore(settings, backup);
-  } catch (const fs::filesystem_error& error) {
-    return Error{Code::kIo, error.what()};
-  }
+Result<Restored> restore(const Settings& settings, const std::function<Status(Salvage&)>& gather,
+                         bool force) {
+  if (Status sound = settings.check(); !sound) return sound.error();
+  Restored restored{.members = settings};
+  const Status status = catching_file_errors([&] { return restore_locked(gather, force, restored); });
+  return status ? Result<Restored>(std::move(restored)) : status.error();
 }
 
 }  // namespace cw::node

@@ -1,20 +1,27 @@
 #pragma once
 
-#include "setup/recovery/backup_file.h"
+#include "setup/recovery/salvage.h"
 #include "setup/settings.h"
 
+// Makes the set-up folder that of a new incarnation (control/incarnation.h). It touches no node's store or
+// cache: a node changes over when it starts with its new certificate.
 namespace cw::node {
 
 struct Restored {
-  std::vector<std::string> nodes;
-  std::vector<std::string> empty;                // Those of them that have no replica.
-  std::vector<std::filesystem::path> set_aside;  // Their former stores.
-  std::optional<Nanos> backed_up_at;
+  pb::Restore restore;
+  Settings members;                   // The settings without the nodes that stay out.
+  std::vector<std::string> expelled;  // Those nodes.
+  std::vector<std::string> absent;    // The taps that chains name and the settings lack.
+  size_t tenants = 0;
+  size_t chains = 0;
+  std::optional<std::filesystem::path> kept;  // Where the folder's former authority and tokens are.
 };
 
-// Makes each ledger node in the settings a restored one (raft::put_back) that holds the backup, or with no
-// backup what its own store holds. They must be stopped, and so must the rest (running_members.h). A bad
-// backup changes nothing, and a run that is cut short can be repeated.
-Result<Restored> restore_ledgers(const Settings& settings, BackupReader* backup);
+// `gather` runs once the folder's own ledger nodes are known to be stopped. With `force` it takes a backup
+// that seems to be another cluster's, and founds a group of which there is no copy as an empty one.
+//
+// A run that fails changes nothing. One that is killed has either changed nothing, or is finished by the next
+// restore or set-up.
+Result<Restored> restore(const Settings& settings, const std::function<Status(Salvage&)>& gather, bool force);
 
 }  // namespace cw::node

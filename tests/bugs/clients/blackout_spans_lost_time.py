@@ -26,7 +26,7 @@ def body(cluster):
     back_up(cluster) if RESTORE else cluster.kill("verifier-1")
     send(lambda n: packet(100, 2000 + n), 100, 32)
     if RESTORE and not CONTROL:
-        restore(cluster)
+        token = restore(cluster)
     if not RESTORE:
         if not CONTROL:
             cluster.kill("tagger-1")

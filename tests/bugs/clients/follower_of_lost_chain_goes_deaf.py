@@ -23,7 +23,7 @@ def body(cluster):
     follower = cluster.spawn(token, "incidents", "--chain", "web", "--follow", "--cursor-file", cluster.path("place"))
     out, err = lines_of(follower.stdout), lines_of(follower.stderr)
     send(lambda n: packet(100, n), 100, 3)
-    restore(cluster)
+    token = restore(cluster)
     time.sleep(4)
     if not CONTROL:
         cluster.add_chain("a", "web", 100)

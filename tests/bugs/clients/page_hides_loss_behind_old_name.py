@@ -1,10 +1,10 @@
 """A chain `web` was removed before the backup. Afterwards a new `web` is added, and has a packet altered. The backup
-is restored. The API now refuses the name (N1038).
+is restored.
 
 The page's view of `web` must tell of the loss too, or refuse. Control: the old chain had another name.
 Needs Chromium and selenium.
 """
-# Open: N1123
+# Fixed: N1123
 
 import time
 
@@ -26,7 +26,7 @@ def body(cluster):
     time.sleep(3)
     send(lambda n: packet(100, n, act=MODIFY * (n == 200)), 100, 3)
     wait_for(lambda: get(token, "/v1/incidents?type=tampering&chain=web")["incidents"], 10, "the finding")
-    restore(cluster)
+    token = restore(cluster)
     time.sleep(4)
     with signed_in(token, "chain=web") as text:
         time.sleep(4)

@@ -3,7 +3,7 @@
 A period that begins 10 s after the chain is back has lost nothing, and must not say so.
 Control: the chain is added before the backup.
 """
-# Open: N1039
+# Fixed: N1039
 
 import time
 
@@ -21,7 +21,7 @@ def body(cluster):
     if not CONTROL:
         cluster.add_chain("a", "web", 100)
     time.sleep(3)
-    restore(cluster)
+    token = restore(cluster)
     time.sleep(4)
     if not CONTROL:
         cluster.add_chain("a", "web", 100)

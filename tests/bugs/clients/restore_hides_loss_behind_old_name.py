@@ -24,7 +24,7 @@ def body(cluster):
     send(lambda n: packet(100, n, act=MODIFY * (n == 200)), 100, 4)
     until = stamp(time.time())
     wait_for(lambda: get(token, "/v1/incidents?type=tampering&chain=web")["incidents"], 10, "the finding")
-    restore(cluster)
+    token = restore(cluster)
     time.sleep(6)
     silent = {}
     for words in (

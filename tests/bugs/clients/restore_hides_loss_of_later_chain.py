@@ -8,16 +8,15 @@ Each answer must say that a restore has taken part of that period. Control: the 
 import time
 
 from harness import CONTROL, MODIFY, get, main, packet, send, stamp, wait_for
-
-LEDGERS = ["ledger-1", "ledger-2", "ledger-3"]
+from restores import back_up, restore
 
 
 def body(cluster):
-    token, other = cluster.add_tenant("a"), cluster.add_tenant("b")
+    token = cluster.add_tenant("a")
     if CONTROL:
         cluster.add_chain("a", "web", 100)
         time.sleep(3)
-    cluster.run("backup", cluster.path("monday.cwb"))
+    back_up(cluster)
     if not CONTROL:
         cluster.add_chain("a", "web", 100)
     time.sleep(3)
@@ -25,18 +24,12 @@ def body(cluster):
     send(lambda n: packet(100, n, act=MODIFY * (n == 200)), 100, 5)
     until = stamp(time.time())
     wait_for(lambda: get(token, "/v1/incidents?type=tampering")["incidents"], 10, "the finding")
-    for node in LEDGERS:
-        cluster.kill(node)
-    cluster.run("restore", cluster.path("monday.cwb"))
-    for node in LEDGERS:
-        cluster.start(node)
-    cluster.wait_healthy()
+    token = restore(cluster)
     time.sleep(5)
     silent = []
     if not get(token, f"/v1/incidents?type=tampering&since={since}").get("lost"):
         silent.append("incidents, before the chain is back")
     assert "lost" not in get(token, f"/v1/incidents?since={stamp(time.time())}")
-    assert "lost" not in get(other, "/v1/incidents")
     if not CONTROL:
         cluster.add_chain("a", "web", 100)
     time.sleep(8)

@@ -1,4 +1,4 @@
-"""A restore loses a chain that had a packet altered. The ledger machines come back with clocks an hour slow. The chain
+"""A restore loses a chain that had a packet altered. The operator's machine and the ledgers' have clocks an hour slow. The chain
 is added again, their clocks are put right, they restart in turn, and then its first packets come.
 The tagger's clock is right throughout.
 
@@ -11,7 +11,7 @@ import time
 
 from clocks import faked, set_clock, under
 from harness import CONTROL, MODIFY, get, main, packet, send, stamp, wait_for
-from restores import LEDGERS, back_up
+from restores import LEDGERS, back_up, restore
 
 
 def body(cluster):
@@ -26,13 +26,9 @@ def body(cluster):
     search = f"/v1/chains/web/verdicts?verdict=tampered&since={since}&until={until}"
     wait_for(lambda: get(token, search)["verdicts"], 10, "the finding")
 
-    for node in LEDGERS:
-        cluster.kill(node)
     set_clock(cluster, 0 if CONTROL else -3600)
     clock = faked(FAKETIME_TIMESTAMP_FILE=cluster.path("clock"), FAKETIME_CACHE_DURATION="1")
-    under(clock, lambda: cluster.run("restore", cluster.path("monday.cwb")))
-    under(clock, lambda: [cluster.start(node) for node in LEDGERS])
-    cluster.wait_healthy()
+    token = restore(cluster, lambda node, job: under(clock if node in (None, *LEDGERS) else {}, job))
     time.sleep(4)
     cluster.add_chain("a", "web", 100)
     time.sleep(2)

@@ -8,7 +8,7 @@ Needs libfaketime.
 
 import time
 
-from clocks import restart_on_clock
+from clocks import faked, restart_on_clock, under
 from harness import CONTROL, MODIFY, get, main, packet, send, wait_for
 from restores import back_up, restore
 
@@ -26,7 +26,8 @@ def body(cluster):
     since, until = shown["first_time"], shown["last_time"]
 
     restored = time.monotonic()
-    restore(cluster)
+    clock = faked(FAKETIME_TIMESTAMP_FILE=cluster.path("clock"), FAKETIME_CACHE_DURATION="1")
+    token = restore(cluster, lambda node, job: under(clock if node == "tagger-1" else {}, job))
     time.sleep(3)
     if not CONTROL:
         cluster.pause("tagger-1")

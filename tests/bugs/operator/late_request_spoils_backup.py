@@ -60,7 +60,7 @@ def scene(f):
     if done.returncode != 0:
         return False, f"the backup failed, and said so: {done.said}"
     f.stop(*LEDGERS)
-    restored = f.on(LEDGERS[0], "restore", path, check=False)
+    restored = f.operator("restore", path, "--settings", f.settings, check=False)
     return restored.returncode != 0, f"backup: {done.said[:110]}; restore: {restored.said[:90]}"
 
 

@@ -29,7 +29,7 @@ def scene(f):
     for process in second:
         process.kill()
     f.stop(*LEDGERS)
-    restored = f.on(LEDGERS[0], "restore", path, check=False)
+    restored = f.operator("restore", path, "--settings", f.settings, check=False)
     return restored.returncode != 0, f"backup: {done.said[:110]}; restore: {restored.said[:90]}"
 
 

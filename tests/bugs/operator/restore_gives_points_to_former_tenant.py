@@ -13,7 +13,7 @@ import subprocess
 import threading
 import time
 
-from fleet import CONTROL, LEDGERS, main, packet, wait
+from fleet import CONTROL, main, packet, wait
 
 CHAIN = """
 [[chain]]
@@ -67,11 +67,8 @@ def scene(f):
     threading.Thread(target=send, daemon=True).start()
     assert wait(lambda: any(verdict["packets"] for verdict in f.verdicts("mail")), 15)
     if not CONTROL:
-        f.stop(*LEDGERS)
-        for node in LEDGERS:
-            f.on(node, "restore", "monday.cwb")
-        f.start(*LEDGERS)
-    assert f.healthy()
+        f.restore("monday.cwb")
+    assert CONTROL or wait(lambda: "apply or remove each: acme/web" in str(f.status().get("problems")), 30)
     time.sleep(8)
     token = (f.setup / "tenants/acme.token").read_text().strip()
     code, body = f.get("/v1/chains/web/verdicts?limit=10000", token=token)

@@ -2,7 +2,7 @@
 """A chain has tampered verdicts and is then removed. Its verdict group goes back to a backup from before them, while
 group 0 goes on from a member that kept its newer store. Readers must be told of the loss.
 With --control the chain is not removed. With --snapshots there is no backup: every ledger disk is put back from a
-snapshot, one of which is newer than the rest, and `restore --in-place` is run everywhere.
+snapshot, one of which is newer than the rest, and the cluster is restored from those stores.
 """
 # Fixed: N357
 # Fixed: N357 --snapshots
@@ -58,14 +58,10 @@ def scene(f):
     assert kept in members(0) - members(1)
 
     snapshot([kept] if SNAPSHOTS else [])
-    for node in ledgers:
-        if SNAPSHOTS:
-            shutil.rmtree(f.folder(node) / "state")
-            shutil.copytree(f.root / f"snapshot-{node}", f.folder(node) / "state")
-            f.on(node, "restore", "--in-place")
-        elif node != kept:
-            f.on(node, "restore", "monday.cwb")
-    f.start(*ledgers)
+    if SNAPSHOTS:
+        f.restore(*(f.root / f"snapshot-{node}" / node / "store" for node in ledgers))
+    else:
+        f.restore("monday.cwb", f.folder(kept) / "state" / kept / "store")
     assert f.healthy(40), f.status()
     time.sleep(8)
     page = f.page(query=f"limit=10000&since={since}")

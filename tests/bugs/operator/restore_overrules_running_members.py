@@ -1,106 +1,55 @@
 #!/usr/bin/env python3
-"""All three ledger nodes are replaced after a backup, and a tenant is added. `restore` is then run on the three old
-machines while the new ones run. It must refuse. If it does not, they are started during a pause of the new ones, and
-the tenant is lost. Once the new ones are stopped too, the same command must work.
-
-With --in-place copies of the old machines' stores are put back instead. With --removed the old nodes were removed, so
-that the new ones refuse to talk to them. With --again the cluster has been restored from that backup once before.
-With --paused the new ones are paused during the command too, and at the end are written off instead of stopped.
-With --emptied the old machines have lost their disks. With --control no old machine is touched.
+"""All three ledger nodes are replaced after a backup, and a tenant is added. `restore` must refuse while the cluster
+works. It is then forced, in a copy of the set-up folder, onto the three old machines and a second gateway, during a pause
+of the new ones. The first cluster must keep the tenant and every verdict, and go on saving more.
+With --control nothing is restored.
 """
-
-# Fixed: N831
-# Fixed: N831 --in-place
-# Fixed: N831 --removed
-# Fixed: N831 --again
-# Fixed: N831 --paused
-# Open: N785 --emptied
+# Fixed: N785
 
 import shutil
 import signal
-import sys
 import time
 
 from fleet import CONTROL, ledger, main, wait
 
-OLD = ["ledger-1", "ledger-2", "ledger-3"]
-NEW = ["ledger-4", "ledger-5", "ledger-6"]
-IN_PLACE, PAUSED = "--in-place" in sys.argv, "--paused" in sys.argv
+OLD, LATER = [f"ledger-{n}" for n in (1, 2, 3)], [f"ledger-{n}" for n in (4, 5, 6)]
 
 
 def scene(f):
-    def restore(node):
-        return f.on(node, "restore", "--in-place" if IN_PLACE else "monday.cwb", check=False)
-
-    def store(node):
-        return f.folder(node) / "state" / node / "store"
-
-    def tenant():
-        return f.get("/v1/chains", token=token)[0]
-
-    def signal_new(number):
-        for node in NEW:
-            f.processes[node].send_signal(number)
-
-    f.head = "groups = 1\nreplicas = 3\n"
+    f.head += "replicas = 3\n"
     del f.nodes["ledger-4"], f.nodes["ledger-5"]
     f.boot()
+    f.traffic()
+    assert wait(f.verdicts, 30)
     f.operator("backup", "monday.cwb")
-    f.stop(*OLD)
-    for node in OLD:
-        shutil.copytree(store(node), f.root / "copies" / node)
-        if "--again" in sys.argv:
-            f.on(node, "restore", "monday.cwb")
     f.nodes |= ledger(4) | ledger(5) | ledger(6)
-    f.install(f.init(), *NEW)
-    f.start(*OLD, *NEW)
-    assert wait(lambda: all(node in str(f.status()) for node in NEW), 20) and f.healthy()
+    f.install(f.init(), *LATER)
+    f.start(*LATER)
+    assert wait(lambda: len(f.status().get("nodes", [])) == len(f.nodes), 20)
     for node in OLD:
-        f.operator("node", "drain", node, "--wait", "50s")
-    time.sleep(1)  # For the old nodes to hear of the last move.
+        f.operator("node", "drain", node)
     f.stop(*OLD)
-    for node in OLD if "--removed" in sys.argv else ():
-        f.operator("node", "remove", node)
-    token = f.operator("tenant", "add", "later").stdout.strip()
-    assert wait(lambda: tenant() == 200, 10)
-    if CONTROL:
-        signal_new(signal.SIGSTOP)
-        lost = wait(lambda: tenant() == 401, 8)
-        signal_new(signal.SIGCONT)
-        return lost or not wait(lambda: tenant() == 200, 20), "no machine was restored"
-
-    for node in OLD:
-        if IN_PLACE:
-            shutil.rmtree(store(node))
-            shutil.copytree(f.root / "copies" / node, store(node))
-        if "--emptied" in sys.argv:
-            shutil.rmtree(f.folder(node) / "state")
-    before = sorted(f.root.glob("machines/*/state/*/store*"))
-    if PAUSED:
-        signal_new(signal.SIGSTOP)
-    answers = [restore(node) for node in OLD]
-    if any(done.returncode == 0 for done in answers):
-        signal_new(signal.SIGSTOP)
-        f.start(*OLD)
-        lost = wait(lambda: tenant() == 401, 40)
-        return lost or "--emptied" not in sys.argv, f"the old machines were restored; the tenant is lost: {lost}"
-    if not all("stop every ledger node first" in done.said for done in answers):
-        return True, f"a refusal does not name its cause: {[done.said for done in answers]}"
-    if before != sorted(f.root.glob("machines/*/state/*/store*")) or not (PAUSED or tenant() == 200):
-        return True, "a refused restore changed something"
-
-    if PAUSED:
-        for node in OLD:
-            f.on(node, "write-off", "127.0.1.4:7500", "127.0.1.5:7500")
-    else:
-        f.stop(*NEW)
-    refused = [done.said for done in map(restore, OLD) if done.returncode != 0]
-    if refused or "--removed" in sys.argv:  # Removed nodes need new bundles to come back.
-        return bool(refused), f"{answers[0].said}; at the second try: {refused}"
-    if PAUSED:
-        f.stop(*NEW, kill=True)
-    f.start(*OLD)
-    return not wait(lambda: tenant() == 401, 30), f"{answers[0].said}; at the end the tenant gets {tenant()}"
+    f.operator("tenant", "add", "later")
+    shown = f.verdicts()
+    if not CONTROL:
+        refusal = f.operator("restore", "monday.cwb", "--settings", f.settings, check=False)
+        assert refusal.returncode != 0 and "still works" in refusal.said, refusal.said
+        first, f.setup = f.setup, shutil.copytree(f.setup, f.root / "other")
+        for node in *LATER, "gateway":
+            del f.nodes[node]
+        f.nodes["second"] = dict(role="gateway", host="127.0.3.2")
+        for node in LATER:
+            f.processes[node].send_signal(signal.SIGSTOP)
+        f.restore("monday.cwb", "--force", late=("tagger", "exit", "verifier"))
+        assert wait(lambda: all(group.get("leader") for group in f.status().get("groups", [{}])), 30)
+        for node in LATER:
+            f.processes[node].send_signal(signal.SIGCONT)
+        f.setup = first
+    time.sleep(10)
+    tenants, now = f.operator("tenant", "list", check=False).said, f.verdicts()
+    grows = wait(lambda: len(f.verdicts()) > len(now), 20)
+    lost = "later" not in tenants or now[: len(shown)] != shown or not grows
+    return lost, f"tenants: {tenants}; {len(now)} verdicts, where there were {len(shown)}; more come: {grows}"
 
 
 main(scene)

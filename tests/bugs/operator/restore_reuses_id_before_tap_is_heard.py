@@ -2,7 +2,7 @@
 """A chain is added after a backup, and gets a finding. The ledgers' and the gateway's disks are lost, and the backup is
 restored while the edge server is off. The operator adds the chain again, and the edge server returns.
 
-Its taps remember, so a search for tampering must say `lost`. With --other another tenant's chain is added instead, on
+A search for tampering must say `lost`. With --other another tenant's chain is added instead, on
 another VNI, and the lost chain's packets must still flow. With --control the server returns before any chain is added.
 """
 # Fixed: N1034
@@ -41,19 +41,14 @@ def scene(f):
     f.stop(*CENTRE)
     for node in CENTRE:
         shutil.rmtree(f.folder(node))
-        f.install(f.root / "bundles-1", node)
-    for node in LEDGERS:
-        f.on(node, "restore", "backup.cwb")
-    f.start(*CENTRE)
-    if CONTROL:
-        f.start(*SERVER)
-        assert f.healthy(), f.status()
+    bundles = f.restore("backup.cwb", late=() if CONTROL else SERVER)
+    assert wait(lambda: "controller" in f.status(), 30)
     time.sleep(6)
     f.operator("tenant", "add", "other")
     add("other", 102, 9001) if OTHER else add()
     if not CONTROL:
-        f.start(*SERVER)
-    assert f.healthy(), f.status()
+        f.change_over(bundles, *SERVER)
+    assert OTHER or f.healthy(), f.status()
     time.sleep(10)
     if OTHER:
         before = f.arrived
@@ -62,7 +57,7 @@ def scene(f):
     page = search()
     assert not page["verdicts"] and not page["freshness"]["behind"], page
     now = [each["verdict"] for each in f.verdicts("shop") if each["cursor"] == shown["cursor"]]
-    return not page.get("lost"), f"lost: {page.get('lost')}; cursor {shown['cursor']} was tampered, and is now {now}"
+    return not page.get("lost") or bool(now), f"lost: {page.get('lost')}; cursor {shown['cursor']} was tampered, and is now {now}"
 
 
 main(scene)

@@ -2,10 +2,10 @@
 """After a backup, a second edge server joins, and a chain on it gets a finding. In a power cut the ledgers' and the
 gateway's disks are lost. The backup is restored, and another tenant's chain is added before that server is back.
 
-The backup does not list its taps, so no ids are skipped (N1034). The lost chain's id must not go to the other tenant,
+The backup does not list its taps. The lost chain's id must not go to the other tenant,
 and its packets must still flow. Control: the server returns before the chain is added.
 """
-# Open: N1124
+# Fixed: N1124
 
 import shutil
 import time
@@ -38,19 +38,16 @@ def scene(f):
     f.stop(kill=True)
     for node in CENTRE:
         shutil.rmtree(f.folder(node))
-        f.install(f.root / "bundles-1", node)
-    for node in LEDGERS:
-        f.on(node, "restore", "backup.cwb")
-    f.start(*CENTRE, "tagger", "exit", "verifier", *LATER * CONTROL)
-    assert f.healthy(), f.status()
-    time.sleep(15)
+    bundles = f.restore("backup.cwb", late=() if CONTROL else LATER)
+    assert wait(lambda: "controller" in f.status(), 30)
     new = add("other", "mail", 102, "tagger", "exit", 9001)
     if not CONTROL:
-        f.start(*LATER)
+        f.change_over(bundles, *LATER)
     time.sleep(8)
     before = f.arrived
     time.sleep(2)
-    return new == lost, f"the ids are {lost} and {new}; {f.arrived - before} of the lost chain's 200 packets arrived"
+    came = f.arrived - before
+    return new == lost or not came, f"the ids are {lost} and {new}; {came} of the lost chain's 200 packets arrived"
 
 
 main(scene)

@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-"""Two clusters have one ledger address in common. `restore` is given the first one's backup on a machine of the second,
-whose address that backup lacks. It must refuse, and leave the store. With --control they share no address.
+"""Two clusters have the same addresses. `restore` is given the first one's backup in the set-up folder of
+the second. It must refuse, and leave the folder as it is.
 """
 # Fixed: N512
 
 import shutil
 import time
 
-from fleet import CONTROL, LEDGERS, ledger, main
+from fleet import main
 
 
 def scene(f):
@@ -16,15 +16,12 @@ def scene(f):
     f.stop()
     shutil.rmtree(f.setup)
     shutil.rmtree(f.root / "machines")
-    for node in LEDGERS:
-        del f.nodes[node]
-    for number in (10 if CONTROL else 5, 6, 7, 8, 9):
-        f.nodes |= ledger(number)
     f.boot()
     time.sleep(1)
     f.stop()
-    done = f.on("ledger-6", "restore", "other.cwb", check=False)
-    return done.returncode == 0 or any(f.folder("ledger-6").rglob("store.before-*")), done.said
+    token = (f.setup / "operator.token").read_text()
+    done = f.operator("restore", "other.cwb", "--settings", f.settings, check=False)
+    return "another cluster" not in done.said or (f.setup / "operator.token").read_text() != token, done.said
 
 
 main(scene)

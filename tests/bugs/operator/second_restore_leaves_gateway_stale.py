@@ -1,22 +1,19 @@
 #!/usr/bin/env python3
 """Monday's backup has the chain `old`. By Tuesday's, `old` has been removed, and `brief` added and removed. Monday's is
 restored by mistake, and then Tuesday's. The gateway must show both as removed, with Tuesday's verdicts, and say
-that `old` has lost those from between the restores. With --control only Tuesday's is restored.
+that their names may have lost later ones. With --control only Tuesday's is restored.
 """
 # Fixed: N503
 
 import json
 import time
 
-from fleet import CONTROL, LEDGERS, chain, main, wait
+from fleet import CONTROL, chain, main, wait
 
 
 def restore(f, backup):
-    f.stop(*LEDGERS)
-    for node in LEDGERS:
-        f.on(node, "restore", backup)
-    f.start(*LEDGERS)
-    assert f.healthy()
+    f.restore(backup)
+    assert wait(f.verdicts_since_restore, 30)
     time.sleep(6)
 
 
@@ -49,7 +46,7 @@ def scene(f):
     time.sleep(10)
     now, health = view(f), f.status()["health"]
     lost = [name for name in now if f.page(name).get("lost")]
-    return now != tuesday or lost != ([] if CONTROL else ["old"]), (
+    return now != tuesday or lost != ["old", "brief"], (
         f"(state, verdicts, behind) at the backup: {tuesday}; after, with status {health}: {now}; lost: {lost}"
     )
 

@@ -27,7 +27,6 @@ def scene(f):
 
     f.nodes |= ledger(6) | ledger(7)
     f.head = "groups = 1\n"
-    ledgers = [node for node in f.nodes if node.startswith("ledger")]
     f.boot()
     f.traffic()
     assert wait(f.verdicts, 30)
@@ -42,10 +41,7 @@ def scene(f):
     time.sleep(15)
     cursor = f.page()["cursor"]
     assert kept in members(0) - members(1)
-    f.stop(*ledgers)
-    for node in set(ledgers) - {kept}:
-        f.on(node, "restore", "monday.cwb")
-    f.start(*ledgers)
+    f.restore("monday.cwb", f.folder(kept) / "state" / kept / "store")
     assert f.healthy(40), f.status()
     time.sleep(5)
     assert not tampered()

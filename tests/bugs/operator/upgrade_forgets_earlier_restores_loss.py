@@ -36,10 +36,12 @@ def scene(f):
 
     if CONTROL:
         upgrade(f)
-    f.stop(*LEDGERS)
-    for node in LEDGERS:
-        f.on(node, "restore", f.root / "backup.cwb")
-    f.start(*LEDGERS)
+        f.restore("backup.cwb")
+    else:
+        f.stop(*LEDGERS)
+        for node in LEDGERS:
+            f.on(node, "restore", f.root / "backup.cwb")
+        f.start(*LEDGERS)
     assert wait(lambda: any(v.get("reason") == "verdicts_lost" for v in f.verdicts()), 30)
     time.sleep(3)
     if not CONTROL:

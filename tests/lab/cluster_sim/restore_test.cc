@@ -1,3 +1,5 @@
+#include "ledger/restore.h"
+
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -10,9 +12,7 @@
 #include "lab/fleet/fleet.h"
 #include "ledger/reads.h"
 #include "raft/layout.h"
-#include "raft/members.h"
-#include "raft/restore_mark.h"
-#include "setup/recovery/backup_loader.h"
+#include "tests/control/refound.h"
 
 namespace cw::cluster_sim {
 namespace {
@@ -21,9 +21,9 @@ using Node = Cluster::Node;
 using Role = pb::NodeSpec;
 using List = std::map<uint64_t, Verdict>;  // By sequence.
 using Lists = std::vector<List>;
-using Backup = std::vector<std::pair<raft::GroupId, raft::pb::Chunk>>;
+using fleet::Backup;
 
-// Whole clusters under traffic, whose ledgers are put back as `chainwitness restore` does it.
+// Whole clusters under traffic, which are restored as `chainwitness restore` does it.
 class Restores : public testing::TestWithParam<int> {
  protected:
   Restores() {
@@ -91,75 +91,40 @@ class Restores : public testing::TestWithParam<int> {
                                     [&](auto got) { chunk = got; });
         world_.run_until([&] { return chunk.has_value(); }, 60 * kSecond);
         request.set_number(chunk.value() ? request.number() + 1 : 0);
-        if (*chunk) whole = backup.emplace_back(group, **chunk).second.last();
+        if (!*chunk) continue;
+        raft::Batch rows;
+        for (const raft::pb::Row& row : (**chunk).rows()) rows.put(row.key(), row.value());
+        if ((**chunk).number() == 0) backup[group] = {};
+        EXPECT_TRUE(backup[group].write(rows));
+        whole = (**chunk).last();
       }
     }
     return backup;
   }
 
-  // Each machine's clock is up to half a minute off.
-  uint64_t stamp_on(const Node& node) {
-    return stamp_at(node.process->wall() + dice_.between(-30 * kSecond, 30 * kSecond));
+  void stop_all() {
+    for (Node& node : cluster_.nodes()) node.process->kill();
   }
 
-  void restore(Node& node, const Backup& backup) {
-    node.process->disk().wipe();
-    node::BackupLoader loader(node.process->disk(), node.spec.rpc_address());
-    for (const auto& [group, chunk] : backup) ASSERT_TRUE(loader.add(group, chunk));
-    ASSERT_TRUE(loader.finish(stamp_on(node)));
-  }
-
-  static void restore_in_place(Node& node, uint64_t stamp) {
-    sim::Disk& disk = node.process->disk();
-    const auto groups = raft::layout::list_groups(disk);
-    for (const raft::GroupId group : *groups) ASSERT_TRUE(raft::put_back(disk, group, stamp, std::nullopt));
-    ASSERT_TRUE(disk.sync());
-  }
-
-  void put_back_verdict_groups(const Backup& backup, bool marked) {
-    for (Node* node : ledgers_) {
-      sim::Disk& disk = node->process->disk();
-      for (const auto& [group, chunk] : backup) {
-        if (group == control::kControlGroup ||
-            !raft::is_voter(chunk.position().members(), node->spec.rpc_address()))
-          continue;
-        if (chunk.number() == 0) (void)disk.write(raft::layout::erase_group(group));
-        ASSERT_TRUE(raft::write_copy(disk, group, chunk));
-        if (!chunk.last()) continue;
-        ASSERT_TRUE(raft::put_back(disk, group, stamp_on(*node), chunk.position()));
-        raft::RestoreMark mark(disk, group);
-        ASSERT_TRUE(mark.load());
-        mark.set(marked);
-      }
-      ASSERT_TRUE(disk.sync());
-    }
-  }
-
-  void stop_ledgers() {
-    for (Node* node : ledgers_) node->process->kill();
-  }
-
-  void start_ledgers() {
-    std::vector<Node*> order = ledgers_;
-    for (size_t i = 0; i < order.size(); ++i) {
-      std::swap(order[i], order[i + dice_.below(order.size() - i)]);
-      order[i]->process->start();
-      world_.run_for(dice_.between(0, 2 * kSecond));
-    }
-    world_.run_for(8 * kSecond);
-  }
-
+  // By a clock that is up to half a minute off. The nodes change over in any order.
   void restore_all(const Backup& backup) {
-    stop_ledgers();
-    for (Node* node : ledgers_) restore(*node, backup);
-    start_ledgers();
+    stop_all();
+    std::vector<std::pair<pb::NodeSpec, sim::Process*>> nodes;
+    for (Node& node : cluster_.nodes()) nodes.emplace_back(node.spec, node.process);
+    const Nanos wall = clerk_.wall() + dice_.between(-30 * kSecond, 30 * kSecond);
+    restore_ = fleet::refound(backup, nodes, {.last_restore = restore_}, wall, "", ledger::restore_command);
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      std::swap(nodes[i], nodes[i + dice_.below(nodes.size() - i)]);
+      fleet::change_over(*nodes[i].second, restore_);
+      world_.run_for(dice_.between(0, kSecond));
+    }
+    world_.run_for(12 * kSecond);
   }
 
   void forget(Role::Role role) {
     for (Node* node : cluster_.nodes_in(role)) {
       node->process->kill();
       node->cache.clear();
-      if (role != Role::LEDGER) node->process->start();
     }
   }
 
@@ -196,14 +161,6 @@ class Restores : public testing::TestWithParam<int> {
         << fmt::format("{}", fmt::join(cluster_.describe_replicas(), "\n"));
   }
 
-  void expect_no_replica_recovering() {
-    for (const Node* node : ledgers_) {
-      const raft::Host* host = Cluster::host_of(*node);
-      ASSERT_NE(host, nullptr);
-      for (const raft::GroupId group : host->groups()) EXPECT_FALSE(host->status(group)->recovering);
-    }
-  }
-
   // Its taps never start, but a verifier claims it.
   bool add_chain(const std::string& tenant) {
     pb::ControlCommand command;
@@ -225,6 +182,7 @@ class Restores : public testing::TestWithParam<int> {
   const std::vector<Node*> ledgers_ = cluster_.nodes_in(Role::LEDGER);
   sim::Process& clerk_ = world_.add("clerk:1");
   raft::GroupClient copier_{clerk_};
+  pb::Restore restore_;
 };
 
 using BackupsInTurmoil = Restores;
@@ -254,145 +212,26 @@ TEST_P(BackupsInTurmoil, HoldAllThatWasSavedBeforeThem) {
   Lists shown(cluster_.chains().size());
   for (const auto& [saved, backup] : backups) {
     for (size_t chain = 0; chain < shown.size(); ++chain) shown[chain].merge(list_of(chain + 1));
-    stop_ledgers();
     if (dice_.chance(0.5)) forget(Role::LEDGER);
+    if (dice_.chance(0.3)) forget(Role::TAGGER);
     restore_all(backup);
     ASSERT_NO_FATAL_FAILURE(expect_resumed(saved, shown, 1));
   }
 }
 
-// These seeds give spare ledger nodes.
-using BackupsAcrossAMove = Restores;
-
-// Group 0's copy lists the node that left, and the verdict group's the one that came.
-TEST_P(BackupsAcrossAMove, KeepTheNewcomersReplicaUntilItsGroupHasALeader) {
-  world_.run_for(15 * kSecond);  // For the replicas to spread over the spare nodes.
-  const pb::Group control = state().groups().at(control::kControlGroup);
-  const pb::Group own = state().groups().at(state().chain(1)->group());
-  const auto late = std::ranges::find_if(ledgers_, [&](const Node* node) {
-    return control::is_member(own, node->spec.name()) && !control::is_member(control, node->spec.name());
-  });
-  ASSERT_NE(late, ledgers_.end());
-  pb::ControlCommand drain;
-  drain.set_drain_node(own.members(own.members(0).node() == (*late)->spec.name() ? 1 : 0).node());
-  const Lists saved = lists();
-  const Backup backup = back_up([&](raft::GroupId group) {
-    if (group == control::kControlGroup || !state().draining().empty()) return;
-    ASSERT_TRUE(submit(drain));
-    world_.run_for(10 * kSecond);
-  });
-  const Lists shown = lists();
-  stop_ledgers();
-  for (Node* node : ledgers_) {
-    restore(*node, backup);
-    if (node != *late) node->process->start();
-  }
-  world_.run_for(4 * kSecond);
-  start_ledgers();
-  expect_resumed(saved, shown, 1);
-}
-
-INSTANTIATE_TEST_SUITE_P(Spares, BackupsAcrossAMove, testing::Values(3, 4, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupsInTurmoil, testing::Range(1, 25));
-
-TEST_P(Restores, InPlaceKeepsAVerdictThatOnlyTheLeaderHadApplied) {
-  const size_t before = list_of(1).size();
-  while (list_of(1).size() == before) world_.run_for(kMillisecond);
-  const Lists shown = lists();
-  stop_ledgers();
-  for (Node* node : ledgers_) restore_in_place(*node, stamp_on(*node));
-  start_ledgers();
-  expect_resumed(shown, shown, 1);
-}
-
-TEST_P(Restores, InPlaceKeepsTheNewestCopyWhateverTheClocksAndHoweverOftenItRuns) {
-  Node& stale = *leader_of(state().chain(1)->group());
-  stale.process->kill();
-  world_.run_for(5 * kSecond);
-  const Lists shown = lists();
-  stop_ledgers();
-  for (Node* node : ledgers_) restore_in_place(*node, stamp_on(*node));
-  restore_in_place(stale, stamp_on(stale) + 3600 * kSecond / kMicrosecond);
-  start_ledgers();
-  expect_resumed(shown, shown, 1);
-}
-
-TEST_P(Restores, OneMachineDoesNotOverruleAHealthyMajority) {
-  const Backup backup = back_up();
-  world_.run_for(5 * kSecond);
-  const Lists shown = lists();
-  Node& node = *leader_of(state().chain(1)->group());
-  node.process->kill();
-  restore(node, backup);
-  start_ledgers();
-  expect_resumed(shown, shown, 0);
-  EXPECT_EQ(state().settings().restored_at(), 0);
-  expect_no_replica_recovering();
-}
-
-TEST_P(Restores, AMachineThatMissedItIsRefilledWhenItReturns) {
-  world_.run_for(15 * kSecond);  // For the replicas to spread over any spare nodes.
-  const Lists saved = lists();
-  const Backup backup = back_up();
-  world_.run_for(10 * kSecond);
-  const Lists shown = lists();
-  Node& absent = *leader_of(state().chain(1)->group());
-  stop_ledgers();
-  for (Node* node : ledgers_) {
-    if (node == &absent) continue;
-    restore(*node, backup);
-    node->process->start();
-    Cluster::host_of(*node)->write_off(absent.spec.rpc_address());
-  }
-  world_.run_for(4 * kSecond);
-  start_ledgers();
-  expect_no_replica_recovering();
-  for (const raft::GroupId group : Cluster::host_of(absent)->groups())
-    (void)Cluster::host_of(*leader_of(group))->transfer_leadership(group, absent.spec.rpc_address());
-  world_.run_for(2 * kSecond);
-  expect_resumed(saved, shown, 1);
-}
-
-TEST_P(Restores, AVerdictGroupThatIsRestoredAloneRecordsItsLoss) {
-  const Lists saved = lists();
-  const Backup backup = back_up();
-  world_.run_for(3 * kSecond);
-  const Lists shown = lists();
-  stop_ledgers();
-  put_back_verdict_groups(backup, true);
-  start_ledgers();
-  EXPECT_EQ(state().settings().restored_at(), 0);
-  expect_resumed(saved, shown, 1);
-}
 
 TEST_P(Restores, GiveNoIdAgainThatOnlyAVerdictGroupHas) {
   ChainId lost = 0;
   const Backup backup = back_up([&](raft::GroupId group) {
-    if (group != control::kControlGroup && lost == 0 && add_chain("secret")) lost = state().chains().size();
+    if (group != control::kControlGroup && lost == 0 && add_chain("secret"))
+      lost = state().next_chain_id() - 1;
   });
   ASSERT_NE(lost, 0);
-  stop_ledgers();
-  for (const Role::Role role :
-       {Role::LEDGER, Role::GATEWAY, Role::VERIFIER, Role::TAGGER, Role::WITNESS, Role::EXIT})
-    forget(role);
-  for (Node* node : ledgers_) restore(*node, backup);
-  for (Node* node : ledgers_) node->process->start();
+  restore_all(backup);
   ASSERT_TRUE(add_chain("other"));
   EXPECT_GT(state().chain("other", "chain-50")->chain().id(), lost);
-}
-
-TEST_P(Restores, KeepAnExpulsionThatOnlyATapRemembers) {
-  const Backup backup = back_up();
-  const pb::NodeSpec thief = state().node(state().chain(1)->verifier())->spec();
-  pb::ControlCommand command;
-  command.set_expel_server(thief.host());
-  ASSERT_TRUE(submit(command));
-  world_.run_for(kSecond);
-  stop_ledgers();
-  for (const Role::Role role : {Role::LEDGER, Role::GATEWAY, Role::VERIFIER}) forget(role);
-  restore_all(backup);
-  EXPECT_FALSE(state().trust().admits(thief));
-  EXPECT_NE(state().chain(1)->verifier(), thief.name());
+  EXPECT_EQ(state().settings().went_back(), "");
 }
 
 TEST_P(Restores, ReopenAListThatWasClosedDuringTheBackup) {
@@ -406,7 +245,7 @@ TEST_P(Restores, ReopenAListThatWasClosedDuringTheBackup) {
     world_.run_for(123 * kSecond);
     ASSERT_EQ(list_of(1).rbegin()->second.reason, Reason::kChainRemoved);
   });
-  tagger.start();
+  for (const Role::Role role : {Role::TAGGER, Role::WITNESS, Role::EXIT}) forget(role);
   restore_all(backup);
   const List now = list_of(1);
   EXPECT_TRUE(std::ranges::any_of(
@@ -417,12 +256,22 @@ TEST_P(Restores, ReopenAListThatWasClosedDuringTheBackup) {
 TEST_P(Restores, AVerifierNoticesPlainCopiesOfItsGroupAlone) {
   world_.run_for(15 * kSecond);  // For the replicas to spread over any spare nodes.
   const List saved = list_of(1);
-  const Backup backup = back_up();
+  std::map<Node*, std::unique_ptr<raft::View>> copies;
+  for (Node* node : ledgers_) copies[node] = node->process->disk().snapshot();
   world_.run_for(5 * kSecond);
   const List shown = list_of(1);
-  stop_ledgers();
-  put_back_verdict_groups(backup, false);
-  start_ledgers();
+  const raft::GroupId group = state().chain(1)->group();
+  for (const auto& [node, copy] : copies) {
+    node->process->kill();
+    raft::Batch rows = raft::layout::erase_group(group);
+    ASSERT_TRUE(copy->scan("", "", [&](std::string_view key, std::string_view value) {
+      if (raft::read_ordered(key.substr(1, sizeof group)) == group) rows.put(key, std::string(value));
+      return true;
+    }));
+    ASSERT_TRUE(node->process->disk().write(rows) && node->process->disk().sync());
+  }
+  for (Node* node : ledgers_) node->process->start();
+  world_.run_for(10 * kSecond);
   const List now = list_of(1);
   EXPECT_EQ(losses_in(now), 1);
   EXPECT_GT(now.size(), saved.size() + 2);

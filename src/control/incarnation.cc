@@ -1,0 +1,142 @@
+#include "control/incarnation.h"
+
+#include "base/restore_stamp.h"
+#include "control/edit.h"
+#include "control/limits.h"
+#include "control/protocol.h"
+#include "control/spec_rules.h"
+#include "control/upgrade.h"
+
+namespace cw::control {
+namespace {
+
+constexpr uint64_t kRandomIds = 1 << 23;
+constexpr uint32_t kVersionLeap = 1 << 16;
+constexpr Nanos kClockIsBehind = 60 * kSecond;
+constexpr uint64_t kLeapWithoutAClock = uint64_t{1} << 32;
+
+// The list_end of a chain that was closing, whose last verdicts no verifier will now save.
+constexpr uint64_t kEndUnknown = UINT64_MAX;
+
+// The settings say who belongs. A tap that they lack stays while a chain names it, and shows as down.
+Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
+  for (auto [name, node] : std::map(state.nodes())) {
+    const bool named = is_tap(node.spec().role()) && !state.work(name).chains.empty();
+    if (!named) state.erase_node(name);
+    if (!named) continue;
+    pb::NodeRecord bare;
+    *bare.mutable_spec() = node.spec();
+    state.put(std::move(bare));
+  }
+  for (const pb::NodeSpec& spec : specs.nodes()) {
+    const pb::NodeRecord* tap = state.node(spec.name());
+    if (tap != nullptr && tap->spec().role() != spec.role()) {
+      return fail(Code::kConflict, "the backup's chains have '{}' as a {}, and the settings make it a {}",
+                  spec.name(), role_name(tap->spec().role()), role_name(spec.role()));
+    }
+    pb::NodeRecord node;
+    *node.mutable_spec() = spec;
+    state.put(std::move(node));
+  }
+  return {};
+}
+
+// Whoever was out stays out. The rest was about the old authority's certificates.
+void carry_expulsions(ClusterState& state) {
+  for (const auto& [key, old] : state.trust().expulsions()) {
+    pb::Expulsion expulsion;
+    expulsion.set_name(old.name());
+    expulsion.set_whole_server(old.whole_server());
+    expulsion.set_moved(old.moved());
+    expulsion.set_time(old.time());
+    if (old.has_admitted_from()) expulsion.set_admitted_from(0);
+    state.put(std::move(expulsion));
+  }
+}
+
+// Its list stays in its group, whose first claim then records the loss (ledger/restore.h).
+void carry_chain(Edit edit, const pb::Restore& restore, const pb::ChainRecord& old, const FindNode& find) {
+  pb::ChainRecord record;
+  *record.mutable_chain() = readdressed(old.chain(), find);
+  *record.mutable_history() = old.history();
+  record.set_group(old.group());
+  if (old.chain().removed()) {
+    record.set_retired(true);
+    record.set_list_end(kEndUnknown);
+    return edit.state.put(std::move(record));
+  }
+  record.set_assignment(restore.stamp());
+  record.set_last_version(restore.first_version() - 1);
+  record.set_from_backup(true);
+  give_new_key(edit, std::move(record), "the cluster was restored from a backup");
+}
+
+}  // namespace
+
+Result<pb::Restore> plan_restore(const ClusterState& backup, const Past& past, Nanos wall, uint64_t random) {
+  uint64_t stamp = std::max({backup.revision(), past.last_stamp, past.last_restore.stamp()});
+  uint32_t version = past.last_restore.first_version();
+  for (const pb::ChainRecord& record : backup.chains()) {
+    stamp = std::max(stamp, record.assignment());
+    version = std::max({version, record.last_version(), record.chain().version()});
+  }
+  wall = std::max(wall, past.backed_up_at);
+  if (stamp > stamp_at(wall + kClockIsBehind)) stamp += kLeapWithoutAClock;
+  const uint64_t first_chain = uint64_t{std::max(backup.next_chain_id(), past.last_restore.first_chain())} +
+                               kMaxChainsEver + random % kRandomIds;
+  if (first_chain + kMaxChainsEver > UINT32_MAX)
+    return fail(Code::kLimit, "this cluster has been restored so often that no chain ids are left");
+
+  pb::Restore restore;
+  restore.set_stamp(stamp_past(wall, stamp));
+  restore.set_lost_from(past.backed_up_at);
+  restore.set_lost_until(wall);
+  restore.set_last_chain(backup.chains().empty() ? 0 : backup.chains().back().chain().id());
+  restore.set_first_chain(first_chain);
+  restore.set_first_version(std::max<uint32_t>(wall / kSecond, version + kVersionLeap));
+  return restore;
+}
+
+Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::ControlCommand& founding) {
+  const pb::ClusterSeed& seed = founding.seed();
+  pb::ControlResult unused;
+  const Edit edit{state, founding, unused};
+  if (awaits_upgrade(state)) migrate(edit);
+  state.leap_to(restore.stamp());
+
+  std::map<std::string_view, const pb::NodeSpec*> listed;
+  for (const pb::NodeSpec& node : seed.specs().nodes()) listed[node.name()] = &node;
+  const FindNode find = [&](const std::string& name) {
+    return listed.contains(name) ? listed.at(name) : nullptr;
+  };
+  for (const pb::ChainRecord& record : state.chains()) {
+    if (!record.retired()) carry_chain(edit, restore, record, find);
+    if (record.given_up().empty()) continue;
+    pb::ChainRecord free = record;
+    free.clear_given_up();
+    state.put(std::move(free));
+  }
+  if (Status replaced = replace_nodes(state, seed.specs()); !replaced) return replaced;
+  carry_expulsions(state);
+  for (const pb::Group& group : seed.groups()) state.put(group);
+  for (const pb::TenantSpec& spec : seed.specs().tenants()) {
+    pb::TenantRecord tenant = *state.tenant(spec.name());
+    tenant.set_token_hash(spec.token_hash());
+    state.put(std::move(tenant));
+  }
+
+  const pb::ClusterSettings& old = state.settings();
+  pb::ClusterSettings settings;
+  settings.set_operator_token_hash(seed.operator_token_hash());
+  settings.set_edition(kEdition);
+  settings.set_replicas(seed.replicas());
+  settings.set_retention(old.retention());
+  settings.set_export_key(old.export_key());
+  settings.set_restored_at(restore.lost_until());
+  *settings.mutable_restores() = old.restores();
+  *settings.add_restores() = restore;
+  state.put(std::move(settings));
+  return {};
+}
+
+}  // namespace cw::control

@@ -1,0 +1,341 @@
+#include "control/limits.h"
+#include "control/rollback.h"
+#include "raft/saved_state.h"
+#include "tests/control/fixture.h"
+#include "tests/control/refound.h"
+
+namespace cw::fleet {
+namespace {
+
+using Role = pb::NodeSpec;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Two servers with a chain each, and a backup of that.
+class Incarnations : public testing::Test {
+ protected:
+  Incarnations() {
+    for (const auto& [name, node] : fleet_.state()->nodes()) settings_[name] = node.spec();
+    back_up();
+  }
+
+  void back_up() {
+    fleet_.world().run_for(kSecond);
+    raft::SavedState state(fleet_.process(fleet_.leader()).disk(), 0);
+    raft::Batch rows;
+    ASSERT_TRUE(state.load() && state.view().scan("", "", [&](std::string_view key, std::string_view value) {
+      rows.put(key, std::string(value));
+      return true;
+    }));
+    backup_ = {};
+    ASSERT_TRUE(backup_[0].write(rows));
+  }
+
+  // Every node changes over, but for those of the server `late`, which stay down.
+  void restore(const std::string& late = "", const control::Past& past = {}, Nanos clock_error = 0) {
+    fleet_.world().run_for(kSecond);
+    std::vector<std::pair<pb::NodeSpec, sim::Process*>> nodes;
+    for (const auto& [name, spec] : settings_) nodes.emplace_back(spec, &fleet_.process(name)).second->kill();
+    restore_ = refound(backup_, nodes, past, nodes.front().second->wall() + clock_error, " anew");
+    for (const auto& [spec, process] : nodes) {
+      if (spec.host() != late) change_over(*process, restore_);
+    }
+    fleet_.world().run_for(10 * kSecond);
+  }
+
+  void bring_over(const std::string& server) {
+    for (const std::string& node : fleet_.nodes_on(server)) change_over(fleet_.process(node), restore_);
+    fleet_.world().run_for(10 * kSecond);
+  }
+
+  Result<pb::ControlResult> apply(pb::ChainSpec chain) {
+    pb::ControlCommand command;
+    pb::TenantSpec& owner = *command.mutable_apply()->add_tenants();
+    owner.set_name(chain.tenant());
+    owner.set_token_hash(control::hash_token(chain.tenant()));
+    *command.mutable_apply()->add_chains() = std::move(chain);
+    auto result = fleet_.submit(command);
+    fleet_.world().run_for(10 * kSecond);
+    return result;
+  }
+
+  static pb::ChainSpec chain_of(const std::string& tenant, uint32_t vni, int server = 0) {
+    pb::ChainSpec chain = chain_spec(50, server);
+    chain.set_tenant(tenant);
+    chain.set_vni(vni);
+    return chain;
+  }
+
+  void remove(const std::string& name) {
+    pb::ControlCommand command;
+    command.mutable_remove_chain()->set_name(name);
+    fleet_.must(command);
+    fleet_.world().run_for(25 * kSecond);
+  }
+
+  ChainId last_id() { return fleet_.state()->chains().back().chain().id(); }
+  const pb::ChainRecord* held(const std::string& tap, ChainId id) {
+    return fleet_.agent(tap).directory().find_chain(id);
+  }
+  bool opens(const std::string& token) {
+    return fleet_.agent("gateway-0").directory().authenticate(token).has_value();
+  }
+  std::vector<std::string> problems() {
+    const auto status = fleet_.status();
+    return {status->problems().begin(), status->problems().end()};
+  }
+
+  Started fleet_{{.servers = 2}, 2};
+  std::map<std::string, pb::NodeSpec> settings_;
+  Backup backup_;
+  pb::Restore restore_;
+};
+
+TEST_F(Incarnations, ShareNoTokenOrKeyButTheOneThatSignsExports) {
+  const std::string key = fleet_.state()->chain(1)->chain().key();
+  const std::string export_key = fleet_.state()->settings().export_key();
+  restore();
+  EXPECT_TRUE(fleet_.in_step());
+  EXPECT_THAT(problems(), IsEmpty());
+  EXPECT_FALSE(opens("acme") || opens(std::string(kOperatorToken)));
+  EXPECT_TRUE(opens("acme anew") && opens("operator anew"));
+  EXPECT_NE(held("tagger-0", 1)->chain().key(), key);
+  EXPECT_EQ(fleet_.state()->settings().export_key(), export_key);
+}
+
+TEST_F(Incarnations, KeepOutWhoeverTheBackupHadExpelled) {
+  pb::ControlCommand command;
+  command.set_expel_server("server-1");
+  fleet_.must(command);
+  back_up();
+  restore("server-1");
+  EXPECT_FALSE(fleet_.state()->trust().admits(settings_.at("exit-1")));
+}
+
+TEST_F(Incarnations, HaveTheNodesOfTheSettingsAndTheTapsThatChainsName) {
+  for (const char* gone : {"verifier-1", "exit-1", "ledger-4"}) {
+    fleet_.process(gone).kill();
+    settings_.erase(gone);
+  }
+  fleet_.add(settings_["ledger-5"] = node_spec(Role::LEDGER, 5, "store-5"));
+  restore();
+  EXPECT_TRUE(fleet_.groups_whole());
+  EXPECT_FALSE(fleet_.state()->node("verifier-1") || fleet_.state()->node("ledger-4"));
+  EXPECT_THAT(problems(), Contains("nodes that are down: exit-1"));
+}
+
+TEST_F(Incarnations, SendPacketsToWhereTheSettingsHaveATap) {
+  fleet_.process("exit-0").kill();
+  pb::NodeSpec& moved = settings_.at("exit-0");
+  moved.set_rpc_address("fresh:7000");
+  moved.set_packet_address("fresh:4789");
+  fleet_.add(moved);
+  fleet_.process("exit-0").kill();
+  restore();
+  EXPECT_EQ(held("witness-0", 1)->chain().exit().packet_address(), "fresh:4789");
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Incarnations, GiveNoIdOrVersionTwiceFromOneBackupWhateverTheClockSays) {
+  std::set<ChainId> ids;
+  std::set<uint32_t> versions;
+  uint64_t revision = 0;
+  for (const Nanos clock_error : {3600 * kSecond, Nanos{0}, Nanos{0}}) {
+    restore("", {.last_restore = restore_}, clock_error);
+    ASSERT_TRUE(apply(chain_of("acme", 77)));
+    EXPECT_TRUE(ids.empty() || last_id() >= *ids.rbegin() + control::kMaxChainsEver);
+    ids.insert(last_id());
+    EXPECT_EQ(fleet_.agent("gateway-0").directory().chains_known_through(), last_id());
+    EXPECT_TRUE(versions.insert(fleet_.state()->chain(1)->chain().version()).second);
+    EXPECT_GT(restore_.stamp(), std::exchange(revision, fleet_.state()->revision()));
+    fleet_.rotate_key("chain-0");
+    EXPECT_TRUE(versions.insert(fleet_.state()->chain(1)->chain().version()).second);
+    EXPECT_THAT(problems(), IsEmpty());
+  }
+}
+
+TEST_F(Incarnations, GiveOtherIdsEvenIfTheSetUpFolderWasLostToo) {
+  std::set<ChainId> ids;
+  for (int i = 0; i < 3; ++i) {
+    restore();
+    ASSERT_TRUE(apply(chain_of("acme", 77)));
+    EXPECT_TRUE(ids.insert(last_id()).second);
+  }
+}
+
+TEST_F(Incarnations, KeepTheirIdsThroughASecondBackupAndARestart) {
+  restore();
+  ASSERT_TRUE(apply(chain_of("acme", 77)));
+  const ChainId second = last_id();
+  back_up();
+  restore();
+  ASSERT_TRUE(apply(chain_spec(60, 1)));
+  for (const auto& [name, spec] : settings_) fleet_.process(name).restart();
+  EXPECT_LT(fleet_.time_until_in_step(20 * kSecond), kForever);
+  EXPECT_EQ(fleet_.state()->chains().size(), 4);
+  EXPECT_EQ(fleet_.state()->chain(second)->chain().vni(), 77);
+  EXPECT_FALSE(fleet_.state()->chain(3) || fleet_.state()->chain(second + 1));
+}
+
+TEST_F(Incarnations, EndAChainThatWasClosingWithAListOfUnknownLength) {
+  pb::ControlCommand command;
+  command.mutable_remove_chain()->set_name("chain-0");
+  fleet_.must(command);
+  back_up();
+  restore();
+  EXPECT_TRUE(fleet_.state()->chain(1)->retired());
+  EXPECT_EQ(fleet_.state()->chain(1)->list_end(), UINT64_MAX);
+  EXPECT_FALSE(held("tagger-0", 1));
+}
+
+using Changeovers = Incarnations;
+
+TEST_F(Changeovers, ALostChainRunsUntilItsTenantHasItAgain) {
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  restore();
+  for (const char* tap : {"tagger-0", "exit-0"}) fleet_.process(tap).restart();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_TRUE(held("tagger-0", 3) && held("witness-0", 3) && held("exit-0", 3));
+  EXPECT_THAT(problems(), Contains(HasSubstr("add each again: globex/chain-50 (VNI 77)")));
+  EXPECT_THAT(apply(chain_of("acme", 77, 1)).error().message, HasSubstr("tenant 'globex'"));
+
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  EXPECT_TRUE(fleet_.in_step());
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Changeovers, OrHasItAgainOnOtherTaps) {
+  ASSERT_TRUE(apply(chain_of("acme", 77)));
+  restore();
+  ASSERT_TRUE(apply(chain_of("acme", 77, 1)));
+  EXPECT_FALSE(held("tagger-0", 3));
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Changeovers, AVniThatWasGivenOutAndUpSinceGoesToNoOtherTenant) {
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  remove("chain-50");
+  restore();
+  EXPECT_THAT(problems(), IsEmpty());
+  EXPECT_THAT(apply(chain_of("acme", 77, 1)).error().message, HasSubstr("tenant 'globex'"));
+  EXPECT_TRUE(apply(chain_of("globex", 77)));
+}
+
+TEST_F(Changeovers, ATapThatComesLateGivesItsVniToNoOtherTenant) {
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  restore("server-0");
+  ASSERT_TRUE(apply(chain_of("acme", 77)));
+  bring_over("server-0");
+  for (const char* tap : {"tagger-0", "witness-0", "exit-0"})
+    EXPECT_TRUE(held(tap, 3) && !held(tap, last_id()));
+  EXPECT_THAT(problems(), Contains(HasSubstr("apply or remove each: acme/chain-50")));
+}
+
+TEST_F(Changeovers, AChainThatWasRemovedSinceComesBackOnlyIfItIsApplied) {
+  remove("chain-0");
+  restore();
+  fleet_.rotate_key("chain-0");
+  fleet_.process("tagger-0").restart();
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_FALSE(held("tagger-0", 1) || held("exit-0", 1));
+  EXPECT_THAT(problems(), Contains(HasSubstr("apply or remove each: acme/chain-0")));
+  ASSERT_TRUE(apply(chain_spec(0, 0)));
+  EXPECT_TRUE(fleet_.in_step());
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Changeovers, OrIsRemovedAgain) {
+  remove("chain-0");
+  restore();
+  remove("chain-0");
+  EXPECT_TRUE(fleet_.state()->chain(1)->retired());
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Changeovers, ARestoreUndoesNoChangeOfAChainAtItsTaps) {
+  pb::ChainSpec changed = chain_spec(0, 0);
+  changed.mutable_functions(0)->set_may_drop(true);
+  ASSERT_TRUE(apply(changed));
+  restore();
+  EXPECT_TRUE(held("witness-0", 1)->chain().functions(0).may_drop());
+  EXPECT_THAT(problems(), Contains(HasSubstr("apply or remove each: acme/chain-0")));
+  ASSERT_TRUE(apply(changed));
+  EXPECT_TRUE(fleet_.in_step());
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Changeovers, NorTheRenewalOfAChainOnItsOwnVni) {
+  remove("chain-0");
+  pb::ChainSpec again = chain_spec(0, 0);
+  again.mutable_functions(0)->set_witness("witness-1");
+  ASSERT_TRUE(apply(again));
+  restore();
+  EXPECT_TRUE(held("tagger-0", 3) && held("witness-1", 3) && held("exit-0", 3));
+  EXPECT_FALSE(held("tagger-0", 1) || held("witness-0", 1) || held("exit-0", 1));
+}
+
+TEST_F(Changeovers, ATapWithAnEmptyDiskTakesWhatItIsGiven) {
+  fleet_.process("exit-0").kill();
+  fleet_.cache("exit-0").clear();
+  restore();
+  EXPECT_TRUE(fleet_.in_step());
+}
+
+TEST_F(Changeovers, ATapIsSafeToStopOnlyOnceItHasSaidThatItRunsNoLostChain) {
+  remove("chain-1");
+  back_up();
+  pb::ChainSpec later = chain_of("acme", 77, 1);
+  later.clear_functions();
+  ASSERT_TRUE(apply(later));
+  restore("server-1");
+  for (const char* tap : {"witness-1", "exit-1"}) fleet_.drain(tap);
+  EXPECT_FALSE(fleet_.status_of("witness-1").safe_to_stop());
+  bring_over("server-1");
+  for (const std::string& node : fleet_.nodes_on("server-1")) fleet_.process(node).pause();
+  fleet_.process(fleet_.leader()).restart();
+  fleet_.world().run_for(5 * kSecond);
+  EXPECT_TRUE(fleet_.status_of("witness-1").safe_to_stop());
+  EXPECT_FALSE(fleet_.status_of("exit-1").safe_to_stop());
+}
+
+using Rollbacks = Incarnations;
+
+TEST_F(Rollbacks, RaiseAnAlarmThatStaysAndTakeNoChainFromATap) {
+  std::map<std::string, sim::Disk::Image> copies;
+  for (const std::string& name : fleet_.ledgers()) copies.emplace(name, fleet_.process(name).disk().image());
+  ASSERT_TRUE(apply(chain_of("acme", 77)));
+  for (const auto& [name, image] : copies) {
+    fleet_.process(name).kill();
+    fleet_.process(name).disk().restore(image);
+  }
+  for (const std::string& name : fleet_.ledgers()) fleet_.process(name).start();
+  fleet_.world().run_for(10 * kSecond);
+  for (int i = 0; i < 20; ++i) fleet_.rotate_key("chain-0");
+  fleet_.world().run_for(10 * kSecond);
+  EXPECT_THAT(problems(), Contains(HasSubstr("restore --in-place")));
+  EXPECT_TRUE(fleet_.agent("gateway-0").directory().went_back());
+  EXPECT_TRUE(held("tagger-0", 3));
+
+  back_up();
+  restore();
+  EXPECT_FALSE(fleet_.agent("gateway-0").directory().went_back());
+  EXPECT_TRUE(held("tagger-0", 3));
+}
+
+TEST_F(Rollbacks, AreProvedOnlyByAMarkOfThisIncarnation) {
+  const pb::Mark earlier = control::mark_of(*fleet_.state());
+  control::ClusterState backed_up;
+  ASSERT_TRUE(backed_up.load(backup_.at(0)));
+  fleet_.rotate_key("chain-0");
+  pb::Mark later = control::mark_of(*fleet_.state());
+  EXPECT_TRUE(control::is_ahead(backed_up, later));
+  EXPECT_FALSE(control::is_ahead(backed_up, earlier));
+  later.set_revision(later.revision() + 1);
+  EXPECT_FALSE(control::is_ahead(backed_up, later));
+  restore();
+  EXPECT_FALSE(control::is_ahead(backed_up, control::mark_of(*fleet_.state())));
+}
+
+}  // namespace
+}  // namespace cw::fleet
