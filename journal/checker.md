@@ -56,6 +56,8 @@ to 0.5 ms late.
 
 ## The live checker
 
+The live checker has since been rebuilt around one matching: see [true-fates.md](true-fates.md).
+
 It knows blocks only by their times, so a finding that its own block does not explain waits 30 s for a packet that its
 own block did not report. Pairing at once would let one block take a packet that a later verdict names.
 

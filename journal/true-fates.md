@@ -65,4 +65,40 @@ packets with copies spend no budget, as the requirements now allow. And a packet
 
 ## Figures
 
-To follow.
+All runs are `bench cluster --attach kernel --seconds 10` against the old verifier, on a machine that others kept at a load of 40 to 90 on 32 cores. So no two runs of one command met the same
+losses. Small rings came from a throwaway patch. The runs marked * were before the stamp was mended. T is `false_tampered`, 2 is `told_twice`, W `wrong_finding`, P `policy_count`, N `packet_count` and S `block_skipped`.
+
+| Packets/s, servers | Cores | Ring | Lost by the lab | Old checker | New checker |
+|---|---|---|---|---|---|
+| 900,000, 3 | 12 | 32 MiB | 2.6 million | | 0*, with 2.1 million told losses each matched to its packet |
+| 900,000, 3 | 8 to 12 | 1 MiB | 2.1 to 3.7 million | | 199T 29S*; 7T 11S 1N 1P*; 94T 4×2 2S; 7T |
+| 300,000, 1 | 4 | 32 MiB | 711,000 | | 0 |
+| 300,000, 2 | 4 | 1 MiB | 256,000 to 954,000 | | 188T 1×2; 15T; 823T 5×2; 31T 4×2 |
+| 250,000, 1, on 2 chains for 30 s | 4 | 32 MiB | 1.3 million | | 0 |
+| 100,000, 1 | 4 | 256 or 512 KiB | 0 | 3T 1W | 0*; 1×2 |
+| 50,000, 1, `--attacks drop --tamper 0.02 --flows connection` | 4 | 512 KiB | 300,000 to 321,000 | (3 `false_clean` and 14 others, in the earlier study) | 2P*; 1P |
+| 50,000, 1, all attacks | 4 | 512 KiB | 312,000 to 350,000 | | 1×2*; 1P |
+| 25,000, 1, `--tamper 0.01` | 4 | 128 KiB | 0 to 558 | 5T 1W | 0* |
+
+No run had a `false_clean`. For what remains, a throwaway build dumped every tap's records and lapses beside the lab's sightings.
+
+| What remains | Traced | Whose |
+|---|---|---|
+| T: `inject` on the first link | 4 cases. Each packet passed the tagger unlogged, in a lapse whose count was exact, and reached the firewall 0.35 to 1.0 s later. | The verifier's |
+| T: a nameless `modify` at `ids>dpi` or `dpi`, which the earlier study could not trace | 3 chains. Every packet of that time was delivered or blocked. At each of the eight points, every unlogged packet could be given a lapse of its time, within the counts. | The verifier's |
+| Told twice | 2 cases: one modification and one reroute, each told as a drop and as an injection. | The verifier's |
+| P | Not packet by packet. Three tampered blocks counted one more policy drop than can have happened. The two that I read each had a `modify` on the first link where only drops were done. A chain showed 11 policy sends for 10. | The verifier's, by inference |
+| S, after the stamp was mended | Not traced: 2 packets in one run. They did not recur in the 10 runs that were dumped. | Unknown. The stamp may have been over 20 ms early. |
+
+The checker's own cost, on made-up truth of 500,000 packets/s for 10 s (one run each, thread CPU):
+
+| Lost by the lab | Old | New | The matching at the end | Memory, old and new |
+|---|---|---|---|---|
+| 0.001% | 325 ns a packet | 320 ns | 0.08 s | 122 and 125 MB |
+| 5% | 381 ns | 421 ns | 0.56 s | 217 and 194 MB |
+| 30% | 428 ns | 950 ns | 4.9 s | 235 and 400 MB |
+
+So 2 million packets/s take about 0.65 cores, over one thread for each server. A simulated seed takes 0.17 s of CPU, so 100,000 take 4.7 core-hours.
+
+`tests/lab/planted_test.cc` makes 400 random histories with right verdicts, 300 of them overloaded, and plants each of 15 errors in 40 quiet and 40 overloaded ones. All 1,200 are caught. In those histories every deed is told.
+Where the lab has slips that no finding tells of, a nameless drop at that place can take one, whatever the verifier meant by it. Nothing in a verdict could show that.
