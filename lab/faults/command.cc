@@ -40,7 +40,7 @@ Figures trial_figures(const TrialOptions& options, const TrialResult& result) {
                      {"violations", tally.wrong()},           {"recovery_max_ms", recovery / kMillisecond},
                      {"violations_by_name", tally.violations}};
   const Figures all = figures_of(result.summary);
-  for (const char* name : {"examples", "unjudged_packets", "checked", "kinds", "misreports",
+  for (const char* name : {"examples", "unjudged_packets", "checked", "kinds", "oddities",
                            "packets_by_outcome", "timely_coverage", "lost_by_taps", "lost_by_lab"}) {
     figures[name] = all.at(name);
   }
