@@ -17,3 +17,5 @@ one system call (`io_submit`), so the fence comes back even if the process stops
 `9bb1a7a`, whose gate did not open in that test. The tester's script found no reordering in 9,242 pauses and 4.9 million packets.
 
 **Cost.** The tagger needs a kernel with `CONFIG_AIO`. A packet that comes in the microseconds in which a pause meets a write is taken, and may be lost.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.APauseLosesNothing` stands in the place of its library tests.

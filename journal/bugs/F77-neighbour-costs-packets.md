@@ -16,3 +16,5 @@ short one always has room.
 Beside a flood that overran its own line, the quiet chain got 6,000 of 6,000.
 
 **Cost.** While a flood has the process `max_delay` behind, no chain begins a spell.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodDoesNotEndAnotherChainsSpell` stands in the place of its library tests.

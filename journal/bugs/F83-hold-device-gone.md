@@ -15,3 +15,5 @@ at most once a second, and `/healthz` fails meanwhile.
 reads 96% clean.
 
 **Cost.** What was held when the device went may be lost, and is told as such.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `HarmedGatesTest` stands in the place of its library tests.

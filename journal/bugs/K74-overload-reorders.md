@@ -21,3 +21,5 @@ Chance did not repeat it. With real-time processes that took each of four cores 
 **Test.** `SlowCpuGatesTest.AHeldPacketDoesNotPassOneThatIsStillInABacklog` failed before: a filter makes one CPU slow. Also F116's, and `LinesTest.NoPartLeavesBeforeAnEarlierOneOfItsLine`.
 
 **Cost.** Each turn writes one more frame, which goes through the backlog eight times, and so does each held frame. A CPU that stalls now delays its chain's held packets past `max_delay`, as it does those before them.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodUnderManySpellsLosesNone` stands in the place of its library tests.

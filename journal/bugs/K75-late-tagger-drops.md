@@ -17,3 +17,5 @@ that hangs. Only a packet that has decided to overtake gives up the held ones.
 a tap since, in eight on overloaded cores.
 
 **Cost.** One more thread. A stall that gives no sign now delays a chain with a held packet for up to a second, where it used to lose a few packets.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.APauseLosesNothing` stands in the place of its library tests.

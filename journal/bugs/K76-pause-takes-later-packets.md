@@ -16,3 +16,5 @@ needs the opposite: that later packets are taken.
 
 **Cost.** Even a short pause now loses what was held at that moment, if the chain's next packet comes before it ends. Promise 8 allows that, and not the other.
 Paused 9,242 times for 2 to 5 ms, a tagger lost about 44 packets each time, of 35,000 a second.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.APauseLosesNothing` stands in the place of its library tests.

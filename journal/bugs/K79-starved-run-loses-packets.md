@@ -22,3 +22,5 @@ In an eighth run the lab blamed the taps for 253 packets. Those that it listed h
 **Test.** `GatesTest.ALateProcessLosesNothing` fails on `9bb1a7a`.
 
 **Cost.** As for K75.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.APauseLosesNothing` stands in the place of its library tests.

@@ -20,3 +20,5 @@ waits for no spell. If it must wait to keep a chain's order, such datagrams keep
 **Cost.** At 60,000 packets/s in mixed trains, on four busy cores, the tagger's process went from 0.30 to 0.56 cores, and the median delay from 124 to 418 µs.
 At 100,000, which overloads those cores, it went from 0.44 to 0.69, the delay's 99th percentile from 4.8 to 10.6 ms, and coverage from 96.9% to 94.6% (two runs
 each). Other chains' datagrams in such a train pass through the process, so a kill can lose them. A kernel VXLAN device never mixes VNIs.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `TunnelGatesTest.ATrainCanBeRedirectedPastIp` stands in the place of its library tests.

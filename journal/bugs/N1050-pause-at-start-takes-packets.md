@@ -14,3 +14,5 @@ The new test shows that. That it is what failed in that one run is likely, and n
 **Test.** `Sentinel.TellsOfAPauseThatComesAsSoonAsItIsMade` fails without the wait, and passed 300 of 300 runs with it. The test that had failed is unchanged.
 
 **Cost.** One wait for a thread, at the start.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.APauseLosesNothing` stands in the place of its library tests.

@@ -19,3 +19,5 @@ out of order, and none with its sender kept to one CPU. Linux itself reorders wh
 `NoFrameOfManyConnectionsIsLost` is the earlier test of the losses, renamed.
 
 **Cost.** If an earlier hook at a `tx` point drops a held frame, its chain stays in line for 0.5 s, as it already did at an `rx` point.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `SteeredGatesTest` stands in the place of its library tests.

@@ -14,3 +14,5 @@ on return. Holding nothing behind an XDP program would have cost all coverage th
 **Test.** `GatesTest.AnXdpProgramMayCopyAHeldFrame` failed before. The tester's script now delivers 4,000 of 4,000, in order.
 
 **Cost.** Two more loads for each frame. The changed program was loaded only on Linux 7.3; it uses no new helper.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.NothingIsHeldBesideAGenericXdpProgram` stands in the place of its library tests.

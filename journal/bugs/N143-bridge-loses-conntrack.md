@@ -14,3 +14,5 @@ State that an earlier tc filter attaches is still lost, as part of K83.
 **Test.** `BridgeGatesTest.AFrameThatABridgePassesUpIsNotHeld` failed before. The tester's script now gets 4,000 answers, to one port.
 
 **Cost.** Such a chain reads `timing_noise`, never `clean`, with or without `br_netfilter`. Tampering is still found. The bridge's ports serve as points instead.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `BridgeGatesTest` stands in the place of its library tests.

@@ -17,3 +17,5 @@ the frames twice meanwhile, and cannot tell that from a policer's drop.
 **Test.** `GatesTest.AFrameMayBeBothCopiedAndOverwritten` failed before. N141's still passes without the stamp.
 
 **Cost.** One more hook for each held frame at an `rx` point.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.NothingIsHeldBesideAGenericXdpProgram` stands in the place of its library tests.

@@ -34,3 +34,5 @@ A first test took `EAGAIN` for a sign of the brake. It also came with no brake, 
 
 **Cost.** While its chain has a long line, a datagram socket sends at most 40,000 packets/s, and one that may not sleep gets `EAGAIN`. A tagger has one more device, and eight HTB classes for each chain with a plain `rx` point.
 Without HTB it warns and has no brake. The program uses `bpf_sk_fullsock`, of Linux 5.1, and has been loaded only on 7.3.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.

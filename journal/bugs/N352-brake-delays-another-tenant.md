@@ -14,3 +14,5 @@ Status: fixed
 A test that counted the braked sender's sleeps failed three runs in five on a busy machine, and was dropped. In CI, `SurgingGatesTest` counts the frames that wait in the brake's queue.
 
 **Cost.** None.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.

@@ -14,3 +14,5 @@ Status: fixed
 CI runs `SurgingGatesTest.ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender`, which counts frames. It sends from one small socket, so it shows that the brake works under steering, and not the script's overflow.
 
 **Cost.** None.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.

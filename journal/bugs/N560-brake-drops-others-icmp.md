@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `SurgingGatesTest.ARawSocketIsNotBraked`. It uses a raw ICMP socket of its own, which the program cannot tell from the kernel's.
 
 **Cost.** A surge from a tenant's own raw socket is not slowed, and is part of [K77](K77-surge-behind-held-packets.md) again.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.

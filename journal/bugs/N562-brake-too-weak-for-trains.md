@@ -19,3 +19,5 @@ Adding a class takes longer the more there are: 0.1 s for 1,000, 2.7 s for 4,000
 
 **Cost.** A train's bytes are weighted too, so full-sized trains go at about 14,000 packets/s while braked. A socket with a buffer of megabytes may sleep for some tenths of a second after the line has gone.
 Chains past the 512 have no brake ([K77](K77-surge-behind-held-packets.md)). The program uses no new helper, and has been loaded only on Linux 7.3.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.

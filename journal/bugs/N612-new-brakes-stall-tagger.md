@@ -18,3 +18,5 @@ A first try kept the work on the tagger's thread, for half the time at most. Add
 The other tests of the brake now wait for its queues.
 
 **Cost.** One more thread. A chain has no brake until its queues are there: a moment for one chain, and some seconds for the last of hundreds.
+
+**Since then** [the kernel holds the frame](../holding-in-the-kernel.md), and that fix has gone with what it mended. `GatesTest.AFloodBehindHeldPacketsEndsTheSpellAndLosesNone` stands in the place of its library tests.

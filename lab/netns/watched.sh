@@ -18,12 +18,9 @@ pings() { inside client ping -nq -c "$1" -i 0.002 -w 60 "$server" >client-ping.l
 unanswered() { inside client nstat -asz IcmpOutEchos IcmpInEchoReps | awk '/Out/ { n += $2 } /In/ { n -= $2 } END { print n }'; }
 findings() { verdicts '[.[].findings[]?]'; }
 
-# A tagger that the machine stalls loses what it held, and says so. That is no doing of the other taps.
-lost_by_tagger() { metric 7101 'chainwitness_tap_lost_total{cause="send_failed"}'; }
-
-# The verdicts that count: all, unless the tagger has lost packets or passed them on unlogged.
+# The verdicts that count: all, unless the tagger has passed packets on unlogged.
 judged() {
-  if (($(lost_by_tagger) + $(metric 7101 chainwitness_tap_unlogged_total) > 0)); then
+  if (($(metric 7101 chainwitness_tap_unlogged_total) > 0)); then
     echo '.where != "tagger"'
   else
     echo true
@@ -76,14 +73,15 @@ check_trouble() {
 }
 
 send_through() {
-  local before=$(($(unanswered) - $(lost_by_tagger)))
+  local before
+  before=$(unanswered)
   from=$(now)
   pings 300
-  await "an answer to every ping" has_lost_at_most $before
+  await "an answer to every ping" has_lost_at_most "$before"
   to=$(now)
 }
 
-has_lost_at_most() { (($(unanswered) - $(lost_by_tagger) <= $1)); }
+has_lost_at_most() { (($(unanswered) <= $1)); }
 
 # The supervisor is stopped, so that the taps stay dead.
 kill_taps() {
@@ -152,16 +150,10 @@ check_tampering() {
   expect "a forged packet" "$(found 6098)" "inject router>exit"
 }
 
-provoke() {
-  lost_before=$(lost_by_tagger)
-  send "$1" "hello $1"
-}
+provoke() { send "$1" "hello $1"; }
 
-# Pings follow, so that the loss is soon known. The packet is sent again only if the tagger may have lost it.
-is_told() {
-  if (($(lost_by_tagger) > lost_before)); then provoke "$1"; fi
-  pings 300 && has_found "$1"
-}
+# Pings follow, so that the loss is soon known.
+is_told() { pings 300 && has_found "$1"; }
 
 start_everything
 check_honest_chain

@@ -1,19 +1,34 @@
 #include "kernel/gates.h"
 
+#include <sodium.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 
+#include <atomic>
 #include <system_error>
 #include <thread>
 
+#include "kernel/kernel_fields.h"
 #include "os/clock.h"
 
 namespace cw::kernel {
 namespace {
 
-// In microseconds.
-constexpr int64_t kNap = 100;
-constexpr int64_t kMoment = 100'000;
+using Direction = Point::Direction;
+using timing::Holding;
+
+static_assert(kStall == tap::kLeastStall);
+
+constexpr Nanos kNap = 100 * kMicrosecond;
+constexpr Nanos kMoment = 100 * kMillisecond;
+constexpr Nanos kLongestDrain = 2 * kSecond;
+
+// A queue that is missing when a spell begins costs that spell's bits.
+constexpr size_t kLeastQueues = 4;
+constexpr size_t kSpareQueues = 2;
+
+// A chain is unheld once its packets have met only obstacles for so long.
+constexpr Nanos kLookEvery = 200 * kMillisecond;
+constexpr Nanos kObstructedAfter = 500 * kMillisecond;
 
 template <typename Value>
 std::shared_ptr<Value> map_of(const Program& program, const char* name, size_t count) {
@@ -23,94 +38,191 @@ std::shared_ptr<Value> map_of(const Program& program, const char* name, size_t c
   return {memory, static_cast<Element*>(memory.get())};
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Gates>> Gates::open(const Program& program) {
-  const GateMaps maps{map_of<SlotGate[]>(program, "gates", kGates),
-                      map_of<Ticket[]>(program, "tickets", kMaxHeld), map_of<HoldState>(program, "hold", 1)};
-  io::Descriptor stop(eventfd(0, EFD_CLOEXEC));
-  io::Descriptor nudge(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  if (!maps.gates || !maps.tickets || !maps.state || stop.get() < 0 || nudge.get() < 0)
-    return fail(Code::kIo, "cannot map the tagger's gates: {}", std::system_category().message(errno));
-  Result<Ring> bell = Ring::map(program.map("bell"), kBellBytes);
-  Result<Ring> alarm = Ring::map(program.map("alarm"), kBellBytes);
-  if (!bell || !alarm) return (bell ? alarm : bell).error();
-  Result<std::unique_ptr<HoldDevice>> device = HoldDevice::open(program);
-  if (!device) return device.error();
-
-  *maps.state = {};
-  return std::unique_ptr<Gates>(new Gates(program, maps, std::move(*device), std::move(*bell),
-                                          std::move(*alarm), std::move(stop), std::move(nudge)));
+// A word that the programs read or write too.
+template <typename Value>
+std::atomic_ref<Value> shared(Value& value) {
+  return std::atomic_ref(value);
 }
 
-Gates::Gates(const Program& program, const GateMaps& maps, std::shared_ptr<HoldDevice> device, Ring bell,
-             Ring alarm, io::Descriptor stop, io::Descriptor nudge)
-    : program_(program),
-      maps_(maps),
-      device_(std::move(device)),
-      brake_(program),
-      sentinel_(maps.state->process, std::move(nudge)),
-      holder_(maps, device_, sentinel_, {std::move(bell), program.map("bell")},
-              {std::move(alarm), program.map("alarm")}, std::move(stop)) {}
+Nanos time_in(__u64& value) { return shared(value); }
+
+std::string_view describe(Obstacle obstacle) {
+  switch (obstacle) {
+    case Obstacle::kNetfilter:
+      return "its interface has a netfilter ingress hook, which a held frame would skip";
+    case Obstacle::kXdp:
+      return "its frames meet a generic XDP program, which a held one would skip or pass twice";
+    case Obstacle::kSteering:
+      return "its interface steers several receive queues (RPS), which would reorder held frames";
+    case Obstacle::kTracked:
+      return "netfilter has tracked its frames already, and would forget a held one";
+    case Obstacle::kUserSwitch:
+      return "a program in user space takes its frames before they can be held";
+    case Obstacle::kNone:
+      break;
+  }
+  return "another tc filter takes its frames, or has the last priority";
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Gates>> Gates::open(const Program& program, Hooks::Owner owner) {
+  const Result<KernelFields> fields = find_kernel_fields();
+  if (!fields) return fields.error();
+  std::unique_ptr<Gates> made(new Gates(program, std::move(owner)));
+  made->gates_ = map_of<SlotGate[]>(program, "gates", kGates);
+  made->queues_ = map_of<Queue[]>(program, "queues", 2 * size_t{kMaxQueues});
+  made->state_ = map_of<HoldState>(program, "hold", 1);
+  if (!made->gates_ || !made->queues_ || !made->state_)
+    return fail(Code::kIo, "cannot map the tagger's gates: {}", std::system_category().message(errno));
+  made->state_->secret = randombytes_random() | 1;
+  made->state_->fields = *fields;
+  made->status_ = made->make_queues();
+  return made;
+}
+
+Gates::~Gates() { remove_queues(); }
+
+Status Gates::make_queues() {
+  next_mending_ = io::monotonic_now() + kSecond;
+  Result<std::unique_ptr<HoldQueues>> made = HoldQueues::make(program_, owner_);
+  if (!made) return made.error();
+  devices_ = std::move(*made);
+  std::erase_if(rx_hooks_,
+                [&](int interface) { return owner_.filter(interface, Direction::kRx).program() == 0; });
+  for (const int interface : rx_hooks_) devices_->attach_last(interface);
+  return {};
+}
+
+Status Gates::add_queues(Direction direction, size_t wanted) {
+  while (devices_->count(direction) < std::min<size_t>(wanted, kMaxQueues)) {
+    if (const Status added = devices_->add(direction); !added) return added;
+    shared(state_->queues[static_cast<size_t>(direction)]) = devices_->count(direction);
+  }
+  return {};
+}
+
+void Gates::remove_queues() {
+  if (!devices_) return;
+  for (__u32& count : state_->queues) shared(count) = 0;
+  await_queues([](const Queue& /*queue*/) { return true; });
+  for (size_t number = 0; number < 2 * size_t{kMaxQueues}; ++number) queues_[number] = {};
+  devices_.reset();
+}
+
+// A program may just be taking a queue, so it naps first.
+void Gates::await_queues(const std::function<bool(const Queue&)>& matters) const {
+  const Nanos limit = io::monotonic_now() + kLongestDrain;
+  const auto is_busy = [&](Queue& queue) {
+    return io::monotonic_now() < std::min(limit, time_in(queue.taken_until)) && matters(queue);
+  };
+  do {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kNap));
+  } while (std::any_of(&queues_[0], &queues_[2 * ptrdiff_t{kMaxQueues}], is_busy));
+}
 
 void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
-  slots_[chain] = slot;
-  chains_.resize(std::max<size_t>(chains_.size(), slot + 1));
-  chains_[slot] = chain;
-  __atomic_store_n(&maps_.gates[slot].max_delay, max_delay_us, __ATOMIC_RELAXED);
+  const auto [entry, is_new] = chains_.try_emplace(chain);
+  if (is_new || entry->second.slot != slot) {
+    entry->second = {.slot = slot, .stall_told = io::monotonic_now()};
+    shared(gates_[slot].clear_at) = io::monotonic_now();
+    shared(gates_[slot].obstacle) = Obstacle::kNone;
+  }
+  shared(gates_[slot].max_delay) = max_delay_us;
 }
 
 void Gates::remove_chain(ChainId chain) {
   set_schedule(chain, {});
-  slots_.erase(chain);
+  chains_.erase(chain);
 }
 
-// A program may just be taking a frame for the spell that is going on, so it waits for that to end too.
+void Gates::serve_hook(int interface, Direction direction) {
+  serves_[static_cast<size_t>(direction)] = true;
+  mend(false);
+  if (direction == Direction::kTx) return;
+  rx_hooks_.insert(interface);
+  if (devices_) devices_->attach_last(interface);
+}
+
+// The frames of a chain that is mixing may be in any other's queue.
 void Gates::let_go(ChainId chain) {
-  SlotGate& gate = maps_.gates[slots_.at(chain)];
-  const auto now = [] { return io::monotonic_now() / kMicrosecond; };
-  const int64_t limit = now() + std::min<int64_t>(gate.max_delay + kMoment, kLongestStall);
-  __atomic_store_n(&gate.rests_until, limit + kMoment, __ATOMIC_SEQ_CST);
-  const int64_t opens = __atomic_load_n(&gate.gate.opens, __ATOMIC_SEQ_CST);
-  const auto holds = [&] { return __atomic_load_n(&gate.held, __ATOMIC_SEQ_CST) != 0; };
-  while (now() < limit && (now() - kNap < opens || holds()))
-    std::this_thread::sleep_for(std::chrono::microseconds(kNap));
-  if (holds()) __atomic_fetch_add(&gate.era, 1, __ATOMIC_SEQ_CST);
-  __atomic_store_n(&gate.rests_until, now() + kMoment, __ATOMIC_SEQ_CST);
+  const uint32_t slot = chains_.at(chain).slot;
+  SlotGate& gate = gates_[slot];
+  shared(gate.rests_until) = io::monotonic_now() + kLongestDrain + kMoment;
+  const bool mixing = io::monotonic_now() < time_in(gate.mixed_at) + Nanos{kMixingLasts};
+  const __u64 lease = mixing ? shared(state_->holds_until).exchange(0) : shared(state_->holds_until).load();
+  await_queues([&](const Queue& queue) { return mixing || queue.slot == slot; });
+  shared(gate.rests_until) = io::monotonic_now() + kMoment;
+  shared(state_->holds_until) = lease;
 }
 
 void Gates::set_schedule(ChainId chain, const timing::Schedule& schedule) {
-  const auto found = slots_.find(chain);
-  if (found == slots_.end()) return;
-  SlotGate& gate = maps_.gates[found->second];
-  const uint32_t other = gate.current ^ 1;
+  const auto found = chains_.find(chain);
+  if (found == chains_.end()) return;
+  SlotGate& gate = gates_[found->second.slot];
+  const uint64_t other = gate.current ^ 1;
   gate.schedules[other] = schedule;
-  __atomic_store_n(&gate.current, other, __ATOMIC_RELEASE);
+  shared(gate.current) = other;
 }
 
-void Gates::hold_until(Nanos time) {
-  sentinel_.is_up();
-  __atomic_store_n(&maps_.state->holds_until, time / kMicrosecond, __ATOMIC_RELAXED);
-}
+void Gates::hold_until(Nanos time) { shared(state_->holds_until) = time; }
 
-// Whatever took the last device away may take each new one, so it tries only now and then.
+// Whatever took the last devices away may take each new one, so after a failure it tries only now and then.
 void Gates::mend(bool interfaces_changed) {
-  if (interfaces_changed) brake_.mend();
-  if (interfaces_changed && status_ && !device_->works()) {
-    status_ = fail(Code::kIo, "the tagger's hold device was removed or changed");
-    spdlog::warn("{}; making another", status_.error().message);
+  if (interfaces_changed && devices_ && !devices_->work()) {
+    spdlog::warn("a hold device of the tagger's was removed or changed; making new ones");
+    remove_queues();
+    status_ = make_queues();
+  } else if (!devices_ && io::monotonic_now() >= next_mending_) {
+    status_ = make_queues();
   }
-  if (status_ || io::monotonic_now() < next_mending_) return;
-  next_mending_ = io::monotonic_now() + kSecond;
-  Result<std::unique_ptr<HoldDevice>> device = HoldDevice::open(program_);
-  status_ = device ? Status() : device.error();
-  if (device) holder_.use(device_ = std::move(*device));
+  for (const Direction direction : {Direction::kRx, Direction::kTx}) {
+    const auto index = static_cast<size_t>(direction);
+    if (!devices_ || !serves_[index]) continue;
+    status_ = add_queues(direction, std::max(kLeastQueues, shared(state_->needed[index]) + kSpareQueues));
+    if (status_) continue;
+    remove_queues();
+    next_mending_ = io::monotonic_now() + kSecond;
+  }
 }
 
-Holder::News Gates::take_news() {
-  Holder::News news = holder_.take_news();
-  for (Holder::Mishap& mishap : news.mishaps) mishap.lapse.chain = chains_[mishap.slot];
+Gates::News Gates::take_news() {
+  News news;
+  if (const uint64_t releases = shared(state_->releases); std::exchange(releases_told_, releases) != releases)
+    news.lateness = std::max<Nanos>(0, shared(state_->lateness));
+  const uint64_t stalls = shared(state_->stalls);
+  if (std::exchange(stalls_told_, stalls) != stalls || io::monotonic_now() >= next_look_) look_at_gates(news);
   return news;
+}
+
+void Gates::look_at_gates(News& news) {
+  const Nanos now = io::monotonic_now();
+  next_look_ = now + kLookEvery;
+  for (auto& [id, chain] : chains_) {
+    SlotGate& gate = gates_[chain.slot];
+    if (const Nanos to = time_in(gate.stall_to); to > chain.stall_told) {
+      news.stalls.push_back(
+          {.kind = tap::Lapse::Kind::kStall, .from = time_in(gate.stall_from), .to = to, .chain = id});
+      chain.stall_told = to;
+    }
+    const Nanos last = shared(gate.gate.last) * kMicrosecond;
+    const Holding holding = now < time_in(gate.mixed_at) + Nanos{kMixingLasts} ? Holding::kShared
+                            : last > time_in(gate.clear_at) + kObstructedAfter ? Holding::kNever
+                                                                               : Holding::kFree;
+    const bool changed = std::exchange(chain.holding, holding) != holding;
+    if (changed || holding != Holding::kFree) news.holdings.emplace_back(id, holding);
+    if (changed && holding == Holding::kNever)
+      spdlog::warn("no packet of chain {} is held, since {}", id, describe(shared(gate.obstacle)));
+  }
+}
+
+Gates::Stats Gates::stats() const {
+  Stats stats{shared(state_->held), shared(state_->flushes), shared(state_->stalls)};
+  for (const auto& [id, chain] : chains_) {
+    if (chain.holding == Holding::kNever && stats.unheld++ == 0)
+      stats.obstacle = describe(shared(gates_[chain.slot].obstacle));
+  }
+  return stats;
 }
 
 }  // namespace cw::kernel

@@ -2,60 +2,95 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "kernel/brake.h"
-#include "kernel/holder.h"
+#include "kernel/hold_queues.h"
+#include "kernel/programs/gate_layout.h"
+#include "tap/lapse_log.h"
+#include "timing/holding.h"
 
 namespace cw::kernel {
 
-// A tagger's gates in the kernel, and the holder of what they divert. For one thread.
-//
-// They fail open. Nothing is diverted once the process has been stopped or has died, and a held frame that
-// is then overtaken is dropped. A process that is only late loses nothing.
+// A tagger's gates in the kernel, and the queues that hold their frames. No packet waits for this process, so
+// none is lost if it is late, paused or dead. For one thread.
 class Gates {
  public:
+  // The longest that hold_until() is given, other than in tests. It is several times as long as a tagger with
+  // traffic sleeps.
+  static constexpr Nanos kLease = 100 * kMillisecond;
+
+  struct News {
+    std::vector<tap::Lapse> stalls;
+    std::optional<Nanos> lateness;  // Of the end of a recent spell.
+    std::vector<std::pair<ChainId, timing::Holding>>
+        holdings;  // Now and then, of those that are or were not free.
+  };
+
+  struct Stats {
+    uint64_t held = 0;     // Wire packets that waited for a spell to end.
+    uint64_t flushes = 0;  // Spells that were ended early, since they held so much.
+    uint64_t stalls = 0;
+    uint64_t unheld = 0;   // Chains whose packets cannot be held, now.
+    std::string obstacle;  // Why, for one of those. It names no chain.
+  };
+
   // `program` is programs/gate.bpf.cc, and is not yet attached.
-  static Result<std::unique_ptr<Gates>> open(const Program& program);
+  static Result<std::unique_ptr<Gates>> open(const Program& program, Hooks::Owner owner);
+  ~Gates();  // Waits until nothing is held.
 
   // The chain's packets have this slot. Its schedule stays if it had it before.
   void set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us);
   void remove_chain(ChainId chain);
 
+  // Call it when the program has been attached to a hook, and when that hook's filters may have changed.
+  void serve_hook(int interface, Point::Direction direction);
+
   // Waits until none of the chain's packets is held, and begins no spell for a moment. Call it before the
-  // program stops matching them, or later ones would pass. If that takes too long, it gives the held ones up.
+  // program stops matching them, or later ones would pass.
   void let_go(ChainId chain);
 
   // Does nothing for a chain that has not been set.
   void set_schedule(ChainId chain, const timing::Schedule& schedule);
 
-  // Spells hold packets only until then. After a pause, they do again once this has been called.
+  // Spells hold packets only until then.
   void hold_until(Nanos time);
 
-  // For a slot with a plain rx point.
-  void add_brake(uint32_t slot) { brake_.add_slot(slot); }
-
-  // Replaces a hold device or brake that no longer works. Call it often.
+  // Adds the queues that are needed, and replaces devices that no longer work. Call it often.
   void mend(bool interfaces_changed);
   const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.
 
-  // As for a Holder, but the lapses name their chains.
-  bool is_settled(uint32_t note) const { return holder_.is_settled(note); }
-  Holder::News take_news();
-  Holder::Stats stats() const { return holder_.stats(); }
+  News take_news();
+  Stats stats() const;
 
  private:
-  Gates(const Program& program, const GateMaps& maps, std::shared_ptr<HoldDevice> device, Ring bell,
-        Ring alarm, io::Descriptor stop, io::Descriptor nudge);
+  struct Chain {
+    uint32_t slot = 0;
+    timing::Holding holding = timing::Holding::kFree;
+    Nanos stall_told = 0;
+  };
+
+  Gates(Program program, Hooks::Owner owner) : program_(std::move(program)), owner_(std::move(owner)) {}
+
+  Status make_queues();
+  Status add_queues(Point::Direction direction, size_t wanted);
+  void remove_queues();
+  void await_queues(const std::function<bool(const Queue&)>& matters) const;
+  void look_at_gates(News& news);
 
   Program program_;
-  GateMaps maps_;
-  boost::unordered_flat_map<ChainId, uint32_t> slots_;
-  std::vector<ChainId> chains_;  // By slot: the last that had it.
-  std::shared_ptr<HoldDevice> device_;
+  Hooks::Owner owner_;
+  std::shared_ptr<SlotGate[]> gates_;
+  std::shared_ptr<Queue[]> queues_;
+  std::shared_ptr<HoldState> state_;
+  boost::unordered_flat_map<ChainId, Chain> chains_;
+
+  std::unique_ptr<HoldQueues> devices_;  // Null unless `status_` is good.
+  std::array<bool, 2> serves_{};         // A hook of that direction.
+  std::set<int> rx_hooks_;               // Their interfaces. The program may have left some.
   Status status_;
   Nanos next_mending_ = kLongAgo;
-  Brake brake_;
-  Sentinel sentinel_;
-  Holder holder_;
+
+  Nanos next_look_ = kLongAgo;
+  uint64_t stalls_told_ = 0;
+  uint64_t releases_told_ = 0;
 };
 
 }  // namespace cw::kernel

@@ -45,23 +45,33 @@ TcFilter Hooks::Owner::filter(int interface, Direction direction) const {
   return {interface, direction, handle | static_cast<uint32_t>(direction), priority};
 }
 
+TcFilter Hooks::Owner::last_filter(int interface) const {
+  TcFilter last = filter(interface, Direction::kRx);
+  last.priority = UINT16_MAX;
+  return last;
+}
+
 void Hooks::remove_left_by(const Owner& owner) {
   for (const int interface : all_interfaces()) {
     for (const Direction direction : {Direction::kRx, Direction::kTx})
       owner.filter(interface, direction).detach();
+    owner.last_filter(interface).detach();
   }
 }
 
-Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, Owner owner) {
+Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, Owner owner, OnHook on_hook) {
   io::Descriptor changes(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   const sockaddr_nl groups{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
   if (changes.get() < 0 || bind(changes.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) < 0)
     return fail(Code::kIo, "cannot hear of changes to interfaces: {}", cause(errno));
-  return std::unique_ptr<Hooks>(new Hooks(program, std::move(owner), std::move(changes)));
+  return std::unique_ptr<Hooks>(new Hooks(program, std::move(owner), std::move(on_hook), std::move(changes)));
 }
 
-Hooks::Hooks(Program program, Owner owner, io::Descriptor changes)
-    : program_(std::move(program)), owner_(std::move(owner)), changes_(std::move(changes)) {}
+Hooks::Hooks(Program program, Owner owner, OnHook on_hook, io::Descriptor changes)
+    : program_(std::move(program)),
+      owner_(std::move(owner)),
+      on_hook_(std::move(on_hook)),
+      changes_(std::move(changes)) {}
 
 Hooks::~Hooks() {
   for (auto& [hook, state] : hooks_) detach(hook, state);
@@ -109,7 +119,11 @@ std::vector<Hooks::Hook> Hooks::mend() {
   const News news = read_news();
   for (auto& [hook, state] : hooks_) {
     const bool concerned = news.concerns(state.named) || (state.named == 0 && news.names);
-    if (!concerned || is_attached(hook, state)) continue;
+    if (!concerned) continue;
+    if (is_attached(hook, state)) {
+      if (on_hook_) on_hook_(state.index, hook.direction);
+      continue;
+    }
     if (const Result<int> found = find_interface(hook.interface); !found || *found != state.index)
       detach(hook, state);
     off.push_back(hook);
@@ -160,8 +174,7 @@ void Hooks::attach(const Hook& hook, State& state) const {
   state.index = *state.interface;
   state.program = *program;
   if (hook.direction == Direction::kTx) set_shapers(state, find_shapers(state));
-  if (hook.direction == Direction::kRx && has_driver(changes_.get(), state.index, "bridge"))
-    bpf_map_update_elem(program_.map("bridges"), &state.index, &kYes, BPF_ANY);
+  if (on_hook_) on_hook_(state.index, hook.direction);
 
   // That qdisc takes any filter for its one hook. This one matches nothing, and stays: to remove it would be
   // news, and so cause another try.
@@ -177,7 +190,7 @@ void Hooks::detach(const Hook& hook, State& state) const {
   owner_.filter(state.index, hook.direction).detach();
   set_shapers(state, {});
   state.leaving.clear();
-  if (hook.direction == Direction::kRx) bpf_map_delete_elem(program_.map("bridges"), &state.index);
+  if (hook.direction == Direction::kRx) owner_.last_filter(state.index).detach();
   state.index = 0;
 }
 
@@ -186,9 +199,7 @@ void Hooks::detach(const Hook& hook, State& state) const {
 std::set<int> Hooks::find_shapers(State& state) const {
   std::set<int> shapers = shapers_of(state.index);
   std::set<int> former = state.shapers;
-  std::erase_if(former, [&](int shaper) {
-    return shapers.contains(shaper) || !has_driver(changes_.get(), shaper, "ifb");
-  });
+  std::erase_if(former, [&](int shaper) { return shapers.contains(shaper) || !is_ifb(shaper); });
   std::erase_if(state.leaving, [&](const auto& each) { return !former.contains(each.first); });
   state.has_former = !former.empty();
   if (former.empty()) return shapers;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -28,12 +29,16 @@ class Hooks {
     uint16_t priority = 0;
 
     TcFilter filter(int interface, Point::Direction direction) const;
+    TcFilter last_filter(int interface) const;  // A tagger's second, at rx. It is detached with the first.
   };
+
+  // Hears when the program has been attached to a hook, and when that hook's filters may have changed.
+  using OnHook = std::function<void(int interface, Point::Direction)>;
 
   // Takes off every interface the filters of an earlier process that was killed.
   static void remove_left_by(const Owner& owner);
 
-  static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner);
+  static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner, OnHook on_hook = {});
   ~Hooks();
 
   // A hook stays until it has been removed as often as added.
@@ -73,7 +78,7 @@ class Hooks {
     bool concerns(int interface) const { return anything || interfaces.contains(interface); }
   };
 
-  Hooks(Program program, Owner owner, io::Descriptor changes);
+  Hooks(Program program, Owner owner, OnHook on_hook, io::Descriptor changes);
 
   News read_news() const;
   Result<int> find_interface(const std::string& name) const;
@@ -86,6 +91,7 @@ class Hooks {
 
   Program program_;
   Owner owner_;
+  OnHook on_hook_;
   io::Descriptor changes_;
   std::map<Hook, State> hooks_;
   bool awaits_shaper_ = false;

@@ -23,10 +23,11 @@ int log_line(libbpf_print_level level, const char* format, va_list arguments) {
   return 0;
 }
 
+[[maybe_unused]] const libbpf_print_fn_t kFormerPrinter = libbpf_set_print(log_line);
+
 }  // namespace
 
 Result<Program> Program::load(std::string_view name, size_t ring_bytes) {
-  libbpf_set_print(log_line);
   const Bytes bytes = object_named(name);
   Program program;
   program.object_.reset(bpf_object__open_mem(bytes.data(), bytes.size(), nullptr), bpf_object__close);

@@ -58,16 +58,10 @@ bool Reader::drain(Sink& sink) {
   const bool marked_now = !mark_;
   if (marked_now) mark_ = Mark{io::monotonic_now(), ring_.end()};
   watch_shares();
-  Nanos left_from = kForever;
   for (taken_ = 0; taken_ + batch_.size() < kBatch; ring_.pop()) {
     const std::optional<Bytes> bytes = ring_.front(mark_->end);
     if (!bytes) break;
-    const Record& record = *reinterpret_cast<const Record*>(bytes->data());
-    assert(sizeof record + record.size <= bytes->size());
-    if (record.note != 0 && !sink.may_take(record.note)) {
-      left_from = record.time;
-      break;
-    }
+    assert(sizeof(Record) + reinterpret_cast<const Record*>(bytes->data())->size <= bytes->size());
     read(*bytes, sink);
   }
   flush(sink);
@@ -75,13 +69,12 @@ bool Reader::drain(Sink& sink) {
   frames_.clear();
   joined_.clear();
   ring_.release();
-  if (ring_.position() < mark_->end && left_from == kForever) return false;
+  if (ring_.position() < mark_->end) return false;
 
   tell_losses(sink);
-  reassembler_.expire(std::min(mark_->time, left_from));
-  tell_doubts(std::min(mark_->time, left_from), sink);
-  through_ = std::max(through_, std::min(std::exchange(mark_, std::nullopt)->time, left_from) - kMicrosecond);
-  if (left_from != kForever) return true;
+  reassembler_.expire(mark_->time);
+  tell_doubts(mark_->time, sink);
+  through_ = std::max(through_, std::exchange(mark_, std::nullopt)->time - kMicrosecond);
   __atomic_store_n(&shared_.asleep, 1, __ATOMIC_RELEASE);
   return marked_now;
 }

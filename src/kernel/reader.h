@@ -20,9 +20,6 @@ class Sink {
 
   // Comes before any later packet of its chain and side.
   virtual void add_lapse(const tap::Lapse& lapse) = 0;
-
-  // False leaves the record with this note, and all behind it, for a later drain. Not asked if the note is 0.
-  virtual bool may_take(uint32_t /*note*/) { return true; }
 };
 
 // Drains a ring. Every packet that a program has matched becomes an arrival, or is counted in a lapse.
@@ -58,8 +55,7 @@ class Reader {
   void describe_point(uint32_t slot, uint16_t number, const Point& point);
   void close_slot(uint32_t slot);
 
-  // Gives `sink` a batch. Returns whether through() has come up to the start of this call, or to a record
-  // that the sink has left. A ring in which it has left one wakes nobody.
+  // Gives `sink` a batch. Returns whether through() has come up to the start of this call.
   bool drain(Sink& sink);
 
   // The sink has had every packet that passed up to this time, or its lapse.

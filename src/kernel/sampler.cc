@@ -38,13 +38,12 @@ Status Sampler::provide(OwnDevice which) {
   std::optional<TapDevice>& kept = devices_.at(which);
   if (kept && (kept->is_up() || kept->bring_up()) && kept->serve(program_, which)) return {};
   kept.reset();
-  Result<TapDevice> device = TapDevice::make("cwcut", "the tap's cutting device", /*queue_length=*/1,
-                                             /*offloads=*/which != kBareDevice);
+  Result<TapDevice> device = TapDevice::make(/*offloads=*/which != kBareDevice);
   if (!device) return device.error();
   const int filter = program_.function("on_piece");
-  if (ioctl(device->fd(), TUNSETFILTEREBPF, &filter) < 0) return device->failed_to("attach to");
+  if (ioctl(device->fd(), TUNSETFILTEREBPF, &filter) < 0) return TapDevice::failed_to("attach to");
   if (const Status up = device->bring_up(); !up) return up;
-  if (!device->serve(program_, which)) return device->failed_to("tell the kernel program of");
+  if (!device->serve(program_, which)) return TapDevice::failed_to("tell the kernel program of");
   kept = std::move(*device);
   return {};
 }

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <set>
-#include <string_view>
 
 namespace cw::kernel {
 
-// Asks through any socket of the interface's namespace.
-bool has_driver(int socket, int index, std::string_view driver);
+bool is_ifb(int interface);
 
 // The indexes of the ifb devices to which an interface's filters redirect what it sends. Such a device gives
 // each frame back to the interface, whose filters then all run again.

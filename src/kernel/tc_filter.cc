@@ -1,9 +1,14 @@
 #include "kernel/tc_filter.h"
 
+#include <arpa/inet.h>
 #include <bpf/libbpf.h>
+#include <linux/if_ether.h>
+#include <linux/tc_act/tc_mirred.h>
 
 #include <cerrno>
 #include <cstring>
+
+#include "kernel/netlink.h"
 
 namespace cw::kernel {
 namespace {
@@ -12,6 +17,14 @@ bpf_tc_hook hook_of(const TcFilter& filter) {
   return {.sz = sizeof(bpf_tc_hook),
           .ifindex = filter.interface,
           .attach_point = filter.direction == Point::Direction::kRx ? BPF_TC_INGRESS : BPF_TC_EGRESS};
+}
+
+tcmsg place_of(const TcFilter& filter, uint16_t protocol) {
+  const uint32_t hook = filter.direction == Point::Direction::kRx ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS;
+  return {.tcm_ifindex = filter.interface,
+          .tcm_handle = filter.handle,
+          .tcm_parent = TC_H_MAKE(TC_H_CLSACT, hook),
+          .tcm_info = TC_H_MAKE(uint32_t{filter.priority} << 16, htons(protocol))};
 }
 
 // libbpf wants the padding at its end zeroed too.
@@ -35,6 +48,29 @@ std::optional<uint32_t> TcFilter::attach(int function) const {
   if (error == 0 || error == -EEXIST) error = bpf_tc_attach(&hook, &options);
   errno = -error;
   return error == 0 ? std::optional(options.prog_id) : std::nullopt;
+}
+
+Status TcFilter::attach_redirecting(int function, int device, uint16_t class_id) const {
+  const tc_mirred redirection{
+      .action = TC_ACT_STOLEN, .eaction = TCA_EGRESS_REDIR, .ifindex = static_cast<uint32_t>(device)};
+  Netlink request(RTM_NEWTFILTER, NLM_F_CREATE | NLM_F_REPLACE, place_of(*this, ETH_P_ALL));
+  request.add(TCA_KIND, "bpf").open(TCA_OPTIONS);
+  request.add_value(TCA_BPF_FD, function).add_value(TCA_BPF_CLASSID, uint32_t{class_id});
+  request.open(TCA_BPF_ACT).open(1).add(TCA_ACT_KIND, "mirred");
+  request.open(TCA_ACT_OPTIONS).add_value(TCA_MIRRED_PARMS, redirection).close();
+  return request.close().close().close().send("add a tc filter with a mirred action");
+}
+
+// Linux lists the priority itself first, with no handle.
+std::vector<uint32_t> TcFilter::handles_at_priority() const {
+  std::vector<uint32_t> handles;
+  std::ignore = Netlink(RTM_GETTFILTER, NLM_F_DUMP, place_of(*this, 0))
+                    .add_value(TCA_CHAIN, uint32_t{0})
+                    .send("list filters", [&](Bytes filter) {
+                      if (const uint32_t each = packet::load<tcmsg>(filter.data()).tcm_handle)
+                        handles.push_back(each);
+                    });
+  return handles;
 }
 
 uint32_t TcFilter::program() const {

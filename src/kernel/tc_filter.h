@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/point.h"
+#include "base/result.h"
 
 namespace cw::kernel {
 
@@ -16,6 +18,13 @@ struct TcFilter {
   // Adds the clsact qdisc if need be, and replaces what was in this place. Returns the kernel's id for the
   // program, or sets errno.
   std::optional<uint32_t> attach(int function) const;
+
+  // The same under a clsact qdisc that is there, for a program that only says whether a frame matches. A
+  // mirred action sends those that do to `device`. The program is given `class_id` as the frame's tc_classid.
+  Status attach_redirecting(int function, int device, uint16_t class_id = 0) const;
+
+  // Of all the filters that have this priority, in the order in which they run.
+  std::vector<uint32_t> handles_at_priority() const;
 
   uint32_t program() const;  // That id, or 0 if nothing is there.
   void detach() const;

@@ -19,7 +19,7 @@ constexpr size_t kWakeBytes = 1 << 20;
 // The kernel tells of a change just after making it.
 constexpr Nanos kNewsLag = 10 * kMillisecond;
 
-// On one interface, a witness sees what the tagger has let go.
+// At one tx hook, a witness sees what the tagger has let go.
 Hooks::Owner owner_of(const WatcherOptions& options) {
   const uint16_t priority = options.role == tap::Role::kTagger    ? 1
                             : options.role == tap::Role::kWitness ? 2
@@ -58,6 +58,7 @@ bool listen_to(int events, int fd) {
 Result<std::unique_ptr<Watcher>> Watcher::open(WatcherOptions options) {
   io::Descriptor events(epoll_create1(EPOLL_CLOEXEC));
   if (events.get() < 0) return failed_to("make an epoll descriptor");
+  if (options.role == tap::Role::kTagger) HoldQueues::remove_left_by(owner_of(options), Gates::kLease);
   Hooks::remove_left_by(owner_of(options));
   return std::unique_ptr<Watcher>(new Watcher(std::move(options), std::move(events)));
 }
@@ -69,7 +70,8 @@ Status Watcher::load() {
   const bool holds = options_.role == tap::Role::kTagger;
   const Result<Program> program = Program::load(holds ? "gate" : "watch", options_.ring_bytes);
   if (!program) return program.error();
-  Result<std::unique_ptr<Gates>> gates = holds ? Gates::open(*program) : std::unique_ptr<Gates>();
+  Result<std::unique_ptr<Gates>> gates =
+      holds ? Gates::open(*program, owner_of(options_)) : std::unique_ptr<Gates>();
   if (!gates) return gates.error();
   Result<std::unique_ptr<Sampler>> sampler = Sampler::open(*program);
   if (!sampler) return sampler.error();
@@ -79,7 +81,8 @@ Status Watcher::load() {
   const std::shared_ptr<void> counts = map_memory(program->map("slots"), kMaxSlots * sizeof(SlotCounts));
   if (!shared || !counts) return failed_to("map the kernel program's counts");
   heard_at_ = io::monotonic_now();
-  auto hooks = Hooks::open(*program, owner_of(options_));
+  auto hooks = Hooks::open(*program, owner_of(options_),
+                           holds ? std::bind_front(&Gates::serve_hook, gates->get()) : Hooks::OnHook());
   if (!hooks) return hooks.error();
   if (!listen_to(fd(), program->map("ring")) || !listen_to(fd(), (*hooks)->fd()))
     return failed_to("wait for the kernel program");
@@ -144,8 +147,6 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
     side.spots.push_back({{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni});
     const uint16_t number = side.numbers.try_emplace(side.spots.back(), side.numbers.size()).first->second;
     loaded_->reader.describe_point(*side.slot, number, point);
-    if (gates() != nullptr && point.port == 0 && point.direction == Point::Direction::kRx)
-      gates()->add_brake(*side.slot);
     if (std::ranges::count(old, side.spots.back()) == 0) claim(side.spots.back(), id);
   }
   for (const Spot& spot : old) {
@@ -313,7 +314,7 @@ Nanos Watcher::through() const {
 
 WatcherStats Watcher::stats() const {
   WatcherStats stats{.ring = loaded_ ? loaded_->reader.stats() : Reader::Stats()};
-  if (gates() != nullptr) stats.holder = gates()->stats();
+  if (gates() != nullptr) stats.gates = gates()->stats();
   if (gates() != nullptr && !gates()->status()) stats.trouble = gates()->status().error().message;
   if (loaded_ && !loaded_->sampler->status()) stats.trouble = loaded_->sampler->status().error().message;
   stats.chains = std::ranges::count(sides_, Side::kIn, [](const auto& each) { return each.first.second; });

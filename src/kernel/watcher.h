@@ -19,7 +19,7 @@ struct WatcherOptions {
 
 struct WatcherStats {
   Reader::Stats ring;
-  Holder::Stats holder;  // Tagger only.
+  Gates::Stats gates;  // Tagger only.
   uint64_t chains = 0;
   uint64_t unwatched = 0;  // Sides of chains, now.
   std::string trouble;     // Why one of those is, or why a device of its own is missing. It names no chain.

@@ -93,6 +93,11 @@ bool EntryTap::wind_down(Chain& chain, Nanos now) {
   return false;
 }
 
+void EntryTap::set_holding(ChainId chain, timing::Holding holding) {
+  const auto* entry = static_cast<EntryChain*>(find(chain));
+  if (entry != nullptr && entry->tagged != nullptr) entry->tagged->set_holding(holding);
+}
+
 void EntryTap::hear(Chain& chain, const timing::Report& report, Nanos now) {
   auto& entry = static_cast<EntryChain&>(chain);
   if (entry.tagged != nullptr) entry.tagger.hear(*entry.tagged, report, now);

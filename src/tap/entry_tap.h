@@ -7,7 +7,7 @@
 namespace cw::tap {
 
 // Drives two Taggers. For inline chains it keeps the bytes of the packets that are delayed, and logs each in
-// the order sent. For those whose gates are in the kernel it logs what has left, some milliseconds later.
+// the order sent. For those whose gates are in the kernel it logs what has come, some milliseconds later.
 class EntryTap : public Tap, private RunSink {
  public:
   EntryTap(const TapOptions& options, Outlet& outlet);
@@ -15,6 +15,7 @@ class EntryTap : public Tap, private RunSink {
   void handle(Side side, std::span<const Arrival> arrivals, Nanos now) override;
   void watched_through(Nanos through, Nanos now) override;
   void note_lateness(Nanos lateness) override { kernel_tagger_.set_tick(kernel_tick_.measure(lateness)); }
+  void set_holding(ChainId chain, timing::Holding holding) override;
   Nanos next_deadline() const override;
   void set_wall_offset(Nanos offset) override;
   std::optional<Nanos> wall_offset() const override { return tagger_.wall_offset(); }

@@ -68,8 +68,10 @@ bool Neighbour::is_quiet(Nanos time, bool fitful) const {
 }
 
 bool Neighbour::is_guest(Nanos time, bool fitful) const {
-  return is_quiet(time, fitful) && has_host(time) &&
-         (!home_->host.quiet || home_->host.rate >= kFasterToHost * rate_);
+  if (!has_host(time)) return false;
+  if (holding_ == timing::Holding::kNever) return true;
+  if (!home_->host.quiet) return holding_ == timing::Holding::kShared || is_quiet(time, fitful);
+  return is_quiet(time, fitful) && home_->host.rate >= kFasterToHost * rate_;
 }
 
 Nanos Neighbour::next_fold(Nanos time, bool fitful) const {
@@ -95,7 +97,7 @@ Seat Neighbour::leave(Sum share, Nanos time) {
 }
 
 void Neighbour::take_guests(Round& round, Nanos time, Nanos next_round_end) {
-  if (!home_) return;
+  if (!home_ || holding_ == timing::Holding::kNever) return;
   const auto rank = [&](const Neighbourhoods::Host& host) {
     const double fit = host.rate < kBestHostRate ? host.rate : kBestHostRate + 1 / host.rate;
     return std::tuple(time < host.trusted_until, !host.quiet, fit);

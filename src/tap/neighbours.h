@@ -5,6 +5,7 @@
 
 #include "chain.pb.h"
 #include "tap/records.h"
+#include "timing/holding.h"
 
 // The tagger's half of folding, by which a busy chain (the host) carries the MACs of quiet ones (its guests).
 // docs/timing.md describes it.
@@ -70,6 +71,10 @@ class Neighbour {
   // The session in which its verifier pulls the log.
   void set_reader(uint64_t session);
 
+  // A chain that holds no packets is a guest of any host, and never a host. Chains that hold each other's
+  // packets are guests of any host that is not quiet, so that at most one of them has spells.
+  void set_holding(timing::Holding holding) { holding_ = holding; }
+
   // Whether another chain is likely to take a share that is left at this time.
   bool has_host(Nanos time) const;
 
@@ -94,6 +99,7 @@ class Neighbour {
   Neighbourhoods::Key key_;
   std::shared_ptr<Neighbourhoods::Neighbourhood> home_;
   ChainId id_;
+  timing::Holding holding_ = timing::Holding::kFree;
   bool fitful_ = false;
   double rate_ = 0;        // Spaced packets a second, since the round before the last,
   double usual_rate_ = 0;  // and over some seconds.

@@ -12,6 +12,7 @@
 #include "packet/vxlan.h"
 #include "tap/link_talk.h"
 #include "tap/pull_service.h"
+#include "timing/holding.h"
 
 namespace cw::tap {
 
@@ -117,11 +118,15 @@ class Tap {
   void watch(Side side, std::span<const Arrival> arrivals, Nanos now);
 
   // Tagger only. It has watched all that came by `through`, which is kForever if it has no such chain. A
-  // packet that its gate holds must not be watched until it has left, and then has the time at which it came.
+  // packet that its gate holds has the time at which it came.
   virtual void watched_through(Nanos /*through*/, Nanos /*now*/) {}
 
   // Tagger only: how long after its end a spell of a gate in the kernel was ended.
   virtual void note_lateness(Nanos /*lateness*/) {}
+
+  // Tagger only: what the spells of a chain's gate in the kernel do. It is kFree in each new life of the
+  // chain.
+  virtual void set_holding(ChainId /*chain*/, timing::Holding /*holding*/) {}
 
   // When handle() must next be called, at the latest.
   virtual Nanos next_deadline() const { return kForever; }

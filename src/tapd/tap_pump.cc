@@ -21,9 +21,6 @@ constexpr size_t kLeastTrain = 4;
 // A full ring takes about this long. If it takes longer, the answer is complete up to an earlier time.
 constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
 
-// Several times as long as a tagger with traffic sleeps.
-constexpr Nanos kHoldLease = 100 * kMillisecond;
-
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
@@ -101,13 +98,13 @@ void TapPump::watch_for_sleep() {
 }
 
 bool TapPump::drain_ring() {
-  at_held_frame_ = false;
   const bool drained = watcher_->drain(*this);
   if (kernel::Gates* gates = watcher_->gates()) {
-    gates->hold_until(io::monotonic_now() + kHoldLease);
-    const kernel::Holder::News news = gates->take_news();
-    for (const kernel::Holder::Mishap& mishap : news.mishaps) tap_->add_lapse(mishap.lapse);
-    for (const Nanos lateness : news.lateness) tap_->note_lateness(lateness);
+    gates->hold_until(io::monotonic_now() + kernel::Gates::kLease);
+    const kernel::Gates::News news = gates->take_news();
+    for (const Lapse& stall : news.stalls) tap_->add_lapse(stall);
+    if (news.lateness) tap_->note_lateness(*news.lateness);
+    for (const auto& [chain, holding] : news.holdings) tap_->set_holding(chain, holding);
   }
   tap_->watched_through(watcher_->through(), io::monotonic_now());
   return drained;
@@ -115,12 +112,6 @@ bool TapPump::drain_ring() {
 
 void TapPump::take(Side side, std::span<const tap::Arrival> arrivals) {
   tap_->watch(side, arrivals, io::monotonic_now());
-}
-
-// If the tagger died now, a packet that it had logged would seem to have been dropped.
-bool TapPump::may_take(uint32_t note) {
-  at_held_frame_ = !watcher_->gates()->is_settled(note);
-  return !at_held_frame_;
 }
 
 void TapPump::set_schedule(ChainId chain, const timing::Schedule& schedule) {
@@ -131,10 +122,8 @@ void TapPump::set_schedule(ChainId chain, const timing::Schedule& schedule) {
 void TapPump::catch_up_with_ring() {
   const Nanos start = io::monotonic_now();
   while (watcher_ != nullptr && watcher_->through() < start - kMicrosecond &&
-         io::monotonic_now() < start + kLongestCatchUp) {
+         io::monotonic_now() < start + kLongestCatchUp)
     turn();
-    if (at_held_frame_) return;
-  }
 }
 
 // Returns how many packets it handled.
@@ -293,8 +282,7 @@ tap::TapStats TapPump::tap_stats() const {
 PumpStats TapPump::stats() const {
   PumpStats stats = stats_;
   if (watcher_ != nullptr) stats.kernel = watcher_->stats();
-  stats.send_failures += stats.kernel.holder.lost;
-  stats.stalls += stats.kernel.holder.stalls;
+  stats.stalls += stats.kernel.gates.stalls;
   for (const Port& port : ports_) {
     stats.sent += port.sender.totals().sent;
     stats.sent_messages += port.sender.totals().messages;

@@ -87,7 +87,6 @@ class TapPump : private tap::Outlet, private kernel::Sink {
 
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
   void add_lapse(const tap::Lapse& lapse) override { tap_->add_lapse(lapse); }
-  bool may_take(uint32_t note) override;
 
   void watch_for_sleep();
   bool drain_ring();
@@ -122,8 +121,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::vector<Bytes> leaving_;
 
   bool ring_drained_ = true;
-  bool at_held_frame_ = false;  // The ring's last drain stopped there.
-  bool in_trains_ = false;      // The batch in hand came in messages that are worth sending on as they are.
+  bool in_trains_ = false;  // The batch in hand came in messages that are worth sending on as they are.
   PumpStats stats_;
 };
 

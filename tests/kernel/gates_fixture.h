@@ -9,7 +9,6 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <filesystem>
 #include <fstream>
 
 #include "kernel/watcher.h"
@@ -27,9 +26,6 @@ using Numbers = std::vector<uint32_t>;
 inline constexpr uint16_t kOuterUdpAt = packet::kEthernetSize + packet::kIpv4Size;
 inline constexpr size_t kDatagramSize = 100;
 
-// No machine is so slow that a gate gives up on its process in this time.
-inline constexpr uint32_t kPatient = 100'000'000;
-
 // A spell of 3 ms begins in about one millisecond in ten.
 inline constexpr timing::Schedule kSpells{
     1, 2, 0, INT64_MAX, {.cell_shift = 10, .hold_cells = 3, .levels = 1, .marks = 100}};
@@ -38,47 +34,9 @@ inline constexpr timing::Schedule kSpells{
 inline constexpr timing::Schedule kShut{
     3, 4, 0, INT64_MAX, {.cell_shift = 8, .hold_cells = 63, .levels = 63, .marks = 60000}};
 
-// 0 unless this process has such a thread, and it sleeps.
-inline pid_t sleeping_thread(const std::string& name) {
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    pid_t id = 0;
-    std::string its_name;
-    char state = 0;
-    std::ifstream(task.path() / "stat") >> id >> its_name >> state;
-    if (its_name == "(" + name + ")" && state == 'S') return id;
-  }
-  return 0;
-}
-
-// Keeps some of this process's threads from running, as a busy machine might.
-class Stall {
- public:
-  explicit Stall(const std::vector<std::string>& names = {"cw-hold-0", "cw-hold-1"}) {
-    over = false;
-    stuck = 0;
-    for (const std::string& name : names) {
-      pid_t thread = 0;
-      while ((thread = sleeping_thread(name)) == 0) usleep(200);
-      const int before = stuck;
-      tgkill(getpid(), thread, SIGUSR1);
-      while (stuck == before) usleep(200);
-    }
-  }
-
-  ~Stall() {
-    for (over = true; stuck > 0;) usleep(200);
-    std::ignore = std::signal(SIGUSR1, old_);
-  }
-
- private:
-  static inline std::atomic<bool> over;
-  static inline std::atomic<int> stuck;
-
-  sighandler_t old_ = std::signal(SIGUSR1, [](int /*signal*/) {
-    for (++stuck; !over;) usleep(200);
-    --stuck;
-  });
-};
+// A spell lasts a quarter of a second.
+inline constexpr timing::Schedule kLong{
+    5, 6, 0, INT64_MAX, {.cell_shift = 12, .hold_cells = 63, .levels = 1, .marks = 60000}};
 
 // The frames that an interface receives.
 class Wire {
@@ -102,17 +60,9 @@ class Wire {
   io::Descriptor socket_{::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
 };
 
-struct SettledSink : RecordingSink {
-  bool may_take(uint32_t note) override { return gates->is_settled(note); }
-
-  Gates* gates = nullptr;
-};
-
 // A veth pair from `a` to `b`, a tagger's Watcher on it, and a socket behind it. Datagrams are numbered.
 class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const char*> {
  protected:
-  enum Order : char { kNothing, kStall, kRun };
-
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
     InOwnNetwork::SetUp();
@@ -134,14 +84,14 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     if (CPU_COUNT(&all_cpus) > 0) sched_setaffinity(0, sizeof all_cpus, &all_cpus);
   }
 
-  static std::unique_ptr<Watcher> tagger(const std::string& node, uint32_t max_delay_us,
+  static std::unique_ptr<Watcher> tagger(const std::string& node,
                                          const std::map<ChainId, timing::Schedule>& chains) {
     std::unique_ptr<Watcher> made = std::move(*Watcher::open({tap::Role::kTagger, node, 1 << 24}));
     for (const auto& [id, schedule] : chains) {
       pb::Chain settings;
       settings.set_id(id);
       settings.set_vni(id);
-      settings.set_max_delay_us(max_delay_us);
+      settings.set_max_delay_us(1'000'000);
       settings.mutable_tagger()->set_node(node);
       settings.mutable_tagger()->add_points(GetParam());
       made->set_chain(settings);
@@ -150,43 +100,29 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     return made;
   }
 
-  void start(uint32_t max_delay_us, const std::map<ChainId, timing::Schedule>& chains) {
-    watcher = tagger("t", max_delay_us, chains);
+  void start(const std::map<ChainId, timing::Schedule>& chains) {
+    watcher = tagger("t", chains);
     ASSERT_EQ(watcher->stats().trouble, "");
-    sink.gates = watcher->gates();
-    sink.gates->hold_until(kForever);
+    watcher->gates()->hold_until(kForever);
   }
 
-  // A tagger in a process of its own. ask_child() gives the packets that it has lost since it was last asked.
-  void start_child(uint32_t max_delay_us) {
+  // A tagger in a process of its own.
+  void start_child(const timing::Schedule& schedule) {
     std::array<int, 2> ends{};
-    ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
-    line = io::Descriptor(ends[0]);
-    const io::Descriptor far(ends[1]);
+    ASSERT_EQ(pipe(ends.data()), 0);
+    const io::Descriptor ready(ends[0]);
     child = fork();
     if (child == 0) {
-      line = io::Descriptor(-1);
-      start(max_delay_us, {{1, kShut}});
-      std::optional<Stall> stall;
-      for (char order = 0; !HasFailure() && ::read(far.get(), &order, 1) > 0;) {
-        if (order == kStall) stall.emplace();
-        if (order == kRun) stall.reset();
-        watcher->gates()->hold_until(kForever);
-        uint64_t lost = 0;
-        for (const Holder::Mishap& mishap : watcher->gates()->take_news().mishaps)
-          lost += mishap.lapse.kind == tap::Lapse::Kind::kSendFailed ? mishap.lapse.packets : 0;
-        if (::write(far.get(), &lost, sizeof lost) < 0) break;
-      }
-      _exit(1);
+      start({{1, schedule}});
+      if (::write(ends[1], "!", 1) < 0 || HasFailure()) _exit(1);
+      for (;; usleep(10'000)) watcher->gates()->hold_until(io::monotonic_now() + Gates::kLease);
     }
+    close(ends[1]);
+    char sign = 0;
+    ASSERT_EQ(::read(ready.get(), &sign, 1), 1);
   }
 
-  uint64_t ask_child(char order = kNothing) const {
-    uint64_t lost = 0;
-    EXPECT_EQ(::write(line.get(), &order, 1), 1);
-    EXPECT_EQ(::read(line.get(), &lost, sizeof lost), sizeof lost);
-    return lost;
-  }
+  Gates::Stats stats() const { return watcher->stats().gates; }
 
   void pause_child() const {
     kill(child, SIGSTOP);
@@ -216,13 +152,23 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     ASSERT_EQ(connect(sender.get(), reinterpret_cast<const sockaddr*>(&to.address), to.size()), 0);
   }
 
+  static void move_to(int cpu) {
+    cpu_set_t one{};
+    CPU_SET(cpu, &one);
+    sched_setaffinity(0, sizeof one, &one);
+  }
+
+  // This one, if there is no other.
+  int other_cpu() const {
+    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+      if (CPU_ISSET(cpu, &all_cpus) && cpu != sched_getcpu()) return cpu;
+    }
+    return sched_getcpu();
+  }
+
   // Several chains make a train.
   void send(const std::vector<ChainId>& chains = {1}) {
-    if (sent == 0) {  // The kernel keeps the order only of what is sent from one CPU.
-      cpu_set_t one{};
-      CPU_SET(sched_getcpu(), &one);
-      sched_setaffinity(0, sizeof one, &one);
-    }
+    if (sent == 0) move_to(sched_getcpu());  // The kernel keeps the order only of what is sent from one CPU.
     Packet payload;
     for (const ChainId chain : chains) {
       offered[chain].push_back(sent);
@@ -268,18 +214,52 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     EXPECT_EQ(delivered, offered);
   }
 
-  void expect_all_from(uint32_t first) {
-    wait_until([&] { return read_at.contains(sent - 1); });
-    EXPECT_EQ(std::distance(read_at.lower_bound(first), read_at.end()), sent - first);
-    EXPECT_TRUE(std::ranges::is_sorted(delivered[1]));
-  }
-
-  // Of one that is stalled. It goes on until a packet has been taken.
+  // Under kLong. The chain has no later spell.
   void send_until_one_waits(const std::vector<ChainId>& chains = {1}) {
+    const uint64_t before = stats().held;
     wait_until([&] {
       send(chains);
+      return stats().held > before;
+    });
+    watcher->gates()->set_schedule(chains.front(), {});
+  }
+
+  // The same for a child's.
+  void send_until_one_is_missed() {
+    wait_until([&] {
+      send();
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      receive();
       return read_at.size() < sent;
     });
+  }
+
+  // The chain's packets must all pass at once, and the tagger must say why.
+  void expect_unheld(const std::string& why, const std::function<void()>& send_one) {
+    wait_until([&] {
+      send_one();
+      watcher->drain(sink);
+      watcher->gates()->take_news();
+      return stats().unheld == 1;
+    });
+    EXPECT_THAT(stats().obstacle, testing::HasSubstr(why));
+    EXPECT_EQ(stats().held, 0);
+    EXPECT_EQ(watcher->stats().trouble, "");
+  }
+
+  void expect_unheld(const std::string& why) {
+    expect_unheld(why, [this] { send(); });
+  }
+
+  static void write_to_sysfs(const std::string& file, const std::string& value) {
+    OwnNetwork::run(fmt::format(
+        "unshare --mount sh -c 'mount -t sysfs none /sys && echo {} > /sys/class/net/{}'", value, file));
+  }
+
+  static void steer(const std::string& interface, int cpu) {
+    std::string mask = fmt::format("{:x}", 1U << cpu % 32);
+    for (int word = 0; word < cpu / 32; ++word) mask += ",00000000";
+    write_to_sysfs(interface + "/queues/rx-0/rps_cpus", mask);
   }
 
   Point point() const { return *parse_point(GetParam()); }
@@ -289,9 +269,8 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
   std::optional<io::UdpSocket> socket;
   cpu_set_t all_cpus{};
   std::unique_ptr<Watcher> watcher;
-  SettledSink sink;
+  RecordingSink sink;
   pid_t child = 0;
-  io::Descriptor line{-1};
 
   uint32_t sent = 0;
   std::map<ChainId, Numbers> offered;

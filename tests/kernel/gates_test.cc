@@ -1,6 +1,4 @@
-#include <gtest/gtest-spi.h>
 #include <linux/pkt_cls.h>
-#include <sys/file.h>
 
 #include "tests/kernel/gates_fixture.h"
 
@@ -11,33 +9,32 @@ namespace {
 INSTANTIATE_TEST_SUITE_P(Points, GatesTest, testing::Values("b:rx:4789", "a:tx:4789", "b:rx", "a:tx"));
 
 TEST_P(GatesTest, HoldsNothingWithoutASchedule) {
-  start(kPatient, {{1, {}}});
+  start({{1, {}}});
   send_slowly(100);
   expect_all_in_order();
-  EXPECT_EQ(watcher->stats().holder.held, 0);
-  EXPECT_EQ(watcher->stats().holder.wakes, 0);
+  EXPECT_EQ(stats().held, 0);
 }
 
 TEST_P(GatesTest, HoldsNothingOnceItsScheduleHasEnded) {
   timing::Schedule ended = kShut;
   ended.until = io::monotonic_now() / kMicrosecond;
-  start(kPatient, {{1, ended}});
+  start({{1, ended}});
   send_slowly(100);
   expect_all_in_order();
-  EXPECT_EQ(watcher->stats().holder.held, 0);
+  EXPECT_EQ(stats().held, 0);
 }
 
 TEST_P(GatesTest, HoldsNothingForAProcessThatHasNotRunLately) {
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   watcher->gates()->hold_until(io::monotonic_now());
   send_slowly(100);
   expect_all_in_order();
-  EXPECT_EQ(watcher->stats().holder.held, 0);
+  EXPECT_EQ(stats().held, 0);
 }
 
 // The verifier works the spells out from the log's times in the same way.
 TEST_P(GatesTest, NoPacketLeavesBeforeTheTimeThatItsLogGives) {
-  start(kPatient, {{1, kSpells}});
+  start({{1, kSpells}});
   send_slowly(1000);
   expect_all_in_order();
   wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
@@ -52,39 +49,25 @@ TEST_P(GatesTest, NoPacketLeavesBeforeTheTimeThatItsLogGives) {
     ASSERT_LE(leaves - came, kSpells.plan.hold(1));
   }
   EXPECT_GT(in_spells, 0);
-  EXPECT_GE(watcher->stats().holder.held, in_spells);
-  EXPECT_EQ(watcher->stats().holder.lost, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
-TEST_P(GatesTest, TheLogStopsBeforeAHeldPacket) {
-  start(kPatient, {{1, kShut}});
-  std::vector<std::pair<Nanos, Nanos>>
-      drains;  // When each packet was logged, and how far the log was complete.
-  Nanos through = kLongAgo;
-  const auto drain = [&] {
-    watcher->drain(sink);
-    drains.resize(sink.times.size(), {io::monotonic_now(), through});
-    through = watcher->through();
-    return drains.size() == sent;
-  };
-  for (int i = 0; i < 100; ++i) {
-    send_slowly(1);
-    drain();
-  }
-  wait_until(drain);
-
+TEST_P(GatesTest, ASpellThatBeginsInAnotherKeepsOnlyLaterPacketsLonger) {
+  start({{1, kShut}});
+  send_slowly(300);
+  expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
   timing::Gate gate;
-  for (uint32_t number = 0; number < sent; ++number) {
-    EXPECT_GE(drains[number].first / kMicrosecond, gate.pass(kShut, sink.times[number] / kMicrosecond));
-    EXPECT_LT(drains[number].second, sink.times[number]);
-  }
+  for (uint32_t number = 0; number < sent && stats().flushes == 0; ++number)
+    ASSERT_GE(read_at[number], gate.pass(kShut, sink.times[number] / kMicrosecond) * kMicrosecond) << number;
+  EXPECT_GT(stats().held, 0);
 }
 
 TEST_P(GatesTest, EachChainOfMixedTrainsKeepsItsOrder) {
   if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
   timing::Schedule other = kSpells;
   other.key0 = 7;
-  start(kPatient, {{1, kSpells}, {2, other}, {3, {}}});
+  start({{1, kSpells}, {2, other}, {3, {}}});
   for (int i = 0; i < 100; ++i) {
     send_slowly(2, {1, 2, 2, 3, 1, 1, 3});
     send_slowly(1, {3, 2});
@@ -92,41 +75,50 @@ TEST_P(GatesTest, EachChainOfMixedTrainsKeepsItsOrder) {
     send({2});
   }
   expect_all_in_order();
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
   wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
 }
 
-TEST_P(GatesTest, OtherChainsInATrainDoNotWaitForASpell) {
+TEST_P(GatesTest, AnotherChainDoesNotWaitForASpell) {
   if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
-  start(kPatient, {{1, kShut}, {2, {}}, {3, {}}});
-  std::vector<ChainId> long_train(50, 2);
-  long_train.front() = 1;
-  send_slowly(20, long_train);
-  send_slowly(20, {2, 1, 1, 3, 1});
-  send_slowly(20, {1, 2});
+  start({{1, kLong}, {2, {}}});
+  send_until_one_waits();
+  send_slowly(20, {2});
   expect_all_in_order();
-  EXPECT_THAT(watcher->stats().holder.held, testing::AllOf(testing::Gt(0), testing::Le(offered[1].size())));
+  EXPECT_EQ(stats().held, 1);
+}
+
+TEST_P(GatesTest, ChainsThatShareTrainsAreToldToShareOneMac) {
+  if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
+  start({{1, {}}, {2, {}}, {3, {}}});
+  std::vector<std::pair<ChainId, timing::Holding>> told;
+  wait_until([&] {
+    send({1, 2});
+    send({3, 3});
+    return !(told = watcher->gates()->take_news().holdings).empty();
+  });
+  EXPECT_THAT(told, testing::UnorderedElementsAre(std::pair(1, timing::Holding::kShared),
+                                                  std::pair(2, timing::Holding::kShared)));
 }
 
 TEST_P(GatesTest, ATrainWithAStrangersDatagramWaitsOnlyToKeepTheOrder) {
   if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
-  start(kPatient, {{1, kShut}});
-  {
-    const Stall stall;
-    send_until_one_waits();
-    send({9, 1, 9});
-    send({9});
-  }
+  start({{1, kLong}});
+  send_until_one_waits();
+  send({9, 1, 9});
+  send({9});
   expect_all_in_order();
   wait_until([&] { return watcher->drain(sink) && sink.times.size() == offered[1].size(); });
 
-  const Stall stall;
+  const uint64_t held = stats().held;
+  watcher->gates()->set_schedule(1, kShut);
   send_slowly(20, {9, 1});
   expect_all_in_order();
+  EXPECT_EQ(stats().held, held);
 }
 
 TEST_P(GatesTest, StoppingLosesNothing) {
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   send_slowly(20);
   watcher.reset();
   send_slowly(10);
@@ -134,128 +126,92 @@ TEST_P(GatesTest, StoppingLosesNothing) {
 }
 
 TEST_P(GatesTest, NoPacketPassesTheHeldOnesOfAChainThatIsTakenAway) {
-  start(kPatient, {{1, kShut}});
-  std::jthread late;
-  {
-    auto stall = std::make_unique<Stall>();
-    send_until_one_waits();
-    late = std::jthread([stall = std::move(stall)]() mutable {
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
-      stall.reset();
-    });
-  }
-  const Nanos begin = io::monotonic_now();
+  start({{1, kLong}});
+  send_until_one_waits();
   watcher->remove_chain(1);
-  if (io::monotonic_now() - begin > kLongestStall * kMicrosecond)
-    GTEST_SKIP() << "this machine paused the test";
   send();
   expect_all_in_order();
 }
 
 // As while a chain moves from one node to another of the same server. A capture begins halfway.
 TEST_P(GatesTest, TwoTaggersAtOnePointKeepTheOrderAndLogEachPacketOnce) {
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   timing::Schedule other = kShut;
   other.key0 = 7;
-  const std::unique_ptr<Watcher> heir = tagger("u", kPatient, {{1, other}});
-  SettledSink heirs;
-  heirs.gates = heir->gates();
-  heirs.gates->hold_until(kForever);
+  const std::unique_ptr<Watcher> heir = tagger("u", {{1, other}});
+  RecordingSink heirs;
+  heir->gates()->hold_until(kForever);
   send_slowly(200);
   const Wire capture("b");
   send_slowly(200);
-  wait_until(
-      [&] { return read_at.size() == sent || watcher->stats().holder.lost + heir->stats().holder.lost > 0; });
-  ASSERT_EQ(delivered, offered);
+  expect_all_in_order();
   wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
   wait_until([&] { return heir->drain(heirs) && heirs.times.size() >= sent; });
   EXPECT_EQ(sink.times.size(), sent);
   EXPECT_EQ(heirs.times.size(), sent);
-}
 
-TEST_P(GatesTest, AKillLosesOnlyWhatWasHeld) {
-  start_child(kPatient);
-  ask_child(kStall);
-  send_slowly(20);
-  end_child();
-  EXPECT_LT(read_at.size(), sent);
-
-  const uint32_t first_to_pass = sent;
-  send_slowly(200);
-  expect_all_from(first_to_pass);
-  start(kPatient, {{1, kShut}});
+  watcher.reset();
+  heir->drain(heirs);
   send_slowly(100);
-  expect_all_from(first_to_pass);
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  expect_all_in_order();
+  EXPECT_GT(heir->stats().gates.held, 0);
 }
 
-TEST_P(GatesTest, APauseTakesNoPacketThatComesAfterIt) {
-  start_child(kPatient);
-  ask_child();
+TEST_P(GatesTest, AKillLosesNothingAndTheNextProcessWaitsForWhatIsHeld) {
+  start_child(kLong);
+  send_until_one_is_missed();
+  end_child();
+  send_slowly(20);
+  start({{1, kShut}});
+  send_slowly(100);
+  expect_all_in_order();
+  EXPECT_GT(stats().held, 0);
+  watcher.reset();
+  OwnNetwork::run("! ip link | grep cwh && ! tc filter show dev b ingress | grep bpf");
+}
+
+TEST_P(GatesTest, APauseLosesNothing) {
+  start_child(kLong);
+  send_until_one_is_missed();
   pause_child();
   send_slowly(100);
-  ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
-
-  kill(child, SIGCONT);
-  EXPECT_EQ(ask_child(kStall), 0);
-  send_until_one_waits();
-  ask_child(kRun);
   expect_all_in_order();
 }
 
-TEST_P(GatesTest, InAPauseAllPassesAndWhatWasOvertakenIsToldAsLost) {
-  start_child(kPatient);
-  ask_child(kStall);
-  send_slowly(20);
-  pause_child();
-  const uint32_t first_to_pass = sent;
-  send_slowly(200);
-  expect_all_from(first_to_pass);
-  const size_t held = sent - read_at.size();
-
-  kill(child, SIGCONT);
-  uint64_t lost = 0;
-  wait_until([&] { return (lost += ask_child(kRun)) >= held; });
-  EXPECT_EQ(lost, held);
-  EXPECT_GT(held, 0);
-  EXPECT_EQ(read_at.size(), sent - held);
+TEST_P(GatesTest, ALongHoldIsToldAsAStall) {
+  start({{1, kLong}});
+  send_until_one_waits();
+  expect_all_in_order();
+  std::vector<tap::Lapse> stalls;
+  wait_until([&] { return !(stalls = watcher->gates()->take_news().stalls).empty(); });
+  EXPECT_EQ(stalls.front().chain, 1);
+  EXPECT_GT(stalls.front().to - stalls.front().from, tap::kLeastStall);
 }
 
-// The kernel is made to lose the fences, so to the gate the last frame is still on its way.
-TEST_P(GatesTest, InAPauseNoPacketPassesOneThatHasJustLeft) {
-  start_child(kPatient);
-  ask_child(kStall);
-  add_first_filter("cwhold0", Point::Direction::kRx,
-                   {{BPF_LDX | BPF_MEM | BPF_W, 2, 1, offsetof(__sk_buff, len), 0},
-                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
-                    {BPF_JMP | BPF_JGT | BPF_K, 2, 0, 1, kDatagramSize},
-                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_SHOT},
-                    {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
-  send_slowly(20);
-  std::this_thread::sleep_for(std::chrono::microseconds(kShut.plan.hold(kShut.plan.levels)));
-  const Nanos begin = io::monotonic_now();
-  ask_child(kRun);
-  wait_until([&] { return read_at.size() == sent; });
-  pause_child();
-  send();
-  if (io::monotonic_now() - begin > Holder::kLongestFlight) GTEST_SKIP() << "this machine paused the test";
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  EXPECT_FALSE(read_at.contains(sent - 1));
+TEST_P(GatesTest, AConnectionThatChangesItsCpuKeepsItsOrder) {
+  start({{1, kSpells}});
+  for (int i = 0; i < 500; ++i) {
+    send_slowly(2);
+    move_to(other_cpu());
+  }
+  expect_all_in_order();
+  EXPECT_GT(stats().held, 0);
 }
 
 class SlowCpuGatesTest : public GatesTest {};
 INSTANTIATE_TEST_SUITE_P(Points, SlowCpuGatesTest, testing::Values("b:rx:4789"));
 
 // Two datagrams come at once. The first passes the gate, and the sender's CPU then takes many milliseconds
-// over its next hop. The second is held, and let go on another CPU. Only the chains differ from one
+// over its next hop. The second is held for less than that. Only the chains differ from one
 // connection at a spell's start.
 TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
   if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
   OwnNetwork::run(
       "ethtool -K a tx-udp-segmentation off >/dev/null && ip link add name c up type veth peer name d && "
       "ip link set dev d address 02:00:00:00:00:09 up && ip address add 192.0.2.10/24 dev d && "
-      "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0 && tc qdisc add dev b clsact && "
-      "tc filter add dev b ingress priority 10 u32 match u32 0 0 action mirred egress redirect dev c");
+      "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0 && "
+      "ip link add name bridge up type bridge && sysctl -qwe net.bridge.bridge-nf-call-iptables=0 && "
+      "ip link set dev b address 02:00:00:00:00:0a master bridge && ip link set dev c master bridge");
   const int slow = sched_getcpu();
   std::vector<bpf_insn> steps{{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
                               {BPF_JMP | BPF_JNE | BPF_K, 0, 0, 103, slow},
@@ -272,270 +228,127 @@ TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
   cpu_set_t others{};
   CPU_XOR(&others, &all_cpus, &one);
   ASSERT_EQ(sched_setaffinity(0, sizeof others, &others), 0);
-  start(kPatient, {{1, kSpells}, {2, {}}});
+  start({{1, kSpells}, {2, {}}});
   ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
-  while (watcher->stats().holder.held < 5) {
-    const Nanos begin = io::monotonic_now();
+  for (int round = 0; stats().held < 5; ++round) {
+    ASSERT_LT(round, 1000);
     send({2, 1});
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
-    const bool paused = io::monotonic_now() - begin > Holder::kLongestSweep;
-    ASSERT_TRUE(paused || read_at[sent - 2] <= read_at[sent - 1]);
+    ASSERT_TRUE(read_at[sent - 2] <= read_at[sent - 1]);
   }
 }
 
-TEST_P(GatesTest, ALateProcessLosesNothing) {
-  constexpr uint32_t kMaxDelayUs = 17'000;
-  start(kMaxDelayUs, {{1, kShut}});
-  const Nanos begin = io::monotonic_now();
-  {
-    const Stall stall;
+TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
+  start({{1, kLong}});
+  while (stats().flushes == 0) {
+    watcher->gates()->set_schedule(1, kLong);
     send_until_one_waits();
-    std::this_thread::sleep_for(std::chrono::microseconds(4 * kMaxDelayUs));
-    send_slowly(20);
+    for (int i = 0; i < 2000; ++i) send();
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
   }
-  if (io::monotonic_now() - begin > kLongestStall * kMicrosecond)
-    GTEST_SKIP() << "this machine paused the test";
-  expect_all_in_order();
-  EXPECT_EQ(watcher->stats().holder.lost, 0);
 }
 
-TEST_P(GatesTest, AllPassesIfTheProcessHangs) {
-  start(17'000, {{1, kShut}});
-  const Stall stall;
+// Each spell begins in the last, so a queue has many plugs.
+TEST_P(GatesTest, AFloodUnderManySpellsLosesNone) {
+  start({{1, kShut}});
+  for (int i = 0; i < 10'000; ++i) send();
+  expect_all_in_order();
+  EXPECT_GT(stats().held, 0);
+}
+
+TEST_P(GatesTest, AFloodThatComesFromAnotherCpuLosesNone) {
+  start({{1, kLong}});
   send_until_one_waits();
-  std::this_thread::sleep_for(std::chrono::microseconds(kLongestStall + 50'000));
-  const uint32_t first_to_pass = sent;
-  send_slowly(20);
-  expect_all_from(first_to_pass);
+  move_to(other_cpu());
+  for (int i = 0; i < 2000; ++i) send();
+  expect_all_in_order();
 }
 
-TEST_P(GatesTest, ABacklogLosesNothing) {
-  start(kPatient, {{1, kShut}});
-  {
-    const Stall stall;
+TEST_P(GatesTest, AFloodThatIsSteeredToAnotherCpuLosesNone) {
+  start({{1, kSpells}});
+  send();
+  expect_all_in_order();
+  steer("b", other_cpu());
+  while (stats().held < 2000) {
+    for (int i = 0; i < 300; ++i) send();
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+}
+
+// The next hop cuts the trains, and all their packets then lie in one backlog.
+TEST_P(GatesTest, ASpellEndsBeforeItHoldsMorePacketsThanABacklogTakes) {
+  if (point().direction == Point::Direction::kTx)
+    OwnNetwork::run("ethtool -K a tx-udp-segmentation off >/dev/null");
+  start({{1, kLong}});
+  while (stats().flushes == 0) {
+    watcher->gates()->set_schedule(1, kLong);
+    const uint64_t before = stats().held;
     send_until_one_waits();
-    while (sent < 20'000) send(std::vector<ChainId>(50, 1));
+    for (int i = 0; i < 60; ++i) send(std::vector<ChainId>(50, 1));
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+    ASSERT_LE(stats().held - before, kMostPackets + 2 * 50);
   }
+}
+
+TEST_P(GatesTest, AFloodDoesNotEndAnotherChainsSpell) {
+  if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
+  start({{1, kLong}, {2, kLong}});
+  send_until_one_waits({2});
+  const uint32_t neighbours = sent - 1;
+  send_until_one_waits();
+  for (int i = 0; i < 20; ++i) send(std::vector<ChainId>(50, 1));
   expect_all_in_order();
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
+  EXPECT_GT(read_at[neighbours] - sink.times[neighbours], kLong.plan.hold(1) / 2 * kMicrosecond);
 }
 
-class FloodedGatesTest : public GatesTest {
- protected:
-  // Chain 1 brings more than there is room for, while both have packets held.
-  void flood() {
-    start(kPatient, {{1, kShut}, {2, kShut}});
-    {
-      const Stall stall;
-      send_until_one_waits({2});
-      const size_t waiting = sent - read_at.size();
-      wait_until([&] {
-        send();
-        return sent - read_at.size() > waiting;
-      });
-      while (sent < 2 * kMaxHeld) {
-        send(std::vector<ChainId>(50, 1));
-      }
-      for (int i = 0; i < 50; ++i) send();
-      send({2});
-    }
-    wait_until([&] { return read_at.size() + watcher->stats().holder.lost >= sent; });
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(Points, FloodedGatesTest, testing::Values("b:rx:4789"));
-
-TEST_P(FloodedGatesTest, AFloodFlowsInOrderAndCostsAnotherChainNothing) {
-  flood();
-  EXPECT_EQ(delivered[2], offered[2]);
-  EXPECT_TRUE(std::ranges::is_sorted(delivered[1]));
-  EXPECT_EQ(delivered[1].back(), offered[1].back());
-}
-
-TEST_P(FloodedGatesTest, Open_K77_AFloodBehindHeldPacketsLosesNone) {
-  flood();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered[1].size(), offered[1].size()), "");
-}
-
-class SurgingGatesTest : public GatesTest {
- protected:
-  // Sends 10,000 packets behind a held one, from a socket with little room. Returns how long that took.
-  Nanos surge(bool whole_trains = false) {
-    if (!whole_trains) OwnNetwork::run("ethtool -K a tx-udp-segmentation off >/dev/null");
-    const int least = 0;
-    setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUF, &least, sizeof least);
-    const Stall stall;
-    send_until_one_waits();
-    const Nanos begin = io::monotonic_now();
-    for (int i = 0; i < 200; ++i) send(std::vector<ChainId>(50, 1));
-    return io::monotonic_now() - begin;
-  }
-
-  static size_t queues() {
-    const std::unique_ptr<FILE, int (*)(FILE*)> list(
-        popen("tc class show dev cwbrake0 2>/dev/null", "r"),  // NOLINT(cert-env33-c)
-        pclose);
-    size_t lines = 0;
-    for (int letter = 0; (letter = fgetc(list.get())) != EOF;) lines += letter == '\n' ? 1 : 0;
-    return lines;
-  }
-
-  void start_with_brake() {
-    start(kPatient, {{1, kShut}});
-    if (GetParam() == std::string("b:rx")) wait_until([] { return queues() == kBrakeWeights; });
-  }
-
-  // With the few frames that the host sends on a new interface.
-  static uint64_t braked() {
-    std::ifstream devices("/proc/thread-self/net/dev");
-    for (std::string word; devices >> word && word != "cwbrake0:";) {
-    }
-    std::array<uint64_t, 12> columns{};
-    for (uint64_t& column : columns) devices >> column;
-    return columns.back();
-  }
-
-  void expect_a_surge_to_be_slowed() {
-    EXPECT_GT(surge(), 5000 * Pace::kSlowest);
-    expect_all_in_order();
-    EXPECT_THAT(braked(), testing::AllOf(testing::Gt(5000), testing::Lt(7000)));
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(Points, SurgingGatesTest, testing::Values("b:rx"));
-
-TEST_P(SurgingGatesTest, ALongLinePutsItsSenderToSleep) {
-  start_with_brake();
-  expect_a_surge_to_be_slowed();
-}
-
-TEST_P(SurgingGatesTest, ATrainIsBrakedForEachOfItsPackets) {
-  start_with_brake();
-  const Nanos took = surge(/*whole_trains=*/true);
-  expect_all_in_order();
-  EXPECT_GT(took, 5000 * Pace::kSlowest);
-}
-
-// Linux sends all namespaces' ICMP from sockets of this kind.
-TEST_P(SurgingGatesTest, ARawSocketIsNotBraked) {
-  start_with_brake();
-  const io::Descriptor raw(::socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_ICMP));
-  ASSERT_EQ(setsockopt(raw.get(), SOL_SOCKET, SO_BINDTODEVICE, "a", 1), 0);
-  const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:1");
-  ASSERT_EQ(connect(raw.get(), reinterpret_cast<const sockaddr*>(&to.address), to.size()), 0);
-  {
-    const Stall stall;
-    send_until_one_waits();
-    const std::array<uint8_t, 8> echo_reply{0, 0, 0xff, 0xff};
-    for (int i = 0; i < 6000; ++i) ASSERT_GT(::send(raw.get(), echo_reply.data(), echo_reply.size(), 0), 0);
-    send();
-  }
-  expect_all_in_order();
-  EXPECT_GT(watcher->stats().holder.held, 5000);
-  EXPECT_LT(braked(), 100);
-}
-
-TEST_P(SurgingGatesTest, ASurgeThatIsSteeredToAnotherCpuIsBrakedAtItsSender) {
-  start_with_brake();
-  send();  // It chooses the sender's CPU.
-  expect_all_in_order();
-  int other = sched_getcpu();
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &all_cpus) && cpu != sched_getcpu()) other = cpu;
-  }
-  std::string mask = fmt::format("{:x}", 1U << other % 32);
-  for (int word = 0; word < other / 32; ++word) mask += ",00000000";
-  OwnNetwork::run(fmt::format(
-      "unshare --mount sh -c 'mount -t sysfs none /sys && echo {} > /sys/class/net/b/queues/rx-0/rps_cpus'",
-      mask));
-  expect_a_surge_to_be_slowed();
-}
-
-TEST_P(SurgingGatesTest, ABrakeThatIsDeletedCostsNoPacketAndIsReplaced) {
-  start_with_brake();
-  OwnNetwork::run("ip link delete dev cwbrake0");
-  surge();
-  expect_all_in_order();
-  wait_until([&] { return watcher->drain(sink) && queues() == kBrakeWeights; });
-  expect_a_surge_to_be_slowed();
-}
-
-TEST_P(SurgingGatesTest, ANewChainDoesNotWaitForItsBrake) {
-  start_with_brake();
-  OwnNetwork::run("ip link add name c up type veth peer name d");
-  ASSERT_NO_FATAL_FAILURE(wait_until([] { return sleeping_thread("cw-brake") != 0; }));
-  {
-    const Stall stall({"cw-brake"});
-    pb::Chain settings;
-    settings.set_id(2);
-    settings.set_vni(2);
-    settings.mutable_tagger()->set_node("t");
-    settings.mutable_tagger()->add_points("c:rx");
-    watcher->set_chain(settings);
+TEST_P(GatesTest, MoreSpellsAtOnceGetMoreQueues) {
+  if (!watches_tunnel()) GTEST_SKIP() << "a plain point has one chain";
+  std::map<ChainId, timing::Schedule> chains;
+  for (ChainId id = 1; id <= 8; ++id) chains[id] = kShut;
+  start(chains);
+  wait_until([&] {
+    for (const auto& [id, schedule] : chains) send({id});
     watcher->drain(sink);
-    EXPECT_EQ(watcher->stats().chains, 2);
+    return if_nametoindex("cwhold8") != 0;
+  });
+  expect_all_in_order();
+}
+
+class HarmedGatesTest : public GatesTest {
+ protected:
+  std::vector<std::string> harms() const {
+    const std::string queue = point().direction == Point::Direction::kRx ? "cwhold0" : "cwhold1";
+    return {"ip link delete dev cwhub0", "ip link set dev cwhub0 down", "tc qdisc delete dev cwhub0 clsact",
+            "ip link delete dev " + queue, "ip link set dev " + queue + " down"};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Points, HarmedGatesTest, testing::Values("b:rx", "a:tx"));
+
+TEST_P(HarmedGatesTest, AllPassesWhileAHoldDeviceIsBrokenAndItIsReplaced) {
+  start({{1, kShut}});
+  for (const std::string& harm : harms()) {
+    SCOPED_TRACE(harm);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // For the first queue to be free.
+    OwnNetwork::run(harm);
+    send_slowly(50);
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+    const uint64_t held = stats().held;
+    watcher->drain(sink);
     EXPECT_EQ(watcher->stats().trouble, "");
-    EXPECT_EQ(queues(), kBrakeWeights);
+    send_slowly(50);
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+    EXPECT_GT(stats().held, held);
   }
-  wait_until([] { return queues() == 2 * kBrakeWeights; });
 }
 
-class SharedSenderGatesTest : public SurgingGatesTest {};
-INSTANTIATE_TEST_SUITE_P(Points, SharedSenderGatesTest, testing::Values("b:rx:4789", "a:tx"));
-
-TEST_P(SharedSenderGatesTest, ASocketThatMayServeOtherTenantsIsNotBraked) {
-  start_with_brake();
-  surge();
-  expect_all_in_order();
-  EXPECT_LT(braked(), 100);
-}
-
-TEST_P(GatesTest, TheStandbyTakesOverFromAThreadThatDoesNotWake) {
-  start(kPatient, {{1, kShut}});
-  wait_until([] { return sleeping_thread("cw-hold-1") != 0; });
-  {
-    const Stall stall({"cw-hold-0"});
-    wait_until([&] {
-      send();
-      return watcher->stats().holder.held > 0;
-    });
-    expect_all_in_order();
-  }
-  send_slowly(50);
-  expect_all_in_order();
-}
-
-TEST_P(GatesTest, AHoldDeviceThatIsDeletedOrChangedIsReplaced) {
-  start(kPatient, {{1, kShut}});
-  const std::map<std::string, std::string> harms = {{"b:rx", "ip link delete dev cwhold0"},
-                                                    {"a:tx", "tc qdisc delete dev cwhold0 clsact"}};
-  OwnNetwork::run(watches_tunnel() ? "ip link set dev cwhold0 down" : harms.at(GetParam()));
-  watcher->drain(sink);
-  EXPECT_EQ(watcher->stats().trouble, "");
-  send_slowly(100);
-  expect_all_in_order();
-  EXPECT_GT(watcher->stats().holder.held, 0);
-}
-
-TEST_P(GatesTest, AHoldDeviceThatCannotBeReplacedIsTrouble) {
-  start(kPatient, {{1, kShut}});
+TEST_P(HarmedGatesTest, AHoldDeviceThatCannotBeReplacedIsTrouble) {
+  start({{1, kShut}});
   OwnNetwork::run("ip link delete dev cwhold0");
   without_privilege([&] { watcher->drain(sink); });
   EXPECT_THAT(watcher->stats().trouble, testing::HasSubstr("hold device"));
   wait_until([&] { return watcher->drain(sink) && watcher->stats().trouble.empty(); });
-}
-
-// All of a host's devices that are down share one queue, and Linux may tell a CPU that meets another there
-// that its frame was sent. So only one of these runs at a time.
-TEST_P(GatesTest, AllPassesIfTheHoldDeviceIsTakenDown) {
-  const io::Descriptor program(open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
-  ASSERT_EQ(flock(program.get(), LOCK_EX), 0);
-  start(kPatient, {{1, kShut}});
-  OwnNetwork::run("ip link set dev cwhold0 down");
-  send_slowly(100);
-  expect_all_in_order();
-  EXPECT_EQ(watcher->stats().holder.held, 0);
-  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
-  EXPECT_THAT(watcher->gates()->take_news().mishaps, IsEmpty());
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
-#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/if_link.h>
 #include <linux/pkt_cls.h>
+#include <sys/ioctl.h>
 
 #include "tests/kernel/gates_fixture.h"
 
@@ -101,7 +101,7 @@ class TunnelGatesTest : public GatesTest {
 
 INSTANTIATE_TEST_SUITE_P(Points, TunnelGatesTest, testing::Values("b:rx:4789", "a:tx:4789"));
 
-TEST_P(TunnelGatesTest, ThePartsOfATrainAreRoutedToAWireAsTheWholeWouldBe) {
+TEST_P(TunnelGatesTest, AHeldTrainIsRoutedToAWireAsAFreeOneWouldBe) {
   add_cable();
   OwnNetwork::run(
       "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.a.disable_ipv6=0 "
@@ -111,20 +111,20 @@ TEST_P(TunnelGatesTest, ThePartsOfATrainAreRoutedToAWireAsTheWholeWouldBe) {
       "ip route add $far dev a metric 2 && ip neighbour add $far lladdr 02:00:00:00:00:09 dev a && "
       "ip neighbour add $far lladdr 02:00:00:00:00:07 dev c || exit; done");
   Wire wire("d");
-  start(kPatient, {{1, kShut}, {2, {}}});
+  start({{1, kShut}, {2, {}}});
   for (const char* far : {"198.51.100.9:4789", "[2001:db8:1::9]:4789"}) {
     send_to(far);
     send_mixed_trains(wire);
   }
 }
 
-TEST_P(TunnelGatesTest, ThePartsOfATrainCanBeRedirectedPastIp) {
+TEST_P(TunnelGatesTest, ATrainCanBeRedirectedPastIp) {
   add_cable();
   OwnNetwork::run(
       "tc qdisc add dev b clsact && "
       "tc filter add dev b ingress priority 10 u32 match u32 0 0 action mirred egress redirect dev c");
   Wire wire("d");
-  start(kPatient, {{1, kShut}, {2, {}}});
+  start({{1, kShut}, {2, {}}});
   send_mixed_trains(wire);
 }
 
@@ -132,7 +132,7 @@ TEST_P(TunnelGatesTest, AGuestsPayloadNeverReachesAnotherNetwork) {
   add_tunnels();
   Wire own("vx1");
   Wire neighbours("vx2");
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   for (int i = 0; i < 20; ++i) send_merged_from_guest();
   Packet stream;
   bool crossed = false;
@@ -140,13 +140,13 @@ TEST_P(TunnelGatesTest, AGuestsPayloadNeverReachesAnotherNetwork) {
       [&] { return (crossed = neighbours.next().has_value()) || read_stream(own, stream) >= 20 * 3000; });
   EXPECT_FALSE(crossed);
   EXPECT_EQ(stream.size(), 20 * 3000);
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
 TEST_P(TunnelGatesTest, AGuestsPayloadIsNotLoggedAsAnotherChainsPackets) {
   add_tunnels();
   Wire own("vx1");
-  start(kPatient, {{2, {}}});
+  start({{2, {}}});
   send_merged_from_guest();
   wait_until([&] { return own.next().has_value(); });
   wait_until([&] { return watcher->drain(sink); });
@@ -154,7 +154,7 @@ TEST_P(TunnelGatesTest, AGuestsPayloadIsNotLoggedAsAnotherChainsPackets) {
 }
 
 TEST_P(TunnelGatesTest, ALengthInATrainsFirstDatagramHidesNoOther) {
-  start(kPatient, {{1, {}}});
+  start({{1, {}}});
   Packet train = datagram(9, 0);
   packet::store_be16(&train[packet::kVxlanSize + packet::kEthernetSize + 2],
                      3 * kDatagramSize - packet::kVxlanSize - packet::kEthernetSize);
@@ -173,7 +173,7 @@ TEST_P(TunnelGatesTest, AFrameThatGroHasMergedComesBack) {
   add_tunnels();
   OwnNetwork::run("ethtool -K a tso off tx-udp-segmentation off >/dev/null && ethtool -K b gro on");
   Wire own("vx1");
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   Packet wanted;
   for (int i = 0; i < 20; ++i) {
     Packet train;
@@ -186,9 +186,9 @@ TEST_P(TunnelGatesTest, AFrameThatGroHasMergedComesBack) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
   Packet stream;
-  wait_until([&] { return read_stream(own, stream) >= wanted.size() || watcher->stats().holder.lost > 0; });
+  wait_until([&] { return read_stream(own, stream) >= wanted.size(); });
   EXPECT_TRUE(stream == wanted);
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
 // The socket's filter cuts each datagram to a length that shows the hash of its frame.
@@ -206,16 +206,16 @@ TEST_P(GatesTest, AHeldFrameKeepsItsHash) {
     return recv(socket->fd(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT);
   };
   const ssize_t untapped = hash_shown();
-  start(kPatient, {{1, kShut}});
-  while (watcher->stats().holder.held < 3) ASSERT_EQ(hash_shown(), untapped);
+  start({{1, kShut}});
+  while (stats().held < 3) ASSERT_EQ(hash_shown(), untapped);
 }
 
 void add_overwriting_filter(const Point& point) {
   std::vector<bpf_insn> steps{{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, 5}};
   std::vector<size_t> fields{offsetof(__sk_buff, mark), offsetof(__sk_buff, priority),
                              offsetof(__sk_buff, tc_index)};
-  for (size_t at = 0; at < sizeof __sk_buff::cb; at += sizeof(__u32))
-    fields.push_back(offsetof(__sk_buff, cb) + at);
+  for (size_t at = 0; at < std::size(__sk_buff{}.cb); ++at)
+    fields.push_back(offsetof(__sk_buff, cb) + at * sizeof(__u32));
   for (const int16_t field : fields) steps.push_back({BPF_STX | BPF_MEM | BPF_W, 1, 0, field, 0});
   steps.push_back({BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC});
   steps.push_back({BPF_JMP | BPF_EXIT, 0, 0, 0, 0});
@@ -223,20 +223,20 @@ void add_overwriting_filter(const Point& point) {
 }
 
 TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   add_overwriting_filter(point());
   send_slowly(100);
   wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
   ASSERT_EQ(sink.times.size(), sent);
   expect_all_in_order();
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
 // Each of these fields can be set without a program, as by `flowid` or `skbedit`.
 TEST_P(GatesTest, NoMarksOfASendersLetAFramePassUnlogged) {
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   add_first_filter("a", Point::Direction::kTx,
-                   {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TicketLabel::kHeld},
+                   {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, 0xc302},
                     {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, tc_index), 0},
                     {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, mark), 0},
                     {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, priority), 0},
@@ -244,14 +244,14 @@ TEST_P(GatesTest, NoMarksOfASendersLetAFramePassUnlogged) {
                     {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
   send_slowly(100);
   expect_all_in_order();
-  ASSERT_GT(watcher->stats().holder.held, 0);
+  ASSERT_GT(stats().held, 0);
   wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
 }
 
-// Linux drops a received frame that ends within two bytes of its VLAN tag, and the hold device receives.
+// Such a frame is as short as a plug.
 TEST_P(GatesTest, AFrameThatEndsInItsVlanTagIsNeitherLostNorWaitedFor) {
   if (std::string_view(GetParam()) != "a:tx") GTEST_SKIP() << "only a plain tx point takes such a frame";
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   const io::Descriptor raw(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
   const sockaddr_ll to{AF_PACKET, htons(ETH_P_8021Q), static_cast<int>(if_nametoindex("a"))};
   for (size_t size = packet::kEthernetSize; size < 24; ++size) {
@@ -264,14 +264,12 @@ TEST_P(GatesTest, AFrameThatEndsInItsVlanTagIsNeitherLostNorWaitedFor) {
   send();
   expect_all_in_order();
   wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
-  EXPECT_GT(watcher->stats().holder.held, 0);
-  EXPECT_EQ(watcher->stats().holder.lost, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
-// Linux gives such a program a copy of a frame that has little room before it.
-io::Descriptor add_passing_xdp(const char* interface) {
+io::Descriptor add_xdp(const char* interface, int verdict) {
   const std::array<bpf_insn, 2> steps{
-      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, XDP_PASS}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
+      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, verdict}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
   static bpf_prog_load_opts loading{.sz = sizeof loading, .prog_flags = BPF_F_XDP_HAS_FRAGS};
   static const bpf_link_create_opts kLinking{.sz = sizeof kLinking, .flags = XDP_FLAGS_SKB_MODE};
   const io::Descriptor program(
@@ -279,25 +277,21 @@ io::Descriptor add_passing_xdp(const char* interface) {
   return io::Descriptor(bpf_link_create(program.get(), if_nametoindex(interface), BPF_XDP, &kLinking));
 }
 
-TEST_P(GatesTest, AnXdpProgramMayCopyAHeldFrame) {
-  const io::Descriptor link = add_passing_xdp("b");
+TEST_P(GatesTest, NothingIsHeldBesideAGenericXdpProgram) {
+  const io::Descriptor link = add_xdp("b", XDP_PASS);
   ASSERT_GE(link.get(), 0);
-  start(kPatient, {{1, kShut}});
-  send_slowly(100);
-  wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
-  EXPECT_EQ(delivered, offered);
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  start({{1, kShut}});
+  expect_unheld("XDP");
+  expect_all_in_order();
 }
 
-TEST_P(GatesTest, AFrameMayBeBothCopiedAndOverwritten) {
-  if (point().direction != Point::Direction::kRx) GTEST_SKIP() << "XDP does not run there";
-  const io::Descriptor link = add_passing_xdp("b");
-  start(kPatient, {{1, kShut}});
-  add_overwriting_filter(point());
+TEST_P(GatesTest, NoFramePassesAnXdpProgramThatDropsAll) {
+  const io::Descriptor link = add_xdp("b", XDP_DROP);
+  start({{1, kShut}});
   send_slowly(100);
-  wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
-  EXPECT_EQ(delivered, offered);
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  watcher.reset();
+  receive();
+  EXPECT_THAT(read_at, IsEmpty());
 }
 
 class SteeredGatesTest : public GatesTest {
@@ -327,54 +321,36 @@ INSTANTIATE_TEST_SUITE_P(Points, SteeredGatesTest, testing::Values("a:tx:4789"))
 
 TEST_P(SteeredGatesTest, NoFrameOfManyConnectionsIsLost) {
   steer_to(all_cpus);
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   for (int round = 0; round < 40; ++round) {
     send_to("192.0.2.9:4789");
     for (int i = 0; i < 100; ++i) send();
-    wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
+    wait_until([&] { return read_at.size() == sent; });
   }
-  EXPECT_EQ(watcher->stats().holder.lost, 0);
-  EXPECT_GT(watcher->stats().holder.held, 0);
-}
-
-// The hold device would steer to a CPU that the tagger does not use, and a filter drops what gets there.
-TEST_P(SteeredGatesTest, TheHoldDeviceSteersNothing) {
-  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
-  const int avoided = sched_getcpu();
-  cpu_set_t one{};
-  CPU_SET(avoided, &one);
-  steer_to(one);
-  cpu_set_t others{};
-  CPU_XOR(&others, &all_cpus, &one);
-  ASSERT_EQ(sched_setaffinity(0, sizeof others, &others), 0);
-  start(kPatient, {{1, kShut}});
-  add_first_filter("cwhold0", Point::Direction::kRx,
-                   {{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
-                    {BPF_ALU64 | BPF_MOV | BPF_X, 2, 0, 0, 0},
-                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
-                    {BPF_JMP | BPF_JNE | BPF_K, 2, 0, 1, avoided},
-                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_SHOT},
-                    {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
-  send_slowly(100);
-  wait_until([&] { return read_at.size() == sent || watcher->stats().holder.lost > 0; });
-  EXPECT_EQ(delivered, offered);
-  EXPECT_GT(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
 class BridgeGatesTest : public GatesTest {};
 INSTANTIATE_TEST_SUITE_P(Points, BridgeGatesTest, testing::Values("bridge:rx:4789"));
 
-TEST_P(BridgeGatesTest, AFrameThatABridgePassesUpIsNotHeld) {
+TEST_P(BridgeGatesTest, AFrameThatABridgePassesUpIsHeldUnlessNetfilterHasTrackedIt) {
   OwnNetwork::run(
       "ip link add name bridge address 02:00:00:00:00:09 up type bridge && ip link set dev b master bridge "
       "&& "
       "sysctl -qw net.ipv4.conf.bridge.accept_local=1 net.ipv4.conf.bridge.rp_filter=0 && "
       "ip address add 192.0.2.9/24 dev bridge");
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   send_slowly(20);
   expect_all_in_order();
-  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
-  EXPECT_EQ(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
+
+  watcher.reset();
+  OwnNetwork::run(
+      "sysctl -qw net.bridge.bridge-nf-call-iptables=1 && "
+      "nft 'table ip t { chain c { type filter hook prerouting priority 0; ct state invalid drop; }; }'");
+  start({{1, kShut}});
+  expect_unheld("tracked");
+  expect_all_in_order();
 }
 
 class ShapedGatesTest : public GatesTest {
@@ -384,7 +360,7 @@ class ShapedGatesTest : public GatesTest {
     if (IsSkipped() || HasFailure()) return;
     OwnNetwork::run("ip link add name shaper up type ifb");
     shape("a");
-    start(kPatient, {{1, {}}});
+    start({{1, {}}});
   }
 
   static void shape(const std::string& interface) {
@@ -445,30 +421,161 @@ TEST_P(ShapedGatesTest, AShaperThatMovesToAnInterfaceAboveHidesNothing) {
   EXPECT_EQ(logged_in_the_end(), sent);
 }
 
-TEST_P(GatesTest, Open_K83_AnEarlierCaptureSeesAHeldFrameOnce) {
-  if (point().direction != Point::Direction::kRx) GTEST_SKIP() << "captures come after filters there";
+TEST_P(GatesTest, ACaptureSeesAHeldFrameOnce) {
   Wire capture("b");
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
   send_slowly(20);
   expect_all_in_order();
   uint32_t seen = 0;
   while (capture.next()) ++seen;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen, sent), "");
+  EXPECT_EQ(seen, sent);
+  EXPECT_GT(stats().held, 0);
+}
+
+// It mirrors each frame to `d`.
+TEST_P(GatesTest, AFilterOfTheHostsSeesAHeldFrameOnce) {
+  OwnNetwork::run("ip link add name c up type veth peer name d && ip link set dev d up");
+  start({{1, kShut}});
+  OwnNetwork::run(
+      fmt::format("tc filter add dev {} u32 match u32 0 0 "
+                  "action mirred egress mirror dev c continue",
+                  point().direction == Point::Direction::kRx ? "b ingress" : "a egress"));
+  Wire mirror("d");
+  send_slowly(50);
+  expect_all_in_order();
+  uint32_t seen = 0;
+  while (mirror.next()) ++seen;
+  EXPECT_EQ(seen, sent);
+  EXPECT_GT(stats().held, 0);
+}
+
+// The process is not told of the chain.
+TEST_P(GatesTest, NoFramePassesANetfilterChainThatDropsAll) {
+  start({{1, kShut}});
+  OwnNetwork::run(
+      "nft 'table netdev t { chain c { type filter hook ingress device b priority 0; drop; }; }'");
+  if (point().direction == Point::Direction::kRx) expect_unheld("netfilter ingress");
+  send_slowly(100);
+  watcher.reset();
+  receive();
+  EXPECT_THAT(read_at, IsEmpty());
+}
+
+class SentGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, SentGatesTest, testing::Values("a:tx"));
+
+TEST_P(SentGatesTest, AHeldFrameIsStillItsSockets) {
+  start({{1, kLong}});
+  const Nanos begin = io::monotonic_now();
+  send_until_one_waits();
+  int charged = 0;
+  ASSERT_EQ(ioctl(sender.get(), TIOCOUTQ, &charged), 0);
+  EXPECT_TRUE(charged > 0 || io::monotonic_now() - begin > kLong.plan.hold(1) / 2 * kMicrosecond);
+}
+
+class KindsGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, KindsGatesTest, testing::Values("b:rx", "a:tx"));
+
+TEST_P(KindsGatesTest, EachKindAndSizeOfFrameBeginsASpellAndComesBackWhole) {
+  OwnNetwork::run(
+      "ip link add name bridge up type bridge mcast_snooping 0 && ip link set dev b master bridge && "
+      "ip link add name c up master bridge type veth peer name d && ip link set dev d up");
+  Wire far("d");
+  start({{1, {}}});
+  const io::Descriptor raw(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  for (const uint16_t type : {0x88b6, ETH_P_8021Q, ETH_P_8021AD, ETH_P_ARP}) {
+    for (const size_t size : {38, 39, 40, 41, 64, 65, 256, 257, 1500}) {
+      SCOPED_TRACE(fmt::format("{:x} {}", type, size));
+      Packet frame(size, 2);
+      frame[0] = 6;
+      packet::store_be16(&frame[packet::kEthernetSize - 2], type);
+      const sockaddr_ll to{AF_PACKET, htons(type), static_cast<int>(if_nametoindex("a"))};
+      const size_t untagged = type == ETH_P_8021Q || type == ETH_P_8021AD ? size - 4 : size;
+      watcher->gates()->set_schedule(1, kShut);
+      for (const uint64_t before = stats().held; stats().held == before;) {
+        ASSERT_EQ(sendto(raw.get(), frame.data(), size, 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+                  size);
+        std::optional<Packet> got;
+        ASSERT_NO_FATAL_FAILURE(wait_until([&] { return (got = far.next()).has_value(); }));
+        ASSERT_EQ(got->size(), untagged);
+        ASSERT_TRUE(std::equal(got->begin() + packet::kEthernetSize, got->end(),
+                               frame.begin() + packet::kEthernetSize));
+      }
+    }
+  }
+  EXPECT_FALSE(far.next());
+}
+
+class ObstructedGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, ObstructedGatesTest, testing::Values("b:rx"));
+
+TEST_P(ObstructedGatesTest, NothingIsHeldWhileAFilterEndsTheHook) {
+  start({{1, kShut}});
+  OwnNetwork::run("tc filter add dev b ingress priority 10 u32 match u32 0 0 flowid 1:1");
+  expect_unheld("another tc filter");
+  OwnNetwork::run("tc filter delete dev b ingress priority 10");
+  wait_until([&] {
+    send();
+    watcher->gates()->take_news();
+    return stats().unheld == 0 && stats().held > 0;
+  });
+  expect_all_in_order();
+}
+
+TEST_P(ObstructedGatesTest, NothingIsHeldIfAnotherFilterHasTheLastPriority) {
+  OwnNetwork::run(
+      "tc qdisc add dev b clsact && tc filter add dev b ingress priority 65535 u32 match u32 1 1 at 0");
+  start({{1, kShut}});
+  expect_unheld("last priority");
+}
+
+// The frames are for another host, and no bridge takes them.
+TEST_P(ObstructedGatesTest, NothingIsHeldAtThePortOfASwitchInUserSpace) {
+  OwnNetwork::run("ip link set dev b address 02:00:00:00:00:0a");
+  Wire port("b");
+  start({{1, kShut}});
+  expect_unheld("user space");
+  uint32_t seen = 0;
+  while (port.next()) ++seen;
+  EXPECT_EQ(seen, sent);
+}
+
+TEST_P(ObstructedGatesTest, NothingIsHeldWhereSeveralQueuesAreSteered) {
+  OwnNetwork::run("ethtool -L b rx 2");
+  steer("b", sched_getcpu());
+  start({{1, kShut}});
+  expect_unheld("RPS");
 }
 
 class KeyedTunnelGatesTest : public GatesTest {};
 INSTANTIATE_TEST_SUITE_P(Points, KeyedTunnelGatesTest, testing::Values("keyed:rx"));
 
-TEST_P(KeyedTunnelGatesTest, AFrameWithATunnelsKeyIsNotHeld) {
+// A filter at the next hop drops what has no key.
+TEST_P(KeyedTunnelGatesTest, AHeldFrameKeepsItsTunnelsKey) {
   socket.reset();
   OwnNetwork::run("ip link add name keyed up type vxlan external dstport 4789");
-  start(kPatient, {{1, kShut}});
+  start({{1, kShut}});
+  OwnNetwork::run(
+      "ip link add name bridge up type bridge mcast_snooping 0 && ip link set dev keyed master bridge && "
+      "sysctl -qwe net.bridge.bridge-nf-call-iptables=0 && ip link add name c up master bridge type veth "
+      "peer name d && "
+      "ip link set dev d up && tc qdisc add dev c clsact");
+  add_first_filter("c", Point::Direction::kTx,
+                   {{BPF_ALU64 | BPF_MOV | BPF_X, 2, 10, 0, 0},
+                    {BPF_ALU64 | BPF_ADD | BPF_K, 2, 0, 0, -32},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 3, 0, 0, offsetof(bpf_tunnel_key, tunnel_label)},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 4, 0, 0, 0},
+                    {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_skb_get_tunnel_key},
+                    {BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 1, 0},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_SHOT},
+                    {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  Wire far("d");
   for (uint32_t number = 0; number < 20; ++number) {
     const Packet one = datagram(1, number);
     ASSERT_EQ(::send(sender.get(), one.data(), one.size(), 0), one.size());
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return far.next().has_value(); }));
   }
-  wait_until([&] { return watcher->drain(sink) && sink.times.size() == 20; });
-  EXPECT_EQ(watcher->stats().holder.held, 0);
+  EXPECT_GT(stats().held, 0);
 }
 
 }  // namespace

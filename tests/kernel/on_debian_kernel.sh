@@ -18,12 +18,13 @@ version=$(ls kernel/lib/modules)
 
 rm -rf root
 mkdir -p root/{bin,dev,proc,sys,tmp}
-for tool in "$program" sh mount unshare insmod ip tc ethtool sysctl grep sleep; do
+for tool in "$program" sh mount unshare insmod ip tc nft ethtool sysctl grep sleep; do
   cp "$(command -v "$tool")" root/bin
   ldd "$(command -v "$tool")" | grep -o '/[^ ]*' | xargs cp --update --parents --target-directory root
 done
 modules=$(modprobe --dirname kernel --set-version "$version" --all --show-depends \
-  sch_ingress sch_htb sch_tbf cls_bpf cls_u32 act_mirred ifb veth tun vxlan bridge | awk '!seen[$2]++ { print $2 }')
+  sch_ingress sch_htb sch_tbf cls_bpf cls_u32 act_mirred ifb macvlan veth tun vxlan br_netfilter nft_ct |
+  awk '!seen[$2]++ { print $2 }')
 xargs cp --target-directory root <<<"$modules"
 
 cat >root/init <<END
@@ -36,6 +37,6 @@ END
 chmod +x root/init
 (cd root && find . | cpio --quiet --create --format newc) >initrd
 
-timeout 1200 qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2G -display none -nic none -no-reboot -serial stdio \
+timeout 3000 qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2G -display none -nic none -no-reboot -serial stdio \
   -kernel kernel/boot/vmlinuz-* -initrd initrd -append 'console=ttyS0 loglevel=0 panic=-1' </dev/null | tee boot.log
 grep -q '^PASSED' boot.log

@@ -10,8 +10,6 @@ from traffic import Connection
 from trouble import Troubles, last_handover
 
 IN_FLIGHT_S = 0.1  # tap-protocol.md: a tap that holds a packet for longer than this was stalled.
-HELD_S = 0.025  # kernel-tagger.md: max_delay, and 20 ms of backlog.
-FIRST_SPELL_S = 0.1  # kernel-tagger.md: a pause may also take the first spell that begins this soon after it.
 
 
 def crossings(packet: Packet, chain: Chain) -> Iterator[tuple[str, float, float]]:
@@ -29,12 +27,6 @@ def check_packets(record: Record, chain: Chain, troubles: Troubles, tally: Tally
         for tap in chain.taps
     }
     tagger = chain.taps[0]
-    stops = [
-        span
-        for span in record.spans("kill", "dead", tagger)
-        if not any(span[0] <= term < span[1] for term in record.events("term", (tagger,)))
-    ]
-    stops += [(since, since + 0.005) for since, _ in pauses[tagger]]
 
     def judge_loss(packet: Packet) -> None:
         tap, time = last_handover(packet, chain)
@@ -44,14 +36,8 @@ def check_packets(record: Record, chain: Chain, troubles: Troubles, tally: Tally
             tally.counts["packets_lost_by_paused_inline_taps"] += 1
         elif inline[tap] or tap != tagger:
             tally.broke("packet_lost_by_live_tap", tap, packet)
-        elif any(since - HELD_S <= time <= until for since, until in stops):
-            tally.counts["packets_held_by_a_kernel_tagger_that_failed"] += 1
-        elif any(0 <= time - since <= FIRST_SPELL_S + HELD_S for since, _ in pauses[tap]):
-            tally.broke("packet_lost_after_taggers_pause_began", tap, packet)
-        elif any(since - HELD_S <= time <= until for since, until in down[tap] + pauses[tap]):
-            tally.broke("packet_lost_by_stopped_kernel_tagger", tap, packet)
         else:
-            tally.broke("packet_lost_by_running_kernel_tagger", tap, packet)
+            tally.broke("packet_lost_by_kernel_tagger", tap, packet)
 
     newest: dict[Connection, int] = {}
     for packet in record.packets[chain.name]:

@@ -79,11 +79,9 @@ CW_INLINE void with_room(__u64 size, Use use) {
   (void)((size <= kRooms && (use.template operator()<kRooms>(), true)) || ...);
 }
 
-// Puts the match into the ring and returns true, or counts its packets as lost. In the first case,
-// `note_for(time)` gives the record's note before the reader can see it, and may put that time back a little.
-// Unless it is a fragment, call ask_linux() first.
-template <typename NoteFor>
-CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
+// Puts the match into the ring and returns true, or counts its packets as lost. Unless `time` is 0, the
+// record has that time, which was read a little earlier. Unless it is a fragment, call ask_linux() first.
+CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   const __u32 slot = match.point->slot;
   SlotCounts* counts = look_up<SlotCounts>(&slots, slot);
   Shared* state = look_up<Shared>(&shared, __u32{0});
@@ -134,7 +132,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, NoteFor note_for) {
   record->vlan_tag = frame->vlan_tci;
   record->flags = flags | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
   record->point = match.point->point;
-  record->note = note_for(record->time);
+  if (time != 0) record->time = time;
   record->form = match.form;
   __builtin_memcpy(record->vxlan, match.form == Record::kFragment ? match.point->hook : match.point->vxlan,
                    sizeof record->vxlan);
@@ -151,7 +149,7 @@ extern "C" __attribute__((noinline)) int copy_if_fragment(__sk_buff* frame, __u3
   if ((find_udp(frame) & kInFragment) == 0 || was_seen_before(frame, sent != 0)) return 0;
   const PointKey key{.interface = frame->ifindex, .vni = kFragmentsVni, .sent = sent != 0};
   const Match match{look_up<PointValue>(&points, key), Record::kFragment, 0, frame->len};
-  return match.point != nullptr && copy(frame, match, [](__u64 /*time*/) { return 0; }) ? 1 : 0;
+  return match.point != nullptr && copy(frame, match) ? 1 : 0;
 }
 
 }  // namespace cw::kernel

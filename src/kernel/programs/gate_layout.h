@@ -3,127 +3,130 @@
 #include "../../timing/gate.h"
 #include "layout.h"
 
-// What a tagger's kernel program and its process agree on. Times are CLOCK_BOOTTIME, in microseconds.
+// What a tagger's kernel programs and its process agree on. docs/kernel-tagger.md has the design. Times are
+// the process's CLOCK_BOOTTIME, in nanoseconds, but for those within a timing::Gate or timing::Schedule.
 namespace cw::kernel {
 
-inline constexpr __u32 kMaxHeld = 1 << 15;   // Tickets, of all chains together.
-inline constexpr __u32 kNoSlot = kMaxSlots;  // Its gate keeps the order of datagrams that are no chain's.
+inline constexpr __u32 kNoSlot = kMaxSlots;  // Its gate stands for the datagrams that are no chain's.
 inline constexpr __u32 kGates = kMaxSlots + 1;
-inline constexpr __s64 kNever = INT64_MAX;
-inline constexpr __s64 kLateForAlarm = 700;
-inline constexpr __s64 kLongestStall = 1'000'000;  // Past `max_delay`. A later process counts as paused.
-inline constexpr __u32 kBellBytes = 1 << 12;
-inline constexpr __u64 kBytesPerNanosecond = 2;  // What a frame's size adds to the process's work.
+inline constexpr __u32 kMaxCpus = 1 << 13;
 
-// A qdisc charges by the frame. So the brake has a queue for each slot and `weight`, which charges a frame as
-// 2 ^ `weight` packets.
-inline constexpr __u32 kBrakeQueues = 1 << 16;
-inline constexpr __u32 kBrakeWeights = 8;  // A socket's longest train has 128 packets.
-inline constexpr __u32 kBrakedSlots = kBrakeQueues / kBrakeWeights;  // A qdisc has no classes for more.
-constexpr __u32 brake_queue(__u32 slot, __u32 weight) {
-  return kBrakeQueues | (slot * kBrakeWeights + weight);
-}
+// A chain counts as mixing for this long after it shared a train with another.
+inline constexpr __u64 kMixingLasts = 1'000'000'000;
+
+// Frames that stay in a queue this long were stalled.
+inline constexpr __u64 kStall = 100'000'000;
+
+// A queue's size table makes frames of 14 to 33 bytes dear, and all others all but free. These are the
+// plugs. The longest cost kPlugTime, and each 4 bytes less cost four times as much.
+inline constexpr __u32 kShortestFrame = 34;
+inline constexpr __u32 kPlugSizes = 5;
+inline constexpr __u32 kPlugTime = 16'000;
+inline constexpr __u32 kBucketTime = 5'120'000;  // The tokens of a queue that has been idle.
+constexpr __u32 plug_time(__u32 size) { return kPlugTime << 2 * size; }
+constexpr __u32 longest_plug(__u32 size) { return kShortestFrame - 1 - 4 * size; }
+
+// The queues for rx points are numbered from 0, and those for tx points from kMaxQueues.
+constexpr __u32 queue_number(bool sent, __u32 index) { return (sent ? kMaxQueues : 0) + index; }
+constexpr bool is_for_tx(__u32 queue) { return queue >= kMaxQueues; }
+
+// The entries at which a queue drops its head. A received frame takes two.
+constexpr __u32 queue_limit(bool sent) { return sent ? 256 : 512; }
+
+// A spell ends early once it holds this many wire packets. Linux's usual backlog has room for twice as many.
+inline constexpr __u32 kMostPackets = 512;
+
+struct EthernetAddress {
+  __u8 bytes[6];
+};
+
+// That of the first tx queue, which also receives the fences.
+inline constexpr EthernetAddress kFenceAddress{{2, 0xc3, 0, 0, 0, 1}};
+
+// Why a frame cannot be held without harm, or to no effect.
+enum class Obstacle : __u32 {
+  kNone,
+  kNetfilter,   // It would skip the interface's ingress hook.
+  kXdp,         // It would pass a generic XDP program again, or skip one.
+  kSteering,    // It would go through a backlog again, behind later frames.
+  kTracked,     // It would lose its connection's entry.
+  kUserSwitch,  // Only a packet socket takes it, and that has had it already.
+};
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
 struct SlotGate {
   timing::Gate gate;
-  __u64 held = 0;  // Wire packets. The program adds, and the process takes away.
+  __u64 rests_until = 0;  // No spell holds a packet before this.
+  __u64 mixed_at = 0;
 
-  // Rises when a packet passes held ones. Those of an earlier era must not leave.
-  __u64 era = 0;
-  __u64 fence = 0;  // Until this one is back, a frame that has left could still be overtaken.
+  __u64 clear_at = 0;    // When a frame last had no obstacle. It is renewed only now and then.
+  __u64 stall_from = 0;  // The last stall of its frames.
+  __u64 stall_to = 0;
+  Obstacle obstacle = Obstacle::kNone;  // The last that one had.
+  __u32 max_delay = 0;                  // In microseconds.
 
-  __u64 busy_until = 0;   // In nanoseconds: when the process would be done, had it had every frame so far.
-  __s64 rests_until = 0;  // No spell holds a packet before this.
-  __u32 overrun = 0;      // More is held than there is room for, so packets pass until none is.
-  __u32 surging = 0;      // The line has been long since it was last empty.
-
-  __u32 max_delay = 0;
-  __u32 current = 0;  // The process writes the other schedule, and then changes this.
+  __u64 current = 0;  // The process writes the other schedule, and then changes this.
   timing::Schedule schedules[2];
 };
 
-// What the kernel keeps beside a frame, and gives it back.
-struct Origin {
-  enum Hash : __u8 {
-    kNoHash,     // Or none that the kernel would use.
-    kWorkedOut,  // From the frame's headers.
-    kGivenHash,  // By a socket or a card.
-  };
+// One CPU takes a queue for one chain, from the start of a spell until its frames are through that CPU's
+// backlog. Each entry has a ticket, and these wrap around.
+struct Queue {
+  __u64 taken_until = 0;  // Any CPU may take it from then on. That also heals the loss of an entry.
+  __u64 opens = 0;        // When its last plug leaves.
+  __u64 spent_at = 0;     // When its bucket will be empty. This mirrors the qdisc's own sum.
+  __u64 moved_at = 0;     // When it was taken, or a frame last left it.
+  __u32 cpu = 0;
+  __u32 slot = 0;
 
-  __u32 interface = 0;
-  __u32 mark = 0;
-  __u32 priority = 0;
-  __u32 hash = 0;
-  __u16 tc_index = 0;
-  __u16 queue = 0;
-  __u8 source[6] = {};
-  __u8 sent = 0;
-  __u8 type = 0;  // As in PACKET_HOST.
-  Hash hash_kind = kNoHash;
-  __u8 checked = 0;  // As for a Record.
+  __u32 in = 0;         // The last ticket that was given,
+  __u32 last_plug = 0;  // that of the last plug,
+  __u32 out = 0;        // that of the last frame to leave,
+  __u32 cleared = 0;    // and that of the last which is known to be through the backlog.
+  __u32 packets_in = 0;
+  __u32 packets_out = 0;
+  __u32 flushed = 0;  // Its spell has been ended early.
+  __u32 seeded = 0;   // The entries that the last seed became.
 };
 
-// A frame that must wait takes consecutive tickets, at least one for each wire packet. It fills one in for
-// each of its matches. Ticket n is at n % kMaxHeld.
-struct Ticket {
-  __s64 came = 0;
-  __s64 leaves = 0;
-  __u64 era = 0;
-  __u32 slot = kNoSlot;
-  __u32 packets = 0;
-
-  // In a frame's first ticket only.
-  __u64 issued = 0;  // The ticket's number + 1, once all else is written and the frame is in the hold device.
-  __u32 taken = 0;
-  __u32 filled = 0;
-  __u32 diverted = 0;  // If 0, that device would not have the frame, so it has passed.
-  __u32 cleared = 0;   // What had passed before it on its CPU is out of that CPU's backlog.
-  __u32 brakes = 0;    // The frame then goes to the brake.
-  Origin origin;       // The process copies it to each label.
-
-  // In a label: the first of the tickets whose parts the process writes back as one.
-  __u64 number = 0;
-  __u64 fence = 0;     // The one that follows them.
-  __u32 parts = 0;     // 0 once the process has given them up.
-  __u32 returned = 0;  // Frames that have come back to their interface: all,
-  __u32 refused = 0;   // and those that were dropped there.
-};
-
-// Stands for a frame's source address while the process has the frame.
-struct __attribute__((packed)) TicketLabel {
-  static constexpr __u32 kAt = 6;
-  static constexpr __u16 kHeld = 0xc302;  // Locally administered addresses begin so.
-  static constexpr __u16 kFence = 0xc306;
-  static constexpr __u16 kSweep = 0xc30a;
-
-  __u16 kind = kHeld;
-  __u32 place = 0;  // A fence has none. Its number follows its Ethernet header.
-};
-
-// A `pollfd`, on which a thread of the process sleeps. A stop, a freeze or a kill breaks that sleep off, and
-// the kernel then clears `awake`. Mere lateness does not.
-struct PauseFlag {
-  int fd = -1;
-  short events = 0;
-  short awake = 0;
+// Where this kernel keeps what no helper tells, in bytes. 0 if it has no such field.
+struct KernelFields {
+  __u32 frame_device = 0;
+  __u32 frame_connection = 0;
+  __u32 device_netfilter = 0;
+  __u32 device_xdp = 0;
+  __u32 device_master = 0;
+  __u32 device_captures = 0;
+  __u32 device_queues = 0;
+  __u32 device_queue_count = 0;
+  __u32 queue_size = 0;
+  __u32 queue_cpus = 0;
+  __u32 queue_flows = 0;
+  __u32 device_type = 0;
+  __u32 type_name = 0;
+  __u32 device_private = 0;
 };
 
 struct HoldState {
-  __u64 next = 0;      // The number of the next ticket.
-  __u64 out = 0;       // Tickets that the process has not given back.
-  __s64 due = kNever;  // When the process must next let a frame go. A program that lowers it rings the bell.
-  __s64 worked = 0;    // When it last let one go.
-  __s64 alarmed = 0;   // The `due` for which a program last raised the alarm.
-  __u64 fence = 0;     // The number of the last that has come back.
-  __s64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
-  __u64 socket = 0;       // The cookie of the hold device's, which owns what is written to it.
-  __u32 uncut = 0;        // The Record flags of the merged frames that it takes whole.
-  __u32 pace = 0;         // The nanoseconds that the process needs for a small frame.
-  PauseFlag process;
-};
+  // The process writes these.
+  __u64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
+  __u32 queues[2] = {};   // How many there are for rx, and for tx.
+  __u32 secret = 0;       // Marks what the programs send to the tagger's devices.
+  __u32 unused = 0;
+  KernelFields fields;
 
-// A record's note, if its frame has this first ticket.
-constexpr __u32 note_of(__u64 ticket) { return static_cast<__u32>(ticket) << 1 | 1; }
+  __u64 taken[2] = {};   // A bit for each queue that may be taken.
+  __u32 needed[2] = {};  // The most that were wanted at once.
+  __u64 mixed_at = 0;
+  __u64 mixed_delay = 0;  // The least `max_delay` of the chains that are mixing.
+
+  __u64 held = 0;  // Wire packets that waited for a spell to end.
+  __u64 flushes = 0;
+  __u64 stalls = 0;
+  __u64 releases = 0;
+  __s64 lateness = 0;  // Of the last of those.
+
+  __u32 waiting[kMaxCpus] = {};  // The CPU waits for another's queue.
+};
 
 }  // namespace cw::kernel

@@ -20,27 +20,17 @@
   }
 
 CW_SHARED_ARRAY(GatesMap, cw::kernel::SlotGate, cw::kernel::kGates);
-CW_SHARED_ARRAY(TicketsMap, cw::kernel::Ticket, cw::kernel::kMaxHeld);
+CW_SHARED_ARRAY(QueuesMap, cw::kernel::Queue, 2 * cw::kernel::kMaxQueues);
 CW_SHARED_ARRAY(HoldMap, cw::kernel::HoldState, 1);
 
-struct BellMap {
-  CW_MAP_NUMBER(type, BPF_MAP_TYPE_RINGBUF);
-  CW_MAP_NUMBER(max_entries, cw::kernel::kBellBytes);
-};
-
 GatesMap gates CW_SECTION(".maps");
-TicketsMap tickets CW_SECTION(".maps");
+QueuesMap queues CW_SECTION(".maps");
 HoldMap hold CW_SECTION(".maps");
-BellMap bell CW_SECTION(".maps");
-BellMap alarm CW_SECTION(".maps");
 
 namespace cw::kernel {
 
 CW_INLINE HoldState* hold_state() { return look_up<HoldState>(&hold, __u32{0}); }
 CW_INLINE SlotGate* gate_at(__u32 slot) { return look_up<SlotGate>(&gates, slot); }
-
-CW_INLINE Ticket* ticket_at(__u64 number) {
-  return look_up<Ticket>(&tickets, static_cast<__u32>(number % kMaxHeld));
-}
+CW_INLINE Queue* queue_at(__u32 number) { return look_up<Queue>(&queues, number); }
 
 }  // namespace cw::kernel

@@ -14,13 +14,15 @@ inline constexpr __u32 kLongestMerged = (1 << 19) + 512;  // With BIG TCP.
 inline constexpr __u32 kFragmentsSlot = 0;
 inline constexpr __u32 kFragmentsVni = 1 << 24;
 
-// The tap devices of the process, to which its program sends copies.
+inline constexpr __u32 kMaxQueues = 64;  // In which a tagger holds frames, for each direction.
+
+// The devices of the process, to which its program sends frames.
 enum OwnDevice : __u32 {
   kCuttingDevice,  // It has a card's ordinary offloads.
   kBareDevice,     // It has none.
-  kHoldDevice,
-  kBrakeDevice,
-  kOwnDevices,
+  kHubDevice,
+  kFirstQueue,
+  kOwnDevices = kFirstQueue + 2 * kMaxQueues,
 };
 
 // Which packets. `port` and `vni` are 0 for every frame of the interface.
@@ -100,7 +102,7 @@ struct Record {
   __u8 flags;
   Form form;
   __u16 point;
-  __u32 note;     // The program's own.
+  __u32 unused;
   __u8 vxlan[8];  // Makes a datagram of a plain frame.
 };
 

@@ -12,7 +12,7 @@ static CW_INLINE void copy_if_matched(Tour& tour, const Match& match) {
   if (match.point == nullptr) return;
   if (tour.asked == 0) ask_linux(tour.walk.frame);
   tour.asked = 1;
-  copy(tour.walk.frame, match, [](__u64 /*time*/) { return 0; });
+  copy(tour.walk.frame, match);
 }
 
 // The kernel wants a name for each parameter.

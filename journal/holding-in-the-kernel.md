@@ -1,0 +1,1 @@
+# Holding in the kernel

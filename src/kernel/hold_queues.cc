@@ -1,0 +1,244 @@
+#include "kernel/hold_queues.h"
+
+#include <bpf/bpf.h>
+#include <linux/if_link.h>
+#include <linux/pkt_sched.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <cassert>
+#include <system_error>
+#include <thread>
+
+#include "kernel/netlink.h"
+#include "kernel/programs/gate_layout.h"
+#include "kernel/shapers.h"
+#include "os/clock.h"
+
+namespace cw::kernel {
+namespace {
+
+using Direction = Point::Direction;
+using packet::load;
+
+constexpr uint16_t kNew = NLM_F_CREATE | NLM_F_EXCL;
+constexpr uint16_t kSortingPriority = 1;
+constexpr uint16_t kQueuesPriority = 2;
+
+// All of a tagger's devices are in one group, by which a later process finds them, and Linux removes them
+// at once.
+uint32_t group_of(const Hooks::Owner& owner) {
+  return owner.filter(0, Direction::kRx).handle >> 2 | 1U << 30;
+}
+
+void remove_group(uint32_t group) {
+  std::ignore = Netlink(RTM_DELLINK, 0, ifinfomsg{}).add_value(IFLA_GROUP, group).send("remove devices");
+}
+
+// It is named `prefix` and the first number that is free. `describe` may add attributes.
+Result<int> make_device(
+    const std::string& prefix, const Hooks::Owner& owner, const std::string& kind,
+    const std::function<void(Netlink&)>& describe = [](Netlink& /*request*/) {}) {
+  for (int number = 0;; ++number) {
+    const std::string name = prefix + std::to_string(number);
+    if (if_nametoindex(name.c_str()) != 0) continue;
+    Netlink request(RTM_NEWLINK, kNew,
+                    ifinfomsg{.ifi_flags = IFF_NOARP, .ifi_change = IFF_NOARP | IFF_MULTICAST});
+    request.add(IFLA_IFNAME, name).add_value(IFLA_GROUP, group_of(owner));
+    request.open(IFLA_LINKINFO).add(IFLA_INFO_KIND, kind).close();
+    describe(request);
+    const Status made = request.send("make the tagger's hold device of type " + kind);
+    if (made) return static_cast<int>(if_nametoindex(name.c_str()));
+    if (made.error().code != Code::kConflict) return made.error();
+  }
+}
+
+// It keeps a frame's receive queue only if it has that many itself. With a short queue of its own it would
+// stop, and its qdisc might then drop a frame.
+void describe_ifb(Netlink& request) {
+  constexpr uint32_t kNeverStops = 1 << 14;
+  const uint32_t queues = sysconf(_SC_NPROCESSORS_CONF) + 2;
+  request.add_value(IFLA_NUM_TX_QUEUES, queues).add_value(IFLA_TXQLEN, kNeverStops);
+}
+
+Status bring_up(int device) {
+  // A host without IPv6 refuses this, and has no need of it.
+  std::ignore = Netlink(RTM_SETLINK, 0, ifinfomsg{.ifi_index = device})
+                    .open(IFLA_AF_SPEC)
+                    .open(AF_INET6)
+                    .add_value(IFLA_INET6_ADDR_GEN_MODE, uint8_t{IN6_ADDR_GEN_MODE_NONE})
+                    .close()
+                    .close()
+                    .send("give a device no address");
+  return Netlink(RTM_SETLINK, 0, ifinfomsg{.ifi_index = device, .ifi_flags = IFF_UP, .ifi_change = IFF_UP})
+      .send("bring the tagger's devices up");
+}
+
+// A token bucket that charges by a size table, over a queue that drops its head when it is full.
+Status add_bucket(int device, uint32_t limit) {
+  constexpr uint32_t kByteTime = 8;
+  constexpr uint32_t kBucket = TC_H_MAKE(1 << 16, 0);
+
+  // A cell of the table is 4 bytes, from 2 less than a multiple of that. Longer frames than it covers start
+  // over. Its values count 8 bytes each, and Linux charges one byte for 0.
+  std::vector<uint16_t> table(32'000);
+  const tc_sizespec shape{.cell_log = 2,
+                          .size_log = 3,
+                          .overhead = 2,
+                          .linklayer = TC_LINKLAYER_ETHERNET,
+                          .tsize = static_cast<uint32_t>(table.size())};
+  for (uint32_t size = 0; size < kPlugSizes; ++size)
+    table[(longest_plug(size) + shape.overhead) >> shape.cell_log] =
+        plug_time(size) / kByteTime >> shape.size_log;
+
+  const tc_tbf_qopt bucket{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = kSecond / kByteTime}};
+  const Status added = Netlink(RTM_NEWQDISC, kNew,
+                               tcmsg{.tcm_ifindex = device, .tcm_handle = kBucket, .tcm_parent = TC_H_ROOT})
+                           .add(TCA_KIND, "tbf")
+                           .open(TCA_OPTIONS)
+                           .add_value(TCA_TBF_PARMS, bucket)
+                           .add_value(TCA_TBF_BURST, kBucketTime / kByteTime)
+                           .close()
+                           .open(TCA_STAB)
+                           .add_value(TCA_STAB_BASE, shape)
+                           .add(TCA_STAB_DATA, table.data(), table.size() * sizeof table[0])
+                           .close()
+                           .send("give the tagger's queue a tbf qdisc");
+  if (!added) return added;
+  return Netlink(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
+                 tcmsg{.tcm_ifindex = device, .tcm_parent = TC_H_MAKE(kBucket, 1)})
+      .add(TCA_KIND, "pfifo_head_drop")
+      .add_value(TCA_OPTIONS, tc_fifo_qopt{limit})
+      .send("give the tagger's queue a pfifo_head_drop qdisc");
+}
+
+bool is_up(int device) {
+  bool up = false;
+  std::ignore = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device}).send("ask", [&](Bytes link) {
+    up = (load<ifinfomsg>(link.data()).ifi_flags & IFF_UP) != 0;
+  });
+  return up;
+}
+
+}  // namespace
+
+void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease) {
+  const uint32_t group = group_of(owner);
+  std::vector<int> left;
+  std::ignore = Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", [&](Bytes link) {
+    const Bytes its_group = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_GROUP);
+    if (!its_group.empty() && load<uint32_t>(its_group.data()) == group)
+      left.push_back(load<ifinfomsg>(link.data()).ifi_index);
+  });
+  if (left.empty()) return;
+  const Nanos limit = io::monotonic_now() + lease + 10 * kSecond;
+  std::this_thread::sleep_for(std::chrono::nanoseconds(lease));
+  while (std::ranges::any_of(left, has_queue) && io::monotonic_now() < limit)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  remove_group(group);
+}
+
+Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, const Hooks::Owner& owner) {
+  std::unique_ptr<HoldQueues> made(new HoldQueues(program, owner));
+  Status status = made->make_hub();
+  if (status) status = made->add(Direction::kRx);
+  if (status) status = made->add(Direction::kTx);
+  if (!status) return status.error();
+  const Result<bool> needs_mirred = made->needs_mirred();
+  if (!needs_mirred) return needs_mirred.error();
+  made->needs_mirred_ = *needs_mirred;
+  return made;
+}
+
+HoldQueues::~HoldQueues() { remove_group(group_of(owner_)); }
+
+// A bridge with no ports swallows whatever gets past its filters.
+Status HoldQueues::make_hub() {
+  const Result<int> made = make_device("cwhub", owner_, "bridge");
+  if (!made) return made.error();
+  hub_ = *made;
+  if (const Status attached = attach(hub_, Direction::kTx, "at_hub"); !attached) return attached;
+  return serve(hub_, kHubDevice);
+}
+
+Status HoldQueues::attach(int device, Direction direction, const char* function) const {
+  if (TcFilter{device, direction, 1, kSortingPriority}.attach(program_.function(function))) return {};
+  return fail(Code::kIo, "cannot attach to the tagger's hold device: {}",
+              std::system_category().message(errno));
+}
+
+// An ifb device gives a received frame back behind the hooks that it came through. A macvlan device hands a
+// frame to the hub at once, with its socket and its route.
+Status HoldQueues::add(Direction direction) {
+  const bool sent = direction == Direction::kTx;
+  const uint32_t index = count(direction);
+  assert(index < kMaxQueues);
+  const bool takes_fences = sent && index == 0;
+  const auto describe_macvlan = [&](Netlink& request) {
+    request.add_value(IFLA_LINK, hub_);
+    if (takes_fences) request.add_value(IFLA_ADDRESS, kFenceAddress);
+  };
+  const Result<int> made = sent ? make_device("cwhold", owner_, "macvlan", describe_macvlan)
+                                : make_device("cwhold", owner_, "ifb", describe_ifb);
+  if (!made) return made.error();
+  const int device = *made;
+  Status status = add_bucket(device, queue_limit(sent));
+  if (status && takes_fences) status = attach(device, Direction::kRx, "on_fence");
+  if (status) status = serve(device, static_cast<OwnDevice>(kFirstQueue + queue_number(sent, index)));
+  if (status && !sent) {
+    status = TcFilter{hub_, Direction::kTx, index + 1, kQueuesPriority}.attach_redirecting(
+        program_.function("is_for_queue"), device, index);
+  }
+  if (status) queues_[static_cast<size_t>(direction)].push_back(device);
+  return status;
+}
+
+Status HoldQueues::serve(int device, OwnDevice as) const {
+  if (const Status up = bring_up(device); !up) return up;
+  if (bpf_map_update_elem(program_.map("devices"), &as, &device, BPF_ANY) == 0) return {};
+  return fail(Code::kIo, "cannot tell the kernel program of a device: {}",
+              std::system_category().message(errno));
+}
+
+// Distributions have given that change to older kernels, so it sends a queue a frame and sees.
+Result<bool> HoldQueues::needs_mirred() const {
+  const std::array<uint8_t, 60> frame{};
+  __sk_buff origin{};
+  origin.ingress_ifindex = hub_;
+  bpf_test_run_opts run{};
+  run.sz = sizeof run;
+  run.data_in = frame.data();
+  run.data_size_in = frame.size();
+  run.ctx_in = &origin;
+  run.ctx_size_in = sizeof origin;
+  if (bpf_prog_test_run_opts(program_.function("try_first_queue"), &run) != 0 || run.retval == 0)
+    return fail(Code::kIo, "cannot try the tagger's hold device: {}", std::system_category().message(errno));
+
+  bool dropped = false;
+  const Status asked = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = queues_[0].front()})
+                           .send("read the counts of the tagger's hold device", [&](Bytes link) {
+                             const Bytes counts = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_STATS64);
+                             dropped = load<uint64_t>(&counts[offsetof(rtnl_link_stats64, rx_dropped)]) != 0;
+                           });
+  return asked ? Result<bool>(dropped) : asked.error();
+}
+
+// A filter that is added later with the same priority runs earlier. One of an earlier hub's is replaced.
+void HoldQueues::attach_last(int interface) {
+  const TcFilter last = owner_.last_filter(interface);
+  const std::vector<uint32_t> there = last.handles_at_priority();
+  const bool is_last = !there.empty() && there.back() == last.handle;
+  if (is_last ? attached_.contains(interface) : !there.empty()) return;
+  const bool attached = needs_mirred_ ? !!last.attach_redirecting(program_.function("must_wait"), hub_)
+                                      : last.attach(program_.function("hold_received")).has_value();
+  if (attached) attached_.insert(interface);
+}
+
+bool HoldQueues::work() const {
+  return is_up(hub_) && std::ranges::all_of(queues_[0], is_up) && std::ranges::all_of(queues_[1], is_up) &&
+         TcFilter{hub_, Direction::kTx, 1, kSortingPriority}.program() != 0 &&
+         TcFilter{queues_[1].front(), Direction::kRx, 1, kSortingPriority}.program() != 0 &&
+         TcFilter{hub_, Direction::kTx, 0, kQueuesPriority}.handles_at_priority().size() == queues_[0].size();
+}
+
+}  // namespace cw::kernel

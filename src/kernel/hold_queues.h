@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "kernel/hooks.h"
+#include "kernel/programs/layout.h"
+
+namespace cw::kernel {
+
+// The devices in which the kernel holds a tagger's frames: its hub, and a queue for each spell that is going
+// on. They outlive a process that is killed, and let go of what they hold all the same.
+class HoldQueues {
+ public:
+  // Waits until those of an earlier process are empty, and removes them. It must have stopped renewing its
+  // lease, which lasts for `lease`.
+  static void remove_left_by(const Hooks::Owner& owner, Nanos lease);
+
+  // `program` is programs/gate.bpf.cc. There is a hub at first, and one queue for each direction.
+  static Result<std::unique_ptr<HoldQueues>> make(const Program& program, const Hooks::Owner& owner);
+  ~HoldQueues();  // What they still hold is lost.
+
+  Status add(Point::Direction direction);  // There may be kMaxQueues for each.
+  size_t count(Point::Direction direction) const { return queues_[static_cast<size_t>(direction)].size(); }
+
+  // Makes the tagger's filter the last of the interface's rx hook, unless another has that place.
+  void attach_last(int interface);
+
+  // False if somebody has removed one of the devices or their filters, or set one down.
+  bool work() const;
+
+ private:
+  HoldQueues(Program program, Hooks::Owner owner) : program_(std::move(program)), owner_(std::move(owner)) {}
+
+  Status make_hub();
+  Status attach(int device, Point::Direction direction, const char* function) const;
+  Status serve(int device, OwnDevice as) const;
+  Result<bool> needs_mirred() const;
+
+  Program program_;
+  Hooks::Owner owner_;
+  int hub_ = 0;
+  std::array<std::vector<int>, 2> queues_;
+  bool needs_mirred_ = false;
+  std::set<int> attached_;  // The interfaces that it has given a filter.
+};
+
+}  // namespace cw::kernel

@@ -1,0 +1,70 @@
+#include "kernel/kernel_fields.h"
+
+#include <bpf/btf.h>
+
+#include <memory>
+#include <optional>
+#include <system_error>
+
+namespace cw::kernel {
+namespace {
+
+constexpr uint32_t kDeviceAlignment = 32;  // NETDEV_ALIGN
+
+// It looks into members that have no name.
+std::optional<uint32_t> offset_in(const btf* types, const btf_type* structure, std::string_view name) {
+  for (uint32_t index = 0; btf_is_composite(structure) && index < btf_vlen(structure); ++index) {
+    const btf_member& member = btf_members(structure)[index];
+    const uint32_t offset = btf_member_bit_offset(structure, index) / 8;
+    if (btf__name_by_offset(types, member.name_off) == name) return offset;
+    if (member.name_off != 0) continue;
+    if (const auto inner = offset_in(types, btf__type_by_id(types, member.type), name))
+      return offset + *inner;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<KernelFields> find_kernel_fields() {
+  constexpr const char* kPath = "/sys/kernel/btf/vmlinux";
+  const std::unique_ptr<btf, decltype(&btf__free)> types(btf__parse_raw(kPath), btf__free);
+  if (!types) return fail(Code::kIo, "cannot read {}: {}", kPath, std::system_category().message(errno));
+  const auto structure = [&](const char* name) {
+    return btf__type_by_id(types.get(),
+                           std::max(0, btf__find_by_name_kind(types.get(), name, BTF_KIND_STRUCT)));
+  };
+  const btf_type* frame = structure("sk_buff");
+  const btf_type* device = structure("net_device");
+  const btf_type* queue = structure("netdev_rx_queue");
+  const auto optional = [&](const btf_type* in, const char* name) {
+    return offset_in(types.get(), in, name).value_or(0);
+  };
+  const char* missing = nullptr;
+  const auto needed = [&](const btf_type* in, const char* name) {
+    const uint32_t offset = optional(in, name);
+    if (offset == 0) missing = name;
+    return offset;
+  };
+
+  // A kernel may be built without netfilter.
+  const KernelFields fields{
+      .frame_device = needed(frame, "dev"),
+      .frame_connection = optional(frame, "_nfct"),
+      .device_netfilter = optional(device, "nf_hooks_ingress"),
+      .device_xdp = needed(device, "xdp_prog"),
+      .device_master = needed(device, "rx_handler"),
+      .device_captures = needed(device, "ptype_all"),
+      .device_queues = needed(device, "_rx"),
+      .device_queue_count = needed(device, "real_num_rx_queues"),
+      .queue_size = queue->size,
+      .queue_cpus = needed(queue, "rps_map"),
+      .queue_flows = needed(queue, "rps_flow_table"),
+      .device_type = needed(device, "rtnl_link_ops"),
+      .type_name = needed(structure("rtnl_link_ops"), "kind"),
+      .device_private = (device->size + kDeviceAlignment - 1) / kDeviceAlignment * kDeviceAlignment};
+  if (missing != nullptr) return fail(Code::kIo, "this kernel has no field {}", missing);
+  return fields;
+}
+
+}  // namespace cw::kernel

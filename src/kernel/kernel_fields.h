@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/result.h"
+#include "kernel/programs/gate_layout.h"
+
+namespace cw::kernel {
+
+// From the running kernel's description of its types, in /sys/kernel/btf/vmlinux.
+Result<KernelFields> find_kernel_fields();
+
+}  // namespace cw::kernel

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/wire.h"
+#include "packet/bytes.h"
+
+namespace cw::kernel {
+
+// A request to the kernel's routing service, in this thread's network namespace.
+class Netlink {
+ public:
+  // Is given a message's fixed part, such as an ifinfomsg, with its attributes behind it.
+  using Visit = std::function<void(Bytes)>;
+
+  // The attributes that are added to it may take up to 64 KiB.
+  template <typename Head>
+  Netlink(uint16_t type, uint16_t flags, const Head& head) : Netlink(type, flags) {
+    *static_cast<Head*>(mnl_nlmsg_put_extra_header(message_, sizeof head)) = head;
+  }
+
+  Netlink& add(uint16_t type, const void* value, size_t size);
+  Netlink& add(uint16_t type, const std::string& text) { return add(type, text.c_str(), text.size() + 1); }
+
+  template <typename Value>
+  Netlink& add_value(uint16_t type, const Value& value) {
+    return add(type, &value, sizeof value);
+  }
+
+  // What is added between these two is nested.
+  Netlink& open(uint16_t type);
+  Netlink& close();
+
+  // Waits for all the answers. Call it once. A failure says "cannot `what`" and why; it is kConflict if the
+  // thing exists.
+  Status send(std::string_view what, const Visit& visit = {});
+
+ private:
+  Netlink(uint16_t type, uint16_t flags);
+
+  std::unique_ptr<uint8_t[]> buffer_;
+  nlmsghdr* message_;
+  std::vector<nlattr*> nests_;
+};
+
+struct Attribute {
+  uint16_t type = 0;
+  Bytes value;
+};
+
+// As many as `bytes` begins with.
+std::vector<Attribute> attributes_in(Bytes bytes);
+
+// The value of the first with this type, or nothing.
+Bytes value_in(Bytes bytes, uint16_t type);
+
+}  // namespace cw::kernel

@@ -1,0 +1,363 @@
+#pragma once
+
+#include "copy.h"
+#include "obstacles.h"
+#include "plugs.h"
+
+// Which frames wait, and in which queue.
+//
+// Linux keeps a connection's order by keeping its frames on one CPU. So a queue belongs to one CPU, whose
+// timer opens it, and there a chain's frames all follow those that it has in the queue.
+namespace cw::kernel {
+
+// What the gates made of a frame.
+struct Passage {
+  __u64 address;  // The frame's.
+  __u64 time;     // 0 while it concerns no gate.
+  __u64 opens;    // 0 unless a spell would have it wait.
+  __u32 slot;     // Of that spell, or else of any of its chains.
+  __u32 packets;
+  __u32 sent;
+  __u32 pieces;   // More than one in a train that mixes chains.
+  __u32 mixing;   // Its chain is.
+  __u32 awkward;  // Holding it could do harm, so it waits for no spell.
+};
+
+// A connection's last held frame.
+struct Place {
+  __u32 queue;
+  __u32 ticket;
+};
+
+}  // namespace cw::kernel
+
+struct PlacesMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_LRU_HASH);
+  CW_MAP_NUMBER(max_entries, 1 << 15);
+  CW_MAP_NUMBER(key_size, sizeof(__u64));
+  CW_MAP_NUMBER(value_size, sizeof(cw::kernel::Place));
+};
+
+PlacesMap places CW_SECTION(".maps");
+
+namespace cw::kernel {
+
+inline constexpr __u32 kNoQueue = 2 * kMaxQueues;
+inline constexpr __u64 kLongestHold = 260'000'000;
+
+// A queue whose frames have not left this long after it opened may be broken, or its machine was paused. It
+// is given up only much later.
+inline constexpr __u64 kOverdue = 100'000'000;
+inline constexpr __u64 kPatience = 10'000'000'000;
+
+// A CPU adds to another's queue only while that stays shut for this long, since whoever adds to an open queue
+// also sends its frames on. It waits for that queue until it is overdue by kLongestWait.
+inline constexpr __u64 kSurelyShut = 100'000;
+inline constexpr __u64 kLongestWait = 5'000'000;
+
+// How often a chain's frames are surveyed while none is held.
+inline constexpr __u64 kSurveyEvery = 100'000'000;
+
+CW_INLINE __u32 this_cpu() { return call<__u32>(BPF_FUNC_get_smp_processor_id); }
+CW_INLINE __u64 later(__u64 one, __u64 other) { return one > other ? one : other; }
+CW_INLINE __u64& taken_bits(HoldState& state, bool sent) { return sent ? state.taken[1] : state.taken[0]; }
+CW_INLINE __u64 bit_of(__u32 queue) { return __u64{1} << queue % kMaxQueues; }
+CW_INLINE bool is_mixing(const SlotGate& gate, __u64 now) { return now < gate.mixed_at + kMixingLasts; }
+
+// Whether the ticket has been given, and is later than `done`.
+CW_INLINE bool is_after(const Queue& queue, __u32 ticket, __u32 done) {
+  return ticket - done - 1 < current(queue.in) - done;
+}
+
+// Its limit must be reached only by its own CPU, which then finds a plug at its head.
+CW_INLINE bool is_full(const Queue& queue, __u32 room) {
+  return current(queue.in) - current(queue.out) >= room ||
+         current(queue.packets_in) - current(queue.packets_out) >= kMostPackets;
+}
+
+// A hash of the frame's hook, chain, addresses and ports. To ask for Linux's own would change its way.
+extern "C" __attribute__((noinline)) __u64 connection_of(__sk_buff* frame, const Passage* passage) {
+  if (passage == nullptr) return 0;
+  __u32 words[10] = {};
+  __u8 start[10] = {};
+  load(frame, kEthernetSize, start);
+  __u32 protocol = 0;
+  __u32 ports_at = kEthernetSize + 40;
+  if (frame->protocol == __builtin_bswap16(0x0800)) {
+    call(BPF_FUNC_skb_load_bytes, frame, kEthernetSize + 12, words, 8);
+    protocol = ((start[6] & 0x3f) | start[7]) == 0 ? start[9] : 0;
+    ports_at = kEthernetSize + (start[0] & 15) * 4;
+  } else if (frame->protocol == __builtin_bswap16(0x86dd)) {
+    call(BPF_FUNC_skb_load_bytes, frame, kEthernetSize + 8, words, 32);
+    protocol = start[6];
+  }
+  if (protocol == 6 || protocol == 17) load(frame, ports_at, words[8]);
+  words[9] = passage->mixing != 0 ? kNoSlot : passage->slot;
+  __u64 hash = frame->ifindex << 1 | passage->sent;
+  for (const __u32 word : words) hash = ((hash << 29 | hash >> 35) ^ word) * 0x9e3779b97f4a7c15;
+  return hash;
+}
+
+// The hub's program runs within this call. Returns whether it added anything to the queue.
+CW_INLINE bool send_seed(__sk_buff* frame, const HoldState& state, Queue& queue, const Label& label) {
+  queue.seeded = 0;
+  put_label(frame, state, label);
+  send_copy(frame, kHubDevice);
+  remove_label(frame);
+  const __u32 entries = current(queue.seeded);
+  __sync_fetch_and_add(&queue.in, entries);
+  return entries != 0;
+}
+
+// Ends the queue's spell now, by filling it until it has dropped its last plug. It sends on the frames before
+// each plug as soon as that has gone, so it drops nothing else. Linux sends 64 for each that it is given, so
+// a few more fillers empty it on this CPU.
+extern "C" __attribute__((noinline)) int flush(__sk_buff* frame, __u32 number) {
+  HoldState* state = hold_state();
+  Queue* queue = queue_at(number);
+  SlotGate* gate = queue != nullptr ? gate_at(queue->slot) : nullptr;
+  if (state == nullptr || gate == nullptr) return 0;
+  gate->rests_until = later(gate->rests_until, gate->gate.opens * 1000);
+  queue->flushed = 1;
+  const __u32 limit = queue_limit(is_for_tx(number));
+  __u32 fillers = limit / 64;
+  if (const __u64 now = read_clock(); now < queue->opens) {
+    queue->opens = now;
+    __sync_fetch_and_add(&state->flushes, 1);
+    if (const __u32 behind = queue->in - queue->last_plug; behind < limit) fillers += limit - behind;
+  }
+  send_seed(frame, *state, *queue, {Label::kFillerSeed, number, 0, fillers});
+  return 0;
+}
+
+struct Wait {
+  HoldState* state;
+  Queue* queue;
+  __u32 ticket;
+  __u32 cpu;
+};
+
+CW_INLINE void set_waiting(HoldState& state, __u32 cpu, bool waiting) {
+  __atomic_exchange_n(&state.waiting[cpu % kMaxCpus], waiting ? 1 : 0, __ATOMIC_SEQ_CST);
+}
+
+// A CPU that waits too cannot open its queue, so that may be taken from it. Of two that wait for each other,
+// only one stops. The kernel wants a name for each parameter.
+static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
+  const Queue& queue = *wait->queue;
+  if (!is_after(queue, wait->ticket, current(queue.cleared)) ||
+      read_clock() > later(current(queue.opens), current(queue.moved_at)) + kLongestWait)
+    return 1;
+  const __u32& owner_waits = wait->state->waiting[current(queue.cpu) % kMaxCpus];
+  if (current(owner_waits) == 0 || !is_after(queue, wait->ticket, current(queue.out))) return 0;
+  set_waiting(*wait->state, wait->cpu, false);
+  if (current(owner_waits) != 0) return 1;
+  set_waiting(*wait->state, wait->cpu, true);
+  return 0;
+}
+
+// For a connection that has changed its CPU. Returns the other CPU's queue if the frame must join that.
+// Otherwise the connection's frames there are through when it returns.
+extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __u64 connection) {
+  HoldState* state = hold_state();
+  const Place* entry = look_up<Place>(&places, connection);
+  if (state == nullptr || entry == nullptr) return kNoQueue;
+  const Place place = *entry;
+  Queue* queue = queue_at(place.queue);
+  const __u32 cpu = this_cpu();
+  const __u64 now = read_clock();
+  if (queue == nullptr || queue->cpu == cpu || now >= queue->taken_until ||
+      !is_after(*queue, place.ticket, current(queue->cleared)))
+    return kNoQueue;
+  if (now + kSurelyShut < current(queue->opens) && !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2))
+    return place.queue;
+
+  Wait wait{state, queue, place.ticket, cpu};
+  set_waiting(*state, cpu, true);
+  call(BPF_FUNC_loop, 1 << 23, wait_a_moment, &wait, 0);
+  set_waiting(*state, cpu, false);
+  if (!is_after(*queue, place.ticket, current(queue->out))) return kNoQueue;
+  queue->cpu = cpu;
+  flush(frame, place.queue);
+  return place.queue;
+}
+
+struct Search {
+  const Passage* passage;
+  __u64 candidates;
+  __u64 opens;
+  __u32 found;
+};
+
+// Chains that are mixing share their queues, since a train can follow only one.
+static long try_to_follow(__u32 index, Search* search) {
+  const __u64 rest = search->candidates >> index;
+  const Passage& passage = *search->passage;
+  const __u32 number = queue_number(passage.sent != 0, index);
+  const Queue* queue = (rest & 1) != 0 ? queue_at(number) : nullptr;
+  if (queue == nullptr) return rest == 0 ? 1 : 0;
+  if (queue->cpu != this_cpu() || queue->in == queue->out || queue->opens < search->opens) return 0;
+  const SlotGate* gate = gate_at(queue->slot);
+  if (queue->slot == passage.slot ||
+      (passage.mixing != 0 && gate != nullptr && is_mixing(*gate, passage.time))) {
+    search->found = number;
+    search->opens = queue->opens;
+  }
+  return 0;
+}
+
+extern "C" __attribute__((noinline)) __u32 follow_this_cpu(const Passage* passage) {
+  HoldState* state = hold_state();
+  if (state == nullptr || passage == nullptr) return kNoQueue;
+  Search search{passage, taken_bits(*state, passage->sent != 0), 0, kNoQueue};
+  call(BPF_FUNC_loop, kMaxQueues, try_to_follow, &search, 0);
+  return search.found;
+}
+
+static long try_to_take(__u32 index, Search* search) {
+  const Passage& passage = *search->passage;
+  const __u32 number = queue_number(passage.sent != 0, index);
+  Queue* queue = queue_at(number);
+  if (queue == nullptr) return 1;
+  const __u64 until = current(queue->taken_until);
+  if (passage.time < until ||
+      __sync_val_compare_and_swap(&queue->taken_until, until, passage.opens + kPatience) != until)
+    return 0;
+  queue->out = queue->cleared = queue->last_plug = queue->in;
+  queue->packets_out = queue->packets_in;
+  queue->opens = queue->flushed = 0;
+  queue->moved_at = passage.time;
+  queue->cpu = this_cpu();
+  queue->slot = passage.slot;
+  search->found = number;
+  return 1;
+}
+
+extern "C" __attribute__((noinline)) __u32 take_queue(const Passage* passage) {
+  HoldState* state = hold_state();
+  if (state == nullptr || passage == nullptr) return kNoQueue;
+  const bool sent = passage->sent != 0;
+  const __u32 count = sent ? state->queues[1] : state->queues[0];
+  Search search{passage, 0, 0, kNoQueue};
+  call(BPF_FUNC_loop, count, try_to_take, &search, 0);
+  if (search.found != kNoQueue) __sync_fetch_and_or(&taken_bits(*state, sent), bit_of(search.found));
+  const __u32 wanted = (search.found != kNoQueue ? search.found % kMaxQueues : count) + 1;
+  __u32& needed = sent ? state->needed[1] : state->needed[0];
+  if (wanted > needed) needed = wanted;
+  return search.found;
+}
+
+// A flushed queue has not spent what its mirror has, so it waits until its bucket is surely full.
+CW_INLINE void give_back(HoldState& state, Queue& queue, __u32 number) {
+  __sync_fetch_and_and(&taken_bits(state, is_for_tx(number)), ~bit_of(number));
+  if (queue.flushed != 0) queue.spent_at = 0;
+  __atomic_exchange_n(&queue.taken_until, queue.flushed != 0 ? queue.moved_at + kBucketTime : 0,
+                      __ATOMIC_SEQ_CST);
+}
+
+// Keeps what joins the queue from now on from leaving before `opens`. The plugs spend the tokens that the
+// bucket has, and those that it gains until then.
+extern "C" __attribute__((noinline)) int plug(__sk_buff* frame, __u32 number, __u64 opens) {
+  const HoldState* state = hold_state();
+  Queue* queue = queue_at(number);
+  if (state == nullptr || queue == nullptr) return 0;
+  const __u64 from = later(queue->spent_at, read_clock() - kBucketTime);
+  if (opens <= from) return 0;
+  const __u32 time = (opens - from + kPlugTime - 1) / kPlugTime * kPlugTime;
+  if (!send_seed(frame, *state, *queue, {Label::kPlugSeed, number, 0, time})) return 0;
+  queue->last_plug = queue->in;
+  queue->spent_at = from + time;
+  queue->opens = opens;
+  queue->taken_until = opens + kPatience;
+  return 1;
+}
+
+// Notes what keeps the chain's frames from being held, if anything. One that is sent to all says nothing of
+// who takes the others.
+CW_INLINE void note_obstacle(__sk_buff* frame, SlotGate& gate, Obstacle obstacle, __u64 time) {
+  if (obstacle != Obstacle::kNone) {
+    gate.obstacle = obstacle;
+  } else if (frame->pkt_type != PACKET_BROADCAST && frame->pkt_type != PACKET_MULTICAST) {
+    gate.obstacle = Obstacle::kNone;
+    gate.clear_at = time;
+  }
+}
+
+// The queue that the frame is to join, made ready for it, or kNoQueue.
+extern "C" __attribute__((noinline)) __u32 choose_queue(__sk_buff* frame, const Passage* passage,
+                                                        __u64 connection) {
+  if (passage == nullptr) return kNoQueue;
+  __u32 number = follow_other_cpu(frame, connection);
+  if (number != kNoQueue) return number;
+  number = follow_this_cpu(passage);
+  const bool begins = number == kNoQueue;
+  if (begins && passage->opens > read_clock()) number = take_queue(passage);
+  HoldState* state = hold_state();
+  Queue* queue = queue_at(number);
+  if (state == nullptr || queue == nullptr) return kNoQueue;
+  if (!begins && passage->time > later(queue->opens, queue->moved_at) + kOverdue &&
+      !send_seed(frame, *state, *queue, {Label::kPlugSeed, number, 0, kPlugTime})) {
+    queue->out = queue->in;
+    give_back(*state, *queue, number);
+    return kNoQueue;
+  }
+  if (queue->flushed != 0) return number;
+
+  if (is_full(*queue, queue_limit(passage->sent != 0) - kMostPlugs / 4)) {
+    flush(frame, number);
+  } else if (passage->opens > queue->opens && plug(frame, number, passage->opens) == 0 && begins) {
+    give_back(*state, *queue, number);
+    return kNoQueue;
+  }
+  return number;
+}
+
+// Returns 1 if the frame must wait. It then has its ticket and label, and must go to its queue.
+extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passage) {
+  HoldState* state = hold_state();
+  SlotGate* gate = passage != nullptr ? gate_at(passage->slot) : nullptr;
+  if (state == nullptr || gate == nullptr) return 0;
+  const bool sent = passage->sent != 0;
+  const bool may_wait = passage->opens != 0 || taken_bits(*state, sent) != 0;
+  const bool is_due = passage->time > gate->clear_at + kSurveyEvery;
+  if (!may_wait && !is_due) return 0;
+
+  Survey found;
+  if (!sent && (is_due || passage->opens != 0)) survey_received(frame, passage->address, &found);
+  if (sent && (is_due || passage->opens != 0)) found.obstacle = survey_sent(state->fields, passage->address);
+  if (is_due) note_obstacle(frame, *gate, found.obstacle, passage->time);
+  if (found.obstacle != Obstacle::kNone) passage->opens = 0;
+  if (!may_wait || frame->len < kShortestFrame) return 0;
+
+  const __u64 connection = connection_of(frame, passage);
+  const __u32 number = choose_queue(frame, passage, connection);
+  Queue* queue = queue_at(number);
+  if (queue == nullptr || index_of(device_of(number)) == 0) return 0;
+  const __u32 entries = sent ? 1 : 2;
+  const Place place{number, __sync_fetch_and_add(&queue->in, entries) + entries};
+  const __u32 packets = __sync_fetch_and_add(&queue->packets_in, passage->packets) + passage->packets;
+  call(BPF_FUNC_map_update_elem, &places, &connection, &place, BPF_ANY);
+  if (passage->time < queue->opens) __sync_fetch_and_add(&state->held, passage->packets);
+
+  Label::Kind kind = frame->vlan_present != 0 ? Label::kSentTagged : Label::kSent;
+  if (!sent) {
+    // An ifb device sends a frame by the queue that it was received by, and that takes 1 from this field.
+    survey_received(frame, passage->address, &found);
+    frame->queue_mapping = found.receive_queue + 1;
+    kind = Label::kReceived;
+  }
+  put_label(frame, *state, {kind, number, place.ticket, packets, frame->ifindex});
+  return 1;
+}
+
+// A copy of a received frame waits, and the frame follows it as its twin.
+CW_INLINE int queue_received(__sk_buff* frame, const HoldState& state) {
+  Label label = label_of(frame, state);
+  remove_label(frame);
+  send_copy(frame, device_of(label.queue));
+  label.kind = Label::kTwin;
+  put_label(frame, state, label);
+  return send_to(kHubDevice);
+}
+
+}  // namespace cw::kernel

@@ -1,0 +1,164 @@
+#pragma once
+
+#include "holding.h"
+
+// The programs of the hub, the device through which all leaves a tagger's queues but received frames.
+
+namespace cw::kernel {
+
+// The frame that this CPU is just giving back to a tx hook. Filters before the tagger's may overwrite all
+// that a program can write, but not where a frame is. If one of them drops it, another may take its place.
+struct Returning {
+  __u64 address;
+  __u64 fingerprint;
+};
+
+}  // namespace cw::kernel
+
+struct ReturningMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_PERCPU_ARRAY);
+  CW_MAP_NUMBER(max_entries, 1);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, sizeof(cw::kernel::Returning));
+};
+
+ReturningMap returning CW_SECTION(".maps");
+
+namespace cw::kernel {
+
+// A frame goes through a CPU's backlog once for each virtual device on its way, and a fence this often.
+inline constexpr __u32 kFenceLaps = 8;
+inline constexpr __u64 kLongestFence = 50'000'000;  // A full backlog drops it.
+
+// Another tagger at the same hook has seen a returning frame already, and knows it by a pass in its `cb`. A
+// pass is good for one interface, in case its own tagger has left that and never takes it away.
+inline constexpr __u32 kPass[] = {0xc302e7a1, 0x9bd4f68e, 0xa5f1c9d7, 0xec83b2fb};
+
+CW_INLINE bool has_pass(__sk_buff* frame) {
+  return frame->cb[0] == kPass[0] && frame->cb[1] == kPass[1] && frame->cb[2] == kPass[2] &&
+         frame->cb[3] == kPass[3] && frame->cb[4] == frame->ifindex;
+}
+
+extern "C" __attribute__((noinline)) __u64 fingerprint_of(__sk_buff* frame) {
+  __u64 words[12] = {};
+  load_at_most<sizeof words>(frame, 0, words, frame->len < sizeof words ? frame->len : sizeof words);
+  __u64 hash = frame->len;
+  for (const __u64 word : words) hash = ((hash << 29 | hash >> 35) ^ word) * 0x9e3779b97f4a7c15;
+  return hash;
+}
+
+// At a tx hook: whether a tagger has held the frame there already.
+CW_INLINE bool has_returned(__sk_buff* frame) {
+  Returning* last = look_up<Returning>(&returning, __u32{0});
+  if (last == nullptr || last->address != reinterpret_cast<__u64>(frame)) return has_pass(frame);
+  last->address = 0;
+  if (!has_pass(frame) && last->fingerprint != fingerprint_of(frame)) return false;
+  remove_label(frame);
+  return true;
+}
+
+// A tx queue puts a frame's VLAN tag into its bytes.
+CW_INLINE void take_tag_out(__sk_buff* frame) {
+  __be16 tag[2];
+  if (frame->vlan_present == 0 && load(frame, kEthernetSize - 2, tag) &&
+      call(BPF_FUNC_skb_vlan_pop, frame) == 0)
+    call(BPF_FUNC_skb_vlan_push, frame, tag[0], __builtin_bswap16(tag[1]));
+}
+
+CW_INLINE int return_sent(__sk_buff* frame, const Label& label) {
+  if (label.kind == Label::kSentTagged) take_tag_out(frame);
+  if (Returning* next = look_up<Returning>(&returning, __u32{0}))
+    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame)};
+  for (int word = 0; word < 4; ++word) frame->cb[word] = kPass[word];
+  frame->cb[4] = label.interface;
+  return call(BPF_FUNC_redirect, label.interface, 0);
+}
+
+// A twin bears a flag of the ifb device's, by which it skips the next rx hook. So the hub has none, and hands
+// fences up to the device that has their address.
+CW_INLINE void send_fence(__sk_buff* frame) {
+  EthernetAddress own;
+  const EthernetAddress fences = kFenceAddress;
+  const __u32 receive_queue = frame->queue_mapping;
+  if (!load(frame, 0, own) || !store(frame, 0, fences)) return;
+  frame->queue_mapping = kUnsteered;
+  call(BPF_FUNC_clone_redirect, frame, index_of(kHubDevice), BPF_F_INGRESS);
+  frame->queue_mapping = receive_queue;
+  store(frame, 0, own);
+}
+
+// The frame with this label leaves its queue. If it is the last, a fence goes after it.
+extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
+  HoldState* state = hold_state();
+  if (state == nullptr) return 0;
+  const Label label = label_of(frame, *state);
+  Queue* queue = queue_at(label.queue);
+  if (queue == nullptr || !is_after(*queue, label.ticket, queue->out)) return 0;
+
+  const __u64 now = read_clock();
+  if (SlotGate* gate = now > queue->moved_at + kStall ? gate_at(queue->slot) : nullptr) {
+    gate->stall_from = queue->moved_at;
+    gate->stall_to = now;
+    __sync_fetch_and_add(&state->stalls, 1);
+  }
+  if (queue->flushed == 0 && queue->last_plug - queue->out - 1 < label.ticket - queue->out) {
+    state->lateness = now - queue->opens;
+    ++state->releases;
+  }
+  queue->moved_at = now;
+  queue->packets_out = label.amount;
+  queue->out = label.ticket;
+  if (label.ticket != current(queue->in)) return 0;
+
+  queue->taken_until = now + kLongestFence;
+  put_label(frame, *state, {Label::kFence, label.queue, label.ticket});
+  send_fence(frame);
+  return 0;
+}
+
+// At the hub's tx hook. What it passes on goes to the filters that lead to the rx queues.
+CW_INLINE int sort_at_hub(__sk_buff* frame) {
+  const HoldState* state = hold_state();
+  if (state == nullptr) return TC_ACT_SHOT;
+  const Label label = label_of(frame, *state);
+  const bool has_left = is_for_tx(label.queue) || frame->ingress_ifindex == index_of(device_of(label.queue));
+  switch (label.kind) {
+    case Label::kPlugSeed:
+    case Label::kFillerSeed:
+      use_seed(frame);
+      return TC_ACT_STOLEN;
+    case Label::kJunk:
+      return has_left ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+    case Label::kReceived:
+      return queue_received(frame, *state);
+    case Label::kTwin:
+      if (!has_left) return TC_ACT_UNSPEC;
+      count_out(frame);
+      return TC_ACT_STOLEN;
+    case Label::kSent:
+    case Label::kSentTagged:
+      count_out(frame);
+      return return_sent(frame, label);
+    default:
+      return TC_ACT_SHOT;
+  }
+}
+
+// At the rx hook of the device with kFenceAddress.
+CW_INLINE int pass_fence(__sk_buff* frame) {
+  HoldState* state = hold_state();
+  if (state == nullptr) return TC_ACT_SHOT;
+  Label label = label_of(frame, *state);
+  Queue* queue = queue_at(label.queue);
+  if (label.kind != Label::kFence || queue == nullptr) return TC_ACT_SHOT;
+  if (++label.amount < kFenceLaps) {
+    put_label(frame, *state, label);
+    return send_to(kHubDevice, BPF_F_INGRESS);
+  }
+  if (!is_after(*queue, label.ticket, queue->cleared)) return TC_ACT_STOLEN;
+  queue->cleared = label.ticket;
+  if (label.ticket == current(queue->in)) give_back(*state, *queue, label.queue);
+  return TC_ACT_STOLEN;
+}
+
+}  // namespace cw::kernel

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "devices.h"
+#include "gate_maps.h"
+
+// What a tagger's programs send to its own devices says in `cb` what it is. Only a privileged program can
+// write there, and only the tagger's run on the way.
+namespace cw::kernel {
+
+struct Label {
+  enum Kind : __u32 {
+    kStranger,    // Such as what the host sends on any new interface.
+    kPlugSeed,    // A copy of which the hub makes plugs worth `amount` nanoseconds,
+    kFillerSeed,  // or `amount` fillers.
+    kJunk,        // One of those, which ends as it leaves its queue.
+    kReceived,    // A frame on its way to an rx queue.
+    kTwin,        // Follows it through that queue, since no program sees the frame itself leave.
+    kSent,        // A frame in a tx queue,
+    kSentTagged,  // and one that had a VLAN tag outside its bytes.
+    kFence,       // Follows a queue's last frame through the CPU's backlog. `amount` counts its laps.
+  };
+
+  Kind kind = kStranger;
+  __u32 queue = 0;
+  __u32 ticket = 0;
+  __u32 amount = 0;  // A frame's, or its twin's: the queue's `packets_in`.
+  __u32 interface = 0;
+};
+
+CW_INLINE void put_label(__sk_buff* frame, const HoldState& state, const Label& label) {
+  frame->cb[0] = state.secret;
+  frame->cb[1] = label.kind << 16 | label.queue;
+  frame->cb[2] = label.ticket;
+  frame->cb[3] = label.amount;
+  frame->cb[4] = label.interface;
+}
+
+CW_INLINE Label label_of(__sk_buff* frame, const HoldState& state) {
+  const __u32 word = frame->cb[0] == state.secret ? frame->cb[1] : 0;
+  return {static_cast<Label::Kind>(word >> 16), word & 0xffff, frame->cb[2], frame->cb[3], frame->cb[4]};
+}
+
+CW_INLINE void remove_label(__sk_buff* frame) {
+  for (__u32& word : frame->cb) word = 0;
+}
+
+CW_INLINE OwnDevice device_of(__u32 queue) { return static_cast<OwnDevice>(kFirstQueue + queue); }
+
+CW_INLINE int send_to(OwnDevice device, __u64 flags = 0) {
+  return call(BPF_FUNC_redirect, index_of(device), flags);
+}
+
+}  // namespace cw::kernel

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <linux/if_packet.h>
+
+#include "gate_maps.h"
+
+// What would make a held frame skip a hook, or pass one twice. No
+// helper tells what an interface has, and its process would learn too late, so this reads the kernel's
+// memory.
+namespace cw::kernel {
+
+// 0 if nothing is there.
+template <typename Value>
+CW_INLINE Value read(__u64 address) {
+  Value value = 0;
+  if (address != 0) call(BPF_FUNC_probe_read_kernel, &value, sizeof value, address);
+  return value;
+}
+
+template <typename Value = __u64>
+CW_INLINE Value field(__u64 structure, __u32 offset) {
+  return structure != 0 && offset != 0 ? read<Value>(structure + offset) : 0;
+}
+
+// Linux does not steer a frame that bears the number of a queue which its device lacks. It warns of that
+// unless the device has only one.
+inline constexpr __u32 kUnsteered = 2;
+
+struct Survey {
+  Obstacle obstacle = Obstacle::kNone;
+  __u32 receive_queue = 0;  // The `queue_mapping` with which to come back.
+};
+
+// From Linux 6.4 a held frame that is sent counts as redirected, and so skips the next generic XDP program.
+// A veth's private data begins with its peer. `address` is the frame's.
+CW_INLINE Obstacle survey_sent(const KernelFields& at, __u64 address) {
+  constexpr __u64 kVeth = 0x68746576;  // With its terminating 0, these are five bytes.
+  const __u64 device = field(address, at.frame_device);
+  const __u64 kind = field(field(device, at.device_type), at.type_name);
+  if ((read<__u64>(kind) & 0xffffffffff) != kVeth) return Obstacle::kNone;
+  return field(field(device, at.device_private), at.device_xdp) != 0 ? Obstacle::kXdp : Obstacle::kNone;
+}
+
+// A received one comes back behind all its interface's hooks but generic XDP and receive steering.
+extern "C" __attribute__((noinline)) int survey_received(__sk_buff* frame, __u64 address, Survey* found) {
+  const HoldState* state = hold_state();
+  if (state == nullptr || found == nullptr) return 0;
+  const KernelFields& at = state->fields;
+  const __u64 device = field(address, at.frame_device);
+  const __u32 recorded = frame->queue_mapping;
+  const auto count = field<__u32>(device, at.device_queue_count);
+  const __u64 queue =
+      field(device, at.device_queues) + __u64{at.queue_size} * (recorded != 0 ? recorded - 1 : 0);
+  const bool steered = recorded <= count && (field(queue, at.queue_cpus) | field(queue, at.queue_flows)) != 0;
+  found->receive_queue = steered && count == 1 ? kUnsteered : recorded;
+
+  const bool captured = field(device, at.device_captures) != device + at.device_captures;
+  const bool unwanted = frame->pkt_type == PACKET_OTHERHOST && field(device, at.device_master) == 0;
+  found->obstacle = field(device, at.device_netfilter) != 0    ? Obstacle::kNetfilter
+                    : field(device, at.device_xdp) != 0        ? Obstacle::kXdp
+                    : steered && count > 1                     ? Obstacle::kSteering
+                    : field(address, at.frame_connection) != 0 ? Obstacle::kTracked
+                    : captured && unwanted                     ? Obstacle::kUserSwitch
+                                                               : Obstacle::kNone;
+  return 0;
+}
+
+}  // namespace cw::kernel
