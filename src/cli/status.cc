@@ -27,6 +27,7 @@ std::string state_of(const pb::NodeStatus& node) {
   if (node.max_lag_ms() > control::kBehindMs) state += ", BEHIND";
   if (node.ahead()) state += ", AHEAD OF THE LEDGERS";
   if (node.unwatched()) state += ", NOT WATCHING";
+  if (!node.unheld().empty()) state += ", not holding";
   if (node.disk_full()) state += ", DISK FULL";
   if (node.record().draining()) state += node.safe_to_stop() ? ", drained" : ", draining";
   return state;
@@ -104,6 +105,12 @@ std::string summary(const pb::ClusterStatus& status) {
           : health == "degraded" ? "DEGRADED: verdicts are on time\n"
                                  : health + "\n";
   for (const std::string& problem : status.problems()) text += fmt::format("  {}\n", problem);
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.unheld().empty()) continue;
+    text += fmt::format(
+        "{} holds no packet of a chain, which is clean only if a neighbour carries its MACs: {}\n",
+        node.record().spec().name(), node.unheld());
+  }
   return text;
 }
 

@@ -37,6 +37,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.max_lag_ms = report.max_lag_ms();
   entry.version = report.version();
   entry.unwatched = report.unwatched();
+  entry.unheld = report.unheld();
   entry.disk_full = report.disk_full();
   if (entry.disk_full) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());

@@ -38,6 +38,7 @@ class Roster {
     Nanos disk_full_at = kLongAgo;  // When it last said so.
     std::string version;
     bool unwatched = false;
+    std::string unheld;
     const Relay* relay = nullptr;  // Null if it was heard directly.
     std::vector<pb::ReplicaReport> replicas;
     std::map<ChainId, uint64_t> finished;  // With the ends of their lists.

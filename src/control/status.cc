@@ -21,7 +21,8 @@ std::optional<LastWord> last_word(const Roster& roster, const TapWords& taps, co
   if (const auto found = taps.find(node.name()); found != taps.end()) return found->second;
   const Roster::Entry* entry = roster.find(node.name());
   return entry == nullptr ? std::nullopt
-                          : std::optional(LastWord{now - entry->heard_at, entry->version, entry->unwatched});
+                          : std::optional(LastWord{now - entry->heard_at, entry->version, entry->unwatched,
+                                                   entry->unheld});
 }
 
 pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, const TapWords& taps,
@@ -39,6 +40,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
     status.set_version(word->version);
     status.set_up(word->silence <= (is_tap(node.role()) ? sync_hold(node.role()) + kSecond : kSilenceLimit));
     status.set_unwatched(status.up() && word->unwatched);
+    if (status.up()) status.set_unheld(word->unheld);
   }
   const std::set<ChainId>& chains = state.work(node.name()).chains;
   status.set_chains(chains.size());
@@ -99,6 +101,7 @@ pb::TapPresence presence(const ClusterState& state, const Roster& roster, const 
     taps.add_nodes(name);
     taps.add_versions(entry->version);
     if (entry->unwatched) taps.add_unwatched(name);
+    if (!entry->unheld.empty()) (*taps.mutable_unheld())[name] = entry->unheld;
     taps.add_silent_ms(in_milliseconds(now - entry->heard_at));
   }
   return taps;
@@ -118,9 +121,10 @@ void gather_taps(Runtime& runtime, const pb::Group& group, const pb::StatusReque
          heard && i < std::min({heard->nodes_size(), heard->silent_ms_size(), heard->versions_size()}); ++i) {
       LastWord& latest = gathering->taps[heard->nodes(i)];
       const Nanos silence = heard->silent_ms(i) * kMillisecond;
-      if (silence < latest.silence)
-        latest = {silence, heard->versions(i),
-                  std::ranges::binary_search(heard->unwatched(), heard->nodes(i))};
+      if (silence >= latest.silence) continue;
+      const auto unheld = heard->unheld().find(heard->nodes(i));
+      latest = {silence, heard->versions(i), std::ranges::binary_search(heard->unwatched(), heard->nodes(i)),
+                unheld != heard->unheld().end() ? unheld->second : ""};
     }
     if (--gathering->waiting == 0) gathering->done(gathering->taps);
   };

@@ -11,6 +11,7 @@ struct LastWord {
   Nanos silence = kForever;
   std::string version;
   bool unwatched = false;
+  std::string unheld;
 };
 using TapWords = std::map<std::string, LastWord>;
 

@@ -46,7 +46,9 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
               .on_trust = reviewing_peers(runtime),
               .report =
                   [this](pb::NodeReport& report) {
-                    report.set_unwatched(server_->stats().pump.kernel.unwatched > 0);
+                    const kernel::WatcherStats kernel = server_->stats().pump.kernel;
+                    report.set_unwatched(kernel.unwatched > 0);
+                    report.set_unheld(kernel.gates.obstacle);
                   },
               .save = confirming_once_able(*server_, std::move(membership.save))}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
@@ -96,6 +98,10 @@ void TapNode::report(io::Metrics& metrics) {
   metrics.gauge("chainwitness_tap_kernel_chains", "The chains at which it is in the kernel.", kernel.chains);
   metrics.gauge("chainwitness_tap_unwatched", "Sides of those chains that it cannot watch now.",
                 kernel.unwatched);
+  metrics.gauge("chainwitness_tap_unheld", "Of those chains, the ones of which a tagger can hold no packet.",
+                kernel.gates.unheld);
+  metrics.counter("chainwitness_tap_spells_cut_total", "Spells in the kernel that a surge ended early.",
+                  kernel.gates.flushes);
   metrics.counter("chainwitness_tap_unlogged_total",
                   "Packets that passed it in the kernel and are in no log.", kernel.ring.unlogged);
   metrics.counter("chainwitness_tap_stalls_total", "Times that it sent packets on very late.",
