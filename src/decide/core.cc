@@ -1,6 +1,8 @@
 #include "decide/core.h"
 
-#include <boost/crc.hpp>
+#include <zlib.h>
+
+#include <cassert>
 
 #include "decide/state.h"
 
@@ -8,20 +10,45 @@ namespace cw::decide {
 namespace {
 
 constexpr char kFormat = 1;
-constexpr size_t kChecksumBytes = 4;
+constexpr size_t kMostUnpackedBytes = 128 << 20;
 
-// It covers the chain's shape too, so that no other chain's state is taken for this one's.
-uint32_t checksum(const Chain& chain, std::string_view bytes) {
-  std::string shape;
-  Writer writer(shape);
+// So that no other chain's state is taken for this one's.
+std::string shape_of(const Chain& chain) {
+  std::string shape(1, static_cast<char>(chain.size()));
   for (const Hop& hop : chain) {
-    writer.varint(hop.kind);
-    for (const bool rule : {hop.rules.may_drop, hop.rules.may_send, hop.rules.rewrites}) writer.varint(rule);
+    shape += static_cast<char>(hop.kind << 3 | hop.rules.may_drop << 2 | hop.rules.may_send << 1 |
+                               hop.rules.rewrites);
   }
-  boost::crc_32_type crc;
-  crc.process_bytes(shape.data(), shape.size());
-  crc.process_bytes(bytes.data(), bytes.size());
-  return crc.checksum();
+  return shape;
+}
+
+// The packets of a run take the same few bytes at every point, so deflating leaves little more than their
+// names.
+std::string pack(std::string_view unpacked) {
+  std::string bytes(1, kFormat);
+  Writer(bytes).varint(unpacked.size());
+  const size_t start = bytes.size();
+  uLongf size = compressBound(unpacked.size());
+  bytes.resize(start + size);
+  const int status =
+      compress2(reinterpret_cast<Bytef*>(&bytes[start]), &size,
+                reinterpret_cast<const Bytef*>(unpacked.data()), unpacked.size(), Z_BEST_SPEED);
+  assert(status == Z_OK);
+  bytes.resize(start + size);
+  return bytes;
+}
+
+Result<std::string> unpack(std::string_view bytes) {
+  Reader reader(bytes);
+  if (reader.fixed(1) != kFormat) return fail(Code::kInvalid, "the saved counts are of an unknown format");
+  uLongf size = reader.varint();
+  if (size > kMostUnpackedBytes) return fail(Code::kLimit, "the saved counts are too large");
+  std::string unpacked(size, 0);
+  const std::string_view packed = reader.take(reader.left());
+  const int status = uncompress(reinterpret_cast<Bytef*>(unpacked.data()), &size,
+                                reinterpret_cast<const Bytef*>(packed.data()), packed.size());
+  if (status != Z_OK || size != unpacked.size()) return fail(Code::kInvalid, "the saved counts are damaged");
+  return unpacked;
 }
 
 }  // namespace
@@ -55,10 +82,10 @@ void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(re
 
 std::string Core::save(size_t most_bytes) const {
   const auto write = [](State& state) {
-    std::string bytes(1, kFormat);
+    std::string bytes = shape_of(state.chain());
     Archive archive(bytes, state.now);
     state.transfer(archive);
-    return bytes;
+    return pack(bytes);
   };
   std::string bytes = write(*state_);
   if (size_t kept = state_->most_kept(); bytes.size() > most_bytes && kept > 0) {
@@ -69,21 +96,18 @@ std::string Core::save(size_t most_bytes) const {
       bytes = write(smaller);
     }
   }
-  const uint32_t sum = checksum(state_->chain(), bytes);
-  Writer(bytes).fixed(sum, kChecksumBytes);
+
   return bytes;
 }
 
 Result<Core> Core::load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps) {
-  if (bytes.size() <= kChecksumBytes || bytes.front() != kFormat) {
-    return fail(Code::kInvalid, "the saved counts are of an unknown format");
-  }
-  const std::string_view body = bytes.substr(0, bytes.size() - kChecksumBytes);
-  if (Reader(bytes.substr(body.size())).fixed(kChecksumBytes) != checksum(chain, body)) {
-    return fail(Code::kInvalid, "the saved counts are damaged, or of a chain with other settings");
-  }
+  const Result<std::string> unpacked = unpack(bytes);
+  if (!unpacked) return unpacked.error();
+  const std::string shape = shape_of(chain);
+  if (!unpacked->starts_with(shape))
+    return fail(Code::kInvalid, "the saved counts are of a chain with other settings");
   Core core(chain, now, caps);
-  Archive archive(body.substr(1), now);
+  Archive archive(std::string_view(*unpacked).substr(shape.size()), now);
   core.state_->transfer(archive);
   if (!archive.ok() || !archive.done()) return fail(Code::kInvalid, "the saved counts are malformed");
   core.state_->fates.trim();

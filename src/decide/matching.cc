@@ -122,9 +122,9 @@ Matching::News Matching::search(Number start) {
   bool proven = true;
   for (size_t at = 0; at < steps.size() && work_ >= 0; ++at) {
     const Half& seeker = nodes_.at(steps[at].seeker).half;
-    proven &= !is_near_forgotten(seeker);
     // No path can end at a free half if there is none, and none has lately been forgotten.
-    if (free_[!seeker.extra] == 0 && forgotten_to_[!seeker.extra] + kLateLimit < seeker.to) break;
+    if (free_[!seeker.extra] == 0 && forgotten_free_to_[!seeker.extra] + kLateLimit < seeker.from) break;
+    proven &= !is_near_forgotten(seeker);
     if (Number mate = find(seeker, kFree, work_, [](Number) { return true; }); mate != kNone) {
       for (; at > 0; mate = steps[at].loses, at = steps[at].to) {
         pair(steps[at].seeker, steps[at].loses, -1);
@@ -180,8 +180,9 @@ void Matching::forget(Nanos now, size_t most, Number keep) {
   while (!nodes_.empty() && nodes_.begin()->first < keep) {
     const auto& [number, node] = *nodes_.begin();
     if (nodes_.size() <= most && node.half.to + kKept > now) break;
-    Nanos& forgotten_to = forgotten_to_[node.half.extra];
-    forgotten_to = std::max(forgotten_to, node.half.to);
+    const auto note = [](Nanos& forgotten_to, Nanos to) { forgotten_to = std::max(forgotten_to, to); };
+    note(forgotten_to_[node.half.extra], node.half.to);
+    if (node.is_free()) note(forgotten_free_to_[node.half.extra], node.half.to);
 
     list(number, node, false);
     nodes_.erase(nodes_.begin());
@@ -212,6 +213,7 @@ void Matching::transfer(Archive& archive) {
   archive.number(spent, kMostWork + 1);
   work_ = kMostWork - spent;
   for (Nanos& to : forgotten_to_) archive.time(to);
+  for (Nanos& to : forgotten_free_to_) archive.time(to);
   budgets_.transfer(archive);
   const int last_hop = static_cast<int>(shapes_.size()) - 1;
   for (Number number = last_ - count + 1; number <= last_ && archive.ok(); ++number) {

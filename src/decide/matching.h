@@ -110,8 +110,9 @@ class Matching {
   std::set<Listing> index_;
   Budgets budgets_;
   Number last_ = kNone;
-  std::array<size_t, 2> free_{};                           // By `extra`.
-  std::array<Nanos, 2> forgotten_to_{kLongAgo, kLongAgo};  // The latest `to` of any that is forgotten.
+  std::array<size_t, 2> free_{};                                // By `extra`.
+  std::array<Nanos, 2> forgotten_to_{kLongAgo, kLongAgo};       // The latest `to` of any that is forgotten.
+  std::array<Nanos, 2> forgotten_free_to_{kLongAgo, kLongAgo};  // The same of those that were free.
   int64_t work_;  // What searches may still spend. Each half earns some, so that a flood costs linear time.
 };
 

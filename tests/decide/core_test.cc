@@ -2,8 +2,7 @@
 #include "decide/core.h"
 
 #include <gmock/gmock.h>
-
-#include <boost/crc.hpp>
+#include <zlib.h>
 
 #include "base/wire.h"
 #include "tests/decide/random.h"
@@ -117,13 +116,13 @@ TEST_F(Firewall, SavesLittleWhenIdle) {
 }
 
 TEST_F(Firewall, SavesLessIfItMustAndThenExcusesWhatItForgot) {
-  for (int i = 1; i <= 2000; ++i) send(i, i * kMillisecond, i % 2 == 0 ? 2 : kPoints);
+  for (int i = 1; i <= 2000; ++i) send(test::mix(i), i * kMillisecond, i % 2 == 0 ? 2 : kPoints);
   reach(10 * kSecond);
   ASSERT_GT(core.save().size(), 5000);
   const std::string bytes = core.save(1000);
   EXPECT_LE(bytes.size(), 1000);
   core = std::move(*Core::load(chain, core.now(), bytes));
-  for (const uint8_t point : {2, 3}) add({point}, {{2, 2}, 11 * kSecond, 11 * kSecond});
+  for (const uint8_t point : {2, 3}) add({point}, {{test::mix(2), test::mix(2)}, 11 * kSecond, 11 * kSecond});
   reach(kForever);
   EXPECT_THAT(out.findings, IsEmpty());
   EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::cause, kOverCap)));
@@ -135,6 +134,28 @@ TEST_F(Firewall, RefusesAnotherChainsStateAndAnotherFormat) {
   EXPECT_FALSE(Core::load(chain, 0, ""));
   ++bytes[0];
   EXPECT_EQ(Core::load(chain, 0, bytes).error().message, "the saved counts are of an unknown format");
+}
+
+std::string inflated(std::string_view saved) {
+  Reader reader(saved.substr(1));
+  uLongf size = reader.varint();
+  std::string body(size, 0);
+  const std::string_view rest = reader.take(reader.left());
+  EXPECT_EQ(uncompress(reinterpret_cast<Bytef*>(body.data()), &size,
+                       reinterpret_cast<const Bytef*>(rest.data()), rest.size()),
+            Z_OK);
+  return body;
+}
+
+std::string deflated(std::string_view body) {
+  std::vector<Bytef> packed(compressBound(body.size()));
+  uLongf size = packed.size();
+  EXPECT_EQ(compress2(packed.data(), &size, reinterpret_cast<const Bytef*>(body.data()), body.size(), 0),
+            Z_OK);
+  std::string saved(1, 1);
+  Writer(saved).varint(body.size());
+  Writer(saved).raw(packed.data(), size);
+  return saved;
 }
 
 // A stolen server can write a checksum too.
@@ -149,14 +170,7 @@ TEST_F(Firewall, SurvivesAnySavedBytes) {
       add({static_cast<uint8_t>(1 + i / 8 % 3)}, {{random.bits(), 0, 0, kConnection}, at, at + kTick});
   }
   reach(20 * kTick);
-  const std::string good = core.save();
-  const auto sum_of = [](std::string_view bytes) {
-    boost::crc_32_type crc;
-    crc.process_bytes(bytes.data(), bytes.size());
-    return crc.checksum();
-  };
-  const std::string body = good.substr(0, good.size() - 4);
-  const uint32_t chains_part = Reader(std::string_view(good).substr(body.size())).fixed(4) ^ sum_of(body);
+  const std::string body = inflated(core.save());
   int loaded = 0;
   for (const uint64_t seed : test::seeds(3000)) {
     random = test::Random(seed);
@@ -165,8 +179,8 @@ TEST_F(Firewall, SurvivesAnySavedBytes) {
       char& byte = bytes[random.in(1, std::ssize(bytes) - 1)];
       byte = static_cast<char>(random.odds(0.5) ? random.bits() : byte + random.pick(-2, 2));
     }
-    Writer(bytes).fixed(sum_of(bytes) ^ chains_part, 4);
-    Result<Core> result = Core::load(chain, 20 * kTick, bytes);
+
+    Result<Core> result = Core::load(chain, 20 * kTick, deflated(bytes));
     if (!result) continue;
     ++loaded;
     core = std::move(*result);
