@@ -81,23 +81,20 @@ size_t Core::bytes() const { return state_->bytes(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }
 
 std::string Core::save(size_t most_bytes) const {
-  const auto write = [](State& state) {
-    std::string bytes = shape_of(state.chain());
-    Archive archive(bytes, state.now);
-    state.transfer(archive);
-    return pack(bytes);
-  };
-  std::string bytes = write(*state_);
-  if (size_t kept = state_->most_kept(); bytes.size() > most_bytes && kept > 0) {
-    State smaller = *state_;
-    while (bytes.size() > most_bytes && kept > 0) {
-      kept = std::min(kept / 2, kept * most_bytes / bytes.size());
-      smaller.shed(kept, kept);
-      bytes = write(smaller);
-    }
+  constexpr size_t kRecalledBytes = 10;
+  constexpr size_t kHalfBytes = 20;
+  const State::Sizes sizes = state_->sizes();
+  if (sizes.inside / 2 > most_bytes) return {};
+  const size_t old_bytes = sizes.recalled * kRecalledBytes + sizes.halves * kHalfBytes;
+  std::optional<State> smaller;
+  if (old_bytes > most_bytes) {
+    smaller = *state_;
+    smaller->shed(sizes.most_recalled * most_bytes / old_bytes, sizes.halves * most_bytes / old_bytes);
   }
-
-  return bytes;
+  std::string bytes = shape_of(state_->chain());
+  Archive archive(bytes, now());
+  (smaller ? *smaller : *state_).transfer(archive);
+  return pack(bytes);
 }
 
 Result<Core> Core::load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps) {

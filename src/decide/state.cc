@@ -281,10 +281,14 @@ void Core::State::shed(size_t recalled, size_t halves) {
   teller_.forget(now, halves);
 }
 
-size_t Core::State::most_kept() const {
-  size_t most = teller_.size();
-  for (const auto& [where, counter] : counters_) most = std::max(most, counter.recalled());
-  return most;
+Core::State::Sizes Core::State::sizes() const {
+  Sizes sizes{.halves = teller_.size()};
+  for (const auto& [where, counter] : counters_) {
+    sizes.inside += counter.inside();
+    sizes.recalled += counter.recalled();
+    sizes.most_recalled = std::max(sizes.most_recalled, counter.recalled());
+  }
+  return sizes;
 }
 
 Nanos Core::State::told_through() const { return std::min(now + 1, teller_.told_through()); }

@@ -26,7 +26,13 @@ class Core::State {
 
   // Forgets all but so many recalled packets in each list, and so many halves.
   void shed(size_t recalled, size_t halves);
-  size_t most_kept() const;
+  struct Sizes {
+    size_t inside = 0;
+    size_t recalled = 0;
+    size_t most_recalled = 0;  // At one hop.
+    size_t halves = 0;
+  };
+  Sizes sizes() const;
   void transfer(Archive& archive);
 
   Nanos now;
