@@ -16,7 +16,9 @@ struct Rules {
   bool may_drop = false;
   bool may_send = false;
   bool may_answer = false;  // It makes packets that its witness marks as Sighting::kOwn.
-  bool rewrites = false;    // It keeps only a packet's family, and may cut and join packets.
+  bool rewrites = false;    // It keeps only a packet's family.
+  bool recuts =
+      false;  // It may cut and join packets, so one that is unlogged may be any number of its connection.
 
   uint64_t envelope = ~uint64_t{0};  // The bits of the envelope that it must keep.
   uint8_t ttl_fall = 0;              // By how much it may lower the TTL. With kAnyTtl it may set any.

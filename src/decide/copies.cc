@@ -10,6 +10,7 @@ void Copies::add(const Sighting& entry, Id id, bool ttl_counts) {
     names = entry;
     source = source_of(id);
     least_ttl = most_ttl = entry.ttl;
+    unpadded = entry.unpadded;
     health = entry.health;
     born = entry.lo;
   }
@@ -17,10 +18,10 @@ void Copies::add(const Sighting& entry, Id id, bool ttl_counts) {
   shared |= entry.connection != names.connection;
   least_ttl = std::min(least_ttl, entry.ttl);
   most_ttl = std::max(most_ttl, entry.ttl);
-  spoilt |= entry.health != health || (ttl_counts && least_ttl != most_ttl);
+  spoilt |= entry.health != health || (ttl_counts && (least_ttl != most_ttl || entry.unpadded != unpadded));
   health = std::max(health, entry.health);
-  entries.push_back(
-      {id, entry.lo, entries.empty() ? entry.hi : std::max(entry.hi, entries.back().hi), entry.connection});
+  const Nanos hi = std::max({entry.hi, entry.sent_by, entries.empty() ? kLongAgo : entries.back().hi});
+  entries.push_back({id, entry.lo, hi, entry.connection});
 }
 
 void Copies::trim() {
@@ -35,7 +36,7 @@ void Copies::trim() {
 void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   // Nearly all are one packet that has only entered.
   bool is_plain = entered == 1 && left == 0 && size() == 1 && must + may + open + credited + traced == 0 &&
-                  exits.empty() && suspects == 0 && health == Health::kHealthy;
+                  exits.empty() && suspects == 0 && health == Health::kHealthy && unpadded == 0;
   bool has_ttl = most_ttl != 0;
   archive.flags(is_plain, has_ttl, mixed, shared, spoilt, early, steep);
   archive.names(names);
@@ -61,6 +62,7 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   if (is_plain) born = entries.front().lo;
   if (is_plain) return;
   archive.number(health, Health::kSpoilt);
+  archive.number(unpadded);
   for (int64_t* each : {&entered, &left}) archive.number(*each, kLastPlace);
   for (Nanos* time : {&born, &suspect_from, &suspect_until}) archive.time(*time);
   archive.number(suspects);

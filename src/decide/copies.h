@@ -28,6 +28,7 @@ struct Copies {
   Source source;
   uint8_t least_ttl = 0;
   uint8_t most_ttl = 0;
+  uint8_t unpadded = 0;              // The first entry's.
   Health health = Health::kHealthy;  // The worst.
 
   // Oldest first. Each mark is the start of a suffix, and `may` <= `must`.

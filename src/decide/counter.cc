@@ -50,8 +50,9 @@ Nanos Counter::shadow_until() const {
 void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
   if (gap.from - kStallLimit > std::max(shadow_until(), exit_gap_until_)) gaps_from_ = gap.from;
   if (gap.count == Gap::kUnbounded || gap.count == 0) return;
-  tick.teller.add({.hop = hop_, .extra = extra, .budget = gap.count, .from = gap.from, .to = reach},
-                  tick.fates);
+  // A datagram's later fragments have no ports, and so are of another connection.
+  const uint32_t budget = rules_.recuts ? std::min(gap.count, Gap::kUnbounded / 2) * 2 : gap.count;
+  tick.teller.add({.hop = hop_, .extra = extra, .budget = budget, .from = gap.from, .to = reach}, tick.fates);
 }
 
 void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
@@ -90,6 +91,8 @@ void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
 
 bool Counter::is_harmed(const Copies& copies, const Sighting& exit) const {
   if (is_harm(copies.health, exit.health)) return true;
+  if (kind_ != Hop::kFunction && !copies.spoilt && exit.unpadded != 0 && exit.unpadded != copies.unpadded)
+    return true;
   return rules_.ttl_fall != Rules::kAnyTtl &&
          (exit.ttl > copies.most_ttl || exit.ttl + rules_.ttl_fall < copies.least_ttl);
 }
@@ -206,7 +209,8 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
   stranger.harmed = harmed;
   stranger.at_mirror = kind_ == Hop::kMirror;
   stranger.near_gap = shadow.holds;
-  stranger.excused = shadow.holds && shadow.unbounded;
+  stranger.excused =
+      shadow.holds && (shadow.unbounded || is_further_part(exit.connection, exit.hi, tick.now));
   stranger.cause = shadow.cause;
   // Only a function that may drop can let a forgotten packet go honestly.
   stranger.may_be_late = exit.lo <= forgot_until_;
@@ -215,6 +219,14 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
     stranger.cause = exit.lo <= shed_until_ ? kOverCap : forgot_cause_;
   }
   tick.strangers.push_back(stranger);
+}
+
+// For a packet that is missing or extra beside a gap. The first of each connection takes the gap's count.
+bool Counter::is_further_part(uint32_t connection, Nanos time, Nanos now) {
+  if (!rules_.recuts) return false;
+  if (parted_.has(connection)) return true;
+  parted_.add(connection, time, now);
+  return false;
 }
 
 // Settles the open entries before `end`. If they have not failed already, they rest on the class's exits.

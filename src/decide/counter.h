@@ -98,6 +98,7 @@ class Counter {
   void take_none(Classes::iterator found, const Sighting& exit, Id id, bool was_recalled, Tick& tick);
   void add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
                     Tick& tick);
+  bool is_further_part(uint32_t connection, Nanos time, Nanos now);
   void claim(Copies& copies, uint32_t end, Ending ending, Tick& tick);
   void tell_killed(Claim& claim, Tick& tick);
   void erase(Classes::iterator found);
@@ -131,6 +132,8 @@ class Counter {
   // packets.
   Recall recall_;
   Recall expected_;  // What a function without `may_drop` may pass on unlogged.
+  Recall
+      parted_;  // With `recuts`: the connections that have lately had a packet missing or extra beside a gap.
 
   Nanos gaps_from_ = kLongAgo;
   Nanos exit_gap_until_ = kLongAgo;

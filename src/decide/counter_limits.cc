@@ -129,6 +129,7 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     if (half.near_gap) half.to = tick.now;
     // Copies that touch a gap cannot be counted against it.
     if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
+    if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
     tick.teller.add(half, tick.fates);
   }
   for (; copies.may < overdue; ++copies.may) {
@@ -201,6 +202,7 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit : 0;
   recall_.expire(rules_.may_drop ? bound - kBlockedKept : all_overdue - below);
   expected_.expire(bound - kExpectedKept - kSecond);
+  parted_.expire(bound - kStallLimit);
 }
 
 void Counter::shed(size_t most) {

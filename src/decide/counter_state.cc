@@ -13,7 +13,7 @@ bool Counter::is_blank(Nanos bound) const {
 
 size_t Counter::bytes() const {
   return classes_.bucket_count() * sizeof(Classes::value_type) + inside_ * sizeof(Copies::Entry) +
-         claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes();
+         claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + parted_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename) {
@@ -31,6 +31,8 @@ void Counter::rename(const std::function<void(Names&)>& rename) {
   const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
   recall_.rename(new_name);
   expected_.rename(new_name);
+  parted_.rename(
+      [&](uint64_t tag) { return renamed({.connection = static_cast<uint32_t>(tag)}).connection; });
   for (Lane& lane : lanes_) lane.rename(new_name);
 }
 
@@ -51,6 +53,7 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   });
   recall_.transfer(archive, now);
   expected_.transfer(archive, now);
+  if (rules_.recuts) parted_.transfer(archive, now);
   archive.list(claims_, [&](Claim& claim) {
     claim.transfer(archive, fates, hops_);
     // So no claim rests on itself.

@@ -38,7 +38,7 @@ struct Sighting : Names {
     kOwn,    // The function may make it, as with an answer to a packet that it rejects.
   };
 
-  // It passed between these times, whatever the error of its tap's clock, and a stall of that tap.
+  // It passed between these times, whatever the error of its tap's clock.
   Nanos lo = 0;
   Nanos hi = 0;
 
@@ -49,10 +49,14 @@ struct Sighting : Names {
   uint8_t ttl = 0;
   Health health = Health::kHealthy;  // No hop may harm it.
 
-  // The rest comes from a witness's ties. A packet that leaves a function has one sighting for each tie.
+  // These three come from a witness's ties. A packet that leaves a function has one sighting for each tie.
   Role role = kWhole;
   bool again = false;  // It is the packet of the sighting before, which was joined from several.
   uint64_t was = 0;  // If not 0, the class that it entered in: a family, or a digest if nothing is rewritten.
+
+  Nanos sent_by = kLongAgo;  // If its tap held it past `hi`, the limits of the hops below count from this.
+  // The length of a short frame, if nothing else gives that. A link may only pad it, which makes this 0.
+  uint8_t unpadded = 0;
 };
 
 // The caller's own note of why there was a gap. It comes back with all that the gap explains.

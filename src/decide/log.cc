@@ -71,13 +71,15 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     bool is_tied = sighting.was != 0 || sighting.role != Sighting::kWhole;
     bool is_unwell = sighting.health != Health::kHealthy;
     bool has_ttl = sighting.ttl != 0;
-    archive.flags(sighting.again, is_tied, is_unwell, has_ttl);
+    bool is_short = sighting.unpadded != 0;
+    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short);
     archive.names(sighting);
     archive.bounds(sighting.lo, sighting.hi);
     if (is_tied) archive.name(sighting.was);
     if (is_tied) archive.number(sighting.role, Sighting::kOwn);
     if (is_unwell) archive.number(sighting.health, Health::kSpoilt);
     if (has_ttl) archive.number(sighting.ttl);
+    if (is_short) archive.number(sighting.unpadded);
     if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
   }
 }

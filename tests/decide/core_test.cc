@@ -90,6 +90,41 @@ TEST_F(Firewall, DoesNotVouchForALatePacketWhileATapStalls) {
   EXPECT_EQ(out.doubts.size(), 1);
 }
 
+TEST_F(Firewall, AStallPutsOffOnlyTheLimitsBelowItsTap) {
+  Sighting held{{1, 1}, kSecond, kSecond};
+  add({0}, held);
+  add({1}, held);
+  held.sent_by = 6 * kSecond;
+  add({2}, held);
+  add({3}, {{1, 1}, 8 * kSecond, 8 * kSecond});
+  reach(kForever);
+  EXPECT_EQ(out, Output());
+}
+
+TEST_F(Firewall, ALinkMayPadAShortFrameAndNotCutIt) {
+  for (const uint8_t length : {28, 0, 27}) {
+    const Nanos at = core.now() + kSecond;
+    Sighting frame{{length + 1U, length + 1U}, at, at};
+    frame.unpadded = 28;
+    for (uint8_t point = 0; point < 3; ++point) add({point}, frame);
+    frame.unpadded = length;
+    add({3}, frame);
+    reach(at + 10 * kSecond);
+    EXPECT_EQ(out.findings.size(), length == 27 ? 1 : 0);
+  }
+}
+
+TEST_F(Firewall, OneUnloggedPacketMayBeCutIntoManyOfItsConnection) {
+  core = Core(plain_chain(std::vector<Rules>{{.rewrites = true, .recuts = true}}), 0);
+  core.add({{1}, Gap::kUnlogged, kSecond, kSecond, 1});
+  for (uint64_t name = 1; name <= 100; ++name) {
+    const uint32_t connection = name <= 90 ? kConnection : name;
+    for (const uint8_t point : {2, 3}) add({point}, {{name, name, 0, connection}, kSecond, kSecond});
+  }
+  reach(kForever);
+  EXPECT_EQ(out.findings.size(), 9);  // The tenth may be its later fragments.
+}
+
 TEST_F(Firewall, TellsASteepFallOfTheTtlOnlyIfThePacketDies) {
   core = Core({{}, {Hop::kFunction}, {.rules = {.ttl_fall = 7}}}, 0);
   for (const uint8_t last : {2, 1}) {
