@@ -20,11 +20,6 @@ class Stalls {
     return after == stalls_.begin() ? kLongAgo : std::prev(after)->to;
   }
 
-  Nanos start_of_those_lasting_to(Nanos time) const {
-    const auto first = std::ranges::lower_bound(stalls_, time, {}, &Stall::to);
-    return first == stalls_.end() ? kForever : first->from;
-  }
-
   bool empty() const { return stalls_.empty(); }
 
   void forget_before(Nanos time) {

@@ -10,6 +10,7 @@ Gaps::Gaps(const pb::Chain& chain) : chain_(chain.id()), in_kernel_{in_kernel(ch
   for (const pb::Function& function : chain.functions())
     in_kernel_.insert(in_kernel_.end(), 2, in_kernel(function.witness()));
   in_kernel_.push_back(in_kernel(chain.exit()));
+  blind_until_.assign(in_kernel_.size(), kLongAgo);
 }
 
 // One that names no chain is about the tap's sockets, unless its whole machine slept.
@@ -38,6 +39,13 @@ void Gaps::add(size_t point, const tap::Lapse& lapse, Bounds time) {
 void Gaps::add_blind(size_t point, Bounds time, Reason reason, bool forgot) {
   add(point, Gap::kUnlogged, time, Gap::kUnbounded, reason);
   waiting_.back().forgot = forgot;
+  blind_until_[point] = std::max(blind_until_[point], time.hi);
+}
+
+bool Gaps::ends_near(size_t point, Bounds run) const {
+  constexpr Nanos kUnvouched = 700 * kMillisecond;
+  const auto is_near = [&](Nanos end) { return run.hi >= end && run.lo <= end + kUnvouched; };
+  return is_near(blind_until_[point]) || (point > 0 && is_near(blind_until_[point - 1]));
 }
 
 // An inline tap passes nothing on before it knows the chain.

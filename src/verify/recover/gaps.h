@@ -49,11 +49,15 @@ class Gaps {
   // `logs` gives each point's.
   void give(decide::Core& core, Nanos start, Nanos widen, const auto& logs) {
     for (decide::Gap gap : std::exchange(waiting_, {})) {
-      gap.to = logs(gap.source.point).stalled({gap.to, gap.to}).hi + widen;
+      gap.to = logs(gap.source.point).sent_by(gap.to) + widen;
       gap.from = std::max(gap.from, start) - widen;
       if (gap.to > start) core.add(gap);
     }
   }
+
+  // Whether a gap with no bound has just ended at this point or the one above. The core vouches again once
+  // some packets have come through in a row, and sees that sooner by their own times than by their runs'.
+  bool ends_near(size_t point, Bounds run) const;
 
   bool empty() const { return waiting_.empty(); }
 
@@ -61,7 +65,8 @@ class Gaps {
   void add(size_t point, decide::Gap::Kind kind, Bounds time, uint64_t count, Reason reason);
 
   ChainId chain_;
-  std::vector<bool> in_kernel_;  // By point.
+  std::vector<bool> in_kernel_;     // By point.
+  std::vector<Nanos> blind_until_;  // By point.
   std::vector<decide::Gap> waiting_;
 };
 

@@ -38,13 +38,7 @@ void PointLog::pop() {
 
 Nanos PointLog::cursor_time() const {
   if (runs_.empty()) return through_;
-  return std::min(through_, std::max(runs_.front().after, stalled(runs_.front().bounds()).lo - 1));
-}
-
-Bounds PointLog::stalled(Bounds bounds) const {
-  if (stalls.empty()) return bounds;
-  return {std::min(bounds.lo, stalls.start_of_those_lasting_to(bounds.lo)),
-          std::max(bounds.hi, stalls.end_of_those_begun_by(bounds.hi))};
+  return std::min(through_, std::max(runs_.front().after, runs_.front().bounds().lo - 1));
 }
 
 void PointLog::ask_sums() {

@@ -74,8 +74,10 @@ class PointLog {
   RunId cursor() const { return runs_.empty() ? next_ : runs_.front().id; }
   Nanos cursor_time() const;
 
-  // A packet that waited in a stall may have come at its start, and gone on at its end.
-  Bounds stalled(Bounds bounds) const;
+  // When a packet that had come by `time` had gone on, at the latest.
+  Nanos sent_by(Nanos time) const {
+    return stalls.empty() ? time : std::max(time, stalls.end_of_those_begun_by(time));
+  }
 
   void ask_sums();  // Of all runs that have had no question.
   void ask_details(Run& run);

@@ -39,6 +39,7 @@ decide::Sighting sighting_of(const Trace& trace, Bounds bounds) {
       {trace.digest, trace.digest, envelope & ~kTtlMask, trace.tag}, bounds.lo, bounds.hi};
   sighting.ttl = envelope & kTtlMask;
   sighting.health = trace.health;
+  if (envelope != trace.envelope) sighting.unpadded = trace.envelope & kTtlMask;
   return sighting;
 }
 
@@ -71,6 +72,7 @@ decide::Chain shape_of(const pb::Chain& chain) {
                          .may_send = function.may_send(),
                          .may_answer = function.allow_size() > 0,
                          .rewrites = (allowed & (kNat | kNormalize)) != 0,
+                         .recuts = (allowed & kNormalize) != 0,
                          .patience = kPatience});
   }
   return decide::plain_chain(functions);
@@ -358,7 +360,8 @@ Result Recovery::recover(Source& source, Renamer::Way way) {
   if (&source != &sources_.back()) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
     const bool in_full = by_former || (run.id == source.first_new && source.sightings_had > 0);
-    const Result result = source.rebuilder.rebuild(source.log, in_full, packets_.traces);
+    const bool ends_a_gap = options_.live && gaps_.ends_near(source.id.point, run.bounds());
+    const Result result = source.rebuilder.rebuild(source.log, in_full || ends_a_gap, packets_.traces);
     const bool is_unproven =
         (result == Result::kUnchecked && options_.live) || (result == Result::kSummed && in_full);
     return is_unproven ? Result::kLost : result;
@@ -380,6 +383,7 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   bounds.hi = source.latest = std::max(source.latest, bounds.hi);
 
   sight(source, result);
+  for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
   if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
   if (result == Result::kLost && is_new) lose_run(source, bounds);
@@ -391,7 +395,7 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
                                                 : 0;
   const decide::Place place = point == 0 ? next_sent_ : core.added(source.id) - had;
   if (had < count) core.add(source.id, std::span(packets_.sightings).subspan(had));
-  source.given.add({run.id, bounds, place, place + count});
+  source.given.add({run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count});
 
   if (point > 0) return sources_[point - 1].rebuilder.below.append(packets_.traces, bounds.lo, bounds.hi);
   note_sent(result);
@@ -400,11 +404,15 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
 // For packets of the source's first run.
 Bounds Recovery::bounds_of(const Source& source, Nanos first, Nanos last) const {
   const PointLog::Run& run = source.log.runs().front();
-  Bounds bounds = source.log.stalled(run.place(first, last));
+  Bounds bounds = run.place(first, last);
   bounds.lo = std::max(bounds.lo, run.after + 1);
-  bounds.hi = std::max(bounds.hi + (source.id.point == 0 ? max_delay_ : 0), bounds.lo);
+  bounds.hi = std::max(bounds.hi, bounds.lo);
   const Nanos seam = bounds.lo <= start_ + kSeam + seam_error_ ? seam_error_ : 0;
   return {bounds.lo - seam, bounds.hi + seam};
+}
+
+Nanos Recovery::sent_by(const Source& source, Nanos time) const {
+  return source.log.sent_by(time) + (source.id.point == 0 ? max_delay_ : 0);
 }
 
 void Recovery::sight(Source& source, Result result) {

@@ -203,6 +203,7 @@ class Recovery {
   Rebuilder::Result recover(Source& source, Renamer::Way way);
   void give_run(Source& source, Rebuilder::Result result, decide::Core& core);
   Bounds bounds_of(const Source& source, Nanos first, Nanos last) const;
+  Nanos sent_by(const Source& source, Nanos time) const;
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
   void read_ties(const Source& source, bool is_new);

@@ -6,7 +6,7 @@ All taps have been watching for a second by then, but no drop is told. `held_unt
 With `--control` the retry has a new IP id.
 """
 
-# Open: N1102
+# Fixed: N1102
 
 from rig import CONTROL, Chain, Rig, findings, main, need, outcomes, port_of, udp
 
