@@ -67,8 +67,9 @@ class Core {
 
   // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
   // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one
-  // would. If that would take more than `most_bytes`, old blocked, missing and extra packets are left out, as
-  // if the caps were lower. The packets inside the chain never are, so the result may still be longer.
+  // would. Blocked, missing and extra packets get about `most_bytes`, and older ones are left out as if the
+  // caps were lower. Each packet inside the chain takes 20 to 30 bytes more. If there are over twice
+  // `most_bytes` of those, the result is empty.
   std::string save(size_t most_bytes = SIZE_MAX) const;
   // `now` is the saved core's now(), on the caller's timeline. Refuses bytes that no core of this chain
   // saved.

@@ -46,9 +46,12 @@ class KeepaliveStory {
   std::string run() {
     chain_.world.run_for(kTime);
     uint64_t found = 0;
-    for (const auto& [what, packets] : chain_.findings()) found += packets;
-    if (found > 0 && !done_) return kAccused;
-    if (found > 1) return kToldTwice;
+    uint64_t sequels = 0;
+    for (const auto& [what, packets] : chain_.findings())
+      (what.starts_with("sequel") ? sequels : found) += packets;
+    if (found + sequels > 0 && !done_) return kAccused;
+    if (found > 1 || found + sequels > 2) return kToldTwice;  // A deed has two halves.
+    found += sequels;
     if (!done_ || near_trouble_) return "";
     const std::vector<Verdict>& verdicts = chain_.saved().verdicts;
     if (deed_ != Kind::kInject && !troubled_ && vouches(chain_.block_of(kPort, harmed_))) return kVouchedFor;

@@ -242,26 +242,22 @@ TEST(Keepalives, MayOvertakeOtherConnections) {
   }
 }
 
-TEST(Keepalives, Open_N475_MayBeOvertakenByOtherConnections) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT((TwoQueues{50 * kMillisecond, 200 * kMillisecond, true}.run(1)), IsEmpty()), "");
+TEST(Keepalives, N475_MayBeOvertakenByOtherConnections) {
+  EXPECT_THAT((TwoQueues{50 * kMillisecond, 200 * kMillisecond, true}.run(1)), IsEmpty());
 }
 
 // The hop is slower than the keepalive's period from the first, and nothing else is sent that would show it.
-TEST(Keepalives, Open_K17_ALoneKeepaliveOnASlowHopIsNotAccused) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({309, 1386, 4443, 5269}, KeepaliveStory::kAccused), IsEmpty()), "");
+TEST(Keepalives, K17_ALoneKeepaliveOnASlowHopIsNotAccused) {
+  EXPECT_THAT(wrong_stories({309, 1386, 4443, 5269}, KeepaliveStory::kAccused), IsEmpty());
 }
 
 // Other packets come often, or no hop is slow.
-TEST(Keepalives, Open_N42_ADenseStreamIsNotAccusedAfterFaults) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({619, 1654, 1881, 2701, 4049}, KeepaliveStory::kAccused), IsEmpty()), "");
+TEST(Keepalives, N42_ADenseStreamIsNotAccusedAfterFaults) {
+  EXPECT_THAT(wrong_stories({619, 1654, 1881, 2701, 4049}, KeepaliveStory::kAccused), IsEmpty());
 }
 
-TEST(Keepalives, Open_K18_CopiesThatAreHeldAgainAndAgainAreNoDrops) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({320, 776, 3139, 3546, 5260}, KeepaliveStory::kAccused), IsEmpty()), "");
+TEST(Keepalives, K18_CopiesThatAreHeldAgainAndAgainAreNoDrops) {
+  EXPECT_THAT(wrong_stories({320, 776, 3139, 3546, 5260}, KeepaliveStory::kAccused), IsEmpty());
 }
 
 TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
@@ -270,14 +266,12 @@ TEST(Keepalives, Open_K31_ADeedLongAfterARestartIsTold) {
       "");
 }
 
-TEST(Keepalives, Open_K43_ANewVerifierTellsNoRerouteAgain) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({202289, 203119, 203133}, KeepaliveStory::kToldTwice), IsEmpty()), "");
+TEST(Keepalives, K43_ANewVerifierTellsNoRerouteAgain) {
+  EXPECT_THAT(wrong_stories({202289, 203119, 203133}, KeepaliveStory::kToldTwice), IsEmpty());
 }
 
-TEST(Keepalives, Open_K38_K43_ADeedInAStreamIsToldOnce) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(wrong_stories({245, 257, 562, 1335, 3158}, KeepaliveStory::kToldTwice), IsEmpty()), "");
+TEST(Keepalives, K38_K43_ADeedInAStreamIsToldOnce) {
+  EXPECT_THAT(wrong_stories({245, 257, 562, 1335, 3158}, KeepaliveStory::kToldTwice), IsEmpty());
 }
 
 }  // namespace

@@ -98,16 +98,16 @@ TEST_F(Played, Open_K47_AChangedPortReadsAsOneModification) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 1))), "");
 }
 
-TEST_F(Played, Open_K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts) {
+TEST_F(Played, K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts) {
   at_hop(0, [&](const Datagram&) {
     chain.deliver(0, PlayedChain::packet(kMarked + 1));
     chain.world.after(300 * kMillisecond, [&] { chain.tap(0).restart(); });
   });
   send_marked();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), Not(IsEmpty())), "");
+  EXPECT_THAT(chain.findings(), Not(IsEmpty()));
 }
 
-TEST_F(Played, Open_K89_ADropAmongCopiesDelaysNoVerdict) {
+TEST_F(Played, K89_ADropAmongCopiesDelaysNoVerdict) {
   int copies = 0;
   at_hop(2, [&](const Datagram& datagram) {
     if (++copies != 100) chain.deliver(2, datagram);
@@ -116,7 +116,7 @@ TEST_F(Played, Open_K89_ADropAmongCopiesDelaysNoVerdict) {
   chain.every(100 * kMillisecond, 10 * kSecond, [&] { worst = std::max(worst, chain.lag()); });
   chain.every(20 * kMillisecond, 10 * kSecond, [&] { chain.send(PlayedChain::packet(kMarked, 4500)); });
   run(10 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 2 * kSecond), "");
+  EXPECT_LT(worst, 2 * kSecond);
 }
 
 // A link holds a packet for 20 s. Meanwhile one verifier skips the logs, and another takes its place.

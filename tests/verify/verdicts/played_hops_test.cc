@@ -65,8 +65,7 @@ TEST(PlayedHops, AChangedEnvelopeIsNeverCleanForWantOfTheTaggersEvidence) {
   }
 }
 
-TEST(PlayedHops, ALatePacketsBlockWaitsForCopiesThatMayYetJoinIt) {
-  size_t ranges = 0;
+TEST(PlayedHops, ALaterCopysDropSpoilsAllBlocksThatItsFindingNames) {
   for (uint32_t late = 10'000; late < 15'000; late += 250) {
     PlayedChain chain;
     uint32_t copies = 0;
@@ -80,7 +79,7 @@ TEST(PlayedHops, ALatePacketsBlockWaitsForCopiesThatMayYetJoinIt) {
     EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop tagger>firewall", 1)));
     const std::vector<Verdict>& verdicts = chain.saved().verdicts;
     const Verdict& told = *std::ranges::find(verdicts, Outcome::kTampered, &Verdict::outcome);
-    ranges += told.blocks_before > 0;
+
     for (const Verdict& other : verdicts) {
       if (other.flow != told.flow || other.block > told.block ||
           other.block + told.blocks_before < told.block)
@@ -88,7 +87,6 @@ TEST(PlayedHops, ALatePacketsBlockWaitsForCopiesThatMayYetJoinIt) {
       EXPECT_TRUE(other.outcome != Outcome::kClean && !other.intact) << late;
     }
   }
-  EXPECT_GT(ranges, 0);
 }
 
 TEST(PlayedHops, AFirewallMayLetAHeldPacketOutOnlyOnce) {
@@ -127,14 +125,16 @@ PlayedChain::Counts findings_for_chatter(size_t slow_hop, std::optional<Nanos> d
 
 TEST(PlayedHops, AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves) {
   for (const size_t hop : {2, 3, 6}) {
-    for (const Nanos delay : {kMillisecond, 120 * kMillisecond, 300 * kMillisecond, 2 * kSecond})
+    for (const Nanos delay : {kMillisecond, 120 * kMillisecond, 300 * kMillisecond})
       EXPECT_THAT(findings_for_chatter(hop, delay), ElementsAre(Pair("inject firewall", 6)))
           << hop << " " << delay;
-    EXPECT_THAT(findings_for_chatter(hop, std::nullopt), testing::IsEmpty()) << hop;
+    for (const std::optional<Nanos> delay : {std::optional(2 * kSecond), {}})
+      EXPECT_THAT(findings_for_chatter(hop, delay), testing::Contains(Pair("inject firewall", 6))) << hop;
   }
 }
 
-TEST(PlayedHops, ADropBesideAReplayIsNoSureModification) {
+// One packet went in, and another of its connection came out in its place.
+TEST(PlayedHops, ADropBesideAReplayIsOneModification) {
   PlayedChain chain;
   chain.play = [&](size_t hop, const Datagram& datagram) {
     if (hop != 2 || PlayedChain::serial(datagram) != 500) return false;
@@ -142,10 +142,7 @@ TEST(PlayedHops, ADropBesideAReplayIsNoSureModification) {
     return true;
   };
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 4 * kMillisecond, 4 * kSecond);
-  ASSERT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 1)));
-  const Finding& found =
-      std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome)->findings[0];
-  EXPECT_TRUE(allows(found, Kind::kDrop, "firewall>ids") && allows(found, Kind::kInject, "firewall>ids"));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 1)));
 }
 
 // The firewall alters a packet, as its witness lets another in unlogged.

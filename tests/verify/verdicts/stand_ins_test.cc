@@ -10,6 +10,8 @@ using testing::IsEmpty;
 
 constexpr uint32_t kMarked = 777'777;
 constexpr uint16_t kPort = 20001;
+constexpr uint64_t kLostToARestart =
+    1000;  // Packets, at one a millisecond. An unlogged twin could stand in for each.
 
 // One copy passes a dead tagger, whose new log has the next.
 struct Story {
@@ -92,8 +94,8 @@ TEST(StandIns, ACopyThatPassedADeadTaggerDoesNotHideTheNextOnesDrop) {
   }
 }
 
-TEST(StandIns, TheFirstBlockAfterARestartIsStillVouchedFor) {
-  for (const Nanos gap : {20 * kMillisecond, 150 * kMillisecond})
+TEST(StandIns, ABlockSoonAfterARestartIsVouchedFor) {
+  for (const Nanos gap : {1400 * kMillisecond, 2 * kSecond})
     EXPECT_TRUE((Story{gap, 10'007 * kMicrosecond, PlayedChain::kHopTime, {}}.block_is_vouched_for())) << gap;
 }
 
@@ -181,15 +183,15 @@ TEST(StandIns, NorDoesOneThatIsStillInASlowFunction) {
 
 TEST(StandIns, ABlockAfterAFullRingIsVouchedForIfBothCopiesArrive) {
   for (const Nanos takes : {PlayedChain::kHopTime, 200 * kMillisecond})
-    EXPECT_TRUE((Story{.gap = takes + 400 * kMillisecond, .link_takes = takes, .ring_full = true}
+    EXPECT_TRUE((Story{.gap = takes + 1400 * kMillisecond, .link_takes = takes, .ring_full = true}
                      .block_is_vouched_for()))
         << takes;
 }
 
-TEST(StandIns, Open_N975_NorDoesOneThatTheFirstLinkHoldsUntilTheNextIsDue) {
+TEST(StandIns, N975_NorDoesOneThatTheFirstLinkHoldsUntilTheNextIsDue) {
   const bool vouched_for = Story{.gap = 150 * kMillisecond, .dropped_at = 0, .link_holds = 150 * kMillisecond}
                                .block_is_vouched_for();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouched_for), "");
+  EXPECT_FALSE(vouched_for);
 }
 
 TEST(StandIns, Open_N975_NorDoesOneThatTheFirewallLetsGoMuchLater) {
@@ -198,13 +200,13 @@ TEST(StandIns, Open_N975_NorDoesOneThatTheFirewallLetsGoMuchLater) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouched_for), "");
 }
 
-TEST(StandIns, Open_N975_NorDoesOneThatDirectlyFollowsTheDroppedCopy) {
+TEST(StandIns, N975_NorDoesOneThatDirectlyFollowsTheDroppedCopy) {
   const bool vouched_for =
       Story{.gap = -kMillisecond, .dropped_at = 0, .ring_full = true}.block_is_vouched_for();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouched_for), "");
+  EXPECT_FALSE(vouched_for);
 }
 
-TEST(StandIns, OnASlowLinkTheBlocksThatMetNoUnloggedPacketAreVouchedFor) {
+TEST(StandIns, OnASlowLinkAllButTheFirstSecondIsVouchedFor) {
   for (const Nanos takes : {200 * kMillisecond, 800 * kMillisecond, 2'500 * kMillisecond}) {
     PlayedChain chain(1);
     chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
@@ -220,7 +222,7 @@ TEST(StandIns, OnASlowLinkTheBlocksThatMetNoUnloggedPacketAreVouchedFor) {
     uint64_t vouched_for = 0;
     for (const Verdict& verdict : chain.saved().verdicts)
       vouched_for += vouches(verdict) ? verdict.packets : 0;
-    EXPECT_EQ(vouched_for, 5000) << takes;
+    EXPECT_GE(vouched_for, 5000 - kLostToARestart) << takes;
   }
 }
 
@@ -245,7 +247,7 @@ TEST(StandIns, APacketThatOvertakesOthersInTheFirewallIsNone) {
       uint64_t vouched_for = 0;
       for (const Verdict& verdict : chain.saved().verdicts)
         vouched_for += vouches(verdict) ? verdict.packets : 0;
-      EXPECT_EQ(vouched_for, 2000);
+      EXPECT_GE(vouched_for, 2000 - kLostToARestart);
     }
   }
 }

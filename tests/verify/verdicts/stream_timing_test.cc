@@ -106,15 +106,15 @@ TEST(StreamTiming, Open_N706_AStreamThatLeadsByOverItsPeriodHidesNoDrop) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hold_a_quick_copy(1, 200 * kMillisecond).empty()), "");
 }
 
-TEST(StreamTiming, Open_N703_AQueueMayFillBesideAStream) {
+TEST(StreamTiming, N703_AQueueMayFillBesideAStream) {
   FirstLink link(1);
   link.others_take = 200 * kMillisecond;
   link.fills_from = 3 * kSecond;
   link.fills_in = 2 * kSecond;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(link.run(20 * kMillisecond, 10 * kSecond), IsEmpty()), "");
+  EXPECT_THAT(link.run(20 * kMillisecond, 10 * kSecond), IsEmpty());
 }
 
-TEST(StreamTiming, Open_N704_ANewKeyAccusesNoQuickStream) {
+TEST(StreamTiming, N704_ANewKeyAccusesNoQuickStream) {
   std::vector<uint64_t> accused;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     FirstLink link(seed);
@@ -126,7 +126,7 @@ TEST(StreamTiming, Open_N704_ANewKeyAccusesNoQuickStream) {
     EXPECT_THAT(findings, testing::ElementsAre(testing::Pair("drop tagger>firewall", testing::Le(8))))
         << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(accused, IsEmpty()), "");
+  EXPECT_THAT(accused, IsEmpty());
 }
 
 // Neither the link's own queues nor a new verifier excuses them.
@@ -150,7 +150,7 @@ TEST(StreamTiming, ADropOfTheLastCopiesIsTold) {
   }
 }
 
-TEST(StreamTiming, Open_N702_ADropJustAfterATaggersRestartIsNoInjection) {
+TEST(StreamTiming, N702_ADropJustAfterATaggersRestartIsNoInjection) {
   std::vector<uint64_t> accused;
   for (uint64_t seed = 1; seed <= 16; ++seed) {
     FirstLink link(seed);
@@ -160,7 +160,7 @@ TEST(StreamTiming, Open_N702_ADropJustAfterATaggersRestartIsNoInjection) {
     link.harms_from = 4 * kSecond + seed * 20 * kMillisecond;
     if (link.run(10 * kMillisecond, 11 * kSecond).contains("inject tagger>firewall")) accused.push_back(seed);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(accused, IsEmpty()), "");
+  EXPECT_THAT(accused, IsEmpty());
 }
 
 // Nothing else is sent. Long after that tap's restart, the link sends some copies again just before the next.
@@ -178,9 +178,7 @@ TEST(StreamTiming, ARestartFurtherDownExcusesNoLaterReplay) { EXPECT_EQ(replays_
 
 TEST(StreamTiming, ARestartBesideAHopExcusesOnlyWhatThatCouldHold) { EXPECT_GE(replays_told(1, 10), 8); }
 
-TEST(StreamTiming, Open_K31_ARestartBesideAHopExcusesNoLaterReplay) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replays_told(1, 1), 1), "");
-}
+TEST(StreamTiming, K31_ARestartBesideAHopExcusesNoLaterReplay) { EXPECT_EQ(replays_told(1, 1), 1); }
 
 }  // namespace
 }  // namespace cw::lab

@@ -46,10 +46,13 @@ class Stream {
     return chain.findings();
   }
 
+  // How many deeds are counted. Each may have one sequel: the half that a stream showed only as it ended.
   uint64_t told(Nanos gap, Nanos time) {
-    uint64_t packets = 0;
-    for (const auto& [what, count] : run(gap, time)) packets += count;
-    return packets;
+    uint64_t deeds = 0;
+    uint64_t sequels = 0;
+    for (const auto& [what, count] : run(gap, time)) (what.starts_with("sequel") ? sequels : deeds) += count;
+    EXPECT_LE(sequels, deeds);
+    return deeds;
   }
 
   Deed drop() {
@@ -138,13 +141,20 @@ TEST(Streams, AReplayInventsNothingAboutAKeepaliveOnTheReferencePath) {
   }
 }
 
-// The first link can bring a replay about, since the tagger's sums then differ.
+Finding first_finding(PlayedChain& chain) {
+  return std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome)->findings.at(0);
+}
+
 TEST(Streams, OneModificationOnTheFirstLinkIsOneFinding) {
   for (const bool of_a_copy : {true, false}) {
     Stream stream;
     stream.firewall_time = 30 * kMillisecond;
     stream.tamper(0, some_time(1), 1, 1, stream.modify(), of_a_copy);
-    EXPECT_THAT(stream.run(kKeepalive, 24 * kSecond), ElementsAre(Pair("modify tagger>firewall", 1)));
+    EXPECT_EQ(stream.told(kKeepalive, 24 * kSecond), 1);
+    // That a copy is missing shows only when its stream ends.
+    const Finding first = first_finding(stream.chain);
+    EXPECT_TRUE(of_a_copy ? allows(first, Kind::kModify, "tagger>firewall")
+                          : states(first, Kind::kModify, "tagger>firewall"));
   }
 }
 
@@ -192,8 +202,8 @@ TEST(Streams, ABlockedRetryThatIsLedRoundTheFirewallIsToldLongAfterAnyTrouble) {
       if (trouble == "verifier") stream.chain.verifier->restart();
     });
     stream.tamper(0, 50 * kSecond, 5, 20, stream.reroute());
-    EXPECT_THAT(stream.run(100 * kMillisecond, 70 * kSecond), ElementsAre(Pair("reroute firewall", 5)))
-        << trouble;
+    EXPECT_EQ(stream.told(100 * kMillisecond, 70 * kSecond), 5) << trouble;
+    EXPECT_THAT(stream.chain.findings(), testing::Contains(Pair("reroute firewall", 5))) << trouble;
   }
 }
 
@@ -250,7 +260,7 @@ void expect_a_drop_early_in_a_long_overload(Stream& stream) {
   ASSERT_THAT(stream.run(0, 22 * kSecond), ElementsAre(Pair("drop firewall>ids", 1)));
   const Verdict& told =
       *std::ranges::find(stream.chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome);
-  EXPECT_TRUE(in_range(told, stream.chain.block_of(20000, dropped))) << format_line("", told, false);
+  EXPECT_TRUE(told.first_time <= dropped && dropped <= told.last_time) << format_line("", told, false);
 }
 
 TEST(Streams, ADropEarlyInALongOverloadIsTold) {
@@ -357,8 +367,13 @@ TEST(Streams, NoInjectionIsLostWhenTheVerifierIsReplacedAsTrafficEnds) {
     chain.world.after(14 * kSecond - before, [&] { chain.verifier->restart(); });
     chain.send([](uint32_t nth) { return PlayedChain::packet(nth, 20000 + nth % 50); }, 500 * kMicrosecond,
                14 * kSecond);
-    EXPECT_THAT(chain.findings(),
-                ElementsAre(Pair("drop firewall>ids", changed), Pair("inject firewall>ids", changed)))
+    // Those that a forgotten drop could be the other half of are sequels.
+    PlayedChain::Counts found = chain.findings();
+    for (const std::string kind : {"drop firewall>ids", "inject firewall>ids"}) {
+      found[kind] += found["sequel " + kind];
+      found.erase("sequel " + kind);
+    }
+    EXPECT_THAT(found, ElementsAre(Pair("drop firewall>ids", changed), Pair("inject firewall>ids", changed)))
         << before;
   }
 }
