@@ -2,8 +2,7 @@
 #include "decide/core.h"
 
 #include <gmock/gmock.h>
-
-#include <boost/crc.hpp>
+#include <zlib.h>
 
 #include "base/wire.h"
 #include "tests/decide/random.h"
@@ -91,6 +90,41 @@ TEST_F(Firewall, DoesNotVouchForALatePacketWhileATapStalls) {
   EXPECT_EQ(out.doubts.size(), 1);
 }
 
+TEST_F(Firewall, AStallPutsOffOnlyTheLimitsBelowItsTap) {
+  Sighting held{{1, 1}, kSecond, kSecond};
+  add({0}, held);
+  add({1}, held);
+  held.sent_by = 6 * kSecond;
+  add({2}, held);
+  add({3}, {{1, 1}, 8 * kSecond, 8 * kSecond});
+  reach(kForever);
+  EXPECT_EQ(out, Output());
+}
+
+TEST_F(Firewall, ALinkMayPadAShortFrameAndNotCutIt) {
+  for (const uint8_t length : {28, 0, 27}) {
+    const Nanos at = core.now() + kSecond;
+    Sighting frame{{length + 1U, length + 1U}, at, at};
+    frame.unpadded = 28;
+    for (uint8_t point = 0; point < 3; ++point) add({point}, frame);
+    frame.unpadded = length;
+    add({3}, frame);
+    reach(at + 10 * kSecond);
+    EXPECT_EQ(out.findings.size(), length == 27 ? 1 : 0);
+  }
+}
+
+TEST_F(Firewall, OneUnloggedPacketMayBeCutIntoManyOfItsConnection) {
+  core = Core(plain_chain(std::vector<Rules>{{.rewrites = true, .recuts = true}}), 0);
+  core.add({{1}, Gap::kUnlogged, kSecond, kSecond, 1});
+  for (uint64_t name = 1; name <= 100; ++name) {
+    const uint32_t connection = name <= 90 ? kConnection : name;
+    for (const uint8_t point : {2, 3}) add({point}, {{name, name, 0, connection}, kSecond, kSecond});
+  }
+  reach(kForever);
+  EXPECT_EQ(out.findings.size(), 9);  // The tenth may be its later fragments.
+}
+
 TEST_F(Firewall, TellsASteepFallOfTheTtlOnlyIfThePacketDies) {
   core = Core({{}, {Hop::kFunction}, {.rules = {.ttl_fall = 7}}}, 0);
   for (const uint8_t last : {2, 1}) {
@@ -117,16 +151,23 @@ TEST_F(Firewall, SavesLittleWhenIdle) {
 }
 
 TEST_F(Firewall, SavesLessIfItMustAndThenExcusesWhatItForgot) {
-  for (int i = 1; i <= 2000; ++i) send(i, i * kMillisecond, i % 2 == 0 ? 2 : kPoints);
+  for (int i = 1; i <= 2000; ++i) send(test::mix(i), i * kMillisecond, i % 2 == 0 ? 2 : kPoints);
   reach(10 * kSecond);
   ASSERT_GT(core.save().size(), 5000);
   const std::string bytes = core.save(1000);
-  EXPECT_LE(bytes.size(), 1000);
+  EXPECT_LE(bytes.size(), 1100);
   core = std::move(*Core::load(chain, core.now(), bytes));
-  for (const uint8_t point : {2, 3}) add({point}, {{2, 2}, 11 * kSecond, 11 * kSecond});
+  for (const uint8_t point : {2, 3}) add({point}, {{test::mix(2), test::mix(2)}, 11 * kSecond, 11 * kSecond});
   reach(kForever);
   EXPECT_THAT(out.findings, IsEmpty());
   EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::cause, kOverCap)));
+}
+
+TEST_F(Firewall, SavesNothingIfFarTooMuchIsInside) {
+  for (int i = 1; i <= 300; ++i) send(i, kSecond, 1);
+  reach(2 * kSecond);
+  EXPECT_THAT(core.save(100), IsEmpty());
+  EXPECT_TRUE(Core::load(chain, core.now(), core.save(200)));
 }
 
 TEST_F(Firewall, RefusesAnotherChainsStateAndAnotherFormat) {
@@ -135,6 +176,28 @@ TEST_F(Firewall, RefusesAnotherChainsStateAndAnotherFormat) {
   EXPECT_FALSE(Core::load(chain, 0, ""));
   ++bytes[0];
   EXPECT_EQ(Core::load(chain, 0, bytes).error().message, "the saved counts are of an unknown format");
+}
+
+std::string inflated(std::string_view saved) {
+  Reader reader(saved.substr(1));
+  uLongf size = reader.varint();
+  std::string body(size, 0);
+  const std::string_view rest = reader.take(reader.left());
+  EXPECT_EQ(uncompress(reinterpret_cast<Bytef*>(body.data()), &size,
+                       reinterpret_cast<const Bytef*>(rest.data()), rest.size()),
+            Z_OK);
+  return body;
+}
+
+std::string deflated(std::string_view body) {
+  std::vector<Bytef> packed(compressBound(body.size()));
+  uLongf size = packed.size();
+  EXPECT_EQ(compress2(packed.data(), &size, reinterpret_cast<const Bytef*>(body.data()), body.size(), 0),
+            Z_OK);
+  std::string saved(1, 1);
+  Writer(saved).varint(body.size());
+  Writer(saved).raw(packed.data(), size);
+  return saved;
 }
 
 // A stolen server can write a checksum too.
@@ -149,14 +212,7 @@ TEST_F(Firewall, SurvivesAnySavedBytes) {
       add({static_cast<uint8_t>(1 + i / 8 % 3)}, {{random.bits(), 0, 0, kConnection}, at, at + kTick});
   }
   reach(20 * kTick);
-  const std::string good = core.save();
-  const auto sum_of = [](std::string_view bytes) {
-    boost::crc_32_type crc;
-    crc.process_bytes(bytes.data(), bytes.size());
-    return crc.checksum();
-  };
-  const std::string body = good.substr(0, good.size() - 4);
-  const uint32_t chains_part = Reader(std::string_view(good).substr(body.size())).fixed(4) ^ sum_of(body);
+  const std::string body = inflated(core.save());
   int loaded = 0;
   for (const uint64_t seed : test::seeds(3000)) {
     random = test::Random(seed);
@@ -165,8 +221,8 @@ TEST_F(Firewall, SurvivesAnySavedBytes) {
       char& byte = bytes[random.in(1, std::ssize(bytes) - 1)];
       byte = static_cast<char>(random.odds(0.5) ? random.bits() : byte + random.pick(-2, 2));
     }
-    Writer(bytes).fixed(sum_of(bytes) ^ chains_part, 4);
-    Result<Core> result = Core::load(chain, 20 * kTick, bytes);
+
+    Result<Core> result = Core::load(chain, 20 * kTick, deflated(bytes));
     if (!result) continue;
     ++loaded;
     core = std::move(*result);
