@@ -79,9 +79,13 @@ decide::Chain shape_of(const pb::Chain& chain) {
 }
 
 Recovery::Recovery(const pb::Chain& chain, Options options)
-    : options_(std::move(options)), may_drop_(2 * chain.functions_size() + 2), gaps_(chain) {
-  for (int function = 0; function < chain.functions_size(); ++function)
-    may_drop_[2 * function + 1] = chain.functions(function).may_drop();
+    : options_(std::move(options)), may_drop_(2 * chain.functions_size() + 2), lets_out_unknown_(may_drop_.size()),
+ gaps_(chain) {
+  for (int function = 0; function < chain.functions_size(); ++function) {
+    const pb::Function& each = chain.functions(function);
+    may_drop_[2 * function + 1] = each.may_drop();
+    lets_out_unknown_[2 * function + 1] = each.may_drop() && (permissions_of(each) & kRewrites) != 0;
+  }
   sources_.reserve(may_drop_.size());
   while (sources_.size() < may_drop_.size()) sources_.emplace_back(sources_.size());
   if (options_.saved.points.size() != sources_.size()) options_.saved = {};
@@ -115,7 +119,8 @@ void Recovery::start(size_t point, const tap::LogStart& start, Nanos offset, Nan
   }
   keys.push_back(own);
   if (log.lives().size() > 1 && !start.continues)
-    gaps_.add_blind(point, {life.after, std::max(life.after, life.since_at_most())});
+    gaps_.add_blind(point, {life.after, std::max(life.after, life.since_at_most())}, Reason::kTapBlind,
+                    !is_same_log && lets_out_unknown_[point]);
 }
 
 void Recovery::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
@@ -207,7 +212,7 @@ std::optional<Nanos> Recovery::resume() {
       source.first_new = {0, saved[point].next_run};
       source.sightings_had = saved[point].next_sighting;
     } else {
-      gaps_.add_blind(point, {kLongAgo, first_life(point).since_at_most()});
+      gaps_.add_blind(point, {kLongAgo, first_life(point).since_at_most()}, Reason::kTapBlind, lets_out_unknown_[point] && first_life(point).start.log != saved[point].log);
     }
   }
   next_sent_ = goes_on(0) ? options_.saved.first_sent : -1;

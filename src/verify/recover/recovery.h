@@ -219,6 +219,7 @@ class Recovery {
   Renamer renamer_;
   Nanos max_delay_ = 0;          // The longest of any settings.
   std::vector<bool> may_drop_;   // By the point above the function.
+  std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
   std::vector<Source> sources_;  // By point.
   Gaps gaps_;
   Repeats repeats_;  // At the exit.
