@@ -21,7 +21,10 @@ struct Family {
   bool mixed_seq = false;
   bool mixed_ack = false;
   bool mixed_id = false;
-  bool first_reopened = false;  // For the caller.
+
+  // For the caller.
+  bool first_reopened = false;
+  uint64_t connections = 0;  // A bit for each member's, by its hash.
 
   // So many that were taken to leave may still be inside, since another member left instead.
   uint32_t guesses = 0;

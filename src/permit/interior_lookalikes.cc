@@ -30,9 +30,16 @@ Digest Interior::join_family(Held& packet) {
   const Keyed& shape = packet.shape;
   const Known known = shape.quoted || shape.follows ? Known() : translations_.foresee(shape, packet.time);
   const uint64_t key = family_key(shape, shape.connection, shape, known);
+  const uint64_t bit = uint64_t{1} << shape.connection % 64;
   const Held* twin = held_.twin_of(packet);
-  packet.lookalikes = families_.join(twin != nullptr ? twin->lookalikes : families_.find(key, packet.time),
-                                     key, shape, packet.identity.digest, packet.time);
+  std::shared_ptr<Family> found = twin != nullptr ? twin->lookalikes : families_.find(key, packet.time);
+  // Nor can it be told from its connection's earlier ones while the offsets are unknown.
+  if (!found && known.ends && !(known.seq && known.ack)) {
+    found = families_.find(family_key(shape, shape.connection, shape, {}), packet.time);
+    if (found && (found->connections & bit) == 0) found = nullptr;
+  }
+  packet.lookalikes = families_.join(std::move(found), key, shape, packet.identity.digest, packet.time);
+  packet.lookalikes->connections |= bit;
   // Whichever SYN is taken to leave, it may be any of them.
   if (const Family& family = *packet.lookalikes; shape.opens() && family.mixed_ends && !shape.quoted) {
     translations_.reopen(shape, packet.time);
@@ -49,18 +56,19 @@ Interior::Known Interior::known_from(const Choice& choice, const Leaving& left) 
   const Family* family = packet.lookalikes.get();
   if (family == nullptr) return {true, true, true};
   const bool is_own = choice.own && (left.way != nullptr || choice.fit == Fit::kKnown);
-  const bool is_seen = !may_hold_unseen(left.time);
+  const bool is_seen = !may_hold_unseen(left.time) && !choice.other_family;
   const bool is_told = choice.by_numbers && !choice.other_ends && family->guesses == 0;
   const bool ends = !allows(kNat) || is_own || is_told ||
                     (is_seen && !family->mixed_ends && !forgotten_.has_others(left, packet.shape.connection));
   if (!allows(kNormalize) || left.ends.proto != kTcp || choice.by_numbers) return {ends, true, true};
   if (choice.fit == Fit::kKnown && left.way != nullptr && left.way->knows_offsets())
     return {ends, true, true};
+  const bool mirrors = translations_.mirrors_opposite(packet.shape, left, packet.time);
   const bool is_member = is_seen && forgotten_.find(left, left.way) == Forgotten::Match::kNone;
   return {.ends = ends,
           .seq = (is_member && !family->mixed_seq) || (left.seq != 0 && left.seq == packet.shape.seq),
           .ack = (is_member && !family->mixed_ack) || (left.ack != 0 && left.ack == packet.shape.ack) ||
-                 translations_.mirrors_opposite(packet.shape, left, packet.time)};
+                 mirrors};
 }
 
 // A packet that left as it entered needs no note, since its digest is all that a twin needs to be counted by.

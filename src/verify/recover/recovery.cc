@@ -527,10 +527,12 @@ bool Recovery::settle(SentRun& run, bool at_once) {
   for (Trace& trace : run.traces) {
     while (trace.is(Trace::kAwaited)) {
       if (sources_[Rebuilder::point_of_ticket(trace)].rebuilder.redeem(trace)) continue;
+      unsettled_since_ = run.earliest();
       if (!at_once) return false;
       trace.flags &= ~Trace::kAwaited;
     }
   }
+  unsettled_since_ = kForever;
   return true;
 }
 
@@ -606,7 +608,7 @@ std::pair<RunId, size_t> Recovery::first_not_taken(const Source& source, const d
 }
 
 void Recovery::forget() {
-  const Nanos unsettled = std::min(through(), sent_.empty() ? kForever : sent_.front().earliest());
+  const Nanos unsettled = std::min({through(), unsettled_since_, sent_.empty() ? kForever : sent_.front().earliest()});
   for (Source& source : sources_) {
     source.rebuilder.awaited.forget_before(unsettled);
     source.log.stalls.forget_before(now_ - kLongestReplay);

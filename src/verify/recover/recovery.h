@@ -231,6 +231,7 @@ class Recovery {
   Nanos seam_error_ = 0;  // By which a saved core's times may be out, on this timeline.
 
   verify::Fifo<SentRun> sent_;
+  Nanos unsettled_since_ = kForever;  // Of the run for which settle() last had to wait.
   uint32_t sent_lives_ = 0;
   decide::Place next_sent_ = 0;
   decide::Place sent_as_logged_ = 0;  // From here on, the core knows the packets by their former tags.
