@@ -54,8 +54,9 @@ struct Copies {
   bool shared = false;  // They are of several connections.
   bool spoilt =
       false;  // A count cannot vouch for them: one is overdue, or a harmed one could pass for another.
-  bool steep = false;  // A function has lowered a TTL by more than its routers can.
-  bool early = false;  // One came out in a shadow, too soon to be vouched for.
+  bool turned_up = false;  // A stranger has had their bytes.
+  bool steep = false;      // A function has lowered a TTL by more than its routers can.
+  bool early = false;      // One came out in a shadow, too soon to be vouched for.
 
   uint32_t size() const { return entries.size(); }
 

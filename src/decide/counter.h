@@ -54,7 +54,7 @@ class Counter {
 
   // Applies the limits. No exit that is yet to be read came before `bound`, or will come but at `instances`.
   void sweep(Nanos bound, std::span<const uint8_t> instances, bool is_watched, Tick& tick);
-  void look(Outlook& outlook) const;
+  void look(Outlook& outlook, Nanos now) const;
 
   // Settles the entries whose exits are settled.
   void resolve(Tick& tick);

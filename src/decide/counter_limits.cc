@@ -48,7 +48,7 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
       const auto found = index->find(name);
       if (found == index->end()) continue;
       for (Stranger* stranger : found->second) {
-        if (index == &by_name && std::exchange(stranger->is_traced, true)) stranger->lone = false;
+        copies.turned_up |= index == &by_name;
         if (!rules_.may_drop && stranger->hop == hop_) continue;  // Its missing half will tell.
         if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
@@ -213,14 +213,20 @@ void Counter::shed(size_t most) {
   if (last_expected != kLongAgo) opaque_until_ = std::max(opaque_until_, last_expected + kExpectedKept);
 }
 
-void Counter::look(Outlook& outlook) const {
-  outlook.entry_gap = std::max(outlook.entry_gap, shadow_until());
+void Counter::look(Outlook& outlook, Nanos now) const {
+  const Nanos excuses_until = std::max(shed_until_, rules_.may_drop ? forgot_until_ : kLongAgo);
+  outlook.entry_gap = std::max({outlook.entry_gap, shadow_until(), excuses_until});
   outlook.exit_gap = std::max(outlook.exit_gap, exit_gap_until_);
   if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
   for (const auto& [key, copies] : classes_) {
     const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;
     if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, owed);
-    if (copies.suspects > 0) outlook.traced = std::min(outlook.traced, owed);
+    if (copies.turned_up && owed != kForever) outlook.owing.insert(name_of(copies.names));
+    // A later copy's exit passes for an earlier one's, so a few copies are given time to show that one is
+    // missing.
+    const bool is_early =
+        owed != kForever && now < copies.suspect_from + kDetourWait + kLongestCopies && !rules_.may_drop;
+    if (copies.suspects > 0) outlook.traced = std::min(outlook.traced, is_early ? copies.born : owed);
     if (copies.entered == 1) continue;
     for (const uint64_t name :
          {copies.names.digest, uint64_t{rules_.rewrites ? 0 : copies.names.connection}}) {

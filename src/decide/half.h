@@ -26,12 +26,12 @@ struct Half {
   Nanos from = 0;
   Nanos to = 0;
 
-  bool lone = false;         // It has no copies.
-  bool named = true;         // Its copies are all of one connection.
-  bool harmed = false;       // It would have been an entry's exit, but for its TTL or health.
-  bool near_gap = false;     // A gap's count may pay for it.
-  bool shown = false;        // A finding has named both halves of its reroute, before the missing one was proven.
-  bool paired = false;       // It has been told together with another half, or with a clue.
+  bool lone = false;      // It has no copies.
+  bool named = true;      // Its copies are all of one connection.
+  bool harmed = false;    // It would have been an entry's exit, but for its TTL or health.
+  bool near_gap = false;  // A gap's count may pay for it.
+  bool shown = false;   // A finding has named both halves of its reroute, before the missing one was proven.
+  bool paired = false;  // It has been told together with another half, or with a clue.
   bool may_be_late = false;  // It is extra, and may be a lost packet that a gap has made its hop forget.
   Cause cause = 0;
 
@@ -45,7 +45,6 @@ struct Stranger : Half {
   bool excused = false;
   bool forgot = false;
   bool at_mirror = false;
-  bool is_traced = false;  // Some hop above has had its bytes.
 };
 
 }  // namespace cw::decide

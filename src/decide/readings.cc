@@ -92,6 +92,11 @@ Finding Readings::of_extra(const Half& half) const {
     finding.hop = half.clue_hop;
     finding.sure &= half.clue != Half::kAltered && half.entry != Id::kNone;
     add_other(finding, Kind::kInject, half.hop, half.hop);
+    for (int hop = 0; hop <= half.hop; ++hop) {  // It may as well be a twin that another hop owes.
+      const bool owes =
+          hops_[hop].owing.contains(chain_[hop].rules.rewrites ? half.names.family : half.names.digest);
+      finding.sure &= hop == half.clue_hop || !owes;
+    }
   }
   // The missing half of a greater deed can also hide in a stream that has not drained.
   const Nanos since = stream_since(half);
@@ -100,7 +105,8 @@ Finding Readings::of_extra(const Half& half) const {
   const auto excuses = [&](const Outlook& hop) { return hop.exit_gap + kStallLimit >= half.from; };
   if (half.clue == Half::kNoClue && std::ranges::any_of(hops_.first(half.hop + 1), excuses))
     finding.from = std::min(finding.from, half.seen.lo - kStallLimit);
-  const bool was_held = chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
+  const bool was_held =
+      chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
   return finding;
 }

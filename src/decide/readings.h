@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <span>
 
 #include "decide/chain.h"
@@ -18,9 +19,11 @@ struct Outlook {
   Nanos gaps_from = kForever;  // When the latest unbroken series of them began.
   // Since when each stream has not drained, by digest and by connection.
   boost::unordered_flat_map<uint64_t, Nanos> streams;
+  boost::unordered_flat_set<uint64_t> owing;  // The names of strangers that it has yet to let out.
 };
 
-// Names the deed that most likely left one half or two, and lists the others that would have left the same logs.
+// Names the deed that most likely left one half or two, and lists the others that would have left the same
+// logs.
 class Readings {
  public:
   Readings(const Chain& chain, std::span<const Outlook> hops) : chain_(chain), hops_(hops) {}
@@ -29,7 +32,8 @@ class Readings {
   Finding of_extra(const Half& half) const;
   Finding of_pair(const Half& missing, const Half& extra, Kind kind) const;
 
-  // Since when there have been copies, not yet drained, of which this may be one that was altered or led round.
+  // Since when there have been copies, not yet drained, of which this may be one that was altered or led
+  // round.
   Nanos stream_since(const Half& extra) const;
 
  private:

@@ -270,7 +270,7 @@ void Core::State::tell(Output& out) {
   std::vector<Outlook> hops(teller_.has_news() ? chain_.size() : 0);
   for (const auto& [where, counter] : counters_) {
     if (hops.empty()) break;
-    counter.look(hops[where.first]);
+    counter.look(hops[where.first], now);
     hops[where.first].read = std::min(hops[where.first].read, unread_from(where));
   }
   teller_.tell(now, hops, fates, out);

@@ -52,11 +52,11 @@ TEST_F(FloodMemory, IfItIsMostlyBlocked) {
 }
 
 // A chain counts toward the limit only between steps, and once it is heavy.
-TEST_F(FloodMemory, Open_K59_IfALinkSwallowsIt) {
+TEST_F(FloodMemory, K59_IfALinkSwallowsIt) {
   if (heap_bytes() == 0) GTEST_SKIP() << "this build has another allocator";
   chain_.play = [](size_t hop, const Datagram&) { return hop == kLink; };
   const size_t most = most_used(kLimit / 16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most, kLimit / 16), "");
+  EXPECT_LT(most, kLimit / 16);
 }
 
 TEST_F(FloodMemory, IfItIsAltered) {
