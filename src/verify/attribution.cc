@@ -22,6 +22,11 @@ Nanos earliest_sent(const LooseFinding& loose) {
   return loose.from - loose.seen.source.point * decide::kStallLimit;
 }
 
+bool is_injection(const Finding& finding) {
+  const auto injects = [](const Alternative& other) { return other.kind == Kind::kInject; };
+  return finding.kind == Kind::kInject && std::ranges::all_of(finding.others, injects);
+}
+
 }  // namespace
 
 void Attribution::inherit(Checkpoint saved, std::optional<Nanos> now) {
@@ -160,7 +165,7 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
       {std::move(finding), found.packet, found.sure, found.named, found.seen, found.from, found.to});
 }
 
-// An injected packet is named as it appeared. Any other is named as the tagger sent it, or not at all.
+// A packet that was surely injected is named as it appeared. Any other is named as the tagger sent it, or not at all.
 bool Attribution::try_to_name(LooseFinding& loose) {
   const auto& [source, tag, lo, hi] = loose.seen;
   const std::optional<decide::Packet>& packet = loose.packet;
@@ -168,7 +173,7 @@ bool Attribution::try_to_name(LooseFinding& loose) {
   std::optional<std::optional<Connection>> name(std::in_place);
   if (packet && packet->connection != tag) {
     name = recovery_.name(*packet);
-  } else if (packet || loose.finding.kind == Kind::kInject || !layout_.is_behind_nat(source.point)) {
+  } else if (packet || is_injection(loose.finding) || !layout_.is_behind_nat(source.point)) {
     name = recovery_.name(source.point, tag, lo, hi);
   }
   if (!name) return false;

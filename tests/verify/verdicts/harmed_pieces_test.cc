@@ -173,7 +173,7 @@ TEST(HarmedPieces, ThoseOfOnePacketAreOnePolicyDrop) {
   EXPECT_EQ(chain.block_of(kPort, sent[300]).policy_drops, 1);
 }
 
-TEST(HarmedPieces, AJoinedPacketIsToldInEachBlockThatItHoldsBytesOf) {
+TEST(HarmedPieces, AJoinedPacketIsToldOnceAndSpoilsEachBlockThatItHoldsBytesOf) {
   const uint32_t nth = last_of_a_block({"normalize"});
   for (const uint32_t cut_at : {200, 150}) {
     PlayedChain chain(1, {"normalize"});
@@ -187,9 +187,10 @@ TEST(HarmedPieces, AJoinedPacketIsToldInEachBlockThatItHoldsBytesOf) {
       return seq == 100 * nth && (hop == PlayedChain::kFirewall || hop == PlayedChain::kLastLink);
     };
     const std::vector<Nanos> sent = send_stream(chain);
-    EXPECT_EQ(chain.findings(), (Counts{{"drop dpi>exit", 2}}));
-    for (const uint32_t each : {nth, nth + 1})
-      EXPECT_EQ(chain.block_of(kPort, sent[each]).outcome, Outcome::kTampered);
+    EXPECT_EQ(chain.findings(), (Counts{{"drop dpi>exit", 1}}));
+    const std::array blocks{chain.block_of(kPort, sent[nth]), chain.block_of(kPort, sent[nth + 1])};
+    EXPECT_EQ(std::ranges::count(blocks, Outcome::kTampered, &Verdict::outcome), 1);
+    EXPECT_TRUE(std::ranges::none_of(blocks, is_vouched_for));
   }
 }
 
@@ -257,10 +258,10 @@ TEST(MissAtAWitness, ExcusesOnePacketAtANatAndNoneOnTheNextLink) {
   EXPECT_EQ(findings_beside_one_miss("normalize", kLinkAfter, 20), (Counts{{"inject firewall>ids", 20}}));
 }
 
-// One takes the count, and four the connections that the missed packet may be known by.
+// The missed packet may be known by two connections, since a later fragment has no ports.
 TEST(MissAtAWitness, ExcusesOnlyOneConnectionsPacketsAtANormalizer) {
   EXPECT_EQ(findings_beside_one_miss("normalize", PlayedChain::kFirewall, 20),
-            (Counts{{"inject firewall", 15}}));
+            (Counts{{"inject firewall", 18}}));
 }
 
 TEST(MissAtAWitness, ExcusesAllThePiecesOfTheMissedPacket) {

@@ -62,10 +62,9 @@ Nanos drop_is_dated_late_by(bool exit_pauses) {
   return told == verdicts.end() ? 0 : told->first_time - sent;
 }
 
-TEST(LongPauses, Open_N714_ADropBeforeThePauseIsToldAtItsOwnTime) {
+TEST(LongPauses, N714_ADropBeforeThePauseIsToldAtItsOwnTime) {
   EXPECT_LE(drop_is_dated_late_by(false), 0);
-  const Nanos late = drop_is_dated_late_by(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(late, kSecond), "late");
+  EXPECT_LE(drop_is_dated_late_by(true), kSecond);
 }
 
 }  // namespace
