@@ -1,6 +1,7 @@
 #include "verify/attribution.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace cw::verify {
 namespace {
@@ -78,8 +79,10 @@ void Attribution::add(const decide::Output& output, const decide::Core& core, To
   restore();
   for (auto& [point, spells] : unwatched_) spells.forget_before(told.any - 2 * tap::kMaxBlockTime);
   for (const decide::Doubt& doubt : output.doubts) add(doubt);
+  boost::unordered_flat_set<decide::Place> blocked;  // Several pieces of one packet may be.
   for (const auto& [hop, packet] : output.blocked) {
-    Block* block = packet ? assembler_.block_of(packet->place, packet->connection) : nullptr;
+    const bool is_new = packet && blocked.insert(packet->place).second;
+    Block* block = is_new ? assembler_.block_of(packet->place, packet->connection) : nullptr;
     if (block != nullptr) block->noted().count_blocked(layout_.tap_name(hop));
   }
   for (const decide::Extra& extra : output.excused) add_excused(extra);
@@ -125,7 +128,7 @@ void Attribution::add_excused(const decide::Extra& extra) {
   const bool may_be_counted = reason == Reason::kTapBlind &&
                               (sent < told_.any || (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
   strays_.with_doubt(lo, hi, reason, where).extras +=
- !may_be_counted && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
+      !may_be_counted && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
 }
 
 // A stray counts packets that are in no block. One that was added above a blind tap is extra again below it.
@@ -165,7 +168,8 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
       {std::move(finding), found.packet, found.sure, found.named, found.seen, found.from, found.to});
 }
 
-// A packet that was surely injected is named as it appeared. Any other is named as the tagger sent it, or not at all.
+// A packet that was surely injected is named as it appeared. Any other is named as the tagger sent it, or not
+// at all.
 bool Attribution::try_to_name(LooseFinding& loose) {
   const auto& [source, tag, lo, hi] = loose.seen;
   const std::optional<decide::Packet>& packet = loose.packet;
@@ -238,7 +242,8 @@ bool Attribution::widen(Block& home, const LooseFinding& loose, Nanos now) {
 
 bool Attribution::holds(const Round& round) const {
   return std::ranges::any_of(findings_, [&](const LooseFinding& loose) {
-    return (loose.lone ? loose.from : earliest_sent(loose)) <= round.ended || (loose.packet && loose.packet->place < round.end);
+    return (loose.lone ? loose.from : earliest_sent(loose)) <= round.ended ||
+           (loose.packet && loose.packet->place < round.end);
   });
 }
 

@@ -86,11 +86,11 @@ TEST(FullRings, AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed) {
   }
 }
 
-TEST(FullRings, Open_K19_ADropBesideTwoLapsesIsLikeliestADrop) {
+TEST(FullRings, K19_ADropBesideTwoLapsesIsLikeliestADrop) {
   const std::vector<Finding> findings = findings_of(1, {});
   ASSERT_EQ(findings.size(), 1);
   EXPECT_TRUE(allows(findings.front(), Kind::kDrop, "tagger>firewall"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings.front().kind, Kind::kDrop), "");
+  EXPECT_EQ(findings.front().kind, Kind::kDrop);
 }
 
 }  // namespace
