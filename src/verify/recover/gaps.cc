@@ -1,5 +1,7 @@
 #include "verify/recover/gaps.h"
 
+#include <set>
+
 #include "base/point.h"
 
 namespace cw::recover {
@@ -18,8 +20,9 @@ bool Gaps::concerns(size_t point, const tap::Lapse& lapse) const {
   return lapse.chain == 0 ? !in_kernel_[point] || tap::is_boundless(lapse) : lapse.chain == chain_;
 }
 
-void Gaps::add(size_t point, const tap::Lapse& lapse, Bounds time) {
+void Gaps::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
+  const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
   if (tap::is_boundless(lapse)) return add_blind(point, time);
   if (lapse.kind == kDoubt) return add(point, Gap::kUnlogged, time, 0, Reason::kTapBlind);
   // What a tagger never received was never in the chain.
@@ -27,12 +30,17 @@ void Gaps::add(size_t point, const tap::Lapse& lapse, Bounds time) {
   const Gap::Kind kind = lapse.kind == kOverflow     ? Gap::kRefused
                          : lapse.kind == kSendFailed ? Gap::kUnsent
                                                      : Gap::kUnlogged;
+  const Counted counted{static_cast<uint8_t>(point),
+                        static_cast<uint8_t>(static_cast<int>(lapse.kind) * 2 + (lapse.chain == 0 ? 0 : 1)),
+                        lapse.to, lapse.to + offset - error};
   add(point, kind, time, lapse.packets, Reason::kTapOverflow);
+  waiting_.back().lapse = counted;
 
   // Linux may cut merged packets on any later hop.
   for (size_t later = point + 1; lapse.kind == kUncut && later < in_kernel_.size(); ++later) {
     add(later, kind, {time.lo, time.hi + decide::kOvertakenLimit}, lapse.packets, Reason::kTapOverflow);
     waiting_.back().cause = Cause{static_cast<uint8_t>(point), Reason::kTapOverflow}.packed();
+    waiting_.back().lapse = counted;
   }
 }
 
@@ -56,14 +64,58 @@ void Gaps::add_first_start(size_t point, Nanos since) {
   waiting_.back().is_start = true;
 }
 
+void Gaps::resume(size_t point, const std::map<uint8_t, Nanos>& counted, Nanos until) {
+  const auto at = static_cast<uint8_t>(point);
+  for (const auto& [sort, end] : counted) inherited_[{at, sort}] = {at, sort, end, until};
+}
+
+// A later lapse may be on another clock, if the tap's machine has restarted.
+bool Gaps::was_counted(const Counted& lapse) const {
+  const auto last = inherited_.find({lapse.point, lapse.sort});
+  return last != inherited_.end() && lapse.end <= last->second.end && lapse.placed <= last->second.placed;
+}
+
+void Gaps::note_taken(Nanos now) {
+  std::set<std::pair<uint8_t, uint8_t>> behind;
+  std::erase_if(untaken_, [&](const Waiting& gap) {
+    const std::pair key(gap.lapse->point, gap.lapse->sort);
+    if (gap.from > now) behind.insert(key);
+    if (behind.contains(key)) return false;
+    last_taken_[key] = *gap.lapse;
+    return true;
+  });
+}
+
+std::map<uint8_t, Nanos> Gaps::counted(size_t point, Nanos now, Nanos since) {
+  note_taken(now);
+  std::map<uint8_t, Nanos> ends;
+  for (const auto* list : {&last_taken_, &inherited_}) {
+    for (const auto& [key, lapse] : *list) {
+      if (lapse.point == point && lapse.placed > since) ends.try_emplace(lapse.sort, lapse.end);
+    }
+  }
+  return ends;
+}
+
+void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLog&(size_t)>& log_of) {
+  for (Waiting& gap : std::exchange(waiting_, {})) {
+    if (gap.lapse && was_counted(*gap.lapse)) continue;
+    gap.to = log_of(gap.source.point).sent_by(gap.to) + seam.error;
+    gap.from = std::max(gap.from, seam.start) - seam.error;
+    if (gap.to > seam.start) core.add(gap);
+    if (gap.lapse) untaken_.push_back(gap);
+  }
+  note_taken(core.now());
+}
+
 void Gaps::add(size_t point, Gap::Kind kind, Bounds time, uint64_t count, Reason reason) {
   const auto at = static_cast<uint8_t>(point);
-  waiting_.push_back({.source = {at},
-                      .kind = kind,
-                      .from = std::min(time.lo, time.hi),
-                      .to = time.hi,
-                      .count = static_cast<uint32_t>(std::min<uint64_t>(count, Gap::kUnbounded)),
-                      .cause = Cause{at, reason}.packed()});
+  waiting_.push_back({{.source = {at},
+                       .kind = kind,
+                       .from = std::min(time.lo, time.hi),
+                       .to = time.hi,
+                       .count = static_cast<uint32_t>(std::min<uint64_t>(count, Gap::kUnbounded)),
+                       .cause = Cause{at, reason}.packed()}});
 }
 
 }  // namespace cw::recover

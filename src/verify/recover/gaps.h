@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "chain.pb.h"
 #include "decide/core.h"
 #include "verify/recover/point_log.h"
@@ -26,7 +28,7 @@ class Gaps {
   // Whether a tap's lapse is about this chain.
   bool concerns(size_t point, const tap::Lapse& lapse) const;
 
-  void add(size_t point, const tap::Lapse& lapse, Bounds time);  // But for a stall.
+  void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error);  // But for a stall.
 
   // Nothing says what passed the point in that time. With `forgot`, nor what had been blocked or lost before.
   void add_blind(size_t point, Bounds time, Reason reason = Reason::kTapBlind, bool forgot = false);
@@ -45,15 +47,25 @@ class Gaps {
   // The point's first log of the chain began then.
   void add_first_start(size_t point, Nanos since);
 
-  // Those that ended by `start` are left out, since a core that begins there has had them or has a wider one.
-  // `logs` gives each point's.
-  void give(decide::Core& core, Nanos start, Nanos widen, const auto& logs) {
-    for (decide::Gap gap : std::exchange(waiting_, {})) {
-      gap.to = logs(gap.source.point).sent_by(gap.to) + widen;
-      gap.from = std::max(gap.from, start) - widen;
-      if (gap.to > start) core.add(gap);
-    }
-  }
+  // Where the core begins, and by how much a saved one's times may be out.
+  struct Seam {
+    Nanos start = kLongAgo;
+    Nanos error = 0;
+  };
+
+  // A saved core has had these lapses of the point, from an owner that was gone by `until`. A count that is
+  // given twice would excuse twice as much.
+  void resume(size_t point, const std::map<uint8_t, Nanos>& counted, Nanos until);
+
+  void forget_saved_core() { inherited_.clear(); }
+
+  // The same for a core that is saved at `now`, which lacks the gaps that begin later. Those that ended by
+  // `since` are
+  // left out.
+  std::map<uint8_t, Nanos> counted(size_t point, Nanos now, Nanos since);
+
+  // Those that ended before the core began are left out, since it has had them or has a wider one.
+  void give(decide::Core& core, Seam seam, const std::function<const PointLog&(size_t point)>& log_of);
 
   // Whether a gap with no bound has just ended at this point or the one above. The core vouches again once
   // some packets have come through in a row, and sees that sooner by their own times than by their runs'.
@@ -62,12 +74,30 @@ class Gaps {
   bool empty() const { return waiting_.empty(); }
 
  private:
+  // A lapse with a count. A tap gives those of one sort in the order of their ends.
+  struct Counted {
+    uint8_t point = 0;
+    uint8_t sort = 0;
+    Nanos end = 0;     // On the tap's clock...
+    Nanos placed = 0;  // ...and no earlier than this on the timeline.
+  };
+
+  struct Waiting : decide::Gap {
+    std::optional<Counted> lapse;
+  };
+
   void add(size_t point, decide::Gap::Kind kind, Bounds time, uint64_t count, Reason reason);
+  void note_taken(Nanos now);
+  bool was_counted(const Counted& lapse) const;
 
   ChainId chain_;
   std::vector<bool> in_kernel_;     // By point.
   std::vector<Nanos> blind_until_;  // By point.
-  std::vector<decide::Gap> waiting_;
+  std::vector<Waiting> waiting_;
+  std::map<std::pair<uint8_t, uint8_t>, Counted> inherited_;  // By point and sort, as is the next.
+  std::map<std::pair<uint8_t, uint8_t>, Counted> last_taken_;
+  std::vector<Waiting>
+      untaken_;  // Counts that the core has been given, from the first that it has yet to come to.
 };
 
 }  // namespace cw::recover

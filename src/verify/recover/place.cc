@@ -36,6 +36,11 @@ void Place::write(Writer& out) const {
     out.zigzag((point.now - before) / kMillisecond);
     before = point.now;
     out.zigzag(point.error / kMillisecond);
+    out.varint(point.counted.size());
+    for (const auto& [sort, end] : point.counted) {
+      out.fixed(sort, 1);
+      out.zigzag(end);
+    }
   }
   if (cursors_only) return;
   out.varint(first_sent);
@@ -56,6 +61,10 @@ Place Place::read(Reader& in) {
     point.next_sighting = next_sighting;
     point.now = before + read_time(in);
     point.error = read_time(in);
+    for (size_t left = in.count(); left > 0; --left) {
+      const auto sort = static_cast<uint8_t>(in.fixed(1));
+      point.counted[sort] = in.zigzag();
+    }
     if (next_sighting > tap::kMaxListed || point.error < 0 ||
         std::abs(point.now) > kFarthestMs * kMillisecond)
       in.fail();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/verdict.h"
@@ -20,6 +21,10 @@ struct Place {
     // The core's present, in whole milliseconds on the tap's clock.
     Nanos now = 0;
     Nanos error = 0;
+
+    // The core has had the counts of the tap's lapses of each sort up to these ends, exactly as the tap gave
+    // them.
+    std::map<uint8_t, Nanos> counted;
 
     bool operator==(const Point&) const = default;
   };

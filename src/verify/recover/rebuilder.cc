@@ -21,6 +21,7 @@ constexpr Nanos kBlockedWait = 100 * kMillisecond;
 // How many traces a search without details passes over.
 constexpr uint64_t kFarReach = 8 * tap::kMaxRunPackets;
 
+bool is_brief(const PointLog::Run& run) { return run.summary.last - run.summary.first <= kBriefRun; }
 bool is_repeat(const Trace& trace) { return trace.is(Trace::kRepeat); }
 
 Trace missing(const auto& packet) {
@@ -40,8 +41,7 @@ Rebuilder::Result Rebuilder::rebuild(PointLog& log, bool in_full, std::vector<Tr
   if (run.for_details == Asked::kGone || run.for_sum == Asked::kGone) return without_details(log, traces);
 
   const Fit fit = in_full ? Fit::kDiffers : guess(run, traces);
-  const bool is_brief = run.summary.last - run.summary.first <= kBriefRun;
-  if (fit == Fit::kWhole && (is_brief || std::ranges::none_of(traces, is_repeat))) {
+  if (fit == Fit::kWhole && (is_brief(run) || std::ranges::none_of(traces, is_repeat))) {
     take_guess(run, traces);
     read_ahead_ /= 2;
     return Result::kSummed;
@@ -60,6 +60,14 @@ Rebuilder::Result Rebuilder::rebuild(PointLog& log, bool in_full, std::vector<Tr
 // One round trip for each run would be slower than they come.
 void Rebuilder::ask(PointLog& log) {
   for (PointLog::Run& run : log.runs() | std::views::take(1 + read_ahead_)) log.ask_details(run);
+  uint64_t end = awaited.after_taken();
+  for (PointLog::Run& run : log.runs() | std::views::take(kMostReadAhead)) {
+    const uint64_t begin = std::exchange(end, end + run.passed());
+    if (end > below.end()) break;
+    if (run.for_details == Asked::kNot && !is_brief(run) &&
+        std::ranges::any_of(below.between(begin, end), is_repeat))
+      log.ask_details(run);
+  }
 }
 
 // What the runs before passed over is either this run's, early, or extra.

@@ -79,8 +79,10 @@ decide::Chain shape_of(const pb::Chain& chain) {
 }
 
 Recovery::Recovery(const pb::Chain& chain, Options options)
-    : options_(std::move(options)), may_drop_(2 * chain.functions_size() + 2), lets_out_unknown_(may_drop_.size()),
- gaps_(chain) {
+    : options_(std::move(options)),
+      may_drop_(2 * chain.functions_size() + 2),
+      lets_out_unknown_(may_drop_.size()),
+      gaps_(chain) {
   for (int function = 0; function < chain.functions_size(); ++function) {
     const pb::Function& each = chain.functions(function);
     may_drop_[2 * function + 1] = each.may_drop();
@@ -129,9 +131,9 @@ void Recovery::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
 
 void Recovery::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   if (!gaps_.concerns(point, lapse)) return;
-  const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
-  if (lapse.kind == tap::Lapse::Kind::kStall) return sources_[point].log.stalls.add(time.lo, time.hi);
-  gaps_.add(point, lapse, time);
+  if (lapse.kind == tap::Lapse::Kind::kStall)
+    return sources_[point].log.stalls.add(lapse.from + offset - error, lapse.to + offset + error);
+  gaps_.add(point, lapse, offset, error);
 }
 
 void Recovery::progress(size_t point, Nanos through, Nanos error) {
@@ -211,8 +213,10 @@ std::optional<Nanos> Recovery::resume() {
     if (goes_on(point)) {
       source.first_new = {0, saved[point].next_run};
       source.sightings_had = saved[point].next_sighting;
+      gaps_.resume(point, saved[point].counted, options_.began);
     } else {
-      gaps_.add_blind(point, {kLongAgo, first_life(point).since_at_most()}, Reason::kTapBlind, lets_out_unknown_[point] && first_life(point).start.log != saved[point].log);
+      gaps_.add_blind(point, {kLongAgo, first_life(point).since_at_most()}, Reason::kTapBlind,
+                      lets_out_unknown_[point] && first_life(point).start.log != saved[point].log);
     }
   }
   next_sent_ = goes_on(0) ? options_.saved.first_sent : -1;
@@ -245,6 +249,7 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
   if (time <= kLongAgo) return std::nullopt;
 
   seam_error_ = 0;
+  gaps_.forget_saved_core();
   next_sent_ = 0;
   renamer_ = {};
   for (Source& source : sources_) {
@@ -285,7 +290,8 @@ bool Recovery::advance(decide::Core& core) {
   while (is_renaming() && std::ranges::all_of(sources_, is_past_overlap))
     rename(sources_.front().keys.back(), core);
 
-  gaps_.give(core, start_, seam_error_, [&](size_t point) -> const PointLog& { return sources_[point].log; });
+  gaps_.give(core, {start_, seam_error_},
+             [&](size_t point) -> const PointLog& { return sources_[point].log; });
   for (const Source& source : sources_) core.reach(source.id, through(source));
   forget();
   return moved && std::ranges::any_of(sources_, &Source::held_back);
@@ -579,12 +585,15 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
       overlap_end = std::min(overlap_end, is_bridge ? keys.since + Renamer::kLongest : kLongAgo);
     }
     const Nanos offset = next.life + 1 == log.lives().size() ? log.offset() : log.lives()[next.life].offset;
-    place.points.push_back({.log = log.log_of(next),
-                            .run = source.read_from.number,
-                            .next_run = next.number,
-                            .next_sighting = static_cast<uint32_t>(sightings),
-                            .now = tap::floor_to(core.now() - offset, kMillisecond),
-                            .error = tap::ceil_to(log.error() + seam, kMillisecond) + kMillisecond});
+    place.points.push_back(
+        {.log = log.log_of(next),
+         .run = source.read_from.number,
+         .next_run = next.number,
+         .next_sighting = static_cast<uint32_t>(sightings),
+         .now = tap::floor_to(core.now() - offset, kMillisecond),
+         .error = tap::ceil_to(log.error() + seam, kMillisecond) + kMillisecond,
+         .counted = gaps_.counted(source.id.point, core.now(),
+                                  std::max(core.now() - kSeam, log.lives()[next.life].since()))});
   }
   const Given::Run* first = sources_.front().given.from(sources_.front().read_from);
   place.first_sent = first != nullptr ? first->place : next_sent_ < 0 ? core.added({}) : next_sent_;
@@ -608,7 +617,8 @@ std::pair<RunId, size_t> Recovery::first_not_taken(const Source& source, const d
 }
 
 void Recovery::forget() {
-  const Nanos unsettled = std::min({through(), unsettled_since_, sent_.empty() ? kForever : sent_.front().earliest()});
+  const Nanos unsettled =
+      std::min({through(), unsettled_since_, sent_.empty() ? kForever : sent_.front().earliest()});
   for (Source& source : sources_) {
     source.rebuilder.awaited.forget_before(unsettled);
     source.log.stalls.forget_before(now_ - kLongestReplay);

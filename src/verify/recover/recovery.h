@@ -217,10 +217,10 @@ class Recovery {
   Options options_;
   std::vector<Version> versions_;
   Renamer renamer_;
-  Nanos max_delay_ = 0;          // The longest of any settings.
-  std::vector<bool> may_drop_;   // By the point above the function.
+  Nanos max_delay_ = 0;                 // The longest of any settings.
+  std::vector<bool> may_drop_;          // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
-  std::vector<Source> sources_;  // By point.
+  std::vector<Source> sources_;         // By point.
   Gaps gaps_;
   Repeats repeats_;  // At the exit.
   packet::RecentTable<Remarked> remarks_{2 * decide::kStallLimit};

@@ -22,6 +22,9 @@ class Stream {
   size_t size() const { return traces_.size(); }
   Trace& operator[](uint64_t place) { return traces_[place - head_]; }
   const Trace& operator[](uint64_t place) const { return traces_[place - head_]; }
+  std::span<const Trace> between(uint64_t first, uint64_t end) const {
+    return {traces_.begin() + (first - head_), end - first};
+  }
   const Segment& segment_of(uint64_t place) const {
     return *std::ranges::upper_bound(segments_, place, {}, &Segment::end);
   }

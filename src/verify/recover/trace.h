@@ -15,7 +15,7 @@ struct Trace {
     kTrailer = 32,  // Or gave it a trailer.
 
     // The rest are for the recovery alone.
-    kAwaited = 4,  // With kMissing: it may yet get one. `exit_time` is its ticket in ExitTimes.
+    kAwaited = 4,  // With kMissing: it may yet get one. `exit_time` is its ticket in Awaited.
     kTaken = 8,    // No run of the point above can have it any more.
     kRepeat = 16,  // It closely follows an identical packet.
   };
