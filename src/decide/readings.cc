@@ -101,8 +101,9 @@ Finding Readings::of_extra(const Half& half) const {
   // The missing half of a greater deed can also hide in a stream that has not drained.
   const Nanos since = stream_since(half);
   finding.from = std::min(finding.from, since);
-  // Or a gap may have excused it, and then the deed may be as old as the packet.
-  const auto excuses = [&](const Outlook& hop) { return hop.exit_gap + kStallLimit >= half.from; };
+  // Or a gap may have hidden it, and then the deed may be as old as the packet.
+  const auto excuses = [&](const Outlook& hop) { 
+ return std::max(hop.entry_gap, hop.exit_gap + kStallLimit) >= half.from; };
   if (half.clue == Half::kNoClue && std::ranges::any_of(hops_.first(half.hop + 1), excuses))
     finding.from = std::min(finding.from, half.seen.lo - kStallLimit);
   const bool was_held =

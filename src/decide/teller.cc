@@ -118,6 +118,14 @@ std::optional<Finding> Teller::describe(const Half& half, const Half* other, con
   return finding;
 }
 
+// It is told alone, but one deed may have left both it and its mate.
+void Teller::add_mates_reading(Finding& finding, Number number) const {
+  const Number mate = matching_.mate_of(number);
+  if (mate == Matching::kNone || matching_[mate].budget > 0) return;
+  const auto [hop, last_hop] = std::minmax(matching_[number].hop, matching_[mate].hop);
+  add_other(finding, hop == last_hop ? Kind::kModify : Kind::kReroute, hop, last_hop);
+}
+
 // Tells an untold half, with another if there is one. Returns false if it is too soon.
 bool Teller::tell(Number first, Number second, Sitting& sitting) {
   Half& half = matching_[first];
@@ -133,6 +141,7 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     if (proven == 0 && sitting.spare == 0 && other == nullptr && mate != untold_.end() && mate->second) return false;
     std::optional<Finding> finding = describe(half, other, sitting);
     if (!finding) return false;
+    if (other == nullptr) add_mates_reading(*finding, first);
     // Its twin's finding has counted this deed.
     const bool is_counted = other != nullptr && !both_untold && !other->near_gap;
     const bool counts = !is_counted && (proven > 0 || (sitting.spare > 0 && !half.may_be_late));
@@ -169,8 +178,7 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
     const Half& half = matching_[number];
     if (half.extra) continue;
     std::multimap<Nanos, Number>& near = extras[key_of(half)];
-    auto next = near.lower_bound(half.seen.lo);
-    if (next == near.end()) next = near.lower_bound(half.from);  // It may stand for an earlier copy.
+    const auto next = near.lower_bound(half.lone ? half.seen.lo : half.from);  // It may stand for an earlier copy.
     const bool fits = next != near.end() && matching_.fit(half, matching_[next->second]);
     const Number altered = fits ? near.extract(next).mapped() : Matching::kNone;
     const bool ready = is_ready(half, sitting.now, sitting.hops) &&

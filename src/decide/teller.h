@@ -57,6 +57,7 @@ class Teller {
   bool tell(Number first, Number second, Sitting& sitting);
   void tell_alone_or_altered(std::span<const Number> numbers, Sitting& sitting);
   std::optional<Finding> describe(const Half& half, const Half* other, const Sitting& sitting) const;
+  void add_mates_reading(Finding& finding, Number number) const;
   void close(Number number, Sitting& sitting);
 
   Chain chain_;

@@ -161,8 +161,8 @@ TEST(TaggerRestart, InjectionsOnAChainThatStaysIdleAreStillProved) {
   }
 }
 
-// The crash takes the evidence for runs that were already reported, so the verifier must guess at them.
-TEST(TaggerRestart, ARerouteJustBeforeItIsNeverToldAsAnInjection) {
+// The crash takes the evidence for runs that were already reported, so nothing shows that the tagger sent it.
+TEST(TaggerRestart, ARerouteJustBeforeItIsNoSureInjectionAndInNoLaterBlock) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     Rig rig({.seed = seed,
              .rate = seed % 2 == 0 ? 200.0 : 1500.0,
@@ -175,9 +175,13 @@ TEST(TaggerRestart, ARerouteJustBeforeItIsNeverToldAsAnInjection) {
     const Audit audit = rig.finish();
     EXPECT_THAT(audit.wrong, testing::IsEmpty());
     EXPECT_GT(audit.all_acts().exact, 0);
-    for (const Verdict& verdict : rig.verdicts())
-      EXPECT_EQ(std::ranges::count(verdict.findings, Kind::kInject, &Finding::kind), 0)
-          << format_line("", verdict, false);
+    for (const Verdict& verdict : rig.verdicts()) {
+      for (const Finding& finding : verdict.findings) {
+        const bool may_be_reroute = std::ranges::count(finding.others, Kind::kReroute, &Alternative::kind) > 0;
+        EXPECT_TRUE(finding.kind != Kind::kInject || (may_be_reroute && verdict.flow == kStrayFlow))
+            << format_line("", verdict, false);
+      }
+    }
   }
 }
 

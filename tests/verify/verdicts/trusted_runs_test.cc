@@ -41,7 +41,8 @@ TEST(TrustedRun, HidesNoAlteredCopyOfAPacketInTheBlockBefore) {
   };
   send(chain, boundary - kApart / 2);
   EXPECT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("modify tagger>firewall", 1)));
-  const std::vector<Verdict>& verdicts = chain.saved().verdicts;
+  std::vector<Verdict> verdicts = chain.saved().verdicts;
+  std::erase_if(verdicts, [](const Verdict& verdict) { return verdict.flow == kStrayFlow; });
   EXPECT_FALSE(vouches(verdicts[3])) << format_line("", verdicts[3], false);
   EXPECT_FALSE(vouches(verdicts[4])) << format_line("", verdicts[4], false);
   EXPECT_TRUE(vouches(verdicts[2]) && vouches(verdicts[5]));
