@@ -46,7 +46,8 @@ struct Block {
   Nanos ended = kForever;  // On the timeline.
 
   // It has all the tagger's packets with its tag at these places in the core. The pool has the others.
-  decide::Place begin = 0;
+  // One of an unknown flow has none, since they were dealt to the pool.
+  decide::Place begin = INT64_MAX;
   decide::Place end = INT64_MAX;
 
   std::unique_ptr<Connection> connection;
