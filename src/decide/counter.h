@@ -104,11 +104,12 @@ class Counter {
   void erase(Classes::iterator found);
 
   struct Limits {
-    Cutoff overdue;  // The entries that have been held too long.
-    Cutoff hidden;   // Those that are not worth waiting for, if they may have left unlogged.
+    Cutoff overdue;       // The entries that have been held too long.
+    Nanos led_round = 0;  // Bytes that turned up below before this, and are still owed, were led round.
+    Cutoff hidden;        // Those that are not worth waiting for, if they may have left unlogged.
   };
-  Limits limits_of(const Copies& copies, Nanos bound);
-  bool has_work(const Copies& copies, Limits limits, Nanos now) const;
+  Limits limits_of(const Copies& copies, Nanos bound, Nanos now);
+  bool has_work(const Copies& copies, Limits limits) const;
   void expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick);
   void expire_kept(Copies& copies, Limits limits, Tick& tick);
   void give_up_hidden(Copies& copies, Limits limits, Tick& tick);
@@ -127,6 +128,7 @@ class Counter {
   std::vector<Lane> lanes_;
   bool is_branched_ = false;
   Nanos last_exit_ = kLongAgo;
+  Nanos last_detour_ = kLongAgo;  // When it last turned out to have led a packet round.
 
   // With `may_drop`, what it has blocked. At any hop, entries whose seeming exits may have been other
   // packets.

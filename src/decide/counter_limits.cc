@@ -77,26 +77,31 @@ bool Counter::give_clue(Copies& copies, uint32_t index, Tick& tick) {
 }
 
 // Copies from several sources have no common order, so only the longest limit holds for them.
-Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound) {
-  Limits limits{{bound - rules_.patience}, {bound - rules_.patience}};
+Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound, Nanos now) {
+  // The wait only tells a detour from a copy on a slow hop. In a lasting bypass, the first packet has settled
+  // that.
+  const Nanos led_round =
+      last_detour_ + kStallLimit >= now ? std::max(bound, now - kDetourWait) : now - kDetourWait;
+  Limits limits{{bound - rules_.patience}, led_round, {bound - rules_.patience}};
   if (!copies.mixed) {
     const Lane& lane = lane_of(copies.source);
     limits.hidden.overtaken = lane.likely_overdue();
     // A function that may drop is accused of nothing by its limit.
     limits.overdue.overtaken = rules_.may_drop ? lane.likely_overdue() : lane.overdue();
   }
-  if (exit_gap_until_ + kOvertakenLimit < bound) {
+  // One that was long inside when the gap began is on a slow hop, and may well come out after it.
+  if (exit_gap_until_ + kOvertakenLimit < bound && copies.born + kOvertakenLimit >= gaps_from_) {
     limits.hidden.entered = std::max(limits.hidden.entered, unbounded_exit_gap_until_ + kOvertakenLimit);
   }
   return limits;
 }
 
-bool Counter::has_work(const Copies& copies, Limits limits, Nanos now) const {
+bool Counter::has_work(const Copies& copies, Limits limits) const {
   if (copies.may > 0 || copies.is_past(0, limits.overdue)) return true;
   if (copies.open == copies.size()) return false;
   if (copies.is_past(copies.open, limits.hidden) && copies.entries[copies.open].lo <= exit_gap_until_)
     return true;
-  return copies.suspects > 0 && copies.suspect_from + kDetourWait < now;
+  return copies.suspects > 0 && copies.suspect_from < limits.led_round;
 }
 
 void Counter::give_up_hidden(Copies& copies, Limits limits, Tick& tick) {
@@ -117,8 +122,9 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
   const uint32_t overdue = count(limits.overdue);
 
   if (copies.left == 0 && copies.suspects > 0 &&
-      (copies.suspect_from + kDetourWait < tick.now || (overdue > 0 && in_gap(0)))) {
+      (copies.suspect_from < limits.led_round || (overdue > 0 && in_gap(0)))) {
     while (copies.traced < copies.size() && give_clue(copies, copies.traced, tick)) ++copies.traced;
+    if (copies.traced > 0) last_detour_ = tick.now;
     claim(copies, copies.traced, lost, tick);
     copies.suspects = 0;
   }
@@ -127,6 +133,7 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     half.near_gap = in_gap(copies.must);
     half.shown = copies.must < copies.traced;
     if (half.near_gap) half.to = tick.now;
+    if (copies.suspects > 0 && half.lone) last_detour_ = tick.now;
     // Copies that touch a gap cannot be counted against it.
     if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
@@ -180,14 +187,14 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   // In the order of their entries, so that nothing depends on the map's.
   std::vector<std::pair<Id, uint64_t>> due;
   for (const auto& [key, copies] : classes_) {
-    if (has_work(copies, limits_of(copies, bound), tick.now))
+    if (has_work(copies, limits_of(copies, bound, tick.now)))
       due.emplace_back(copies.entries.front().id, key);
   }
   std::ranges::sort(due);
   for (const auto& [id, key] : due) {
     const auto found = classes_.find(key);
     Copies& copies = found->second;
-    const Limits limits = limits_of(copies, bound);
+    const Limits limits = limits_of(copies, bound, tick.now);
     rules_.may_drop ? expire_kept(copies, limits, tick) : expire(copies, limits, bound, is_watched, tick);
     inside_ -= copies.size();
     copies.trim();

@@ -17,6 +17,8 @@ struct HardCase {
   void (*write)(Script&);
 };
 
+void PrintTo(const HardCase& each, std::ostream* out) { *out << each.told; }
+
 // As a gap, with no overlap.
 void new_key(S s, double when) { s.trouble(kNewKey, {}, when, 0.1); }
 

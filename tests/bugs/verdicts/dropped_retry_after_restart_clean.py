@@ -43,9 +43,9 @@ def job():
         rig.run(END + 6)
         rows = rig.verdicts(chain)
     need(len(tries) == 2 and chain.delivered.count(tries[0]) == 1, "the first try alone was not delivered")
-    # The tagger may give a connection that repeats a packet its own flow.
-    flows = [row for row in rows if row["flow"].endswith("-0") or ":5000 " in row.get("connection", "")]
-    near = [row for row in flows if row["first"] < sent[1] + 0.01 and sent[1] <= row["last"]]
+    near = [row for row in rows if row["packets"] and row["first"] < sent[1] + 0.01 and sent[1] <= row["last"]]
+    # The tagger may give a connection that repeats a packet its own flow. No other connection has one.
+    near = [row for row in near if not row["flow"].endswith("-0")] or near
     need(near, "the retry has no verdict")
     print(f"the dropped retry's block: {[row.get('reason', row['verdict']) for row in near]}; {findings(rows)=}")
     return all(row["verdict"] == "clean" or row.get("contents") == "intact" for row in near)

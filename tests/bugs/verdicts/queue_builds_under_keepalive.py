@@ -4,7 +4,7 @@ Nothing is lost or added and there is no fault, yet the link is accused of injec
 are numbered. With --from-start the queue is full before the first keepalive (N474 as mended), which passes.
 """
 
-# Open: N703
+# Fixed: N703
 
 import sys
 

@@ -1,12 +1,12 @@
 """A link takes 0.9 s for every packet, and keeps five unique ones for 1.8 s more, while 54 later ones pass each.
 
 The limit is 400 ms after a later packet has passed. No drop is told, and their blocks are clean or intact. No tap has
-any trouble. Only `Hop::take` notes overtaking, and on a slow, quiet hop all packets go missing and are paired later.
+any trouble.
 
 With `--control` the link takes no time for the others.
 """
 
-# Open: N1103
+# Fixed: N1103
 
 import os
 
