@@ -1,6 +1,8 @@
 # F47: A function's forged ARP reply or router advertisement that leaves the exit late is never told
 
-Status: open
+Status: fixed
+
+Ended by [no-silent-exemptions.md](../no-silent-exemptions.md). Test: `late_chatter_sometimes_untold.py`. What follows is from before that.
 
 **Found by.** A tester (a model).
 

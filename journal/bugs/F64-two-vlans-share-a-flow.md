@@ -1,6 +1,8 @@
 # F64: connections with the same addresses and ports in two VLANs share a flow, which is named after one of them
 
-Status: open
+Status: fixed
+
+Ended by [repeats-and-shared-tags.md](../repeats-and-shared-tags.md). Test: `Vlans.F64_*`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
 

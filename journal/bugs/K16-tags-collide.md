@@ -1,6 +1,8 @@
 # K16: Two live connections with one 32-bit tag share a flow, so one's packets are shown under the other's name
 
-Status: open
+Status: fixed
+
+Ended by [repeats-and-shared-tags.md](../repeats-and-shared-tags.md). Test: `Tags.K16_*`. What follows is from before that.
 
 **Found by.** The project's own documents.
 

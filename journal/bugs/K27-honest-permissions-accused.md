@@ -2,6 +2,8 @@
 
 Status: fixed
 
+SCTP's ports in fragments are now of unknown contents, and not accused: [lookalikes-as-families.md](../lookalikes-as-families.md). Test: `Pieces.K27_*`. What follows is from before that.
+
 **Found by.** The project's own manual, which stated it as a limit.
 
 **How it showed.** Each was a `modify` at an honest function.

@@ -1,6 +1,8 @@
 # K8: on a chain with a plain point, a link may inject, drop or alter IGMP, MLD, LLDP and the like unseen, and ARP too if the points have a `mac`
 
-Status: open
+Status: fixed
+
+Ended by [no-silent-exemptions.md](../no-silent-exemptions.md). Tests: `link_talk_is_unseen.py` and `LinkTalk.K8_*`. What follows is from before that.
 
 **Found by.** The project's own manual, which states it as a limit.
 

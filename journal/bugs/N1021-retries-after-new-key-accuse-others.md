@@ -1,6 +1,8 @@
 # N1021: one new key behind a slow hop makes all later traffic read `drop`
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Tests: `SlowHops.N1021_*` and `retries_after_new_key_accuse_others.py`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs.
 

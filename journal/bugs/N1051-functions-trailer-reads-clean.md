@@ -1,6 +1,8 @@
 # N1051: bytes that a function adds after the IP packet read clean
 
-Status: open
+Status: fixed
+
+Ended by [no-silent-exemptions.md](../no-silent-exemptions.md). Test: `function_appends_trailer_clean.py`. What follows is from before that.
 
 **Found by.** A reviewer (a model), who was asked to hold a sentence of the manual against the brief, and then showed it on the real programs.
 

@@ -1,6 +1,8 @@
 # N1063: an honest NAT is accused if it gives out the port of a lookalike that it still holds
 
-Status: open
+Status: fixed
+
+Ended by [lookalikes-as-families.md](../lookalikes-as-families.md). Test: `nat_port_of_far_lookalike_accused.py --few`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs. It shows with and without the undone fix of [N972](N972-nat-among-many-lookalikes.md).
 

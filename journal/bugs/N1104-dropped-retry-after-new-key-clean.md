@@ -1,6 +1,8 @@
 # N1104: after a new key, a dropped retry's block is clean or intact
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `dropped_retry_after_new_key_clean.py`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs.
 

@@ -1,6 +1,8 @@
 # N1105: after a new key, the last copy of a keepalive on a slow link reads `inject`
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `keepalive_ends_as_inject_after_new_key.py`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs.
 

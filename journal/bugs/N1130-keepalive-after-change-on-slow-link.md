@@ -1,6 +1,8 @@
 # N1130: after a change of settings, a harmed keepalive on a slow link reads clean or intact
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `keepalive_after_new_key_clean.py`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The two cases that were left are now of unknown contents, and not accused: [lookalikes-as-families.md](../lookalikes-as-families.md). Tests: `Pieces.N346_*`. What follows is from before that.
+
 **Found by.** A tester (a model), on this round's fixes. Its figures are not our own runs.
 
 **How it showed.** 10 of 10 read `modify`, whether it cut, joined or passed the fragments. `9bb1a7a` has it too.
@@ -18,6 +20,6 @@ By the code, two cases are still accused: options that change their length in a 
 whose copy was given up before its connection's offset was known.
 
 **Test.** `tests/bugs/verdicts/shifted_fragments_accused.py`, and in `Pieces`: `ASegmentInFragmentsMayBeNormalized`,
-`ASegmentInFragmentsKeepsItsOffsetAndTheRestOfItsHeader`, `AFirstFragmentsOptionsCannotGrowAlone` and `UdpLiteMayBeTranslatedButNotSpoilt`.
+`ASegmentInFragmentsKeepsItsOffsetAndTheRestOfItsHeader`, `AFirstFragmentWhoseOptionsGrowIsNeverAllowed` and `UdpLiteMayBeTranslatedButNotSpoilt`.
 
 **Cost.** Up to four more short searches for a TCP packet that nothing else ties. Not measured.

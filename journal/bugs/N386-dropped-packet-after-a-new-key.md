@@ -1,6 +1,8 @@
 # N386: a packet that is held for over 3 s past a change of settings can read `inject`
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `HeldPackets.N386_*`. It still takes a gap to change a path or a permission. What follows is from before that.
 
 **Found by.** The tester (a model) who found [N385](N385-late-packet-after-a-new-key.md). A developer (a model) found the translated case, in the simulator,
 and a later tester on the real programs (`tests/bugs/verdicts/held_packet_still_reads_inject.py --nat`).

@@ -1,6 +1,8 @@
 # N387: a blocked packet that comes out after its witness's restart can read `inject`
 
-Status: open
+Status: fixed
+
+The core remembers what was blocked, and excuses what a restarted witness cannot tie: [new-keys.md](../new-keys.md). Tests: `HeldPackets.N387_*` and `held_packet_still_reads_inject.py`. What follows is from before that.
 
 **Found by.** A developer (a model), in the simulator, while fixing [N385](N385-late-packet-after-a-new-key.md). A tester (a model) showed the quiet cases on the real programs.
 

@@ -1,6 +1,8 @@
 # N405: after a witness's restart, a normalizer is accused if payloads repeat
 
-Status: open
+Status: fixed
+
+Ended by [lookalikes-as-families.md](../lookalikes-as-families.md). Test: `restart_makes_normalizer_accused.py --fragments`. What follows is from before that.
 
 **Found by.** A tester (a model).
 

@@ -1,6 +1,8 @@
 # N407: a stateless NAT is accused if it translates a third host's address in that host's error
 
-Status: open
+Status: fixed
+
+Ended by [lookalikes-as-families.md](../lookalikes-as-families.md). The error cannot be checked, and is of unknown contents. Test: `Errors.ThatCannotBeCheckedForAConnectionsFirstPacket`. What follows is from before that.
 
 **Found by.** A developer (a model), as a limit of the fix of N382.
 

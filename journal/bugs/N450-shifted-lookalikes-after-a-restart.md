@@ -1,6 +1,8 @@
 # N450: after a witness's restart, a function that shifts sequence numbers is accused if payloads repeat
 
-Status: open
+Status: fixed
+
+Ended by [lookalikes-as-families.md](../lookalikes-as-families.md). Test: `Misses.NorIsOneThatIsShifted`. What follows is from before that.
 
 **Found by.** A developer (a model), as a limit of the fix of [N405](N405-restart-makes-normalizer-accused.md).
 

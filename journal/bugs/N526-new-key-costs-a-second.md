@@ -1,6 +1,8 @@
 # N526: a new key leaves about a second without a clean verdict, where the manual says half
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `Changes.ANewKeyOpensNoGapBehindASlowLink`. What follows is from before that.
 
 **Found by.** A tester (a model) suspected it, and a developer (a model) showed it on the real command.
 

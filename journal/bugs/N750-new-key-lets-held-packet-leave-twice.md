@@ -1,6 +1,8 @@
 # N750: for 30 s after a new key, a held packet can leave a NAT twice without a finding
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `held_packet_still_leaves_twice.py`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs.
 

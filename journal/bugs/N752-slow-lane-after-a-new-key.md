@@ -1,6 +1,8 @@
 # N752: after a new key, packets that a function holds for 700 ms while others pass read `late_or_injected`
 
-Status: open
+Status: fixed
+
+Ended by [new-keys.md](../new-keys.md). Test: `NewKeys.N752_*`. What follows is from before that.
 
 **Found by.** A developer (a model), in a played chain, while testing [N750](N750-new-key-lets-held-packet-leave-twice.md). It was not tried on the real programs.
 

@@ -1,6 +1,8 @@
 # N972: among many lookalikes, a live NAT's packet is tied to one that it dropped
 
-Status: open
+Status: fixed
+
+Ended by [lookalikes-as-families.md](../lookalikes-as-families.md). The blocks are of unknown contents, and the drop is a stray. Test: `nat_among_lookalikes_misplaces_drop.py`. What follows is from before that.
 
 **Found by.** A tester (a model), on the real programs. Its scripts were lost with its machine, so a developer (a model) rebuilt the case from its summary. The original was not rerun.
 

@@ -1,6 +1,8 @@
 # N974: if a live NAT changes ports and may drop, a datagram can be tied to another connection's lookalike
 
-Status: open
+Status: fixed
+
+Ended by [lookalikes-as-families.md](../lookalikes-as-families.md). Test: `Lookalikes.ADroppedKeepaliveSharesItsFamilyWithAnyThatMayLeaveInItsPlace`. What follows is from before that.
 
 **Found by.** A developer (a model), in a played function, while trying to fix [N972](N972-nat-among-many-lookalikes.md), which is open too. There the NAT keeps ports, and it takes more than 16 lookalikes. Here two suffice.
 

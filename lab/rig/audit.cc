@@ -213,8 +213,9 @@ class Auditor {
     uint32_t most = 0;
     for (const size_t packet : blocks_.packets_of(block)) {
       const CopyGroup& group = copies_.of(packet);
-      least += group.blocked && group.packets == 1 && !group.may_cancel;
-      most += group.blocked;
+      const bool is_anonymous = history_.packets[packet].renumbered;
+      least += group.blocked && group.packets == 1 && !group.may_cancel && !is_anonymous;
+      most += group.blocked || is_anonymous;
     }
     return verdicts_[block].policy_drops >= least && verdicts_[block].policy_drops <= most;
   }
@@ -271,7 +272,8 @@ class Auditor {
   bool met_trouble(const CopyGroup& copies, const History::Packet& packet) const {
     return may_have_been_blind(copies.first) ||
            std::ranges::any_of(history_.allowances, [&](const History::Allowance& lapse) {
-             return lapse.from <= packet.last_seen + kVerifierSlack && copies.first <= lapse.to + kLongestWait;
+             return lapse.from <= packet.last_seen + kVerifierSlack &&
+                    copies.first <= lapse.to + kLongestWait;
            });
   }
 
@@ -353,7 +355,8 @@ void print_if_asked(std::vector<std::string> lines, const std::vector<Verdict>& 
   if (std::getenv("CW_VERBOSE") == nullptr) return;
   for (Verdict verdict : verdicts) {
     const std::vector<Finding> findings = std::exchange(verdict.findings, {});
-    lines.push_back(fmt::format("{} [from {}]", format_line("", verdict, false), format_time(verdict.first_time)));
+    lines.push_back(
+        fmt::format("{} [from {}]", format_line("", verdict, false), format_time(verdict.first_time)));
     for (const Finding& finding : findings) lines.back() += "\n    " + format_findings({finding});
   }
   std::ranges::stable_sort(lines, {}, [](const std::string& line) { return line.substr(0, line.find(' ')); });

@@ -91,6 +91,9 @@ void SimPath::send(const Offer& offer, uint32_t serial, std::optional<Tamper> ta
   const Tag tag = digester_.digest(Bytes(flight.datagram).subspan(packet::kVxlanSize)).tag;
   history_.packets.push_back({offer.connection(), tag, serial});
   history_.packets.back().unlogged = bypasses;
+  history_.packets.back().renumbered =
+      std::ranges::count(layout_.functions, Translation::kEverything, &FunctionSettings::translation) > 0 &&
+      packet::Shape(packet::parse(Bytes(flight.datagram).subspan(packet::kVxlanSize))).size == 0;
   if (bypasses) return enter_link({0, 1}, std::move(flight));
   enter_tap(0, tap::Side::kIn, std::move(flight));
 }

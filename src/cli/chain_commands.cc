@@ -48,6 +48,7 @@ struct NewChain {
   std::string flows = "auto";
   std::optional<std::string> max_delay;
   std::optional<uint32_t> mac_bits;
+  bool no_link_talk = false;
 };
 
 Result<pb::FunctionSpec*> function_named(pb::ChainSpec& spec, std::string_view name) {
@@ -111,6 +112,7 @@ Result<pb::ChainSpec> spec_from(const NewChain& flags) {
     if (!delay) return delay.error();
     control::set_max_delay(spec, *delay);
   }
+  if (flags.no_link_talk) spec.set_link_talk(false);
   if (flags.mac_bits) spec.set_mac_bits(*flags.mac_bits);
   if (const Status added = add_functions(flags, spec); !added) return added.error();
   return spec;
@@ -143,10 +145,14 @@ void add_add(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_option("--may-send", flags->may_send, "A function that may send packets of its own")
       ->allow_extra_args(false);
-  command.add_option("--allow", flags->allow, "NAME=WHAT[,WHAT]: a function may do nat, normalize or reject")
+  command
+      .add_option("--allow", flags->allow,
+                  "NAME=WHAT[,WHAT]: a function may do nat, normalize, reject, link_talk or trailer")
       ->allow_extra_args(false);
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
+  command.add_flag("--no-link-talk", flags->no_link_talk,
+                   "Check the links' own frames, such as IGMP and LLDP, like any others");
   command.add_option("--mac-bits", flags->mac_bits,
                      "An altered block passes with odds of 2^-this; default 32");
   on_operator_run(command, [flags](OperatorClient& client) -> Result<int> {
@@ -241,7 +247,7 @@ void add_insert_function(CLI::App& command) {
   command.add_flag_callback(
       "--may-send", [function] { function->set_may_send(true); }, "It may send packets of its own");
   add_list_option(command, "--allow", function->mutable_allow(),
-                  "WHAT[,WHAT]: it may do nat, normalize or reject")
+                  "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk or trailer")
       ->delimiter(',');
   on_operator_run(command, [=](OperatorClient& client) {
     return client.change("POST", chain->path("/functions") + "&before=" + http::escape(*before),

@@ -88,6 +88,7 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_flows(spec.flows());
   chain.set_max_delay_us(spec.has_max_delay_us() ? spec.max_delay_us() : kMaxDelayUs.usual);
   chain.set_mac_bits(spec.has_mac_bits() ? spec.mac_bits() : kMacBits.usual);
+  chain.set_no_link_talk(spec.has_link_talk() && !spec.link_talk());
   chain.set_egress_address(spec.egress_address());
 
   Status found = resolve_tap(spec.tagger(), pb::NodeSpec::TAGGER, find_node, *chain.mutable_tagger());
@@ -143,6 +144,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   spec.set_flows(chain.flows());
   spec.set_max_delay_us(chain.max_delay_us());
   spec.set_mac_bits(chain.mac_bits());
+  if (chain.no_link_talk()) spec.set_link_talk(false);
   for (const pb::Function& function : chain.functions()) {
     pb::FunctionSpec& added = *spec.add_functions();
     added.set_name(function.name());
@@ -170,6 +172,7 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
   compare("max_delay", format_duration(before.max_delay_us() * kMicrosecond),
           format_duration(after.max_delay_us() * kMicrosecond));
   compare("mac_bits", before.mac_bits(), after.mac_bits());
+  compare("link_talk", !before.no_link_talk(), !after.no_link_talk());
   if (before.tagger().SerializeAsString() != after.tagger().SerializeAsString()) {
     changes.emplace_back("tagger moved");
   }

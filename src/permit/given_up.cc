@@ -6,7 +6,7 @@ namespace cw::packet {
 namespace {
 
 // What a mark says that there was.
-enum Mark : uint8_t { kStream, kPage, kWhole, kFirstFragment, kDatagram };
+enum Mark : uint8_t { kStream, kPage, kWhole, kFirstFragment, kDatagram, kTcpStart };
 
 constexpr uint64_t kAnySource = 0;
 constexpr uint32_t kPageSize = 4096;
@@ -35,6 +35,7 @@ void GivenUp::add(const Held& packet, Nanos now) {
       marks_.add(combined(kPage, page, shape.connection), packet.time);
   }
   if (is_datagram && !shape.follows) mark(shape.fragment ? kFirstFragment : kWhole, shape.opening);
+  if (is_datagram && !shape.follows && shape.ends.proto == kTcp) mark(kTcpStart, shape.fragment);
   if (shape.fragment || (is_datagram && !packet.is_whole()))
     marks_.add(combined(kDatagram, held_.datagram_of(packet)), packet.time);
 
@@ -60,6 +61,10 @@ bool GivenUp::has_stream(const Keyed& left, const Translations::Way* way) const 
 // A packet that is joined can use only a first fragment's mark, so a fragment takes that last.
 bool GivenUp::take_opening(const Keyed& left, const Translations::Way* way) {
   const uint64_t source = source_of(left, way);
+  // A sequence offset that is not yet known hides the opening.
+  if (left.ends.proto == kTcp && (way == nullptr || !way->seq_offset))
+    return (left.fragment && marks_.take(combined(kTcpStart, false, source))) ||
+           marks_.take(combined(kTcpStart, true, source));
   return (left.fragment && marks_.take(combined(kWhole, left.opening, source))) ||
          marks_.take(combined(kFirstFragment, left.opening, source));
 }

@@ -83,6 +83,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   if (is_allowed) return take_whole(weigh_lookalikes(*whole, left), left);
   if (std::optional<Tie> tie = excuse(left)) return std::move(*tie);
   if (unchecked) return untied(left);
+  if (const uint32_t count = count_unchecked_fragments(left)) return untied(left, count);
   if (allows(kNormalize) && left.way != nullptr && translations_.doubt_offsets(*left.way)) {
     left.way = nullptr;
     return untied(left);

@@ -208,6 +208,7 @@ class Interior {
   size_t count_fragments(const Held& packet);
   void leave_in_place_of_try(const Held& first);
   const uint64_t* begun_as(const Leaving& left) const;
+  uint32_t count_unchecked_fragments(const Leaving& left);
   bool may_hold_given_up(const Leaving& left);
   Fit fit_datagram(const Held& packet, const Leaving& left) const;
   void learn_datagram(const Held& packet, const Leaving& left);

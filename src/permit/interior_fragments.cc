@@ -12,6 +12,15 @@ constexpr size_t kMostCounted = 64;
 
 bool same_hosts(const Connection& a, const Connection& b) { return a.src == b.src && a.dest == b.dest; }
 
+// A packet's bytes after its TCP or SCTP header, and their place in its datagram.
+std::pair<Bytes, int64_t> payload_of(const Shape& shape, const Parsed& packet) {
+  constexpr size_t kSctpHeader = 12;
+  Bytes data = shape.data;
+  if (shape.ends.proto == kSctp && shape.fragment && !shape.follows)
+    data = data.subspan(std::min(kSctpHeader, data.size()));
+  return {data, fragment_of(packet).offset + packet.body.size() - packet.transport - data.size()};
+}
+
 }  // namespace
 
 // A second first or last piece is another datagram's, with the same id.
@@ -102,6 +111,46 @@ bool Interior::may_hold_given_up(const Leaving& left) {
   held_.each(By::kOpening, held_.key_of(By::kOpening, left, true),
              [&](const Held& first) { return may |= given_up_.has_datagram(held_.datagram_of(first)); });
   return may;
+}
+
+// A checksum over a whole datagram is not followed through new ports in SCTP, or through TCP options of
+// another length, which move all later bytes. So a piece of such a datagram can be known by its payload, and
+// not checked. Returns how many packets that entered it may stand for.
+uint32_t Interior::count_unchecked_fragments(const Leaving& left) {
+  constexpr int kMostOptions = 40;
+  const bool is_tcp = left.ends.proto == kTcp;
+  if (is_tcp ? !allows(kNormalize) : left.ends.proto != kSctp || left.follows || !allows(kNat)) return 0;
+  const auto [ours, our_place] = payload_of(left, left.parsed);
+  uint32_t count = 0;
+  const auto weigh_payload = [&, ours = ours, our_place = our_place](const Held& packet) {
+    const Keyed& shape = packet.shape;
+    if (shape.ends.proto != left.ends.proto || (!allows(kNat) && !same_hosts(shape.ends, left.ends)))
+      return false;
+    const auto [theirs, their_place] = payload_of(shape, packet.parsed);
+    const auto holds_start = [&, theirs = theirs, their_place = their_place](int moved) {
+      const int64_t from = our_place - moved - their_place;
+      if (from < 0 || from >= std::ssize(theirs)) return false;
+      const size_t size = std::min(ours.size(), theirs.size() - from);
+      return std::ranges::equal(ours.first(size), theirs.subspan(from, size));
+    };
+    const auto ports = [](const Parsed& each) { return each.body.subspan(each.transport).first(4); };
+    bool fits = false;
+    if (!is_tcp) {
+      fits =
+          !shape.follows && holds_start(0) && !std::ranges::equal(ports(packet.parsed), ports(left.parsed));
+    } else if (!left.follows) {
+      fits = !shape.follows && our_place != their_place && holds_start(our_place - their_place);
+    }
+    for (int moved = -kMostOptions; is_tcp && left.follows && !fits && moved <= kMostOptions; moved += 4)
+      fits = moved != 0 && holds_start(moved);
+    if (fits) count = std::max<size_t>(count_fragments(packet), 1);
+    return fits;
+  };
+  if (ours.empty()) return 0;
+  held_.each(By::kProtocol, held_.key_of(By::kProtocol, left, true), weigh_payload, kMostCounted);
+  if (count == 0 && left.fragment)
+    held_.each(By::kProtocol, held_.key_of(By::kProtocol, left, false), weigh_payload, kMostCounted);
+  return count;
 }
 
 // Different datagrams may hold the same bytes, so the likeliest are tried first.

@@ -16,11 +16,8 @@ void Log::begin_run(Nanos time) {
 }
 
 void Log::mark_absent(const Sighting& sighting) {
-  open_.absent.push_back({.index = open_.count - 1,
-                          .digest = sighting.digest,
-                          .tag = sighting.tag,
-                          .health = sighting.health,
-                          .envelope = sighting.envelope});
+  open_.absent.push_back(
+      {open_.count - 1, sighting.digest, sighting.tag, sighting.health, sighting.envelope});
 }
 
 void Log::finish() {

@@ -120,18 +120,10 @@ struct Manifest {
 
 // A packet that entered a function which may drop, and had not left it a moment later. See AbsenceLister.
 struct Absent {
-  // Why it may not be one that the function chose to drop.
-  enum class Doubt : uint8_t {
-    kNone,
-    kSilent,    // The function had let nothing out since, though several packets went in.
-    kOverflow,  // The witness lost packets on their way back while it waited for this one.
-  };
-
   uint32_t index = 0;  // Its place in the run.
   Digest digest = 0;
   Tag tag = 0;
   Health health = Health::kHealthy;
-  Doubt doubt = Doubt::kNone;
   Envelope envelope = 0;
 
   bool operator==(const Absent&) const = default;

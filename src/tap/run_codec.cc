@@ -141,8 +141,7 @@ void write_absent(Writer& out, const std::vector<Absent>& absent) {
   out.varint(absent.size());
   uint64_t next = 0;
   for (const Absent& packet : absent) {
-    out.varint((packet.index - next) << 4 | static_cast<uint8_t>(packet.doubt) << 2 |
-               static_cast<uint8_t>(packet.health));
+    out.varint((packet.index - next) << 2 | static_cast<uint8_t>(packet.health));
     out.fixed(packet.digest, kDigestBytes);
     out.fixed(packet.tag, kTagBytes);
     next = packet.index + 1;
@@ -155,9 +154,8 @@ std::vector<Absent> read_absent(Reader& in, uint32_t run_count) {
   uint64_t next = 0;
   for (Absent& packet : absent) {
     const uint64_t head = in.varint();
-    packet.index = next + (head >> 4);
-    packet.doubt = static_cast<Absent::Doubt>(head >> 2 & 3);
-    if (next + (head >> 4) >= run_count || packet.doubt > Absent::Doubt::kOverflow) in.fail();
+    packet.index = next + (head >> 2);
+    if (next + (head >> 2) >= run_count) in.fail();
     packet.health = health_in(head);
     packet.digest = in.fixed(kDigestBytes);
     packet.tag = in.fixed(kTagBytes);

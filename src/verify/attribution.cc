@@ -155,6 +155,15 @@ void Attribution::add_sent(const decide::Extra& extra) {
   notes.extras += block == nullptr ? 1 : 0;
 }
 
+// A NAT's lookalikes are of several connections, so neither the likeliest packet's name nor its flow may be
+// shown.
+bool Attribution::may_be_any_connections(const decide::Finding& found) const {
+  for (size_t point = 1; std::cmp_less_equal(point, found.hop); point += 2) {
+    if (layout_.translates(point) && recovery_.had_lookalikes(point, found.from - kStallLimit)) return true;
+  }
+  return false;
+}
+
 void Attribution::add(const decide::Finding& found, bool is_sequel) {
   Finding finding{.kind = found.kind,
                   .packets = is_sequel ? 0U : 1U,
@@ -166,6 +175,9 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
     finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
   findings_.push_back(
       {std::move(finding), found.packet, found.sure, found.named, found.seen, found.from, found.to});
+  if (found.sure || found.kind == Kind::kInject || !may_be_any_connections(found)) return;
+  findings_.back().packet.reset();
+  findings_.back().needs_name = false;
 }
 
 // A packet that was surely injected is named as it appeared. Any other is named as the tagger sent it, or not

@@ -8,8 +8,8 @@
 
 namespace cw::verify {
 
-// On the timeline: every block that has had its verdict ended by `any`, and by `doubted` unless it is known to
-// have been vouched for.
+// On the timeline: every block that has had its verdict ended by `any`, and by `doubted` unless it is known
+// to have been vouched for.
 struct Told {
   Nanos any = kLongAgo;
   Nanos doubted = kLongAgo;
@@ -52,6 +52,7 @@ class Attribution {
   void add_excused(const decide::Extra& extra);
   void add_sent(const decide::Extra& extra);
   bool try_to_place(LooseFinding& loose, const decide::Core& core);
+  bool may_be_any_connections(const decide::Finding& found) const;
   bool try_to_name(LooseFinding& loose);
   Block* home_of(const LooseFinding& loose);
   bool widen(Block& home, const LooseFinding& loose, Nanos now);

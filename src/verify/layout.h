@@ -29,6 +29,7 @@ class Layout {
   bool may_send(size_t hop) const { return is_function(hop) && functions_[hop / 2].may_send; }
 
   // Whether a packet may have other addresses there than the tagger saw.
+  bool translates(size_t hop) const { return is_function(hop) && functions_[hop / 2].translates; }
   bool is_behind_nat(size_t point) const {
     return std::ranges::any_of(functions_ | std::views::take(point / 2), &Function::translates);
   }

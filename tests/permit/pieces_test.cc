@@ -118,6 +118,53 @@ TEST(Pieces, BytesThatFitInTwoPlacesGiveNone) {
   EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 1400, 50), segment(kInner, 1400, 50, 8000))));
 }
 
+// A datagram of this protocol in fragments, from its header and the same payload.
+std::vector<Frame> fragments_with(uint8_t proto, Frame header) {
+  std::ranges::copy(stream(0, 3000), std::back_inserter(header));
+  Connection hosts = hosts_of(kInner);
+  hosts.proto = kSctp;
+  std::vector<Frame> frames =
+      lab::build_fragments({.connection = hosts, .payload = header, .ip_id = 9}, 1200);
+  for (Frame& frame : frames) frame[kIpAt + 9] = proto;
+  return frames;
+}
+
+Frame tcp_header(size_t options, uint32_t offset = 0) {
+  const Frame bare = segment(kInner, 0, 0, offset);
+  Frame header(bare.begin() + kIpAt + kIpv4Size, bare.begin() + kIpAt + kIpv4Size + kTcpSize);
+  header[12] = (kTcpSize + options) / 4 << 4;
+  header.resize(kTcpSize + options, 1);
+  return header;
+}
+
+TEST(Pieces, N346_OptionsOfAnotherLengthInFragmentsAreNeitherAllowedNorAccused) {
+  for (const bool backwards : {false, true}) {
+    for (const auto& [before, after] : {std::pair(12, 0), {0, 4}}) {
+      std::vector<Frame> out = fragments_with(kTcp, tcp_header(after));
+      if (backwards) std::ranges::reverse(out);
+      EXPECT_EQ(Function(kNormalize).recut(fragments_with(kTcp, tcp_header(before)), out), Counts(0, 0));
+      EXPECT_EQ(Function(kNat).recut(fragments_with(kTcp, tcp_header(before)), out), Counts(0, 3));
+    }
+  }
+  std::vector<Frame> altered = fragments_with(kTcp, tcp_header(0));
+  altered[1][100] ^= 1;
+  EXPECT_EQ(Function(kNormalize).recut(fragments_with(kTcp, tcp_header(12)), altered).second, 1);
+}
+
+TEST(Pieces, N346_NorIsAShiftedSegmentWhoseFragmentsWereGivenUp) {
+  Function function({.allowed = kNormalize, .most_bytes = 1});
+  const Frame whole = segment(kInner, 0, 3000, 500);
+  EXPECT_EQ(function.recut(fragments_with(kTcp, tcp_header(0)), {whole}), Counts(0, 0));
+}
+
+TEST(Pieces, K27_NorAreNewSctpPortsInFragments) {
+  const auto sctp = [](uint8_t port) {
+    return fragments_with(kSctp, {0, port, 0, 9, 1, 2, 3, 4, port, 0, 0, 0});
+  };
+  EXPECT_EQ(Function(kNat).recut(sctp(1), sctp(2)), Counts(2, 0));
+  EXPECT_EQ(Function(kNormalize).recut(sctp(1), sctp(2)).second, 1);
+}
+
 TEST(Pieces, OneThatBeginsWithBytesFromBeforeTheWitnessExcusesThoseThatItHolds) {
   for (const Nanos began : {kSecond, kLongAgo}) {
     Function function({.allowed = kNormalize, .began = began});
@@ -303,13 +350,16 @@ TEST(Pieces, TwoDatagramsCannotLeaveAsOne) {
 }
 
 // Its second fragment would overlap the first.
-TEST(Pieces, AFirstFragmentsOptionsCannotGrowAlone) {
+TEST(Pieces, AFirstFragmentWhoseOptionsGrowIsNeverAllowed) {
   const Frame whole = segment(kInner, 0, 1200);
   Frame grown = in_fragments(whole, 800, 1)[0];
   grown.insert(grown.begin() + kIpAt + 40, 8, 0);
   grown[kIpAt + 32] = 7 << 4;
   store_be16(&grown[kIpAt + 2], grown.size() - kIpAt);
-  EXPECT_EQ(Function(kNormalize).recut(in_fragments(whole, 800, 1), {grown}).second, 1);
+  // Until its datagram has left whole, nothing shows that the later bytes do not move too.
+  Function function(kNormalize);
+  function.recut(in_fragments(whole, 800, 1), {});
+  EXPECT_EQ(function.leave(grown).kind, kForgotten);
 }
 
 Frame udp_lite(const Connection& ends) {

@@ -98,13 +98,12 @@ class Maker {
     if (coin()) run.sum = random_() & kSumMask;
     if (coin()) run.envelopes = random_() & kSumMask;
     if (coin()) run.header = random_() & kHeaderMask;
+    if (coin()) run.link_talk = word();
     if (coin()) run.manifest = manifest();
     if (coin()) run.manifest.arrivals = arrivals(run.count);
     uint32_t index = 0;
-    run.absent = list([&] {
-      return Absent{index += 1 + below(2), packet().digest,         word(),
-                    Health(below(3)),      Absent::Doubt(below(3)), envelope()};
-    });
+    run.absent = list(
+        [&] { return Absent{index += 1 + below(2), packet().digest, word(), Health(below(3)), envelope()}; });
     if (coin()) std::generate_n(std::back_inserter(run.sightings), run.count, [&] { return packet(); });
     return run;
   }

@@ -23,6 +23,54 @@ TEST_F(PullServiceTest, FirstNewsStartsTheLogAndAPullClosesTheRun) {
   EXPECT_EQ(answer.through, 2000);
 }
 
+// The log has one run, and is then followed by one of version 4, which has one too.
+class RetiredLogTest : public PullServiceTest {
+ protected:
+  RetiredLogTest() {
+    puller.subscribe({{1}});
+    log.add(sighting(9, 1000), {});
+    logs.retire({1}, 0, 2000);
+    next = &logs.begin({1}, 4, 2000);
+    next->set_seamless();
+    next->add(sighting(8, 3000), {});
+  }
+
+  LogId old_id = log.id();
+  Log* next = nullptr;
+};
+
+TEST_F(RetiredLogTest, IsReadToItsEndBeforeTheNextBegins) {
+  const PullAnswer last = puller.pull(4000);
+  EXPECT_THAT(last.news.at(0).runs.at(0).sightings, ElementsAre(sighting(9, 1000)));
+  EXPECT_EQ(last.news[0].through, 0);
+  EXPECT_TRUE(last.more);
+  const PullAnswer first = puller.pull(5000);
+  EXPECT_EQ(first.news.at(0).start, (LogStart{next->id(), 4, 0, 2000, 0, true}));
+  EXPECT_THAT(first.news[0].runs.at(0).sightings, ElementsAre(sighting(8, 3000)));
+}
+
+TEST_F(RetiredLogTest, IsFoundByItsVersionAndOtherwisePassedOver) {
+  Puller named(service, 2);
+  EXPECT_EQ(named.pull(4000, {.subscribe = {{.key = {1}, .settings_version = 3}}}).news.at(0).start->log,
+            old_id);
+  Puller latest(service, 3);
+  EXPECT_EQ(latest.subscribe({{1}}, 4000).news.at(0).start, (LogStart{next->id(), 4, 0, 2000}));
+}
+
+TEST_F(RetiredLogTest, AnswersQuestionsUntilARunOfTheNextIsReleased) {
+  const Pull ask{.questions = {{{1}, old_id, 0}}};
+  puller.pull(4000, {.release = {{{1}, next->id(), 0}}});
+  EXPECT_EQ(puller.pull(5000, ask).evidence.at(0).details.size(), 1);
+  puller.pull(6000, {.release = {{{1}, next->id(), 1}}});
+  EXPECT_TRUE(puller.pull(7000, ask).evidence.at(0).details.empty());
+  EXPECT_EQ(logs.bytes(), 0);
+}
+
+TEST_F(RetiredLogTest, LeavesAGapIfItsTimeIsUpUnread) {
+  logs.expire(2000 + Logs::kRetiredLife);
+  EXPECT_EQ(puller.pull(4000).news.at(0).start, (LogStart{next->id(), 4, 0, 2000}));
+}
+
 TEST_F(PullServiceTest, IdleChainsBringNoNews) {
   std::vector<LogKey> keys;
   for (ChainId id = 2; id < 10'000; ++id) keys.push_back(logs.begin({id}, 1, 0).key());

@@ -21,8 +21,8 @@ TaggerRig::TaggerRig(pb::FlowPolicy flows, const TaggerOptions& options)
         departures.push_back(departure);
       }) {}
 
-void TaggerRig::send(uint32_t connection, Nanos now) {
-  packet::Digested packet{.digest = digests_() & kDigestMask,
+void TaggerRig::send(uint32_t connection, Nanos now, std::optional<Digest> contents) {
+  packet::Digested packet{.digest = (contents ? *contents * 0x9e3779b97f4a7c15 : digests_()) & kDigestMask,
                           .tag = connection * 0x9e3779b1,
                           .connection = {.src_port = static_cast<uint16_t>(connection % 1000), .family = 4}};
   packet::store(packet.connection.src.data(), connection / 1000);

@@ -33,7 +33,8 @@ class TaggerRig : RunSink {
 
   // Connections with the same `connection / 1000` are between the same two hosts. A multiple of 1000 is
   // their fragments.
-  void send(uint32_t connection, Nanos now);
+  // Packets with the same `contents` are identical; without, each is unlike any other.
+  void send(uint32_t connection, Nanos now, std::optional<Digest> contents = std::nullopt);
   void send_steadily(uint32_t first_connection, uint32_t connections, Nanos gap, Nanos from, Nanos to);
   void wait_until(Nanos now) { replay_.run_until(now); }
   void finish(Nanos now);

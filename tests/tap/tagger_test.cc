@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include <set>
 
 #include "tests/tap/tagger_rig.h"
@@ -119,6 +121,43 @@ TEST(Tagger, ATrickleGoesBackToThePool) {
   EXPECT_EQ(rig.tagger.stats().flows, 1);
   rig.send_steadily(1, 1, kSecond, 2 * kSecond, 12 * kSecond);
   EXPECT_EQ(rig.tagger.stats().flows, 0);
+}
+
+TEST(Tagger, ATrickleThatRepeatsPacketsKeepsItsFlowUntilItStops) {
+  TaggerRig rig;
+  for (Nanos second = 0; second < 12; ++second) {
+    rig.send(1, second * kSecond, 1 + second % 2);
+    rig.send_steadily(1000 * (second + 1), 100, 10 * kMillisecond, second * kSecond, (second + 1) * kSecond);
+  }
+  EXPECT_EQ(rig.tagger.stats().flows, 1);
+  rig.send_steadily(50'000, 1 << 20, 10 * kMillisecond, 12 * kSecond, 17 * kSecond);
+  EXPECT_EQ(rig.tagger.stats().flows, 0);
+  rig.finish(17 * kSecond);
+  EXPECT_EQ(own_flows(rig), 1);
+  EXPECT_EQ(std::ranges::count(rig.blocks, kFirstOwnFlow, &TaggerRig::Block::flow), 10);
+}
+
+TEST(Tagger, NearlyEveryRetryStaysOutOfThePool) {
+  constexpr uint32_t kQueries = 10'000;
+  constexpr uint32_t kRetryAfter = 500;
+  TaggerRig rig;
+  for (uint32_t nth = 1; nth <= kQueries; ++nth) {
+    rig.send(nth, nth * 2 * kMillisecond, nth);
+    if (nth > kRetryAfter && nth % 50 == 0)
+      rig.send(nth - kRetryAfter, nth * 2 * kMillisecond, nth - kRetryAfter);
+  }
+  rig.finish(21 * kSecond);
+  EXPECT_THAT(own_flows(rig), testing::AllOf(testing::Ge(180), testing::Le(190)));
+}
+
+TEST(Tagger, AFloodHidesNoStreamOfCopiesForLong) {
+  TaggerRig rig;
+  for (Nanos now = 0; now < 8 * kSecond; now += 100 * kMillisecond) {
+    rig.send(1, now, 1);
+    rig.send_steadily(1000 + now / (10 * kMicrosecond), 1 << 20, 10 * kMicrosecond, now,
+                      now + 100 * kMillisecond);
+  }
+  EXPECT_EQ(rig.tagger.stats().flows, 1);
 }
 
 TEST(Tagger, SteadyBlocksAreLongAndAStoppedOneClosesAtTheNextRound) {

@@ -61,7 +61,6 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
       for (const tap::Run& run : news.runs) {
         logged[static_cast<size_t>(news.key.side)] += run.count;
         for (const tap::Absent& each : run.absent) {
-          doubts.push_back(each.doubt);
           envelopes.push_back(each.envelope);
         }
       }
@@ -80,7 +79,6 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
   pb::Chain chain;
   uint64_t sequence = 0;
   std::array<size_t, 2> logged{};
-  std::vector<tap::Absent::Doubt> doubts;
   std::vector<Envelope> envelopes;  // Of those absent.
 };
 
@@ -92,7 +90,7 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
   }
   pull_until_complete();
   EXPECT_THAT(logged, testing::ElementsAre(5000, 4995));
-  EXPECT_EQ(doubts, std::vector(5, tap::Absent::Doubt::kNone));
+  EXPECT_EQ(envelopes.size(), 5);
   EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
 }
 

@@ -88,6 +88,8 @@ void TapNode::report(io::Metrics& metrics) {
     metrics.counter("chainwitness_tap_lost_total", "Packets that the tap itself lost.", count,
                     {{"cause", cause}});
   }
+  metrics.counter("chainwitness_tap_link_talk_total", "The links' own frames that passed unchecked.",
+                  stats.tap.link_talk);
   for (const auto& [cause, count] : {std::pair{"unknown_vni", stats.tap.unknown_vni},
                                      {"malformed", stats.tap.malformed},
                                      {"bad_checksum", stats.pump.discarded + kernel.ring.damaged},

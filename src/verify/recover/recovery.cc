@@ -462,7 +462,10 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
 
 void Recovery::read_ties(const Source& source, bool is_new) {
   const tap::Ties& ties = source.log.runs().front().summary.ties;
-  if (source.id.point % 2 == 1) return name_families(ties, packets_);
+  if (source.id.point % 2 == 1) {
+    sources_[source.id.point].last_lookalike = source.latest;
+    return name_families(ties, packets_);
+  }
   untie(ties, code_of(source.keys[source.log.cursor().life].own), code_of(renamer_.key()), packets_);
   const int hop = source.id.point - 1;
   for (const Remark& remark : std::exchange(packets_.remarks, {})) {
@@ -553,6 +556,10 @@ std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& pa
   const Given::Run* run = tagger.given.holding(packet.place);
   if (run == nullptr) return std::optional<Connection>();
   return tagger.given.name(packet.connection, run->bounds, tagger.log);
+}
+
+bool Recovery::had_lookalikes(size_t point, Nanos since) const {
+  return sources_[point].last_lookalike >= since;
 }
 
 Permissions Recovery::lacks(size_t hop, Tag tag) const {

@@ -140,6 +140,10 @@ class Recovery {
   std::optional<std::optional<Connection>> name(size_t point, Tag tag, Nanos lo, Nanos hi);
   std::optional<std::optional<Connection>> name(const decide::Packet& packet);  // As the tagger sent it.
 
+  // Whether packets that differ have entered the function after that point as one family, at or after this
+  // time.
+  bool had_lookalikes(size_t point, Nanos since) const;
+
   // What would have allowed the function of that hop to do what it has lately done to this connection, if
   // anything.
   Permissions lacks(size_t hop, Tag tag) const;
@@ -172,7 +176,8 @@ class Recovery {
     Given given;
     std::vector<Renamer::Keys> keys;  // By life.
     Nanos latest = kLongAgo;          // The highest bound so far.
-    RunId read_from;                  // By the last place().
+    Nanos last_lookalike = kLongAgo;
+    RunId read_from;  // By the last place().
     bool waits_for_below = false;
     bool held_back = false;  // It could have gone on.
 

@@ -1,21 +1,25 @@
-"""The last link injects IGMP reports at a plain exit. They reach the server, and no verdict tells of them.
+"""The last link injects IGMP reports at a plain exit. They reach the server, so the verdicts must count them.
 
-With --control the same packets have another protocol number.
+With --checked the chain allows no link talk, and they must be findings. With --control the same packets have another protocol number.
 """
 
-# Open: K8
+# Fixed: K8
+# Fixed: K8 --checked
 
 import socket
 import struct
+import sys
 import time
 from datetime import datetime
 
-from net import CLIENT, CONTROL, Cluster, Job, chain, checksum, findings, is_told, main, network, sink, tally, trickle
+from net import CLIENT, CONTROL, Cluster, Job, chain, checksum, findings, main, network, sink, tally, trickle
+
+CHECKED = "--checked" in sys.argv
 
 
 def test():
     network()
-    cluster = Cluster(chain())
+    cluster = Cluster(chain(more="link_talk = false" if CHECKED else ""))
     began = time.time()
     jobs = [Job("server", sink), Job("client", trickle, 4)]
     hosts = socket.inet_aton(CLIENT) + socket.inet_aton("224.0.0.22")
@@ -31,7 +35,9 @@ def test():
     # A witness that attaches after the tagger leaves a record of that time, which tells of no injection.
     verdicts = [v for v in cluster.verdicts(wait=2) if datetime.fromisoformat(v["last_time"]).timestamp() >= began]
     assert verdicts
-    return not is_told(verdicts), f"verdicts {tally(verdicts)}, findings {findings(verdicts)}"
+    counted = sum(verdict.get("link_talk", 0) for verdict in verdicts)
+    told = bool(findings(verdicts)) if CHECKED or CONTROL else counted >= 3 and not findings(verdicts)
+    return not told, f"verdicts {tally(verdicts)}, findings {findings(verdicts)}, link talk {counted}"
 
 
 main(test)

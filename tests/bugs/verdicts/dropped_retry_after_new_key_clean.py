@@ -6,7 +6,7 @@ the old key, so it has no group to keep open, and the retry takes its arrival.
 With `--unique` the other packets are all different. With `--control` the key stays.
 """
 
-# Open: N1104
+# Fixed: N1104
 
 import sys
 

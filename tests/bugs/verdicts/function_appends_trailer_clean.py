@@ -3,7 +3,7 @@
 No block may be clean or intact. Control: the link after the function adds them.
 """
 
-# Open: N1051
+# Fixed: N1051
 
 from rig import CONTROL, Chain, Rig, findings, main, need, outcomes
 

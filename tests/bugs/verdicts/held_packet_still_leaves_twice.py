@@ -5,7 +5,7 @@ With --alike there is no new key, and the five have equal data. The witness cann
 one must be a finding or have unknown contents. With --control each leaves only translated, and is not accused.
 """
 
-# Open: N750
+# Fixed: N750
 # Fixed: N751 --alike
 
 import sys

@@ -6,8 +6,8 @@ With --key the witness restarts and the key is then rotated. With --nat the func
 rotated, with no fault at all. With --control the last of these events is left out.
 """
 # Fixed: N386 --nat
-# Open: N387 --key
-# Open: N387
+# Fixed: N387 --key
+# Fixed: N387
 
 import sys
 

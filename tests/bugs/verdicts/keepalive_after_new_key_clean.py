@@ -4,7 +4,7 @@ Ten seconds later the last link drops one keepalive of each, and its block is cl
 With `--control` the keys stay. With `--lone` there is no other traffic.
 """
 
-# Open: N1130
+# Fixed: N1130
 
 import sys
 from functools import partial

@@ -5,7 +5,7 @@ The keys are rotated. When the keepalives end, 13 s later, the last copy is told
 With `--control` the keys stay.
 """
 
-# Open: N1105
+# Fixed: N1105
 
 from rig import CONTROL, Chain, Rig, findings, main, need, udp
 

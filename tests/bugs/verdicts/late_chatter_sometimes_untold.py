@@ -3,7 +3,7 @@
 Each must be told, but some chains miss one. With `--control` the firewall holds nothing.
 """
 
-# Open: F47
+# Fixed: F47
 
 import os
 from functools import partial

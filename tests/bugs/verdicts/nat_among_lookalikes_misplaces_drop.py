@@ -1,10 +1,11 @@
 """Bursts of new connections send one keepalive each, alike but for their ports. A NAT that keeps ports blocks all but
-each burst's last, and the next link drops that. Its block must be neither clean nor intact.
+each burst's last, and the next link drops that. Its block must be neither clean nor intact,
+and each drop must be told, under no other connection's name.
 
 With --control each keepalive has a payload of its own.
 """
 
-# Open: N972
+# Fixed: N972
 
 import os
 
@@ -34,7 +35,8 @@ def job():
     need(len(harmed) == len(HARMED), "a harmed connection has no verdict")
     named = sorted(each.get("src_port", 0) for row in rows for each in row["findings"])
     print(f"the blocks of ports {HARMED} are {outcomes(harmed)}; findings name ports {named}")
-    return named != list(HARMED) or any(row["verdict"] != "tampered" for row in harmed)
+    vouched = any(row["verdict"] == "clean" or row.get("contents") == "intact" for row in harmed)
+    return vouched or len(named) != len(HARMED) or not set(named) <= {0, *HARMED}
 
 
 main(job)

@@ -1,5 +1,5 @@
 """40 new connections send one keepalive each. An honest NAT forwards all in order, and blocks nothing. It keeps other
-traffic's ports, but adds 30 to these. The next link drops the first one. Its block must be `tampered`.
+traffic's ports, but adds 30 to these. The next link drops the first one. That must be told, and its block not vouched for.
 
 With --control the NAT adds 500, so that no outer port is another's inner one.
 """
@@ -33,7 +33,8 @@ def job():
     need(len(harmed) == len(HARMED), "a harmed connection has no verdict")
     named = sorted(each.get("src_port", 0) for row in rows for each in row["findings"])
     print(f"the blocks of ports {HARMED} are {outcomes(harmed)}; findings name ports {named}")
-    return any(row["verdict"] != "tampered" for row in harmed)
+    vouched = any(row["verdict"] == "clean" or row.get("contents") == "intact" for row in harmed)
+    return vouched or len(named) != len(HARMED) or not set(named) <= {0, *HARMED}
 
 
 main(job)

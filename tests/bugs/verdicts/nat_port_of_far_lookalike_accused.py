@@ -6,7 +6,7 @@ With --control the first gets a port that nobody has inside. With --few there ar
 """
 
 # Fixed: N1061
-# Open: N1063 --few
+# Fixed: N1063 --few
 
 import os
 import sys

@@ -5,7 +5,7 @@ With --control the witness is not restarted. With --distinct the payloads do not
 With --segments or --fragments only that chain is judged.
 """
 # Fixed: N405 --segments
-# Open: N405 --fragments
+# Fixed: N405 --fragments
 
 import os
 import sys

@@ -7,7 +7,7 @@ So are later first tries, whose arrivals then go to their retries, and so it goe
 With `--control` each retry has a new IP id.
 """
 
-# Open: N1021
+# Fixed: N1021
 
 from rig import CONTROL, Chain, Rig, findings, main, need, outcomes, port_of, udp
 

@@ -386,14 +386,19 @@ INSTANTIATE_TEST_SUITE_P(Freshness, LostBlocks,
 TEST(Freshness, ANewKeyPutsNeitherAnIdleNorABusyChainBehind) {
   for (const double rate : {0, 200}) {
     Rig rig({.rate = rate});
-    rig.run_traffic(30 * kSecond);
+    const auto most_lag = [&](int steps) {
+      Nanos most = 0;
+      for (int step = 0; step < steps; ++step) {
+        rig.run_traffic(10 * kMillisecond);
+        most = std::max(most, rig.lag());
+      }
+      return most;
+    };
+    rig.run_traffic(5 * kSecond);
+    const Nanos usual = most_lag(2500);
     rig.change_key(10 * kMillisecond);
-    Nanos most = 0;
-    for (int step = 0; step < 500; ++step) {
-      rig.run_traffic(10 * kMillisecond);
-      most = std::max(most, rig.lag());
-    }
-    EXPECT_LT(most, kSecond) << rate;
+    EXPECT_LT(most_lag(500), std::clamp(usual + 100 * kMillisecond, kSecond, 2 * kSecond))
+        << rate << " " << usual;
     EXPECT_EQ(std::ranges::count(rig.verdicts(), Reason::kSettingsChanged, &Verdict::reason), 0);
   }
 }

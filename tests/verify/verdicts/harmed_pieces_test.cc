@@ -312,7 +312,7 @@ TEST(MissAtAWitness, Open_N162_ARerouteRoundTheNatIsToldOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings, (Counts{{"reroute firewall", 1}})), "");
 }
 
-TEST(Vlans, Open_F64_EachHasItsOwnFlow) {
+TEST(Vlans, F64_AFlowOfTwoIsNamedAfterNeither) {
   PlayedChain chain;
   const Connection ends = make_connection(packet::kUdp, "10.0.0.5", 500, "198.51.100.9", 500);
   chain.send(
@@ -324,8 +324,9 @@ TEST(Vlans, Open_F64_EachHasItsOwnFlow) {
       kGap, 6 * kSecond);
   ASSERT_THAT(chain.findings(), testing::IsEmpty());
   const auto named = std::ranges::count_if(chain.saved().verdicts,
-                                           [](const Verdict& each) { return each.connection.has_value(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named, 2), "");
+                                           [](const Verdict& each) { return each.connection && each.packets > 1; });
+  EXPECT_EQ(named, 0);
+  EXPECT_THAT(chain.saved().verdicts, testing::Contains(testing::Field(&Verdict::mixed, true)));
 }
 
 }  // namespace

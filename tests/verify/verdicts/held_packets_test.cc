@@ -25,7 +25,7 @@ struct Hold {
   bool blocks_all = false;  // Or only this packet.
 };
 
-PlayedChain::Counts findings_of(const Hold& hold) {
+PlayedChain::Counts findings_of(const Hold& hold, uint64_t* late_doubted = nullptr) {
   PlayedChain chain(1, hold.allowed, [](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(true); });
   Random random(1);
   const PlayedChain::Datagram held = PlayedChain::packet(1'000'000, kHeldPort);
@@ -35,6 +35,7 @@ PlayedChain::Counts findings_of(const Hold& hold) {
   const auto at = [&](const std::vector<double>& times, const std::function<void()>& task) {
     for (const double time : times) chain.world.after(static_cast<Nanos>((2 + time) * kSecond), task);
   };
+  const Nanos late = chain.tap(0).steady_wall() + 9 * kSecond;
   at({0}, [&] { chain.send(held); });
   at(hold.new_keys, [&] { chain.rotate_key(random); });
   at(hold.may_reject, [&] { chain.allow("reject"); });
@@ -44,7 +45,12 @@ PlayedChain::Counts findings_of(const Hold& hold) {
   at(hold.leaves_unchanged, [&] { chain.deliver(hold.hop, held); });
   at(hold.forgeries, [&] { chain.deliver(hold.hop, PlayedChain::packet(1'000'001, kHeldPort)); });
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 200, 40 * kSecond);
-  return chain.findings();
+  const PlayedChain::Counts findings = chain.findings();
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    if (late_doubted != nullptr && verdict.flow == kStrayFlow && !verdict.intact && verdict.first_time > late)
+      *late_doubted += verdict.packets;
+  }
+  return findings;
 }
 
 auto one_injection() { return ElementsAre(Pair("inject firewall", 1)); }
@@ -118,8 +124,11 @@ TEST(HeldPackets, OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder) {
     Hold hold{
         .allowed = {"nat"}, .new_keys = {1, 3}, .may_reject = {permitted}, .leaves = {8}, .leaves_to = 81};
     EXPECT_THAT(findings_of(hold), IsEmpty());
+    // A new permission is a gap, after which nobody knows what was blocked. It is then never clean.
     hold.leaves_unchanged = {10};
-    EXPECT_THAT(findings_of(hold), one_injection());
+    uint64_t doubted = 0;
+    EXPECT_THAT(findings_of(hold, &doubted), IsEmpty());
+    EXPECT_EQ(doubted, 2);
     hold.leaves = {};
     EXPECT_THAT(findings_of(hold), IsEmpty());
   }

@@ -211,20 +211,25 @@ std::optional<std::pair<uint16_t, uint16_t>> colliding_ports(uint64_t seed) {
   return std::nullopt;
 }
 
-TEST(Tags, Open_K16_TwoConnectionsWithOneTagHaveAFlowEach) {
+TEST(Tags, K16_NoBlockThatHoldsTwoConnectionsIsNamedAfterOne) {
   uint64_t seed = 1;
   while (seed < 50 && !colliding_ports(seed)) ++seed;
   const std::pair ports = colliding_ports(seed).value();
   PlayedChain chain(seed);
+  const Nanos second_began = chain.tap(0).steady_wall() + 3 * kSecond;
   chain.send(
-      [&](uint32_t nth) { return PlayedChain::packet(nth, nth % 2 == 0 ? ports.first : ports.second); },
-      kMillisecond, 4 * kSecond);
-  chain.findings();
-  std::set<uint64_t> flows;
+      [&](uint32_t nth) {
+        return PlayedChain::packet(nth, nth % 2 == 0 || nth < 3000 ? ports.first : ports.second);
+      },
+      kMillisecond, 8 * kSecond);
+  EXPECT_THAT(chain.findings(), testing::IsEmpty());
+  size_t named = 0;
   for (const Verdict& verdict : chain.saved().verdicts) {
-    if (verdict.connection) flows.insert(verdict.flow);
+    named += verdict.connection ? 1 : 0;
+    if (verdict.flow < kFirstOwnFlow || verdict.last_time < second_began + kMillisecond) continue;
+    EXPECT_TRUE(verdict.mixed && !verdict.connection);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flows.size(), 2), "");
+  EXPECT_GT(named, 0);
 }
 
 TEST(Jamming, Open_K90_WithDenseTamperingLeavesVerdictsOnTime) {
