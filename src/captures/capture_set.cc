@@ -3,6 +3,7 @@
 #include "captures/cut_datagrams.h"
 #include "captures/steady_clock.h"
 #include "captures/time_order.h"
+#include "verify/layout.h"
 
 namespace cw::verify {
 namespace {
@@ -92,8 +93,10 @@ Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
         if (!*read) return {};
         CapturedPacket packet{
             .digested = identify(**read), .clock = (*read)->time, .lost_before = (*read)->lost_before};
-        if (has_entry_ && survey.snapped == 0) return std::optional(packet);
+        const bool has_nat = (allowed_ & kNat) != 0;
+        if (has_entry_ && survey.snapped == 0 && !has_nat) return std::optional(packet);
         const Dissected frame(**read, digester_);
+        if (has_nat) packet.fixed_contents = fixed_contents(frame, (allowed_ & kNormalize) == 0, digester_);
         // Without an entry there is only the MAC, which ends at the IP length.
         packet.doubtful =
             frame.snapped || (!has_entry_ && frame.tail != 0 && (frame.partial || !survey.has_trailers()));
@@ -179,6 +182,7 @@ Status CaptureSet::survey_all(CaptureInput& first, std::vector<CaptureInput>& ca
 Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures,
                         Recording& recording) {
   has_entry_ = entry.has_value();
+  for (const pb::Function& function : recording.chain.functions()) allowed_ |= permissions_of(function);
   if (entry && seal_) {
     if (Status sealed = seal_->check(*entry, digester_); !sealed) return sealed;
   }
@@ -190,10 +194,9 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   // No clock steps back time after time.
   if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
 
-  expect_guesses(recording.chain);
   const bool needs_habits = a_link_may_change(first, captures);
   LinkHabits habits;
-  if (needs_habits || !guesses_.empty()) habits = read_first(first, captures, compared, recording.chain);
+  if (needs_habits) habits = read_first(first, captures, compared, recording.chain);
   Status opened = open_streams(first, captures, compared, recording);
   if (opened && needs_habits) originals_->link_habits = std::move(habits);
   return opened;
@@ -220,19 +223,6 @@ Status CaptureSet::check_nats(const std::vector<CaptureInput>& captures, const p
   return {};
 }
 
-void CaptureSet::expect_guesses(const pb::Chain& chain) {
-  Guesses::Later later;
-  for (int function = chain.functions_size(); function-- > 0;) {
-    const size_t after = 2 * function + 1;
-    const size_t point = has_entry_ ? after + 1 : after;
-    const bool may_drop = chain.functions(function).may_drop();
-    later.all |= uint32_t{1} << (point + 1);
-    if ((permissions_of(chain.functions(function)) & kNat) != 0) guesses_.try_emplace(after, may_drop, later);
-    later.all |= uint32_t{1} << point;
-    later.after_dropper |= uint32_t{may_drop} << point;
-  }
-}
-
 bool CaptureSet::a_link_may_change(const CaptureInput& first,
                                    const std::vector<CaptureInput>& captures) const {
   const auto sum = [&](const CaptureInput& input) { return surveys_.at(input.name).uncovered_sum; };
@@ -242,7 +232,7 @@ bool CaptureSet::a_link_may_change(const CaptureInput& first,
   return false;
 }
 
-// Habits and the outcome of guesses are of the whole capture, so this reconciles all of it once beforehand.
+// Habits are of the whole capture, so this reconciles all of it once beforehand.
 // An error only ends the count: the second reading meets it again.
 LinkHabits CaptureSet::read_first(const CaptureInput& first, const std::vector<CaptureInput>& captures,
                                   size_t compared, const pb::Chain& chain) {
@@ -261,7 +251,6 @@ LinkHabits CaptureSet::read_first(const CaptureInput& first, const std::vector<C
     habits = std::move(originals_->link_habits);
     habits.read_again();
   }
-  for (auto& [after, guesses] : guesses_) guesses.read_again();
   reconcilers_.clear();
   originals_.reset();
   warnings_.resize(warnings);
@@ -275,6 +264,7 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
   Result<FrameSource> originals = dissected(first, nullptr);
   Result<Packets> packets = as_they_are(first);
   if (!originals || !packets) return originals ? packets.error() : originals.error();
+  const Layout layout(recording.chain);
   const size_t skipped = has_entry_ ? 0 : 1;
   originals_.emplace(std::move(*originals), captures.size() - skipped, compared, digester_);
   if (has_entry_) recording.entry = *packets;
@@ -295,7 +285,8 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
            .allowed = i % 2 == 1 ? static_cast<Permissions>(permissions_of(recording.chain.functions(i / 2)) &
                                                             kPacketPermissions)
                                  : Permissions{0},
-           .guesses = guesses_.contains(i) ? &guesses_.at(i) : nullptr});
+           .behind_nat = layout.is_behind_nat(i + 1),
+           .keeps_ids = (allowed_ & kNormalize) == 0});
       if (!packets) return packets.error();
     }
     recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps,

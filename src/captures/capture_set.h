@@ -30,7 +30,6 @@ class CaptureSet {
   Result<const Survey*> survey(CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
   Status check_nats(const std::vector<CaptureInput>& captures, const pb::Chain& chain) const;
-  void expect_guesses(const pb::Chain& chain);
   bool a_link_may_change(const CaptureInput& first, const std::vector<CaptureInput>& captures) const;
   LinkHabits read_first(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,
                         const pb::Chain& chain);
@@ -47,10 +46,10 @@ class CaptureSet {
   std::map<std::string, Survey> surveys_;       // By name.
   std::map<std::string, CaptureInput> inputs_;  // The same, as their surveys left them.
   std::optional<Originals> originals_;
-  std::map<size_t, Guesses> guesses_;  // By the capture after the function.
   std::deque<Reconciler> reconcilers_;
   bool has_entry_ = false;
-  Status status_;  // The first error in reading a FrameSource.
+  Permissions allowed_ = 0;  // To any function.
+  Status status_;            // The first error in reading a FrameSource.
   std::vector<std::string> warnings_;
 };
 

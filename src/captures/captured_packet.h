@@ -32,11 +32,14 @@ struct CapturedPacket {
   bool killed = false;       // Set only in the first capture, without an entry: it could not be delivered.
   uint32_t most_merged = 1;  // The most packets that a frame has held so far.
 
+  // See Lookalikes. If there is a NAT, it is set in the first capture, and wherever a doubt is about them
+  // all.
+  uint64_t fixed_contents = 0;
+
   std::vector<LinkChange> changes;  // Only until the Reconciler has judged them.
 
   Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
   bool only_doubt = false;  // It is not to be logged.
-  std::vector<Digest> lookalikes;  // It may be one of these instead, so the doubt is about them too.
 
   // What a witness would have said of it, just after a function.
   packet::TieKind tie = packet::TieKind::kSame;

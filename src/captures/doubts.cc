@@ -18,29 +18,36 @@ void Doubts::begin_run(const tap::Manifest& manifest) {
   if (wall_offsets_.size() > kMaxOffsets) wall_offsets_.erase(wall_offsets_.begin());  // They only rise.
 }
 
-void Doubts::sent(const CapturedPacket& packet) {
-  sent_[blocks_.block_of(packet.digested.tag)].push_back(packet.digested.digest);
-  if (packet.doubtful) add(packet.digested.digest);
+void Doubts::sent(const CapturedPacket& packet, Nanos time) {
+  std::vector<Digest>& names =
+      sent_.try_emplace(blocks_.block_of(packet.digested.tag), time).first->second.names;
+  names.push_back(packet.digested.digest);
+  if (packet.fixed_contents != 0) names.push_back(packet.fixed_contents);
+  if (packet.doubtful) add(packet.digested.digest, {time});
 }
 
-void Doubts::add(const CapturedPacket& packet, Nanos time) {
-  if (!packet.of_entry) strangers_.add(time - kSlack, time + kSlack);
-  add(packet.part_of != 0 ? packet.part_of : packet.digested.digest);
-  for (const Digest lookalike : packet.lookalikes) add(lookalike);
+void Doubts::add(const Aligner::Placed& placed, Reason reason) {
+  const CapturedPacket& packet = placed.packet;
+  if (!packet.of_entry) strangers_.add(placed.bounds.lo - kSlack, placed.bounds.hi + kSlack);
+  const Doubt doubt{placed.bounds.hi + kSlack, reason};
+  add(packet.part_of != 0 ? packet.part_of : packet.digested.digest, doubt);
+  if (packet.fixed_contents != 0) add(packet.fixed_contents, doubt);
 }
 
 // A packet is placed only once the entry has been read that far, so a digest of no open block is done with.
-void Doubts::add(Digest doubtful) {
+void Doubts::add(Digest doubtful, Doubt doubt) {
   if (digests_.size() >= 2 * kept_digests_ + kLeastKept) {
-    boost::unordered_flat_set<Digest> kept;
-    for (const auto& [block, digests] : sent_) {
-      std::ranges::copy_if(digests, std::inserter(kept, kept.end()),
-                           [&](Digest digest) { return digests_.contains(digest); });
+    boost::unordered_flat_map<Digest, Doubt> kept;
+    for (const auto& [block, sent] : sent_) {
+      for (const Digest name : sent.names) {
+        if (const auto found = digests_.find(name); found != digests_.end()) kept.insert(*found);
+      }
     }
     digests_ = std::move(kept);
     kept_digests_ = digests_.size();
   }
-  digests_.insert(doubtful);
+  Doubt& kept = digests_[doubtful];
+  if (doubt.until > kept.until) kept = doubt;
 }
 
 bool Doubts::overlap(const Spells& spells, const Verdict& verdict) const {
@@ -49,25 +56,35 @@ bool Doubts::overlap(const Spells& spells, const Verdict& verdict) const {
   });
 }
 
-void Doubts::apply(Verdict& verdict) {
-  bool doubtful = false;
+std::optional<Doubts::Cause> Doubts::take_cause(const Verdict& verdict) {
   if (const auto block = sent_.find({verdict.flow, verdict.block}); block != sent_.end()) {
-    doubtful = std::ranges::any_of(block->second, [&](Digest digest) { return digests_.contains(digest); });
+    const Sent sent = std::move(block->second);
     sent_.erase(block);
-  } else {
-    doubtful = overlap(strangers_, verdict);
+    for (const Digest name : sent.names) {
+      const auto found = digests_.find(name);
+      if (found != digests_.end() && sent.first <= found->second.until) return Cause{found->second.reason};
+    }
+  } else if (overlap(strangers_, verdict)) {
+    return Cause();
   }
-  const bool vouched_for =
-      verdict.outcome == Outcome::kClean || (verdict.outcome == Outcome::kUnverifiable && verdict.intact);
-  if (!vouched_for) return;
-  const auto spell = std::ranges::find_if(spells_, [&](const auto& entry) {
-    return (verdict.policy_drops != 0 || !entry.first.of_policy_drops) && overlap(entry.second, verdict);
-  });
-  if (!doubtful && spell == spells_.end()) return;
-  const Cause cause = doubtful ? Cause() : spell->first;
+  for (const auto& [cause, spells] : spells_) {
+    if ((verdict.policy_drops != 0 || !cause.of_policy_drops) && overlap(spells, verdict)) return cause;
+  }
+  return std::nullopt;
+}
+
+void Doubts::apply(Verdict& verdict) {
+  std::optional<Cause> cause = take_cause(verdict);
+  const auto is_excused = [&](const Finding& finding) { return finding.where == excused_; };
+  if (std::erase_if(verdict.findings, is_excused) > 0 && verdict.findings.empty()) {
+    cause = {Reason::kNoEvidence};
+    verdict.blocks_before = verdict.blocks_after = 0;
+  } else if (!cause || (verdict.outcome != Outcome::kClean && !verdict.intact)) {
+    return;
+  }
   verdict.outcome = Outcome::kUnverifiable;
-  verdict.reason = cause.reason;
-  verdict.where = cause.where;
+  verdict.reason = cause->reason;
+  verdict.where = cause->where;
   verdict.intact = false;
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
+#include "base/verdict.h"
 #include "captures/aligner.h"
 #include "captures/block_map.h"
 #include "verify/spells.h"
@@ -23,11 +24,14 @@ class Doubts {
 
   // Call these for each run of the manifest, and between them for each of the entry's packets.
   void begin_run(const tap::Manifest& manifest);
-  void sent(const CapturedPacket& packet);
+  void sent(const CapturedPacket& packet, Nanos time);
   void end_run(const tap::Manifest& manifest) { blocks_.end_run(manifest); }
 
-  // A doubtful packet at a later point, with its time on the timeline.
-  void add(const CapturedPacket& packet, Nanos time);
+  // A doubtful packet at a later point. So are its copies that were sent before it.
+  void add(const Aligner::Placed& placed, Reason reason = Reason::kNotCaptured);
+
+  // The captures cannot prove any deed on this hop.
+  void excuse(std::string hop) { excused_ = std::move(hop); }
 
   // About the blocks of this stretch of the timeline.
   void add(const Cause& cause, Nanos from, Nanos to) { spells_[cause].add(from, to); }
@@ -36,16 +40,27 @@ class Doubts {
   void apply(Verdict& verdict);
 
  private:
-  void add(Digest doubtful);
+  struct Sent {
+    Nanos first = 0;
+    std::vector<Digest> names;  // Of its packets, and of their lookalikes.
+  };
+
+  struct Doubt {
+    Nanos until = kLongAgo;
+    Reason reason = Reason::kNotCaptured;
+  };
+
+  void add(Digest doubtful, Doubt doubt);
+  std::optional<Cause> take_cause(const Verdict& verdict);
   bool overlap(const Spells& spells, const Verdict& verdict) const;
 
   BlockMap blocks_;
-  boost::unordered_flat_map<BlockMap::Block, std::vector<Digest>>
-      sent_;                                   // Of the blocks that await verdicts.
-  boost::unordered_flat_set<Digest> digests_;  // The doubtful ones.
+  boost::unordered_flat_map<BlockMap::Block, Sent> sent_;  // The blocks that await verdicts.
+  boost::unordered_flat_map<Digest, Doubt> digests_;
   size_t kept_digests_ = 0;
   Spells strangers_;  // When doubtful packets passed that the entry does not have.
   std::map<Cause, Spells> spells_;
+  std::optional<std::string> excused_;
   std::set<Nanos> wall_offsets_{0};
 };
 

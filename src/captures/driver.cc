@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/permissions.h"
 #include "captures/capture_stage.h"
 #include "captures/steady_clock.h"
 #include "captures/tagger_stage.h"
@@ -10,6 +11,13 @@
 
 namespace cw::verify {
 namespace {
+
+CaptureStage::Nat nat_at(size_t point, const pb::Chain& chain) {
+  const int function = static_cast<int>(point - 1) / 2;
+  if (function == chain.functions_size() || (permissions_of(chain.functions(function)) & kNat) == 0)
+    return CaptureStage::Nat::kNone;
+  return point % 2 == 1 ? CaptureStage::Nat::kBefore : CaptureStage::Nat::kAfter;
+}
 
 class Driver {
  public:
@@ -21,16 +29,16 @@ class Driver {
   template <typename T>
   std::optional<T> read(const Stream<T>& stream);
   PacketSource steady(const Stream<CapturedPacket>& stream);
-  Stage::Announce announce_after(size_t point);
+  Stage::Context context_of(size_t point);
   Stage& slowest(size_t points) const;
   Nanos extend(size_t points);
   void add_watches(const Recording& recording);
-  void decide();
+  void decide(const std::function<void(const Verdict&)>& emit);
 
   ChainVerifier verifier_;
   Doubts doubts_;
-  CopyGate gate_;
-  FirstLinkWatch first_link_{doubts_, gate_.census()};
+  Lookalikes lookalikes_;
+  FirstLinkWatch first_link_{doubts_};
   std::deque<FunctionWatch> functions_;
   std::unique_ptr<TaggerStage> tagger_;
   std::vector<std::unique_ptr<CaptureStage>> captures_;
@@ -41,29 +49,23 @@ class Driver {
 // The mark says that no other log came before this one, whatever its id.
 Driver::Driver(const Recording& recording)
     : verifier_(recording.chain,
-                {.mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}),
-      gate_(recording.chain, recording.entry != nullptr) {
+                {.bounds_of = [this](size_t point, uint64_t run) { return stages_[point]->bounds_of(run); },
+                 .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
-      verifier_, doubts_, gate_, first_link_, recording.log,
-      [this, &recording] { return read(recording.manifest); },
-      recording.entry ? steady(recording.entry) : nullptr, announce_after(0));
+      context_of(0), first_link_, recording.log, [this, &recording] { return read(recording.manifest); },
+      recording.entry ? steady(recording.entry) : nullptr);
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {
     const size_t point = stages_.size();
     const tap::Role role = point == recording.captures.size() ? tap::Role::kExit : tap::Role::kWitness;
     captures_.push_back(std::make_unique<CaptureStage>(
-        verifier_, doubts_, point, role, capture, steady(capture.packets),
-        [this, point] { return extend(point); }, point == 1 && !recording.entry, announce_after(point)));
-    captures_.back()->watch([this, point](const Aligner::Placed* placed) {
-      if (placed != nullptr) gate_.census().arrived(point, *placed);
-    });
+        context_of(point), role, nat_at(point, recording.chain), capture, steady(capture.packets),
+        [this, point] { return extend(point); }, point == 1 && !recording.entry));
     stages_.push_back(captures_.back().get());
   }
   add_watches(recording);
   // Its packets may be placed where the tagger sent none.
-  if (recording.captures.front().times_unsure)
-    verifier_.add(0, {.kind = tap::Lapse::Kind::kUnlogged, .to = SteadyClock::kLatest, .packets = UINT32_MAX},
-                  0);
+  if (recording.captures.front().times_unsure) doubts_.excuse(Layout(recording.chain).hop_name(0));
 }
 
 void Driver::add_watches(const Recording& recording) {
@@ -96,10 +98,14 @@ PacketSource Driver::steady(const Stream<CapturedPacket>& stream) {
   };
 }
 
-Stage::Announce Driver::announce_after(size_t point) {
-  return [this, point](Landmark landmark) {
+Stage::Context Driver::context_of(size_t point) {
+  const auto announce = [this, point](Landmark landmark) {
     for (const auto& later : std::span(captures_).subspan(point)) later->add(landmark);
   };
+  const auto pass_on = [this, point](Digest digest, Bounds bounds) {
+    if (point < captures_.size()) captures_[point]->enter(digest, bounds);
+  };
+  return {verifier_, doubts_, lookalikes_, point, announce, pass_on};
 }
 
 Stage& Driver::slowest(size_t points) const {
@@ -115,12 +121,12 @@ Nanos Driver::extend(size_t points) {
   return status_ ? slowest(points).covered() : kForever;
 }
 
-void Driver::decide() {
+void Driver::decide(const std::function<void(const Verdict&)>& emit) {
   std::vector<ChainVerifier::Question> questions;
   do {
     for (Verdict& verdict : verifier_.advance()) {
       doubts_.apply(verdict);
-      gate_.hold(std::move(verdict));
+      emit(verdict);
     }
     questions = verifier_.take_questions();
     for (const auto& [point, question] : questions) stages_[point]->answer(question);
@@ -132,11 +138,9 @@ Status Driver::run(const std::function<void(const Verdict&)>& emit) {
   for (Nanos covered = kLongAgo; covered != kForever;) {
     covered = extend(stages_.size());
     if (!status_) break;
-    decide();
-    gate_.census().advance(covered);
-    gate_.release(emit);
+    decide(emit);
+    if (covered != kLongAgo) lookalikes_.forget_before(covered - kLateLimit);
   }
-  if (!status_) gate_.release_those_without_copies(emit);
   return status_;
 }
 

@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -12,7 +11,7 @@
 
 namespace cw::verify {
 
-// A packet whose time on the timeline is known from an earlier point. Its key is its digest, or, where
+// A packet whose time on the timeline is known from an earlier point. Its key is its family, or, where
 // the manifest is all that there is, the marker of the run that it ends.
 struct Landmark {
   uint64_t key = 0;
@@ -23,13 +22,13 @@ struct Landmark {
   Nanos run_first = 0;
   uint32_t run_count = 0;
 
-  // If set, it adds none. It says whether an earlier capture went on to a later copy without this one.
-  std::optional<bool> skipped;
-
   static constexpr bool is_marker(uint64_t key) { return key > kDigestMask; }
 };
 
-// The landmarks that one capture has yet to show. The frontier is the latest that it has shown.
+// Whether one of these rising times is within `tolerance` of `time`.
+bool has_time_near(std::span<const Nanos> times, Nanos time, Nanos tolerance);
+
+// The landmarks that one capture has yet to show. The frontier is the latest that it has surely passed.
 class Landmarks {
  public:
   struct Copies {
@@ -39,30 +38,22 @@ class Landmarks {
 
   void add(Landmark landmark);
 
-  // find() sees only what has been indexed. While packets come in order, index_as_far_as() keeps the
-  // index small enough for the cache: it stops at that digest, or after `latest`.
-  void index_as_far_as(Digest digest, Nanos latest);
-  void index_all();
-  Copies find(Digest digest) const;
+  // find() sees only what has been indexed. Indexing no more than is needed keeps the index in the cache.
+  void index_until(Nanos time);
+  Copies find(uint64_t family, Digest digest) const;
 
-  // The copies between the last that was taken and this one. None if another is within `blur` of it, since
-  // the choice was then by chance.
-  std::span<const Nanos> skipped_by(Landmark landmark, Nanos blur) const;
-  bool was_skipped(Landmark landmark) const { return skipped_.contains({landmark.time, landmark.key}); }
-
-  // Removes a landmark that find() gave, and moves the frontier up to it.
+  // Removes a landmark that find() gave.
   void take(Landmark landmark);
 
-  // The latest copy of it that has been taken; kLongAgo if none has.
-  Nanos last_taken(uint64_t key) const { return times_.at(key).last_taken; }
-
-  // False only if no copy of it has been taken.
-  bool may_have_taken(Digest digest) const { return taken_[digest % taken_.size()]; }
+  // The latest copy of it that has been taken; kLongAgo if none has, or that has been forgotten.
+  Nanos last_taken(uint64_t key) const;
 
   // Moves the frontier up. Landmarks far behind it are forgotten, in time.
   void pass(Nanos time);
 
   Nanos frontier() const { return frontier_; }
+  Nanos earliest() const { return earliest_; }  // These two are of all that have been added.
+  Nanos latest() const { return latest_; }
 
   // Markers are counted apart, since the manifest is read far ahead of the captures.
   size_t digests_ahead() const { return digests_ahead_.size(); }
@@ -75,6 +66,7 @@ class Landmarks {
  private:
   static constexpr Nanos kKeptBehind = 10 * kSecond;
   static constexpr size_t kMinSweepPeriod = 1 << 14;
+  static constexpr size_t kTakenSlots = 1 << 16;
 
   static constexpr ptrdiff_t kMostCopiesBehind = 1024;
 
@@ -82,22 +74,22 @@ class Landmarks {
   struct Times {
     boost::container::small_vector<Nanos, 1> all;
     size_t gone = 0;  // From the front.
-    Nanos last_taken = kLongAgo;
 
     std::span<Nanos> kept() { return std::span(all.data(), all.size()).subspan(gone); }
     std::span<const Nanos> kept() const { return std::span(all.data(), all.size()).subspan(gone); }
   };
 
-  void index_next();
+  void index(Landmark landmark);
   void sweep();
 
   boost::unordered_flat_map<uint64_t, Times> times_;
-  std::deque<Landmark> unindexed_;
+  std::deque<Landmark> unindexed_;  // By rising time.
   std::deque<Nanos> digests_ahead_;
   std::deque<Nanos> markers_ahead_;
-  std::set<std::pair<Nanos, uint64_t>> skipped_;  // By an earlier capture.
-  std::vector<bool> taken_ = std::vector<bool>(1 << 24);
+  std::vector<std::pair<uint64_t, Nanos>> taken_{kTakenSlots, {0, kLongAgo}};
   Nanos frontier_ = kLongAgo;
+  Nanos earliest_ = kForever;
+  Nanos latest_ = kLongAgo;
   size_t adds_until_sweep_ = kMinSweepPeriod;
 };
 

@@ -90,9 +90,7 @@ void Originals::forget_now(size_t point, Nanos before) {
 void Originals::sweep() {
   std::erase_if(all_, [&](const std::shared_ptr<Original>& original) {
     for (size_t point = 1; point < needed_from_.size(); ++point) {
-      // A copy may yet come of one that has a fate.
-      if ((original->awaited_at(point) || !original->fates.empty()) && original->time >= needed_from_[point])
-        return false;
+      if (original->awaited_at(point) && original->time >= needed_from_[point]) return false;
     }
     bytes_ -= bytes_of(*original);
     return true;

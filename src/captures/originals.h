@@ -74,16 +74,6 @@ struct Original {
   std::vector<std::pair<size_t, Uncovered>> uncovered;
   std::vector<LinkChange> changes;
 
-  // What befalls it and its successors. It has one for each NAT at which its tie was a guess.
-  struct Fate {
-    uint32_t taken = 0;
-    bool harmed = false;  // Or held, or copied, or not seen whole.
-  };
-  std::vector<std::shared_ptr<Fate>> fates;
-
-  void note_harm() const {
-    for (const auto& fate : fates) fate->harmed = true;
-  }
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
   Cover* cover_at(size_t at) {
     const auto found = std::ranges::find(covers, at, &Cover::point);

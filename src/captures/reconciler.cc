@@ -92,8 +92,6 @@ bool Reconciler::step() {
     if (!survey_.gaps.cut_off) originals_.read_through(reached_number_ + kMinReach);
     pass_unheard(UINT64_MAX);
     ended_ = true;
-    if (place_.guesses != nullptr)
-      place_.guesses->settle(kForever, std::bind_front(&Reconciler::is_gone, this));
     settle_begun();
     originals_.forget_now(place_.point, kForever);
     return false;
@@ -367,10 +365,6 @@ void Reconciler::note_route(const Dissected& frame, const Dissected& original) {
 
 void Reconciler::take(const Dissected& frame, Original& original, const Original::Cover& seen) {
   original.taken |= uint32_t{1} << place_.point;
-  for (const auto& fate : original.fates) {
-    fate->taken |= uint32_t{1} << place_.point;
-    fate->harmed |= is_harmed(original, seen);
-  }
   const Dissected& first = original.packet;
   note_route(frame, first);
   pairs_[original.point].offset = first.clock - frame.clock;
@@ -427,7 +421,7 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
     if (place_.allowed != 0) note_unfinished(tie);
   }
   const Nanos time = std::max(reached_, frame.clock + offset_.value_or(0));
-  if (tie.kind == packet::TieKind::kUnknown && !place_.may_send) note_stranger(frame, time);
+  if (tie.kind == packet::TieKind::kUnknown && place_.behind_nat && !place_.may_send) doubt_lookalikes(frame);
   if (place_.is_exit) return;
   originals_.add(
       {.packet = std::move(frame), .time = time, .number = reached_number_, .point = place_.point});

@@ -5,7 +5,7 @@
 
 #include "captures/aligner.h"
 #include "captures/given.h"
-#include "captures/guesses.h"
+#include "captures/guessed_ends.h"
 #include "captures/recut.h"
 #include "captures/survey.h"
 #include "permit/interior.h"
@@ -30,7 +30,8 @@ class Reconciler {
     bool may_drop = false;  // These are that function's.
     bool may_send = false;
     Permissions allowed = 0;
-    Guesses* guesses = nullptr;  // If it may translate.
+    bool behind_nat = false;
+    bool keeps_ids = false;  // No function of the chain may change IPv4 ids.
     std::vector<Reconciler*> earlier;
   };
 
@@ -97,9 +98,7 @@ class Reconciler {
   bool never_came(Original& given) const;
   packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
   void note_sure_tie(const Dissected& frame, const Original& original);
-  void follow(const Guesses::Guess& guess, const Original& chosen, Original& left, bool harmed);
-  bool is_harmed(const Original& original, const Original::Cover& seen) const;
-  void note_stranger(const Dissected& frame, Nanos time);
+  void doubt_lookalikes(const Dissected& frame);
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
   bool is_only_recut(const packet::Interior::Tie& tie) const;
@@ -151,6 +150,7 @@ class Reconciler {
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
   Twins twins_;
+  GuessedEnds guessed_ends_;
   uint64_t entered_ = 0;  // The serial of the next Original to enter it.
   size_t hints_in_vain_ = 0;
   boost::circular_buffer<Nanos> sure_offsets_{16};  // As `offset_`, of the last ties that were no guesses.

@@ -15,8 +15,6 @@ constexpr uint64_t kFarReach = 1 << 14;
 // A packet may cross a function this much faster than those before it, and still seem due.
 constexpr Nanos kLeastEarly = kMillisecond;
 
-constexpr size_t kMostCopies = 4096;
-
 Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
 
 }  // namespace
@@ -79,7 +77,7 @@ void Reconciler::enter_until(Nanos time) {
 
 // The two ends of the link to a NAT, if they can show that a packet never came.
 std::span<Reconciler* const> Reconciler::link_to_nat() const {
-  if (place_.guesses == nullptr || place_.earlier.size() < 2) return {};
+  if ((place_.allowed & kNat) == 0 || place_.earlier.size() < 2) return {};
   const auto ends = std::span(place_.earlier).last(2);
   return ends[0]->survey_.lost == 0 || ends[1]->survey_.lost == 0 ? ends : ends.first(0);
 }
@@ -117,34 +115,11 @@ void Reconciler::note_sure_tie(const Dissected& frame, const Original& original)
   sure_offsets_.push_back(offset);
 }
 
-// The packet that was last passed on is the chosen one.
-void Reconciler::follow(const Interior::Guess& guess, const Original& chosen, Original& left, bool harmed) {
-  Guesses& guesses = *place_.guesses;
-  guesses.settle(reached_ - kOvertakenLimit, std::bind_front(&Reconciler::is_gone, this));
-  guesses.note(guess, chosen, left);
-  if (harmed) left.note_harm();
-  if (!guesses.is_doubtful(guess, chosen)) return;
-  ready_.back()->doubtful = true;
-  for (const Interior::Packet* other : guess.passed_over)
-    ready_.back()->lookalikes.push_back(original_of(*other).packet.identity.digest);
-}
-
-// Or overtaken for too long, or not seen whole. Ask before it is taken.
-bool Reconciler::is_harmed(const Original& original, const Original::Cover& seen) const {
-  return seen.altered || seen.doubtful || is_harm(original.packet.identity.health, seen.health) ||
-         original.time < last_taken_ - kOvertakenLimit;
-}
-
-// A packet that nobody may have sent can be a copy of a guessed one, or one that was altered and seems
-// blocked.
-void Reconciler::note_stranger(const Dissected& frame, Nanos time) {
-  for (const Original* original :
-       originals_.like(frame) | std::views::reverse | std::views::take(kMostCopies))
-    original->note_harm();
-  if (place_.guesses != nullptr) place_.guesses->note_stranger(time);
-  for (const Reconciler* earlier : place_.earlier) {
-    if (place_.may_drop && earlier->place_.guesses != nullptr) earlier->place_.guesses->note_stranger(time);
-  }
+// The frame was last passed on, and may be any of them.
+void Reconciler::doubt_lookalikes(const Dissected& frame) {
+  CapturedPacket& passed = *ready_.back();
+  passed.fixed_contents = fixed_contents(frame, place_.keeps_ids, digester_);
+  passed.doubtful |= passed.fixed_contents != 0;
 }
 
 Interior::Tie Reconciler::tie(const Dissected& frame) {
@@ -254,14 +229,12 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
     return false;
   }
   const size_t first_taken = ready_.size();
-  bool harmed = false;
   // One guess far ahead does not move the clock, or the next packets would all seem stale. Two in a row do.
   const bool leaps = tie.guess && timing_of(*tie.entered.front()) == Interior::Timing::kFarAhead;
   const bool keeps_clock = !std::exchange(leapt_, leaps) && leaps;
   const std::pair clock(offset_, last_taken_);
   for (const auto& [original, seen] : left) {
     const size_t taken = ready_.size();
-    harmed |= is_harmed(*original, seen);
     take(frame, *original, seen);
     if (seen.told) ready_[taken]->digested.digest = seen.told->digest;
   }
@@ -270,6 +243,10 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
 
   for (size_t passed = first_taken; passed < ready_.size(); ++passed) ready_[passed]->tie = TieKind::kChanged;
   note_unfinished(tie);
+  const uint64_t contents =
+      (place_.allowed & kNat) != 0 ? fixed_contents(frame, place_.keeps_ids, digester_) : 0;
+  if (contents != 0 && guessed_ends_.is_one_too_many({contents, chosen.packet.tag, frame.tag, chosen.time}))
+    doubt_lookalikes(frame);
   const Original& first = *left.front().first;
   frame.identity = ready_[first_taken]->digested;
   frame.identity.health = first.packet.identity.health;
@@ -278,15 +255,11 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
                      .number = first.number,
                      .point = place_.point,
                      .of_reference = first.of_reference};
-  for (const auto& [original, seen] : left) {
-    originals_.succeed(*original, place_.point);
-    std::ranges::copy(std::exchange(original->fates, {}), std::back_inserter(successor.fates));
-  }
+  for (const auto& [original, seen] : left) originals_.succeed(*original, place_.point);
   for (size_t passed = first_passed; passed < ready_.size(); ++passed) {
     if (passed != first_taken) successor.merged.push_back(ready_[passed]->digested);
   }
   originals_.add(std::move(successor));
-  if (tie.guess && place_.guesses != nullptr) follow(*tie.guess, chosen, *originals_.since(0).back(), harmed);
   return true;
 }
 

@@ -12,10 +12,8 @@ namespace cw::verify {
 
 // Finds where the manifest's runs end in the first capture, when there is no entry.
 //
-// A marker names a run's last packet, but not which copy of it. Two things do: the run's count, unless
-// packets are missing or extra, and its time, unless the clock stepped or the path stalled. Where they
-// disagree, the reading wins that needs the fewest such events over the next few runs. See
-// journal/capture-clocks.md.
+// A marker names a run's last packet, but not which copy of it. The count does, as it does for the verifier,
+// and leaves no packet over. Only where the count ends at another packet does the clock choose.
 class RunEnds {
  public:
   static constexpr size_t kRunsAhead = 7;
@@ -24,7 +22,7 @@ class RunEnds {
   struct End {
     size_t index = 0;  // In `waiting`.
     Landmark marker;
-    bool fits = false;  // Count and time agree on it, or the next few runs need only one event.
+    bool fits = false;  // The count since the last end says so.
   };
 
   // `waiting` holds the packets that have been read and not placed.
@@ -42,21 +40,8 @@ class RunEnds {
   std::optional<End> next(Nanos frontier, std::optional<Nanos> offset);
 
  private:
-  // What is taken to hold as a run begins.
-  struct Start {
-    size_t run = 0;       // In `runs_`.
-    ptrdiff_t index = 0;  // Of its first packet.
-    Nanos offset = 0;
-  };
-
-  struct Reading {
-    int cost = 0;
-    std::optional<End> first;
-  };
-
   bool has_marker(ptrdiff_t index, const Landmark& run) const;
-  std::optional<ptrdiff_t> end_by_clock(const Start& start) const;
-  Reading read(const Start& start) const;
+  std::optional<ptrdiff_t> end_by_clock(const Landmark& run, ptrdiff_t start, Nanos due) const;
 
   const std::deque<CapturedPacket>& waiting_;
   Nanos tolerance_;

@@ -17,14 +17,13 @@ bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
 
 }  // namespace
 
-TaggerStage::TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, FirstLinkWatch& first_link,
-                         LogId log, RunSource manifest, PacketSource entry, Announce announce)
-    : Stage(verifier, doubts, 0, tap::Role::kTagger, std::move(announce)),
-      gate_(gate),
+TaggerStage::TaggerStage(Context context, FirstLinkWatch& first_link, LogId log, RunSource manifest,
+                         PacketSource entry)
+    : Stage(std::move(context), tap::Role::kTagger),
       first_link_(first_link),
       manifest_(std::move(manifest)),
       entry_(std::move(entry)) {
-  verifier_.start(point_, {.log = log, .settings_version = kSettingsVersion, .since = kLongAgo}, 0);
+  verifier_.start(point_, {.log = log, .settings_version = kSettingsVersion, .since = kLongAgo}, 0, 0);
 }
 
 Status TaggerStage::step() {
@@ -38,7 +37,6 @@ Status TaggerStage::step() {
     return fail(Code::kInvalid, "the manifest is damaged: it has a run that no tagger could have written");
   }
   doubts_.begin_run(run->manifest);
-  gate_.begin_run(*run);
   if (entry_) {
     if (Status read = read_entry(*run); !read) return read;
   } else if (run->count != 0) {
@@ -46,10 +44,9 @@ Status TaggerStage::step() {
     announce_({Landmark::marker_key(run->manifest.marker), run->last, run->first, run->count});
   }
   doubts_.end_run(run->manifest);
-  gate_.end_run(*run);
   covered_ = run->last;
-  verifier_.add(point_, std::move(*run), 0);
-  verifier_.progress(point_, covered_ - 1);
+  verifier_.add(point_, std::move(*run), 0, 0);
+  verifier_.progress(point_, covered_ - 1, 0);
   return {};
 }
 
@@ -65,9 +62,10 @@ Status TaggerStage::read_entry(const tap::Run& run) {
     }
     const Nanos time = std::min(packet->clock + offset, run.last);
     log_.add(digested.at(time), digested.connection);
-    announce_({digested.digest, time});
-    doubts_.sent(*packet);
-    gate_.sent(digested, time);
+    lookalikes_.add(digested.digest, packet->fixed_contents, time);
+    note_bounds(digested.digest, {time, time});
+    announce_({lookalikes_.family_of(digested.digest), time});
+    doubts_.sent(*packet, time);
   }
   if (run.count == 0) log_.append(run, {});  // Else the log would not number this run.
   log_.close();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "captures/copy_gate.h"
 #include "captures/stage.h"
 #include "captures/watches.h"
 
@@ -14,15 +13,13 @@ using RunSource = std::function<std::optional<tap::Run>()>;
 class TaggerStage : public Stage {
  public:
   // `entry` may be empty. step() fails if it is not the capture that the manifest describes.
-  TaggerStage(ChainVerifier& verifier, Doubts& doubts, CopyGate& gate, FirstLinkWatch& first_link, LogId log,
-              RunSource manifest, PacketSource entry, Announce announce);
+  TaggerStage(Context context, FirstLinkWatch& first_link, LogId log, RunSource manifest, PacketSource entry);
 
   Status step() override;
 
  private:
   Status read_entry(const tap::Run& run);
 
-  CopyGate& gate_;
   FirstLinkWatch& first_link_;
   RunSource manifest_;
   PacketSource entry_;

@@ -1,5 +1,7 @@
 #include "captures/watches.h"
 
+#include "verify/limits.h"
+
 namespace cw::verify {
 namespace {
 
@@ -73,14 +75,10 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
     if (!placed->due) return;  // Only a run's last packet is a landmark.
   }
   Stretch sent = seen_;
-  const size_t runs = runs_.size();
   for (; !runs_.empty() && (placed == nullptr || runs_.front().last <= *placed->due); runs_.pop_front()) {
     const Stretch& run = runs_.front();
     sent = {std::min(sent.first, run.first), std::max(sent.last, run.last), sent.unhealthy - run.unhealthy,
             sent.unhealthy_sum - run.unhealthy_sum, sent.packets - run.packets};
-  }
-  if (sent.packets != 0 || runs - runs_.size() > 1) {
-    census_.miscounted(std::min(sent.first, last_arrived_), std::max(sent.last, last_arrived_));
   }
   settle_debts({std::min(sent.first, last_arrived_), std::max(sent.last, last_arrived_), last_clock_,
                 -static_cast<int32_t>(sent.packets)});

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "captures/census.h"
 #include "captures/doubts.h"
 
 // What a live tap or verifier knows and a capture does not say. Each of these follows the packets of a point
@@ -34,11 +33,10 @@ class FunctionWatch {
 
 // Without an entry capture, only the manifest's count of unhealthy packets can show that a packet was
 // undeliverable from the start. No MAC does. This doubts the runs whose killed packets it does not explain.
-// It also tells the census of the runs that arrived with more or fewer packets, or without their last.
-// And it doubts a run whose missing packet may have come too late, which only an entry could prove.
+// It also doubts a run whose missing packet may have come too late, which only an entry could prove.
 class FirstLinkWatch {
  public:
-  FirstLinkWatch(Doubts& doubts, Census& census) : doubts_(doubts), census_(census) {}
+  explicit FirstLinkWatch(Doubts& doubts) : doubts_(doubts) {}
 
   void sent(const tap::Run& run);
   void arrived(const Aligner::Placed* placed);  // At the first capture; null at its end.
@@ -63,7 +61,6 @@ class FirstLinkWatch {
   void settle_debts(Debt stretch);
 
   Doubts& doubts_;
-  Census& census_;
   std::deque<Debt> debts_;     // All have the same sign.
   std::vector<Nanos> clocks_;  // Of the first packets since the last run ended.
   std::deque<Stretch> runs_;

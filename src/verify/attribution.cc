@@ -122,7 +122,10 @@ void Attribution::add_excused(const decide::Extra& extra) {
   const auto& [source, tag, lo, hi] = extra.seen;
   const auto [reason, where] = extra.forgot ? std::pair(Reason::kLateOrInjected, layout_.hop_name(extra.hop))
                                             : reason_of(extra.cause, extra.hop);
-  if (Block* block = assembler_.block_during(lo, hi, tag)) block->noted().doubt(reason, where);
+  Block* block = assembler_.block_during(lo, hi, tag);
+  if (block != nullptr) block->noted().doubt(reason, where);
+  // The packets of a tagger's run that could not be recovered are all extra, and their blocks count them.
+  if (block != nullptr && reason == Reason::kNoEvidence && extra.hop == 0) return;
   // What passed a blind tap may be in a block, which counts it.
   const Nanos sent = extra.hop == 0 ? lo : lo - decide::kStallLimit;
   const bool may_be_counted = reason == Reason::kTapBlind &&

@@ -31,7 +31,8 @@ recover::Recovery::Options recovery_options(const pb::Chain& chain, const ChainV
                               : Reason::kTapBlind,
           .began = options.began,
           .doubt_until = std::max(options.doubt_until, rereads ? options.began : kLongAgo),
-          .saved = place};
+          .saved = place,
+          .bounds_of = options.bounds_of};
 }
 
 }  // namespace

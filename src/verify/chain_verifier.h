@@ -37,6 +37,8 @@ class ChainVerifier {
 
     FoldBoard* folds = nullptr;  // Shared with the verifier's other chains. It must outlast them.
 
+    recover::BoundsOf bounds_of;
+
     // What an earlier owner saved. The caller reads each log from its cursor.
     Mark mark;
     Checkpoint checkpoint;

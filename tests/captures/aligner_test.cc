@@ -13,6 +13,7 @@ TEST(Aligner, MarkersFarAheadDoNotKeepItFromReadingTheEarlierCapture) {
   const auto time_of = [](uint64_t number) { return static_cast<Nanos>(number) * kMillisecond; };
   uint64_t read = 0;
   uint64_t announced = 0;
+  const Lookalikes none;
   Aligner aligner(
       [&]() -> std::optional<CapturedPacket> {
         if (read == kPackets) return std::nullopt;
@@ -26,7 +27,7 @@ TEST(Aligner, MarkersFarAheadDoNotKeepItFromReadingTheEarlierCapture) {
         aligner.add({digest_of(announced), time_of(announced)});
         return time_of(announced);
       },
-      false);
+      none, false, false);
   for (uint64_t last = kRun; last <= kPackets; last += kRun) {
     aligner.add({Landmark::marker_key(tap::marker_of(digest_of(last))), time_of(last),
                  time_of(last - kRun + 1), kRun});

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "lab/traffic/random.h"
 #include "tests/captures/fixture.h"
 
@@ -109,11 +111,17 @@ TEST_F(Keepalives, TheLastLinkStallsBesideABlockedOne) {
   }
 }
 
-TEST_F(Keepalives, ADropBesideAStepIsToldOfItsOwnBlock) {
+TEST_F(Keepalives, ADropBesideAStepIsToldOnceAndOnlyItsCopiesAreUnvouched) {
   const Trace sent = tag_four_copies();
   const Verified verified = verify(stepped(without(sent, 20), 20, 2 * kSecond));
   EXPECT_THAT(verified.findings(), ElementsAre(Pair("drop at tagger>exit", 1)));
-  EXPECT_EQ(verified.of(sent[20].block), "tampered");
+  for (size_t index = 0; index < sent.size(); ++index) {
+    const auto has_copy = [&](size_t copy) { return sent[copy].block == sent[index].block; };
+    const std::string verdict = verified.of(sent[index].block);
+    EXPECT_EQ(verdict == "tampered" || verdict == "unknown",
+              std::ranges::any_of(std::views::iota(20U, 24U), has_copy))
+        << index;
+  }
 }
 
 TEST_F(Keepalives, OneThatGoesRoundAFunctionAndComesEarlyIsRerouted) {

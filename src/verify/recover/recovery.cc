@@ -370,7 +370,7 @@ Result Recovery::recover(Source& source, Renamer::Way way) {
   if (!is_named) return Result::kLost;
   if (&source != &sources_.back()) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
-    const bool in_full = by_former || (run.id == source.first_new && source.sightings_had > 0);
+    const bool in_full = by_former || !own_bounds(source).empty() || (run.id == source.first_new && source.sightings_had > 0);
     const bool ends_a_gap = options_.live && gaps_.ends_near(source.id.point, run.bounds());
     const Result result = source.rebuilder.rebuild(source.log, in_full || ends_a_gap, packets_.traces);
     const bool is_unproven =
@@ -426,6 +426,11 @@ Nanos Recovery::sent_by(const Source& source, Nanos time) const {
   return source.log.sent_by(time) + (source.id.point == 0 ? max_delay_ : 0);
 }
 
+std::span<const Bounds> Recovery::own_bounds(const Source& source) const {
+  if (!options_.bounds_of) return {};
+  return options_.bounds_of(source.id.point, source.log.runs().front().id.number);
+}
+
 void Recovery::sight(Source& source, Result result) {
   const PointLog::Run& run = source.log.runs().front();
   const std::vector<Trace>& traces = packets_.traces;
@@ -439,9 +444,10 @@ void Recovery::sight(Source& source, Result result) {
   } else if (result != Result::kFetched) {
     for (const Trace& trace : traces) sightings.push_back(sighting_of(trace, whole));
   } else {
+    const std::span<const Bounds> own = own_bounds(source);
     for (size_t index = 0; index < traces.size(); ++index) {
       const Nanos time = run.details.empty() ? traces[index].exit_time : run.details[index].sighting.time;
-      sightings.push_back(sighting_of(traces[index], bounds_of(source, time, time)));
+      sightings.push_back(sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
   }

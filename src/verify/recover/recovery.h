@@ -60,6 +60,9 @@ struct LinkTalk {
 // Whether one core can go on from the logs of the one settings to those of the other.
 bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
 
+// Files only: the bounds of each packet of a point's run, in place of those that its time gives; or none.
+using BoundsOf = std::function<std::span<const Bounds>(size_t point, uint64_t run)>;
+
 // The chain as the core sees it.
 decide::Chain shape_of(const pb::Chain& chain);
 
@@ -79,6 +82,7 @@ class Recovery {
     Nanos began = kLongAgo;        // Now, on the timeline.
     Nanos doubt_until = kLongAgo;  // Before this the timeline is not to be trusted.
     Place saved;
+    BoundsOf bounds_of;
   };
 
   struct Question {
@@ -209,6 +213,7 @@ class Recovery {
   void give_run(Source& source, Rebuilder::Result result, decide::Core& core);
   Bounds bounds_of(const Source& source, Nanos first, Nanos last) const;
   Nanos sent_by(const Source& source, Nanos time) const;
+  std::span<const Bounds> own_bounds(const Source& source) const;
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
   void read_ties(const Source& source, bool is_new);

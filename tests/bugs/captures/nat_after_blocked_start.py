@@ -6,8 +6,8 @@
 a packet. That packet's block may not be vouched for.
 Control: each keepalive has its own IP id.
 """
-# Open: N1083
-# Open: N1083 --drop
+# Fixed: N1083
+# Fixed: N1083 --drop
 import random
 import sys
 from files import CONTROL, MS, START, TAG_OPTIONS, US, main, read_pcap, run, text, udp, verify, write_pcap

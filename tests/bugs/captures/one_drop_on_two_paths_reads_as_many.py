@@ -4,7 +4,7 @@ among 200 unique packets a second. The link drops ONE of the identical packets, 
 
 Control: both paths are equally fast. --honest: nothing is dropped.
 """
-# Open: N776
+# Fixed: N776
 import random
 import sys
 from files import CONTROL, MS, SECOND, START, US, main, read_pcap, tag, text, udp, verify, write_pcap

@@ -8,8 +8,8 @@ No honest NAT may be accused, and a harmed packet's block may be neither clean n
 --most N: no chain's findings may count more packets.
 Control: each packet has its own IP id.
 """
-# Open: N840 --seeds 1601 1638
-# Open: N840 --firewall --seeds 1735 1748
+# Fixed: N840 --seeds 1601 1638
+# Fixed: N840 --firewall --seeds 1735 1748
 # Fixed: N954 --links --seeds 821 821 --most 60
 import collections
 import random

@@ -4,8 +4,8 @@ a second. The last link stalls five times for 1.5 s, in order, and loses nothing
 
 Control: no stall. --steps: the clock of the firewall's output capture steps five times by 1 s instead.
 """
-# Open: N775
-# Open: N775 --steps
+# Fixed: N775
+# Fixed: N775 --steps
 import random
 import sys
 from files import CONTROL, MS, SECOND, START, US, main, read_pcap, tag, text, udp, verify, write_pcap
