@@ -42,7 +42,7 @@ void SimTap::remove_chain(ChainId id) {
 
 bool SimTap::has_room(Side side) {
   if (socket(side).waiting.size() < socket_datagrams_) return true;
-  ++socket(side).dropped;
+  if (socket(side).dropped++ == 0) socket(side).full_from = socket(side).waiting.back().time;
   return false;
 }
 
@@ -103,7 +103,7 @@ void SimTap::catch_up() {
     arrivals.reserve(taken.waiting.size());
     for (const Kept& kept : taken.waiting) arrivals.push_back({kept.datagram, kept.time});
     if (taken.dropped > 0) {
-      tap_->add_lapse({Lapse::Kind::kOverflow, side, arrivals.back().time, process_.now(),
+      tap_->add_lapse({Lapse::Kind::kOverflow, side, taken.full_from, process_.now(),
                        taken.dropped * io::UdpSocket::kMaxSegments});
     }
     handle(side, arrivals);

@@ -63,6 +63,7 @@ class SimTap final : private tap::Outlet {
   struct Socket {
     std::vector<Kept> waiting;
     uint64_t dropped = 0;
+    Nanos full_from = 0;  // Watched packets wait here too, and may come after that.
   };
 
   Route route(tap::Side side, const std::string& address) override;

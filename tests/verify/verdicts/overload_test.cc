@@ -55,12 +55,16 @@ TEST(Overload, APacketThatWasHeldAcrossASkipIsNoPlainInjection) {
   rig.verifier().start();
   rig.run_traffic(15 * kSecond);
   rig.finish();
-  uint64_t doubted = 0;
+  size_t told = 0;
   for (const Verdict& verdict : rig.verdicts()) {
-    EXPECT_THAT(verdict.findings, testing::IsEmpty());
-    doubted += verdict.reason == Reason::kLateOrInjected && verdict.where == "firewall" ? verdict.packets : 0;
+    for (const Finding& finding : verdict.findings) {
+      EXPECT_TRUE(allows(finding, Kind::kDrop, "firewall")) << format_line("", verdict, false);
+      EXPECT_EQ(verdict.flow, kStrayFlow);
+      told += finding.sequels;  // An earlier owner may have told it as dropped.
+      EXPECT_EQ(finding.packets, 0);
+    }
   }
-  EXPECT_EQ(doubted, 1);
+  EXPECT_EQ(told, 1);
 }
 
 // Its own block has its verdict by then, and the one that is open need not have held it.
