@@ -115,11 +115,10 @@ Finding Readings::of_extra(const Half& half) const {
 Finding Readings::of_pair(const Half& missing, const Half& extra, Kind kind) const {
   Finding finding = finding_about(missing, kind);
   finding.last_hop = extra.hop;
-  finding.sure &= extra.lone;
   finding.from = std::min(missing.from, extra.from);
   finding.to = std::max(missing.to, extra.to);
   const bool is_apart = kind == Kind::kModify && extra.seen.lo > missing.seen.hi + kSideBySide;
-  if (is_apart || !finding.sure || extra.near_gap) {
+  if (is_apart || !finding.sure || !extra.lone || extra.near_gap) {
     add_other(finding, Kind::kDrop, missing.hop, missing.hop);
     add_other(finding, Kind::kInject, extra.hop, extra.hop);
   }

@@ -42,6 +42,8 @@ bool Teller::add_clue(const Half& suspect, bool is_owed, Fates& fates) {
   if (is_owed && extra.hop == suspect.hop) return false;
   assert(extra.entry == Id::kNone);
   matching_.want_clue(number, false);
+  // After a gap that forgot, a function recalls every packet that it has passed on. That makes no copy of it.
+  extra.lone |= is_owed && extra.clue == Half::kBlocked && extra.may_be_late;
   extra.clue = is_owed ? Half::kOwed : extra.hop == suspect.hop ? Half::kAltered : Half::kBlocked;
   extra.clue_hop = suspect.hop;
   extra.lone &= suspect.lone;
