@@ -119,6 +119,11 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
   const Excuse shadow = shadow_over(exit, tick);
   const bool was_recalled = !harmed && recall_.has(name);
+  if (rules_.may_drop) {
+    if (copies != nullptr && !was_recalled) extend(newest_left_, copies->born);
+    if (copies == nullptr ? was_recalled : copies->entries.back().hi + kOvertakenLimit < exit.lo)
+      last_slow_exit_ = exit.hi;
+  }
   if (copies != nullptr && copies->open < copies->size()) copies->exits.push_back({id, exit.hi});
   if (copies != nullptr && copies->must < copies->size()) {
     tick.fates.set_above(id, copies->entries[copies->must].id, copies->entered > 1 || was_recalled);

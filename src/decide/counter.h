@@ -113,6 +113,7 @@ class Counter {
   void expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick);
   void expire_kept(Copies& copies, Limits limits, Tick& tick);
   void give_up_hidden(Copies& copies, Limits limits, Tick& tick);
+  bool was_silent_on(const Copies::Entry& entry) const;
   bool give_clue(Copies& copies, uint32_t index, Tick& tick);
   Ending ending(Fate fate, Cause cause = 0) const { return {fate, static_cast<uint8_t>(hop_), cause}; }
 
@@ -129,6 +130,10 @@ class Counter {
   bool is_branched_ = false;
   Nanos last_exit_ = kLongAgo;
   Nanos last_detour_ = kLongAgo;  // When it last turned out to have led a packet round.
+  // With `may_drop`: when a packet last came out that had waited long, and since when the newest to come out
+  // was inside.
+  Nanos last_slow_exit_ = kLongAgo;
+  Nanos newest_left_ = kLongAgo;
 
   // With `may_drop`, what it has blocked. At any hop, entries whose seeming exits may have been other
   // packets.

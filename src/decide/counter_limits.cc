@@ -150,6 +150,11 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
   claim(copies, copies.spoilt ? overdue : std::min(overdue, count({tick.now - kLongestCopies})), lost, tick);
 }
 
+// A function that only works off a backlog is as good as silent: what it still holds was not blocked.
+bool Counter::was_silent_on(const Copies::Entry& entry) const {
+  return last_exit_ < entry.lo || (last_slow_exit_ >= entry.lo && newest_left_ <= entry.hi);
+}
+
 // A function that may drop owes nothing. An entry with no cut rests on every exit that may have been it.
 void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
   uint32_t due = 0;
@@ -161,7 +166,7 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
     } else if (copies.suspects > 0 && entry.lo <= copies.suspect_until) {
       fate = copies.suspicion;
       if (due >= copies.must) give_clue(copies, due, tick);
-    } else if (last_exit_ < entry.lo) {
+    } else if (was_silent_on(entry)) {
       fate = ending(Fate::kSilent);
     } else if (due >= copies.must) {
       tick.teller.add_blocked(hop_, entry.id, tick.fates);

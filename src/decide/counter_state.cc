@@ -50,6 +50,8 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   }
   archive.time(last_exit_);
   archive.time(last_detour_);
+  if (rules_.may_drop) archive.time(last_slow_exit_);
+  if (rules_.may_drop) archive.time(newest_left_);
   archive.list(lanes_, [&](Lane& lane) {
     lane.transfer(archive, !classes_.empty() || (!rules_.may_drop && recall_.size() > 0));
   });

@@ -109,6 +109,10 @@ Finding Readings::of_extra(const Half& half) const {
   const bool was_held =
       chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
+  // It may be a packet that was held too long, if a gap hid its entry or excused its loss.
+  const Outlook& own = hops_[half.hop];
+  if (!chain_[half.hop].rules.may_drop && std::max(own.entry_gap, own.exit_gap) + kLateLimit >= half.from)
+    add_other(finding, Kind::kDrop, half.hop, half.hop);
   return finding;
 }
 

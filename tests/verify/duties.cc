@@ -156,6 +156,15 @@ bool Duties::must_prove(const Difference& difference) const {
   const bool troubled = std::ranges::any_of(history_.events, is_trouble, &Event::deed);
   const bool firm = difference.cause == Cause::kDeed ||
                     (difference.cause == Cause::kLateness && !troubled && !has_copies(difference.flight));
+  // Among copies of which one is spoilt, a count cannot show that another has been too.
+  const auto is_spoilt_copy = [&](const Difference& other) {
+    return other.event != difference.event && other.flight.health == Health::kSpoilt &&
+           other.flight.contents == difference.flight.contents;
+  };
+  const Difference* half = other_half(difference);
+  const bool spoils =
+      (difference.missing && half != nullptr ? *half : difference).flight.health == Health::kSpoilt;
+  if (spoils && std::ranges::any_of(differences_, is_spoilt_copy)) return false;
   return firm && is_harm(difference) && difference.flight.pristine && !may_cancel(difference) &&
          !may_be_unseen(difference) && !(has_copies(difference.flight) && covered(difference));
 }
@@ -165,10 +174,12 @@ bool Duties::is_silent(const Difference& difference, Nanos from, Nanos to) const
   const auto is_then = [&](const Flight& left) {
     return left.time >= difference.flight.time + from && left.time <= difference.flight.time + to;
   };
-  return difference.missing && lawful(difference) && std::ranges::none_of(course_.logged[difference.hop + 1], is_then);
+  return difference.missing && lawful(difference) &&
+         std::ranges::none_of(course_.logged[difference.hop + 1], is_then);
 }
 
-// A tap's lapse is a gap for every packet that is in the chain meanwhile. After unlogged packets it lasts for as long as a hop may hold those.
+// A tap's lapse is a gap for every packet that is in the chain meanwhile. After unlogged packets it lasts for
+// as long as a hop may hold those.
 bool Duties::touches_a_gap(size_t packet) const {
   return std::ranges::any_of(course_.lapses, [&](const PointLapse& given) {
     const Lapse& lapse = given.lapse;
@@ -245,9 +256,10 @@ bool Duties::must_doubt(size_t packet) const {
     if (!each.missing || !each.flight.pristine || may_cancel(each)) return false;
     const Difference* half = other_half(each);
     const bool rerouted = half != nullptr && half->hop != each.hop && must_prove(*half) && !covered(*half);
-    const bool lost = each.cause == Cause::kTap ||
-                      (each.cause == Cause::kDeed && (!lawful(each) || rerouted)) || must_prove(each) ||
- (each.cause == Cause::kDeed && is_silent(each, -kSlack, kLongestWait) && !has_copies(each.flight));
+    const bool lost =
+        each.cause == Cause::kTap || (each.cause == Cause::kDeed && (!lawful(each) || rerouted)) ||
+        must_prove(each) ||
+        (each.cause == Cause::kDeed && is_silent(each, -kSlack, kLongestWait) && !has_copies(each.flight));
     const Sent& harmed = packets_[each.flight.origin];
     const bool twin = history_.events.size() == 1 && each.cause == Cause::kDeed && half == nullptr &&
                       packets_[packet].contents == harmed.contents &&
@@ -263,11 +275,13 @@ bool Duties::may_doubt(size_t packet) const {
     return fails_to_leave(given) && flight.time <= given.lapse.to + kSlack &&
            given.lapse.from <= flight.time + kLongestWait;
   };
-  if (near_blindness(flight, true) || touches_a_gap(packet) || std::ranges::any_of(course_.lapses, may_lose_it)) return true;
+  if (near_blindness(flight, true) || touches_a_gap(packet) ||
+      std::ranges::any_of(course_.lapses, may_lose_it))
+    return true;
   if (has_copies(flight) && last_moved(packet) > packets_[group_[packet]].time + kLongGroup) return true;
   return std::ranges::any_of(differences_, [&](const Difference& each) {
     return each.flight.contents == flight.contents && group_[each.flight.origin] == group_[packet] &&
-           (casts_doubt(each) || is_silent(each, 2 * kHopTime, kPatience) );
+           (casts_doubt(each) || is_silent(each, 2 * kHopTime, kPatience));
   });
 }
 
@@ -282,7 +296,8 @@ bool Duties::maybe_blocked(size_t packet) const {
   return std::ranges::any_of(differences_, [&](const Difference& each) {
     const Nanos later_by = packets_[packet].time - each.flight.time;
     // A copy that is sent meanwhile may be taken for it, let out slowly. And so on, while they keep coming.
-    const bool takes_its_place = each.flight.contents == packets_[packet].contents && later_by > 0 && later_by <= 2 * kPatience;
+    const bool takes_its_place =
+        each.flight.contents == packets_[packet].contents && later_by > 0 && later_by <= 2 * kPatience;
     return each.missing && lawful(each) && (group_[each.flight.origin] == group_[packet] || takes_its_place);
   });
 }

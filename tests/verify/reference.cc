@@ -27,6 +27,7 @@ struct Statement {
 struct Claim {
   const Verdict* verdict;
   const Finding* finding;
+  bool is_sequel;  // It may be of a deed that another claim is about.
 };
 
 class Reference {
@@ -168,6 +169,10 @@ class Reference {
         continue;
       if (std::ranges::any_of(course_.lapses, [&](const PointLapse& each) { return records(verdict, each); }))
         continue;
+      const auto is_kept = [&](const Difference& each) { return each.missing && duties_.lawful(each); };
+      if (verdict.packets == 0 && verdict.reason == Reason::kFunctionSilent &&
+          std::ranges::any_of(course_.differences, is_kept))
+        continue;
       // Any other of no packets says that a tampered block had an excused loss too.
       const auto at_exit = [&](const PointLapse& each) { return duties_.fails_to_leave(each); };
       if (verdict.packets == 0 && std::ranges::any_of(course_.lapses, at_exit)) continue;
@@ -257,7 +262,8 @@ class Reference {
     const Verdict* at_home = verdict_of(*home);
     // A loss among copies may be proven only after their blocks have had their verdicts.
     const Nanos sent = statement.missing->flight.time;
-    if (told_in == nullptr && duties_.has_copies(statement.missing->flight) && verdict.first_time <= sent && sent <= verdict.last_time)
+    if (told_in == nullptr && duties_.has_copies(statement.missing->flight) && verdict.first_time <= sent &&
+        sent <= verdict.last_time)
       return at_home == nullptr || !vouches(*at_home);
     return (home->flow != verdict.flow || home->log != verdict.log) &&
            (at_home == nullptr || !vouches(*at_home)) &&
@@ -279,8 +285,8 @@ class Reference {
       const auto taken = [&](const Difference* each) {
         return each != nullptr && std::ranges::count(told_, each) > 0;
       };
-      if (taken(statement.missing) || taken(statement.extra) || !says(*claims[0].finding, statement) ||
-          (placed && !in_place(*claims[0].verdict, statement)))
+      if ((!claims[0].is_sequel && (taken(statement.missing) || taken(statement.extra))) ||
+          !says(*claims[0].finding, statement) || (placed && !in_place(*claims[0].verdict, statement)))
         continue;
       told_.insert(told_.end(), {statement.missing, statement.extra});
       const bool done = assign(claims.subspan(1), placed, enough);
@@ -296,7 +302,11 @@ class Reference {
     std::vector<Claim> claims;
     for (const Verdict& verdict : verdicts_) {
       for (const Finding& finding : verdict.findings)
-        claims.insert(claims.end(), finding.packets, {&verdict, &finding});
+        claims.insert(claims.end(), finding.packets, {&verdict, &finding, false});
+    }
+    for (const Verdict& verdict : verdicts_) {
+      for (const Finding& finding : verdict.findings)
+        claims.insert(claims.end(), finding.sequels, {&verdict, &finding, true});
     }
     const auto harm = [&](const Difference& each) { return duties_.is_harm(each); };
     if (!claims.empty() && std::ranges::none_of(course_.differences, harm))

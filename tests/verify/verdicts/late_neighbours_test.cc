@@ -47,7 +47,7 @@ TEST(LateNeighbours, OfAPacketThatAFirewallAltersAreNotAccused) {
 }
 
 TEST(LateNeighbours, OfOneThatALinkAltersAreOnlyDropped) {
-  EXPECT_THAT(findings_at(2, 500 * kMillisecond, 30 * kMillisecond),
+  EXPECT_THAT(findings_at(2, 800 * kMillisecond, 30 * kMillisecond),
               ElementsAre(Pair("drop firewall>ids", 399), Pair("modify firewall>ids", 1)));
 }
 

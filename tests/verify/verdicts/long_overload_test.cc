@@ -76,7 +76,7 @@ TEST_P(LongOverload, ALateCopyOfAPacketThatWasShedIsAnInjection) {
 TEST_P(LongOverload, APacketThatIsHeldPastTheLimitIsADrop) {
   run(kSecond, [&](const Datagram& datagram) { chain_.deliver(kLink, datagram, 5 * kSecond); });
   PlayedChain::Counts findings = chain_.findings();
-  if (GetParam() < kMillisecond) findings.erase("inject firewall>ids");  // K22, which is tested below.
+  findings.erase("sequel inject firewall>ids");  // Its arrival, which is shown and not counted.
   EXPECT_THAT(findings, testing::ElementsAre(testing::Pair("drop firewall>ids", 1)));
 }
 

@@ -49,7 +49,7 @@ TEST(AMistakenReturn, ThatIsHarmedFurtherDownSpoilsItsOwnBlock) {
         SCOPED_TRACE(testing::Message() << static_cast<int>(deed) << " " << link << " " << slow_link);
         PlayedChain chain;
         EXPECT_FALSE(vouches(block_of_second_copy(chain, deed, link, slow_link)));
-        EXPECT_EQ(chain.findings().size(), 1);
+        EXPECT_THAT(chain.findings(), testing::SizeIs(1));
       }
     }
   }

@@ -1,5 +1,6 @@
 // A chain so fast, and a tap that loses so much of it, that the verifier keeps the lost packets in batches.
 #include "lab/bench/heap.h"
+#include "lab/check/findings.h"
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -121,7 +122,11 @@ TEST_F(Shedding, AModificationIsFound) {
     return true;
   };
   flood(chain, numbered);
-  EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify firewall>ids", 9)));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair(testing::EndsWith(" firewall>ids"), 9)));
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& finding : verdict.findings)
+      EXPECT_TRUE(allows(finding, Kind::kModify, "firewall>ids"));
+  }
 }
 
 TEST_F(Shedding, ARerouteIsFound) {
