@@ -191,6 +191,9 @@ void SimPath::note_reappearance(Flight& flight) {
 void SimPath::record_injection(Leg leg, Flight& flight) {
   flight.injection = history_.acts.size();
   record(Kind::kInject, leg, flight);
+  // It is named as it appeared, and a replay behind a NAT has been translated.
+  history_.acts.back().connection =
+      packet::parse(Bytes(flight.datagram).subspan(packet::kVxlanSize)).connection;
   flight.packet = Flight::kForeign;
 }
 

@@ -49,6 +49,7 @@ Nanos Counter::shadow_until() const {
 // A gap's count is so many halves that can make up for those of the other kind.
 void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
   if (gap.from - kStallLimit > std::max(shadow_until(), exit_gap_until_)) gaps_from_ = gap.from;
+  if (!gap.is_start) extend(hiding_until_, reach);
   if (gap.count == Gap::kUnbounded || gap.count == 0) return;
   // A datagram's later fragments have no ports, and so are of another connection.
   const uint32_t budget = rules_.recuts ? std::min(gap.count, Gap::kUnbounded / 2) * 2 : gap.count;
@@ -318,7 +319,9 @@ void Counter::expect(const Names& names, Nanos by, bool is_watched, Nanos now) {
 
 void Counter::expect_any(Nanos until) {
   extend(opaque_until_, until + kStallLimit);
-  if (!rules_.may_drop || until + kLateLimit <= forgot_until_) return;
+  // What a function blocked before its chain was watched earns it no half minute of doubt.
+  const bool is_start = hiding_until_ < entry_gap_end();
+  if (!rules_.may_drop || is_start || until + kLateLimit <= forgot_until_) return;
   forgot_until_ = until + kLateLimit;
   forgot_cause_ = lanes_.front().shadow.cause();
 }

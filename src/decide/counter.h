@@ -143,6 +143,7 @@ class Counter {
       parted_;  // With `recuts`: the connections that have lately had a packet missing or extra beside a gap.
 
   Nanos gaps_from_ = kLongAgo;
+  Nanos hiding_until_ = kLongAgo;  // As in Outlook.
   Nanos exit_gap_until_ = kLongAgo;
   Nanos unbounded_exit_gap_until_ = kLongAgo;
   Cause exit_gap_cause_ = 0;

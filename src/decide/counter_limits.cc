@@ -229,6 +229,7 @@ void Counter::look(Outlook& outlook, Nanos now) const {
   const Nanos excuses_until = std::max(shed_until_, rules_.may_drop ? forgot_until_ : kLongAgo);
   outlook.entry_gap = std::max({outlook.entry_gap, shadow_until(), excuses_until});
   outlook.exit_gap = std::max(outlook.exit_gap, exit_gap_until_);
+  outlook.hiding = std::max(outlook.hiding, hiding_until_);
   if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
   for (const auto& [key, copies] : classes_) {
     const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;

@@ -41,8 +41,8 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   bool has_gaps = gaps_from_ != kLongAgo || opaque_until_ != kLongAgo || shed_until_ != kLongAgo;
   archive.flags(has_gaps);
   if (has_gaps) {
-    for (Nanos* time : {&gaps_from_, &exit_gap_until_, &unbounded_exit_gap_until_, &forgot_until_,
-                        &shed_until_, &opaque_until_}) {
+    for (Nanos* time : {&gaps_from_, &hiding_until_, &exit_gap_until_, &unbounded_exit_gap_until_,
+                        &forgot_until_, &shed_until_, &opaque_until_}) {
       archive.time(*time);
     }
     archive.number(exit_gap_cause_);

@@ -30,8 +30,9 @@ struct Half {
   bool named = true;      // Its copies are all of one connection.
   bool harmed = false;    // It would have been an entry's exit, but for its TTL or health.
   bool near_gap = false;  // A gap's count may pay for it.
-  bool shown = false;   // A finding has named both halves of its reroute, before the missing one was proven.
-  bool paired = false;  // It has been told together with another half, or with a clue.
+  bool shown = false;  // A finding has named both halves of its reroute, before the missing one was proven.
+  bool is_arrival = false;   // An extra one whose bytes are missing at its own hop.
+  bool paired = false;       // It has been told together with another half, or with a clue.
   bool may_be_late = false;  // It is extra, and may be a lost packet that a gap has made its hop forget.
   Cause cause = 0;
 

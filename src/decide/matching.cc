@@ -101,7 +101,9 @@ void Matching::pair(Number a, Number b, int change) {
 
 Matching::Number Matching::add(const Half& half, News& news) {
   const Number number = ++last_;
-  list(number, nodes_[number] = {.half = half}, true);
+  nodes_[number] = {.half = half};
+  nodes_[number].half.is_arrival = half.extra && half.budget == 0 && is_missing_there(half);
+  list(number, nodes_[number], true);
   work_ = std::min(kMostWork, std::max(work_ + kWorkPerHalf, kGlance));
   // A gap comes before all that it pays for, so it has nothing to look for.
   news = half.budget > 0 ? News::kMatched : search(number);
@@ -170,6 +172,16 @@ Matching::Number Matching::find_twin(const Half& half) const {
   return taken != kNone ? taken : find(half, kFree, work = kGlance, is_twin, true);
 }
 
+bool Matching::is_missing_there(const Half& extra) const {
+  int64_t work = kGlance;
+  const auto is_twin = [&](Number number) {
+    const Half& missing = nodes_.at(number).half;
+    return missing.hop == extra.hop && same_bytes(missing, extra);
+  };
+  return find(extra, kTaken, work, is_twin, true) != kNone ||
+         find(extra, kFree, work = kGlance, is_twin, true) != kNone;
+}
+
 Matching::Number Matching::find_wanting(const Half& missing) const {
   int64_t work = kGlance;
   return find(missing, kWantsClue, work, [](Number) { return true; });
@@ -222,7 +234,7 @@ void Matching::transfer(Archive& archive) {
     bool is_gap = half.budget > 0;
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
-                  half.may_be_late, half.paired, half.shown);
+                  half.may_be_late, half.paired, half.shown, half.is_arrival);
     archive.number(half.hop, last_hop);
     archive.time(half.from);
     archive.time(half.to);

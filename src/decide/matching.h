@@ -94,6 +94,7 @@ class Matching {
     bool mirror = false;
   };
 
+  bool is_missing_there(const Half& extra) const;
   bool is_near_forgotten(const Half& half) const;
   template <typename Each>
   void for_keys(const Half& half, Each each) const;

@@ -102,16 +102,17 @@ Finding Readings::of_extra(const Half& half) const {
   const Nanos since = stream_since(half);
   finding.from = std::min(finding.from, since);
   // Or a gap may have hidden it, and then the deed may be as old as the packet.
-  const auto excuses = [&](const Outlook& hop) { 
- return std::max(hop.entry_gap, hop.exit_gap + kStallLimit) >= half.from; };
+  const auto excuses = [&](const Outlook& hop) {
+    return std::max(hop.entry_gap, hop.exit_gap + kStallLimit) >= half.from;
+  };
   if (half.clue == Half::kNoClue && std::ranges::any_of(hops_.first(half.hop + 1), excuses))
     finding.from = std::min(finding.from, half.seen.lo - kStallLimit);
   const bool was_held =
       chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
   // It may be a packet that was held too long, if a gap hid its entry or excused its loss.
-  const Outlook& own = hops_[half.hop];
-  if (!chain_[half.hop].rules.may_drop && std::max(own.entry_gap, own.exit_gap) + kLateLimit >= half.from)
+  if (!chain_[half.hop].rules.may_drop &&
+      (half.is_arrival || hops_[half.hop].hiding + kLateLimit >= half.from))
     add_other(finding, Kind::kDrop, half.hop, half.hop);
   return finding;
 }
@@ -121,6 +122,7 @@ Finding Readings::of_pair(const Half& missing, const Half& extra, Kind kind) con
   finding.last_hop = extra.hop;
   finding.from = std::min(missing.from, extra.from);
   finding.to = std::max(missing.to, extra.to);
+  if (extra.is_arrival) add_other(finding, Kind::kDrop, extra.hop, extra.hop);
   const bool is_apart = kind == Kind::kModify && extra.seen.lo > missing.seen.hi + kSideBySide;
   if (is_apart || !finding.sure || !extra.lone || extra.near_gap) {
     add_other(finding, Kind::kDrop, missing.hop, missing.hop);

@@ -16,6 +16,7 @@ struct Outlook {
   Nanos traced = kForever;     // ...and none whose bytes have turned up below can still give a clue.
   Nanos entry_gap = kLongAgo;  // How far gaps reach.
   Nanos exit_gap = kLongAgo;
+  Nanos hiding = kLongAgo;     // The end of the last gap, but for the chain's start.
   Nanos gaps_from = kForever;  // When the latest unbroken series of them began.
   // Since when each stream has not drained, by digest and by connection.
   boost::unordered_flat_map<uint64_t, Nanos> streams;

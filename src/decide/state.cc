@@ -348,7 +348,7 @@ void Core::State::transfer(Archive& archive) {
     archive.time(gap.to);
     archive.number(gap.count);
     archive.number(gap.cause);
-    archive.flags(gap.forgot);
+    archive.flags(gap.forgot, gap.is_start);
     archive.require(logs.contains(gap.source));
     if (archive.reading() && archive.ok()) add(gap);
   });

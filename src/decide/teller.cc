@@ -10,7 +10,8 @@ namespace {
 
 // Whether no hop above can still turn out to owe its bytes.
 bool is_traced(const Half& extra, std::span<const Outlook> hops) {
-  return std::ranges::all_of(hops.first(extra.hop + 1), [&](const Outlook& hop) { return hop.traced > extra.to; });
+  return std::ranges::all_of(hops.first(extra.hop + 1),
+                             [&](const Outlook& hop) { return hop.traced > extra.to; });
 }
 
 }  // namespace
@@ -64,9 +65,11 @@ bool Teller::is_ready(const Half& half, Nanos now, std::span<const Outlook> hops
                                [&](const Outlook& hop) { return hop.read > half.to; });
   }
   // A few copies soon show which of them is missing. A stream may never.
-  const bool awaits_copies = now <= half.to + kLongestCopies && Readings(chain_, hops).stream_since(half) <= half.to;
+  const bool awaits_copies =
+      now <= half.to + kLongestCopies && Readings(chain_, hops).stream_since(half) <= half.to;
   return !awaits_copies && is_traced(half, hops) &&
-         std::ranges::all_of(hops.first(half.hop + 1), [&](const Outlook& hop) { return hop.owed > half.to; });
+         std::ranges::all_of(hops.first(half.hop + 1),
+                             [&](const Outlook& hop) { return hop.owed > half.to; });
 }
 
 // The half of the other kind that is the same packet, told or not.
@@ -91,7 +94,8 @@ void Teller::close(Number number, Sitting& sitting) {
 // Gives nothing while the hops above have yet to say which packet it was.
 std::optional<Finding> Teller::describe(const Half& half, const Half* other, const Sitting& sitting) const {
   // A packet that a gap has paid for was most likely lost by the tap, and this is a copy.
-  if (other != nullptr && half.extra && other->near_gap && other->entry == Id::kNone && is_late_arrival(half, *other)) {
+  if (other != nullptr && half.extra && other->near_gap && other->entry == Id::kNone &&
+      is_late_arrival(half, *other)) {
     Finding finding = Readings(chain_, sitting.hops).of_extra(half);
     add_other(finding, Kind::kDrop, half.hop, half.hop);
     finding.from = std::min(finding.from, other->from);
@@ -135,12 +139,13 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
   const bool both_untold = untold_.contains(second);
   const int proven = untold_.at(first) + (both_untold && untold_.at(second));
   const bool is_excused = proven == 0 && half.near_gap && (!both_untold || other->near_gap);
-  const bool is_no_news =
-      other != nullptr && !both_untold && (other->shown || (!other->near_gap && is_late_arrival(half, *other)));
+  const bool is_no_news = other != nullptr && !both_untold &&
+                          (other->shown || (!other->near_gap && is_late_arrival(half, *other)));
   if (!is_excused && !is_no_news) {
     // If its mate is told with another half, one deed is left over for it.
     const auto mate = untold_.find(matching_.mate_of(first));
-    if (proven == 0 && sitting.spare == 0 && other == nullptr && mate != untold_.end() && mate->second) return false;
+    if (proven == 0 && sitting.spare == 0 && other == nullptr && mate != untold_.end() && mate->second)
+      return false;
     std::optional<Finding> finding = describe(half, other, sitting);
     if (!finding) return false;
     if (other == nullptr) add_mates_reading(*finding, first);
@@ -172,7 +177,8 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
   std::map<std::pair<int, uint32_t>, std::multimap<Nanos, Number>> extras;
   for (const Number number : numbers) {
     const Half& half = matching_[number];
-    if (half.extra && half.clue == Half::kNoClue) extras[key_of(half)].emplace(half.seen.hi, number);
+    if (half.extra && half.clue == Half::kNoClue && !half.is_arrival)
+      extras[key_of(half)].emplace(half.seen.hi, number);
   }
   boost::unordered_flat_set<Number> awaited;
   // The latest first, so that an earlier loss does not take the altered form of a later packet.
@@ -180,11 +186,12 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
     const Half& half = matching_[number];
     if (half.extra) continue;
     std::multimap<Nanos, Number>& near = extras[key_of(half)];
-    const auto next = near.lower_bound(half.lone ? half.seen.lo : half.from);  // It may stand for an earlier copy.
+    const auto next =
+        near.lower_bound(half.lone ? half.seen.lo : half.from);  // It may stand for an earlier copy.
     const bool fits = next != near.end() && matching_.fit(half, matching_[next->second]);
     const Number altered = fits ? near.extract(next).mapped() : Matching::kNone;
-    const bool ready = is_ready(half, sitting.now, sitting.hops) &&
-                       (!fits || is_traced(matching_[altered], sitting.hops));
+    const bool ready =
+        is_ready(half, sitting.now, sitting.hops) && (!fits || is_traced(matching_[altered], sitting.hops));
     if (!ready || !tell(number, altered, sitting)) awaited.insert(altered);
   }
   for (const Number number : numbers) {
@@ -204,9 +211,11 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
     if (!untold_.contains(number)) continue;
     const Number twin = twin_of(number);
     const bool is_excused = matching_[number].near_gap && !untold_.at(number);
-    if ((twin != Matching::kNone || is_excused) && !tell(number, twin, sitting)) awaited.insert({number, twin});
+    if ((twin != Matching::kNone || is_excused) && !tell(number, twin, sitting))
+      awaited.insert({number, twin});
   }
-  std::erase_if(numbers, [&](Number number) { return !untold_.contains(number) || awaited.contains(number); });
+  std::erase_if(numbers,
+                [&](Number number) { return !untold_.contains(number) || awaited.contains(number); });
   tell_alone_or_altered(numbers, sitting);
 
   // The matching had paired these with halves that were told otherwise.

@@ -28,9 +28,12 @@ Duties::Duties(const History& history, const Course& course, bool evidence_lost)
 
 bool Duties::has_copies(const Flight& flight) const {
   return std::ranges::count(packets_, flight.contents, &Sent::contents) > 1 ||
-         std::ranges::any_of(differences_, [&](const Difference& other) {
-           return other.flight.contents == flight.contents && other.flight.id != flight.id;
-         });
+         std::ranges::any_of(differences_,
+                             [&](const Difference& other) {
+                               return other.flight.contents == flight.contents &&
+                                      other.flight.id != flight.id;
+                             }) ||
+         (flight.id >= packets_.size() && std::ranges::count(packets_, flight.contents, &Sent::contents) > 0);
 }
 
 // If this packet, or a copy that it may be taken for, went missing.
@@ -49,7 +52,8 @@ void Duties::form_groups() {
       if (packets_[earlier].contents != packets_[packet].contents) continue;
       const bool awaited = std::ranges::any_of(differences_, [&](const Difference& each) {
         return each.flight.origin <= earlier && group_[each.flight.origin] == group_[earlier] &&
-               casts_doubt(each);
+               (casts_doubt(each) ||
+                (each.missing && packets_[packet].time <= packets_[earlier].time + kPatience + kSlack));
       });
       if (packets_[packet].time <= (awaited ? awaited_until(earlier) : course_.last_moved[earlier] + kSlack))
         group_[packet] = group_[earlier];

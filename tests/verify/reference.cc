@@ -230,6 +230,15 @@ class Reference {
         statements_.push_back({one.missing ? Kind::kDrop : Kind::kInject, layout_.hop_name(one.hop),
                                one.missing ? &one : nullptr, one.missing ? nullptr : &one});
       }
+      // A late packet may have been told as altered into another of its connection, or as a copy that was led
+      // round, which leaves its arrival over.
+      const auto takes_its_place = [&](const Difference& other) {
+        return !other.missing && other.cause == Cause::kDeed && other.hop == one.hop &&
+               other.flight.connection == one.flight.connection;
+      };
+      if (one.cause == Cause::kTurningUp &&
+          (duties_.has_copies(one.flight) || std::ranges::any_of(course_.differences, takes_its_place)))
+        statements_.push_back({Kind::kDrop, layout_.hop_name(one.hop), nullptr, &one});
       for (const Difference& extra : course_.differences) {
         if (!one.missing || extra.missing || one.cause == Cause::kTap || extra.cause == Cause::kTap) continue;
         if (!duties_.is_harm(one) && !duties_.is_harm(extra)) continue;

@@ -28,6 +28,9 @@ constexpr Nanos kLongestReplay = 10 * kSecond;
 // A function that may drop is awaited so long on a quiet chain, where nothing overtakes.
 constexpr Nanos kPatience = 1200 * kMillisecond;
 
+// A witness may date a packet's entry this much after its exit, if the two came on different cores.
+constexpr Nanos kSidesApart = 2 * kMillisecond;
+
 // Digests have 56 bits, so no packet has this one.
 constexpr uint64_t kNoPacket = uint64_t{1} << 63;
 
@@ -78,6 +81,11 @@ decide::Chain shape_of(const pb::Chain& chain) {
   return decide::plain_chain(functions);
 }
 
+// The exit's point is odd too.
+Nanos Recovery::error_at(size_t point, Nanos error) const {
+  return error + (point % 2 == 1 && point + 1 < sources_.size() ? kSidesApart : 0);
+}
+
 Recovery::Recovery(const pb::Chain& chain, Options options)
     : options_(std::move(options)),
       may_drop_(2 * chain.functions_size() + 2),
@@ -126,7 +134,7 @@ void Recovery::start(size_t point, const tap::LogStart& start, Nanos offset, Nan
 }
 
 void Recovery::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
-  sources_[point].log.add(std::move(run), offset, error);
+  sources_[point].log.add(std::move(run), offset, error_at(point, error));
 }
 
 void Recovery::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
@@ -137,7 +145,7 @@ void Recovery::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos er
 }
 
 void Recovery::progress(size_t point, Nanos through, Nanos error) {
-  sources_[point].log.progress(through, error);
+  sources_[point].log.progress(through, error_at(point, error));
 }
 
 void Recovery::set_offset(size_t point, Nanos offset) { sources_[point].log.set_offset(offset); }

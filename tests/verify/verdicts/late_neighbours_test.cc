@@ -46,9 +46,12 @@ TEST(LateNeighbours, OfAPacketThatAFirewallAltersAreNotAccused) {
   }
 }
 
+// The altered form comes so late that another held packet is taken for it, whose own arrival is then a
+// sequel.
 TEST(LateNeighbours, OfOneThatALinkAltersAreOnlyDropped) {
-  EXPECT_THAT(findings_at(2, 800 * kMillisecond, 30 * kMillisecond),
-              ElementsAre(Pair("drop firewall>ids", 399), Pair("modify firewall>ids", 1)));
+  EXPECT_THAT(findings_at(2, 1100 * kMillisecond, 30 * kMillisecond),
+              ElementsAre(Pair("drop firewall>ids", 399), Pair("modify firewall>ids", 1),
+                          Pair("sequel inject firewall>ids", 1)));
 }
 
 }  // namespace

@@ -11,11 +11,11 @@ constexpr Nanos kGap = 20 * kMillisecond;
 // One in 50 is a keepalive.
 Datagram with_keepalives(uint32_t nth) { return PlayedChain::packet(nth % 50 == 0 ? 0 : nth); }
 
-// Returns how many verdicts blame identical copies, of packets that were sent over a second after the tap was
-// back.
+// Returns how many verdicts blame identical copies, of packets that were sent over two seconds after the tap
+// was back.
 size_t doubted_after_a_restart(bool tagger_stalls) {
   PlayedChain chain;
-  const Nanos long_after = chain.tap(0).steady_wall() + 7 * kSecond;
+  const Nanos long_after = chain.tap(0).steady_wall() + 8 * kSecond;
   chain.tap(1).kill();
   chain.world.after(6 * kSecond, [&] { chain.tap(1).restart(); });
   if (tagger_stalls) {
