@@ -313,6 +313,7 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
   size_t packets = 0;
   bool moved = false;
   for (source.held_back = false;; moved = true) {
+    follow_overruns(source);
     if (source.id.point == 0) note_sent_starts();
     source.rebuilder.catch_up(log.cursor_time());
     if (log.runs().empty()) break;
@@ -337,6 +338,15 @@ const packet::FieldCode& Recovery::code_of(uint32_t key) {
   if (!version.code)
     version.code = std::make_unique<packet::FieldCode>(*Key::from_bytes(version.settings->key()));
   return *version.code;
+}
+
+// A log may overrun while a replay reads what the saved core has had. The rest of that is still not new.
+void Recovery::follow_overruns(Source& source) {
+  const PointLog& log = source.log;
+  for (RunId& first = source.first_new; first.life < log.cursor().life; ++first.life) {
+    const tap::LogStart& next = log.lives()[first.life + 1].start;
+    if (next.log != log.log_of(first) || next.run > first.number) return;
+  }
 }
 
 // For the source's first run.
@@ -375,7 +385,9 @@ Result Recovery::recover(Source& source, Renamer::Way way) {
   const bool is_named = by_former
                             ? run.for_details == PointLog::Asked::kAnswered && run.details.front().former
                             : way == Renamer::Way::kAsLogged;
-  if (!is_named) return Result::kLost;
+  // After runs that were never read, nothing says which of the saved core's places a tagger's packets have.
+  const bool is_placed = source.id.point > 0 || run.id >= source.first_new || run.id.life == 0;
+  if (!is_named || !is_placed) return Result::kLost;
   if (&source != &sources_.back()) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
     const bool in_full = by_former || !own_bounds(source).empty() || (run.id == source.first_new && source.sightings_had > 0);
@@ -401,6 +413,9 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   Bounds bounds = bounds_of(source, run.summary.first, run.summary.last);
   bounds.hi = source.latest = std::max(source.latest, bounds.hi);
 
+  if (point == 0 && is_new)
+    next_sent_ = core.added(source.id) -
+                 static_cast<decide::Place>(run.id == source.first_new ? source.sightings_had : 0);
   sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Result::kLost && run.summary.count > 0) name_for_core(source, bounds);

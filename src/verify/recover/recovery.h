@@ -215,6 +215,7 @@ class Recovery {
   Nanos sent_by(const Source& source, Nanos time) const;
   std::span<const Bounds> own_bounds(const Source& source) const;
   Nanos error_at(size_t point, Nanos error) const;
+  static void follow_overruns(Source& source);
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
   void read_ties(const Source& source, bool is_new);
