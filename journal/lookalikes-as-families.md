@@ -60,3 +60,13 @@ The ranking by likeness is gone. Among equals the same IP id is still preferred,
 - The witness no longer decides what was blocked. Its list of absent packets is a hint with a fixed wait of 100 ms, so a slow function costs bytes and no time.
   That deleted its patience, slow lane, memory of absent packets, doubts and returns.
 
+## Bytes
+
+All pulls and answers of one simulated chain of three functions, at 625 packets/s for 20 s:
+
+| The firewall | Bytes a packet |
+|---|---|
+| Takes 50 µs; 50 ms | 16.5; 16.8 |
+| Takes 200 ms, so that every packet is listed as absent | 28.8 |
+| Has `nat` and takes 40 ms. A tenth of the packets are new connections, with payloads that differ; that are alike | 16.7; 19.3 |
+| The same at 50 µs, when no two are inside together | 16.5; 16.4 |

@@ -40,3 +40,7 @@ A change of path or permission still takes a new core. The old one first reads t
 - A restarted witness cannot tie a translated packet that was blocked before (N387). Its function's extra packets are in doubt for 33 s too; the evidence is the same for a forgery.
 - A new verifier has only the latest settings. If it takes over before the old logs were read, they get an open-ended record as before.
 
+## Bytes
+
+One simulated chain of three functions at 625 packets/s sent 16.5 bytes a packet beside them, and 202 during the overlap. 96% of its packets were clean either way. That is dear, but lasts 36 s at most, and 3 s
+at 300,000 packets/s. A second sum in each run would bring it near 30, by our estimate, if keys ever rotate often.

@@ -12,6 +12,9 @@ After a loss or a gap, a stream of identical packets is of unknown contents unti
 
 It does not see packets that differ only in their IP id, which are copies behind `normalize`. That would take a second digest at the tagger. From 8 packets a second such a connection gets its flow anyway.
 
+`bench cluster --rate 12500 --chains 20 --servers 4 --seconds 15 --repeats 0.01`, on three cores of a machine with a load of 80, had 87.8% and 96.5% timely coverage in two runs, and no wrong verdict. 207f277 had 83.4% in one, and
+we had 97.3% in one with no repeats. In the second run 281 blocks were `identical_copies`. All but five were the repeating connections' own, and those five were of the chains' first 2 s.
+Runs with repeats are fetched in full, which took the bytes beside the exit's feed from 27 to 121 a packet; 207f277 had 99.
 
 ## Two connections with one tag (K16, F64)
 
