@@ -1,6 +1,6 @@
 # K64: with no spare verifier, an edge server gets another's keys when that one's verifier fails
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents admitted it.
 
@@ -9,17 +9,17 @@ their keys.
 
 **Cause.** Some verifier must hold a chain's key, and with no spare only edge servers are left.
 
-**Fix.** None yet. Giving chains only to spares and their own server would leave a small cluster without verdicts whenever one
+**What was tried.** Giving chains only to spares and their own server would leave a small cluster without verdicts whenever one
 verifier is down, which the promises allow but its operator would not expect. A new key for the time away would limit what the
 standby learns to that time, at the cost of two `settings_changed` records for each failover. But the standby would still hold another's key.
 
 A second developer (a model) tried the first way, with only spares as heirs. This test then passed, and 20 others failed: with no spare, the chains of a dead, full or
 drained verifier stayed where they were. That was undone. Requirement 10 holds in its sense if "its own chains" are those that a server verifies, since the brief trusts "a server for the chains that it serves".
 
-**Judgement,** by a reviewer (a model) that wrote none of the code. It stays open. Promise 7 needs some other verifier to get a key, and the trust in "a server for the chains that it serves" may cover it from then on.
+**Judgement,** by a reviewer (a model) that wrote none of the code. It stayed open. Promise 7 needs some other verifier to get a key, and the trust in "a server for the chains that it serves" may cover it from then on.
 But promise 10 says that a stolen certificate "gives no other chain's key", and holds "while any node is killed". Here a thief gains keys that the server did not have when it was stolen, only because another node died. No clause says
 that a server's "own chains" grow so, and the brief does not say that verifiers must run on edge servers. Both readings are possible, so the stronger stands.
 
-**Test.** `Claims.Open_K64_AnEdgeServerNeverGetsAnothersKey`, expected to fail.
+**Fix.** See [taking trust away](../taking-trust-away.md).
 
-**Cost.** None.
+**Test.** `Claims.K64_AnEdgeServerNeverGetsAnothersKey`.

@@ -1,6 +1,6 @@
 # K67: a node that is cut off from group 0 goes on serving an expelled server, and a gateway takes a withdrawn token for 31 s
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents admitted it.
 
@@ -8,13 +8,13 @@ Status: open
 
 **Cause.** An expulsion is news, and a node that is cut off hears none.
 
-**Fix.** None yet. No node can refuse at once what it has not heard of. What can be had is a lease: a node that has been out of
+**What was tried.** No node can refuse at once what it has not heard of. What can be had is a lease: a node that has been out of
 touch for some time refuses other servers, and `server expel` waits that long before it says that it is done. That would stop all
 verdicts in a long outage of group 0, which they now survive.
 
 A second developer (a model) looked for a way round, and found none. A tap that is cut off, and one whose group 0 is down, hear the same things. The project promises that in the second case verifiers keep their chains, and a chain's witnesses are on other servers than its
 verifier. So a lease breaks that promise, and no lease breaks this one. Passing signed expulsions from node to node would help only where the cut is partial. What the expelled server keeps meanwhile is the logs and the list of the chains that it was verifying, and no other chain's.
 
-**Test.** `Expulsion.Open_K67_ATapThatIsCutOffRefusesAnExpelledServer`, expected to fail.
+**Fix.** See [taking trust away](../taking-trust-away.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/operator/withdrawal_goes_unconfirmed.py` and `OperatorApi.K67_*`.

@@ -1,6 +1,6 @@
 # N886: a gateway that an earlier release expelled is still sent the operator's token
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -9,9 +9,9 @@ Status: open
 **Cause.** Only this release's `server expel` and `node remove` mark a gateway as barred in the set-up folder. The folder is as unaware if the command was run elsewhere.
 The tester read in the code that it is so too if the answer to `node remove` is lost. That was [N990](N990-interrupted-removal-trusts-gateway.md).
 
-**Fix.** None. A folder that holds no mark is the same as that of a cluster which expelled nobody, and it can learn more only by asking a gateway, with the token. To bar what the first answer shows would still send it once.
+**What was tried.** A folder that holds no mark is the same as that of a cluster which expelled nobody, and it can learn more only by asking a gateway, with the token. To bar what the first answer shows would still send it once.
 A whole fix needs gateways to prove that they are still admitted before a client speaks, which is a new protocol. The changelog now has an upgrade step: take such a gateway out of the settings, and rotate the token. That is no fix.
 
-**Test.** `tests/bugs/operator/upgrade_trusts_expelled_gateway.py`, expected to fail. CI runs it with `--no-mark`, which needs no old program.
+**Fix.** See [taking trust away](../taking-trust-away.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/operator/upgrade_trusts_expelled_gateway.py --no-mark`, also with `--relay`.

@@ -123,7 +123,9 @@ Result<Plan> plan_of(Fleet& fleet) {
     fleet.shape.weights[fleet.shape.hosts[i]] = fleet.big_share;
     if (fleet.big_servers > 0) fleet.shape.servers[fleet.shape.hosts[i]] = fleet.big_servers;
   }
-  return make_plan(fleet.shape, fleet.workload, fleet.data_dir);
+  Shape shape = fleet.shape;
+  shape.spares = fleet.kills.verifier_at > 0 && shape.pooled_verifiers == 0;
+  return make_plan(shape, fleet.workload, fleet.data_dir);
 }
 
 void describe(const Plan& plan) {

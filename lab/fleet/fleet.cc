@@ -111,6 +111,8 @@ Fleet::Fleet(uint64_t seed, const Shape& shape)
   }
   for (int i = 0; i < shape.pooled_verifiers; ++i)
     add(node_spec(Role::VERIFIER, i, fmt::format("pool-{}", i)));
+  for (int i = 0; shape.pooled_verifiers == 0 && i < shape.spares; ++i)
+    add(node_spec(Role::VERIFIER, 10'000 + i, fmt::format("store-{}", i)));
   add(node_spec(Role::GATEWAY, 0, "front"));
 }
 

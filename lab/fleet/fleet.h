@@ -19,6 +19,7 @@ struct Shape {
   int ledgers = 5;           // "ledger-N", each on a host of its own.
   uint32_t replicas = 5;
   uint32_t groups = 2;
+  int spares = 2;  // Without a pool: "verifier-1000N", on the host of "ledger-N".
 };
 
 pb::NodeSpec node_spec(pb::NodeSpec::Role role, int number, const std::string& host);

@@ -35,7 +35,11 @@ class Builder {
           std::pair(Role::kVerifier, shape.pooled_verifiers)}) {
       for (size_t number = 1; number <= count; ++number) {
         const std::string name = fmt::format("{}-{}", role_name(role), number);
-        add_node(name, role, host++ % hosts, shape.hosts.size() == 1 ? name : "");
+        const std::string server = shape.hosts.size() == 1 ? name : "";
+        add_node(name, role, host % hosts, server);
+        if (role == Role::kLedger && shape.spares)
+          add_node(fmt::format("spare-{}", number), Role::kVerifier, host % hosts, server);
+        ++host;
       }
     }
   }
@@ -156,8 +160,8 @@ Status check(const Plan& plan) {
 Status add_nodes(Plan& plan) {
   Shape& shape = plan.shape;
   if (shape.first_port == 0) {
-    const size_t nodes =
-        shape.ledgers + shape.gateways + shape.pooled_verifiers + shape.servers_per_host * (plan.taps() + 1);
+    const size_t nodes = shape.ledgers * (shape.spares ? 2 : 1) + shape.gateways + shape.pooled_verifiers +
+                         shape.servers_per_host * (plan.taps() + 1);
     const auto port =
         io::find_free_ports(nodes * node::kPortsPerNode + shape.servers_per_host * stages_of(plan));
     if (!port) return port.error();

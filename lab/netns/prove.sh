@@ -64,7 +64,7 @@ check_bypass() {
 # The edge still addresses its frames to the firewall.
 check_removal() {
   inside taps nft delete table ip bypass
-  inside taps "$chainwitness" chain add office-2 --tenant acme --vni 101 --tagger tagger --exit exit \
+  inside taps "$chainwitness" chain add office-2 --wait --tenant acme --vni 101 --tagger tagger --exit exit \
     --egress 10.200.1.2:4789 --data-dir data
   "$here/network.sh" switch "$prefix"
   inside taps "$chainwitness" chain remove office --data-dir data

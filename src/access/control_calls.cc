@@ -1,6 +1,7 @@
 #include "access/control_calls.h"
 
 #include "access/identity.h"
+#include "access/standing.h"
 #include "control/edit.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -18,17 +19,6 @@ Status check_admitted(const raft::Host& host, const pb::NodeSpec& node, uint64_t
   const ClusterState* state = control::state_on(host);
   if (state == nullptr || state->trust().admits(node, enrolment)) return {};
   return fail(Code::kDenied, "node '{}' was removed or has moved, or its server was expelled", node.name());
-}
-
-// An earlier release's certificate cannot show that its machine is the later of two.
-Status check_may_move(const ClusterState* state, const pb::Identity& caller, const pb::SyncRequest& sync) {
-  if (caller.may_move() || state == nullptr || state->revision() < sync.revision()) return {};
-  const pb::NodeRecord* known = state->node(sync.node().name());
-  if (known == nullptr) return {};
-  const pb::NodeSpec& spec = known->spec();
-  if (spec.host() == caller.server() && is_at(caller, spec.rpc_address())) return {};
-  return fail(Code::kDenied, "node '{}' is at {}; to move it here, make this server a new bundle",
-              spec.name(), spec.rpc_address());
 }
 
 // Otherwise an edge server could keep its taps back, and pass for a spare, which may be given any chain.
@@ -54,7 +44,6 @@ void inspect_sync(const raft::Host& host, control::CertificateClock& clock, cons
   if (allowed) allowed = check_admitted(host, sync->node(), caller.enrolment());
   if (const ClusterState* state = control::state_on(host); allowed && state != nullptr)
     allowed = control::check_not_left_behind(*state, sync->node(), caller.enrolment());
-  if (allowed) allowed = check_may_move(control::state_on(host), caller, *sync);
   if (allowed) allowed = check_no_false_spare(control::state_on(host), caller, sync->node());
   if (!allowed) return reply(allowed.error());
   sync->set_enrolment(caller.enrolment());
@@ -100,13 +89,11 @@ void inspect_copy(const raft::Host& host, const pb::Identity& caller, std::strin
 }
 
 // Whether the node is known to have left the caller's server. The replica's state may be from before a move
-// to the caller: a later enrolment shows that, and an earlier release's certificate cannot.
-bool has_left(const raft::Host& host, const ClusterState& state, const pb::Identity& caller,
-              const std::string& node) {
+// to the caller, which a later enrolment shows.
+bool has_left(const ClusterState& state, const pb::Identity& caller, const std::string& node) {
   const pb::NodeRecord* known = state.node(node);
-  if (known == nullptr || known->spec().host() == caller.server()) return false;
-  if (caller.may_move()) return caller.enrolment() <= known->enrolment();
-  return !host.status(control::kControlGroup)->leader.empty();
+  return known != nullptr && known->spec().host() != caller.server() &&
+         caller.enrolment() <= known->enrolment();
 }
 
 // A node that the operator has moved to another server drops out of its old server's certificate.
@@ -119,7 +106,7 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
   pb::Identity& holder = *renewal->mutable_holder() = caller;
   holder.clear_nodes();
   for (const pb::Identity::Node& node : caller.nodes()) {
-    if (!has_left(host, *state, caller, node.name())) *holder.add_nodes() = node;
+    if (!has_left(*state, caller, node.name())) *holder.add_nodes() = node;
   }
   const Nanos time = state->trust().time();
   if (time == 0) return reply(fail(Code::kUnavailable, "the certificate clock has not started"));
@@ -133,6 +120,7 @@ void inspect_renewal(const raft::Host& host, const pb::Identity& caller, const s
 
 void inspect_control_calls(NodeGate& gate, const raft::Host& host, control::CertificateClock& clock) {
   gate.inspect(control::kSync, std::bind_front(inspect_sync, std::cref(host), std::ref(clock)));
+  inspect_standing(gate);
   gate.inspect(control::kCommand, inspect_command);
   gate.inspect(raft::kCopyMethod, std::bind_front(inspect_copy, std::cref(host)));
   gate.inspect(control::kRenew, std::bind_front(inspect_renewal, std::cref(host)));

@@ -116,6 +116,11 @@ Result<pb::ChainSpec> spec_from(const NewChain& flags) {
   return spec;
 }
 
+const CLI::Option* add_wait(CLI::App& command) {
+  return command.add_flag("--wait")->description(
+      "Exit 1 unless a new chain's taps are ready for its packets within 6 s");
+}
+
 void add_add(CLI::App& command) {
   const auto flags = std::make_shared<NewChain>();
   pb::ChainSpec& spec = flags->spec;
@@ -149,12 +154,13 @@ void add_add(CLI::App& command) {
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
   command.add_option("--mac-bits", flags->mac_bits,
                      "An altered block passes with odds of 2^-this; default 32");
-  on_operator_run(command, [flags](OperatorClient& client) -> Result<int> {
+  on_operator_run(command, [flags, wait = add_wait(command)](OperatorClient& client) -> Result<int> {
     const auto chain = spec_from(*flags);
     if (!chain) return chain.error();
     pb::ApplySpecs specs;
     *specs.add_chains() = *chain;
     specs.set_only_new(true);
+    specs.set_wait(bool(*wait));
     return client.change("POST", "apply", fmt::format("added chain '{}'", chain->name()), &specs);
   });
 }
@@ -270,7 +276,9 @@ void add_chain_commands(CLI::App& app) {
   CLI::App& apply = *chain.add_subcommand("apply", "Add or change the tenants and chains that a file lists");
   const auto path = std::make_shared<std::string>();
   apply.add_option("FILE", *path, "A TOML file of [[tenant]] and [[chain]] tables")->required();
-  on_operator_run(apply, [path](OperatorClient& client) { return apply_file(client, *path); });
+  on_operator_run(apply, [path, wait = add_wait(apply)](OperatorClient& client) {
+    return apply_file(client, *path, bool(*wait));
+  });
 
   add_remove(*chain.add_subcommand("remove", "Stop a chain's traffic; its verdicts stay readable"));
 

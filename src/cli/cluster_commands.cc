@@ -57,12 +57,13 @@ Result<int> drain(OperatorClient& client, const std::string& name, const std::st
   }
 }
 
-Result<int> bar(const std::string& data_dir, const pb::ClusterStatus& cluster, const std::string& server,
-                const std::string& name = {}) {
+// Gives `exit_code` if it worked.
+Result<int> bar(int exit_code, const std::string& data_dir, const pb::ClusterStatus& cluster,
+                const std::string& server, const std::string& name = {}) {
   const node::DataFolder data = data_folder(data_dir);
   const Status barred =
       as_owner_of(data.root, [&] { return node::bar_gateways(data, cluster, server, name); });
-  return barred ? Result<int>(0) : barred.error();
+  return barred ? Result<int>(exit_code) : barred.error();
 }
 
 Result<int> ask_to_remove(OperatorClient& client, const std::string& name) {
@@ -86,7 +87,7 @@ Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway, 
   };
   const bool barred = has_another && as_owner_of(data.root, bar_for_now);
   Result<int> removed = ask_to_remove(client, gateway.name());
-  if (removed) return barred ? removed : bar(data_dir, *before, gateway.host(), gateway.name());
+  if (removed) return barred ? removed : bar(*removed, data_dir, *before, gateway.host(), gateway.name());
   if (!barred) return removed;
   if (removed.error().code == Code::kUnavailable) {
     return fail(Code::kUnavailable, "{}; '{}' may have been removed, so this folder no longer uses it",
@@ -128,12 +129,12 @@ void add_node(CLI::App& node) {
 Result<int> expel(OperatorClient& client, const std::string& server, bool unseen,
                   const std::string& data_dir) {
   const auto before = client.ask<pb::ClusterStatus>("GET", "status");
-  const auto answer = client.ask<pb::ChangeAnswer>(
-      "POST", fmt::format("servers/{}/expel?unseen={}", http::escape(server), unseen));
+  const auto answer =
+      client.ask_for_change("POST", fmt::format("servers/{}/expel?unseen={}", http::escape(server), unseen));
   if (!answer) return answer.error();
   client.print(*answer, fmt::format("expelled server '{}', and rotated the keys of {} chain(s)\n", server,
                                     answer->changed()));
-  return bar(data_dir, before ? *before : pb::ClusterStatus(), server);
+  return bar(exit_code_of(*answer), data_dir, before ? *before : pb::ClusterStatus(), server);
 }
 
 Result<int> admit(OperatorClient& client, const std::string& server, const std::string& settings_file,

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "access/standing.h"
 #include "cli/data_flags.h"
 #include "os/files.h"
 
@@ -71,6 +72,10 @@ Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe)
   options.probe = std::move(probe);
   if (authority.empty() && (gateways.empty() || named_data_folder(data_dir)))
     options.authority = data.authority();
+  if (gateways.empty())
+    options.approve = [file = options.authority](const std::string& url) {
+      return node::check_standing(url, file);
+    };
   return http::Client::open(std::move(options));
 }
 

@@ -42,9 +42,24 @@ Status OperatorClient::exchange(std::string_view method, const std::string& path
   }
 }
 
+// A gateway that a change has expelled can ask the cluster nothing more.
+Result<pb::ChangeAnswer> OperatorClient::ask_for_change(std::string_view method, const std::string& path,
+                                                        const google::protobuf::Message* body) {
+  auto answer = ask<pb::ChangeAnswer>(method, path, body);
+  if (!answer || !answer->has_unconfirmed() || http_->servers() == 1) return answer;
+  http_->move_on();
+  has_chosen_ = false;
+  if (const auto heard = ask<pb::ChangeAnswer>("POST", "unheard", &answer->unconfirmed());
+      heard && !heard->has_unconfirmed()) {
+    answer->clear_unconfirmed();
+    *answer->mutable_waiting_for() = heard->waiting_for();
+  }
+  return answer;
+}
+
 Result<int> OperatorClient::change(std::string_view method, const std::string& path, std::string_view done,
                                    const google::protobuf::Message* body) {
-  const auto answer = ask<pb::ChangeAnswer>(method, path, body);
+  const auto answer = ask_for_change(method, path, body);
   if (!answer) return answer.error();
   print(*answer, answer->waiting_for().empty() ? fmt::format("{}\n", done) : "");
   return exit_code_of(*answer);
@@ -52,7 +67,12 @@ Result<int> OperatorClient::change(std::string_view method, const std::string& p
 
 int exit_code_of(const pb::ChangeAnswer& answer) {
   if (answer.waiting_for().empty()) return 0;
-  fmt::print(stderr, "saved, but not in effect until each of these is in touch with the cluster: {}\n",
+  if (answer.has_unconfirmed()) {
+    fmt::print(stderr,
+               "saved, but the gateway could not learn from group 0 which nodes have heard; see `status`\n");
+    return 1;
+  }
+  fmt::print(stderr, "saved, but not in effect until each of these has heard of it: {}\n",
              fmt::join(answer.waiting_for(), ", "));
   return 1;
 }

@@ -25,6 +25,10 @@ class OperatorClient {
     return answer;
   }
 
+  // As ask(). If the gateway cannot say who has heard of the change, another is asked.
+  Result<pb::ChangeAnswer> ask_for_change(std::string_view method, const std::string& path,
+                                          const google::protobuf::Message* body = nullptr);
+
   // Makes a change and prints `done`, or the answer if --json was given. Gives the exit code.
   Result<int> change(std::string_view method, const std::string& path, std::string_view done,
                      const google::protobuf::Message* body = nullptr);

@@ -50,14 +50,15 @@ pb::Removal removal_of(const pb::ApplySpecs& specs) {
 }  // namespace
 
 // What was done is printed even after a failure, since new tenants' tokens are shown only once.
-Result<int> apply_file(OperatorClient& client, const std::string& path) {
+Result<int> apply_file(OperatorClient& client, const std::string& path, bool wait) {
   const auto specs = read_spec_file(path);
   if (!specs) return specs.error();
 
   pb::ChangeAnswer total;
   std::set<std::string> waiting_for;
   Result<pb::ChangeAnswer> answer;
-  for (const pb::ApplySpecs& batch : split_into_batches(*specs)) {
+  for (pb::ApplySpecs& batch : split_into_batches(*specs)) {
+    batch.set_wait(wait);
     answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
     if (!answer) break;
     total.set_added(total.added() + answer->added());

@@ -8,7 +8,7 @@
 // take full effect or none, and can be repeated.
 namespace cw::cli {
 
-Result<int> apply_file(OperatorClient& client, const std::string& path);
+Result<int> apply_file(OperatorClient& client, const std::string& path, bool wait);
 
 enum class Listed : bool { kChains, kTenants };
 

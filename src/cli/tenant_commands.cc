@@ -20,7 +20,7 @@ Result<int> show_token(OperatorClient& client, const Result<pb::ChangeAnswer>& a
   if (!answer) return answer.error();
   if (answer->tokens().empty()) return fail(Code::kInvalid, "the gateway's answer holds no token");
   client.print(*answer, answer->tokens(0).token() + "\n");
-  return 0;
+  return exit_code_of(*answer);
 }
 
 Result<int> list_tenants(OperatorClient& client) {
@@ -79,7 +79,7 @@ void add_tenant_commands(CLI::App& app) {
       *tenant.add_subcommand("rotate-token", "End a tenant's token, and print a new one this once");
   on_operator_run(rotate, [name = add_name(rotate)](OperatorClient& client) {
     const std::string path = fmt::format("tenants/{}/rotate-token", http::escape(*name));
-    return show_token(client, client.ask<pb::ChangeAnswer>("POST", path));
+    return show_token(client, client.ask_for_change("POST", path));
   });
 
   CLI::App& own =

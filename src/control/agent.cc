@@ -70,9 +70,9 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   if (hooks_.save && (chains_changed || trust_changed || !update.groups().empty())) save(before);
 }
 
-// A tap starts again from its cache, so it has not confirmed a change until that is saved.
+// A node starts again from its cache, so it has not confirmed a change until that is saved.
 void Agent::save(uint64_t revision_before) {
-  if (is_tap(self_.role()) && !saved_) saved_ = revision_before;
+  if (!saved_) saved_ = revision_before;
   hooks_.save(cache(), [this, number = ++saves_, revision = directory_.revision()](const Status& outcome) {
     disk_ = outcome;
     if (!saved_) return;

@@ -77,9 +77,9 @@ void Balancer::rescue(Round& round, const Verifier& owner, const std::vector<Cha
   bool moved = false;
   for (const Bundle& bundle : round.pool.bundles({owner.work->chains.begin(), owner.work->chains.end()})) {
     if (!pairs.contains(round.state.placing(bundle.chains.front()).pair)) continue;
-    const Verifier* to =
-        round.pool.heir_of(owner, [&](const Verifier& heir) { return heir.share(bundle.load) <= kRoom; });
-    if (to == nullptr) to = round.pool.heir_of(owner, [](const Verifier&) { return true; });
+    const Verifier* to = round.pool.heir_of(
+        bundle, &owner, [&](const Verifier& heir) { return heir.share(bundle.load) <= kRoom; });
+    if (to == nullptr) to = round.pool.heir_of(bundle, &owner, [](const Verifier&) { return true; });
     if (!move(round, bundle, owner, to)) continue;
     moved = true;
     for (const ChainId id : bundle.chains) rescued_at_[id] = round.now;
@@ -119,6 +119,9 @@ void Balancer::gather(Round& round, const Verifier& owner, bool even_out) {
       move(round, bundle, owner, home);
     } else if (takes(partner) && (!at_home || pool.is_home(*partner, bundle))) {
       move(round, bundle, owner, partner);
+    } else if (!pool.may_hold(owner, bundle)) {
+      move(round, bundle, owner,
+           pool.heir_of(bundle, &owner, [&](const Verifier& heir) { return takes(&heir); }));
     } else if (even_out && partner == &owner && takes(lightest) && evens_out(owner, *lightest, bundle.load) &&
                relieves(owner, bundle)) {
       move(round, bundle, owner, lightest);
@@ -133,9 +136,10 @@ void Balancer::shed(Round& round, const Verifier& owner) {
     const auto helps = [&](const Verifier& heir) {
       return evens_out(owner, heir, bundle.load) && round.roster.steady(*heir.name, round.now, kSettle);
     };
-    const Verifier* to = round.pool.heir_of(
-        owner, [&](const Verifier& heir) { return heir.share(bundle.load) <= kRoom && helps(heir); });
-    if (to == nullptr && bundle.chains.size() == 1) to = round.pool.heir_of(owner, helps);
+    const Verifier* to = round.pool.heir_of(bundle, &owner, [&](const Verifier& heir) {
+      return heir.share(bundle.load) <= kRoom && helps(heir);
+    });
+    if (to == nullptr && bundle.chains.size() == 1) to = round.pool.heir_of(bundle, &owner, helps);
     return move(round, bundle, owner, to);
   };
   std::vector<Bundle> left = movable(round, owner);

@@ -98,7 +98,8 @@ Result<int> function_index(const pb::ChainSpec& spec, const std::string& name) {
 
 }  // namespace
 
-// A new inline chain loses packets, and a changed one is blind, until its new taps have heard.
+// A changed chain is blind until its new taps have heard. A new one has no traffic yet, unless its operator
+// is about to switch some to it.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
   if (old != nullptr && old->from_backup()) {
     pb::ChainRecord applied = *old;
@@ -110,7 +111,7 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
   edit.state.give_vni(chain.vni(), chain.tenant());
   const NodeNames had = old == nullptr ? NodeNames() : tap_names(old->chain());
   for (const std::string& tap : tap_names(chain)) {
-    if (old == nullptr ? has_inline_tap(chain) : !had.contains(tap))
+    if (old == nullptr ? edit.command.apply().wait() : !had.contains(tap))
       edit.result.mutable_audience()->add_taps(tap);
   }
   if (old == nullptr) {

@@ -21,7 +21,7 @@ Status check_path(const pb::ChainRecord* old, const pb::Chain& chain) {
   if (!has_inline_tap(old->chain()) && !has_inline_tap(chain)) return {};
   return fail(Code::kConflict,
               "a path with an inline tap never changes ({}). Add a chain with the new path, under a new name "
-              "and on a new VNI; switch the sender to that VNI; then remove this chain",
+              "and on a new VNI, with --wait; switch the sender to that VNI; then remove this chain",
               describe_change(old->chain(), chain));
 }
 

@@ -194,6 +194,14 @@ bool ClusterState::has_taps(HostId host) const {
   return first != taps_by_host_.end() && first->first == host;
 }
 
+std::set<ClusterState::HostId> ClusterState::ledger_hosts() const {
+  std::set<HostId> hosts;
+  for (const std::string& name : ledgers_) {
+    if (trust_.admits(node(name)->spec())) hosts.insert(work(name).host);
+  }
+  return hosts;
+}
+
 void ClusterState::put(pb::ClusterSettings settings) {
   trust_.set_time(settings.certificate_time());
   settings.set_revision(++revision_);
@@ -328,10 +336,10 @@ void ClusterState::index(const pb::NodeRecord& record) {
   taps_by_host_.erase({work.host, node.name()});
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
   if (is_tap(node.role())) taps_by_host_.emplace(work.host, node.name());
-  if (node.role() == pb::NodeSpec::EXIT) {
-    for (const ChainId id : work.chains) {
-      if (chain(id)->chain().exit().node() == node.name()) placings_[*index_of(id)].host = work.host;
-    }
+  for (const ChainId id : work.chains) {
+    Placing& placing = placings_[*index_of(id)];
+    if (chain(id)->chain().exit().node() == node.name()) placing.host = work.host;
+    if (chain(id)->chain().tagger().node() == node.name()) placing.tagger_host = work.host;
   }
   if (node.role() == pb::NodeSpec::VERIFIER) verifiers_.insert(node.name());
   if (node.role() == pb::NodeSpec::LEDGER) ledgers_.insert(node.name());
@@ -353,7 +361,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   by_revision_[record.revision()] = chain.id();
   placings_.resize(chains_.size());
   placings_[*index_of(chain.id())] = {
-      work(chain.exit().node()).host, record.group(), chain.removed(),
+      work(chain.exit().node()).host, work(chain.tagger().node()).host, record.group(), chain.removed(),
       std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
   for (const auto& former : record.given_up()) by_former_vni_.emplace(former.vni(), chain.id());

@@ -34,6 +34,7 @@ class ClusterState {
   // What placement needs of a chain. It looks over every chain often, and records are slow to walk.
   struct Placing {
     HostId host = 0;  // Its exit's.
+    HostId tagger_host = 0;
     uint32_t group = 0;
     bool removed = false;
     PairId pair = 0;
@@ -95,6 +96,7 @@ class ClusterState {
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
+  std::set<HostId> ledger_hosts() const;               // Of the ledger nodes that it admits.
   size_t servers() const { return host_ids_.size(); }  // Some may since have lost all their nodes.
 
   void put(pb::ClusterSettings settings);

@@ -205,6 +205,16 @@ Status note_starts(ClusterState& state, const Command::Starts& starts) {
   return {};
 }
 
+// Taking trust away is in full effect only once all who would have honoured it have heard.
+void await_withdrawal(Edit edit) {
+  const Command& command = edit.command;
+  if (command.has_expel_node() || command.has_expel_server())
+    edit.result.mutable_audience()->set_everyone(true);
+  if (command.has_rotate_token() || command.has_rotate_operator_token() || command.has_remove_tenant() ||
+      !command.remove().tenants().empty())
+    edit.result.mutable_audience()->set_gateways(true);
+}
+
 Status dispatch(Edit edit) {
   const Command& command = edit.command;
   if (command.format() != kFormat || command.entropy().size() != Key::kSize) {
@@ -284,6 +294,8 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
   if (const Status done = dispatch({state, command, result}); !done) {
     result.set_error_code(static_cast<uint32_t>(done.error().code));
     result.set_error(done.error().message);
+  } else {
+    await_withdrawal({state, command, result});
   }
   result.set_revision(state.revision());
   if (result.has_audience()) {

@@ -6,6 +6,7 @@
 #include "control/path.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
+#include "control/verifier_pool.h"
 
 namespace cw::control {
 namespace {
@@ -49,9 +50,16 @@ DrainProgress drain_verifier(const ClusterState& state, const Roster& roster, co
   const ClusterState::Work& work = state.work(name);
   const auto is_open = [&](const std::string& other) { return can_take_over(state, roster, other, now); };
   if (!work.chains.empty()) {
-    return {false, std::ranges::any_of(state.verifiers(), is_open)
-                       ? fmt::format("{} chain(s) are still to move", work.chains.size())
-                       : fmt::format("no other verifier is up to take its {} chain(s)", work.chains.size())};
+    const VerifierPool pool(state, roster, now);
+    size_t stranded = 0;
+    for (const VerifierPool::Bundle& bundle : pool.bundles({work.chains.begin(), work.chains.end()})) {
+      if (pool.heir_of(bundle, &pool.find(name), [](const auto&) { return true; }) == nullptr)
+        stranded += bundle.chains.size();
+    }
+    return {false,
+            stranded == 0
+                ? fmt::format("{} chain(s) are still to move", work.chains.size())
+                : fmt::format("no other verifier is up to take its {} chain(s); start a spare", stranded)};
   }
   for (const std::string& other : state.verifiers()) {
     if (is_open(other) &&

@@ -63,9 +63,8 @@ class Repairs {
       if (to == nullptr && home == nullptr && arriving) continue;
       if (to == nullptr && home != nullptr && home->share(bundle.load) <= kRoom) to = home;
       if (to == nullptr) to = pool_.lightest_spare();
-      if (to == nullptr && home != nullptr) to = pool_.heir_of(*home, has_room(bundle));
-      if (to == nullptr) to = pool_.heir_of(bundle, has_room(bundle));
-      if (to == nullptr) to = home != nullptr ? home : pool_.heir_of(bundle, anyone);
+      if (to == nullptr) to = pool_.heir_of(bundle, home, has_room(bundle));
+      if (to == nullptr) to = home != nullptr ? home : pool_.heir_of(bundle, nullptr, anyone);
       if (to != nullptr) give(bundle, *to);
     }
   }
@@ -78,9 +77,9 @@ class Repairs {
       for (const Bundle& part : pool_.parts(bundle)) {
         const Verifier* to = for_all != nullptr ? for_all : with_room(owner, part);
         if (to == nullptr)
-          to = pool_.heir_of(owner, [&](const Verifier& heir) { return heir.share() <= kRoom; });
-        if (to == nullptr) to = least_full(owner);
-        if (to == nullptr) return;
+          to = pool_.heir_of(part, &owner, [&](const Verifier& heir) { return heir.share() <= kRoom; });
+        if (to == nullptr) to = least_full(owner, part);
+        if (to == nullptr) continue;
         give(part, *to);
         most_pps -= part.load;
         if (most_pps <= 0) return;
@@ -103,13 +102,13 @@ class Repairs {
     for (const Verifier* near : {pool_.partner_of(bundle), pool_.home_of(bundle)}) {
       if (near != nullptr && near->open && has_room(bundle)(*near)) return near;
     }
-    return pool_.heir_of(owner, has_room(bundle));
+    return pool_.heir_of(bundle, &owner, has_room(bundle));
   }
 
-  // Only when every verifier is past kRoom.
-  const Verifier* least_full(const Verifier& owner) const {
+  // Only when every heir is past kRoom.
+  const Verifier* least_full(const Verifier& owner, const Bundle& bundle) const {
     const Verifier* least = nullptr;
-    pool_.heir_of(owner, [&](const Verifier& heir) {
+    pool_.heir_of(bundle, &owner, [&](const Verifier& heir) {
       if (least == nullptr || heir.share() < least->share()) least = &heir;
       return false;
     });

@@ -29,7 +29,8 @@ inline constexpr Method kJuniorSync = 66;  // As kSync.
 inline constexpr Method kInTouch = 67;     // Both are empty. It fails unless group 0 has lately answered.
 
 // Served by every ledger node.
-inline constexpr Method kRenew = 70;  // RenewalRequest -> Renewal
+inline constexpr Method kRenew = 70;     // RenewalRequest -> Renewal
+inline constexpr Method kStanding = 75;  // Standing -> the same, signed
 
 inline bool is_tap(pb::NodeSpec::Role role) {
   return role == pb::NodeSpec::TAGGER || role == pb::NodeSpec::WITNESS || role == pb::NodeSpec::EXIT;

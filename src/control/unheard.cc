@@ -8,14 +8,21 @@ namespace cw::control {
 // A tap is not woken for what does not concern it, so it need only know its own latest news.
 NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Audience& audience) {
   NodeNames names;
-  const auto ask = [&](const pb::NodeSpec& node, uint64_t revision) {
+  const auto ask = [&](const pb::NodeSpec& node, uint64_t Roster::Entry::* known, uint64_t revision) {
     const Roster::Entry* heard = roster.find(node.name());
-    if ((heard == nullptr || heard->saved < revision) && state.trust().admits(node))
+    if ((heard == nullptr || heard->*known < revision) && state.trust().admits(node))
       names.insert(node.name());
   };
   for (const std::string& tap : audience.taps()) {
     if (const pb::NodeRecord* node = state.node(tap))
-      ask(node->spec(), std::min(audience.revision(), state.work(tap).revision));
+      ask(node->spec(), &Roster::Entry::saved, std::min(audience.revision(), state.work(tap).revision));
+  }
+  if (!audience.everyone() && !audience.gateways()) return names;
+  for (const auto& [name, node] : state.nodes()) {
+    if (audience.everyone()) ask(node.spec(), &Roster::Entry::saved, audience.revision());
+    // A gateway that restarts takes no token until it has heard from group 0.
+    if (node.spec().role() == pb::NodeSpec::GATEWAY)
+      ask(node.spec(), &Roster::Entry::revision, audience.revision());
   }
   return names;
 }

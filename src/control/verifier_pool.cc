@@ -13,10 +13,6 @@ constexpr double kIdleCost = 20;
 constexpr double kQuietPps = 300;
 constexpr double kFewChains = 8;  // A spare may hold this many beyond twice its part.
 
-// Verdict groups count from 1.
-constexpr uint32_t kSpares = 0;
-constexpr uint32_t kWithoutChains = UINT32_MAX;
-
 // Servers with neighbouring names tend to fail together, so they must not stand by for each other.
 uint64_t angle_of(const std::string& name) { return std::hash<std::string>()(name); }
 
@@ -24,6 +20,7 @@ uint64_t angle_of(const std::string& name) { return std::hash<std::string>()(nam
 
 VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nanos now)
     : state_(state), roster_(roster) {
+  const std::set<ClusterState::HostId> ledger_hosts = state.ledger_hosts();
   for (const std::string& name : state.verifiers()) {
     const ClusterState::Work& work = state.work(name);
     const bool draining = state.draining().contains(name);
@@ -33,37 +30,26 @@ VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nano
         .work = &work,
         .capacity = static_cast<double>(work.capacity_pps == 0 ? kDefaultCapacityPps : work.capacity_pps),
         .open = !draining && roster.steady(name, now),
-        .spare = !state.has_taps(work.host)});
+        .spare = !state.has_taps(work.host) || ledger_hosts.contains(work.host)});
     double load = 0;
     for (const ChainId id : work.chains) {
       load += cost(id);
-      if (!verifier.open) continue;
+      if (!verifier.open || !may_hold(verifier, state.placing(id))) continue;
       const Partner candidate{cost(id), index};
       Partner& partner = partners_.try_emplace(state.placing(id).pair, candidate).first->second;
       if (candidate.cost < partner.cost) partner = candidate;
     }
     count(verifier, load, std::ssize(work.chains));
-    if (verifier.open && verifier.spare) spare_capacity_ += verifier.capacity;
+    if (verifier.open && verifier.spare) {
+      spare_capacity_ += verifier.capacity;
+      circle_.emplace_back(angle_of(name), index);
+    }
     if (verifier.open || (!draining && roster.silence(name, now) <= kSilenceLimit)) {
       by_host_.emplace_back(work.host, index);
     }
   }
   std::ranges::sort(by_host_);
-  seat_all();
-}
-
-void VerifierPool::seat_all() {
-  std::unordered_map<ClusterState::HostId, uint32_t> groups;
-  for (const ClusterState::Placing& placing : state_.placings()) {
-    if (!placing.removed && placing.group != kSpares) groups.try_emplace(placing.host, placing.group);
-  }
-  for (const Verifier& verifier : verifiers_) {
-    const auto group = groups.find(verifier.work->host);
-    const uint32_t circle = verifier.spare ? kSpares : group == groups.end() ? kWithoutChains : group->second;
-    seat_of_.push_back({circle, angle_of(*verifier.name), index_of(verifier)});
-    if (verifier.open) seats_.push_back(seat_of_.back());
-  }
-  std::ranges::sort(seats_);
+  std::ranges::sort(circle_);
 }
 
 double VerifierPool::cost(ChainId chain) const { return kIdleCost + roster_.pps(chain); }
@@ -103,8 +89,7 @@ std::vector<VerifierPool::Bundle> VerifierPool::parts(const Bundle& bundle) cons
 
 const VerifierPool::Verifier* VerifierPool::home_of(const Bundle& bundle) const {
   const Verifier* best = nullptr;
-  const auto host_of = [](const auto& entry) { return entry.first; };
-  for (const auto& [host, index] : std::ranges::equal_range(by_host_, placing(bundle).host, {}, host_of)) {
+  for (const auto& [host, index] : verifiers_on(placing(bundle).host)) {
     if (best == nullptr || verifiers_[index].share() < best->share()) best = &verifiers_[index];
   }
   return best;
@@ -115,30 +100,26 @@ const VerifierPool::Verifier* VerifierPool::partner_of(const Bundle& bundle) con
   return found == partners_.end() ? nullptr : &verifiers_[found->second.verifier];
 }
 
-const VerifierPool::Verifier* VerifierPool::heir_of(const Verifier& owner, const Fits& fits) const {
-  return first_after(seat_of_[index_of(owner)],
-                     [&](const Verifier& heir) { return &heir != &owner && fits(heir); });
-}
-
-const VerifierPool::Verifier* VerifierPool::heir_of(const Bundle& bundle, const Fits& fits) const {
-  const std::string& exit = state_.chain(bundle.chains.front())->chain().exit().node();
-  return first_after({placing(bundle).group, angle_of(exit)}, fits);
-}
-
-const VerifierPool::Verifier* VerifierPool::first_after(const Seat& seat, const Fits& fits) const {
-  const auto go_round = [&](auto&& seats, const Seat& from) -> const Verifier* {
-    const size_t first = std::ranges::upper_bound(seats, from) - seats.begin();
-    for (size_t step = 0; step < seats.size(); ++step) {
-      const Verifier& verifier = verifiers_[seats[(first + step) % seats.size()].verifier];
-      if (verifier.available() && fits(verifier)) return &verifier;
-    }
-    return nullptr;
+const VerifierPool::Verifier* VerifierPool::heir_of(const Bundle& bundle, const Verifier* owner,
+                                                    const Fits& fits) const {
+  const auto takes_it = [&](size_t index) {
+    const Verifier& heir = verifiers_[index];
+    return &heir != owner && heir.available() && fits(heir);
   };
-  for (const uint32_t circle : {kSpares, seat.circle}) {
-    const auto seats = std::ranges::equal_range(seats_, circle, {}, &Seat::circle);
-    if (const Verifier* found = go_round(seats, {circle, seat.angle, seat.verifier})) return found;
+  const std::string& name =
+      owner != nullptr ? *owner->name : state_.chain(bundle.chains.front())->chain().exit().node();
+  const size_t first =
+      std::ranges::upper_bound(circle_, std::pair(angle_of(name), SIZE_MAX)) - circle_.begin();
+  for (size_t step = 0; step < circle_.size(); ++step) {
+    if (const size_t index = circle_[(first + step) % circle_.size()].second; takes_it(index))
+      return &verifiers_[index];
   }
-  return seats_.empty() ? nullptr : go_round(seats_, seats_[seat.angle % seats_.size()]);
+  for (const ClusterState::HostId own : {placing(bundle).host, placing(bundle).tagger_host}) {
+    for (const auto& [host, index] : verifiers_on(own)) {
+      if (takes_it(index)) return &verifiers_[index];
+    }
+  }
+  return nullptr;
 }
 
 const VerifierPool::Verifier* VerifierPool::lightest_spare() const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "control/cluster_state.h"
@@ -19,8 +21,9 @@ inline constexpr double kUneven =
 
 // The verifiers and their loads at one moment, for trying out moves. It must not outlive its arguments.
 //
-// A verifier gets its chains' keys, and a stolen one can claim any load. So heirs stand in a fixed order, in
-// which a claim can only decline a chain, and failing over again shows a key to no new server.
+// A verifier gets its chains' keys, so a chain goes only to a spare, or to a server that has its key already.
+// A stolen one can claim any load. So heirs stand in a fixed order, in which a claim can only decline a
+// chain.
 class VerifierPool {
  public:
   struct Verifier {
@@ -30,7 +33,7 @@ class VerifierPool {
     double load = 0;
     size_t chains = 0;
     bool open = false;   // It is heard from, and not draining.
-    bool spare = false;  // Its server has no taps, so the operator means it for any chain.
+    bool spare = false;  // Its server has no taps, or has a ledger node and so every key.
     bool avoided = false;
 
     double share(double extra = 0) const { return (load + extra) / capacity; }
@@ -64,16 +67,22 @@ class VerifierPool {
     return verifier.work->host == placing(bundle).host;
   }
 
-  // Of the open verifiers that hold chains of the bundle's pair, the one that has the lightest. May be null.
+  bool may_hold(const Verifier& verifier, const ClusterState::Placing& placing) const {
+    return verifier.spare || verifier.work->host == placing.host ||
+           verifier.work->host == placing.tagger_host;
+  }
+  bool may_hold(const Verifier& verifier, const Bundle& bundle) const {
+    return may_hold(verifier, placing(bundle));
+  }
+
+  // Of the open verifiers that hold chains of the bundle's pair, and may, the one that has the lightest. May
+  // be null.
   const Verifier* partner_of(const Bundle& bundle) const;
 
-  // The first of `owner`'s heirs that is available and fits, or null. The very first is its standby. Spares
-  // come first, then the verifiers whose own chains are in the same Raft group, then the rest. Each of these
-  // stands in a circle, in an order that names alone decide, so a verifier stands by for about one other.
-  const Verifier* heir_of(const Verifier& owner, const Fits& fits) const;
-
-  // The same for chains that have neither a verifier nor a home.
-  const Verifier* heir_of(const Bundle& bundle, const Fits& fits) const;
+  // The first of the bundle's heirs that is available and fits, or null. `owner` is null if it has no
+  // verifier. The spares come first, in a circle that names alone order, so that they share the servers.
+  // Then come the verifiers of its exit's server, and of its tagger's.
+  const Verifier* heir_of(const Bundle& bundle, const Verifier* owner, const Fits& fits) const;
 
   // The least loaded spare, of those available that hold less than twice their part of the spares' chains.
   const Verifier* lightest_spare() const;
@@ -83,13 +92,6 @@ class VerifierPool {
   void avoid(const Verifier& verifier);
 
  private:
-  struct Seat {
-    uint32_t circle = 0;  // A group's id, or kSpares.
-    uint64_t angle = 0;
-    size_t verifier = 0;
-
-    auto operator<=>(const Seat&) const = default;
-  };
   struct Partner {
     double cost = 0;
     size_t verifier = 0;
@@ -100,17 +102,17 @@ class VerifierPool {
   const ClusterState::Placing& placing(const Bundle& bundle) const {
     return state_.placing(bundle.chains.front());
   }
+  std::span<const std::pair<ClusterState::HostId, size_t>> verifiers_on(ClusterState::HostId host) const {
+    return std::ranges::equal_range(by_host_, host, {}, [](const auto& entry) { return entry.first; });
+  }
   size_t index_of(const Verifier& verifier) const { return &verifier - verifiers_.data(); }
   void count(const Verifier& verifier, double load, ptrdiff_t chains);
-  void seat_all();
-  const Verifier* first_after(const Seat& seat, const Fits& fits) const;
 
   const ClusterState& state_;
   const Roster& roster_;
   std::vector<Verifier> verifiers_;                               // By name.
   std::vector<std::pair<ClusterState::HostId, size_t>> by_host_;  // Sorted.
-  std::vector<Seat> seat_of_;                                     // As `verifiers_`.
-  std::vector<Seat> seats_;                                       // Of the open ones, sorted.
+  std::vector<std::pair<uint64_t, size_t>> circle_;               // The open spares, by angle.
   std::unordered_map<ClusterState::PairId, Partner> partners_;
   std::set<std::pair<double, size_t>> spares_by_share_;  // The available ones.
   double spare_capacity_ = 0;                            // These two are of the open spares.

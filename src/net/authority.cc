@@ -18,6 +18,7 @@ namespace {
 using Certificate = std::shared_ptr<X509>;
 using PrivateKey = std::shared_ptr<EVP_PKEY>;
 using Buffer = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using Digest = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 constexpr Nanos kAuthorityLife = kSecond * 3600 * 24 * 365 * 20;
@@ -25,6 +26,10 @@ constexpr Nanos kAuthorityLife = kSecond * 3600 * 24 * 365 * 20;
 PrivateKey new_key() { return {EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free}; }
 
 Buffer reading(const std::string& text) { return {BIO_new_mem_buf(text.data(), text.size()), BIO_free}; }
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
 
 int write_private_key(BIO* out, const EVP_PKEY* key) {
   return PEM_write_bio_PrivateKey(out, key, nullptr, nullptr, 0, nullptr, nullptr);
@@ -52,8 +57,8 @@ bool add_extensions(X509* certificate, X509* issuer, const Extensions& extension
 }
 
 // With no `holder` and no `issuer`, it is the authority's own.
-Result<Certificate> sign(const pb::Identity* holder, EVP_PKEY* key, const Extensions& extensions,
-                         X509* issuer, EVP_PKEY* issuer_key) {
+Result<Certificate> make_certificate(const pb::Identity* holder, EVP_PKEY* key, const Extensions& extensions,
+                                     X509* issuer, EVP_PKEY* issuer_key) {
   const std::string name = holder ? "ChainWitness server" : "ChainWitness cluster";
   const Nanos end =
       holder ? std::max(wall_now(), holder->issued()) + holder->life() : wall_now() + kAuthorityLife;
@@ -88,7 +93,8 @@ Result<Authority> Authority::create() {
   const Extensions extensions{{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                               {NID_key_usage, "critical,keyCertSign"},
                               {NID_subject_key_identifier, "hash"}};
-  auto certificate = sign(nullptr, authority.key_.get(), extensions, nullptr, authority.key_.get());
+  auto certificate =
+      make_certificate(nullptr, authority.key_.get(), extensions, nullptr, authority.key_.get());
   if (!certificate) return certificate.error();
   authority.certificate_ = *certificate;
   return authority;
@@ -121,7 +127,7 @@ Result<std::string> Authority::certify(const pb::Identity& holder, const std::st
                                                                  is_ip_address(host) ? "IP" : "DNS", host)}};
   const PrivateKey key(PEM_read_bio_PUBKEY(reading(public_key_pem).get(), nullptr, nullptr, nullptr),
                        EVP_PKEY_free);
-  const auto certificate = sign(&holder, key.get(), extensions, certificate_.get(), key_.get());
+  const auto certificate = make_certificate(&holder, key.get(), extensions, certificate_.get(), key_.get());
   if (!certificate) return certificate.error();
   return to_pem(PEM_write_bio_X509, certificate->get());
 }
@@ -138,6 +144,26 @@ Result<std::string> Authority::issue(const std::string& host) const {
   holder.set_host(host);
   holder.set_life(kDefaultCertificateLife);
   return issue(holder);
+}
+
+std::string Authority::sign(std::string_view text) const {
+  const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  size_t size = EVP_PKEY_get_size(key_.get());
+  std::vector<unsigned char> signature(size);
+  const bool made = EVP_DigestSignInit(digest.get(), nullptr, EVP_sha256(), nullptr, key_.get()) == 1 &&
+                    EVP_DigestSign(digest.get(), signature.data(), &size, bytes_of(text), text.size()) == 1;
+  return {signature.data(), signature.data() + (made ? size : 0)};
+}
+
+bool is_signed_by(const std::string& certificate_pem, std::string_view text, std::string_view signature) {
+  const Certificate certificate(PEM_read_bio_X509(reading(certificate_pem).get(), nullptr, nullptr, nullptr),
+                                X509_free);
+  const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  return certificate &&
+         EVP_DigestVerifyInit(digest.get(), nullptr, EVP_sha256(), nullptr,
+                              X509_get0_pubkey(certificate.get())) == 1 &&
+         EVP_DigestVerify(digest.get(), bytes_of(signature), signature.size(), bytes_of(text), text.size()) ==
+             1;
 }
 
 }  // namespace cw::io

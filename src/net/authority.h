@@ -41,11 +41,16 @@ class Authority {
   // For a host that runs no node, and so passes no gate.
   Result<std::string> issue(const std::string& host) const;
 
+  // For is_signed_by(). The text must be one that no certificate can begin with.
+  std::string sign(std::string_view text) const;
+
  private:
   Authority() = default;
 
   std::shared_ptr<X509> certificate_;
   std::shared_ptr<EVP_PKEY> key_;
 };
+
+bool is_signed_by(const std::string& certificate_pem, std::string_view text, std::string_view signature);
 
 }  // namespace cw::io

@@ -3,7 +3,9 @@
 #include <curl/curl.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/url/parse.hpp>
+#include <set>
 
 #include "base/text.h"
 #include "os/clock.h"
@@ -113,6 +115,11 @@ class CurlClient final : public Client {
     std::vector<std::string> causes;
     while (causes.size() < options_.urls.size()) {
       const std::string& url = options_.urls[current_];
+      if (const Status approved = approve(url); !approved) {
+        causes.push_back(boost::algorithm::erase_first_copy(approved.error().message, "cannot reach "));
+        move_on();
+        continue;
+      }
       const Owned<CURL, curl_easy_cleanup> easy(curl_easy_init());
       Transfer transfer{easy.get(), on_line};
       prepare(transfer, std::string(method), url + target(), body, std::min(silence, kConnectLimit));
@@ -126,6 +133,13 @@ class CurlClient final : public Client {
       causes.push_back(fmt::format("{}: {}", url, done.error().message));
     }
     return fail(Code::kUnavailable, "cannot reach {}", fmt::join(causes, "; nor "));
+  }
+
+  Status approve(const std::string& url) {
+    if (!options_.approve || approved_.contains(url)) return {};
+    Status approved = options_.approve(url);
+    if (approved) approved_.insert(url);
+    return approved;
   }
 
   void prepare(Transfer& transfer, const std::string& method, const std::string& url, const std::string& body,
@@ -160,6 +174,7 @@ class CurlClient final : public Client {
     if (options_.probe.empty() || servers() == 1) return false;
     Options alone = options_;
     alone.urls = {options_.urls[current_]};
+    alone.approve = nullptr;
     return !CurlClient(std::move(alone)).stream(options_.probe, kProbeLimit, {}, {});
   }
 
@@ -203,6 +218,7 @@ class CurlClient final : public Client {
   Owned<curl_slist, curl_slist_free_all> headers_;
   const Owned<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};  // It keeps the connections.
   std::array<char, CURL_ERROR_SIZE> cause_{};
+  std::set<std::string> approved_;
   size_t current_ = 0;
   Nanos sent_at_ = kLongAgo;
 };

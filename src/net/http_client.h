@@ -24,6 +24,9 @@ class Client {
     // If set, and there are several servers, one that is silent is asked for this on another connection.
     // Unless it answers within 3 s, with any status, the request fails however long it might have waited.
     std::string probe;
+
+    // If set, a server is sent nothing until this has once succeeded for its URL. Its error names the server.
+    std::function<Status(const std::string& url)> approve;
   };
 
   // Gets each line without its newline. Returns whether to go on.

@@ -59,12 +59,9 @@ Status issue_with(const io::Authority& authority, const Settings& settings, Reis
     pb::Identity identity = identity_for(nodes, now, settings.certificate_life);
     identity.set_enrolment(least_enrolment);
     identity.set_incarnation(restore->stamp());
-    // `up` may be run with a stale copy of the settings, so only the operator's own act gives this right.
-    identity.set_may_move(reissue != Reissue::kStale);
     bool current = reissue != Reissue::kAuthority;
     for (const pb::NodeSpec& node : nodes) {
       const auto held = io::read_certificate(settings.data.identity(node.name()));
-      if (held && held->identity.may_move()) identity.set_may_move(true);
       current = current && held && serves_as(*held, identity, now);
       if (held) identity.set_enrolment(std::max(identity.enrolment(), held->identity.enrolment()));
       // The machine that it leaves has the held enrolment, whatever the clocks say.
@@ -72,7 +69,6 @@ Status issue_with(const io::Authority& authority, const Settings& settings, Reis
           (held->identity.server() != identity.server() || held->identity.host() != identity.host())) {
         identity.set_enrolment(
             std::max<uint64_t>({identity.enrolment(), held->identity.enrolment() + 1, uint64_t(now)}));
-        identity.set_may_move(true);
       }
       if (node.role() != pb::NodeSpec::LEDGER) continue;
       current = current && reissue == Reissue::kStale && can_sign(settings.data, authority, node.name());
@@ -80,10 +76,7 @@ Status issue_with(const io::Authority& authority, const Settings& settings, Reis
         identity.set_enrolment(std::max<uint64_t>(identity.enrolment(), now));
     }
     if (current) continue;
-    if (identity.enrolment() == 0) {
-      identity.set_enrolment(now);
-      identity.set_may_move(true);
-    }
+    if (identity.enrolment() == 0) identity.set_enrolment(now);
     if (Status written = write_identity(settings.data, authority, identity); !written) return written;
   }
   return {};

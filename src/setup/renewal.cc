@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/standing.h"
 #include "control/protocol.h"
 #include "net/authority.h"
 #include "net/certificate.h"
@@ -101,6 +102,7 @@ Status serve_renewals(Runtime& runtime, const DataFolder& data, const std::strin
   if (!certificate || !key) return (key ? certificate : key).error();
   auto authority = io::Authority::load(*certificate, *key);
   if (!authority) return authority.error();
+  serve_standing(runtime, *authority);
   serve<pb::RenewalRequest, pb::Renewal>(
       runtime, control::kRenew,
       [authority = *authority](const pb::RenewalRequest& request, const auto& reply) {

@@ -31,7 +31,7 @@ class Renewer {
   const Result<std::string> authority_;  // As it was at the start.
 };
 
-// On a ledger node: signs the renewals that its gate lets by.
+// On a ledger node: signs the renewals and the gateways' standings that its gate lets by.
 Status serve_renewals(Runtime& runtime, const DataFolder& data, const std::string& node);
 
 }  // namespace cw::node

@@ -194,32 +194,6 @@ TEST_F(Access, AnEdgeServerCannotPassForASpareByKeepingItsTapsBack) {
   EXPECT_TRUE(soon([&] { return joins("exit-9") && joins("verifier-9"); }));
 }
 
-class EarlierCertificates : public Access {
- protected:
-  // Starts witness-1 on a server that the cluster does not list it on.
-  Result<std::string> boot(bool may_move, pb::SyncRequest request = {}) {
-    const fs::path file = folder_.path() / "other.pem";
-    const auto authority = io::Authority::load(*io::read_file(settings_.data.authority()),
-                                               *io::read_file(settings_.data.authority_key()));
-    pb::Identity other = io::read_certificate(settings_.data.identity("witness-1"))->identity;
-    other.set_server("other");
-    other.set_may_move(may_move);
-    request.set_format(control::kFormat);
-    request.set_first(true);
-    *request.mutable_node() = at("witness-1").spec();
-    request.mutable_node()->set_host("other");
-    EXPECT_TRUE(io::write_file(file, *authority->issue(other)));
-    return Caller(settings_, {settings_.data.authority(), file, file})
-        .call(at("ledger-1"), control::kSync, request.SerializeAsString());
-  }
-};
-
-TEST_F(EarlierCertificates, AMachineThatATapLeftCannotTakeItBack) {
-  ASSERT_NO_FATAL_FAILURE(start());
-  EXPECT_THAT(boot(false), IsDenied("a new bundle"));
-  EXPECT_TRUE(boot(true));
-}
-
 TEST_F(Access, OnlyAChainsVerifierReadsItsLogs) {
   ASSERT_NO_FATAL_FAILURE(start());
   Caller edge(settings_, "verifier-1");

@@ -44,7 +44,8 @@ class OpenApi(unittest.TestCase):
         target = path.format(**{name: quote(str(value), safe="") for name, value in values.items()})
         query = urlencode({name: value for name, value in values.items() if f"{{{name}}}" not in path})
         target += f"?{query}" if query else ""
-        for token, refusal in [("wrong", 401)] + [(TOKEN, 403)] * path.startswith(OPERATOR):
+        refusals = [("wrong", 401)] * ("security" not in operation) + [(TOKEN, 403)] * path.startswith(OPERATOR)
+        for token, refusal in refusals:
             with send(method.upper(), target, body, token) as response:
                 self.assertEqual(response.status, refusal, target)
 
@@ -92,6 +93,7 @@ class OpenApi(unittest.TestCase):
         )
         header = self.call("get", CHAIN + "/export", chain="calls", since="1h")["export"]
         self.assertEqual(header["signer"], self.call("get", "/v1/signer")["signer"])
+        self.assertIn("5a" * 16, self.call("get", "/v1/standing/{nonce}", nonce="5a" * 16)["proof"])
         self.call("post", "/v1/follow", {"chains": [{"name": "calls"}, {"name": "dns", "cursor": None}]})
         self.call("get", "/v1/incidents", follow="true")
 
@@ -125,6 +127,8 @@ class OpenApi(unittest.TestCase):
         self.call("post", node + "/undrain", node=gateway)
         self.call("delete", node, status=404, node="nowhere")
         self.call("post", OPERATOR + "/servers/{server}/expel", status=404, server="nowhere")
+        heard = self.call("post", OPERATOR + "/unheard", {"revision": "1", "gateways": True})
+        self.assertEqual(heard["waiting_for"], [])
         self.call("post", OPERATOR + "/admit", {"server": "nowhere"}, status=404)
         self.call(
             "put", OPERATOR + "/token", {"sha256": base64.b64encode(hashlib.sha256(b"new").digest()).decode()}

@@ -177,6 +177,7 @@ TEST_F(OperatorApi, N1072_AnInlineChainIsAnsweredOnceItsTapsHaveSavedItOrNamesTh
   const auto add = [&](int number, int server) {
     pb::ApplySpecs specs;
     *specs.add_chains() = chain_spec(number, server);
+    specs.set_wait(true);
     return json({"POST", "apply", node::to_json(specs)}).at("waiting_for");
   };
   EXPECT_EQ(add(3, 1), Json::array());
@@ -194,6 +195,40 @@ TEST_F(OperatorApi, RemovalIsAnsweredOnceInEffectOrNamesTheTagger) {
   EXPECT_EQ(
       json({"POST", "remove", R"({"chains": [{"tenant": "acme", "name": "chain-1"}]})"})["waiting_for"][0],
       tagger);
+}
+
+TEST_F(OperatorApi, K67_AnExpulsionNamesEveryNodeThatHasNotHeardAndGoesOnTrying) {
+  const pb::NodeSpec stolen = fleet_.agent("verifier-1").self();
+  const std::string follower = fleet_.leader() == "ledger-4" ? "ledger-3" : "ledger-4";
+  for (const std::string& node : {std::string("exit-0"), follower})
+    fleet_.world().network().isolate(fleet_.process(node).address());
+  fleet_.set_disk_full("verifier-0", true);
+  const Call expel{"POST", "servers/server-1/expel"};
+  const Json unheard = json(expel).at("waiting_for");
+  EXPECT_EQ(unheard, Json({"exit-0", "exit-2", follower, "verifier-0"}));
+  for (const char* node : {"tagger-0", "witness-2", "gateway-0"})
+    EXPECT_FALSE(fleet_.agent(node).directory().trust().admits(stolen)) << node;
+
+  fleet_.world().network().heal();
+  fleet_.set_disk_full("verifier-0", false);
+  fleet_.process("exit-2").start();
+  fleet_.world().run_for(15 * kSecond);
+  EXPECT_FALSE(fleet_.agent("exit-0").directory().trust().admits(stolen));
+  EXPECT_EQ(json(expel).at("waiting_for"), Json::array());
+}
+
+TEST_F(OperatorApi, K67_ATokensEndNamesEveryGatewayThatHasNotHeard) {
+  const Json first = json({"POST", "tenants/acme/rotate-token"});
+  EXPECT_EQ(first.at("waiting_for"), Json::array());
+  EXPECT_FALSE(fleet_.agent("gateway-0").directory().authenticate("acme"));
+
+  json({"POST", "apply", R"({"tenants": [{"name": "a"}, {"name": "b"}]})"});
+  fleet_.world().network().isolate(fleet_.process("gateway-0").address());
+  for (const Call& call : {Call{"POST", "tenants/acme/rotate-token"},
+                           {"DELETE", "tenants/a"},
+                           {"POST", "remove", R"({"tenants": ["b"]})"},
+                           every_endpoint().back()})
+    EXPECT_EQ(json(call).at("waiting_for"), Json({"gateway-0"})) << call.path;
 }
 
 TEST_F(OperatorApi, ListsManyChainsInPages) {

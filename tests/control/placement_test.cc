@@ -269,8 +269,8 @@ TEST(Drain, VerifierIsEmptiedAndRefilledWhenUndrained) {
   EXPECT_EQ(fleet.chains_on("verifier-0"), 3);
 }
 
-TEST(Drain, LastVerifierIsNeverSafe) {
-  Started fleet({.servers = 1}, 2);
+TEST(Drain, AVerifierWithNoHeirIsNeverSafe) {
+  Started fleet({.servers = 2, .spares = 0}, 2);
   fleet.drain("verifier-0");
   EXPECT_FALSE(fleet.becomes_safe("verifier-0", 10 * kSecond));
   EXPECT_THAT(fleet.status_of("verifier-0").drain_note(), HasSubstr("no other verifier"));

@@ -68,7 +68,8 @@ TEST(Trust, OnlyTheCertificateClockEndsACertificateAndNeverALedgers) {
 }
 
 TEST(Expulsion, RotatesTheKeysOfChainsThatTheServerHasOrOnceHad) {
-  Started fleet({.servers = 3}, 3);
+  Started fleet({.servers = 3, .spares = 0}, 3);
+  fleet.add(node_spec(pb::NodeSpec::VERIFIER, 9, "spare"));
   const Clocks clocks(fleet);
   fleet.process("verifier-0").power_off();
   ASSERT_LT(fleet.time_until_in_step(10 * kSecond), kForever);
@@ -78,7 +79,7 @@ TEST(Expulsion, RotatesTheKeysOfChainsThatTheServerHasOrOnceHad) {
   ASSERT_EQ(fleet.state()->chain(1)->verifier(), "verifier-0");
 
   const std::deque<pb::ChainRecord> before = fleet.state()->chains();
-  EXPECT_EQ(expel(fleet, fleet.state()->node(heir)->spec().host())->changed(), 2);
+  EXPECT_EQ(expel(fleet, fleet.state()->node(heir)->spec().host())->changed(), 1);
   for (const pb::ChainRecord& old : before) {
     const bool was_known = old.chain().id() == 1 || old.verifier() == heir;
     EXPECT_EQ(fleet.state()->chain(old.chain().id())->chain().key() != old.chain().key(), was_known);
@@ -129,33 +130,56 @@ TEST(Claims, AnEdgeVerifierGetsNoStrangersChainWhileASpareHasRoom) {
   EXPECT_EQ(boaster.chains(), 0);
 }
 
-TEST(Claims, WithNoSpareItGetsOnlyItsLot) {
-  Started fleet({.servers = 10}, 1000);
-  fleet.add(node_spec(pb::NodeSpec::WITNESS, 99, "edge"));
-  const Boaster boaster(fleet, "edge");
-  for (ChainId id = 1; id <= 1000; ++id) fleet.set_pps(id, 3000);
-  fleet.world().run_for(10 * kSecond);
-  fleet.process("verifier-3").power_off();
-  fleet.world().run_for(60 * kSecond);
-  EXPECT_EQ(fleet.chains_on("verifier-3"), 0);
-  EXPECT_LE(boaster.chains(), 20);  // Of 100, among ten.
+TEST(Claims, K64_AnEdgeServerNeverGetsAnothersKey) {
+  using Fault = std::function<void(Started&)>;
+  for (const Fault& fault :
+       std::initializer_list<Fault>{[](Started& fleet) { fleet.process("verifier-0").power_off(); },
+                                    [](Started& fleet) { fleet.drain("verifier-0"); },
+                                    [](Started& fleet) { fleet.cut_from_taps("verifier-0"); },
+                                    [](Started& fleet) {
+                                      for (const ChainId id : {1, 3}) fleet.set_pps(id, 600'000);
+                                    }}) {
+    Started fleet({.servers = 2, .spares = 0}, 4);
+    const int events = fleet.chain_events("verifier-1");
+    fault(fleet);
+    fleet.world().run_for(20 * kSecond);
+    ASSERT_TRUE(fleet.apply(chain_spec(4, 0)));
+    fleet.world().run_for(20 * kSecond);
+    EXPECT_EQ(fleet.chain_events("verifier-1"), events);
+  }
 }
 
-TEST(Claims, Open_K64_AnEdgeServerNeverGetsAnothersKey) {
+TEST(Claims, ALedgerServerInheritsThoughItHasTaps) {
+  Started fleet({.servers = 2, .spares = 1}, 2);
+  fleet.add(node_spec(pb::NodeSpec::WITNESS, 9, "store-0"));
+  fleet.process("verifier-0").power_off();
+  fleet.world().run_for(3 * kSecond);
+  EXPECT_EQ(fleet.state()->chain(1)->verifier(), "verifier-10000");
+}
+
+TEST(Claims, WithNoSpareTheTaggersServerDoes) {
+  Started fleet({.servers = 3, .spares = 0}, 0);
+  pb::ChainSpec spec = chain_spec(0, 0);
+  spec.set_tagger("tagger-2");
+  ASSERT_TRUE(fleet.apply(spec));
+  fleet.world().run_for(kSecond);
+  fleet.process("verifier-0").power_off();
+  fleet.world().run_for(3 * kSecond);
+  EXPECT_EQ(fleet.state()->chain(1)->verifier(), "verifier-2");
+}
+
+// An earlier release may have left it so.
+TEST(Claims, AChainOnAStrangersServerGoesToASpare) {
   Started fleet({.servers = 2}, 2);
   fleet.process("verifier-0").power_off();
-  fleet.world().run_for(10 * kSecond);
-  const pb::ChainRecord* anothers = fleet.agent("verifier-1").directory().find_chain(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(anothers == nullptr || anothers->chain().key().empty()), "");
-}
-
-TEST(Expulsion, Open_K67_ATapThatIsCutOffRefusesAnExpelledServer) {
-  Started fleet({.servers = 3}, 3);
-  fleet.world().network().isolate(fleet.process("exit-0").address());
-  const pb::NodeSpec stolen = fleet.agent("verifier-1").self();
-  ASSERT_TRUE(expel(fleet, stolen.host()));
-  fleet.world().run_for(120 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fleet.agent("exit-0").directory().trust().admits(stolen)), "");
+  fleet.world().run_for(15 * kSecond);
+  pb::ControlCommand command;
+  pb::ControlCommand::Move& move = *command.mutable_decisions()->add_moves();
+  move.set_chain(1);
+  move.set_verifier("verifier-1");
+  fleet.must(command);
+  fleet.world().run_for(3 * kSecond);
+  EXPECT_THAT(fleet.state()->work("verifier-1").chains, testing::ElementsAre(2));
 }
 
 TEST(Claims, TheLoadOfAnothersChainIsNotBelieved) {

@@ -33,7 +33,7 @@ bool knows_owner(Fleet& fleet, const std::string& tap) {
 }
 
 TEST(Uplink, OnlyAServersVerifierCallsAReplicaFromTheStart) {
-  Fleet fleet(1, {});
+  Fleet fleet(1, {.spares = 0});
   EXPECT_THAT(Callers(fleet).during(20 * kSecond), ElementsAre("verifier-0", "verifier-1", "verifier-2"));
   fleet.world().network().filter = nullptr;
   EXPECT_TRUE(fleet.in_step());
@@ -46,7 +46,7 @@ TEST(Uplink, WithoutAVerifierItIsTheFirstTap) {
 }
 
 TEST(Uplink, TheNextNodeTakesOverAndHandsBack) {
-  Started fleet({.servers = 2}, 2);
+  Started fleet({.servers = 2, .spares = 0}, 2);
   Callers callers(fleet);
   fleet.process("verifier-0").kill();
   EXPECT_THAT(callers.during(20 * kSecond), ElementsAre("tagger-0", "verifier-1"));
@@ -132,7 +132,7 @@ TEST(Uplink, TapsFollowTheirVerifierOffALostReplica) {
 }
 
 TEST(Uplink, AnOutageOfGroupZeroSendsNoTapToTheReplicas) {
-  Started fleet({.servers = 2}, 2);
+  Started fleet({.servers = 2, .spares = 0}, 2);
   Callers callers(fleet);
   for (const std::string& ledger : fleet.ledgers()) fleet.process(ledger).power_off();
   EXPECT_THAT(callers.during(30 * kSecond), ElementsAre("verifier-0", "verifier-1"));

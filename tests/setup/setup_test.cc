@@ -112,27 +112,6 @@ TEST_F(SetupTest, EachMoveOfANodeRaisesItsEnrolment) {
   }
 }
 
-TEST_F(SetupTest, OnlyInitOrAMoveLetsAnEarlierReleasesCertificateMoveANode) {
-  settings_.nodes.push_back(make_node("exit", Role::kExit, "edge", 8000));
-  ASSERT_TRUE(set_up(settings_));
-  const auto held = [&] { return io::read_certificate(data_.identity("exit"))->identity; };
-  const auto authority =
-      io::Authority::load(*io::read_file(data_.authority()), *io::read_file(data_.authority_key()));
-  pb::Identity earlier = held();
-  EXPECT_TRUE(earlier.may_move());
-  earlier.clear_may_move();
-  const auto may_move_after = [&](Reissue reissue) {
-    EXPECT_TRUE(io::write_file(data_.identity("exit"), *authority->issue(earlier)));
-    EXPECT_TRUE(set_up(settings_, reissue) && set_up(settings_));
-    return held().may_move();
-  };
-  EXPECT_TRUE(may_move_after(Reissue::kLedgers));
-  settings_.certificate_life *= 2;  // So that it is signed again.
-  EXPECT_FALSE(may_move_after(Reissue::kStale));
-  settings_.nodes.back().host = "other";
-  EXPECT_TRUE(may_move_after(Reissue::kStale));
-}
-
 TEST_F(SetupTest, CertificatesThatNameNoNodeAreReplacedUnderTheSameAuthority) {
   ASSERT_TRUE(set_up(settings_));
   const std::string trusted = *io::read_file(data_.authority());

@@ -229,6 +229,12 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
                change.command.set_unseen(query(request, "unseen") == "true");
                return Status();
              }));
+  router.add("POST", route("unheard"), guarded([this](const Request& request, const Responder& responder) {
+               pb::Audience audience;
+               const Status parsed = from_json(request.body, audience);
+               parsed ? answer_when_heard(audience, {}, responder)
+                      : responder->respond(response_for(parsed.error()));
+             }));
   router.add("POST", route("admit"), changing([](const Request& request, Change& change) {
                return from_json(request.body, *change.command.mutable_admit());
              }));
@@ -244,8 +250,10 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
 
 void OperatorApi::submit(Change change, Responder responder) {
   const bool rotates = change.command.has_rotate_token();
+  const bool expels_this = change.command.expel_node() == agent_.self().name() ||
+                           change.command.expel_server() == agent_.self().host();
   client_.submit(
-      std::move(change.command), [this, rotates, tokens = std::move(change.tokens),
+      std::move(change.command), [this, rotates, expels_this, tokens = std::move(change.tokens),
                                   responder = std::move(responder)](const Result<pb::ControlResult>& result) {
         if (!result) {
           Error error = result.error();
@@ -264,8 +272,13 @@ void OperatorApi::submit(Change change, Responder responder) {
           shown.set_tenant(tenant);
           shown.set_token(token);
         }
+        if (expels_this) {
+          *answer.mutable_unconfirmed() = result->audience();
+          answer.add_waiting_for("group 0");
+          return responder->respond(response_for(answer));
+        }
         if (result->has_audience())
-          return answer_when_heard(result->audience(), runtime_.now(), std::move(answer), responder);
+          return answer_when_heard(result->audience(), std::move(answer), responder);
         answer_when_known(result->revision(), runtime_.now() + kCatchUpLimit, std::move(answer), responder);
       });
 }
@@ -277,21 +290,37 @@ void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::Chang
   runtime_.after(kCatchUpStep, [=, this] { answer_when_known(revision, deadline, answer, responder); });
 }
 
-// The answer may hold a token that is shown only once, so it is given even if the controller falls silent.
-void OperatorApi::answer_when_heard(pb::Audience audience, Nanos asked_at, pb::ChangeAnswer answer,
-                                    Responder responder) {
-  client_.unheard(audience, [=, this](const Result<pb::Unheard>& unheard) mutable {
-    if (unheard) {
-      *answer.mutable_waiting_for() = unheard->nodes();
-    } else if (answer.waiting_for().empty()) {
-      answer.add_waiting_for("group 0");
+// The answer may hold a token that is shown only once, so it is given in time even if the controller falls
+// silent.
+void OperatorApi::answer_when_heard(pb::Audience audience, pb::ChangeAnswer answer, Responder responder) {
+  *answer.mutable_unconfirmed() = audience;
+  const auto hearing = std::make_shared<Hearing>(
+      Hearing{std::move(audience), runtime_.now(), std::move(answer), std::move(responder)});
+  runtime_.after(kHearingLimit, [this, hearing] { end_hearing(*hearing); });
+  ask_who_has_heard(hearing);
+}
+
+void OperatorApi::ask_who_has_heard(const std::shared_ptr<Hearing>& hearing) {
+  if (hearing->responder == nullptr) return;
+  client_.unheard(hearing->audience, [this, hearing](const Result<pb::Unheard>& unheard) {
+    if (!unheard) {
+      *hearing->answer.mutable_unconfirmed() = hearing->audience;
+      return end_hearing(*hearing);
     }
-    const Nanos waited = runtime_.now() - asked_at;
-    if (answer.waiting_for().empty() || waited >= kHearingLimit)
-      return answer_when_known(audience.revision(), asked_at + kCatchUpLimit, answer, responder);
-    runtime_.after(kHearingStep + waited / 10,
-                   [=, this] { answer_when_heard(audience, asked_at, answer, responder); });
+    hearing->answer.clear_unconfirmed();
+    *hearing->answer.mutable_waiting_for() = unheard->nodes();
+    if (unheard->nodes().empty()) return end_hearing(*hearing);
+    runtime_.after(kHearingStep + (runtime_.now() - hearing->began) / 10,
+                   [this, hearing] { ask_who_has_heard(hearing); });
   });
+}
+
+void OperatorApi::end_hearing(Hearing& hearing) {
+  if (hearing.responder == nullptr) return;
+  if (hearing.answer.has_unconfirmed() && hearing.answer.waiting_for().empty())
+    hearing.answer.add_waiting_for("group 0");
+  answer_when_known(hearing.audience.revision(), hearing.began + kCatchUpLimit, hearing.answer,
+                    std::exchange(hearing.responder, nullptr));
 }
 
 void OperatorApi::copy_piece(const Request& request, Responder responder) {

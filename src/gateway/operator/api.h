@@ -25,6 +25,14 @@ class OperatorApi {
     std::map<std::string, std::string> tokens;
   };
 
+  // An answer that waits for a change's audience.
+  struct Hearing {
+    pb::Audience audience;
+    Nanos began = 0;
+    pb::ChangeAnswer answer;
+    Responder responder;  // Null once it has ended.
+  };
+
   http::Handler guarded(http::Handler handler);
   http::Handler changing(std::function<Status(const http::Request&, Change&)> prepare);
   void add_chain_routes(http::Router& router);
@@ -33,7 +41,9 @@ class OperatorApi {
 
   void submit(Change change, Responder responder);
   void answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer, Responder responder);
-  void answer_when_heard(pb::Audience audience, Nanos asked_at, pb::ChangeAnswer answer, Responder responder);
+  void answer_when_heard(pb::Audience audience, pb::ChangeAnswer answer, Responder responder);
+  void ask_who_has_heard(const std::shared_ptr<Hearing>& hearing);
+  void end_hearing(Hearing& hearing);
   void copy_piece(const http::Request& request, Responder responder);
   void show_status(const std::string& node, Responder responder);
 

@@ -13,6 +13,7 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
       tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }) {
   tenant_api_.add_routes(router_);
   operator_api_.add_routes(router_);
+  standing_api_.add_routes(router_);
   router_.add("GET", "/healthz", [this](const http::Request&, const std::shared_ptr<http::Responder>& out) {
     out->respond(health_response(health()));
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "access/node_gate.h"
+#include "access/standing.h"
 #include "control/pulse.h"
 #include "gateway/operator/api.h"
 #include "gateway/tenant/api.h"
@@ -27,6 +28,7 @@ class GatewayNode final : public Service {
   control::Pulse pulse_;
   OperatorApi operator_api_;
   TenantApi tenant_api_;
+  StandingApi standing_api_{runtime_, agent_.directory()};
   http::Router router_;
 };
 

@@ -47,7 +47,7 @@ def scene(f):
     (f.root / "chain.toml").write_text(chain(name, vni, exit="exit-2" if EXIT else "exit").replace("127.0.0.1", egress))
     if name == "web":
         f.traffic(seconds=4)
-    f.operator("chain", "apply", "chain.toml")
+    f.operator("chain", "apply", "--wait", "chain.toml")
     if name != "web":
         f.traffic(vnis=[vni], seconds=4)
     time.sleep(8)

@@ -11,7 +11,7 @@ import sys
 import time
 from unittest import mock
 
-from fleet import CONTROL, faked, main
+from fleet import CONTROL, faked, main, wait
 
 OLD, FRESH = "127.0.4.1", "127.0.4.2"
 
@@ -32,7 +32,7 @@ def scene(f):
     assert f.healthy()
     f.add_again()
     time.sleep(10)
-    assert f.healthy() and f.verdicts()[-1]["verdict"] == "clean"
+    assert f.healthy() and wait(lambda: f.verdicts()[-1]["verdict"] == "clean", 20)
     if not CONTROL:
         f.spawn("old", "up", "--data-dir", f.root / "machines" / OLD)
     time.sleep(20)

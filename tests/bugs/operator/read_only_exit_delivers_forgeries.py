@@ -26,7 +26,7 @@ def scene(f):
         subprocess.run(["mount", "--bind", "-o", "ro", disk, disk], check=True)
     try:
         (f.root / "chain.toml").write_text(chain("web-2", 101, exit="exit-2"))
-        added = f.operator("chain", "apply", "chain.toml", check=False)
+        added = f.operator("chain", "apply", "--wait", "chain.toml", check=False)
         assert added.returncode == 0 if CONTROL else added.stderr.endswith(f": {node}\n"), added.said
         f.traffic(vnis=[101], seconds=20)
         time.sleep(8)

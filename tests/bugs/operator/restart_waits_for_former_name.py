@@ -44,7 +44,7 @@ def scene(f):
     f.traffic(vnis=[101])
     f.stop("exit", kill=True)
     (f.root / "chain.toml").write_text(chain("web-2", 101).replace("127.0.0.1", "new.test"))
-    assert "1 added" in f.operator("chain", "apply", "chain.toml", check=False).said
+    f.operator("chain", "apply", "chain.toml")
     if not CONTROL:
         delays.update({b"old": 0.6, b"new": 0.6} if SLOW else {b"old": 3600})
     time.sleep(1)

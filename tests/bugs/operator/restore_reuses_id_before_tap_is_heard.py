@@ -23,7 +23,7 @@ OTHER = "--other" in sys.argv
 def scene(f):
     def add(tenant="acme", vni=101, port=9000):
         taps = ["--tagger", "tagger", "--exit", "exit", "--egress", f"127.0.0.1:{port}"]
-        f.operator("chain", "add", "shop", "--tenant", tenant, "--vni", vni, *taps, check=False)
+        f.operator("chain", "add", "shop", "--tenant", tenant, "--vni", vni, *taps)
 
     def search():
         return f.page("shop", "verdict=tampered")

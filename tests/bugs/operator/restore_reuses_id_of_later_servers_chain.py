@@ -22,6 +22,7 @@ def scene(f):
         f.operator("chain", "add", name, "--tenant", tenant, "--vni", vni, *taps)
         return wait(lambda: f.page(name).get("chain_id"), 10)
 
+    f.nodes["verifier"]["host"] = "127.0.5.1"  # A spare, which may verify any server's chains.
     f.boot()
     f.operator("tenant", "add", "other")
     time.sleep(3)

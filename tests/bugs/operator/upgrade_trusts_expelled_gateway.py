@@ -3,8 +3,10 @@
 commands must send that machine no token. With --control it is expelled after the upgrade.
 
 With --no-mark it needs no old program. The set-up folder is put back as it was, which is how 0.3.0 leaves it.
+With --relay the expelled machine answers with what the other gateway says.
 """
-# Open: N886 --no-mark
+# Fixed: N886 --no-mark
+# Fixed: N886 --no-mark --relay
 
 import http.server
 import os
@@ -37,13 +39,17 @@ def scene(f):
     class Listener(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             heard.append(self.headers["Authorization"])
-            self.send_error(503)
+            code, body = f.get(self.path, "127.0.3.2", token="none") if "--relay" in sys.argv else (503, "")
+            self.send_response(code)
+            self.end_headers()
+            self.wfile.write(body.encode())
 
         def log_message(self, *words):
             pass
 
     threading.Thread(target=http.server.HTTPServer((FRONT, 7602), Listener).serve_forever, daemon=True).start()
-    f.operator("status", check=False)
+    f.operator("status")
+    assert CONTROL or heard
     told = f"Bearer {(f.setup / 'operator.token').read_text().strip()}" in heard
     return told, f"the expelled gateway's address was sent the operator's token: {told}"
 

@@ -1,7 +1,8 @@
-"""An inline path is changed under traffic as the manual says: add a successor, switch the sender, remove the old chain.
+"""An inline path is changed under traffic as the manual says: add a successor, switch, and remove the old chain.
 
 The change in place must be refused with that advice. No packet may be lost, no honest one accused, and every forgery
-that is delivered must be told. By default a function is taken out, and the link before it and the function each take 2.5 s.
+that is delivered must be told. By default a function is taken out,
+and the link before it and the function each take 2.5 s.
 
 --quicker     a function is inserted in place of a link that takes 1 s, and both verifiers restart soon after
 --forge       a link injects at the old chain's exit, from the removal until well after the chain has closed
@@ -52,7 +53,7 @@ def chains():
 
 def apply(rig, chain):
     Path(rig.folder, "chain.toml").write_text(chain.toml())
-    rig.cli("chain", "apply", "chain.toml")
+    rig.cli("chain", "apply", "--wait", "chain.toml")
 
 
 def refusal(rig, old, new):
