@@ -6,8 +6,6 @@
 #include <set>
 #include <vector>
 
-#include "control/rollback.h"
-
 namespace cw::control {
 namespace {
 
@@ -56,8 +54,6 @@ void check_leftovers(pb::ClusterStatus& status, std::string_view what, pb::Lefto
 // A verifier's lag ends where its verdicts are saved, so it shows whatever holds them up. The other checks
 // are for chains that no verifier is working on, and for causes that the lag does not name.
 void judge_health(pb::ClusterStatus& status) {
-  check_nodes(status, fmt::format("{}; these nodes know of later changes", kWentBackAdvice),
-              &pb::NodeStatus::ahead);
   check_groups(status, "groups with no leader", [](const auto& group) { return group.leader().empty(); });
   if (status.unowned_chains() > 0)
     status.add_problems(fmt::format("chains with no verifier that is up: {}", status.unowned_chains()));

@@ -8,6 +8,7 @@
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
+#include "control/rollback.h"
 
 namespace cw::control {
 namespace {
@@ -158,7 +159,10 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   }
   status.set_unowned_chains(unowned);
   status.set_restored_at(state.settings().restored_at());
-  if (node.empty()) judge_health(status);
+  if (!node.empty()) return status;
+  if (const std::string& ahead = state.settings().went_back(); !ahead.empty())
+    status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
+  judge_health(status);
   return status;
 }
 

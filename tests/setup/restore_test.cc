@@ -140,6 +140,23 @@ TEST_F(RestoreTest, RefusesAndChangesNothing) {
   EXPECT_TRUE(restore_from({"ledger-c"}, settings_, true));
 }
 
+TEST_F(RestoreTest, OneThatWasKilledAmongItsRenamesIsFinishedByTheNextSetUp) {
+  const auto restored = restore_in_place();
+  const std::string token = *io::read_file(data_.operator_token());
+  const DataFolder fresh{data_.restored()};
+  fs::create_directory(fresh.root);
+  fs::rename(data_.incarnation(), fresh.incarnation());
+  fs::rename(data_.authority(), fresh.authority());
+  fs::rename(data_.operator_token(), fresh.operator_token());
+  fs::rename(DataFolder{*restored->kept}.operator_token(), data_.operator_token());
+
+  ASSERT_TRUE(set_up(settings_, Reissue::kLedgers));
+  EXPECT_EQ(*io::read_file(data_.operator_token()), token);
+  EXPECT_EQ(incarnation("ledger-a"), restored->restore.stamp());
+  EXPECT_TRUE(exists(data_.store("ledger-a")) && exists(data_.import("ledger-a", 0)));
+  EXPECT_FALSE(exists(fresh.root));
+}
+
 TEST_F(RestoreTest, NeedsOnlyTheSettingsOfALostSetUpFolder) {
   Settings fresh = settings_;
   fresh.data.root = folder_.path() / "fresh";

@@ -1,5 +1,5 @@
-"""A restore loses a chain that had a packet altered. The operator's machine and the ledgers' have clocks an hour slow. The chain
-is added again, their clocks are put right, they restart in turn, and then its first packets come.
+"""A restore loses a chain that had a packet altered. The operator's machine and the ledgers' have clocks an hour slow.
+The chain is added again, their clocks are put right, they restart in turn, and then its first packets come.
 The tagger's clock is right throughout.
 
 A search and an export of the tampering's time must tell of the loss. Control: the ledgers' clocks are right.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A server is off until its certificate has expired. A backup from before the expiry is then restored, after the loss of
-every other disk. The server must stay out until the operator gives it a bundle, and then be in, though the backup is
-older than a certificate's life. With --expelled it was expelled after the backup instead, and must get no bundle.
+"""A server is off until its certificate has expired. A backup from before the expiry is then restored, after the loss
+of every other disk. The server must stay out until the operator gives it a bundle, and then be in, though the backup
+is older than a certificate's life. With --expelled it was expelled after the backup instead, and must get no bundle.
 """
 
 # Fixed: N600

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All three ledger nodes are replaced after a backup, and a tenant is added. `restore` must refuse while the cluster
-works. It is then forced, in a copy of the set-up folder, onto the three old machines and a second gateway, during a pause
-of the new ones. The first cluster must keep the tenant and every verdict, and go on saving more.
+works. It is then forced, in a copy of the set-up folder, onto the three old machines and a second gateway, during a
+pause of the new ones. The first cluster must keep the tenant and every verdict, and go on saving more.
 With --control nothing is restored.
 """
 # Fixed: N785

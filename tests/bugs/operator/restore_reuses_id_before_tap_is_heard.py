@@ -57,7 +57,8 @@ def scene(f):
     page = search()
     assert not page["verdicts"] and not page["freshness"]["behind"], page
     now = [each["verdict"] for each in f.verdicts("shop") if each["cursor"] == shown["cursor"]]
-    return not page.get("lost") or bool(now), f"lost: {page.get('lost')}; cursor {shown['cursor']} was tampered, and is now {now}"
+    saw = f"lost: {page.get('lost')}; cursor {shown['cursor']} was tampered, and is now {now}"
+    return not page.get("lost") or bool(now), saw
 
 
 main(scene)

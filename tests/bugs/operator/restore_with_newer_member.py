@@ -30,7 +30,8 @@ def scene(f):
     assert f.processes["ledger-2"].poll() is None
     healthy = f.healthy()
     grown = wait(lambda: f.verdicts_since_restore(), 20)
-    return not (healthy and grown and f.verdicts()[: len(kept)] == kept), f"healthy: {healthy}; {len(grown)} new verdicts"
+    whole = f.verdicts()[: len(kept)] == kept
+    return not (healthy and grown and whole), f"healthy: {healthy}; all kept: {whole}; {len(grown)} new verdicts"
 
 
 main(scene)
