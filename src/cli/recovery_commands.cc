@@ -155,7 +155,7 @@ Result<int> restore(const MachineFlags& machine, const RestoreFlags& flags) {
     }
   }
   node::Restored restored;
-  const auto done = machine.act([&](const node::Settings& settings) -> Status {
+  auto done = machine.act([&](const node::Settings& settings) -> Status {
     for (const node::NodeSettings& node : settings.nodes) {
       if (flags.in_place && exists(settings.data.store(node.name), ignored))
         stores.push_back(settings.data.store(node.name));

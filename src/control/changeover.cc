@@ -113,7 +113,8 @@ void Changeover::keep_inherited(pb::SyncUpdate& update, const Directory& directo
     const pb::ChainRecord& record = *directory.find_chain(entry.first);
     const bool replaced = superseded.contains(entry.first) || vnis.contains(record.chain().vni()) ||
                           std::ranges::any_of(plain_places_of(record), is_taken);
-    replaced ? void(keep.erase(entry.first)) : void(keep.insert(entry.first));
+    if (replaced) keep.erase(entry.first);
+    if (!replaced) keep.insert(entry.first);
     return replaced;
   });
   update.mutable_keep()->mutable_ids()->Assign(keep.begin(), keep.end());

@@ -259,7 +259,7 @@ void ClusterState::put(pb::ChainRecord record) {
   unsaved_.put(key_of(kChain, id), record.SerializeAsString());
   touch(record, concerns_taps);
   index(record);
-  chains_[*index_of(id)] = std::move(record);
+  chains_[index_of(id).value()] = std::move(record);
 }
 
 void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const {
@@ -337,7 +337,7 @@ void ClusterState::index(const pb::NodeRecord& record) {
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
   if (is_tap(node.role())) taps_by_host_.emplace(work.host, node.name());
   for (const ChainId id : work.chains) {
-    Placing& placing = placings_[*index_of(id)];
+    Placing& placing = placings_[index_of(id).value()];
     if (chain(id)->chain().exit().node() == node.name()) placing.host = work.host;
     if (chain(id)->chain().tagger().node() == node.name()) placing.tagger_host = work.host;
   }
@@ -360,7 +360,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
   by_revision_[record.revision()] = chain.id();
   placings_.resize(chains_.size());
-  placings_[*index_of(chain.id())] = {
+  placings_[index_of(chain.id()).value()] = {
       work(chain.exit().node()).host, work(chain.tagger().node()).host, record.group(), chain.removed(),
       std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();

@@ -63,7 +63,7 @@ class ClusterState {
   // Both are in the order of the ids, which count from 1 and leap at each restore.
   const std::deque<pb::ChainRecord>& chains() const { return chains_; }
   const std::vector<Placing>& placings() const { return placings_; }
-  const Placing& placing(ChainId id) const { return placings_[*index_of(id)]; }
+  const Placing& placing(ChainId id) const { return placings_[index_of(id).value()]; }
   ChainId next_chain_id() const;
   const std::map<uint64_t, ChainId>& chains_by_revision() const { return by_revision_; }
 

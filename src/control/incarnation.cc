@@ -20,7 +20,7 @@ constexpr uint64_t kEndUnknown = UINT64_MAX;
 
 // The settings say who belongs. A tap that they lack stays while a chain names it, and shows as down.
 Status replace_nodes(ClusterState& state, const pb::ApplySpecs& specs) {
-  for (auto [name, node] : std::map(state.nodes())) {
+  for (const auto& [name, node] : std::map(state.nodes())) {
     const bool named = is_tap(node.spec().role()) && !state.work(name).chains.empty();
     if (!named) state.erase_node(name);
     if (!named) continue;

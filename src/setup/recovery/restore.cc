@@ -96,7 +96,8 @@ Status write_rows(const raft::View& rows, raft::GroupId group, const DataFolder&
     raft::pb::Row& row = *chunk.add_rows();
     row.set_key(key.data(), key.size());
     row.set_value(value.data(), value.size());
-    if ((bytes += key.size() + value.size()) < kChunkBytes) return true;
+    bytes += key.size() + value.size();
+    if (bytes < kChunkBytes) return true;
     if (status) status = file.add(group, chunk);
     chunk.clear_rows();
     chunk.set_number(chunk.number() + 1);

@@ -67,7 +67,7 @@ Status Salvage::add_backup(BackupReader& backup) {
     return fail(Code::kInvalid, "{} has no whole copy of group {}", backup.name(), group);
   };
   std::map<raft::GroupId, raft::pb::Chunk> last;
-  const Status read = source.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
+  Status read = source.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
     const auto before = last.find(group);
     const bool follows = before != last.end() && !before->second.last() &&
                          chunk.number() == before->second.number() + 1 &&
