@@ -5,6 +5,7 @@
 #include <list>
 #include <random>
 
+#include "access/standing.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/data_flags.h"
@@ -102,7 +103,9 @@ Status check_cluster_is_down(const node::DataFolder& data) {
   auto urls = io::read_words(data.gateways());
   auto token = io::read_trimmed(data.operator_token());
   if (!urls || !token) return {};
-  auto http = http::Client::open({std::move(*urls), std::move(*token), data.authority()});
+  http::Client::Options options{std::move(*urls), std::move(*token), data.authority()};
+  options.approve = [&](const std::string& url) { return node::check_standing(url, data.authority()); };
+  auto http = http::Client::open(std::move(options));
   if (!http) return {};
   const auto status = OperatorClient(std::move(*http), false).ask<pb::ClusterStatus>("GET", "status");
   if (!status || std::ranges::any_of(status->nodes(), &pb::NodeStatus::ahead) ||
