@@ -1,6 +1,6 @@
 # K81: a flood that an inline tap cannot even read costs other tenants packets
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents.
 
@@ -8,13 +8,13 @@ Status: open
 
 **Cause.** All chains share one socket, and the kernel drops alike from all once it is full.
 
-**Fix.** None. A socket for each chain was tried apart from the tap ([K34](K34-junk-buys-excuse.md)). The neighbour's lone packets then all had room, but 44 to 50 of 50 were lost in trains that began with the flooded chain's.
+**What was tried.** A socket for each chain was tried apart from the tap ([K34](K34-junk-buys-excuse.md)). The neighbour's lone packets then all had room, but 44 to 50 of 50 were lost in trains that began with the flooded chain's.
 The kernel can steer only by a train's first datagram, and taps send trains of mixed chains. With no mixed trains, filters and no `UDP_GRO`, the neighbour lost none. So that design would mend this,
 but not K34, whose entry lists its faults. It was not put into the tap. Taps in the kernel lose no packet in a flood.
 
 **Judgement,** by a reviewer (a model) that wrote none of the code. Promise 4 lets the tap lose packets if it says so. But promise 9 has no limit on the
 flood, and a neighbour's block that lacks packets must wait for them, and is then unverifiable. So the requirements do not allow it.
 
-**Test.** `FloodGuardTest.Open_K81_AFloodTooFastToReadCostsOnlyItsOwnChainPackets`, on a model of the socket.
+**Fix.** [A queue for each tenant](../tenant-queues.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/operator/flood_costs_neighbour_packets.py`, and `TwoTenants.K81_AFloodTooFastToReadCostsOnlyItsOwnPackets`, on real sockets, for each role.

@@ -40,9 +40,19 @@ bool set_option(int fd, int level, int name, int value) {
 }
 
 // Without CAP_NET_ADMIN the size is capped by net.core.rmem_max or wmem_max.
-bool set_buffer(int fd, int forced_name, int name) {
-  return set_option(fd, SOL_SOCKET, forced_name, kSocketBufferBytes) ||
-         set_option(fd, SOL_SOCKET, name, kSocketBufferBytes);
+bool set_buffer(int fd, int forced_name, int name, int bytes = kSocketBufferBytes) {
+  return set_option(fd, SOL_SOCKET, forced_name, bytes) || set_option(fd, SOL_SOCKET, name, bytes);
+}
+
+// RFC 7348 forbids a tunnel's end to fragment. So a datagram that its interface cannot carry fails. Routers
+// may still fragment IPv4, and no forged ICMP error can lower the limit.
+bool forbid_fragments(int fd, bool ipv6) {
+  return set_option(fd, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_INTERFACE) &&
+         (!ipv6 || set_option(fd, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_INTERFACE));
+}
+
+Error cannot_listen(const std::string& address) {
+  return fail(Code::kIo, "cannot listen on UDP {}: {}", address, std::system_category().message(errno));
 }
 
 // A classic BPF program that gives one answer to every packet.
@@ -54,8 +64,9 @@ bool attach_constant(int fd, int name, uint32_t answer) {
 
 // The kernel may ask this socket too whether to keep a card's datagrams together.
 bool bind_for_sending(int fd, const Endpoint& local) {
+  const bool ipv6 = local.address.sin6_family == AF_INET6;
   return fd >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) && set_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF) &&
-         hear_send_errors(fd, local.address.sin6_family == AF_INET6, true) &&
+         hear_send_errors(fd, ipv6, true) && forbid_fragments(fd, ipv6) &&
          set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1) &&
          bind(fd, reinterpret_cast<const sockaddr*>(&local.address), local.size()) == 0;
 }
@@ -188,24 +199,38 @@ Result<UdpSocket> UdpSocket::open(const std::string& host_port) {
   const Result<Endpoint> wanted = Endpoint::resolve(host_port);
   if (!wanted) return wanted.error();
   UdpSocket opened(*wanted);
-  const int fd = opened.fd();
-  // With a filter, the kernel checks a datagram's checksum before it queues it.
-  const bool ready = fd >= 0 && set_option(fd, SOL_UDP, UDP_GRO, 1) &&
-                     set_option(fd, SOL_SOCKET, SO_TIMESTAMPING, kArrivalStamps) &&
-                     set_option(fd, SOL_SOCKET, SO_RXQ_OVFL, 1) &&
-                     attach_constant(fd, SO_ATTACH_FILTER, UINT32_MAX) &&
-                     set_option(fd, SOL_UDP, UDP_NO_CHECK6_RX, 1) &&
-                     set_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) && opened.bind_pair();
-  if (!ready) {
-    return fail(Code::kIo, "cannot listen on UDP {}: {}", host_port, std::system_category().message(errno));
-  }
+  if (!opened.prepare() || !set_buffer(opened.fd(), SO_RCVBUFFORCE, SO_RCVBUF) || !opened.bind_pair())
+    return cannot_listen(host_port);
   return opened;
+}
+
+Result<UdpSocket> UdpSocket::open_beside() const {
+  UdpSocket opened(local_);
+  int doubled = 0;  // As the kernel keeps it.
+  socklen_t size = sizeof doubled;
+  const bool ready =
+      opened.prepare() && getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &doubled, &size) == 0 &&
+      set_buffer(opened.fd(), SO_RCVBUFFORCE, SO_RCVBUF, doubled / 2) &&
+      (!tells_origins_ || opened.tell_origins()) && set_option(opened.fd(), SOL_SOCKET, SO_REUSEPORT, 1) &&
+      bind(opened.fd(), reinterpret_cast<const sockaddr*>(&local_.address), local_.size()) == 0;
+  if (!ready) return cannot_listen(local_.text());
+  return opened;
+}
+
+// With a filter, the kernel checks a datagram's checksum before it queues it.
+bool UdpSocket::prepare() {
+  return fd() >= 0 && set_option(fd(), SOL_UDP, UDP_GRO, 1) &&
+         set_option(fd(), SOL_SOCKET, SO_TIMESTAMPING, kArrivalStamps) &&
+         set_option(fd(), SOL_SOCKET, SO_RXQ_OVFL, 1) &&
+         attach_constant(fd(), SO_ATTACH_FILTER, UINT32_MAX) &&
+         set_option(fd(), SOL_UDP, UDP_NO_CHECK6_RX, 1);
 }
 
 // The first socket shares its port only once it is bound, so a port that is in use is still refused.
 bool UdpSocket::bind_pair() {
   auto* address = reinterpret_cast<sockaddr*>(&local_.address);
   socklen_t size = local_.size();
+  sending_fd_ = Descriptor(new_socket(local_));
   return bind(fd(), address, size) == 0 && getsockname(fd(), address, &size) == 0 &&
          set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1) && bind_for_sending(sending_fd(), local_) &&
          attach_constant(fd(), SO_ATTACH_REUSEPORT_CBPF, 0);
@@ -220,12 +245,13 @@ Status UdpSocket::tell_origins() {
     buffers_->messages[i].msg_hdr.msg_name = &buffers_->origins[i].source.address;
     buffers_->messages[i].msg_hdr.msg_namelen = local_.size();
   }
+  tells_origins_ = true;
   return {};
 }
 
 UdpSocket::UdpSocket(const Endpoint& local)
     : fd_(new_socket(local)),
-      sending_fd_(new_socket(local)),
+      sending_fd_(-1),
       local_(local),
       buffers_(std::make_unique<Buffers>()),
       through_(monotonic_now()),

@@ -85,6 +85,10 @@ class UdpSocket {
   // Binds "host:port". Port 0 picks a free one.
   static Result<UdpSocket> open(const std::string& host_port);
 
+  // Another that receives at the same address, with the same settings. It gets nothing until the kernel is
+  // told to steer datagrams to it (UdpPort), and cannot send.
+  Result<UdpSocket> open_beside() const;
+
   UdpSocket(UdpSocket&& other) noexcept;
   UdpSocket& operator=(UdpSocket&& other) noexcept;
   ~UdpSocket();
@@ -133,6 +137,7 @@ class UdpSocket {
   struct Buffers;
 
   explicit UdpSocket(const Endpoint& local);
+  bool prepare();
   bool bind_pair();
   void split_messages(size_t count);
   void note_overflow(Nanos until, uint64_t messages);
@@ -143,6 +148,7 @@ class UdpSocket {
   std::unique_ptr<Buffers> buffers_;
   std::vector<Datagram> datagrams_;
   size_t messages_ = 0;
+  bool tells_origins_ = false;
   bool drained_ = true;
   Nanos through_ = 0;
   Nanos earlier_wall_offset_ = 0;  // As it was when the socket was last emptied.

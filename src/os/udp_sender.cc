@@ -1,6 +1,7 @@
 #include "os/udp_sender.h"
 
 #include <netinet/udp.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -101,15 +102,28 @@ bool UdpSender::may_try_again() const {
   return errno == EAGAIN ? renew_sending_socket(fd_, local_) : !is_lack_of_room(errno);
 }
 
-// The kernel refuses a group whose datagrams exceed the path's MTU, but will fragment each one. What stops
-// one of them would stop the rest.
+// What stops one of them would stop the rest, but for a tail that is short enough for the interface.
 void UdpSender::send_singly(const Message& message, bool hopeless) {
   Bytes rest = message.body.bytes();
+  bool too_long = false;
   for (uint32_t i = 0; i < message.datagrams; ++i) {
-    if (rest.empty()) rest = message.tail.bytes();
+    if (rest.empty()) {
+      rest = message.tail.bytes();
+      hopeless &= !too_long;
+    }
     const Bytes datagram = rest.first(std::min<size_t>(message.segment_size, rest.size()));
     rest = rest.subspan(datagram.size());
-    hopeless = hopeless || !send_one(message.to, datagram);
+    if (!hopeless) {
+      const int error = send_one(message.to, datagram);
+      hopeless = error != 0;
+      too_long = error == EMSGSIZE;
+      if (too_long && !std::exchange(warned_, true)) {
+        spdlog::warn(
+            "a datagram of {} bytes to {} is lost, since it exceeds the MTU; raise that, or lower the "
+            "sender's",
+            datagram.size(), message.to.text());
+      }
+    }
     if (hopeless) on_failed_(datagram);
     ++(hopeless ? totals_.failed : totals_.sent);
     totals_.messages += hopeless ? 0 : 1;
@@ -117,24 +131,23 @@ void UdpSender::send_singly(const Message& message, bool hopeless) {
 }
 
 // An ICMP error about an earlier datagram fails the next send, and a link can forge any number of those. So
-// the last try is deaf to them, and only what this host itself refuses has failed.
-bool UdpSender::send_one(const Endpoint& to, Bytes datagram) const {
+// the last try is deaf to them, and only what this host itself refuses has failed. Returns an errno, or 0.
+int UdpSender::send_one(const Endpoint& to, Bytes datagram) const {
   const auto send = [&] {
     const auto* address = reinterpret_cast<const sockaddr*>(&to.address);
-    return sendto(fd_, datagram.data(), datagram.size(), MSG_DONTWAIT, address, to.size()) >= 0;
+    return sendto(fd_, datagram.data(), datagram.size(), MSG_DONTWAIT, address, to.size()) >= 0 ? 0 : errno;
   };
   for (int tries = 0; tries < 2; ++tries) {
-    if (send()) return true;
-    if (!may_try_again()) return false;
+    if (const int error = send(); error == 0 || !may_try_again()) return error;
   }
   const bool ipv6 = local_.address.sin6_family == AF_INET6;
   hear_send_errors(fd_, ipv6, false);
   int pending = 0;
   socklen_t size = sizeof pending;
   getsockopt(fd_, SOL_SOCKET, SO_ERROR, &pending, &size);  // Which clears it.
-  const bool sent = send();
+  const int error = send();
   hear_send_errors(fd_, ipv6, true);
-  return sent;
+  return error;
 }
 
 }  // namespace cw::io

@@ -88,7 +88,7 @@ class UdpSender {
   }
   bool may_try_again() const;
   void send_singly(const Message& message, bool hopeless);
-  bool send_one(const Endpoint& to, Bytes datagram) const;
+  int send_one(const Endpoint& to, Bytes datagram) const;
 
   int fd_;
   Endpoint local_;
@@ -100,6 +100,7 @@ class UdpSender {
   std::vector<Endpoint> wide_destinations_;
 
   Totals totals_;
+  bool warned_ = false;  // Of a datagram that was too long.
 };
 
 }  // namespace cw::io

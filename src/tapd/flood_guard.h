@@ -8,9 +8,10 @@
 
 namespace cw::node {
 
-// A tap's chains share one socket, and when that is full the kernel drops the packets of all of them alike.
-// Reading a packet costs far less than passing it on. So in a flood a tap reads on and sheds the packets of
-// the tenants that send most, and of their busiest chains, which keeps the queue short for the rest.
+// A tap handles packets in the order that they came, so one tenant's backlog delays all. And a tenant's
+// chains share a socket, from which the kernel drops alike once it is full. Reading a packet costs far less
+// than passing it on. So in a flood a tap reads on and sheds the packets of the tenants that send most, and
+// of their busiest chains, which keeps the queue short for the rest.
 //
 // It is a flood if the socket is about to overflow though the tap works steadily. A backlog that a stall or a
 // burst left is worked off whole, and nothing is shed while the tap keeps up. journal/overload.md says why.

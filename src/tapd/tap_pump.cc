@@ -21,23 +21,28 @@ constexpr size_t kLeastTrain = 4;
 // A full ring takes about this long. If it takes longer, the answer is complete up to an earlier time.
 constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
 
+constexpr Nanos kSteerEvery = 20 * kMillisecond;
+
 }  // namespace
 
 TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sockets, LinkedFunction* linked,
                  std::unique_ptr<kernel::Watcher> watcher)
     : role_(options.role),
-      sockets_(std::move(sockets)),
+      node_(options.node),
       tap_(tap::Tap::make(options, *this)),
       watcher_(std::move(watcher)),
       guard_([this](Bytes datagram) { return tap_->owner_of(datagram); }),
       linked_(linked) {
-  // A function gets its packets from the socket that it should answer to.
-  for (const Side side : {Side::kIn, Side::kOut}) {
-    ports_.emplace_back(side, io::UdpSender(side == Side::kIn ? sockets_.back() : sockets_.front(),
-                                            [this, side](Bytes datagram) { note_unsent(side, datagram); }));
-  }
-  for (size_t i = 0; i < sockets_.size(); ++i) ports_[i].socket = &sockets_[i];
+  for (size_t i = 0; i < sockets.size(); ++i)
+    ports_[i].queues = &sockets_.emplace_back(std::move(sockets[i]));
   sleeps_.look();
+}
+
+std::vector<int> TapPump::fds() const {
+  std::vector<int> fds;
+  for (const io::UdpPort& socket : sockets_) fds.push_back(socket.fd());
+  if (watcher_ != nullptr) fds.push_back(watcher_->fd());
+  return fds;
 }
 
 void TapPump::set_endpoint(const std::string& address, const io::Endpoint& endpoint) {
@@ -57,8 +62,51 @@ tap::Outlet::Route TapPump::route(Side side, const std::string& address) {
 
 void TapPump::send(Route route, uint64_t order, Bytes datagram) {
   const Way& way = ways_[route];
-  if (way.port != nullptr) return way.port->sender.add(way.endpoint, datagram, in_trains_ ? route : order);
-  entered_.push_back(datagram);
+  if (way.port == nullptr) return entered_.push_back(datagram);
+  Port& port = *way.port;
+  const uint32_t vni = packet::read_vxlan(datagram).value_or(0);
+  if (std::exchange(port.last_vni, vni) != vni || port.last_sender == nullptr)
+    port.last_sender = &sender_for(port, vni);
+  port.last_sender->add(way.endpoint, datagram, in_trains_ ? route : order);
+}
+
+// No tap comes after an exit, so its trains may mix tenants.
+io::UdpSender& TapPump::sender_for(Port& port, uint32_t vni) {
+  const size_t lane = role_ == tap::Role::kExit ? 0 : lanes_.lane_of(vni);
+  if (port.outboxes.size() <= lane) port.outboxes.resize(lane + 1);
+  if (port.outboxes[lane] == nullptr) port.outboxes[lane] = open_outbox(port.side, lane);
+  io::UdpSender& sender = *port.outboxes[lane]->sender;
+  if (sender.empty()) {
+    port.lent ? sender.lend(*port.lent) : sender.lend_all();
+    port.unflushed.push_back(&sender);
+  }
+  return sender;
+}
+
+// A function gets its packets from the socket that it should answer to. Toward the next tap, every tenant but
+// the first has a source port of its own, or that host's network card could join their trains again.
+std::unique_ptr<TapPump::Outbox> TapPump::open_outbox(Side side, size_t lane) {
+  auto outbox = std::make_unique<Outbox>();
+  const io::UdpSocket& shared = (side == Side::kIn ? sockets_.back() : sockets_.front()).socket();
+  if (lane > 1 && (role_ == tap::Role::kTagger || side == Side::kOut)) {
+    io::Endpoint any_port = shared.local();
+    any_port.address.sin6_port = 0;
+    Result<io::UdpSocket> own = io::UdpSocket::open(any_port.text());
+    own ? void(outbox->source = std::move(*own)) : spdlog::warn("{}", own.error().message);
+  }
+  outbox->sender.emplace(outbox->source ? *outbox->source : shared,
+                         [this, side](Bytes datagram) { note_unsent(side, datagram); });
+  return outbox;
+}
+
+// Loading a program takes a while, and thousands of chains may be set in a row.
+void TapPump::steer() {
+  if (!lanes_.changed() || io::monotonic_now() < next_steering_) return;
+  const std::vector<io::UdpPort::Range> ranges = lanes_.take_ranges();
+  for (io::UdpPort& socket : sockets_) {
+    if (const Status steered = socket.steer(ranges); !steered) spdlog::warn("{}", steered.error().message);
+  }
+  next_steering_ = io::monotonic_now() + kSteerEvery;
 }
 
 void TapPump::send_dated(Route route, Bytes datagram, Nanos logged) {
@@ -69,6 +117,7 @@ void TapPump::send_dated(Route route, Bytes datagram, Nanos logged) {
 
 TapPump::Turn TapPump::turn() {
   ++stats_.turns;
+  steer();
   watch_for_sleep();
   Port& in = port(Side::kIn);
   Port& out = port(Side::kOut);
@@ -79,12 +128,12 @@ TapPump::Turn TapPump::turn() {
   // shed.
   size_t returned = 0;
   do {
-    if (out.socket != nullptr) returned += receive(out);
+    if (out.queues != nullptr) returned += receive(out);
     if (linked_ != nullptr) run_linked();
     flush(out);
-  } while (out.socket != nullptr && !out.socket->drained() && returned < entered);
+  } while (out.queues != nullptr && !out.queues->drained() && returned < entered);
   ring_drained_ = watcher_ == nullptr || drain_ring();
-  return {entered + returned, ring_drained_ && std::ranges::all_of(sockets_, &io::UdpSocket::drained)};
+  return {entered + returned, ring_drained_ && std::ranges::all_of(sockets_, &io::UdpPort::drained)};
 }
 
 // A machine that sleeps cannot count what it misses.
@@ -129,12 +178,12 @@ void TapPump::catch_up_with_ring() {
 // Returns how many packets it handled.
 size_t TapPump::receive(Port& port) {
   arrivals_.clear();
-  for (const io::Datagram& datagram : port.socket->receive()) {
+  for (const io::Datagram& datagram : port.queues->receive()) {
     if (port.side == Side::kIn || !from_stranger(datagram))
       arrivals_.push_back({datagram.bytes, datagram.time});
   }
-  for (const io::UdpSocket::Overflow& overflow : port.socket->overflows()) report(port.side, overflow);
-  in_trains_ = role_ != tap::Role::kTagger && arrivals_.size() >= kLeastTrain * port.socket->messages();
+  for (const io::UdpSocket::Overflow& overflow : port.queues->overflows()) report(port.side, overflow);
+  in_trains_ = role_ != tap::Role::kTagger && arrivals_.size() >= kLeastTrain * port.queues->messages();
 
   const io::ClockPair clocks = io::read_both_clocks();
   if (port.side == Side::kIn) shed_flood(clocks.monotonic);
@@ -151,7 +200,7 @@ size_t TapPump::receive(Port& port) {
   } else if (!arrivals_.empty()) {
     port.oldest = arrivals_.front().time;
   }
-  port.sender.lend(port.socket->memory());
+  port.lent = port.queues->memory();
   tap_->handle(port.side, arrivals_, clocks.monotonic);
   return arrivals_.size();
 }
@@ -175,9 +224,9 @@ bool TapPump::from_stranger(const io::Datagram& datagram) {
 }
 
 void TapPump::shed_flood(Nanos now) {
-  const io::UdpSocket& socket = *port(Side::kIn).socket;
+  const io::UdpPort& socket = *port(Side::kIn).queues;
   for (const Lapse& lapse :
-       guard_.shed(arrivals_, {socket.drops().fill(), socket.drained(), socket.drops().overflowing()}, now)) {
+       guard_.shed(arrivals_, {socket.fill(), socket.drained(), socket.overflowing()}, now)) {
     stats_.shed += lapse.packets;
     tap_->add_lapse(lapse);
   }
@@ -190,7 +239,7 @@ void TapPump::run_linked() {
   Port& out = port(Side::kOut);
   out.oldest = std::min({out.oldest, start, linked_deadline_});
   leaving_.clear();
-  out.sender.lend_all();
+  out.lent = std::nullopt;
   linked_deadline_ = std::max(start, linked_->process(entered_, start, leaving_));
   entered_.clear();
 
@@ -201,7 +250,10 @@ void TapPump::run_linked() {
 }
 
 void TapPump::flush(Port& port) {
-  port.sender.flush();
+  for (io::UdpSender* sender : port.unflushed) sender->flush();
+  port.unflushed.clear();
+  port.last_sender = nullptr;
+  port.lent = Bytes();
   const Nanos from = std::exchange(port.oldest, kForever);
   if (from == kForever) return;
   const Nanos now = io::monotonic_now();
@@ -234,6 +286,8 @@ Status TapPump::set_chain(const pb::Chain& settings) {
   changing_ = settings.id();
   Status status = tap_->set_chain(settings, in.oldest);
   flush(in);
+  if (const auto place = tap::find_place(settings, role_, node_); place && place->points[0].empty())
+    lanes_.add(settings.id(), settings.vni(), settings.tenant());
   return status;
 }
 
@@ -244,9 +298,11 @@ void TapPump::remove_chain(ChainId id) {
   changing_ = id;
   tap_->remove_chain(id, in.oldest);
   flush(in);
+  lanes_.remove(id);
 }
 
 Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
+  for (io::UdpPort& socket : sockets_) socket.sweep();
   Nanos next_turn = 0;
   const auto turn_if_due = [&] {
     const Nanos start = io::monotonic_now();
@@ -261,10 +317,11 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   }
   turn_if_due();
   for (Port& port : ports_) {
-    if (port.socket != nullptr) report(port.side, port.socket->take_starved());
+    if (port.queues == nullptr) continue;
+    for (const io::UdpSocket::Overflow& starved : port.queues->take_starved()) report(port.side, starved);
   }
   Nanos through = watcher_ != nullptr ? watcher_->through() : kForever;
-  for (const io::UdpSocket& socket : sockets_) through = std::min(through, socket.through());
+  for (const io::UdpPort& socket : sockets_) through = std::min(through, socket.through());
   watch_for_sleep();
   Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_if_due);
   if (!answer) return answer;
@@ -284,13 +341,16 @@ PumpStats TapPump::stats() const {
   if (watcher_ != nullptr) stats.kernel = watcher_->stats();
   stats.stalls += stats.kernel.gates.stalls;
   for (const Port& port : ports_) {
-    stats.sent += port.sender.totals().sent;
-    stats.sent_messages += port.sender.totals().messages;
-    stats.send_failures += port.sender.totals().failed;
+    for (const auto& outbox : port.outboxes) {
+      if (outbox == nullptr) continue;
+      stats.sent += outbox->sender->totals().sent;
+      stats.sent_messages += outbox->sender->totals().messages;
+      stats.send_failures += outbox->sender->totals().failed;
+    }
   }
-  for (const io::UdpSocket& socket : sockets_) {
+  for (const io::UdpPort& socket : sockets_) {
     stats.overflows += socket.dropped_messages();
-    stats.discarded += socket.drops().discarded();
+    stats.discarded += socket.discarded();
   }
   return stats;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "kernel/watcher.h"
 #include "os/sleep_watch.h"
@@ -9,6 +10,7 @@
 #include "tapd/flood_guard.h"
 #include "tapd/function_link.h"
 #include "tapd/linked_function.h"
+#include "tapd/tenant_lanes.h"
 #include "tapd/unmerger.h"
 
 namespace cw::node {
@@ -49,8 +51,12 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   Nanos next_deadline() const {
     const Nanos next_drain = watcher_ != nullptr ? watcher_->next_drain() : kForever;
     const Nanos next_look = sleeps_.looked_at() + kSecond;  // A sleep is excused from the last look on.
-    return ring_drained_ ? std::min({tap_->next_deadline(), linked_deadline_, next_drain, next_look}) : 0;
+    return ring_drained_ ? std::min({tap_->next_deadline(), linked_deadline_, next_drain, next_look,
+                                     lanes_.changed() ? next_steering_ : kForever})
+                         : 0;
   }
+
+  std::vector<int> fds() const;  // One of these can be read when there is work for a turn.
 
   // Until an address is given here, sending to it fails.
   void set_endpoint(const std::string& address, const io::Endpoint& endpoint);
@@ -62,15 +68,23 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   PumpStats stats() const;
 
  private:
-  // One side's socket, and what has been done on that side since it last sent.
-  struct Port {
-    Port(tap::Side side, io::UdpSender sender) : side(side), sender(std::move(sender)) {}
+  // One lane's way out of one side.
+  struct Outbox {
+    std::optional<io::UdpSocket> source;  // If it sends from a port of its own.
+    std::optional<io::UdpSender> sender;
+  };
 
+  // One side's sockets, and what has been done on that side since it last sent.
+  struct Port {
     tap::Side side;
-    io::UdpSender sender;
-    io::UdpSocket* socket = nullptr;
-    Nanos oldest = kForever;             // The earliest time that was logged, or due.
-    std::map<ChainId, uint64_t> unsent;  // Datagrams, by chain.
+    io::UdpPort* queues = nullptr;
+    std::vector<std::unique_ptr<Outbox>> outboxes;  // By lane. Each is made when it is first needed.
+    std::vector<io::UdpSender*> unflushed;
+    io::UdpSender* last_sender = nullptr;  // Of those, and for this VNI.
+    uint32_t last_vni = 0;
+    std::optional<Bytes> lent = Bytes();  // As in UdpSender::lend(). With none, all memory is.
+    Nanos oldest = kForever;              // The earliest time that was logged, or due.
+    std::map<ChainId, uint64_t> unsent;   // Datagrams, by chain.
   };
 
   struct Way {
@@ -88,6 +102,9 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override;
   void add_lapse(const tap::Lapse& lapse) override { tap_->add_lapse(lapse); }
 
+  io::UdpSender& sender_for(Port& port, uint32_t vni);
+  std::unique_ptr<Outbox> open_outbox(tap::Side side, size_t lane);
+  void steer();
   void watch_for_sleep();
   bool drain_ring();
   void catch_up_with_ring();
@@ -101,8 +118,11 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   Port& port(tap::Side side) { return ports_[static_cast<size_t>(side)]; }
 
   tap::Role role_;
-  std::vector<io::UdpSocket> sockets_;
-  std::vector<Port> ports_;
+  std::string node_;
+  std::deque<io::UdpPort> sockets_;
+  std::array<Port, 2> ports_{Port{tap::Side::kIn}, Port{tap::Side::kOut}};
+  TenantLanes lanes_;
+  Nanos next_steering_ = 0;
   std::unique_ptr<tap::Tap> tap_;
   std::unique_ptr<kernel::Watcher> watcher_;
   std::map<std::string, io::Endpoint> endpoints_;

@@ -62,14 +62,11 @@ TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vec
                  }),
       pacer_(ticks_for(options)),
       wake_(std::move(wake)) {
-  for (const io::UdpSocket& socket : sockets) {
-    endpoints_.push_back(socket.local());
-    fds_.push_back(socket.fd());
-  }
-  fds_.push_back(watcher->fd());
+  for (const io::UdpSocket& socket : sockets) endpoints_.push_back(socket.local());
   pump_ = std::make_unique<TapPump>(
       tap::TapOptions{role_, node_, runtime.random(), options.log_bytes, pacer_.tick()}, std::move(sockets),
       options.linked, std::move(watcher));
+  fds_ = pump_->fds();
   thread_ = std::thread([this] { forward(); });
   runtime.serve(tap::kPull, [this](const std::string& request, const Runtime::Reply& reply) {
     reply(serve_pull(request));

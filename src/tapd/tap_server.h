@@ -72,7 +72,7 @@ class TapServer {
   const tap::Role role_;
   const std::string node_;
   std::vector<io::Endpoint> endpoints_;
-  std::vector<int> fds_;  // The sockets' and the watcher's.
+  std::vector<int> fds_;
   NextHops next_hops_;
   std::map<ChainId, pb::Chain> awaiting_names_;
   TapServerStats served_;

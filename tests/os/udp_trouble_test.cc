@@ -100,6 +100,18 @@ TEST_F(UdpTrouble, AnOverflowIsCountedExactlyAndBeginsWhenTheSocketFilled) {
   }
 }
 
+TEST_F(UdpTrouble, G37_ADatagramOverTheMtuFailsAndIsNotFragmented) {
+  OwnNetwork::run("ip link set dev lo mtu 1500");
+  for (const char* address : {"127.0.0.1:0", "[::1]:0"}) {
+    UdpSocket socket = open(address);
+    UdpSender sender(socket);
+    for (const size_t size : {1473, 1473, 1400}) sender.add(socket.local(), Payload(size));
+    sender.flush();
+    EXPECT_EQ(sender.totals().failed, 2) << address;
+    EXPECT_EQ(drain(socket), 1) << address;
+  }
+}
+
 TEST_F(UdpTrouble, AFullOutgoingQueueFailsTheSend) {
   OwnNetwork::run("tc qdisc add dev lo root pfifo limit 0");
   for (const char* address : {"127.0.0.1:0", "[::1]:0"}) {

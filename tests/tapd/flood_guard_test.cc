@@ -84,12 +84,6 @@ TEST_F(FloodGuardTest, AFloodCostsOnlyItsOwnChainPackets) {
   EXPECT_GT(loud.passed, 600'000);
 }
 
-TEST_F(FloodGuardTest, Open_K81_AFloodTooFastToReadCostsOnlyItsOwnChainPackets) {
-  loud.gap = 150;
-  run_for(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost(quiet), 0), "");
-}
-
 TEST_F(FloodGuardTest, AnOverloadedTapTellsAllThatItShedsAndSparesOtherTenants) {
   loud.gap = 500;
   run_for(kSecond);

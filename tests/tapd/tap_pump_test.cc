@@ -253,6 +253,89 @@ TEST_F(TapPumpTest, Open_K34_NorDoesJunkBehindHonestPackets) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lapses[Lapse::Kind::kOverflow], testing::IsEmpty()), "");
 }
 
+// The second chain is another tenant's.
+class TwoTenants : public EveryRole {
+ protected:
+  void SetUp() override {
+    EveryRole::SetUp();
+    start(GetParam());
+    pb::Chain other = chain;
+    other.set_id(2);
+    other.set_vni(kVni + 1);
+    other.set_tenant("other");
+    ASSERT_TRUE(pump->set_chain(other));
+    // Its queue is there once the pump has turned at its deadline.
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    pump->turn();
+  }
+};
+
+TEST_P(TwoTenants, K81_AFloodTooFastToReadCostsOnlyItsOwnPackets) {
+  for (const uint32_t flooded : {kVni + 1, kVni + 2}) {
+    for (int i = 0; i < 1000; ++i) send(std::vector(40, make_packet(0, 1400, 2, flooded)));
+  }
+  std::vector<Packet> own;
+  for (uint16_t number = 0; number < 100; ++number) send({own.emplace_back(make_packet(number))});
+
+  std::vector<Packet> arrived;
+  for (const Nanos limit = io::monotonic_now() + 20 * kSecond; arrived.size() < own.size();) {
+    ASSERT_LT(io::monotonic_now(), limit) << arrived.size() << " arrived";
+    pump->turn();
+    do {
+      for (const io::Datagram& got : next.receive()) {
+        if (packet::read_vxlan(got.bytes) == kVni) arrived.emplace_back(got.bytes.begin(), got.bytes.end());
+      }
+    } while (!next.drained());
+  }
+  EXPECT_TRUE(arrived == own);
+  EXPECT_GT(pump->stats().overflows, 0);
+}
+
+TEST_P(TwoTenants, TrainsThatMixThemReorderNothingAndAreTakenApart) {
+  std::vector<Packet> sent;
+  for (uint16_t train = 0; train < 200; ++train) {
+    const std::vector<Packet> both{make_packet(train, 20, 1, kVni + train % 2),
+                                   make_packet(train, 20, 1, kVni + 1 - train % 2)};
+    send(both);
+    sent.insert(sent.end(), both.begin(), both.end());
+  }
+  ASSERT_TRUE(next.tell_origins());
+  std::map<uint32_t, std::vector<Packet>> arrived;
+  std::map<uint16_t, std::set<uint32_t>> by_source;
+  for (const Nanos limit = io::monotonic_now() + 20 * kSecond;
+       arrived[kVni].size() + arrived[kVni + 1].size() < sent.size();) {
+    ASSERT_LT(io::monotonic_now(), limit);
+    pump->turn();
+    for (const io::Datagram& got : next.receive()) {
+      arrived[*packet::read_vxlan(got.bytes)].emplace_back(got.bytes.begin(), got.bytes.end());
+      by_source[got.origin->source.port()].insert(*packet::read_vxlan(got.bytes));
+    }
+  }
+  for (const auto& [vni, packets] : arrived) {
+    std::vector<Packet> own = sent;
+    std::erase_if(own, [vni = vni](const Packet& packet) { return packet::read_vxlan(packet) != vni; });
+    EXPECT_TRUE(packets == own) << vni;
+  }
+  EXPECT_EQ(by_source.size(), GetParam() == tap::Role::kExit ? 1 : 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, TwoTenants,
+                         testing::Values(tap::Role::kTagger, tap::Role::kWitness, tap::Role::kExit));
+
+TEST(TenantLanes, PastThePortsLimitsChainsShareTheFirstQueue) {
+  TenantLanes lanes;
+  for (ChainId id = 1; id <= 300; ++id) lanes.add(id, 2 * id, std::to_string(id));
+  EXPECT_EQ(lanes.lane_of(2 * 255), 255);
+  EXPECT_EQ(lanes.lane_of(2 * 256), 0);
+  lanes.remove(7);
+  lanes.add(301, 1, "new");
+  EXPECT_EQ(lanes.lane_of(1), 7);
+  for (ChainId id = 1000; id < 1400; ++id) lanes.add(id, 2 * id, "1");
+  const std::vector<io::UdpPort::Range> ranges = lanes.take_ranges();
+  EXPECT_EQ(ranges.size(), io::UdpPort::kMostRanges);
+  EXPECT_TRUE(io::UdpPort(open_socket()).steer(ranges));
+}
+
 TEST_F(TapPumpTest, ATaggerKeepsATunnelsFragmentsInOrderWithItsWholePackets) {
   start(tap::Role::kTagger);
   const Connection ends = lab::make_connection(packet::kUdp, "203.0.113.7", 40000, "203.0.113.8", 4789);
