@@ -1,9 +1,11 @@
 #include "kernel/gates.h"
 
+#include <bpf/bpf.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <fstream>
 #include <system_error>
 #include <thread>
 
@@ -26,8 +28,9 @@ constexpr Nanos kLongestDrain = 2 * kSecond;
 constexpr size_t kLeastQueues = 4;
 constexpr size_t kSpareQueues = 2;
 
+constexpr Nanos kLookEvery = 100 * kMillisecond;
+
 // A chain is unheld once its packets have met only obstacles for so long.
-constexpr Nanos kLookEvery = 200 * kMillisecond;
 constexpr Nanos kObstructedAfter = 500 * kMillisecond;
 
 template <typename Value>
@@ -58,6 +61,10 @@ std::string_view describe(Obstacle obstacle) {
       return "netfilter has tracked its frames already, and would forget a held one";
     case Obstacle::kUserSwitch:
       return "a program in user space takes its frames before they can be held";
+    case Obstacle::kPreceded:
+      return "another program runs before the tagger's, and would see a held frame twice";
+    case Obstacle::kSaturated:
+      return "the CPU that receives its frames is saturated, and a hold would make it drop some";
     case Obstacle::kNone:
       break;
   }
@@ -139,9 +146,21 @@ void Gates::remove_chain(ChainId chain) {
 void Gates::serve_hook(int interface, Direction direction) {
   serves_[static_cast<size_t>(direction)] = true;
   mend(false);
-  if (direction == Direction::kTx) return;
+  if (direction == Direction::kTx) return note_earlier_filter(interface);
   rx_hooks_.insert(interface);
   if (devices_) devices_->attach_last(interface);
+}
+
+// Only one of the same priority can be earlier.
+void Gates::note_earlier_filter(int interface) const {
+  constexpr uint8_t kYes = 1;
+  const TcFilter own = owner_.filter(interface, Direction::kTx);
+  const std::vector<uint32_t> filters = own.handles_at_priority();
+  if (!filters.empty() && filters.front() != own.handle) {
+    bpf_map_update_elem(program_.map("preceded"), &interface, &kYes, BPF_ANY);
+  } else {
+    bpf_map_delete_elem(program_.map("preceded"), &interface);
+  }
 }
 
 // The frames of a chain that is mixing may be in any other's queue.
@@ -191,13 +210,18 @@ Gates::News Gates::take_news() {
   if (const uint64_t releases = shared(state_->releases); std::exchange(releases_told_, releases) != releases)
     news.lateness = std::max<Nanos>(0, shared(state_->lateness));
   const uint64_t stalls = shared(state_->stalls);
-  if (std::exchange(stalls_told_, stalls) != stalls || io::monotonic_now() >= next_look_) look_at_gates(news);
+  const Nanos now = io::monotonic_now();
+  if (std::exchange(stalls_told_, stalls) != stalls || now >= next_look_) look_at_gates(news);
+  if (now >= next_look_) {
+    std::ifstream counts("/proc/self/net/softnet_stat");
+    saturation_.look(counts, now, state_->cpus);
+    next_look_ = now + kLookEvery;
+  }
   return news;
 }
 
 void Gates::look_at_gates(News& news) {
   const Nanos now = io::monotonic_now();
-  next_look_ = now + kLookEvery;
   for (auto& [id, chain] : chains_) {
     SlotGate& gate = gates_[chain.slot];
     if (const Nanos to = time_in(gate.stall_to); to > chain.stall_told) {

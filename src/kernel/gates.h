@@ -4,6 +4,7 @@
 
 #include "kernel/hold_queues.h"
 #include "kernel/programs/gate_layout.h"
+#include "kernel/saturation.h"
 #include "tap/lapse_log.h"
 #include "timing/holding.h"
 
@@ -57,7 +58,7 @@ class Gates {
   void mend(bool interfaces_changed);
   const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.
 
-  News take_news();
+  News take_news();  // Call it often too. It also finds out which CPUs are saturated.
   Stats stats() const;
 
  private:
@@ -72,6 +73,7 @@ class Gates {
   Status make_queues();
   Status add_queues(Point::Direction direction, size_t wanted);
   void remove_queues();
+  void note_earlier_filter(int interface) const;
   void await_queues(const std::function<bool(const Queue&)>& matters) const;
   void look_at_gates(News& news);
 
@@ -88,6 +90,7 @@ class Gates {
   Status status_;
   Nanos next_mending_ = kLongAgo;
 
+  Saturation saturation_;
   Nanos next_look_ = kLongAgo;
   uint64_t stalls_told_ = 0;
   uint64_t releases_told_ = 0;

@@ -47,7 +47,7 @@ Result<KernelFields> find_kernel_fields() {
     return offset;
   };
 
-  // A kernel may be built without netfilter.
+  // A kernel may be built without netfilter, and has tcx only from 6.6.
   const KernelFields fields{
       .frame_device = needed(frame, "dev"),
       .frame_connection = optional(frame, "_nfct"),
@@ -62,7 +62,9 @@ Result<KernelFields> find_kernel_fields() {
       .queue_flows = needed(queue, "rps_flow_table"),
       .device_type = needed(device, "rtnl_link_ops"),
       .type_name = needed(structure("rtnl_link_ops"), "kind"),
-      .device_private = (device->size + kDeviceAlignment - 1) / kDeviceAlignment * kDeviceAlignment};
+      .device_private = (device->size + kDeviceAlignment - 1) / kDeviceAlignment * kDeviceAlignment,
+      .device_tcx = optional(device, "tcx_egress"),
+      .device_flags = needed(device, "flags")};
   if (missing != nullptr) return fail(Code::kIo, "this kernel has no field {}", missing);
   return fields;
 }

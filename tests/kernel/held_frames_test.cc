@@ -226,9 +226,9 @@ TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
   start({{1, kShut}});
   add_overwriting_filter(point());
   send_slowly(100);
+  expect_all_in_order();
   wait_until([&] { return watcher->drain(sink) && sink.times.size() >= sent; });
   ASSERT_EQ(sink.times.size(), sent);
-  expect_all_in_order();
   EXPECT_GT(stats().held, 0);
 }
 
@@ -471,6 +471,25 @@ TEST_P(SentGatesTest, AHeldFrameIsStillItsSockets) {
   int charged = 0;
   ASSERT_EQ(ioctl(sender.get(), TIOCOUTQ, &charged), 0);
   EXPECT_TRUE(charged > 0 || io::monotonic_now() - begin > kLong.plan.hold(1) / 2 * kMicrosecond);
+}
+
+TEST_P(SentGatesTest, NothingIsHeldBehindAnEarlierFilter) {
+  start({{1, kShut}});
+  add_overwriting_filter(point());
+  watcher->drain(sink);
+  expect_unheld("runs before");
+}
+
+TEST_P(SentGatesTest, NothingIsHeldBehindATcxProgram) {
+  constexpr auto kTcxEgress = static_cast<bpf_attach_type>(47);
+  const std::array<bpf_insn, 2> steps{
+      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "other", "", steps.data(), steps.size(), nullptr));
+  if (bpf_prog_attach(program.get(), if_nametoindex("a"), kTcxEgress, 0) != 0)
+    GTEST_SKIP() << "it needs Linux 6.6";
+  start({{1, kShut}});
+  expect_unheld("runs before");
 }
 
 class KindsGatesTest : public GatesTest {};

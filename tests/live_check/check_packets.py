@@ -53,8 +53,7 @@ def check_packets(record: Record, chain: Chain, troubles: Troubles, tally: Tally
                 tally.samples["exit_wait_ms"].append(packet.seen[-1] - packet.passed[-2])
         for tap, handed, back in crossings(packet, chain):
             if back - handed > IN_FLIGHT_S and not any(
-                since - IN_FLIGHT_S <= handed <= (until + 1 if inline[tap] else since + FIRST_SPELL_S + HELD_S)
-                for since, until in down[tap] + pauses[tap]
+                inline[tap] and since - IN_FLIGHT_S <= handed <= until + 1 for since, until in down[tap] + pauses[tap]
             ):
                 tally.broke("packet_held_by_live_tap", f"{tap} held it {back - handed:.3f} s", packet)
         if packet.lost:

@@ -51,6 +51,8 @@ enum class Obstacle : __u32 {
   kSteering,    // It would go through a backlog again, behind later frames.
   kTracked,     // It would lose its connection's entry.
   kUserSwitch,  // Only a packet socket takes it, and that has had it already.
+  kPreceded,    // It would pass an earlier program again.
+  kSaturated,   // Its CPU could not make up the time.
 };
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
@@ -105,6 +107,14 @@ struct KernelFields {
   __u32 device_type = 0;
   __u32 type_name = 0;
   __u32 device_private = 0;
+  __u32 device_tcx = 0;
+  __u32 device_flags = 0;
+};
+
+struct Cpu {
+  __u32 waiting = 0;    // For another's queue.
+  __u32 releases = 0;   // The times that one of its queues has run empty.
+  __u32 saturated = 0;  // The process says so.
 };
 
 struct HoldState {
@@ -126,7 +136,7 @@ struct HoldState {
   __u64 releases = 0;
   __s64 lateness = 0;  // Of the last of those.
 
-  __u32 waiting[kMaxCpus] = {};  // The CPU waits for another's queue.
+  Cpu cpus[kMaxCpus];
 };
 
 }  // namespace cw::kernel

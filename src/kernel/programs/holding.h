@@ -51,9 +51,11 @@ inline constexpr __u64 kOverdue = 100'000'000;
 inline constexpr __u64 kPatience = 10'000'000'000;
 
 // A CPU adds to another's queue only while that stays shut for this long, since whoever adds to an open queue
-// also sends its frames on. It waits for that queue until it is overdue by kLongestWait.
+// also sends its frames on. It waits for that queue until it is overdue by kLongestWait, or by
+// kLongestDeadlock if the other CPU waits too.
 inline constexpr __u64 kSurelyShut = 100'000;
-inline constexpr __u64 kLongestWait = 5'000'000;
+inline constexpr __u64 kLongestWait = 50'000'000;
+inline constexpr __u64 kLongestDeadlock = 2'000'000;
 
 // How often a chain's frames are surveyed while none is held.
 inline constexpr __u64 kSurveyEvery = 100'000'000;
@@ -138,17 +140,18 @@ struct Wait {
 };
 
 CW_INLINE void set_waiting(HoldState& state, __u32 cpu, bool waiting) {
-  __atomic_exchange_n(&state.waiting[cpu % kMaxCpus], waiting ? 1 : 0, __ATOMIC_SEQ_CST);
+  __atomic_exchange_n(&state.cpus[cpu % kMaxCpus].waiting, waiting ? 1 : 0, __ATOMIC_SEQ_CST);
 }
 
 // A CPU that waits too cannot open its queue, so that may be taken from it. Of two that wait for each other,
 // only one stops. The kernel wants a name for each parameter.
 static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   const Queue& queue = *wait->queue;
+  const __u32& owner_waits = wait->state->cpus[current(queue.cpu) % kMaxCpus].waiting;
+  const __u64 longest = current(owner_waits) != 0 ? kLongestDeadlock : kLongestWait;
   if (!is_after(queue, wait->ticket, current(queue.cleared)) ||
-      read_clock() > later(current(queue.opens), current(queue.moved_at)) + kLongestWait)
+      read_clock() > later(current(queue.opens), current(queue.moved_at)) + longest)
     return 1;
-  const __u32& owner_waits = wait->state->waiting[current(queue.cpu) % kMaxCpus];
   if (current(owner_waits) == 0 || !is_after(queue, wait->ticket, current(queue.out))) return 0;
   set_waiting(*wait->state, wait->cpu, false);
   if (current(owner_waits) != 0) return 1;
@@ -324,7 +327,9 @@ extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passag
 
   Survey found;
   if (!sent && (is_due || passage->opens != 0)) survey_received(frame, passage->address, &found);
-  if (sent && (is_due || passage->opens != 0)) found.obstacle = survey_sent(state->fields, passage->address);
+  if (sent && (is_due || passage->opens != 0))
+    found.obstacle = survey_sent(frame, state->fields, passage->address);
+  if (state->cpus[this_cpu() % kMaxCpus].saturated != 0) found.obstacle = Obstacle::kSaturated;
   if (is_due) note_obstacle(frame, *gate, found.obstacle, passage->time);
   if (found.obstacle != Obstacle::kNone) passage->opens = 0;
   if (!may_wait || frame->len < kShortestFrame) return 0;

@@ -11,6 +11,7 @@ namespace cw::kernel {
 struct Returning {
   __u64 address;
   __u64 fingerprint;
+  __u64 seed;  // Only to make a plain number of an address.
 };
 
 }  // namespace cw::kernel
@@ -68,7 +69,7 @@ CW_INLINE void take_tag_out(__sk_buff* frame) {
 CW_INLINE int return_sent(__sk_buff* frame, const Label& label) {
   if (label.kind == Label::kSentTagged) take_tag_out(frame);
   if (Returning* next = look_up<Returning>(&returning, __u32{0}))
-    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame)};
+    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame), 0};
   for (int word = 0; word < 4; ++word) frame->cb[word] = kPass[word];
   frame->cb[4] = label.interface;
   return call(BPF_FUNC_redirect, label.interface, 0);
@@ -110,10 +111,21 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
   queue->out = label.ticket;
   if (label.ticket != current(queue->in)) return 0;
 
+  ++state->cpus[this_cpu() % kMaxCpus].releases;
   queue->taken_until = now + kLongestFence;
   put_label(frame, *state, {Label::kFence, label.queue, label.ticket});
   send_fence(frame);
   return 0;
+}
+
+// Its programs run even while it is down, but a mirred action would drop what it sends there.
+CW_INLINE bool is_hub_up(__sk_buff* seed, const HoldState& state) {
+  constexpr __u32 kUp = 1;  // IFF_UP
+  Returning* own = look_up<Returning>(&returning, __u32{0});
+  if (own == nullptr) return false;
+  own->seed = reinterpret_cast<__u64>(seed);
+  return (field<__u32>(field(current(own->seed), state.fields.frame_device), state.fields.device_flags) &
+          kUp) != 0;
 }
 
 // At the hub's tx hook. What it passes on goes to the filters that lead to the rx queues.
@@ -125,7 +137,7 @@ CW_INLINE int sort_at_hub(__sk_buff* frame) {
   switch (label.kind) {
     case Label::kPlugSeed:
     case Label::kFillerSeed:
-      use_seed(frame);
+      if (is_hub_up(frame, *state)) use_seed(frame);
       return TC_ACT_STOLEN;
     case Label::kJunk:
       return has_left ? TC_ACT_STOLEN : TC_ACT_UNSPEC;

@@ -7,6 +7,18 @@
 // What would make a held frame skip a hook, or pass one twice. No
 // helper tells what an interface has, and its process would learn too late, so this reads the kernel's
 // memory.
+
+// The indexes of the interfaces at whose tx hook another tc filter runs before the tagger's.
+struct PrecededMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
+  CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
+  CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
+  CW_MAP_NUMBER(key_size, sizeof(__u32));
+  CW_MAP_NUMBER(value_size, 1);
+};
+
+PrecededMap preceded CW_SECTION(".maps");
+
 namespace cw::kernel {
 
 // 0 if nothing is there.
@@ -31,11 +43,15 @@ struct Survey {
   __u32 receive_queue = 0;  // The `queue_mapping` with which to come back.
 };
 
-// From Linux 6.4 a held frame that is sent counts as redirected, and so skips the next generic XDP program.
-// A veth's private data begins with its peer. `address` is the frame's.
-CW_INLINE Obstacle survey_sent(const KernelFields& at, __u64 address) {
+// A sent frame comes back to the start of its hook, where a list of tcx programs begins with the first. From
+// Linux 6.4 it counts as redirected, and so skips the next generic XDP program. A veth's private data begins
+// with its peer. `address` is the frame's.
+CW_INLINE Obstacle survey_sent(__sk_buff* frame, const KernelFields& at, __u64 address) {
   constexpr __u64 kVeth = 0x68746576;  // With its terminating 0, these are five bytes.
   const __u64 device = field(address, at.frame_device);
+  if (read<__u64>(field(device, at.device_tcx)) != 0 ||
+      look_up<__u8>(&preceded, __u32{frame->ifindex}) != nullptr)
+    return Obstacle::kPreceded;
   const __u64 kind = field(field(device, at.device_type), at.type_name);
   if ((read<__u64>(kind) & 0xffffffffff) != kVeth) return Obstacle::kNone;
   return field(field(device, at.device_private), at.device_xdp) != 0 ? Obstacle::kXdp : Obstacle::kNone;
