@@ -18,3 +18,24 @@ On two cores, `make test` passed at `e7eabf8`, in 48 minutes after its build.
 
 The sanitizers' run gives up on a test after 1,500 s, and no longer 600. Its slowest test takes 200 s on a quiet machine and took 386 s on a busy one, and two passed 600 s
 at idle priority beside other builds. That limit only ends a hang: no test checks speed.
+
+## Under 15 minutes
+
+CI took 39 minutes, 18 of them in the scripts of bugs, which ran eight at a time on a mostly idle machine.
+
+**What the tests need.** Each of the 433 scripts was timed at 207f277, 14 at once on six cores, with compilers on every core at idle priority. They take about 8,500 s of real time and 1,250 s of CPU,
+and all but two that no longer show on this kernel passed. So ctest now counts in halves of a core: a script takes 1, a test that only computes 2, one with sockets 4, and a cluster under the lab's load 8, as before.
+One pass with weights was chosen over a pass for each kind, so that one kind's long tail overlaps the others.
+
+Dense is not the same as starved. With eight other developers' tests on the same cores, at a load of 80, 10 scripts failed that passed when run again with half a core each. CI needs its machine to itself.
+
+| Tried | Result |
+|---|---|
+| A precompiled header of the standard library, fmt, Boost and protobuf | Five files took 21.4 s without and 18.3 s with it. GCC's time goes to instantiating templates, and the header is 186 MB for ccache to hash. Dropped. |
+| Unity builds | Not tried. The anonymous namespaces of one folder share many names, and every edit would rebuild a folder. |
+| clang-tidy 22 in place of 19 | Four files took 19.3 s, not 36.7 s, since it no longer matches inside system headers. Taken. Eight checks that 19 did not run object to what is done on purpose, and are off. |
+| Lint at idle priority beside the sanitizers | Taken. It fills the cores that their last long tests leave. |
+| Either of them beside the main tests | Not taken. It would save about two minutes, and those tests time packets. |
+
+**A wrong belief.** The Makefile said that checkouts in different folders share what they have compiled. They shared nothing: with `-g`, ccache hashes the working folder, and nine checkouts had 0 hits
+in 4,466 calls. `CCACHE_NOHASHDIR` mends it. A fresh clone on a machine that has built the same sources then builds in about half a minute.
