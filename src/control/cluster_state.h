@@ -34,6 +34,7 @@ class ClusterState {
   // What placement needs of a chain. It looks over every chain often, and records are slow to walk.
   struct Placing {
     HostId host = 0;  // Its exit's.
+    HostId tagger_host = 0;
     uint32_t group = 0;
     bool removed = false;
     PairId pair = 0;
@@ -62,7 +63,7 @@ class ClusterState {
   // Both are in the order of the ids, which count from 1 and leap at each restore.
   const std::deque<pb::ChainRecord>& chains() const { return chains_; }
   const std::vector<Placing>& placings() const { return placings_; }
-  const Placing& placing(ChainId id) const { return placings_[*index_of(id)]; }
+  const Placing& placing(ChainId id) const { return placings_[index_of(id).value()]; }
   ChainId next_chain_id() const;
   const std::map<uint64_t, ChainId>& chains_by_revision() const { return by_revision_; }
 
@@ -95,6 +96,7 @@ class ClusterState {
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
+  std::set<HostId> ledger_hosts() const;               // Of the ledger nodes that it admits.
   size_t servers() const { return host_ids_.size(); }  // Some may since have lost all their nodes.
 
   void put(pb::ClusterSettings settings);

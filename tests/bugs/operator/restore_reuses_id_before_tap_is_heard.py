@@ -23,7 +23,7 @@ OTHER = "--other" in sys.argv
 def scene(f):
     def add(tenant="acme", vni=101, port=9000):
         taps = ["--tagger", "tagger", "--exit", "exit", "--egress", f"127.0.0.1:{port}"]
-        f.operator("chain", "add", "shop", "--tenant", tenant, "--vni", vni, *taps, check=False)
+        f.operator("chain", "add", "shop", "--tenant", tenant, "--vni", vni, *taps)
 
     def search():
         return f.page("shop", "verdict=tampered")
@@ -57,7 +57,8 @@ def scene(f):
     page = search()
     assert not page["verdicts"] and not page["freshness"]["behind"], page
     now = [each["verdict"] for each in f.verdicts("shop") if each["cursor"] == shown["cursor"]]
-    return not page.get("lost") or bool(now), f"lost: {page.get('lost')}; cursor {shown['cursor']} was tampered, and is now {now}"
+    saw = f"lost: {page.get('lost')}; cursor {shown['cursor']} was tampered, and is now {now}"
+    return not page.get("lost") or bool(now), saw
 
 
 main(scene)
