@@ -286,7 +286,9 @@ void TapLink::take_news(Feed& feed, tap::News& news) {
 }
 
 // A log of other settings says nothing about ours. The feed waits for the tap, or for new settings.
-void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
+void TapLink::take_start(Feed& feed, tap::LogStart start) {
+  // The log that it continues may be one that we passed over.
+  start.continues = start.continues && feed.state == Feed::State::kLive;
   freeze(feed, Feed::State::kSent);
   if (start.settings_version == feed.latest_version && start.settings_version > feed.settings_version &&
       !feed.successor) {
@@ -298,11 +300,10 @@ void TapLink::take_start(Feed& feed, const tap::LogStart& start) {
     feed.reader->on_end();
   }
   if (start.settings_version != feed.settings_version) return;
-  tap::LogStart given = start;
-  given.continues = feed.started && feed.continues_in == start.log && start.run == 0;
+  start.continues = feed.started && feed.continues_in == start.log && start.run == 0;
   feed.continues_in = 0;
   if (!std::exchange(feed.started, true) || start.log != feed.next.log || start.run != feed.next.run) {
-    feed.reader->on_start(feed.point, given, clock_.offset());
+    feed.reader->on_start(feed.point, start, clock_.offset());
   }
   feed.next.log = start.log;
   feed.next.run = start.run;

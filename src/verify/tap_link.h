@@ -139,7 +139,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void take_progress(tap::PullAnswer& answer, bool swept);
   void take_news(std::span<tap::News> all);
   void take_news(Feed& feed, tap::News& news);
-  void take_start(Feed& feed, const tap::LogStart& start);
+  void take_start(Feed& feed, tap::LogStart start);
   void freeze(Feed& feed, Feed::State state);
   void lose_session();
 

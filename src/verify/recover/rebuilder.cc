@@ -167,7 +167,8 @@ void Rebuilder::catch_up(Nanos time) {
   if (awaited.pass(below, time)) prompt_ = false;
 }
 
-// The tap has let the details go, so the sums are all there is. They may wait for as long as a hop may take.
+// The tap has let the details go, so the sums are all there is. Waits add up over the hops, and a verifier
+// that falls behind loses more details, so only a run that no sum can place waits as long as a hop may take.
 Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Trace>& traces) {
   const PointLog::Run& run = log.runs().front();
   const bool unchecked = run.for_sum == Asked::kGone;
@@ -179,7 +180,7 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
     take_guess(run, traces);
     return unchecked ? Result::kUnchecked : Result::kSummed;
   }
-  if (below.through < run.bounds().hi + verify::kStallLimit &&
+  if (below.through < run.bounds().hi + (unchecked ? verify::kStallLimit : kGuessWait) &&
       below.end() < awaited.after_taken() + kFarReach)
     return Result::kWaitsForBelow;
   traces.clear();
