@@ -224,6 +224,7 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
     stranger.excused = stranger.forgot = true;
     stranger.cause = exit.lo <= shed_until_ ? kOverCap : forgot_cause_;
   }
+  last_stranger_ = exit.hi;
   tick.strangers.push_back(stranger);
 }
 

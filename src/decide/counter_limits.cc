@@ -137,6 +137,7 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     // Copies that touch a gap cannot be counted against it.
     if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
+    last_missing_ = std::max(last_missing_, half.to);
     tick.teller.add(half, tick.fates);
   }
   for (; copies.may < overdue; ++copies.may) {
@@ -230,6 +231,8 @@ void Counter::look(Outlook& outlook, Nanos now) const {
   outlook.entry_gap = std::max({outlook.entry_gap, shadow_until(), excuses_until});
   outlook.exit_gap = std::max(outlook.exit_gap, exit_gap_until_);
   outlook.hiding = std::max(outlook.hiding, hiding_until_);
+  outlook.last_missing = std::max(outlook.last_missing, last_missing_);
+  outlook.last_stranger = std::max(outlook.last_stranger, last_stranger_);
   if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
   for (const auto& [key, copies] : classes_) {
     const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;

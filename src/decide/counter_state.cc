@@ -7,8 +7,8 @@ namespace cw::decide {
 
 bool Counter::is_blank(Nanos bound) const {
   // A finding's `or` list looks back this far.
-  const Nanos marks =
-      std::max({shadow_until(), exit_gap_until_, forgot_until_, shed_until_, opaque_until_, last_detour_});
+  const Nanos marks = std::max({shadow_until(), exit_gap_until_, forgot_until_, shed_until_, opaque_until_,
+                                last_detour_, last_missing_, last_stranger_});
   return classes_.empty() && claims_.empty() && recalled() == 0 && marks + kLateLimit < bound;
 }
 
@@ -48,10 +48,9 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
     archive.number(exit_gap_cause_);
     archive.number(forgot_cause_);
   }
-  archive.time(last_exit_);
-  archive.time(last_detour_);
   if (rules_.may_drop) archive.time(last_slow_exit_);
   if (rules_.may_drop) archive.time(newest_left_);
+  for (Nanos* time : {&last_exit_, &last_detour_, &last_missing_, &last_stranger_}) archive.time(*time);
   archive.list(lanes_, [&](Lane& lane) {
     lane.transfer(archive, !classes_.empty() || (!rules_.may_drop && recall_.size() > 0));
   });

@@ -80,7 +80,9 @@ Nanos Readings::stream_since(const Half& extra) const {
 
 Finding Readings::of_missing(const Half& half) const {
   Finding finding = finding_about(half, Kind::kDrop);
-  if (chain_[half.hop].rules.may_send) add_other(finding, Kind::kModify, half.hop, half.hop);
+  // With another address or port it would have come out as a packet of another connection.
+  if (chain_[half.hop].rules.may_send || hops_[half.hop].last_stranger >= half.from)
+    add_other(finding, Kind::kModify, half.hop, half.hop);
   if (is_troubled(half)) add_for_missing(finding, half);
   return finding;
 }
@@ -98,6 +100,7 @@ Finding Readings::of_extra(const Half& half) const {
       finding.sure &= hop == half.clue_hop || !owes;
     }
   }
+  if (hops_[half.hop].last_missing >= half.from) add_other(finding, Kind::kModify, half.hop, half.hop);
   // The missing half of a greater deed can also hide in a stream that has not drained.
   const Nanos since = stream_since(half);
   finding.from = std::min(finding.from, since);

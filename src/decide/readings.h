@@ -16,7 +16,9 @@ struct Outlook {
   Nanos traced = kForever;     // ...and none whose bytes have turned up below can still give a clue.
   Nanos entry_gap = kLongAgo;  // How far gaps reach.
   Nanos exit_gap = kLongAgo;
-  Nanos hiding = kLongAgo;     // The end of the last gap, but for the chain's start.
+  Nanos hiding = kLongAgo;        // The end of the last gap, but for the chain's start.
+  Nanos last_missing = kLongAgo;  // When a packet last went missing, and when a stranger last came out.
+  Nanos last_stranger = kLongAgo;
   Nanos gaps_from = kForever;  // When the latest unbroken series of them began.
   // Since when each stream has not drained, by digest and by connection.
   boost::unordered_flat_map<uint64_t, Nanos> streams;

@@ -92,6 +92,16 @@ TEST_F(Played, Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouches(chain.block_of(kPort, sent))), "");
 }
 
+TEST_F(Played, K47_BothHalvesOfAChangedPortAllowAModification) {
+  at_hop(2, [&](const Datagram&) { chain.deliver(2, PlayedChain::packet(kMarked, kPort + 1)); });
+  send_marked();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1), Pair("inject firewall>ids", 1)));
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& finding : verdict.findings)
+      EXPECT_TRUE(allows(finding, Kind::kModify, "firewall>ids"));
+  }
+}
+
 TEST_F(Played, Open_K47_AChangedPortReadsAsOneModification) {
   at_hop(2, [&](const Datagram&) { chain.deliver(2, PlayedChain::packet(kMarked, kPort + 1)); });
   send_marked();
