@@ -102,7 +102,8 @@ Counter::Excuse Counter::shadow_over(const Sighting& exit, const Tick& tick) con
   Excuse excuse;
   for (const Lane& lane : lanes_) {
     if (exit.lo > lane.shadow.until()) continue;
-    if (kind_ != Hop::kFunction && exit.lo > opaque_until_ && !tick.may_have_passed(lane.source(), exit))
+    if (kind_ == Hop::kLink && exit.lo > opaque_until_ && exit.lo + kAskedWithin > tick.now &&
+        !tick.may_have_passed(lane.source(), exit))
       continue;
     excuse = {true, excuse.unbounded || exit.lo <= lane.shadow.unbounded_until(), lane.shadow.cause()};
   }
@@ -119,7 +120,7 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   const bool harmed = found != classes_.end() && is_harmed(found->second, exit);
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
   const Excuse shadow = shadow_over(exit, tick);
-  const bool was_recalled = !harmed && recall_.has(name);
+  const bool was_recalled = recall_.has(name);
   if (rules_.may_drop) {
     if (copies != nullptr && !was_recalled) extend(newest_left_, copies->born);
     if (copies == nullptr ? was_recalled : copies->entries.back().hi + kOvertakenLimit < exit.lo)
@@ -151,6 +152,9 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
     take_none(found, exit, id, was_recalled, tick);
   } else if (copies != nullptr && !unlisted && !was_recalled && copies->may < copies->size()) {
     take_oldest(found, exit, id, tick);
+  } else if (was_recalled && harmed) {
+    // The recalled one may have been like that when it entered.
+    add_stranger(exit, id, copies, harmed, {true, true, shadow.cause}, tick);
   } else if (!was_recalled || shadow.holds) {
     // Copies that touch a gap cannot be counted against it.
     add_stranger(exit, id, copies, harmed,
@@ -310,6 +314,10 @@ void Counter::credit(const std::function<void(const Names&, Nanos)>& expect) {
   }
   std::ranges::sort(credits, {}, [](const auto& credit) { return credit.first->id; });
   for (const auto& [entry, names] : credits) expect(*names, entry->hi);
+}
+
+void Counter::credit_again() {
+  for (auto& [key, copies] : classes_) copies.credited = 0;
 }
 
 void Counter::expect(const Names& names, Nanos by, bool is_watched, Nanos now) {

@@ -42,6 +42,7 @@ class Counter {
 
   // Calls `expect` once for each entry that may leave unlogged, with its names and its `hi`.
   void credit(const std::function<void(const Names&, Nanos)>& expect);
+  void credit_again();
   // A function may get that packet unlogged. Unless `is_watched`, the link below does not ask what it may
   // pass on.
   void expect(const Names& names, Nanos by, bool is_watched, Nanos now);
@@ -69,6 +70,8 @@ class Counter {
   bool idle() const { return classes_.empty(); }
   // Whether a new one would do the same, when no exit is left that came before `bound`.
   bool is_blank(Nanos bound) const;
+  // When its oldest class was born.
+  Nanos oldest() const;
   size_t inside() const { return inside_; }
   size_t recalled() const { return std::max(recall_.size(), expected_.size()); }
   size_t bytes() const;
@@ -77,6 +80,10 @@ class Counter {
 
  private:
   using Classes = boost::unordered_flat_map<uint64_t, Copies>;
+
+  // A link asks the function above about an exit only if it reads it this soon, as it does unless a tap
+  // stalls.
+  static constexpr Nanos kAskedWithin = kSecond;
 
   // Why an exit may be a packet that entered unlogged.
   struct Excuse {
@@ -124,7 +131,7 @@ class Counter {
 
   Classes classes_;
   size_t inside_ = 0;   // Their entries.
-  size_t busiest_ = 0;  // The most classes in this tick.
+  size_t busiest_ = 0;  // About the most classes of the last second.
   std::vector<Claim> claims_;
   std::vector<Lane> lanes_;
   bool is_branched_ = false;

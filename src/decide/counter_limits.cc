@@ -207,14 +207,19 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
     inside_ += copies.size();
     if (copies.size() == 0) erase(found);
   }
-  constexpr size_t kSparse = 64;  // Each tick looks at all of the map.
-  if (classes_.bucket_count() > kSparse * (std::exchange(busiest_, 0) + classes_.size() + kSparse))
+  // Each tick looks at all of the map, so it shrinks within seconds of a flood.
+  busiest_ =
+      last_exit_ + kStallLimit < tick.now ? classes_.size() : std::max(classes_.size(), busiest_ * 15 / 16);
+  if (classes_.bucket_count() > 8 * busiest_ + 32) {
     classes_.rehash(0);
+    claims_.shrink_to_fit();
+  }
 
   // The link below asks what this may have passed on, for as long as that link may hold it.
-  const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit : 0;
-  recall_.expire(rules_.may_drop ? bound - kBlockedKept : all_overdue - below);
-  expected_.expire(bound - kExpectedKept - kSecond);
+  const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
+  recall_.expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)
+                                 : all_overdue - below);
+  expected_.expire(bound - kExpectedKept - kAskedWithin);
   parted_.expire(bound - kStallLimit);
 }
 
@@ -237,7 +242,10 @@ void Counter::look(Outlook& outlook, Nanos now) const {
   for (const auto& [key, copies] : classes_) {
     const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;
     if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, owed);
-    if (copies.turned_up && owed != kForever) outlook.owing.insert(name_of(copies.names));
+    if (copies.turned_up && owed != kForever) {
+      Nanos& since = outlook.owing.try_emplace(name_of(copies.names), copies.born).first->second;
+      since = std::min(since, copies.born);
+    }
     // A later copy's exit passes for an earlier one's, so a few copies are given time to show that one is
     // missing.
     const bool is_early =

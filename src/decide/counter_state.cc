@@ -12,6 +12,12 @@ bool Counter::is_blank(Nanos bound) const {
   return classes_.empty() && claims_.empty() && recalled() == 0 && marks + kLateLimit < bound;
 }
 
+Nanos Counter::oldest() const {
+  Nanos oldest = kForever;
+  for (const auto& [key, copies] : classes_) oldest = std::min(oldest, copies.born);
+  return oldest;
+}
+
 size_t Counter::bytes() const {
   return classes_.bucket_count() * sizeof(Classes::value_type) + inside_ * sizeof(Copies::Entry) +
          claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + parted_.bytes();

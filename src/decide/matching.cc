@@ -16,8 +16,7 @@ constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;
 }  // namespace
 
 Matching::Matching(const Chain& chain) : work_(kMostWork) {
-  for (const Hop& hop : chain)
-    shapes_.push_back({hop.from.front(), hop.rules.rewrites, hop.kind == Hop::kMirror});
+  for (const Hop& hop : chain) shapes_.push_back({hop.from.front(), hop.rules.rewrites, hop.kind});
 }
 
 bool Matching::same_bytes(const Half& a, const Half& b) const {
@@ -32,8 +31,10 @@ bool Matching::fit(const Half& a, const Half& b) const {
   const bool same_hop = a.hop == b.hop;
   if (extra.to < missing.from) return false;
   if (a.budget > 0 || b.budget > 0) return same_hop && (a.near_gap || b.near_gap) && extra.from <= missing.to;
-  const bool reaches =
-      same_hop || (extra.hop >= shapes_[missing.hop].top && !shapes_[a.hop].mirror && !shapes_[b.hop].mirror);
+  // A link that may skip functions may also have sent it to one of those.
+  const bool is_skipped = extra.hop >= shapes_[missing.hop].top && shapes_[extra.hop].kind == Hop::kLink;
+  const bool has_mirror = shapes_[a.hop].kind == Hop::kMirror || shapes_[b.hop].kind == Hop::kMirror;
+  const bool reaches = same_hop || (!has_mirror && (extra.hop > missing.hop || is_skipped));
   if (reaches && same_bytes(a, b)) return extra.from <= missing.to + kLateLimit;
   return same_hop && (shapes_[a.hop].rewrites || a.names.connection == b.names.connection) &&
          extra.from <= missing.to;

@@ -91,7 +91,7 @@ class Matching {
   struct Shape {
     int top = 0;  // The first hop at which a packet that is missing here can turn up.
     bool rewrites = false;
-    bool mirror = false;
+    Hop::Kind kind = Hop::kLink;
   };
 
   bool is_missing_there(const Half& extra) const;

@@ -11,7 +11,7 @@ using Queue = boost::container::devector<T>;
 // Takes `count` items off the front, and gives back what a flood has left unused.
 template <typename T>
 void pop(Queue<T>& queue, size_t count) {
-  constexpr size_t kSlack = 256;
+  constexpr size_t kSlack = 64;
   const size_t held = queue.size();
   queue.erase(queue.begin(), queue.begin() + count);
   if (queue.capacity() > 16 * held + kSlack) queue.shrink_to_fit();

@@ -95,9 +95,12 @@ Finding Readings::of_extra(const Half& half) const {
     finding.sure &= half.clue != Half::kAltered && half.entry != Id::kNone;
     add_other(finding, Kind::kInject, half.hop, half.hop);
     for (int hop = 0; hop <= half.hop; ++hop) {  // It may as well be a twin that another hop owes.
-      const bool owes =
-          hops_[hop].owing.contains(chain_[hop].rules.rewrites ? half.names.family : half.names.digest);
-      finding.sure &= hop == half.clue_hop || !owes;
+      const auto owed =
+          hops_[hop].owing.find(chain_[hop].rules.rewrites ? half.names.family : half.names.digest);
+      if (hop == half.clue_hop || owed == hops_[hop].owing.end()) continue;
+      finding.sure = false;
+      finding.from = std::min(finding.from, owed->second);
+      add_other(finding, hop == half.hop ? Kind::kModify : Kind::kReroute, hop, half.hop);
     }
   }
   if (hops_[half.hop].last_missing >= half.from) add_other(finding, Kind::kModify, half.hop, half.hop);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <span>
 
 #include "decide/chain.h"
@@ -22,7 +21,8 @@ struct Outlook {
   Nanos gaps_from = kForever;  // When the latest unbroken series of them began.
   // Since when each stream has not drained, by digest and by connection.
   boost::unordered_flat_map<uint64_t, Nanos> streams;
-  boost::unordered_flat_set<uint64_t> owing;  // The names of strangers that it has yet to let out.
+  // Since when it has owed packets whose bytes a stranger had, by their name.
+  boost::unordered_flat_map<uint64_t, Nanos> owing;
 };
 
 // Names the deed that most likely left one half or two, and lists the others that would have left the same

@@ -143,7 +143,13 @@ void Core::State::admit(const Gap& gap, Tick& tick) {
   const auto [point, instance] = gap.source;
   if (gap.kind != Gap::kUnsent && point > 0) counter(point - 1, instance).add_exit_gap(gap, tick);
   for (uint32_t below = hops_below_[point]; below != 0; below &= below - 1) {
-    Counter& hop = counter(point + std::countr_zero(below), instance);
+    const int index = point + std::countr_zero(below);
+    Counter& hop = counter(index, instance);
+    // What the link above has told the other instances to expect, this one has not heard.
+    if (gap.kind == Gap::kUnlogged && index > 0 && chain_[index].kind == Hop::kFunction &&
+        has_siblings(point) && hop.entry_gap_end() < unread_from({index - 1, 0}) - kTick) {
+      counter(index - 1, instance).credit_again();
+    }
     if (gap.kind == Gap::kUnlogged) hop.add_entry_gap(gap, tick);
     if (gap.kind == Gap::kUnsent) hop.add_exit_gap(gap, tick);
   }
@@ -352,8 +358,11 @@ void Core::State::transfer(Archive& archive) {
     archive.require(logs.contains(gap.source));
     if (archive.reading() && archive.ok()) add(gap);
   });
+  // A stream may yet have a finding whose `or` list looks back at any hop's gaps.
+  Nanos oldest = now;
+  for (const auto& [where, counter] : counters_) oldest = std::min(oldest, counter.oldest());
   for (auto& [where, counter] : counters_) {
-    bool is_blank = !archive.reading() && counter.is_blank(unread_from(where));
+    bool is_blank = !archive.reading() && counter.is_blank(std::min(oldest, unread_from(where)));
     archive.flags(is_blank);
     if (!is_blank) counter.transfer(archive, fates, now);
   }

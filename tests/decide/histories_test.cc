@@ -99,7 +99,7 @@ class Case {
     // A stranger makes a function's blocked packets suspect, and three spares can make any packet overdue.
     if (is_troubled_ || !is_lone(frame.family) || truth_.overtaken > 0) return;
     Frame last = frame;
-    bool is_blocked = false;
+    bool is_blocked = truth_.overdue.contains(frame.sent);
     for (const Frame& each : truth_.at | std::views::join) {
       if (each.sent != frame.sent) continue;
       if (each.at > last.at) last = each;

@@ -1,6 +1,7 @@
 #include "tests/decide/world.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace cw::decide::test {
 namespace {
@@ -103,7 +104,7 @@ class Stage {
         frame.stalled_until = std::max(frame.stalled_until, trouble.to);
         continue;
       }
-      harm(frame, source.point);
+      harm(frame, source.point + std::countr_zero(std::max(route_of(source.point, frame), 1U)));
       ++gap.count;
       frame.logged &= what == kUnsent;
       if (what == kDead || what == kOverflow || what == kUnsent) {
@@ -209,11 +210,12 @@ class Stage {
     for (const Addition& addition : story_.additions) {
       if (addition.hop == hop) add(addition, entries);
     }
-    // The limit goes by bytes: a spare copy of a later packet overtakes as that packet would.
+    // The limit goes by bytes: a spare copy of a later packet overtakes as that packet would. It may take an
+    // earlier copy's place, and leave that one to overtake.
     std::vector<Passage> overtakers;
     for (const Frame& spare : spares_[hop]) {
       const auto latest = std::find_if(entries.rbegin(), entries.rend(), [&](const Frame& entry) {
-        return entry.at <= spare.at + 700 * ms &&
+        return entry.at <= spare.at + 3700 * ms &&
                (out_.chain[hop].rules.rewrites ? entry.family == spare.family : entry.digest == spare.digest);
       });
       if (latest != entries.rend()) overtakers.push_back({*latest, spare.at});
