@@ -1,6 +1,6 @@
 # K38: One deed in a stream of identical packets can be told as two findings
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own list of known wrong answers.
 
@@ -9,7 +9,7 @@ Status: open
 **Cause.** One half shows at once, as an altered packet does. The other passes down the stream, and shows when it ends. After 8 s the first
 is no longer taken for its other half, or an injection would excuse any later drop.
 
-**Fix.** In part. Findings among copies now list the true kind and hop ([two-gates.md](../two-gates.md)), and 98 of the stories are left
+**Earlier attempts.** In part. Findings among copies now list the true kind and hop ([two-gates.md](../two-gates.md)), and 98 of the stories are left
 ([copies-in-step.md](../copies-in-step.md)).
 
 About a quarter of those were a stream that ended with copies to spare after blindness, and are mended ([loose-streams.md](../loose-streams.md)).
@@ -25,6 +25,6 @@ A developer (a model) tried three rules on 6,000 fresh stories, of which 64 were
 
 About 13 of the 64 are [K17](K17-untouched-keepalive-accused.md)'s false drops beside a deed that was told once.
 
-**Test.** `Keepalives.Open_K38_K43_ADeedInAStreamIsToldOnce`.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). A deed is counted once. A half that shows only later is a sequel, which is shown and not counted.
 
-**Cost.** None yet.
+**Test.** `Keepalives.K38_K43_*`, which allows that one sequel.

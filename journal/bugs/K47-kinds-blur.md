@@ -11,6 +11,7 @@ Status: open
 **Fix.** None beyond [F67](F67-drop-beside-replay.md). Pairing across connections would name the wrong one whenever a drop and a stray
 coincide.
 
-**Test.** `Played.Open_K47_AChangedPortReadsAsOneModification`.
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit, which wants a second reader. A packet with another address or port has another digest and tag, so nothing
+ties it to the one that went in, and a drop beside an injection leaves the same logs. Both findings list `modify` under `or`. Pairing them would make a sequel of every forgery beside a loss.
 
-**Cost.** None yet.
+**Test.** `Played.K47_BothHalvesOfAChangedPortAllowAModification`, and `Played.Open_K47_AChangedPortReadsAsOneModification`.

@@ -24,7 +24,6 @@ It was not kept. It only shortens the time, the misses at 1 s were not traced, a
 A developer (a model) argues that this is no bug. Promise 4 lets a dead tap excuse its own time without a bound, if the blocks are not clean and raise an
 incident, and promise 3 gives unknown contents to what is undecided. That has yet to be agreed by a reviewer.
 
-**Test.** `Played.Open_K51_AModificationOnTheFirstLinkIsToldThoughTheTaggerRestarts`. `LostLog.OfTheTaggerLeavesARecordOfWhatTheFirstLinkAltered` shows that
-the deed has a finding or a record over its time, with the restart from 0 to 2.5 s later.
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** Sums now always come with the runs, so only the tagger's last pull dies with it, about 250 ms. We hold that the rest is a limit, by the argument above, which wants a second reader.
 
-**Cost.** None.
+**Test.** `Played.K51_*`, with a restart after 300 ms, and `LostLog.OfTheTaggerLeavesARecordOfWhatTheFirstLinkAltered`.

@@ -1,6 +1,6 @@
 # N1103: on a slow, quiet hop, a packet that is held past the limit reads `intact`
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** From reading the code: only `Hop::take` notes overtaking. On such a hop, runs of under 16 packets go missing whole and are paired later, so nothing counts as overtaken.
 
-**Fix.** None was tried. It was found too late for a change to be tested.
+**Earlier attempts.** None was tried. It was found too late for a change to be tested.
 
-**Test.** `tests/bugs/verdicts/slow_hop_hides_held_packet.py`, expected to fail.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). Overtaking is counted on every hop, however slow.
+
+**Test.** `tests/bugs/verdicts/slow_hop_hides_held_packet.py`.

@@ -1,6 +1,6 @@
 # N42: Under faults, an untouched and dense stream of identical packets can still get a finding
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in the batch of 100,000 simulated seeds in [two-gates.md](../two-gates.md).
 
@@ -17,7 +17,7 @@ of which the verdict says that `normalize` would explain it.
 
 A tester found a fourth, [N201](N201-retry-across-restart.md).
 
-**Fix.** In part. A group stays open for the copy that is awaited longest, and blindness anywhere in an extra copy's window excuses it. With
+**Earlier attempts.** In part. A group stays open for the copy that is awaited longest, and blindness anywhere in an extra copy's window excuses it. With
 those two applied to `2e2c660`, the three seeds pass. What is left is mostly in streams of 200 copies a second or more, where the hops' choices
 go wrong for seconds after a fault ([loose-streams.md](../loose-streams.md)). Two later simulator seeds, each a false `drop`, were not traced. Nor
 was seed 6006163 at `b89934c` (another developer's run), where a blocked retry was told as a `reroute`. Of 8,000 seeds from 4000001 at `2419331`,
@@ -32,7 +32,6 @@ mended 12, but accused honest links that reorder ([K31](K31-deed-in-a-stream-unt
 Five of the six such seeds in 42,000 from 10,000,001 at `506842e` were the witness's: [N710](N710-early-copy-taken-for-a-return.md) and [N711](N711-taken-for-a-copy-from-the-future.md). The sixth, 10026504, and
 10045794 are each a false `drop` on the last link, in a dense stream, with small logs.
 
-**Test.** `Vouching.AGroupStaysOpenForItsLongestWait` for the first cause, which fails on the old code. The second has none: it needs a hop to
-choose wrongly, and only the seed did that. `Keepalives.Open_N42_ADenseStreamIsNotAccusedAfterFaults` shows what is left.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). No stream is kept in step, so none can slip.
 
-**Cost.** A replay in a stream is excused if a tap beside it goes blind before the count ends, up to 4 s later.
+**Test.** `Keepalives.N42_*`.

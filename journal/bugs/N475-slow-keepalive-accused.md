@@ -1,6 +1,6 @@
 # N475: a link that delays a keepalive more than other connections, by over its period, can be accused of dropping it
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), with `tests/bugs/verdicts/two_queues_accused.py --slow-stream`. It is older than the fix of N470.
 
@@ -12,8 +12,8 @@ It is [K17](K17-untouched-keepalive-accused.md)'s trouble, with other packets th
 The same holds for an `inject` where a running stream becomes quicker than the others ([N703](N703-queue-fills-beside-keepalive.md)). A quick stream that meets a new key
 can be accused of drops ([N704](N704-new-key-accuses-quick-keepalive.md)).
 
-**Fix.** None was built. N474's rule has no mirror image, since a first copy that seems late may have been dropped. Waiting for the end would leave every drop in an endless stream untold.
+**Earlier attempts.** None was built. N474's rule has no mirror image, since a first copy that seems late may have been dropped. Waiting for the end would leave every drop in an endless stream untold.
 
-**Test.** `Keepalives.Open_N475_MayBeOvertakenByOtherConnections`.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). No stream is kept in step with other packets.
 
-**Cost.** None.
+**Test.** `Keepalives.N475_*`.

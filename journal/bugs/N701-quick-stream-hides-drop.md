@@ -16,6 +16,9 @@ Probably jitter lets a first copy overtake, so that its stream is taken for quic
 The same rule for every stream raised the wrong ones of 3,000 keepalive stories from 57 to 73, nearly all where a link holds many copies for 300 ms. It did hardly better if only one copy was owed.
 Neither mended [N706](N706-lead-hides-held-copy.md).
 
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit, which wants a second reader. Give each exit during the hold to the copy before its own.
+Every copy has then left within one period, 50 ms, and the held one's arrival makes the count balance. An honest link may delay one connection by that much, so it would leave the same logs. None of those blocks is vouched for.
+
 **Test.** `StreamTiming.Open_N701_AQuickStreamHidesNoDrop`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # N703: a link whose other queue fills under a running keepalive is accused of injecting it
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model).
 
@@ -11,7 +11,7 @@ of 1 to 3 injections. Numbered keepalives pass. Probably the first copy had no p
 
 **Cause.** Only a stream's first copy can show that it may overtake ([N474](N474-quick-keepalive-accused.md)). This one is kept in step with packets that fall further and further behind.
 
-**Fix.** None. One was built and taken out again. A copy that took a replay's arrival would seem quicker than its stream had been, so one that was no quicker was let overtake.
+**Earlier attempts.** None. One was built and taken out again. A copy that took a replay's arrival would seem quicker than its stream had been, so one that was no quicker was let overtake.
 Each hop remembered the least time that each recent packet took to the exit.
 
 At first this called streams quick on hops with one queue. Copies that had slipped out of step set the usual time, and so did a first copy with an old arrival. So that time was taken from
@@ -22,6 +22,6 @@ up to 1.2 s before, left out a first copy, and was unknown for a stream that cou
 2. A link could give a stream a lead at any time, and not only as it begins, and so hide a held copy ([N706](N706-lead-hides-held-copy.md)).
 3. It still accused a stream of over about 130 copies a second, one of 10 a second, one beside about 20 other packets a second, and one whose queue filled just after blindness.
 
-**Test.** `StreamTiming.Open_N703_AQueueMayFillBesideAStream` and `tests/bugs/verdicts/queue_builds_under_keepalive.py`.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). No stream is kept in step with other packets.
 
-**Cost.** None.
+**Test.** `StreamTiming.N703_*` and `tests/bugs/verdicts/queue_builds_under_keepalive.py`.

@@ -13,6 +13,9 @@ Stories also showed it for a smaller lead at 4 copies a second, and with one que
 
 **Fix.** None for the first. For the others, the rule of N701's attempt was applied to all streams, and accused honest links that hold copies.
 
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit, which wants a second reader. Give each exit during the hold to the copy before its own.
+Every copy has then left within one period, 50 ms, and the held one's arrival makes the count balance. An honest link may delay one connection by that much, so it would leave the same logs. None of those blocks is vouched for.
+
 **Test.** `StreamTiming.Open_N706_AStreamThatLeadsByOverItsPeriodHidesNoDrop`.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ Or a function with `may_drop` holds both for over 600 ms while others pass, and 
 
 **Fix.** None. Doubting every block beside an unlogged packet that never showed mended the second case, but `verify_tests` objected that it spoils blocks without cause. For the first, every block after a restart would be unknown. A longer wait would make verdicts late.
 
-**Test.** Three tests named `StandIns.Open_N975_*`, expected to fail.
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** The first two cases are mended, since nothing is vouched for in a gap's shadow. In the third the firewall holds the logged copy past its limit, so it
+counts as blocked, whatever its twin does. That is [K3](K3-blocked-packet-turns-up-late.md).
 
-**Cost.** None.
+**Test.** `StandIns.N975_*` for the first two, and `StandIns.Open_N975_NorDoesOneThatTheFirewallLetsGoMuchLater`.

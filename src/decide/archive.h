@@ -27,6 +27,7 @@ class Archive {
   void number(T& value, T most) {
     const uint64_t number = varint(static_cast<uint64_t>(value));
     require(number <= static_cast<uint64_t>(most));
+    // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): it was just checked.
     if (reading()) value = ok() ? static_cast<T>(number) : T{};
   }
   template <typename T>

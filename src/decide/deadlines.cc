@@ -9,8 +9,8 @@ void Overtakers::add(uint64_t name, Nanos entered, Nanos left) {
   size_t at = std::ranges::find(newest_, name, &Overtaker::name) - newest_.begin();
   if (at == newest_.size()) at = 0;
   newest_[at] = {name, std::max(entered, newest_[at].entered)};
-  while (++at < newest_.size() && newest_[at - 1].entered > newest_[at].entered)
-    std::swap(newest_[at - 1], newest_[at]);
+  for (; at + 1 < newest_.size() && newest_[at].entered > newest_[at + 1].entered; ++at)
+    std::swap(newest_[at], newest_[at + 1]);
   last_left_ = left;
 }
 

@@ -140,7 +140,8 @@ void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& mos
                                             return cell.is_done();
                                           }) - rest;
     archive.number(done, size - next);
-    if ((next += done) == size) break;
+    next += done;
+    if (next == size) break;
     Cell& cell = track.cells[next];
     bool has_above = cell.above != Id::kNone;
     bool has_ending = cell.ending.fate != Fate::kVouched || cell.ending.dies;

@@ -66,7 +66,8 @@ Matching::Number Matching::find(const Half& half, Shelf shelf, int64_t& work, Ea
     const Listing first{key.key, !half.extra, shelf, half.from - (half.extra ? key.lag : 0)};
     for (auto at = index_.lower_bound(first); found == kNone && at != index_.end(); ++at) {
       if (at->key != first.key || at->extra != first.extra || at->shelf != shelf) break;
-      if (work < 0 || --work < 0) break;
+      work = std::max<int64_t>(work - 1, -1);
+      if (work < 0) break;
       if (fit(half, nodes_.at(at->number).half) && accept(at->number)) found = at->number;
     }
   });
@@ -163,24 +164,30 @@ void Matching::want_clue(Number number, bool wanted) {
   if (std::exchange(node.wants_clue, wanted) != wanted) list(number, node.half, kWantsClue, wanted);
 }
 
+// A short look among the halves with the same bytes, matched or not.
+template <typename Each>
+Matching::Number Matching::glance(const Half& half, Each accept) const {
+  for (const Shelf shelf : {kTaken, kFree}) {
+    int64_t work = kGlance;
+    if (const Number found = find(half, shelf, work, accept, true); found != kNone) return found;
+  }
+  return kNone;
+}
+
 Matching::Number Matching::find_twin(const Half& half) const {
   const auto is_twin = [&](Number number) {
     const Half& other = nodes_.at(number).half;
     return other.budget == 0 && !other.paired && same_bytes(half, other);
   };
-  int64_t work = kGlance;
-  const Number taken = find(half, kTaken, work, is_twin, true);
-  return taken != kNone ? taken : find(half, kFree, work = kGlance, is_twin, true);
+  return glance(half, is_twin);
 }
 
 bool Matching::is_missing_there(const Half& extra) const {
-  int64_t work = kGlance;
   const auto is_twin = [&](Number number) {
     const Half& missing = nodes_.at(number).half;
     return missing.hop == extra.hop && same_bytes(missing, extra);
   };
-  return find(extra, kTaken, work, is_twin, true) != kNone ||
-         find(extra, kFree, work = kGlance, is_twin, true) != kNone;
+  return glance(extra, is_twin) != kNone;
 }
 
 Matching::Number Matching::find_wanting(const Half& missing) const {

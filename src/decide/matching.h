@@ -100,6 +100,8 @@ class Matching {
   void for_keys(const Half& half, Each each) const;
   template <typename Each>
   Number find(const Half& half, Shelf shelf, int64_t& work, Each accept, bool by_bytes = false) const;
+  template <typename Each>
+  Number glance(const Half& half, Each accept) const;
   void list(Number number, const Half& half, Shelf shelf, bool listed);
   void list(Number number, const Node& node, bool listed);
   void set_mates(Number number, Number mate, int change);

@@ -130,6 +130,7 @@ class Case {
       return tally_.count("vouched, as blocked, and led round late or among copies");
     }
     std::vector<bool> vouched;
+    vouched.reserve(got_.fates.size());
     for (const Fate fate : got_.fates) vouched.push_back(fate == Fate::kVouched);
     if (!can_all_pass(truth_, frame.family, vouched, slack_))
       return fail("FALSE VOUCH, and no history spares it", frame);

@@ -25,7 +25,9 @@ class Random {
   int64_t in(int64_t low, int64_t high) { return low + static_cast<int64_t>(bits() % (high - low + 1)); }
   int pick(int low, int high) { return static_cast<int>(in(low, high)); }
   // Each order of magnitude is as likely.
-  int64_t spread(double low, double high) { return static_cast<int64_t>(low * std::pow(high / low, unit())); }
+  int64_t spread(int64_t low, int64_t high) {
+    return static_cast<int64_t>(low * std::pow(static_cast<double>(high) / low, unit()));
+  }
 
  private:
   uint64_t state_;

@@ -146,6 +146,7 @@ Story random_story(bool branched, Random& r) {
   const int hops = rules.size();
   const double rough = r.odds(0.4) ? 0 : 0.2;
   std::vector<Way> ways;
+  ways.reserve(rules.size() * kMostInstances);
   for (int i = 0; i < hops * kMostInstances; ++i)
     ways.emplace_back(rules[i / kMostInstances].may_drop, rough, length, r);
 

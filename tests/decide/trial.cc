@@ -261,7 +261,6 @@ Logs logs_of(const History& history, const Knowledge& knowledge, Random& random)
     for (const auto& [source, first] : history.first_sent_to) {
       if (source.point == point) logged[source];
     }
-    Nanos last = 0;
     for (const Frame& frame : history.at[point]) {
       if (frame.logged) logged[frame.source].push_back(frame);
     }
@@ -272,7 +271,7 @@ Logs logs_of(const History& history, const Knowledge& knowledge, Random& random)
       write_log(frames, is_exit, rekeyed == history.rekeyed.end() ? kForever : rekeyed->second, knowledge,
                 random, log);
       if (source.instance > 0) log.joins = history.first_sent_to.at(source) - knowledge.error - knowledge.run;
-      last = log.joins;
+      Nanos last = log.joins;
       for (const Frame& frame : history.at[point]) {
         if (frame.source == source) last = std::max({last, frame.at, frame.stalled_until});
       }
