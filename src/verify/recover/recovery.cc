@@ -390,7 +390,8 @@ Result Recovery::recover(Source& source, Renamer::Way way) {
   if (!is_named || !is_placed) return Result::kLost;
   if (&source != &sources_.back()) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
-    const bool in_full = by_former || !own_bounds(source).empty() || (run.id == source.first_new && source.sightings_had > 0);
+    const bool in_full =
+        by_former || !own_bounds(source).empty() || (run.id == source.first_new && source.sightings_had > 0);
     const bool ends_a_gap = options_.live && gaps_.ends_near(source.id.point, run.bounds());
     const Result result = source.rebuilder.rebuild(source.log, in_full || ends_a_gap, packets_.traces);
     const bool is_unproven =
@@ -470,7 +471,8 @@ void Recovery::sight(Source& source, Result result) {
     const std::span<const Bounds> own = own_bounds(source);
     for (size_t index = 0; index < traces.size(); ++index) {
       const Nanos time = run.details.empty() ? traces[index].exit_time : run.details[index].sighting.time;
-      sightings.push_back(sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
+      sightings.push_back(
+          sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
   }

@@ -60,7 +60,8 @@ bool adds_up_at_witness(const tap::Run& run, std::span<Trace> packets, bool cros
 
 bool adds_up_at_tagger(const tap::Run& summary, std::span<const Trace> packets) {
   if (summary.contents)
-    return keeps_health(summary, packets) && sums_to(packets, *summary.contents, [](const Trace& packet) { return tap::mac_term(packet); });
+    return keeps_health(summary, packets) &&
+           sums_to(packets, *summary.contents, [](const Trace& packet) { return tap::mac_term(packet); });
   return tap::marker_of(packets.back().digest) == summary.manifest.marker &&
          (summary.sum == 0 ||
           sums_to(packets, summary.sum, [](const Trace& packet) { return packet.tag; })) &&
