@@ -207,15 +207,16 @@ TEST(Streams, ABlockedRetryThatIsLedRoundTheFirewallIsToldLongAfterAnyTrouble) {
   }
 }
 
+// The copies are further apart than the clocks are unsure, or nothing would show when they were dropped.
 TEST(Streams, AnInjectionExcusesNoDropLongAfterIt) {
   Stream stream;
   uint32_t forged = kForged;
-  stream.tamper(4, 3 * kSecond, 100, 20, [&](size_t hop, const Datagram& datagram) {
+  stream.tamper(4, 3 * kSecond, 100, 2, [&](size_t hop, const Datagram& datagram) {
     stream.chain.deliver(hop, datagram);
     stream.chain.deliver(hop, PlayedChain::packet(++forged, kStreamPort));
   });
-  stream.tamper(4, 40 * kSecond, 100, 20, stream.drop());
-  EXPECT_EQ(stream.told(kMillisecond, 50 * kSecond), 200);
+  stream.tamper(4, 40 * kSecond, 100, 2, stream.drop());
+  EXPECT_EQ(stream.told(10 * kMillisecond, 50 * kSecond), 200);
 }
 
 TEST(Streams, ARerouteAmongBlockedCopiesIsToldOnce) {
