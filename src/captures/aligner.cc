@@ -10,9 +10,6 @@ namespace {
 
 constexpr size_t kMinReach = 1 << 12;
 
-// An anchor's copies are this many times further from it than the clock has been out.
-constexpr Nanos kMargin = 4;
-
 // A jump along the timeline is put to the next few packets that have no copies.
 constexpr int kVoters = 8;
 constexpr int kMaxAgainst = 2;

@@ -64,6 +64,9 @@ class Aligner {
   static constexpr size_t kMaxCover = 1 << 16;               // Landmarks read on the word of the clock alone.
   static constexpr Nanos kLongestError = 100'000 * kSecond;  // That of a clock which has yet to be set.
 
+  // An anchor's copies are this many times further from it than the clock has been out.
+  static constexpr Nanos kMargin = 4;
+
   // The next anchor, or, without `landmark`, a stretch that has none.
   struct Anchor {
     size_t index = 0;  // In `waiting_`.
@@ -105,7 +108,7 @@ class Aligner {
   Nanos time_by_clock(Nanos clock) const;
   Nanos time_among_runs(Nanos clock) const;
   Nanos next_time() const;
-  Nanos latest_sent(Nanos clock) const;
+  Nanos latest_sent(Nanos clock, Nanos slack) const;
   std::optional<Nanos> run_by_count() const;
   bool is_in_a_run(Nanos time) const;
   void place_unknown(Placed& placed) const;

@@ -50,9 +50,9 @@ Nanos Aligner::time_among_runs(Nanos clock) const {
 Nanos Aligner::next_time() const { return anchor_->landmark ? anchor_->landmark->time : landmarks_.latest(); }
 
 // A packet was sent before the next anchor, or a little after it if the clock says that the anchor was slow.
-Nanos Aligner::latest_sent(Nanos clock) const {
+Nanos Aligner::latest_sent(Nanos clock, Nanos slack) const {
   const Nanos next = next_time();
-  return offset_ ? std::clamp(clock + *offset_ + noise_, next, next + kOvertakenLimit) : next;
+  return offset_ ? std::clamp(clock + *offset_ + slack, next, next + kOvertakenLimit) : next;
 }
 
 // Whatever the clock says, as many packets as the runs up to a marker have may be theirs. This gives the
@@ -86,10 +86,12 @@ void Aligner::place_unknown(Placed& placed) const {
   if (anchor_->unknown_from > 0 && !next) time = std::min(time, landmarks_.latest());
   placed.time = time;
   placed.bounds = {is_among_known ? landmarks_.frontier() : time, time};
-  if (run_ends_ && next && (run_first || is_in_a_run(time))) placed.bounds.hi = next->time;
+  if (run_ends_ && next && (run_first || is_in_a_run(time)))
+    placed.bounds = {landmarks_.frontier() == kLongAgo ? time : landmarks_.frontier() + 1, next->time};
   // It may be any packet that is missing here, altered. In a long silence it is likelier to be none.
   if (!run_ends_)
-    placed.bounds.hi = std::clamp(latest_sent(clock), time, time + (next ? kStallLimit : kClockError));
+    placed.bounds.hi =
+        std::clamp(latest_sent(clock, noise_), time, time + (next ? kStallLimit : kClockError));
   placed.sent = {landmarks_.frontier() - kOvertakenLimit, next            ? next->time
                                                           : source_ended_ ? kForever
                                                                           : time};
@@ -129,7 +131,7 @@ bool Aligner::place_between(Placed& placed) {
   placed.by_marker = Landmark::is_marker(oldest.key);
   placed.time = time_by_clock(clock);
   placed.bounds = {frontier == kLongAgo ? landmarks_.earliest() : frontier,
-                   copies.times.back() < frontier ? frontier : latest_sent(clock)};
+                   copies.times.back() < frontier ? frontier : latest_sent(clock, kMargin * noise_)};
   note_if_held(placed, oldest);
   if (placed.held) placed.bounds.lo = clock + *offset_;
   landmarks_.take(oldest);

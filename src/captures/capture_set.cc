@@ -1,6 +1,5 @@
 #include "captures/capture_set.h"
 
-#include "captures/cut_datagrams.h"
 #include "captures/steady_clock.h"
 #include "captures/time_order.h"
 #include "verify/layout.h"
@@ -105,10 +104,11 @@ Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
       });
 }
 
-Result<FrameSource> CaptureSet::dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles) {
+Result<FrameSource> CaptureSet::dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles,
+                                          size_t point) {
   Result<std::unique_ptr<packet::FrameReader>> opened = input.open();
   if (!opened) return opened.error();
-  return FrameSource([this, doubles = std::move(doubles), reader = SharedReader(std::move(*opened)),
+  return FrameSource([this, point, doubles = std::move(doubles), reader = SharedReader(std::move(*opened)),
                       identify = Identifier(digester_, identity_), clock = SteadyClock()]() mutable {
     std::optional<Dissected> frame;
     for (uint64_t lost = 0; status_; lost = frame->lost_before) {
@@ -118,7 +118,10 @@ Result<FrameSource> CaptureSet::dissected(const CaptureInput& input, std::shared
       frame.emplace(**read, digester_);
       frame->clock = clock.read(frame->clock);
       frame->lost_before += lost;
-      if (doubles && doubles->is_second_sighting(*frame)) continue;
+      if (doubles && doubles->is_second_sighting(*frame)) {
+        originals_->excuses.add(0, point, "been seen again, as on a second interface");
+        continue;
+      }
       frame->identity = identify(**read);
       return frame;
     }
@@ -143,7 +146,7 @@ Result<Packets> CaptureSet::reconciled(const CaptureInput& input, const Survey& 
   }
   const bool folds = unnamed || (may_fold && own.depths.any_doubled());
   Result<FrameSource> frames =
-      dissected(input, folds ? std::make_shared<Doubles>(own.depths, unnamed) : nullptr);
+      dissected(input, folds ? std::make_shared<Doubles>(own.depths, unnamed) : nullptr, place.point);
   if (!frames) return frames.error();
   for (Reconciler& earlier : reconcilers_) place.earlier.push_back(&earlier);
   Reconciler& reconciler =
@@ -189,7 +192,8 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   CaptureInput first = entry.value_or(captures.front());
   size_t compared = 0;
   if (Status surveyed = survey_all(first, captures, compared); !surveyed) return surveyed;
-  if (Status alike = check_nats(captures, recording.chain); !alike) return alike;
+  if (entry) names_.push_back(entry->name);
+  for (const CaptureInput& input : captures) names_.push_back(input.name);
   const Survey& reference = surveys_.at(first.name);
   // No clock steps back time after time.
   if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
@@ -202,25 +206,13 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   return opened;
 }
 
-Status CaptureSet::check_nats(const std::vector<CaptureInput>& captures, const pb::Chain& chain) const {
-  for (size_t side = 0; side + 1 < captures.size(); ++side) {
-    const pb::Function& function = chain.functions(side / 2);
-    // Packets that cannot be tied are no finding against one that may both drop and send.
-    if ((permissions_of(function) & kNat) == 0 || (function.may_drop() && function.may_send())) continue;
-    const CaptureInput& merged = captures[side];
-    const CaptureInput& cut = captures[side ^ 1];
-    const bool keeps_ids = (permissions_of(function) & kNormalize) == 0;
-    const Result<bool> is_cut = is_cut_and_translated(merged, surveys_.at(merged.name), cut,
-                                                      surveys_.at(cut.name), keeps_ids, digester_);
-    if (!is_cut) return is_cut.error();
-    if (*is_cut) {
-      return fail(Code::kInvalid,
-                  "{} holds merged UDP datagrams, and {} holds their parts, translated; capture both sides "
-                  "of a NAT without UDP offloads (GSO, GRO)",
-                  merged.name, cut.name);
-    }
-  }
-  return {};
+std::vector<std::string> CaptureSet::excuses() const {
+  std::vector<std::string> sentences = originals_->excuses.describe(names_);
+  if (!has_entry_)
+    sentences.insert(sentences.begin(), fmt::format("from the tagger to {}, link headers, TTLs, marks and "
+                                                    "trailers were not compared, for lack of --entry",
+                                                    names_.front()));
+  return sentences;
 }
 
 bool CaptureSet::a_link_may_change(const CaptureInput& first,
@@ -261,7 +253,7 @@ LinkHabits CaptureSet::read_first(const CaptureInput& first, const std::vector<C
 Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<CaptureInput>& captures,
                                 size_t compared, Recording& recording) {
   const Survey& reference = surveys_.at(first.name);
-  Result<FrameSource> originals = dissected(first, nullptr);
+  Result<FrameSource> originals = dissected(first, nullptr, 0);
   Result<Packets> packets = as_they_are(first);
   if (!originals || !packets) return originals ? packets.error() : originals.error();
   const Layout layout(recording.chain);

@@ -26,17 +26,19 @@ class CaptureSet {
   // What the captures lack, in words for the user.
   const std::vector<std::string>& warnings() const { return warnings_; }
 
+  // What differed between the captures and was no finding, in words. Call it once they have been read.
+  std::vector<std::string> excuses() const;
+
  private:
   Result<const Survey*> survey(CaptureInput& input);
   Result<Stream<CapturedPacket>> as_they_are(const CaptureInput& input);
-  Status check_nats(const std::vector<CaptureInput>& captures, const pb::Chain& chain) const;
   bool a_link_may_change(const CaptureInput& first, const std::vector<CaptureInput>& captures) const;
   LinkHabits read_first(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,
                         const pb::Chain& chain);
   Status open_streams(const CaptureInput& first, const std::vector<CaptureInput>& captures, size_t compared,
                       Recording& recording);
   Status survey_all(CaptureInput& first, std::vector<CaptureInput>& captures, size_t& compared);
-  Result<FrameSource> dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles);
+  Result<FrameSource> dissected(const CaptureInput& input, std::shared_ptr<Doubles> doubles, size_t point);
   Result<Stream<CapturedPacket>> reconciled(const CaptureInput& input, const Survey& reference,
                                             Reconciler::Place place);
 
@@ -45,6 +47,7 @@ class CaptureSet {
   std::optional<EntrySeal> seal_;
   std::map<std::string, Survey> surveys_;       // By name.
   std::map<std::string, CaptureInput> inputs_;  // The same, as their surveys left them.
+  std::vector<std::string> names_;              // By point, as Originals numbers them.
   std::optional<Originals> originals_;
   std::deque<Reconciler> reconcilers_;
   bool has_entry_ = false;

@@ -76,7 +76,8 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   note_bounds(digested.digest, placed.bounds);
   log_ties(placed.packet);
   if (const uint32_t untied = placed.packet.untied; untied > 0)
-    verifier_.add(point_, {.from = placed.bounds.lo, .to = placed.bounds.hi, .packets = untied}, 0);
+    verifier_.add(point_,
+                  {.from = placed.bounds.lo, .to = placed.bounds.hi + kOvertakenLimit, .packets = untied}, 0);
   hold_closed_run();
   last_ = placed;
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/permissions.h"
@@ -14,6 +15,7 @@ namespace cw::verify {
 // What a link did to a part of a packet that no digest covers. The keys are those of LinkHabits.
 struct LinkChange {
   size_t link = 0;
+  std::string_view what;  // In words; empty if another change of the packet says it.
   Tag tag = 0;
   uint64_t resettable = 0;  // The field, if a link may give every packet the same value there.
   uint64_t like = 0;        // The field, and what it held if it is a mark.

@@ -30,8 +30,12 @@ class Doubts {
   // A doubtful packet at a later point. So are its copies that were sent before it.
   void add(const Aligner::Placed& placed, Reason reason = Reason::kNotCaptured);
 
-  // The captures cannot prove any deed on this hop.
-  void excuse(std::string hop) { excused_ = std::move(hop); }
+  // No capture shows what entered this hop. So nothing is missing or altered there for sure, and a packet is
+  // extra only if `shows_time`: if it came when nothing was sent.
+  void lack_entries(std::string hop, bool shows_time) {
+    unentered_ = std::move(hop);
+    shows_time_ = shows_time;
+  }
 
   // About the blocks of this stretch of the timeline.
   void add(const Cause& cause, Nanos from, Nanos to) { spells_[cause].add(from, to); }
@@ -60,7 +64,8 @@ class Doubts {
   size_t kept_digests_ = 0;
   Spells strangers_;  // When doubtful packets passed that the entry does not have.
   std::map<Cause, Spells> spells_;
-  std::optional<std::string> excused_;
+  std::optional<std::string> unentered_;
+  bool shows_time_ = false;
   std::set<Nanos> wall_offsets_{0};
 };
 

@@ -43,6 +43,7 @@ class Driver {
   std::unique_ptr<TaggerStage> tagger_;
   std::vector<std::unique_ptr<CaptureStage>> captures_;
   std::vector<Stage*> stages_;  // By point.
+  bool missed_some_ = false;    // Some capture says so.
   Status status_;               // The first error. After it, every input reads as ended.
 };
 
@@ -57,6 +58,7 @@ Driver::Driver(const Recording& recording)
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {
     const size_t point = stages_.size();
+    missed_some_ |= capture.missed_some;
     const tap::Role role = point == recording.captures.size() ? tap::Role::kExit : tap::Role::kWitness;
     captures_.push_back(std::make_unique<CaptureStage>(
         context_of(point), role, nat_at(point, recording.chain), capture, steady(capture.packets),
@@ -64,8 +66,8 @@ Driver::Driver(const Recording& recording)
     stages_.push_back(captures_.back().get());
   }
   add_watches(recording);
-  // Its packets may be placed where the tagger sent none.
-  if (recording.captures.front().times_unsure) doubts_.excuse(Layout(recording.chain).hop_name(0));
+  if (!recording.entry)
+    doubts_.lack_entries(Layout(recording.chain).hop_name(0), !recording.captures.front().times_unsure);
 }
 
 void Driver::add_watches(const Recording& recording) {
@@ -125,6 +127,8 @@ void Driver::decide(const std::function<void(const Verdict&)>& emit) {
   std::vector<ChainVerifier::Question> questions;
   do {
     for (Verdict& verdict : verifier_.advance()) {
+      // Other gaps stand for packets that the captures could not tie.
+      if (verdict.reason == Reason::kTapOverflow && !missed_some_) verdict.reason = Reason::kNotCaptured;
       doubts_.apply(verdict);
       emit(verdict);
     }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "captures/excuses.h"
 #include "captures/uncovered.h"
 
 namespace cw::verify {
@@ -112,6 +113,7 @@ class Originals {
   bool overrun = false;
 
   LinkHabits link_habits;
+  Excuses excuses;
 
   void add(Original original);
 

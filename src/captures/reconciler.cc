@@ -11,6 +11,7 @@ constexpr uint64_t kMinReach = 512;
 constexpr uint64_t kMaxByClock = 1 << 16;  // Originals read on the word of the clock alone.
 constexpr Nanos kKeptBehind = 10 * kSecond;
 constexpr size_t kMaxLooks = 4096;
+constexpr size_t kFewCopies = 256;
 constexpr size_t kMaxHintsInVain = 4096;  // The function is then altering what no permission covers.
 constexpr size_t kHabitsAhead = 1024;     // Packets that are counted before a change is judged.
 constexpr size_t kMaxAliases = 1 << 16;
@@ -50,6 +51,12 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
     pair_with(earlier->survey_);
     earlier->others_.push_back(this);
   }
+  may_recut_datagrams_ = (place_.allowed & kNat) != 0 && std::ranges::any_of(pairs_, [&](const Pair& pair) {
+                           const bool lacks_some =
+                               place_.may_drop || survey.lost != 0 || pair.earlier.lost != 0;
+                           return survey.may_hold_parts_of(pair.earlier, lacks_some) ||
+                                  pair.earlier.may_hold_parts_of(survey, lacks_some);
+                         });
   if (other_forms_) originals_.index_by(core_keys_of);
   originals_.on_read([this](const Original& original) {
     const Dissected& packet = original.packet;
@@ -75,8 +82,11 @@ std::optional<CapturedPacket> Reconciler::next() {
     CapturedPacket packet = std::move(ready_.front()).value_or(CapturedPacket());
     ready_.pop_front();
     ++given_;
-    for (const LinkChange& change : std::exchange(packet.changes, {}))
-      packet.doubtful |= !originals_.link_habits.is_habit(change);
+    for (const LinkChange& change : std::exchange(packet.changes, {})) {
+      const bool is_habit = originals_.link_habits.is_habit(change);
+      packet.doubtful |= !is_habit;
+      if (is_habit && !change.what.empty()) originals_.excuses.add(change.link, change.link + 1, change.what);
+    }
     if (!is_packet) continue;
     if (offset_) given_through_ = packet.clock + *offset_;
     return packet;
@@ -299,11 +309,14 @@ Original* Reconciler::find_same(const Dissected& frame) const {
   if (like.size() < 2) return first_that_fits(like.begin(), like.end());
   Original* found = nullptr;
   const Nanos due = offset_ ? frame.clock + *offset_ : like.front()->time;
-  // A function's output may have been tied to a segment that was sent again later, and have that one's time.
-  if (frame.inner.connection.proto == packet::kTcp && frame.inner.payload < frame.inner.body.size()) {
-    const auto begin = from(due - kStallLimit);
-    for (Original* original :
-         std::span(begin, std::min<size_t>(from(due + kStallLimit) - begin, kMaxLooks))) {
+  // A function's output may have been tied to a lookalike or a segment that was sent again, and have its
+  // time.
+  const bool is_tcp = frame.inner.connection.proto == packet::kTcp;
+  if (is_tcp ? frame.inner.payload < frame.inner.body.size() : place_.behind_nat) {
+    const std::span near = is_tcp || like.size() > kFewCopies
+                               ? std::span(from(due - kStallLimit), from(due + kStallLimit))
+                               : like;
+    for (Original* original : near.first(std::min(near.size(), kMaxLooks))) {
       if (original->point == 0 || !original->awaited_at(place_.point)) continue;
       const std::optional<Nanos> offset = pairs_[original->point].offset;
       if (offset && std::abs(frame.clock + *offset - original->packet.clock) <= Aligner::kTolerance &&
@@ -367,6 +380,15 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   original.taken |= uint32_t{1} << place_.point;
   const Dissected& first = original.packet;
   note_route(frame, first);
+  const auto excuse = [&](std::string_view what) {
+    originals_.excuses.add(original.point, place_.point, what);
+  };
+  if (!seen.ranges.empty() && !seen.changed) excuse("been cut or joined");
+  if (frame.wrapping != first.wrapping) excuse("gained, lost or changed a tunnel");
+  if (seen.health <= first.identity.health && !frame.snapped && !first.snapped && seen.ranges.empty() &&
+      std::ranges::count(frame.vitals.checksums, Checksum::kUnfinished) !=
+          std::ranges::count(first.vitals.checksums, Checksum::kUnfinished))
+    excuse("a checksum that only one of them leaves to an offload");
   pairs_[original.point].offset = first.clock - frame.clock;
   reconciles_ |= frame.identity.digest != first.identity.digest;
   if (original.of_reference) {
@@ -404,7 +426,8 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
   // A function's own chatter is no injection unless it leaves the chain.
   if (frame.chatter != Chatter::kNone && !reference_.hears(frame) && pairs_[0].ours.explain(frame) &&
       (!place_.is_exit || stays_on_its_link(frame.chatter)))
-    return;
+    return originals_.excuses.add(0, place_.point, "been added by a neighbour, as with LLDP or ARP");
+  if (tie.kind == packet::TieKind::kUnknown) excuse_if_untiable(frame, tie);
   name_as_sent(frame, tie);
   // A piece's health is passed on to its packet, so an offload must not read as harm.
   if (tie.kind == packet::TieKind::kPiece && !survey_.offloads.is_killed(frame))
@@ -432,8 +455,9 @@ void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
 void Reconciler::pass_unheard(uint64_t before) {
   for (; !unheard_.empty() && unheard_.front().number < before; unheard_.pop_front()) {
     const Unheard& unheard = unheard_.front();
-    if (stays_on_its_link(unheard.chatter))
-      pass(unheard.identity, unheard.chatter == Chatter::kOneSubnet && !routed_, true);
+    if (!stays_on_its_link(unheard.chatter)) continue;
+    pass(unheard.identity, unheard.chatter == Chatter::kOneSubnet && !routed_, true);
+    originals_.excuses.add(0, place_.point, "stayed among neighbours, as with LLDP or ARP");
   }
 }
 

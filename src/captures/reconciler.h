@@ -98,6 +98,7 @@ class Reconciler {
   bool never_came(Original& given) const;
   packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
   void note_sure_tie(const Dissected& frame, const Original& original);
+  void excuse_if_untiable(const Dissected& frame, packet::Interior::Tie& tie) const;
   void doubt_lookalikes(const Dissected& frame);
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
@@ -146,7 +147,8 @@ class Reconciler {
   bool reconciles_ = false;  // Some frame has taken another identity than its own.
   bool other_subnet_;
   bool other_ttls_;
-  bool other_forms_ = false;  // Than some earlier capture.
+  bool may_recut_datagrams_ = false;  // A NAT before this point may have been given them in other sizes.
+  bool other_forms_ = false;          // Than some earlier capture.
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
   Twins twins_;

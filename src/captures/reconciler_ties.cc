@@ -115,6 +115,22 @@ void Reconciler::note_sure_tie(const Dissected& frame, const Original& original)
   sure_offsets_.push_back(offset);
 }
 
+// A tie needs whole packets, in the same sizes. So a frame that has none proves nothing against a function
+// that rewrites, if an earlier capture holds more or less of it, or may hold it merged or in parts.
+void Reconciler::excuse_if_untiable(const Dissected& frame, Interior::Tie& tie) const {
+  if ((place_.allowed & (kNat | kNormalize)) == 0) return;
+  const auto is_cut_otherwise = [&](const Pair& pair) {
+    const size_t kept = pair.earlier.shortest_snapped;
+    return (frame.snapped ? kept != survey_.shortest_snapped : kept < frame.inner.body.size()) &&
+           pair.earlier.may_hold(frame);
+  };
+  if (may_recut_datagrams_ && frame.inner.connection.proto == packet::kUdp) {
+    tie = {.kind = TieKind::kForgotten, .stands_for = UINT32_MAX};
+  } else if (std::ranges::any_of(pairs_, is_cut_otherwise)) {
+    tie = {.kind = TieKind::kForgotten, .stands_for = 1};
+  }
+}
+
 // The frame was last passed on, and may be any of them.
 void Reconciler::doubt_lookalikes(const Dissected& frame) {
   CapturedPacket& passed = *ready_.back();
@@ -123,7 +139,10 @@ void Reconciler::doubt_lookalikes(const Dissected& frame) {
 }
 
 Interior::Tie Reconciler::tie(const Dissected& frame) {
-  Interior::Tie tied = interior_.leave(frame.inner, frame.digest, reached_);
+  // At kLongAgo it allows for packets from before the captures began. That would excuse any altered segment,
+  // but only keeps a datagram's first tie, which no clock has yet borne out, from teaching a translation.
+  const Nanos time = frame.inner.connection.proto == packet::kTcp ? std::max<Nanos>(reached_, 0) : reached_;
+  Interior::Tie tied = interior_.leave(frame.inner, frame.digest, time);
   for (const Interior::Packet* entered : tied.entered)
     twins_.put_likeliest_in(Given::of(*entered), whereabouts_of(frame),
                             std::bind_front(&Reconciler::is_gone, this));

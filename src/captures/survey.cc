@@ -118,8 +118,11 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   offloads.note(frame);
   note_segment(frame);
   if (frame.inner.connection.family != 0) ip_bytes_ += stated_size(frame.inner);
-  if (frame.inner.connection.proto == packet::kUdp && !frame.inner.fragment)
+  if (frame.inner.connection.proto == packet::kUdp && !frame.inner.fragment) {
+    ++all_datagrams_;
     ++datagrams_[stated_size(frame.inner)];
+    if (looks_merged(frame)) ++merged_datagrams_[stated_size(frame.inner)];
+  }
   wrappings.note(frame);
   Longest* longest =
       slot(longest_, hash_of(captured.interface, frame.wraps.empty() ? 0 : frame.wraps.front()));
@@ -177,12 +180,24 @@ bool Survey::has_datagrams_beyond(const Survey& other) const {
   return beyond >= least_habit(frames) && is_large(bytes, ip_bytes_);
 }
 
-bool Survey::has_more_of(size_t size, const Survey& other) const {
-  return value_of(datagrams_, size) > value_of(other.datagrams_, size);
+bool Survey::may_hold_parts_of(const Survey& merged, bool lacks_some) const {
+  const auto is_lacking = [&](const auto& each) {
+    return value_of(merged.datagrams_, each.first) > value_of(datagrams_, each.first);
+  };
+  size_t longest = 0;
+  for (const auto& each : merged.merged_datagrams_)
+    longest = std::max(longest, is_lacking(each) ? each.first : 0);
+  const auto may_be_part = [&](const auto& each) {
+    return each.first < longest && each.second > value_of(merged.datagrams_, each.first);
+  };
+  return (lacks_some || all_datagrams_ > merged.all_datagrams_) &&
+         std::ranges::any_of(datagrams_, may_be_part);
 }
 
-bool Survey::has_more_of_a_size(const Survey& other) const {
-  return std::ranges::any_of(datagrams_, [&](const auto& entry) { return has_more_of(entry.first, other); });
+bool Survey::may_hold(const Dissected& frame) const {
+  const packet::Parsed& packet = frame.inner;
+  return packet.connection.proto != packet::kUdp || packet.fragment ||
+         datagrams_.contains(stated_size(packet));
 }
 
 bool Survey::recuts_datagrams_of(const Survey& other) const {

@@ -37,9 +37,12 @@ class Survey {
   // Whether UDP datagrams of sizes that the other lacks are a large part of each.
   bool recuts_datagrams_of(const Survey& other) const;
 
-  // Whether it has more UDP datagrams of this size than the other; and whether it has, of any size.
-  bool has_more_of(size_t size, const Survey& other) const;
-  bool has_more_of_a_size(const Survey& other) const;
+  // Whether the other has datagrams that look merged, of a size that this lacks, and this may have their
+  // parts. It then has more datagrams in all, unless it `lacks_some`.
+  bool may_hold_parts_of(const Survey& merged, bool lacks_some) const;
+
+  // False only for a UDP datagram of a size that the capture has none of.
+  bool may_hold(const Dissected& frame) const;
 
   // Whether the capture has this chatter, or any of its kind from its sender.
   bool hears(const Dissected& chatter) const;
@@ -105,6 +108,8 @@ class Survey {
   Counts tunnel_fragments_;                                     // By wrapping.
   Counts ttls_;                                                 // By addresses and TTL.
   Counts datagrams_;                                            // By size.
+  Counts merged_datagrams_;
+  uint64_t all_datagrams_ = 0;
   uint64_t ip_bytes_ = 0;
   boost::unordered_flat_map<uint64_t, Longest> longest_;
   boost::unordered_flat_map<uint64_t, FormCount> forms_;

@@ -12,6 +12,19 @@ constexpr size_t kLeastFrame = 60;
 constexpr size_t kMaxConnectionKeys = 1 << 19;
 constexpr size_t kMaxLinkKeys = 1'800'000;  // A table then takes 32 MiB. A host has six on a routed link.
 
+// By Uncovered::Field.
+constexpr std::array<std::string_view, kTrailer + 1> kChanges = {"another TTL",
+                                                                 "another TTL on their tunnel",
+                                                                 "another DSCP",
+                                                                 "another ECN mark",
+                                                                 "other marks on their tunnel",
+                                                                 "other VLAN tags",
+                                                                 "another sender on the link",
+                                                                 "another receiver on the link",
+                                                                 "other link headers",
+                                                                 "other padding",
+                                                                 "another trailer"};
+
 // What is counted of the choices that a link makes. A split is one more choice for a host that had one.
 enum Tally : uint8_t { kChoices, kConnections, kSplits };
 
@@ -128,6 +141,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                               uint64_t given, uint64_t choice) {
     if (!from || !to) return;
     const bool is_mark = field >= kDscp && field <= kVlans;
+    const bool is_address = field == kSender || field == kReceiver;
     const uint64_t place = hash_of(link, field);
     const uint64_t like = hash_of(place, is_mark ? *from : 0);
     count(like);
@@ -138,6 +152,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                                        : field <= kTunnelTtl ? std::max(*from, *to) - std::min(*from, *to)
                                                              : 0);
     const LinkChange change{link,
+                            is_address && choice == 0 ? "" : kChanges[field],
                             tag,
                             is_mark || field == kPadding ? place : 0,
                             like,

@@ -111,6 +111,8 @@ Result<int> print_verdicts(const VerifyOptions& options) {
     return fail(Code::kIo, "cannot write the verdicts: {}", std::strerror(errno));
   }
   if (!summary) return summary.error();
+  for (const std::string& excuse : summary->excuses)
+    fmt::print(options.json ? stderr : stdout, "not judged: {}\n", excuse);
   if (!options.json) {
     fmt::print("{} clean, {} tampered, {} unverifiable ({} intact, {} unknown)\n", summary->clean,
                summary->tampered, summary->intact + summary->unknown, summary->intact, summary->unknown);
@@ -153,6 +155,7 @@ Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHa
     handle(recording.chain.name(), verdict);
   });
   if (!verified) return verified.error();
+  summary.excuses = set.excuses();
   return summary;
 }
 

@@ -29,6 +29,7 @@ struct VerifySummary {
   uint64_t tampered = 0;
   uint64_t intact = 0;
   uint64_t unknown = 0;
+  std::vector<std::string> excuses;  // What differed between the captures and was no finding.
 
   void count(const Verdict& verdict);
   int exit_code() const;

@@ -92,6 +92,10 @@ std::optional<Interior::Choice> Interior::choose_whole(const Leaving& left) {
          (knows_numbers && best->fit == Fit::kKnown)))
       return best;
   }
+  // Altered packets pile up inside, and a look at them all for each would spend the budget.
+  bool has_contents = false;
+  held_.each(By::kContents, left.contents, [&](const Held&) { return has_contents = true; });
+  if (!has_contents && left.size != 0) return best;
   if (search(By::kConnection, left.source, allows(kNormalize) && left.ends.proto == kTcp && !knows_numbers) &&
       best->fit == Fit::kKnown)
     return best;

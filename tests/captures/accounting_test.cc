@@ -424,6 +424,19 @@ TEST_F(Accounting, OnePiecesUncoveredChangeIsNotVouchedFor) {
   EXPECT_EQ(of_victim(sent, with_one(cut, with_ttl(20), 2 * kVictim + 1)), "unknown");
 }
 
+TEST_F(Accounting, WhatALinkDoesToAllTrafficIsNamed) {
+  using testing::EndsWith;
+  const Trace sent = tag_and_cross(tcp());
+  EXPECT_THAT(verify(sent).excuses, testing::IsEmpty());
+  const std::string all = fmt::format("exit, {} packets have ", sent.size());
+  EXPECT_THAT(verify(each(routed)(sent)).excuses, testing::Contains(EndsWith(all + "another TTL")));
+  EXPECT_THAT(verify(split(500)(sent)).excuses, testing::Contains(EndsWith(all + "been cut or joined")));
+  EXPECT_THAT(verify(wrapped(lab::Wrapping::kVxlan)(sent)).excuses,
+              testing::Contains(EndsWith(all + "gained, lost or changed a tunnel")));
+  verify_options_.entry.clear();
+  EXPECT_THAT(verify(sent).excuses, testing::ElementsAre(EndsWith("for lack of --entry")));
+}
+
 TEST_F(Accounting, Open_K10_WithoutAnEntryOnePacketsDscpOnTheFirstLinkIsNotVouchedFor) {
   const Trace sent = tag_and_cross();
   verify_options_.entry.clear();

@@ -194,6 +194,7 @@ Verified CaptureTest::verify_file(const std::string& exit,
       },
       [&](std::string_view warning) { verified.warnings += warning; });
   verified.exit_code = summary ? summary->exit_code() : 2;
+  if (summary) verified.excuses = summary->excuses;
   if (summary) {
     EXPECT_EQ(block_sizes, block_sizes_);
   } else {

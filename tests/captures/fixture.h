@@ -53,6 +53,7 @@ struct Verified {
   int exit_code = 0;
   std::string error;
   std::string warnings;
+  std::vector<std::string> excuses;
   std::vector<Verdict> verdicts;
 
   std::set<std::string> blocks(Outcome outcome) const;

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An honest `nat` firewall is given merged QUIC, and its far capture holds the datagrams. It blocks the last send.
 
-All begin with the same flags and 20-byte connection id. There may be no finding, but `verify` may refuse.
+All begin with the same flags and 20-byte connection id. There may be no finding.
 --short: nothing is blocked, payloads are random, and each send's last part has 8 bytes.
 --no-ids: every IP id is 0.
 Control: it blocks nothing; with --short, the last part has 16 bytes.
@@ -29,7 +29,7 @@ def check():
     write_pcap("exit", [(tagged[n][0] + 50 * US, udp((3 * n + k) * IDS, part, (50000, 443), src=PUBLIC))
                         for n, parts in enumerate(passed) for k, part in enumerate(parts)])
     done = verify("--function=nat=inside,exit", "--allow=nat=nat", "--may-drop=nat")
-    assert done.code != 2 or "merged UDP" in done.err, done.err
+    assert done.code != 2, done.err
     return bool(done.findings), f"{done} {done.err}"
 
 

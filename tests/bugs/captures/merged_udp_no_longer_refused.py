@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An honest NAT is given merged UDP, and its far capture holds the datagrams. Its captures keep 256 bytes a frame.
 
-Nothing is lost or changed, so there may be no finding. `verify` may refuse, if it names the cause.
+Nothing is lost or changed, so there may be no finding.
 --ids: the captures are whole, and the NAT has `normalize` and gives each datagram a random IP id.
 --back: the far capture is the merged one.
 --slow: the captures are whole, and it lets out the 16 parts of each send at 1 Mbit/s.
@@ -43,7 +43,7 @@ def check():
         frames.append((time, udp(ident, data, (50000, 443), src=PUBLIC)))
     write_pcapng("exit", frames, snap=snap)
     done = verify("--function=nat=inside,exit", "--allow=nat=nat" + ",normalize" * IDS)
-    assert done.code in (0, 1, 3) or "merged UDP" in done.err, done.err
+    assert done.code in (0, 1, 3), done.err
     return bool(done.findings) != TRUNCATE, f"{done} {done.err}"
 
 

@@ -4,6 +4,7 @@
 No honest link may be accused, and a held packet's block may be neither clean nor intact.
 `--seeds FIRST LAST` chooses the links, and `--each` prints every outcome. Control: with `--entry`.
 """
+# Fixed: N1370 --seeds 1 100
 import collections
 import random
 import sys

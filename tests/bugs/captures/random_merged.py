@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Random NATs that carry UDP of many sizes, some of it merged on one side, with blocked and own packets and one deed.
 
-No honest NAT may be accused, a harmed packet's block may not be vouched for, and only merging may be refused.
+No honest NAT may be accused, a harmed packet's block may not be vouched for, and no chain may be refused.
 `--seeds FIRST LAST` chooses the chains, and `--each` prints every outcome. Control: nothing is merged.
 """
 import collections
@@ -42,7 +42,7 @@ def chain(seed):
     done = verify("--function=nat=tagged,exit", "--allow=nat=nat", *["--may-drop=nat", "--may-send=nat"] * loose)
     story = f"{deed}, merged {side}, share {share}, may drop and send {loose}: {done}"
     if done.code == 2:
-        return "refused" if side else "refused in vain", story
+        return "refused", story
     if not deed:
         return "accused" if done.findings else "honest", story
     vouched = done.of_packet([n for n, _ in entry].index(victim)) in ("clean", "intact")
@@ -51,7 +51,7 @@ def chain(seed):
 
 def check():
     first, last = map(int, sys.argv[sys.argv.index("--seeds") + 1:][:2]) if "--seeds" in sys.argv else (1, 200)
-    counts, faults = collections.Counter(), ("accused", "vouched for", "refused in vain")
+    counts, faults = collections.Counter(), ("accused", "vouched for", "refused")
     for seed in range(first, last + 1):
         outcome, story = chain(seed)
         counts[outcome] += 1

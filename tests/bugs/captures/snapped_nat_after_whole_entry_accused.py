@@ -3,7 +3,7 @@
 
 Control: the entry keeps 128 bytes too.
 """
-# Open: N1084
+# Fixed: N1084
 from files import CONTROL, MS, US, main, paced, read_pcap, tag, text, udp, verify, write_pcapng
 
 PUBLIC = bytes([203, 0, 113, 1])
