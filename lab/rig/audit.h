@@ -55,7 +55,8 @@ struct Audit {
 // A line for each act, which begins with its time.
 std::vector<std::string> list_acts(const History& history);
 
-// Prints the verdicts among those lines, in the order of time, if CW_VERBOSE is set. It is for a failing test.
+// Prints the verdicts among those lines, in the order of time, if CW_VERBOSE is set. It is for a failing
+// test.
 void print_if_asked(std::vector<std::string> lines, const std::vector<Verdict>& verdicts);
 
 // Unlike the live checker, it knows each packet's exact departure time, and so its block.

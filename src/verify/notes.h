@@ -31,7 +31,9 @@ class Notes {
 
   bool has_findings() const { return !findings_.empty(); }
   bool has_doubt() const { return reason_ != Reason::kNone; }
-  bool may_hold_harm() const { return has_doubt() || (harmed_ && !has_findings()); }  // Of another block's finding.
+  bool may_hold_harm() const {
+    return has_doubt() || (harmed_ && !has_findings());
+  }  // Of another block's finding.
   bool spoil() const { return has_findings() || harmed_ || reason_ != Reason::kNone; }
 
   // Whether it may lack findings. Copies that it shares with other blocks do not make it so.

@@ -238,7 +238,7 @@ bool OwnedChain::rejects_saved() {
   if (!saved_check_ || !feeds_.have_read_to_end()) return false;
   const std::unique_ptr<SavedCheck> check = std::move(saved_check_);
   const bool false_mark = check->is_ahead(list_->mark());
-  if (!false_mark && !check->is_ahead(list_->checkpoint())) return false;
+  if (!false_mark && !check->is_ahead(list_->checkpoint(), host_.runtime.now())) return false;
   spdlog::error("chain {} goes on from the present: what was saved for it is ahead of its taps",
                 settings_.id());
   set_aside();
@@ -314,7 +314,7 @@ void OwnedChain::give(auto input) {
 void OwnedChain::on_start(size_t point, const tap::LogStart& start, Nanos offset) {
   note_idle();
   stir();
-  if (saved_check_) saved_check_->start(point, start, host_.runtime.now() - offset);
+  if (saved_check_) saved_check_->start(point, start, offset);
   feed_progress(point);
   const Nanos since = start.since > kLongAgo ? start.since + offset : kLongAgo;
   give([=, error = feeds_.error_at(point, since, host_.runtime.now())](ChainVerifier& verifier) {

@@ -4,8 +4,8 @@
 
 namespace cw::verify {
 
-void SavedCheck::start(size_t point, const tap::LogStart& start, Nanos now) {
-  ends_[point] = {start.log, start.run, start.blocks, now};
+void SavedCheck::start(size_t point, const tap::LogStart& start, Nanos offset) {
+  ends_[point] = {start.log, start.run, start.blocks, offset};
 }
 
 void SavedCheck::add(size_t point, std::span<const tap::Run> runs) {
@@ -20,7 +20,7 @@ bool SavedCheck::is_ahead(const Mark& mark) const {
   return mark.log == ends_.front().log && mark.next_block > ends_.front().blocks;
 }
 
-bool SavedCheck::is_ahead(const Checkpoint& checkpoint) const {
+bool SavedCheck::is_ahead(const Checkpoint& checkpoint, Nanos now) const {
   const std::vector<recover::Place::Point>& cursors = checkpoint.place.points;
   for (size_t point = 0; point < std::min(ends_.size(), cursors.size()); ++point) {
     const recover::Place::Point& cursor = cursors[point];
@@ -29,7 +29,8 @@ bool SavedCheck::is_ahead(const Checkpoint& checkpoint) const {
         point < checkpoint.recorded_until.size() ? checkpoint.recorded_until[point] : kLongAgo;
     // A record may reach a few seconds ahead.
     const Nanos time = std::max(checkpoint.place.cursors_only ? kLongAgo : cursor.now, recorded);
-    const bool ahead = std::max(cursor.run, cursor.next_run) > end.runs || time > end.time + kTroubleLingers;
+    const bool ahead =
+        std::max(cursor.run, cursor.next_run) > end.runs || time > now - end.offset + kTroubleLingers;
     if (cursor.log == end.log && ahead) return true;
   }
   return false;

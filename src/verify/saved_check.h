@@ -15,20 +15,20 @@ class SavedCheck {
  public:
   explicit SavedCheck(size_t points) : ends_(points) {}
 
-  // `now` is on the tap's clock.
-  void start(size_t point, const tap::LogStart& start, Nanos now);
+  // `offset` leads from the tap's clock to the timeline, on which `now` is.
+  void start(size_t point, const tap::LogStart& start, Nanos offset);
   void add(size_t point, std::span<const tap::Run> runs);
 
   // Call these once every log has been read to its end.
   bool is_ahead(const Mark& mark) const;
-  bool is_ahead(const Checkpoint& checkpoint) const;
+  bool is_ahead(const Checkpoint& checkpoint, Nanos now) const;
 
  private:
   struct End {
     LogId log = 0;
     uint64_t runs = 0;
     uint64_t blocks = 0;
-    Nanos time = 0;
+    Nanos offset = 0;
   };
 
   std::vector<End> ends_;

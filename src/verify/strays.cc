@@ -34,7 +34,8 @@ Notes& Strays::with_findings(Nanos from, Nanos to) {
 }
 
 Notes& Strays::with_doubt(Nanos from, Nanos to, Reason reason, const std::string& where) {
-  Notes& notes = of({tap::ceil_to(std::max(to, called_complete_), kOneRecord), Sort::kDoubt, reason, where}, from, to);
+  Notes& notes =
+      of({tap::ceil_to(std::max(to, called_complete_), kOneRecord), Sort::kDoubt, reason, where}, from, to);
   notes.doubt(reason, where);
   return notes;
 }

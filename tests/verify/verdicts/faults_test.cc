@@ -177,7 +177,8 @@ TEST(TaggerRestart, ARerouteJustBeforeItIsNoSureInjectionAndInNoLaterBlock) {
     EXPECT_GT(audit.all_acts().exact, 0);
     for (const Verdict& verdict : rig.verdicts()) {
       for (const Finding& finding : verdict.findings) {
-        const bool may_be_reroute = std::ranges::count(finding.others, Kind::kReroute, &Alternative::kind) > 0;
+        const bool may_be_reroute =
+            std::ranges::count(finding.others, Kind::kReroute, &Alternative::kind) > 0;
         EXPECT_TRUE(finding.kind != Kind::kInject || (may_be_reroute && verdict.flow == kStrayFlow))
             << format_line("", verdict, false);
       }

@@ -32,7 +32,8 @@ TEST_P(EachPolicyAndRate, EveryTamperingIsNamed) {
   rig.run_traffic(time());
   const Audit audit = rig.finish();
   expect_all_caught(audit);
-  // In a TCP burst, a drop and an injection that follows it on its hop read as one modification, with both listed.
+  // In a TCP burst, a drop and an injection that follows it on its hop read as one modification, with both
+  // listed.
   const bool has_bursts = tampered.rate > 100;
   EXPECT_GE(share(audit.all_acts().exact, audit.all_acts().done), has_bursts ? 0.97 : 1);
   EXPECT_GT(audit.all_acts().done, 20);
