@@ -38,6 +38,7 @@ void Interior::forget(Nanos time) {
   spent_.expire(time);
   maybe_spent_.expire(time);
   mistaken_.expire(time);
+  unplaced_.expire(time);
   forgotten_.expire(time);
 }
 
@@ -149,6 +150,10 @@ std::optional<Interior::Tie> Interior::excuse(const Leaving& left) {
     return answers == kSurely ? Tie{.kind = TieKind::kAnswer} : untied(left, 0);
   if (take_displaced(left, true)) return untied(left);
   if (!allows(kNormalize)) return std::nullopt;
+  // With no offset, a piece is looked for only among a few packets, and those that were not used up hide it.
+  const bool lacks_offset = left.way == nullptr || !left.way->seq_offset;
+  if (lacks_offset && is_stream_data(left) && unplaced_.has(left.connection))
+    return untied(left, 1 + count_held_in(left));
   const uint32_t parts = may_hold_given_up(left) ? given_up_.take_bytes(left, left.time) : 0;
   const uint32_t held =
       parts != 0 || (may_hold_unseen(left.time) && !has_all_places_of(left)) ? count_held_in(left) : 0;

@@ -58,7 +58,10 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
   if (tie.lacks != 0) return differs ? Tie{.like = tie.like} : tie;
 
   // The wrong bytes must not be used up, or the right ones would later seem new.
-  if (recut.is_guess) return untied(left, recut.shares.size());
+  if (recut.is_guess) {
+    unplaced_.add(left.connection, left.time);
+    return untied(left, recut.shares.size());
+  }
 
   // An altered packet is told of at once, since the rest of it may never leave.
   const auto is_told = [](const Share& share) { return !share.differs || share.packet->altered; };
