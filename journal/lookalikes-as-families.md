@@ -42,7 +42,8 @@ The ranking by likeness is gone. Among equals the same IP id is still preferred,
   taught a wrong offset: 85 false findings in one seeded story of an honest firewall. Now a packet stays in the wider family while its connection has been in it, and nothing is
   learned where two families fit.
 - **Doubting only the pieces that were found.** A guessed piece uses nothing up, so its connection's packets piled up and hid the later pieces from a search of a few. Six of 240 seeded stories with
-  missed packets had false injections. Now all of such a stream's data is in doubt until its offset is known.
+  missed packets had false injections. Now all of such a stream's data is in doubt until its offset is known. So is data after a SYN that taught nothing.
+- **Holding a reset against the packet that it fits, just after a gap.** It had answered the next segment, which the witness missed. Such a packet now leaves in doubt.
 - **Letting any guess excuse any exit.** A segment that broke a known offset read unknown where it had read `modify`.
 - **Simply not learning after a gap.** A NAT that then stopped translating read clean, where it had been in doubt. A lone packet now leaves a note that can cast doubt, and never accuses.
 - **Naming the finding after the likeliest packet.** It named port 1060 for a drop of port 1100. Behind a NAT that has had lookalikes, a finding that is not sure is now a stray with no name.

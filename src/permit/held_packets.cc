@@ -42,8 +42,8 @@ Held& HeldPackets::add(Entered packet) {
 Held* HeldPackets::twin_of(const Held& packet) {
   const std::set<Entry>& entries = index_of(By::kBoth, packet.number).entries;
   const uint64_t key = key_of(By::kBoth, packet.shape);
-  for (auto entry = entries.lower_bound({key, 0, packet.number});
-       entry != entries.begin() && (--entry)->key == key;) {
+  for (auto entry = std::make_reverse_iterator(entries.lower_bound({key, 0, packet.number}));
+       entry != entries.rend() && entry->key == key; ++entry) {
     if (Held& other = held_[entry->number - first_]; is_inside(other)) return &other;
   }
   return nullptr;

@@ -226,7 +226,8 @@ class Interior {
   Marks maybe_spent_{Forgotten::kMemory};  // A lookalike may have left instead.
   // The segments that were taken to leave shifted while an unseen one may have done so.
   Marks mistaken_{kMemory};
-  Marks unplaced_{kMemory};  // The connections, as they leave, of pieces whose place could only be guessed.
+  // The connections, as they leave, whose SYN taught nothing or whose pieces' places could only be guessed.
+  Marks unplaced_{kMemory};
   // How connections have seemed to leave that taught nothing.
   RecentTable<uint64_t> unproven_{Translations::kOtherMemory};
   RecentTable<Datagram> datagrams_{kMemory};  // By the one that enters.

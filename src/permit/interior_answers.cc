@@ -143,7 +143,8 @@ bool Interior::pass_answers_on(Held& packet) {
       best_place->swap(refusal);
     }
   }
-  if (packet.answered() && held_.take_shortfall()) {
+  // The answer may also have been to a packet that the witness never saw.
+  if (packet.answered() && (held_.take_shortfall() || may_hold_unseen(packet.time))) {
     packet.doubtful = true;
     packet.answers = {};
   }

@@ -110,7 +110,7 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const bool is_refused = was_answered && !is_guess;
   // Its twin, which nothing has refused, may have been taken for another that left.
   if (is_refused && packet.shape.is_mere_lookalike(left) &&
-      (take_displaced(packet.lookalikes.get()) ||
+      (take_displaced(packet.lookalikes.get()) || take_displaced(left, true) ||
        forgotten_.take(left, left.way).match != Forgotten::Match::kNone))
     return untied(left);
   const bool is_unsure = choice.fit == Fit::kUnsure || (was_answered && is_guess);
@@ -126,6 +126,7 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
     if (is_telling && is_sure) learn_datagram(packet, left);
     if (!is_sure && !left.follows) leave_in_place_of_try(packet);
   }
+  if (!known.ends && left.opens()) unplaced_.add(left.connection, left.time);
   note_taken(choice, known, left);
   held_.let_out(packet);
   if (is_refused) return {.kind = TieKind::kRefused, .like = &packet.identity};

@@ -219,5 +219,18 @@ TEST(SeededStories, AnHonestNormalizerThatRejectsOneOfTwinsGetsNoFinding) {
   EXPECT_THAT(Story(2382, Deed::kNone).findings, testing::IsEmpty());
 }
 
+// The other twin was taken for an earlier ACK, which left before the offsets were known.
+TEST(SeededStories, ATwinThatWasTakenForAnotherIsNotRefused) {
+  EXPECT_THAT(Story(1159, Deed::kNone).findings, testing::IsEmpty());
+}
+
+TEST(SeededStories, AResetForAnUnseenSegmentIsNotHeldAgainstTheOneBefore) {
+  EXPECT_THAT(Story(951, Deed::kNone, 0.005).findings, testing::IsEmpty());
+}
+
+TEST(SeededStories, PiecesMayLeaveOutOfOrderAfterASynThatTaughtNothing) {
+  EXPECT_THAT(Story(1231, Deed::kNone, 0.0005).findings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace cw::lab
