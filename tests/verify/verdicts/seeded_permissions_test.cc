@@ -194,14 +194,20 @@ TEST_P(SeededPermissions, OneDeedLeavesNoBlockCleanThatItHarmed) {
   });
 }
 
+// One story may draw so many misses that hardly a block is free of them, so the floor is on their mean.
 TEST_P(SeededPermissions, AWitnessThatMissesPacketsAccusesNobody) {
-  each_seed([](uint64_t seed) {
+  double clean = 0;
+  double stories = 0;
+  each_seed([&](uint64_t seed) {
     const double missed = std::array{0.0005, 0.005, 0.05}.at(seed / (kPacketPermissions + 1) % 3);
     Story story(seed, Deed::kNone, missed);
     EXPECT_THAT(story.findings, testing::IsEmpty());
-    EXPECT_TRUE(missed < 0.001 ? story.clean_share() > 0.05 : story.clean_share() < 0.9)
-        << story.clean_share();
+    EXPECT_TRUE(missed < 0.001 ? story.clean_share() > 0 : story.clean_share() < 0.9) << story.clean_share();
+    if (missed > 0.001) return;
+    clean += story.clean_share();
+    ++stories;
   });
+  EXPECT_GE(clean, 0.15 * stories);
 }
 
 TEST_P(SeededPermissions, AWitnessThatMissesPacketsLeavesNoHarmedBlockClean) {
