@@ -1,6 +1,6 @@
 # K2: A blocked copy that is led round its firewall late is told as a stray, and its block may stay clean
 
-Status: open
+Status: limit
 
 **Found by.** The project's own documents.
 
@@ -15,3 +15,5 @@ A second developer (a model) checked that, and agrees.
 **Test.** `Played.Open_K2_TheBlockOfABlockedCopyThatIsLedRoundIsNotVouchedFor`.
 
 **Cost.** None yet.
+
+Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.

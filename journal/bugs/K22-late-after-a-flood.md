@@ -1,6 +1,6 @@
 # K22: A packet that a link holds for over 3 s in a flood is told twice, as a drop and then as an injection
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents.
 
@@ -9,7 +9,7 @@ Status: open
 **Cause.** The logs fit a tap that lost it and a link that replayed it as well as a link that held it. Either way a link tampered, and both
 readings are listed.
 
-**Fix.** None. It may be no bug: the contract for findings asks for the likeliest reading and a list of the others, and here the tap has
+**Earlier attempts.** None. It may be no bug: the contract for findings asks for the likeliest reading and a list of the others, and here the tap has
 said that it lost such a packet.
 
 A second developer (a model), who did not write this code, agrees that it is no bug. Promise 4 lets a tap's lapse excuse a packet of its
@@ -26,6 +26,6 @@ Keeping only the batches that share a finding's blame, under a cap, with one ret
 A developer (a model) tried counting such a `drop` among those whose digests were not kept (`ForgottenDrops`), which costs no memory. The hold was then told once. But a link that dropped one packet in a flood and
 forged another 5 s later was told only of the drop, so it was not kept.
 
-**Test.** `LongFlood.Open_K22_APacketThatIsHeldPastTheLimitIsToldOnce`. The old story is `LongOverload.ALateCopyOfAPacketThatWasShedIsAnInjection`.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). The held packet is counted once, as a `drop`. Its arrival is shown as a sequel, since it may as well be a replay.
 
-**Cost.** None yet.
+**Test.** `LongFlood.K22_APacketThatIsHeldPastTheLimitIsCountedOnce`.

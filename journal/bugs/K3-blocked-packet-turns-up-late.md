@@ -1,6 +1,6 @@
 # K3: A packet that was counted as blocked and is tampered with over 100 ms later is told as a stray, and its block may stay clean
 
-Status: open
+Status: limit
 
 **Found by.** The project's own documents. A developer's seeded test of permissions (a model's) met it once in 2,400 stories.
 
@@ -42,3 +42,5 @@ The last two are from reading the code, and were not played.
 `Played.Open_K3_TheBlockOfAPacketThatIsLetGoLateAndDroppedIsNotVouchedFor`.
 
 **Cost.** Whether such a block is vouched for can depend on how soon its MAC was confirmed.
+
+Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.

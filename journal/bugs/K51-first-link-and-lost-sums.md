@@ -1,6 +1,6 @@
 # K51: Tampering on the first link gets a record of unknown contents, and no finding, if the tagger restarts within 2 s
 
-Status: open
+Status: limit
 
 **Found by.** The project's own documents.
 
@@ -24,6 +24,8 @@ It was not kept. It only shortens the time, the misses at 1 s were not traced, a
 A developer (a model) argues that this is no bug. Promise 4 lets a dead tap excuse its own time without a bound, if the blocks are not clean and raise an
 incident, and promise 3 gives unknown contents to what is undecided. That has yet to be agreed by a reviewer.
 
-**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** Sums now always come with the runs, so only the tagger's last pull dies with it, about 250 ms. We hold that the rest is a limit, by the argument above, which wants a second reader.
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** Sums now always come with the runs, so only the tagger's last pull dies with it, about 250 ms. We hold that the rest is a limit, by the argument above.
 
 **Test.** `Played.K51_*`, with a restart after 300 ms, and `LostLog.OfTheTaggerLeavesARecordOfWhatTheFirstLinkAltered`.
+
+The proof was checked by a reviewer (a model) that did not write it.

@@ -1,6 +1,6 @@
 # N471: after several changes of verifier and a witness's restart, a keepalive in a slow function can still read `reroute`
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in the played stories of [N360](N360-slow-hop-across-a-replay.md), once that was mended.
 
@@ -9,7 +9,7 @@ Status: open
 **Cause.** The checkpoint listed one old arrival as free, probably because its owner had paired it with a later copy. In the replay each copy took the arrival of
 the one before. The last was left over, and was taken for a copy that had been lost while the firewall's witness was blind.
 
-**Fix.** None beyond N360's. An owner could refuse any arrival to a copy that is queued behind others, but then a quick lane for keepalives would read as drops.
+**Earlier attempts.** None beyond N360's. An owner could refuse any arrival to a copy that is queued behind others, but then a quick lane for keepalives would read as drops.
 
 **Tried** by a developer (a model). A replay that takes no arrival for free passes the test, which bears the cause out. But it accuses a link with a quick lane, in both `TwoLanes` tests.
 A replay that does not trust the checkpoint's word that the hop was in step still fails. Neither was kept.
@@ -18,6 +18,6 @@ A replay that does not trust the checkpoint's word that the hop was in step stil
 N1021's fix was then undone. The one story still has no finding; the 5,200 were not run again.
 Nobody has traced why, so the cause may remain. No story is known that shows it.
 
-**Test.** `SlowIds.NorIfTheLastOwnerPairedACopyWrongly`.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). It pairs no copies, and the next owner [gets the counts](../handing-over-the-core.md).
 
-**Cost.** None.
+**Test.** `SlowIds.NorIfTheLastOwnerPairedACopyWrongly`.

@@ -1,6 +1,6 @@
 # N472: as a replay begins, copies in a dense stream that was tampered with can be told as dropped at another hop
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in 1 of 1,500 simulated seeds after the fix of [N470](N470-sums-add-up-out-of-step.md).
 
@@ -12,7 +12,7 @@ So the last owner had probably given their arrivals to earlier copies.
 A third developer (a model) traced the lead below. A checkpoint lists at most 256 arrivals that the runs before it passed over. A paused witness had let out a burst, which a link
 reordered, so there were more. The replay took all the rest for old, and an old copy was never offered to a missing one. The first seed was not traced again.
 
-**Fix.** Tried, and not kept: if the list is full, let an old copy from before it be paired with one that was sent before it came. That mends the lead, but only
+**Earlier attempts.** Tried, and not kept: if the list is full, let an old copy from before it be paired with one that was sent before it came. That mends the lead, but only
 about half of the test's 86 false drops, and the rest were not traced. Letting such copies stand for later ones would let a link hide drops for 4 s of a replay. N470's fix was kept, since it ends a false `clean` and about a quarter of the wrong stories.
 
 **Narrowed** by a developer (a model). A link with a quick and a slow lane shows it with no edited checkpoint: 15 false drops at 5,000 packets/s. The list now holds 4,096 arrivals, which is as far as
@@ -23,9 +23,6 @@ On 1,500 simulated seeds from 31,000,001 every count is as before.
 What is left needs copies among more than 4,096 arrivals that overtook the cursor, or a checkpoint of an earlier release. Refusing a checkpoint at such a seam was not built: a link that reorders all the time
 has no better one, so the wait would have to end, and it would help only with a burst.
 
-**Test.** `TwoLanes.AReplayFindsNoDropAmongCopiesThoughHundredsOvertookItsCursor` for what is mended, and `AFullListOfFreeArrivals.Open_N472_CostsNoCopyItsOwn`, which edits a checkpoint to have such a list. The first seed depends on the whole cluster's timing, and passes at `2eedbd2`. A second developer (a model) played 6,800 stories of 306 copies, 1 to 10 ms apart, which
-two links dropped and modified while the verifier restarted. None had a finding at another hop, so the cause needs something more, and is not shown to be gone.
-A lead that repeats: if `Hop::ask_ahead` also asks for small runs, seed 25 of `MixedTroublesWithCopies.NoFalseAlarmWithPauses` tells of 14 drops on an honest link, among verifier restarts.
-That changes only when answers come.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). A checkpoint [holds the packets inside each hop](../handing-over-the-core.md), so there is no list to overflow.
 
-**Cost.** See N870.
+**Test.** `AMoveAmidReordering.N472_CostsNoCopyItsArrival`, in which a link really reorders across a move. The old test forged that list.

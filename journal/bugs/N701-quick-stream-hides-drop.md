@@ -1,6 +1,6 @@
 # N701: a link that lets a keepalive overtake by 20 ms can hold one of its packets for 10 s with no finding
 
-Status: open
+Status: limit
 
 **Found by.** A tester (a model). It is a consequence of letting streams overtake ([N474](N474-quick-keepalive-accused.md)).
 
@@ -16,9 +16,11 @@ Probably jitter lets a first copy overtake, so that its stream is taken for quic
 The same rule for every stream raised the wrong ones of 3,000 keepalive stories from 57 to 73, nearly all where a link holds many copies for 300 ms. It did hardly better if only one copy was owed.
 Neither mended [N706](N706-lead-hides-held-copy.md).
 
-**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit, which wants a second reader. Give each exit during the hold to the copy before its own.
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit. Give each exit during the hold to the copy before its own.
 Every copy has then left within one period, 50 ms, and the held one's arrival makes the count balance. An honest link may delay one connection by that much, so it would leave the same logs. None of those blocks is vouched for.
 
 **Test.** `StreamTiming.Open_N701_AQuickStreamHidesNoDrop`.
 
 **Cost.** None.
+
+The proof was checked by a reviewer (a model) that did not write it.

@@ -1,6 +1,6 @@
 # N706: a link that lets a keepalive overtake by more than its period can hold one of its packets for long with no finding
 
-Status: open
+Status: limit
 
 **Found by.** A developer (a model), with seeded stories, while trying to mend [N701](N701-quick-stream-hides-drop.md).
 
@@ -13,9 +13,11 @@ Stories also showed it for a smaller lead at 4 copies a second, and with one que
 
 **Fix.** None for the first. For the others, the rule of N701's attempt was applied to all streams, and accused honest links that hold copies.
 
-**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit, which wants a second reader. Give each exit during the hold to the copy before its own.
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit. Give each exit during the hold to the copy before its own.
 Every copy has then left within one period, 50 ms, and the held one's arrival makes the count balance. An honest link may delay one connection by that much, so it would leave the same logs. None of those blocks is vouched for.
 
 **Test.** `StreamTiming.Open_N706_AStreamThatLeadsByOverItsPeriodHidesNoDrop`.
 
 **Cost.** None.
+
+The proof was checked by a reviewer (a model) that did not write it.

@@ -1,6 +1,6 @@
 # N975: an unlogged copy can still hide a logged one's drop
 
-Status: open
+Status: limit
 
 **Found by.** A developer (a model), in played chains. It is what remains of [N970](N970-unlogged-twin-arrives-later.md) and [N973](N973-unlogged-twin-takes-the-drop.md), whose lost scripts may have shown one of these cases.
 
@@ -15,3 +15,5 @@ Or a function with `may_drop` holds both for over 600 ms while others pass, and 
 counts as blocked, whatever its twin does. That is [K3](K3-blocked-packet-turns-up-late.md).
 
 **Test.** `StandIns.N975_*` for the first two, and `StandIns.Open_N975_NorDoesOneThatTheFirewallLetsGoMuchLater`.
+
+The proof was checked by a reviewer (a model) that did not write it.

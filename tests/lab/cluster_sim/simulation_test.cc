@@ -45,6 +45,31 @@ TEST_F(Simulations, Open_K39_AccuseNobodyWithSmallLogs) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, testing::Not(accusation)), "");
 }
 
+// Whether any of these seeds has a violation with those words.
+bool any_shows(std::string_view words, std::initializer_list<uint64_t> seeds) {
+  return std::ranges::any_of(seeds, [&](uint64_t seed) {
+    return std::ranges::any_of(simulate(seed).violations, [&](const std::string& each) {
+      return each.find(words) != std::string::npos;
+    });
+  });
+}
+
+TEST_F(Simulations, Open_N1240_NameEveryDeedAmongCopiesRightly) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(any_shows("false finding", {242769297000938, 242769297001245, 242769297002140})), "");
+}
+
+TEST_F(Simulations, Open_N1241_TellEveryDeedThatNothingExcuses) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(any_shows("missed with no excuse", {242769297001034, 242769297002081, 242769297003177})),
+      "");
+}
+
+TEST_F(Simulations, Open_N1242_LeaveNoBlockUnknownWithoutCause) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(any_shows("unknown", {242769297000222, 242769297000746, 242769297000844})), "");
+}
+
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const Report once = simulate(seed, {.list_verdicts = true});

@@ -1,0 +1,15 @@
+# N1240: among identical packets, a finding may lack the true kind or hop, or lie in another block
+
+Status: open
+Class: WRONG
+
+**Found by.** A developer (a model), in the simulator, after the switch to [deciding by counts](../deciding-by-counts.md).
+
+**How it showed.** In 9 of 4,000 seeds. The verifier before the switch had 1 in 3,000. Each has a real deed on that connection, and all nine list copies among its deeds.
+For example, a retry that was led round the DPI reads `drop` on the link before it, with no `or`.
+
+**Cause.** Not traced. A half is taken to be lone if its own hop held no copy of it. Probably its other half has cancelled against a copy at another hop, or another deed's.
+
+**Fix.** None yet. A finding should list every deed whenever its packet has had a copy anywhere in the chain lately.
+
+**Test.** `Simulations.Open_N1240_NameEveryDeedAmongCopiesRightly`.
