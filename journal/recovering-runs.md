@@ -32,9 +32,26 @@ Under run bounds such a stream never drains. The table misses about one repeat i
 **A replay is not exact, and need not be.** The design asked for marks that hold the clock bounds, so that a replay repeats itself. That is not enough: whether a run was guessed or fetched also changes its bounds and its order, and that depends on where
 reading began. So every finding is saved with a checkpoint from after it, a packet is named by its run and connection and not by its place, and the seam is a count of sightings. Only a run that the saved core had in part is fetched again.
 
-**The tagger's sums are always asked for.** That deletes rewinding, `SumCheck` and the unchecked runs of a live chain. The cut by marker stays, for capture files without an entry capture, where only the MAC judges the first link.
+**The tagger's sums are always checked.** Asking for them cost 0.57 bytes a packet and a round trip, so a live tagger sends each with its run. That deletes rewinding, `SumCheck` and the unchecked runs of a live chain. The cut by marker stays, for capture files without an entry capture, where only the MAC judges the first link.
 
 **A tagger's lost run still takes its places in the core,** with digests that no packet has, inside a gap. Otherwise places and manifests would need a map between them in every checkpoint.
+
+**A run without details waits 300 ms for the point below, not 3 s.** It is lost only if the tap's log has overrun. The long wait added up over the hops, the verifier fell behind, and so more details were gone: 9 of 600 seeds with small logs
+never caught up. A lost run is a gap, so giving up early is safe.
+
+## What the simulator found
+
+- A new chain's start was a gap like any other, which left its first 2 s of unknown contents. Nothing is promised of what came before a chain was watched, so that gap (`is_start`) excuses extra packets and keeps none from being vouched for.
+- A stall widened both bounds of every packet, and so made the order of copies unknown. It now only moves the time by which a packet has surely been sent on (`sent_by`).
+- A replay met lapses that the saved core had counted, and so doubled their excuse. A checkpoint now says which were counted. If the log overran during the replay, the core was also given packets twice.
+- A tap says that a log continues the one before it. The verifier believed that after it had passed over the one before, whose settings it never got. Seconds of a witness's log were then missing with no gap, and read `reroute`.
+- After a restart, runs are dealt into blocks later than the core decides them. An injection then went to the block that was open, which ended 3 s before it. It now waits for the dealing.
+- A normalizer holds some packets while others pass. So at such a function, being overtaken does not end the excuse that a gap gives to an extra packet. An honest one was told of 23 injections.
+
+## Tried and dropped
+
+- Fetching a run only for a packet's third copy saved fetches, but lost exact findings among pairs.
+- A table of each connection's name before a NAT would name more injections. But a forged packet could then take an innocent connection's name (F113).
 
 ## A standstill that leaves no trace
 

@@ -22,8 +22,8 @@ The four-core command above still gave 11 `finding_missed`, the eight shown all 
 The first try looked only at the lapses of the missing packet's own time. Of 1,800 played stories, 672 named an untouched connection before it, and 318 with it. Excuses can be handed along a row of lapses, so it now
 looks at all that a `drop` would, and none does. Nor does any of 5,400 with an injection, or a later drop, as the deed. 2,000 fresh seeds of the simulator pass before and after, and name as many deeds. It was not tried on the real programs.
 
-Still open: that drop reads `modify` first, with `drop` listed, and the missed injections and skipped blocks above are not traced.
+Since the verifier decides by counts, that drop reads `drop` first. Still open: the missed injections and skipped blocks above were never traced, and those commands have not been run on the new verifier.
 
-**Test.** `FullRings.ADropBesideTwoLapsesNamesNoUntouchedConnection`, and `AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed` for the opposite deed. `Open_K19_ADropBesideTwoLapsesIsLikeliestADrop` shows the kind.
+**Test.** `FullRings.ADropBesideTwoLapsesNamesNoUntouchedConnection`, and `AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed` for the opposite deed. `K19_ADropBesideTwoLapsesIsLikeliestADrop` shows the kind.
 
 **Cost.** A true `modify` beside two such lapses may name no connection, and its range may be wider.

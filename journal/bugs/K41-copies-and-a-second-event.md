@@ -12,6 +12,6 @@ of unknown contents without cause.
 
 **Fix.** None beyond the two gates. The reference was not changed.
 
-**Test.** `OneHistory.Open_K41_ADeedAmongCopiesAndOtherEventsIsToldOnce`.
+**Test.** The histories above were of the verifier that paired packets. What the present one gets wrong is in [N1221](N1221-two-deeds-among-copies.md), with its test.
 
 **Cost.** None yet.

@@ -26,6 +26,6 @@ that the audit cannot justify, 15 of them `no_evidence` after the faults, and 9 
 One is left, 10012145. A keepalive is lost at a witness that is down, and the tagger stalls before the wait for it is over. A stall extends that wait, so the copies that the tagger sends on waking join the lost one's
 group, and their block reads `identical_copies`, though the witness has been back for 7 s. That the copy had left the tagger before the stall is not in its log, so no fix was tried.
 
-**Test.** `LongPauses.Open_K57_ACopyThatATapLostSpoilsNoBlockLongAfterItIsBack`. Nothing shows the readers that were behind.
+**Test.** `LongPauses.K57_ACopyThatATapLostSpoilsNoBlockLongAfterItIsBack`. Nothing shows the readers that were behind.
 
 **Cost.** None yet.

@@ -1,6 +1,6 @@
 # N1102: on a quiet chain, a retry that is dropped after a tap's restart gets no finding
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The fix of [N1020](N1020-dropped-retry-after-restart-clean.md) keeps the first try's group of copies open for up to 3 s. The retry joins it and shares its excuse. Before that fix the drop was told.
 
-**Fix.** None. Undoing N1020's fix would mend it, but N1020 was worse: it called a dropped retry's block `clean`.
+**Fix.** The verifier decides by counts, so no group of copies shares an excuse ([recovering-runs.md](../recovering-runs.md)).
 
-**Test.** `tests/bugs/verdicts/dropped_retries_after_restart_untold.py`, expected to fail.
+**Test.** `tests/bugs/verdicts/dropped_retries_after_restart_untold.py`.

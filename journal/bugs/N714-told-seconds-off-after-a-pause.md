@@ -1,6 +1,6 @@
 # N714: while a paused tap misses packets for seconds, a deed may be told in a block that is as far from it
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), in 45,000 simulated seeds from 10,000,001 at `506842e`. It was not shown on the real programs.
 
@@ -11,13 +11,6 @@ before them (10008153, 10021955). The kind and the link were right. The drop's o
 lapse's budget. The last packet that the tap missed goes without, and is accused. The injections probably have the same root: a keepalive from the pause takes an arrival from after it, so its block
 seems to be leaving the chain until then.
 
-**Fix.** None. It may be the simulator's alone. A verifier ignores the pauses of a tap that has points, and the simulator's watching taps have none, so they both stall and miss packets.
-Whether an inline tap that sheds packets after a pause does the same was not tested.
+**Fix.** The verifier decides by counts, and a gap covers only the packets of its own time ([recovering-runs.md](../recovering-runs.md)).
 
-**Tried** by a developer (a model): on a link, a packet that has been overtaken claims only the lapses of the next 400 ms, however long the tap below stalls. The test then passed. But an honest link was told of a `drop`
-where it let one packet be overtaken, the exit's whole machine paused, and the exit shed that packet as it came back. So it was not kept. The rule would be sound for packets that pass unlogged,
-but only a tap in the kernel reports those, and its pauses are already ignored.
-
-**Test.** `LongPauses.Open_N714_ADropBeforeThePauseIsToldAtItsOwnTime`.
-
-**Cost.** None.
+**Test.** `LongPauses.N714_ADropBeforeThePauseIsToldAtItsOwnTime`.

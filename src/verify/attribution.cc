@@ -223,6 +223,8 @@ bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
     notes.add(std::move(loose.finding));
     return true;
   }
+  // An open block may yet end before the injection's time, by runs that are still to be dealt.
+  if (!loose.packet && home->ended == kForever && assembler_.dealt() < core.taken({})) return false;
   if (!loose.lone && loose.packet) {
     if (core.decided({}) <= loose.packet->place) return false;
     if (!widen(*home, loose, core.now())) return false;
