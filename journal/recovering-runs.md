@@ -46,7 +46,6 @@ never caught up. A lost run is a gap, so giving up early is safe.
 - A replay met lapses that the saved core had counted, and so doubled their excuse. A checkpoint now says which were counted. If the log overran during the replay, the core was also given packets twice.
 - A tap says that a log continues the one before it. The verifier believed that after it had passed over the one before, whose settings it never got. Seconds of a witness's log were then missing with no gap, and read `reroute`.
 - After a restart, runs are dealt into blocks later than the core decides them. An injection then went to the block that was open, which ended 3 s before it. It now waits for the dealing.
-- A normalizer holds some packets while others pass. So at such a function, being overtaken does not end the excuse that a gap gives to an extra packet. An honest one was told of 23 injections.
 
 ## Tried and dropped
 

@@ -1,4 +1,4 @@
-# N1222: where the witness of a NAT or normalizer misses packets, fewer deeds are told and fewer blocks are clean than before
+# N1222: where the witness of a NAT or normalizer misses packets, fewer deeds are told than before
 
 Status: open
 Class: WRONG
@@ -6,10 +6,9 @@ Class: WRONG
 **Found by.** A developer (a model), when the old tests were run on the verifier that decides by counts. 207f277 passes them.
 
 **How it showed.** With one packet in 100 missed at 2,000 packets/s, 45% to 50% of the deeds were told in three seeds of four, where the test asks for over half. The others' blocks are `unverifiable`.
-With one in 2,000 missed at a normalizer, one seed had 3.9% of its packets in clean blocks, where the test asks for 5%.
 
-**Cause.** Not traced. A gap at a function that cuts packets may excuse twice its count, which is the likely reason for the first.
+**Cause.** Not traced. A gap at a function that cuts packets may excuse twice its count, which is the likely reason.
 
 **Fix.** None.
 
-**Test.** `Translating.TheNatsOwnMissesAccuseNobodyAndHideFewDeeds` at 5,000 packets/s, and seed 50 of `SeededPermissions.AWitnessThatMissesPacketsAccusesNobody`.
+**Test.** `Translating.TheNatsOwnMissesAccuseNobodyAndHideFewDeeds` at 5,000 packets/s.
