@@ -93,7 +93,9 @@ class Reconciler {
   // These are in reconciler_ties.cc.
   void keep_for_function(Dissected frame, std::vector<Original::Part> parts);
   bool is_gone(Original& given) const;
+  void enter(const std::shared_ptr<Original>& original);
   void enter_until(Nanos time);
+  void enter_all_for(const Dissected& frame);
   std::span<Reconciler* const> link_to_nat() const;
   bool never_came(Original& given) const;
   packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
@@ -154,6 +156,7 @@ class Reconciler {
   Twins twins_;
   GuessedEnds guessed_ends_;
   uint64_t entered_ = 0;  // The serial of the next Original to enter it.
+  uint64_t others_entered_ = 0;  // The same, of those that hold no TCP data.
   size_t hints_in_vain_ = 0;
   boost::circular_buffer<Nanos> sure_offsets_{16};  // As `offset_`, of the last ties that were no guesses.
   Nanos latest_due_ = 0;  // When the leaving frame was sent, if it came as fast as any of those.

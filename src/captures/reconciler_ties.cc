@@ -15,6 +15,10 @@ constexpr uint64_t kFarReach = 1 << 14;
 // A packet may cross a function this much faster than those before it, and still seem due.
 constexpr Nanos kLeastEarly = kMillisecond;
 
+bool has_tcp_data(const Dissected& frame) {
+  return frame.inner.connection.proto == packet::kTcp && frame.inner.payload < frame.inner.body.size();
+}
+
 Original& original_of(const Interior::Packet& packet) { return *Given::of(packet).original; }
 
 }  // namespace
@@ -51,15 +55,16 @@ bool Reconciler::is_gone(Original& given) const {
   });
 }
 
+void Reconciler::enter(const std::shared_ptr<Original>& original) {
+  if (is_gone(*original)) return;
+  const auto given = std::make_shared<Given>(Given{original, original});
+  const Dissected& packet = original->packet;
+  interior_.enter({given, packet.inner, packet.digest, packet.identity, original->time});
+  twins_.add(given);
+}
+
 // All that the function may have been given is taken to be inside. The verifier sees what never entered.
 void Reconciler::enter_until(Nanos time) {
-  const auto enter = [&](const std::shared_ptr<Original>& original) {
-    if (is_gone(*original)) return;
-    const auto given = std::make_shared<Given>(Given{original, original});
-    const Dissected& packet = original->packet;
-    interior_.enter({given, packet.inner, packet.digest, packet.identity, original->time});
-    twins_.add(given);
-  };
   const auto enter_frames_until = [&](Nanos until) {
     if (place_.earlier.empty()) return;
     for (auto& frames = place_.earlier.back()->recut_frames_;
@@ -69,10 +74,32 @@ void Reconciler::enter_until(Nanos time) {
   for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
     if (original->point == 0 && original->time > time) break;
     enter_frames_until(original->time);
-    enter(original);
+    if (original->serial >= others_entered_ || has_tcp_data(original->packet)) enter(original);
     entered_ = original->serial + 1;
   }
   enter_frames_until(time);
+}
+
+// Whatever the clock says. But a segment that is inside before its time would be taken for a piece of one that
+// it sends again, so TCP data goes in only as far as the frame's own sequence number.
+void Reconciler::enter_all_for(const Dissected& frame) {
+  const packet::Shape left(frame.inner);
+  if ((place_.allowed & kNormalize) != 0 || left.fragment || left.quoted) return enter_until(kForever);
+  for (const std::shared_ptr<Original>& original : originals_.since(std::max(entered_, others_entered_))) {
+    if (!has_tcp_data(original->packet)) enter(original);
+    others_entered_ = original->serial + 1;
+  }
+  if (!has_tcp_data(frame)) return;
+  for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
+    if (!has_tcp_data(original->packet)) continue;
+    const packet::Shape given(original->packet.inner);
+    if (left.seq + left.size - 1 - given.seq >= given.size) continue;
+    // Another connection may have the same numbers.
+    const uint32_t size = std::min(left.size, left.seq + left.size - given.seq);
+    const bool is_whole = left.data.size() == left.size && given.data.size() == given.size;
+    if (!is_whole || std::ranges::equal(left.data.last(size), given.data.first(left.seq + left.size - given.seq).last(size)))
+      return enter_until(original->time);
+  }
 }
 
 // The two ends of the link to a NAT, if they can show that a packet never came.
@@ -181,7 +208,7 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   read_through(reached_number_ + kFarReach);
   // It may be a packet that an earlier capture was the first to hold.
   for (Reconciler* earlier : place_.earlier) earlier->run_until(due());
-  enter_until(kForever);
+  enter_all_for(frame);
   return tie(frame);
 }
 

@@ -109,7 +109,7 @@ TEST_F(Resent, TheIdsTellWhatTheClockCannot) {
 class BeforeANat : public Resent {
  protected:
   Verified through_nat(const Trace& in, const Change& inside = unchanged, const Change& after = unchanged) {
-    verify_options_.allow = {"nat=nat"};
+    if (verify_options_.allow.empty()) verify_options_.allow = {"nat=nat"};
     const Trace out = each(lab::masqueraded)(of_tcp(in, inside));
     return verify(of_tcp(out, after), {{"nat", in, out}});
   }
@@ -207,10 +207,13 @@ TEST_F(BeforeANat, TheExitHoldsASegmentAsThePacketThatItLeftAs) {
   EXPECT_THAT(after_a_packet_of_its_own(1).findings(), IsEmpty());
 }
 
-TEST_F(BeforeANat, Open_N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn) {
-  size_t accused = 0;
-  for (uint64_t seed = 1; seed <= 12; ++seed) accused += after_a_packet_of_its_own(seed).exit_code == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "");
+TEST_F(BeforeANat, N461_ManyFramesAreSentAgainThroughANormalizer) {
+  verify_options_.allow = {"nat=nat,normalize"};
+  for (uint64_t seed = 1; seed <= 12; ++seed) EXPECT_THAT(through_nat(tag_many_resent(seed), split(kMss)).findings(), IsEmpty()) << seed;
+}
+
+TEST_F(BeforeANat, N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn) {
+  for (uint64_t seed = 1; seed <= 24; ++seed) EXPECT_THAT(after_a_packet_of_its_own(seed).findings(), IsEmpty()) << seed;
 }
 
 }  // namespace
