@@ -1,5 +1,7 @@
 # Putting captures on one timeline
 
+What this says of identical packets, the census and the gate was replaced: see [captures-by-counts.md](captures-by-counts.md).
+
 ## Problem
 
 The verifier needs every point of the chain on one timeline, good to 100 ms. It calls a packet dropped when others have

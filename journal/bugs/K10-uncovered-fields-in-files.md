@@ -24,3 +24,6 @@ Where a link rewrites every frame's addresses or trailer, see N576.
 Expected to fail: `Accounting.Open_K10_WithoutAnEntryOnePacketsDscpOnTheFirstLinkIsNotVouchedFor`.
 
 **Cost.** Honest blocks are `not_captured` if a link marks congestion in them, marks or routes under a tenth of its packets differently, or changes its route in the middle of a connection.
+
+**Since.** `verify` names each thing that a link does to all its traffic, and says that it could not compare the first link without `--entry` (`Accounting.WhatALinkDoesToAllTrafficIsNamed`).
+The first half is a limit, since the files are those of an honest router. The second is not: sums of each uncovered field for each run of the manifest would show one packet's change. That needs a new manifest format, and was not begun.

@@ -1,6 +1,6 @@
 # N1083: in capture files, a NAT behind a firewall that blocks lookalikes can be accused, and a later drop vouched for
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), with random chains on the real program.
 
@@ -17,8 +17,8 @@ In the three of those that were read, the drop was reported in another block, an
 **Cause.** Not traced in the code. With `--drop`, the verdicts show packets taken for earlier lookalikes, as many places back as the firewall blocked at the start. None of 100 chains was misjudged if it blocked nothing, or if each packet had its own IP id.
 That those fixes caused the new cases is likely, but was not bisected. See also [N840](N840-nat-among-lookalikes-remains.md).
 
-**Fix.** None was tried, since no tester could have checked it. The earlier fixes stay, because they mended far more chains than they broke.
+**Earlier tries.** None was tried, since no tester could have checked it. The earlier fixes stay, because they mended far more chains than they broke.
 
-**Test.** `tests/bugs/captures/nat_after_blocked_start.py`, plain and with `--drop`, expected to fail. Seed 423 is newly accused, and seeds 4, 5, 11 and 20 are newly vouched for. The copies have no test.
+**Fix.** Lookalikes are counted as a family: [the design for capture files](../captures-by-counts.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/captures/nat_after_blocked_start.py`, plain and with `--drop`; for a copy, `nat_guess_harmed_later_clean.py --copy`.

@@ -1,6 +1,6 @@
 # N1084: a NAT is accused if its captures are snapped and the entry capture is whole
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), on the real program, while checking [N1080](N1080-snapped-merged-udp-across-a-nat.md)'s fix. It is older than that fix.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Not traced. A leaving packet is probably tied to the entry's whole one, not to the snapped one that the NAT was given. There is no finding if the entry has the same snap length.
 
-**Fix.** None was tried: it was found too late to test one.
+**Earlier tries.** None was tried: it was found too late to test one.
 
-**Test.** `tests/bugs/captures/snapped_nat_after_whole_entry_accused.py`, expected to fail.
+**Fix.** A frame that no tie could have explained is a gap: [the design for capture files](../captures-by-counts.md). The blocks were `not_captured` at best, since they are snapped.
 
-**Cost.** None.
+**Test.** `tests/bugs/captures/snapped_nat_after_whole_entry_accused.py`.

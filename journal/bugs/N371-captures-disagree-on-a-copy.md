@@ -23,3 +23,5 @@ In 1,200 random chains the earlier program accused 7 of 534 honest ones. This on
 
 **Cost.** The alignment is still wrong in these cases, so some honest blocks are unknown. A hop that drops one copy and adds another, with no packet between that parts them,
 gives unknown blocks and no finding. Where one copy was really harmed, that hop can still be told of too many.
+
+**Since.** The census and the wrong alignment that this admits are gone: [the design for capture files](../captures-by-counts.md). A copy is no longer matched by its time alone.

@@ -12,6 +12,9 @@ A function with `normalize` always has that much inside; it was not tried.
 **Fix.** In part. The next capture now tells such segments apart by the clock of the capture that they left in, and not by the time of the packet that they were tied to. That took the recordings accused from 11 to 4.
 For the rest, `Interior` was made to pass over packets that are not yet due while an earlier one fits. No recording was then accused, but an altered packet could read clean (N770), so that was undone.
 
-**Test.** `BeforeANat.TheExitHoldsASegmentAsThePacketThatItLeftAs`. Expected to fail: `BeforeANat.Open_N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn`.
+Now TCP data goes inside only when it is due, or as far as a leaving segment's own bytes. That ends it for `nat`, and for `normalize`, which was accused even with no packet of its own.
+What is left: a function with `normalize` that sends TCP data of its own. Its numbers may be shifted, so all that has been read still goes inside for it. So it does for a reset or an ICMP error that answers nothing due, under `reject`.
+
+**Test.** `BeforeANat.N461_*`. Expected to fail: `BeforeANat.Open_N461_ManyFramesAreSentAgainAfterANormalizersOwnSegment`.
 
 **Cost.** One more search for a TCP segment that has copies.

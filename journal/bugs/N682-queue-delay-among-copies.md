@@ -21,3 +21,5 @@ Also tried: refusing an on-time copy for the same reason. It changed no result i
 **Test.** `tests/bugs/captures/queue_delay_among_copies_accused.py`, with and without `--fifo`, and `two_paths_after_firewall_accused.py`.
 
 **Cost.** In 1,800 of the tester's random chains, honest packets with unknown contents rose by 3%, with N681's fix. Most blocks with copies on such a link are still `identical_copies`, and one real deed there can still be told as several.
+
+**Since.** This rule is gone with the choice among copies: [the design for capture files](../captures-by-counts.md). One deed among copies is told once, which `one_drop_on_two_paths_reads_as_many.py` checks.

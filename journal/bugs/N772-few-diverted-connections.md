@@ -14,3 +14,7 @@ So this bug and N778 ask for opposite answers to the same evidence. Only a list 
 **Test.** Expected to fail: `tests/bugs/captures/few_diverted_connections_clean.py`.
 
 **Cost.** None.
+
+**Proof of a limit, not yet reviewed.** A router that spreads connections over two next hops by a hash, 96 to 4, and a link that sends the same four connections to a stranger, write the same files: the receiver's link address is all that differs from
+the entry, and nothing in a capture says whose that is. So no rule can doubt one and not the other, and any threshold only moves the pair. The bytes were compared and are whole, and the packets did reach the next capture.
+`verify` now names the habit (`not judged: ... packets have another receiver on the link`), and the manual states the threshold.

@@ -1,6 +1,6 @@
 # N775: in capture files, stalls or clock steps after a firewall that may drop can accuse streams of identical packets
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model). The last release has it too.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Not traced. The guess is that, once the offset jumps, the two captures take different copies for the blocked ones. N42 is like it.
 
-**Fix.** None was tried, for lack of time.
+**Earlier tries.** None was tried, for lack of time.
 
-**Test.** Expected to fail: `tests/bugs/captures/stall_after_firewall_among_copies_accused.py`.
+**Fix.** Copies get bounds and are counted: [the design for capture files](../captures-by-counts.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/captures/stall_after_firewall_among_copies_accused.py`, plain and with `--steps`.

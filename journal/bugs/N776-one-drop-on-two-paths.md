@@ -1,6 +1,6 @@
 # N776: in capture files, one dropped copy can read as several drops on two paths of unequal delay
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model). The last release has it too.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Not traced. N682 and K38 are like it.
 
-**Fix.** None was tried, for lack of time.
+**Earlier tries.** None was tried, for lack of time.
 
-**Test.** Expected to fail: `tests/bugs/captures/one_drop_on_two_paths_reads_as_many.py`.
+**Fix.** Copies get bounds and are counted: [the design for capture files](../captures-by-counts.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/captures/one_drop_on_two_paths_reads_as_many.py`.

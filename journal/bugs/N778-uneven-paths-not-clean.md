@@ -13,3 +13,5 @@ Status: open
 **Test.** Expected to fail: `tests/bugs/captures/uneven_paths_not_clean.py`.
 
 **Cost.** None.
+
+**Proof of a limit, not yet reviewed.** It is [N772](N772-few-diverted-connections.md)'s, from the other side of the threshold, where the answer is the cautious one.

@@ -1,6 +1,6 @@
 # N840: in capture files, a NAT that may drop can still be misjudged where most datagrams differ only in their ends
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), with `random_lookalikes.py`, while fixing [N820](N820-nat-port-of-a-later-lookalike.md). It is what remains of N822.
 
@@ -10,8 +10,8 @@ An honest NAT behind a firewall that blocks lookalikes can be accused too, mostl
 **Cause.** Traced for one accusation: the first packet was blocked, so the first tie set the clock by the wrong packet, and the next ties had no rival in reach. Two others had a stall or a clock step.
 The redirects were not traced. A connection whose packets were all blocked, or taken for others, has no translation to break.
 
-**Fix.** None beyond N820's, [N952](N952-nat-redirects-keepalive.md)'s and [N953](N953-nat-tied-to-blocked-lookalike.md)'s.
+**Earlier tries.** None beyond N820's, [N952](N952-nat-redirects-keepalive.md)'s and [N953](N953-nat-tied-to-blocked-lookalike.md)'s.
 
-**Test.** `tests/bugs/captures/random_lookalikes.py --seeds 1601 1638` and `--firewall --seeds 1735 1748`, expected to fail.
+**Fix.** Lookalikes are counted as a family, and so are their connections: [the design for capture files](../captures-by-counts.md).
 
-**Cost.** None.
+**Test.** `tests/bugs/captures/random_lookalikes.py --seeds 1601 1638` and `--firewall --seeds 1735 1748`.

@@ -155,7 +155,7 @@ class Reconciler {
   packet::Interior interior_;  // Of the function before this point, if there is one.
   Twins twins_;
   GuessedEnds guessed_ends_;
-  uint64_t entered_ = 0;  // The serial of the next Original to enter it.
+  uint64_t entered_ = 0;         // The serial of the next Original to enter it.
   uint64_t others_entered_ = 0;  // The same, of those that hold no TCP data.
   size_t hints_in_vain_ = 0;
   boost::circular_buffer<Nanos> sure_offsets_{16};  // As `offset_`, of the last ties that were no guesses.

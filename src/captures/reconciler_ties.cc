@@ -80,11 +80,15 @@ void Reconciler::enter_until(Nanos time) {
   enter_frames_until(time);
 }
 
-// Whatever the clock says. But a segment that is inside before its time would be taken for a piece of one that
-// it sends again, so TCP data goes in only as far as the frame's own sequence number.
+// Whatever the clock says. But a segment that is inside before its time would be taken for a piece of one
+// that it sends again, so TCP data goes in only as far as the frame's own sequence number.
 void Reconciler::enter_all_for(const Dissected& frame) {
   const packet::Shape left(frame.inner);
-  if ((place_.allowed & kNormalize) != 0 || left.fragment || left.quoted) return enter_until(kForever);
+  const bool may_be_shifted = (place_.allowed & kNormalize) != 0 && has_tcp_data(frame);
+  const bool may_answer =
+      (place_.allowed & kReject) != 0 && (left.quoted || (left.flags & packet::kTcpRst) != 0);
+  if (may_be_shifted || may_answer || (left.fragment && left.ends.proto == packet::kTcp))
+    return enter_until(kForever);
   for (const std::shared_ptr<Original>& original : originals_.since(std::max(entered_, others_entered_))) {
     if (!has_tcp_data(original->packet)) enter(original);
     others_entered_ = original->serial + 1;
@@ -97,7 +101,8 @@ void Reconciler::enter_all_for(const Dissected& frame) {
     // Another connection may have the same numbers.
     const uint32_t size = std::min(left.size, left.seq + left.size - given.seq);
     const bool is_whole = left.data.size() == left.size && given.data.size() == given.size;
-    if (!is_whole || std::ranges::equal(left.data.last(size), given.data.first(left.seq + left.size - given.seq).last(size)))
+    if (!is_whole || std::ranges::equal(left.data.last(size),
+                                        given.data.first(left.seq + left.size - given.seq).last(size)))
       return enter_until(original->time);
   }
 }
@@ -192,7 +197,7 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
                          sure_offsets_.empty() ? kLongAgo : frame.clock + std::ranges::max(sure_offsets_));
   const auto due = [&] { return std::max(by_last_tie(), is_tcp ? kLongAgo : latest_due_); };
   // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
-  const bool takes_all = (place_.allowed & kNormalize) != 0;
+  const bool takes_all = (place_.allowed & kNormalize) != 0 && !has_tcp_data(frame);
   // So would any datagram. But a piece of TCP would be tied to a later segment that sends its bytes again.
   const Nanos least_ahead = is_tcp ? 0 : Aligner::kTolerance;
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
@@ -201,7 +206,8 @@ Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
     const Nanos until = due() + (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance);
     if (!place_.earlier.empty()) place_.earlier.back()->run_just_until(until);
     for (Reconciler* end : link) end->run_just_until(until);
-    enter_until(takes_all ? kForever : due() + ahead);
+    enter_until(due() + ahead);
+    if (takes_all) enter_all_for(frame);
     if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
     if (takes_all) break;
   }

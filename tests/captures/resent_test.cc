@@ -209,11 +209,30 @@ TEST_F(BeforeANat, TheExitHoldsASegmentAsThePacketThatItLeftAs) {
 
 TEST_F(BeforeANat, N461_ManyFramesAreSentAgainThroughANormalizer) {
   verify_options_.allow = {"nat=nat,normalize"};
-  for (uint64_t seed = 1; seed <= 12; ++seed) EXPECT_THAT(through_nat(tag_many_resent(seed), split(kMss)).findings(), IsEmpty()) << seed;
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_THAT(through_nat(tag_many_resent(seed), split(kMss)).findings(), IsEmpty()) << seed;
+}
+
+TEST_F(BeforeANat, Open_N461_ManyFramesAreSentAgainAfterANormalizersOwnSegment) {
+  verify_options_.allow = {"nat=nat,normalize"};
+  verify_options_.may_send = {"nat"};
+  const Change with_its_own = [](Trace tcp) {
+    Packet own = tcp[3];
+    own.bytes[kIp + 40] ^= 1;
+    own.bytes.back() ^= 1;
+    own.bytes = finished(own.bytes);
+    tcp.push_back(own);
+    return tcp;
+  };
+  size_t accused = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed)
+    accused += through_nat(tag_many_resent(seed), then(split(kMss), with_its_own)).exit_code == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "");
 }
 
 TEST_F(BeforeANat, N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn) {
-  for (uint64_t seed = 1; seed <= 24; ++seed) EXPECT_THAT(after_a_packet_of_its_own(seed).findings(), IsEmpty()) << seed;
+  for (uint64_t seed = 1; seed <= 24; ++seed)
+    EXPECT_THAT(after_a_packet_of_its_own(seed).findings(), IsEmpty()) << seed;
 }
 
 }  // namespace
