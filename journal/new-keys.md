@@ -23,6 +23,7 @@ An expulsion needs no special case. If one former name turns up with two new one
 point, so while any tap has only the old key, no MAC is confirmed (`Changes.NoBlockIsCleanWhileATapHasOnlyTheOldKey`).
 
 A change of path or permission still takes a new core. The old one first reads the old logs to their ends.
+The witness then keeps its old translations for 110 s, and a connection that breaks with them is in doubt. We had deleted that with the holdovers, and a reviewer saw that a NAT was then free to redirect a live connection.
 
 ## What failed
 

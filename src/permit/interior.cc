@@ -5,7 +5,6 @@ namespace cw::packet {
 Interior::Interior(const Digester& digester, Settings settings)
     : hash_(digester),
       settings_(std::move(settings)),
-      translations_(hash_),
       held_(hash_, settings_.allowed, families_, settings_.is_gone),
       forgotten_(settings_.allowed, kMemory, translations_, held_, hash_),
       given_up_(settings_.allowed, kMemory, held_, hash_) {
@@ -17,6 +16,25 @@ Digest Interior::enter(Packet packet) {
   held_.tidy();
   Held& added = held_.add(std::move(packet));
   return (settings_.allowed & kRewrites) != 0 ? join_family(added) : 0;
+}
+
+Interior::Tables Interior::tables() const {
+  constexpr size_t kMostTables = 4;
+  Tables tables = settings_.earlier;
+  tables.insert(tables.begin(), table_);
+  tables.resize(std::min(tables.size(), kMostTables));
+  return tables;
+}
+
+bool Interior::breaks_earlier(const Header& entered, const Leaving& left, Nanos time) const {
+  if (settings_.earlier.empty() || left.quoted || left.follows) return false;
+  if (left.way != nullptr && left.way->source() == entered.ends &&
+      (left.ends.proto != kTcp || left.way->seq_offset))
+    return false;
+  for (const auto& table : settings_.earlier) {
+    if (const Fit fit = table->fit(entered, left, time); fit != Fit::kNew) return fit != Fit::kKnown;
+  }
+  return false;
 }
 
 void Interior::missed_until(Nanos time) { settings_.began = std::max(settings_.began, time); }
@@ -34,6 +52,7 @@ void Interior::forget(Nanos time) {
     if (settings_.allowed != 0 && oldest->is_whole()) forgotten_.add(*oldest);
     if (allows(kNormalize)) given_up_.add(*oldest, time);
   }
+  if (time > earlier_until_) settings_.earlier.clear();
   given_up_.expire(time);
   spent_.expire(time);
   maybe_spent_.expire(time);

@@ -29,6 +29,8 @@ class Interior {
   // When a packet entered, by the clock of the one that is leaving.
   enum class Timing : uint8_t { kStale, kLate, kDue, kEarly, kFarAhead };
 
+  using Tables = std::vector<std::shared_ptr<const Translations>>;
+
   struct Settings {
     Permissions allowed = 0;
     size_t most_bytes = SIZE_MAX;  // Past this, the oldest packets are forgotten.
@@ -41,6 +43,9 @@ class Interior {
 
     // Cutting TCP in other places may be an offload's doing. If that is all, the caller ties the pieces.
     bool segments_free = false;
+
+    // How it changed connections under earlier permissions. To break with that is in doubt, but no finding.
+    Tables earlier;
 
     std::function<bool(const Packet&)> is_gone;  // Optional: the caller knows that it is not inside.
 
@@ -78,6 +83,9 @@ class Interior {
 
   // Call it after enter() for every packet that may have caused this one.
   Tie leave(const Parsed& packet, Digest digest, Nanos time);
+
+  // For a successor's `earlier`.
+  Tables tables() const;
 
   // The function may have been given packets until this time that enter() was not.
   void missed_until(Nanos time);
@@ -158,6 +166,7 @@ class Interior {
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
   bool may_hold_unseen(Nanos time) const { return time < settings_.began + kMemory; }
   void learn(const Header& entered, const Held& packet, const Leaving& left, Known known);
+  bool breaks_earlier(const Header& entered, const Leaving& left, Nanos time) const;
   bool may_be_forgotten(const Choice& choice, const Leaving& left);
   Tie untied(const Leaving& left, uint32_t stands_for = 1) const;
   Forgotten::Taken take_forgotten(const Leaving& left);
@@ -215,8 +224,10 @@ class Interior {
 
   KeyedHash hash_;
   Settings settings_;
+  const Nanos earlier_until_ = settings_.began + Translations::kTcpMemory;
   Nanos stalled_until_ = kLongAgo;
-  Translations translations_;
+  const std::shared_ptr<Translations> table_ = std::make_shared<Translations>(hash_);
+  Translations& translations_ = *table_;
   Families families_{kMemory};
   HeldPackets held_;
   Forgotten forgotten_;

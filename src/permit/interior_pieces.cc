@@ -70,11 +70,12 @@ Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
       std::ranges::any_of(recut.shares, is_refused))
     return {.like = tie.like};
 
-  if (recut.entered && !differs) learn(*recut.entered, first, left, recut.known);
+  const bool breaks = recut.entered && breaks_earlier(*recut.entered, left, first.time);
+  if (recut.entered && !differs && !breaks) learn(*recut.entered, first, left, recut.known);
   if (left.fragment) learn_datagram(first, left);
   for (const auto& [packet, from, to, size, other_bytes, is_foreign] : recut.shares) {
     const bool told = std::exchange(packet->altered, packet->altered || other_bytes);
-    packet->doubtful |= recut.fit == Fit::kUnsure || has_new_records(packet->shape, left);
+    packet->doubtful |= breaks || recut.fit == Fit::kUnsure || has_new_records(packet->shape, left);
     const size_t parts = packet->gone.iterative_size();
     packet->gone.add(Interval::right_open(from, to));
     if (packet->gone.iterative_size() > parts) held_.count(*packet, kGapBytes);

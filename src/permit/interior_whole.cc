@@ -115,8 +115,9 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
     return untied(left);
   const bool is_unsure = choice.fit == Fit::kUnsure || (was_answered && is_guess);
   const Known known = known_from(choice, left);
-  const bool is_telling = choice.fit != Fit::kBreaks && (choice.needs != 0 || !is_unsure);
-  const bool is_odd = !left.quoted && !left.follows && differs_from_last(packet, known, left);
+  const bool breaks = breaks_earlier(packet.shape, left, packet.time);
+  const bool is_telling = !breaks && choice.fit != Fit::kBreaks && (choice.needs != 0 || !is_unsure);
+  const bool is_odd = breaks || (!left.quoted && !left.follows && differs_from_last(packet, known, left));
   if (is_telling && !left.quoted && !left.follows) learn(packet.shape, packet, left, known);
   if (left.fragment) {
     const Family* family = packet.lookalikes.get();

@@ -16,10 +16,14 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge ea
       logs_(logs),
       settings_(settings) {
   const Permissions allowed = settings.allowed & kPacketPermissions;
+  // A function that may still rewrite as it did must go on in the same way.
+  packet::Interior::Tables tables;
+  if (known_.ties && (known_.allowed & kRewrites & ~allowed) == 0) tables = known_.ties->tables();
   if (std::exchange(known_.allowed, allowed) != allowed || !needs_ties()) known_.ties.reset();
   if (known_.ties) known_.ties->change_key(settings.key);
   if (needs_ties() && !known_.ties)
-    known_.ties = std::make_unique<WitnessTies>(settings.key, allowed, settings.follows ? since : kLongAgo);
+    known_.ties = std::make_unique<WitnessTies>(settings.key, allowed, settings.follows ? since : kLongAgo,
+                                                std::move(tables));
   if (!settings.may_drop) return;
   lister_.emplace(in_, [this](const Sighting& absent) {
     if (needs_ties() || settings_.may_send) return;

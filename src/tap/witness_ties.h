@@ -18,13 +18,16 @@ class WitnessTies {
   };
 
   // The function may hold packets that entered before `began`.
-  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began)
+  WitnessTies(const Key& chain_key, Permissions allowed, Nanos began, packet::Interior::Tables earlier = {})
       : digester_(chain_key),
         code_(chain_key),
         interior_(digester_, {.allowed = allowed,
                               .most_bytes = kMostBytes,
                               .began = began,
-                              .lacks_past = allowed != 0 && began != kLongAgo}) {}
+                              .lacks_past = allowed != 0 && began != kLongAgo,
+                              .earlier = std::move(earlier)}) {}
+
+  packet::Interior::Tables tables() const { return interior_.tables(); }
 
   // A tie leads to a packet as it was logged, under whichever key.
   void change_key(const Key& chain_key) { code_ = packet::FieldCode(chain_key); }

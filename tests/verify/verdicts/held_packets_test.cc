@@ -1,4 +1,6 @@
 // A hop holds a packet for many seconds, and a tap begins a new log meanwhile.
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -132,6 +134,16 @@ TEST(HeldPackets, OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder) {
     hold.leaves = {};
     EXPECT_THAT(findings_of(hold), IsEmpty());
   }
+}
+
+TEST(HeldPackets, Open_N1260_OneThatLeavesTwiceAfterANewPermissionIsAnInjection) {
+  const auto findings = findings_of({.allowed = {"nat"},
+                                     .new_keys = {1, 3},
+                                     .may_reject = {0.5},
+                                     .leaves = {8},
+                                     .leaves_unchanged = {10},
+                                     .leaves_to = 81});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, one_injection()), "findings");
 }
 
 TEST(HeldPackets, N750_OneThatEntersAfterANewKeyMayNotLeaveTwiceEither) {

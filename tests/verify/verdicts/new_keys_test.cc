@@ -99,6 +99,39 @@ TEST(NewKeys, ASlowShifterIsSoonVerifiedAgain) {
   for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(play(slow, seed).late_doubts, 0) << seed;
 }
 
+// A NAT gives one connection port 81. After a new permission it gives it `port`.
+uint64_t clean_after_a_new_permission(uint16_t port) {
+  PlayedChain chain(1, {"nat"});
+  Random random(1);
+  bool is_changed = false;
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    if (hop != PlayedChain::kFirewall) return false;
+    chain.deliver(hop, PlayedChain::packet(PlayedChain::serial(datagram), is_changed ? port : 81));
+    return true;
+  };
+  const Nanos changed = chain.tap(0).steady_wall() + kNewKey;
+  chain.world.after(kNewKey, [&] {
+    chain.allow("reject");
+    chain.rotate_key(random);
+  });
+  chain.world.after(kNewKey + kSecond, [&] { is_changed = true; });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, 5000); }, kSecond / 200, 15 * kSecond);
+  const PlayedChain::Counts findings = chain.findings();
+  EXPECT_TRUE(port != 81 || findings.empty());
+  uint64_t clean = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    if (verdict.flow == kStrayFlow || verdict.last_time < changed + 2 * kSecond) continue;
+    if (verdict.outcome == Outcome::kClean || verdict.intact) clean += verdict.packets;
+  }
+  return clean;
+}
+
+TEST(NewKeys, ANewPermissionDoesNotFreeANatToStopOrToRedirect) {
+  EXPECT_GT(clean_after_a_new_permission(81), 1500);
+  EXPECT_EQ(clean_after_a_new_permission(5000), 0);
+  EXPECT_EQ(clean_after_a_new_permission(9), 0);
+}
+
 TEST(NewKeys, N752_SoIsOneThatOtherPacketsOvertake) {
   Download slow{.may_drop = true,
                 .delay = 700 * kMillisecond,

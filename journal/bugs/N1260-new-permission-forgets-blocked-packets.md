@@ -1,0 +1,13 @@
+# N1260: a blocked packet that leaves twice after a new permission is only doubted
+
+Status: open
+
+Class: OTHER
+
+**Found by.** A reviewer (a model). Release 207f277 told it as `inject`.
+
+**How it showed.** A NAT that may drop held a packet, was given `reject`, and let the packet out twice 7 and 9 s later. Both exits were `late_or_injected`. Neither was clean.
+
+**Cause.** New permissions take a new core and new ties ([new-keys.md](../new-keys.md)), and neither knows what was blocked before. The cure is to hand both on, as a new key does.
+
+**Test.** `HeldPackets.Open_N1260_OneThatLeavesTwiceAfterANewPermissionIsAnInjection`.
