@@ -59,6 +59,7 @@ struct ChainVerifier::Parts {
       Result<decide::Core> loaded = decide::Core::load(shape, start->time, saved.core);
       if (loaded) core.emplace(std::move(*loaded));
       if (!loaded) start = recovery.begin(true);
+      must_save |= !loaded;  // Or each later owner would doubt all the time since.
     }
     if (!start) return false;
     if (!core) core.emplace(shape, start->time);

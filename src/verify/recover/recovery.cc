@@ -290,13 +290,7 @@ bool Recovery::advance(decide::Core& core) {
   const Nanos lead = through() + kLead;
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
 
-  // An idle chain has no run to end the overlap.
-  const auto is_past_overlap = [&](const Source& source) {
-    return source.keys.back().own == versions_.back().key &&
-           through() >= source.keys.back().since + Renamer::kLongest;
-  };
-  while (is_renaming() && std::ranges::all_of(sources_, is_past_overlap))
-    rename(sources_.front().keys.back(), core);
+  while (is_renaming() && overlap_is_over()) rename(sources_.front().keys.back(), core);
 
   gaps_.give(core, {start_, seam_error_},
              [&](size_t point) -> const PointLog& { return sources_[point].log; });
@@ -349,6 +343,16 @@ void Recovery::follow_overruns(Source& source) {
   }
 }
 
+// An idle chain has no run to end it. Nor can its core be saved while a log lacks the former names.
+bool Recovery::overlap_is_over() const {
+  const bool is_bridged = std::ranges::all_of(
+      sources_, [&](const Source& source) { return source.keys.back().former == renamer_.key(); });
+  return std::ranges::all_of(sources_, [&](const Source& source) {
+    const Renamer::Keys& keys = source.keys.back();
+    return keys.own == versions_.back().key && through() >= keys.since + (is_bridged ? Renamer::kLongest : 0);
+  });
+}
+
 // For the source's first run.
 Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
   const PointLog::Run& run = source.log.runs().front();
@@ -367,7 +371,7 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
       gaps_.add_blind(point, {core.now(), std::max(now, unnamed_until)}, Reason::kSettingsChanged,
                       may_drop_[point]);
     } else if (may_drop_[point] && now < unnamed_until + decide::kLateLimit) {
-      gaps_.add_forgetting(point, now, Reason::kSettingsChanged);
+      gaps_.add_forgetting(point, std::max(core.now(), unnamed_until), Reason::kSettingsChanged);
     }
   }
 }
