@@ -65,10 +65,10 @@ Interior::Known Interior::known_from(const Choice& choice, const Leaving& left) 
     return {ends, true, true};
   const bool mirrors = translations_.mirrors_opposite(packet.shape, left, packet.time);
   const bool is_member = is_seen && forgotten_.find(left, left.way) == Forgotten::Match::kNone;
-  return {.ends = ends,
-          .seq = (is_member && !family->mixed_seq) || (left.seq != 0 && left.seq == packet.shape.seq),
-          .ack = (is_member && !family->mixed_ack) || (left.ack != 0 && left.ack == packet.shape.ack) ||
-                 mirrors};
+  return {
+      .ends = ends,
+      .seq = (is_member && !family->mixed_seq) || (left.seq != 0 && left.seq == packet.shape.seq),
+      .ack = (is_member && !family->mixed_ack) || (left.ack != 0 && left.ack == packet.shape.ack) || mirrors};
 }
 
 // A packet that left as it entered needs no note, since its digest is all that a twin needs to be counted by.

@@ -355,7 +355,8 @@ TEST(Misses, NoPieceOfAShiftedStreamIsAccusedWhileItsOffsetCannotBeLearned) {
   Function function({.allowed = kNormalize, .began = kSecond});
   for (uint32_t from = 0; from < 7900; from += 100, function.now += 80 * kMillisecond) {
     function.enter(segment(kInner, from, 100));
-    for (const uint32_t part : {0, 50}) EXPECT_FALSE(is_accused(function.leave(segment(kInner, from + part, 50, 700))));
+    for (const uint32_t part : {0, 50})
+      EXPECT_FALSE(is_accused(function.leave(segment(kInner, from + part, 50, 700))));
   }
   EXPECT_TRUE(is_allowed(function.pass(segment(kInner, 7900, 100), segment(kInner, 7900, 100, 700))));
 }

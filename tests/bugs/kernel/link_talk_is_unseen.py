@@ -1,6 +1,7 @@
 """The last link injects IGMP reports at a plain exit. They reach the server, so the verdicts must count them.
 
-With --checked the chain allows no link talk, and they must be findings. With --control the same packets have another protocol number.
+With --checked the chain allows no link talk, and they must be findings.
+With --control the same packets have another protocol number.
 """
 
 # Fixed: K8

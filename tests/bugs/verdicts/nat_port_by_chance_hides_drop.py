@@ -1,5 +1,6 @@
 """40 new connections send one keepalive each. An honest NAT forwards all in order, and blocks nothing. It keeps other
-traffic's ports, but adds 30 to these. The next link drops the first one. That must be told, and its block not vouched for.
+traffic's ports, but adds 30 to these. The next link drops the first one.
+That must be told, and its block not vouched for.
 
 With --control the NAT adds 500, so that no outer port is another's inner one.
 """
