@@ -47,6 +47,9 @@ never caught up. A lost run is a gap, so giving up early is safe.
 - A tap says that a log continues the one before it. The verifier believed that after it had passed over the one before, whose settings it never got. Seconds of a witness's log were then missing with no gap, and read `reroute`.
 - After a restart, runs are dealt into blocks later than the core decides them. An injection then went to the block that was open, which ended 3 s before it. It now waits for the dealing.
 
+An idle chain showed two more. After a key change with no overlap its core waited for a run before it was renamed, so its checkpoint had no core, and the first packet met the gap. And each later owner of such a checkpoint doubted
+all the time up to its own start, though only what came before the checkpoint can have been told.
+
 ## Tried and dropped
 
 - Fetching a run only for a packet's third copy saved fetches, but lost exact findings among pairs.

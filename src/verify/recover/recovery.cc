@@ -246,7 +246,8 @@ void Recovery::resume_renaming(Nanos now) {
   }
 }
 
-// `lost` says that a saved core cannot go on. The logs may then show again what it had told.
+// `lost` says that a saved core cannot go on. The logs may then show again what it had told. That is all from
+// before its present, since each finding is saved with a checkpoint.
 std::optional<Nanos> Recovery::start_anew(bool lost) {
   Nanos time = kForever;
   for (const Source& source : sources_) {
@@ -265,8 +266,12 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
     const PointLog::Life& life = source.log.lives().front();
     source.first_new = {};
     source.sightings_had = 0;
-    const bool again = lost && life.start.log == options_.saved.points[point].log;
-    if (again) options_.doubt_until = std::max(options_.doubt_until, options_.began);
+    if (lost && life.start.log == options_.saved.points[point].log) {
+      const Place::Point& saved = options_.saved.points[point];
+      const Nanos told_by = saved.now + life.offset + saved.error + life.error + tap::kMaxRunTime +
+                            std::max<Nanos>(options_.began - time, 0) / kDriftDivisor;
+      options_.doubt_until = std::max(options_.doubt_until, std::min(options_.began, told_by));
+    }
     if (options_.had_owner || lost) {
       // Under new settings, a packet that the old ones lost has had its finding on a path of its own.
       const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
