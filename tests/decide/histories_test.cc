@@ -228,7 +228,7 @@ class Case {
     const Nanos turns_up = deed.act.what == Act::kHold ? 0 : deed.act.delay;
     Nanos limit = deed.act.what == Act::kReroute ? turns_up + 600 * ms : 3 * sec + (may_drop ? turns_up : 0);
     // It may wait to see whether another deed's stranger is its own altered form.
-    if (truth_.deeds.size() > 1 && deed.kind != Kind::kReroute) limit += 3 * sec;
+    if (truth_.deeds.size() > 1 && deed.act.what != Act::kReroute) limit += 3 * sec;
     if (!is_troubled_ && got_.found_at[found - got_.out.findings.begin()] > frame.at + limit + 2 * slack_)
       fail("a deed is told late", frame);
   }
