@@ -54,7 +54,7 @@ overtaken it, and beside an idle standby a drop takes 3 s. Going by the connecti
 
 | Rule | Lost to a blind time of 0.5 s |
 |---|---|
-| 3 s, always (P) | 3.5 s |
+| 3 s, always | 3.5 s, by the rule |
 | Ends after n + 3 later packets | 3.5 s, since a restart has no n |
 | And vouching resumes after 16 in a row: exact times | 1.04 s |
 | The same, with only the bounds of runs | 1.5 to 1.7 s |
@@ -74,7 +74,7 @@ explain is not shown. `Budgets` now proves the excess with plain sums.
 
 ### Smaller things that measurement showed
 
-- A run's bounds overlap the next by the clock's error, so "later" skipped a run, and a blocked packet took up to 1.4 s. Within a tick of overlap the log's order now counts.
+- A run's bounds overlap the next by the clock's error, so "later" skipped a run, and some blocked packets took over 1.2 s. Within a tick of overlap the log's order now counts.
 - A block in a lasting bypass waited 600 ms for its last packet, and was told after up to 2.08 s. Only the first packet waits now: 0.75 to 1.65 s in 96 simulated runs.
 - Calling a reroute unsure when two hops held its bytes made most unsure, since coarse bounds put a packet in two hops at once.
 
@@ -83,8 +83,20 @@ explain is not shown. `Budgets` now proves the excess with plain sums.
 The generator shares only types with the core. It plays copies, lookalikes, slow hops, lanes, every deed and eight troubles, and in half of its histories instances that come
 and go, selectors, a mirror and routed links. It checks deadlines too, which the prototype's did not.
 
-RESULTS
+| Fresh histories | Failures | Then |
+|---|---|---|
+| 2 million | 23 | The causes in the core were mended, one a finding without a deed behind two blind instances. Three failures were the checks' own. |
+| 2 million more | 1 | A led-round packet was told 0.2 s late among 25 deeds. The check now allows it the wait for other strangers that it allowed the rest. |
+| 1.2 million more, after further changes | 5 | Two were that wait, one [N1201](bugs/N1201-idle-time-skipped-a-join.md), and two [N1200](bugs/N1200-held-copy-in-a-stream-told-twice.md), which is open. |
+
+The last 3.2 million had 1.5 million with no deed and no finding, 6.8 million deeds, and 19.7 million harmed packets, of which none was vouched for but as the manual lists:
+0.21% as a spare copy had taken their place, which a maximum flow confirmed, 0.1% as they counted as blocked, and 4 for a twin that passed a blind instance.
+In 88 histories three added copies overtook a slow hop's packets, which gave more findings than deeds.
+
+The oracle's last 1.6 million logs had no accusation that an honest history fits, and no false vouch. One had a finding too many, as an overdue copy passed for a later one that overtakes.
+We widened the oracle twice to the rule that overtaking goes by bytes. Of exact logs that no honest history fits, 1.9% get no finding. We did not trace those. Many of its times are a nanosecond past a limit, where the core allows a tick more.
+60,000 damaged saved states ran clean under ASan and UBSan.
 
 All 43 bugs that `tests/decide/mutants.py` plants are caught.
 
-The library has 4,000 lines, where we aimed at 2,000. About a quarter is the saved format with its checks, and a quarter the naming of findings.
+The library has 4,000 lines, where we aimed at 2,000. Roughly a fifth is the saved format with its checks, and over a quarter the matching and naming of findings.

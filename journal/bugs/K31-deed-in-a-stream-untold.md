@@ -33,8 +33,9 @@ all 214. Two causes were narrowed, which leaves 2,345, and about 130 at most in 
 With no margins (1 s and 400 ms) only 911 were untold, and 6,000 keepalive stories had no new wrong answer. But 8 of about 200 honest stories of
 `MixedTroublesWithCopies.NoFalseAlarmWithRestarts` were then accused: among reordered packets the hops' choices slip by a run or more. The margins were chosen on those 8. Of over 160 fresh seeds one was accused, as it is without the change.
 
-**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit, which wants a second reader. A drop in an unbroken stream has the logs of a queue
+**What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** Part of it is a limit. A drop in an unbroken stream has the logs of a queue
 that is one period longer, and a replay those of one that is a period shorter. After a gap nothing says how many copies the hop holds, so a replay also has the logs of an unlogged copy.
 Each stays within an honest hop's limits, so telling it would accuse an honest hop. The blocks are of unknown contents.
+A reviewer (a model) did not accept this for the seven seeds of the test. Nobody has shown that their logs cannot show the stream drained, and 5163 was told until a witness's times got 2 ms more error.
 
 **Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. `StreamTiming.K31_ARestartBesideAHopExcusesNoLaterReplay` now passes.

@@ -22,9 +22,10 @@ A developer (a model) tried a verifier that always asks for the sums at once. In
 It was not kept. It only shortens the time, the misses at 1 s were not traced, and every honest chain would pay a question a poll and send sums beside its packets.
 
 A developer (a model) argues that this is no bug. Promise 4 lets a dead tap excuse its own time without a bound, if the blocks are not clean and raise an
-incident, and promise 3 gives unknown contents to what is undecided. That has yet to be agreed by a reviewer.
+incident, and promise 3 gives unknown contents to what is undecided.
 
 **What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** Sums now always come with the runs, so only the tagger's last pull dies with it, about 250 ms. We hold that the rest is a limit, by the argument above.
+Checked by a reviewer (a model) that did not write it.
 
 **Test.** `Played.K51_*`, with a restart after 300 ms, and `LostLog.OfTheTaggerLeavesARecordOfWhatTheFirstLinkAltered`.
 

@@ -18,6 +18,7 @@ Neither mended [N706](N706-lead-hides-held-copy.md).
 
 **What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** We hold that this is a limit. Give each exit during the hold to the copy before its own.
 Every copy has then left within one period, 50 ms, and the held one's arrival makes the count balance. An honest link may delay one connection by that much, so it would leave the same logs. None of those blocks is vouched for.
+Checked by a reviewer (a model) that did not write it.
 
 **Test.** `StreamTiming.Open_N701_AQuickStreamHidesNoDrop`.
 

@@ -13,6 +13,7 @@ Or a function with `may_drop` holds both for over 600 ms while others pass, and 
 
 **What is left, now that the verifier is [deciding by counts](../deciding-by-counts.md).** The first two cases are mended, since nothing is vouched for in a gap's shadow. In the third the firewall holds the logged copy past its limit, so it
 counts as blocked, whatever its twin does. That is [K3](K3-blocked-packet-turns-up-late.md).
+Checked by a reviewer (a model) that did not write it.
 
 **Test.** `StandIns.N975_*` for the first two, and `StandIns.Open_N975_NorDoesOneThatTheFirewallLetsGoMuchLater`.
 

@@ -32,7 +32,7 @@ class Core {
 
   // A source gets no packet before `from`, which is past now(). It may join again, and its places go on.
   void join(Source source, Nanos from);
-  // It gets none after `until`, and all its sightings and gaps have been added.
+  // It gets none after `until`, and all its sightings and gaps have been added. Say so again after a load.
   void leave(Source source, Nanos until);
 
   // Appends to a source's log. Bounds never fall along a log, nor back to what was reached: one that would is

@@ -55,7 +55,8 @@ void Log::rename(const std::function<void(Names&)>& rename) {
 
 void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
   bool is_new = from_ > now;
-  bool leaves = until_ != kForever;
+  // Leaving promises that all has been added, which holds for the next owner only if all has been taken.
+  bool leaves = until_ <= now && taken_ == sightings_.size();
   archive.flags(is_new, leaves);
   if (is_new) archive.time(from_);
   if (leaves) archive.time(until_);

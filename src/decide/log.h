@@ -23,6 +23,7 @@ class Log {
 
   Log(Source source, Nanos from) : source_(source), from_(from), through_(from - 1) {}
 
+  Nanos joins() const { return from_; }
   void join(Nanos from);
   void leave(Nanos until) { until_ = until; }
   // Whether a packet may yet be read here.

@@ -91,7 +91,10 @@ Nanos Core::State::unread_from(Where where) const {
 Nanos Core::State::next_work() const {
   if (!teller_.idle() || !std::ranges::all_of(counters_ | std::views::values, &Counter::idle)) return now;
   Nanos next = gaps_.empty() ? kForever : gaps_.begin()->first;
-  for (const auto& [source, log] : logs) next = std::min(next, log.next_due());
+  for (const auto& [source, log] : logs) {
+    // A join lengthens the limits, so what is overdue before it must be forgotten before it.
+    next = std::min({next, log.next_due(), log.joins() > now ? log.joins() : kForever});
+  }
   return std::max(next, now);
 }
 
@@ -337,6 +340,7 @@ void Core::State::transfer(Archive& archive) {
   for (auto& [source, log] : logs) log.transfer(archive, fates, now);
 
   std::vector<Gap> unsent;
+  unsent.reserve(unsent_.size());
   for (const auto& [source, gap] : unsent_) unsent.push_back(gap);
   archive.list(unsent, [&](Gap& gap) {
     transfer_source(gap.source);

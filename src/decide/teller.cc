@@ -205,6 +205,7 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
 void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output& out) {
   Sitting sitting{now, hops, fates, out};
   std::vector<Number> numbers;
+  numbers.reserve(untold_.size());
   for (const auto& [number, is_proven] : untold_) numbers.push_back(number);
   boost::unordered_flat_set<Number> awaited;
   for (const Number number : numbers) {

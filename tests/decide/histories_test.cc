@@ -1,5 +1,6 @@
 // Plays random histories, and holds the core's answers to what was really done. A run of one seed prints it.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -295,6 +296,16 @@ void play_histories(bool branched) {
     if (std::ranges::size(all) == 1) each.print();
     each.check();
   }
+}
+
+TEST(Histories, N1201_IdleTimeIsNotSkippedPastAJoin) {
+  Tally tally;
+  Case(30'470'217, true, tally).check();
+}
+
+TEST(Histories, Open_N1200_AHeldCopyThatHidesInItsStreamIsCountedOnce) {
+  Tally tally;
+  EXPECT_NONFATAL_FAILURE(Case(30'022'369, false, tally).check(), "MORE FINDINGS THAN DEEDS");
 }
 
 TEST(Histories, OfPlainChains) { play_histories(false); }

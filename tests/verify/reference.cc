@@ -320,6 +320,9 @@ class Reference {
     const auto harm = [&](const Difference& each) { return duties_.is_harm(each); };
     if (!claims.empty() && std::ranges::none_of(course_.differences, harm))
       object("no finding is made where nobody tampered", *claims[0].verdict);
+    const auto is_no_taps = [](const Difference& each) { return each.cause != Cause::kTap; };
+    if (std::ssize(claims) > std::ranges::count_if(course_.differences, is_no_taps))
+      object("each finding and sequel has a half of its own", "");
     const auto always = [] { return true; };
     if (assign(claims, true, [&] { return duties_.told_enough(told_); })) return;
     for (const Claim& claim : claims) {

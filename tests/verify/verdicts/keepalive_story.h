@@ -50,7 +50,8 @@ class KeepaliveStory {
     for (const auto& [what, packets] : chain_.findings())
       (what.starts_with("sequel") ? sequels : found) += packets;
     if (found + sequels > 0 && !done_) return kAccused;
-    if (found > 1 || found + sequels > 2) return kToldTwice;  // A deed has two halves.
+    const uint64_t halves = deed_ == Kind::kModify || deed_ == Kind::kReroute ? 2 : 1;
+    if (found > 1 || found + sequels > halves) return kToldTwice;
     found += sequels;
     if (!done_ || near_trouble_) return "";
     const std::vector<Verdict>& verdicts = chain_.saved().verdicts;

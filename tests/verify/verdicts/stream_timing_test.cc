@@ -94,16 +94,20 @@ PlayedChain::Counts hold_a_quick_copy(uint64_t seed, Nanos lead) {
   link.others_take = lead;
   link.harms_from = 4 * kSecond;
   link.delays = {10 * kSecond};
-  return link.run(50 * kMillisecond, 18 * kSecond);
+  const PlayedChain::Counts findings = link.run(50 * kMillisecond, 18 * kSecond);
+  EXPECT_FALSE(vouches(link.chain.block_of(kPort, link.harmed.at(0))));
+  return findings;
 }
 
 TEST(StreamTiming, Open_N701_AQuickStreamHidesNoDrop) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hold_a_quick_copy(1, 20 * kMillisecond).empty()), "");
+  const PlayedChain::Counts findings = hold_a_quick_copy(1, 20 * kMillisecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.empty()), "");
 }
 
 // The later copies could be the earlier ones, and still be ahead of the other packets.
 TEST(StreamTiming, Open_N706_AStreamThatLeadsByOverItsPeriodHidesNoDrop) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hold_a_quick_copy(1, 200 * kMillisecond).empty()), "");
+  const PlayedChain::Counts findings = hold_a_quick_copy(1, 200 * kMillisecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.empty()), "");
 }
 
 TEST(StreamTiming, N703_AQueueMayFillBesideAStream) {

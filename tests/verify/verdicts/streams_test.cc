@@ -46,12 +46,13 @@ class Stream {
     return chain.findings();
   }
 
-  // How many deeds are counted. Each may have one sequel: the half that a stream showed only as it ended.
+  // How many deeds are counted. A modification or a reroute may have one sequel: the half that a stream
+  // showed only as it ended.
   uint64_t told(Nanos gap, Nanos time) {
     uint64_t deeds = 0;
     uint64_t sequels = 0;
     for (const auto& [what, count] : run(gap, time)) (what.starts_with("sequel") ? sequels : deeds) += count;
-    EXPECT_LE(sequels, deeds);
+    EXPECT_LE(sequels, has_two_halves ? deeds : 0);
     return deeds;
   }
 
@@ -59,9 +60,11 @@ class Stream {
     return [](size_t, const Datagram&) {};
   }
   Deed reroute() {
+    has_two_halves = true;
     return [this](size_t hop, const Datagram& each) { chain.deliver(hop + 2, each, 150 * kMicrosecond); };
   }
   Deed modify() {
+    has_two_halves = true;
     return [this](size_t hop, const Datagram& each) {
       chain.deliver(hop, PlayedChain::serial(each) == kRepeated ? PlayedChain::packet(++forged_, kStreamPort)
                                                                 : PlayedChain::packet(++forged_));
@@ -79,7 +82,8 @@ class Stream {
 
   PlayedChain chain;
   Nanos firewall_time = PlayedChain::kHopTime;
-  double blocked = 0;  // The share of the copies.
+  double blocked = 0;           // The share of the copies.
+  bool has_two_halves = false;  // Some deed does.
 
  private:
   struct Act {
@@ -240,6 +244,7 @@ TEST(Streams, AReplayedKeepaliveIsToldOnceAcrossOwners) {
 // The last few may show only as the stream ends, and so be told as "drop or modify".
 TEST(Streams, ChangedEnvelopesOfManyCopiesAreEachToldOnce) {
   Stream stream;
+  stream.has_two_halves = true;
   stream.tamper(4, kSecond, 4000, 1, [&](size_t hop, Datagram datagram) {
     datagram[packet::kVxlanSize + 7] ^= 1;
     stream.chain.deliver(hop, std::move(datagram));
