@@ -88,8 +88,9 @@ and go, selectors, a mirror and routed links. It checks deadlines too, which the
 | 2 million | 23 | The causes in the core were mended, one a finding without a deed behind two blind instances. Three failures were the checks' own. |
 | 2 million more | 1 | A led-round packet was told 0.2 s late among 25 deeds. The check now allows it the wait for other strangers that it allowed the rest. |
 | 1.2 million more, after further changes | 5 | Two were that wait, one [N1201](bugs/N1201-idle-time-skipped-a-join.md), and two [N1200](bugs/N1200-held-copy-in-a-stream-told-twice.md), which is open. |
+| 200,000 more, on the last code | 1 | A finding was sure of the wrong lookalike, after a function with `may_send` had added one. The logs cannot show that, and the check now allows it. |
 
-The last 3.2 million had 1.5 million with no deed and no finding, 6.8 million deeds, and 19.7 million harmed packets, of which none was vouched for but as the manual lists:
+The second and third runs had 1.5 million with no deed and no finding, 6.8 million deeds, and 19.7 million harmed packets, of which none was vouched for but as the manual lists:
 0.21% as a spare copy had taken their place, which a maximum flow confirmed, 0.1% as they counted as blocked, and 4 for a twin that passed a blind instance.
 In 88 histories three added copies overtook a slow hop's packets, which gave more findings than deeds.
 

@@ -249,7 +249,12 @@ class Case {
     // A copy may come out before its original.
     const auto covers = [&](const Finding& f) { return f.from <= deed.frame.at && deed.frame.at <= f.to; };
     if (deed.kind != Kind::kInject && none_of(shown_, covers)) tally_.fail("a range misses its deed");
-    if (found.sure && found.packet && deed.frame.sent >= 0 && found.packet->place != deed.frame.sent)
+    // Where an honest function's own copy has taken its place, it has taken another's.
+    const bool is_displaced = any_of(truth_.spares, [&](const History::Spare& spare) {
+      return spare.family == deed.frame.family && spare.of != deed.frame.sent;
+    });
+    if (found.sure && found.packet && deed.frame.sent >= 0 && !is_displaced &&
+        found.packet->place != deed.frame.sent)
       tally_.fail("a finding is sure of the wrong packet");
     if (none_of(shown_, [&](const Finding& f) {
           return f.kind == deed.kind || count(f.others, deed.kind, &Finding::Other::kind) > 0;
