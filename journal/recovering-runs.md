@@ -42,6 +42,7 @@ never caught up. A lost run is a gap, so giving up early is safe.
 ## What the simulator found
 
 - A new chain's start was a gap like any other, which left its first 2 s of unknown contents. Nothing is promised of what came before a chain was watched, so that gap (`is_start`) excuses extra packets and keeps none from being vouched for.
+  A witness in the kernel marks even its first log as following another, since its function ran before. That made the same 2 s unknown on real taps, so there the tagger's log says whether the chain is new.
 - A stall widened both bounds of every packet, and so made the order of copies unknown. It now only moves the time by which a packet has surely been sent on (`sent_by`).
 - A replay met lapses that the saved core had counted, and so doubled their excuse. A checkpoint now says which were counted. If the log overran during the replay, the core was also given packets twice.
 - A tap says that a log continues the one before it. The verifier believed that after it had passed over the one before, whose settings it never got. Seconds of a witness's log were then missing with no gap, and read `reroute`.

@@ -73,6 +73,8 @@ class Gaps {
 
   bool empty() const { return waiting_.empty(); }
 
+  bool is_in_kernel(size_t point) const { return in_kernel_[point]; }
+
  private:
   // A lapse with a count. A tap gives those of one sort in the order of their ends.
   struct Counted {

@@ -246,6 +246,15 @@ void Recovery::resume_renaming(Nanos now) {
   }
 }
 
+// Even its first log follows another at a witness in the kernel, since the function was running before.
+bool Recovery::is_first_log(size_t point) const {
+  const PointLog::Life& life = sources_[point].log.lives().front();
+  if (life.start.run > 0) return false;
+  if (!options_.live || !tap::follows_another(life.start.log)) return true;
+  return point > 0 && point + 1 < sources_.size() && gaps_.is_in_kernel(point) && is_first_log(0) &&
+         life.since() <= sources_.front().log.lives().front().since() + kSecond;
+}
+
 // `lost` says that a saved core cannot go on. The logs may then show again what it had told. That is all from
 // before its present, since each finding is saved with a checkpoint.
 std::optional<Nanos> Recovery::start_anew(bool lost) {
@@ -277,7 +286,7 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
       const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
       gaps_.add_blind(point, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
                       options_.lost_because, forgot);
-    } else if (life.start.run > 0 || (options_.live && tap::follows_another(life.start.log))) {
+    } else if (!is_first_log(point)) {
       gaps_.add_blind(point, {kLongAgo, life.since_at_most()});
     } else {
       gaps_.add_first_start(point, life.since_at_most());

@@ -207,6 +207,7 @@ class Recovery {
   Version& version_of(const PointLog::Life& life);
   const packet::FieldCode& code_of(uint32_t key);
   void resume_renaming(Nanos now);
+  bool is_first_log(size_t point) const;
   bool overlap_is_over() const;
   Renamer::Way find_way(const Source& source, decide::Core& core);
   void rename(const Renamer::Keys& keys, decide::Core& core);
