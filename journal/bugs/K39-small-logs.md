@@ -1,6 +1,6 @@
 # K39: With logs that overrun all the time, a repeated packet can rarely get a wrong finding
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own list of known wrong answers.
 
@@ -13,8 +13,8 @@ It twice gave a replay that was told twice, as it is with large logs too ([K38](
 A reviewer (a model) ran 3,000 seeds from 7,000,001 and 4,000 from 7,003,001. Two told a `reroute` at the firewall that nobody did: 7005374 among 267 copies that met other deeds, and 7003977 of untouched traffic, just after a skip of the logs and while the firewall's witness was paused
 and overflowed. They were not traced further. One left a drop among 360 copies untold (7001198). The rest were readers behind, or contents unknown, for too long (K57).
 
-**Fix.** N542 is mended. The rest is not.
+**Earlier attempts.** N542 is mended. The rest is not.
 
-**Test.** `Simulations.Open_K39_AccuseNobodyWithSmallLogs`. N542 has its own, and so have K31 and K38.
+**Fix.** The verifier is now [deciding by counts](../deciding-by-counts.md). A run that a tap no longer has is a gap, and nothing is guessed about it.
 
-**Cost.** None.
+**Test.** `Simulations.K39_AccuseNobodyWithSmallLogs`.

@@ -60,6 +60,7 @@ class Matcher {
     }
     for (const auto& [block, finding, links] : claims_) {
       std::vector<size_t> any;
+      any.reserve(links.size());
       for (const Link& link : links) any.push_back(2 * link.act + link.half);
       uint32_t left = finding->sequels;
       while (left > 0 && halves.seat(any)) --left;

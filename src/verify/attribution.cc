@@ -91,6 +91,10 @@ void Attribution::add(const decide::Output& output, const decide::Core& core, To
   for (const decide::Finding& found : output.findings) add(found, false);
   for (const decide::Finding& found : output.sequels) add(found, true);
   std::erase_if(findings_, [&](LooseFinding& loose) { return try_to_place(loose, core); });
+  decide::Place awaited = INT64_MAX;
+  for (const LooseFinding& loose : findings_)
+    awaited = std::min(awaited, loose.packet ? loose.packet->place : awaited);
+  missing_.erase(missing_.begin(), missing_.lower_bound(awaited));
 }
 
 std::pair<Reason, std::string> Attribution::reason_of(decide::Cause cause, int hop) const {
@@ -114,6 +118,7 @@ void Attribution::add(const decide::Doubt& doubt) {
     notes.doubt(reason, where);
   } else {
     notes.doubt_harmed();
+    missing_.insert(doubt.packet.place);
   }
 }
 
@@ -204,7 +209,10 @@ bool Attribution::try_to_name(LooseFinding& loose) {
 // Only a stray can hold a finding that may be about a block which has had its verdict.
 Block* Attribution::home_of(const LooseFinding& loose) {
   if (loose.packet) {
-    const bool may_be_told = !loose.lone && earliest_sent(loose) < told_.doubted;
+    // A function that may drop casts the same doubt on each packet that it may have altered.
+    const bool is_guess = loose.finding.kind == Kind::kModify && layout_.names_function(loose.finding.where);
+    const bool is_certain = loose.lone || (!is_guess && missing_.contains(loose.packet->place));
+    const bool may_be_told = !is_certain && earliest_sent(loose) < told_.doubted;
     return may_be_told ? nullptr : assembler_.block_of(loose.packet->place, loose.packet->connection);
   }
   if (loose.finding.kind != Kind::kInject) return nullptr;
@@ -216,6 +224,7 @@ Block* Attribution::home_of(const LooseFinding& loose) {
 bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
   if (loose.needs_name && !try_to_name(loose)) return false;
   if (loose.packet && loose.packet->place >= assembler_.dealt()) return false;
+  if (loose.packet && !loose.lone && !core.is_decided({}, loose.packet->place)) return false;
   Block* home = home_of(loose);
   if (home == nullptr) {
     Notes& notes = strays_.with_findings(loose.from, loose.to);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "decide/core.h"
 #include "verify/assembler.h"
 #include "verify/layout.h"
@@ -66,6 +68,8 @@ class Attribution {
   Strays& strays_;
   Told told_;
   std::vector<LooseFinding> findings_;
+  std::set<decide::Place>
+      missing_;  // The tagger's packets that did not come out whole, while those may name them.
   std::map<size_t, Spells> unwatched_;  // By point.
 
   // The latest packets that strays have counted, and whether each came out of a blind tap.

@@ -42,6 +42,10 @@ class Layout {
     return is_function(hop) ? tap_name(hop) : tap_name(hop) + ">" + tap_name(hop + 1);
   }
 
+  bool names_function(std::string_view where) const {
+    return std::ranges::count(functions_, where, &Function::name) > 0;
+  }
+
   // A rerouted packet entered `hop` and came out of `last_hop`. It is named by the functions that it skipped.
   std::string where(Kind kind, size_t hop, size_t last_hop) const {
     if (kind != Kind::kReroute) return hop_name(hop);

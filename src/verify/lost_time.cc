@@ -97,6 +97,7 @@ void LostTime::write(const Judge& judge, Strays& strays) {
 
 std::vector<Nanos> LostTime::recorded_until() const {
   std::vector<Nanos> times;
+  times.reserve(points_.size());
   for (const Point& point : points_) times.push_back(point.recorded_until);
   while (!times.empty() && times.back() == kLongAgo) times.pop_back();
   return times;

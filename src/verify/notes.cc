@@ -30,8 +30,9 @@ std::string read_place(Reader& in) {
 template <typename Enum>
 Enum read_enum(Reader& in, Enum last) {
   const uint64_t value = in.fixed(1);
-  if (value > static_cast<uint8_t>(last)) in.fail();
-  return static_cast<Enum>(value);
+  if (value <= static_cast<uint8_t>(last)) return static_cast<Enum>(value);
+  in.fail();
+  return last;
 }
 
 }  // namespace

@@ -37,12 +37,12 @@ TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
   EXPECT_THAT(simulate(4005480).violations, IsEmpty());
 }
 
-TEST_F(Simulations, Open_K39_AccuseNobodyWithSmallLogs) {
+TEST_F(Simulations, K39_AccuseNobodyWithSmallLogs) {
   const auto accusation = testing::Contains(testing::HasSubstr("false finding"));
   std::vector<std::string> violations;
   for (const uint64_t seed : {7003977, 7005374})
     std::ranges::copy(simulate(seed, {.small_logs = true}).violations, std::back_inserter(violations));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, testing::Not(accusation)), "");
+  EXPECT_THAT(violations, testing::Not(accusation));
 }
 
 // Whether any of these seeds has a violation with those words.
