@@ -300,7 +300,9 @@ Origin Assembler::replay_origin(Nanos sent_through) const {
 Nanos Assembler::oldest_last() const {
   const Nanos oldest = std::min({own_last_, pool_->packets > 0 ? pool_->last_seen : kForever,
                                  closing_ ? closing_->first_last : kForever});
-  return oldest == kForever ? kForever : oldest + offset_;
+  // A pool may have had packets in a run that was lost.
+  const Nanos unfound = pool_->packets == 0 ? pool_->origin.start : kForever;
+  return std::min(oldest == kForever ? kForever : oldest + offset_, unfound);
 }
 
 size_t Assembler::open_blocks() const {
