@@ -34,6 +34,8 @@ A packet with no copies has its neighbours at infinity, so there is one rule and
 - **A chance match of a marker** held the lower bound of 30,000 packets at the start of the file, and the core then looked at all of them in every tick. Markers no longer hold a bound.
 - **Without an entry, the run ends went by the clock or the count,** whichever needed fewer events, while the verifier went by the count. Where they differed there were findings. Both go by the count now, which deleted the search.
   What was left is [N1370](bugs/N1370-first-link-accused-without-entry.md).
+- **A count alone ends a run at the next run's first packet,** if a copy went round the first capture. Fresh seeds found that block vouched for, once in 1,200 chains. A margin on the clock left honest streams unknown, since the
+  manifest's times are from before the holds. Now the later runs' counts must fit too, as far as a packet with no copy. Past 4,096 packets the totals of the two files must agree ([N1371](bugs/N1371-bypassed-copy-without-entry.md)).
 - **Family counts alone vouched for a redirected keepalive** (N952), since it passes for another connection's first. No more connections may leave than entered, whichever is which, and that count shows it.
 - **A gap for a segment that was tied before its time** ([N461](bugs/N461-resent-after-untied-packet.md)) hid real drops, and the next link was still accused. Such segments now stay outside until they are due.
 

@@ -156,7 +156,7 @@ std::optional<Aligner::Anchor> Aligner::next_run_end() {
   const std::optional<Anchor> anchor = first_anchor(end->index);
   const bool jumps = anchor && anchor->landmark->time > end->marker.time &&
                      !on_time(waiting_[anchor->index].clock, anchor->landmark->time);
-  return anchor && !(jumps && end->fits) ? *anchor : Anchor{end->index, end->marker};
+  return anchor && !(jumps && end->fits) ? *anchor : Anchor{end->index, end->marker, 0, end->unsure};
 }
 
 // Looks further on both sides until there is an anchor, so that memory follows the longest difference.

@@ -36,8 +36,9 @@ class Aligner {
     std::optional<Nanos> due;  // Set if it matched a landmark: the time of the oldest that it may be.
     bool by_marker = false;    // That landmark gives only a few bits of its digest.
     bool held = false;  // Others overtook it, and it came long after them on a clock that had not stepped.
-    bool early =
-        false;  // It is a copy too many so far, unless it overtook an anchor that the clock shows on time.
+
+    // It is a copy that fits its place only if another is missing or extra, or if the clock is wrong.
+    bool unsure = false;
 
     // If it matched none and is an altered packet: when that was sent, whatever the clock says.
     Spells::Spell sent{};
@@ -50,6 +51,9 @@ class Aligner {
           bool after_nat);
 
   void add(Landmark landmark);
+
+  // Needs `by_markers`. See RunEnds.
+  void note_equal_totals() { run_ends_->note_equal_totals(); }
 
   // A packet at the point just before.
   void enter(Digest digest, Bounds bounds) { inside_.enter(class_of(digest), bounds); }
@@ -72,6 +76,7 @@ class Aligner {
     size_t index = 0;  // In `waiting_`.
     std::optional<Landmark> landmark;
     size_t unknown_from = 0;  // The packets from here up to it match no landmark.
+    bool unsure = false;
   };
 
   // What a search has met so far.

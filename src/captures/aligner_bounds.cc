@@ -107,6 +107,7 @@ void Aligner::place_anchor(Placed& placed) {
     offset_ = landmark.time - clock;
     last_anchor_clock_ = clock;
   }
+  placed.unsure = anchor_->unsure;
   landmarks_.take(landmark);
   landmarks_.pass(landmark.time);
   placed.due = landmark.time;
@@ -155,8 +156,8 @@ void Aligner::follow_its_entry(Placed& placed) {
   // The core knows a packet that went round a NAT by its digest, which is not its family's.
   placed.packet.doubtful |= !entry && placed.due && lookalikes_.family_of(digest) != digest;
   if (!entry || entry->lo <= bounds.hi) return;
-  placed.early = !copies_of(placed.packet).times.empty();
-  bounds.hi = placed.early ? bounds.hi + kOvertakenLimit : entry->lo;
+  placed.unsure = !copies_of(placed.packet).times.empty();
+  bounds.hi = placed.unsure ? bounds.hi + kOvertakenLimit : entry->lo;
 }
 
 void Aligner::note_in_order(Nanos clock, Nanos time) {

@@ -281,9 +281,9 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
            .keeps_ids = (allowed_ & kNormalize) == 0});
       if (!packets) return packets.error();
     }
-    recording.captures.push_back({captures[i].name, std::move(*packets), own.gaps,
-                                  own.lost != 0 || own.gaps.cut_off,
-                                  i < skipped && own.disorder > SteadyClock::kMaxDisorder});
+    recording.captures.push_back(
+        {captures[i].name, std::move(*packets), own.gaps, own.lost != 0 || own.gaps.cut_off,
+         i < skipped && own.disorder > SteadyClock::kMaxDisorder, seal_ && seal_->frames == own.frames});
   }
   return {};
 }

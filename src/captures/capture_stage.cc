@@ -18,6 +18,7 @@ CaptureStage::CaptureStage(Context context, tap::Role role, Nat nat, const Captu
       nat_(nat),
       gaps_(file.gaps),
       aligner_(std::move(capture), std::move(extend), lookalikes_, by_markers, nat == Nat::kAfter) {
+  if (by_markers && file.has_tagged_count) aligner_.note_equal_totals();
   verifier_.start(point_, log_.start_at(0), 0, 0);
   excuse_missed(0, SteadyClock::kLatest, file.gaps.lost);
 }
@@ -61,7 +62,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   // The bounds that were lowered for the packets before it would excuse this one too. Left out, it is a drop.
   const bool too_late = placed.held && *placed.due <= excused_until_;
   if (placed.packet.doubtful || too_late) doubts_.add(placed);
-  if (placed.early) doubts_.add(placed, Reason::kIdenticalCopies);
+  if (placed.unsure) doubts_.add(placed, Reason::kIdenticalCopies);
   if (placed.packet.only_doubt || too_late) return;
   for (const Watch& watch : watches_) watch(&placed);
   excuse_missed(last_ ? last_->bounds.lo : 0, placed.bounds.hi, placed.packet.lost_before);

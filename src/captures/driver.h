@@ -20,8 +20,9 @@ struct Capture {
   std::string name;  // For errors.
   Stream<CapturedPacket> packets;
   packet::CaptureGaps gaps;
-  bool missed_some = false;   // By its gaps, or by the counts on its frames.
-  bool times_unsure = false;  // They fall, and no other capture can show whether its clock stepped.
+  bool missed_some = false;       // By its gaps, or by the counts on its frames.
+  bool times_unsure = false;      // They fall, and no other capture can show whether its clock stepped.
+  bool has_tagged_count = false;  // The manifest says that as many frames were tagged.
 };
 
 struct Recording {

@@ -24,7 +24,9 @@ std::optional<RunEnds::End> RunEnds::next(Nanos frontier, std::optional<Nanos> o
   ptrdiff_t start = -placed_;
   for (const Landmark& run : runs_ | std::views::take(kRunsAhead)) {
     const ptrdiff_t counted = start + run.run_count - 1;
-    if (has_marker(counted, run)) return End{static_cast<size_t>(counted), run, &run == &runs_.front()};
+    const bool is_first = &run == &runs_.front();
+    if (has_marker(counted, run))
+      return End{static_cast<size_t>(counted), run, is_first, is_first && !counts_go_on(counted)};
     const Nanos due = run.time - to_timeline;
     if (const std::optional<ptrdiff_t> timed = end_by_clock(run, start, due))
       return End{static_cast<size_t>(*timed), run};
@@ -33,6 +35,19 @@ std::optional<RunEnds::End> RunEnds::next(Nanos frontier, std::optional<Nanos> o
                      std::ranges::upper_bound(waiting_, due, {}, &CapturedPacket::clock) - waiting_.begin());
   }
   return std::nullopt;
+}
+
+// Whether the later runs end where their counts say, as far as a packet that has no copy. Past the reach,
+// only the totals can say.
+bool RunEnds::counts_go_on(ptrdiff_t end) const {
+  const bool has_all = waiting_.size() <= kReach;
+  for (const Landmark& run : runs_ | std::views::drop(1)) {
+    if (!is_repeated(waiting_[end])) return true;
+    end += run.run_count;
+    if (end >= std::ssize(waiting_) && !has_all) return totals_are_equal_;
+    if (!has_marker(end, run)) return false;
+  }
+  return totals_are_equal_ || !is_repeated(waiting_[end]);
 }
 
 bool RunEnds::has_marker(ptrdiff_t index, const Landmark& run) const {

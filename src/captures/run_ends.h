@@ -22,12 +22,16 @@ class RunEnds {
   struct End {
     size_t index = 0;  // In `waiting`.
     Landmark marker;
-    bool fits = false;  // The count since the last end says so.
+    bool fits = false;    // The count since the last end says so.
+    bool unsure = false;  // But it is a copy, and a later count fails: it may be of the next run.
   };
 
   // `waiting` holds the packets that have been read and not placed.
   RunEnds(const std::deque<CapturedPacket>& waiting, Nanos tolerance)
       : waiting_(waiting), tolerance_(tolerance) {}
+
+  // The whole capture has as many packets as the manifest.
+  void note_equal_totals() { totals_are_equal_ = true; }
 
   void add(Landmark marker) { runs_.push_back(marker); }
   void note_read(const CapturedPacket& packet) { ++copies_[packet.digested.digest]; }
@@ -40,11 +44,13 @@ class RunEnds {
   std::optional<End> next(Nanos frontier, std::optional<Nanos> offset);
 
  private:
+  bool counts_go_on(ptrdiff_t end) const;
   bool has_marker(ptrdiff_t index, const Landmark& run) const;
   std::optional<ptrdiff_t> end_by_clock(const Landmark& run, ptrdiff_t start, Nanos due) const;
 
   const std::deque<CapturedPacket>& waiting_;
   Nanos tolerance_;
+  bool totals_are_equal_ = false;
   std::deque<Landmark> runs_;  // Those after the last whose end was found.
   ptrdiff_t placed_ = 0;       // Packets since that end.
   boost::unordered_flat_map<Digest, uint32_t> copies_;

@@ -5,6 +5,7 @@ No honest chain may be accused, and a harmed packet's block may be neither clean
 `--seeds FIRST LAST` chooses the chains. Control: each packet has its own IP id.
 """
 # Fixed: N370
+# Fixed: N1371 --seeds 5076 5076
 import collections
 import csv
 import random
