@@ -56,6 +56,8 @@ Random chains from the scripts in `tests/bugs/captures`, on seeds that were used
 | A million packets at 200,000 a second, with an entry (one run each, on a loaded machine) | 10.5 s, 206 MB | 7.2 s, 241 MB |
 | The same through a function | 20.1 s, 264 MB | 17.1 s, 449 MB |
 
+The table is from before the mends of N461 and N1371. After them, 1,200 fresh chains of copies and 1,200 of lookalikes had none accused and none vouched for.
+
 The 13 public captures, verified against themselves in five ways, and the 19 sample cases have the same totals as with 207f277.
 
 ## What is left
