@@ -2,7 +2,7 @@
 
 Status: open
 
-Class: WRONG
+Class: CAUTIOUS
 
 **Found by.** A reviewer (a model). Release 207f277 told it as `inject`.
 
