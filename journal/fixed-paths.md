@@ -30,7 +30,7 @@ and every narrow one accused honest packets. About thirty earlier bugs were in t
 - **`chain add --wait` is answered once the taps have saved the chain,** and have looked up the names in it. Otherwise the operator could not know when to switch (N1072, N640).
   At first every inline chain was awaited. That broke four scripts that add a chain while a tap is down, as the manual allows.
 - **Removal** waits for the tagger's word, then 3 s for each hop, then shuts the inline taps, then waits for the exit's word. Only then does the verifier end the list. So
-  what is still inside is delivered (N916), and what is delivered is judged (N1010). A chain of three functions now closes in 26 s, where it took 10.
+  what is still inside is delivered (N916), and what is delivered is judged (N1010). A chain of three functions now closes in about 24 s, where it took 10.
 
 Names stay names. Storing addresses in their place would have ended N1002 too, but a host name is how a machine is replaced under a fixed path. They are now
 looked up side by side, and only while a chain has them.
@@ -51,9 +51,14 @@ Replicas gather the leader's rows under a key prefix, swap them in with one entr
 off by at most the last batch that it had not applied before the upgrade. A rollout that was under way is withdrawn if it awaited a new inline tap, which might be dead.
 Any other is finished. My first plan was to withdraw them all, but a reordering first took a function out, and would have left it out for good.
 
+Old and new ledger nodes must not talk, or an old follower would pass over the restatement and never be sent it again. I had missed that at first, and raised Raft's wire version.
+
 ## Results
 
 `tests/bugs/verdicts/successor_chain.py` changes a path under traffic on the real programs, in eight ways that each used to go wrong. In one run of each, none lost a
 packet, none had a finding on an honest one, and every forgery that was delivered was told as `inject`.
+
+A cluster of 207f277 was upgraded node by node under traffic, with one insertion waiting for a dead witness, one exit that had just left, and a replica that had missed both commands.
+The insertion was withdrawn, the other change stood, traffic flowed, nothing was accused, and five changes of leader followed with no trouble. That was one run, by a throwaway script.
 
 One limit stays. A VNI that an earlier release had already given to a second tenant is safe only from disks that were saved since.

@@ -124,7 +124,7 @@ Result<Plan> plan_of(Fleet& fleet) {
     if (fleet.big_servers > 0) fleet.shape.servers[fleet.shape.hosts[i]] = fleet.big_servers;
   }
   Shape shape = fleet.shape;
-  shape.spares = fleet.kills.verifier_at > 0 && shape.pooled_verifiers == 0;
+  if (fleet.kills.verifier_at > 0 && shape.pooled_verifiers == 0) shape.spares = shape.ledgers;
   return make_plan(shape, fleet.workload, fleet.data_dir);
 }
 

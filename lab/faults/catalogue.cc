@@ -77,7 +77,8 @@ void wait_until_safe_to_stop(Scene& scene, const std::string& node) {
 // Drains a verifier. `disturb` gets the old owner and the new, within moments of the move.
 void move_chains(Scene& scene, const std::function<void(const std::string&, const std::string&)>& disturb) {
   const std::string from = scene.busy_verifier();
-  const std::string to = scene.any(without(scene.cluster.all(Role::kVerifier), {from}));
+  const std::string other = scene.any(without(scene.cluster.all(Role::kVerifier), {from}));
+  const std::string to = from == "spare-1" ? other : "spare-1";
   if (disturb) scene.touch_all();
   scene.mark();
   scene.operate("POST", "nodes/" + from + "/drain");

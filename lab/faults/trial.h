@@ -7,7 +7,7 @@ namespace cw::lab {
 
 struct TrialOptions {
   // Light enough for two cores. One ledger node is spare, so that replicas move.
-  Shape shape{.servers_per_host = 2, .ledgers = 6, .gateways = 2, .groups = 2};
+  Shape shape{.servers_per_host = 2, .spares = 1, .ledgers = 6, .gateways = 2, .groups = 2};
   Workload workload{
       .chains = 10,
       .rate = 3000,

@@ -37,7 +37,7 @@ class Builder {
         const std::string name = fmt::format("{}-{}", role_name(role), number);
         const std::string server = shape.hosts.size() == 1 ? name : "";
         add_node(name, role, host % hosts, server);
-        if (role == Role::kLedger && shape.spares)
+        if (role == Role::kLedger && number <= shape.spares)
           add_node(fmt::format("spare-{}", number), Role::kVerifier, host % hosts, server);
         ++host;
       }
@@ -160,7 +160,7 @@ Status check(const Plan& plan) {
 Status add_nodes(Plan& plan) {
   Shape& shape = plan.shape;
   if (shape.first_port == 0) {
-    const size_t nodes = shape.ledgers * (shape.spares ? 2 : 1) + shape.gateways + shape.pooled_verifiers +
+    const size_t nodes = shape.ledgers + shape.spares + shape.gateways + shape.pooled_verifiers +
                          shape.servers_per_host * (plan.taps() + 1);
     const auto port =
         io::find_free_ports(nodes * node::kPortsPerNode + shape.servers_per_host * stages_of(plan));

@@ -32,7 +32,7 @@ struct Shape {
   std::map<std::string, double> weights;  // Of each server of a host: its share of the load. 1 unless given.
   std::map<std::string, size_t> servers;  // Of the hosts that do not have `servers_per_host`.
   size_t servers_per_host = 1;  // A server has a tagger, a witness for each function, an exit and a station.
-  bool spares = false;  // Whether each ledger node has a verifier beside it, to take over from a server's.
+  size_t spares = 0;  // "spare-N": verifiers beside the first ledger nodes, which take over from a server's.
   size_t pooled_verifiers = 0;  // If 0, each server has a verifier of its own.
   size_t ledgers = 5;
   size_t gateways = 1;

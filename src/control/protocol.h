@@ -10,7 +10,8 @@ inline constexpr uint32_t kControlGroup = 0;
 // The version of commands, sync messages and caches.
 inline constexpr uint32_t kFormat = 1;
 
-// Raise it in a release that changes what a command does, or the form of the state (upgrade.h).
+// Raise it in a release that changes what a command does, or the form of the state (upgrade.h). Raise
+// Raft's wire version with it, so that no replica of the earlier release passes over the restatement.
 inline constexpr uint32_t kEdition = 3;
 
 // Served by group 0's replicas.

@@ -5,7 +5,7 @@
 namespace cw::raft {
 namespace {
 
-constexpr uint32_t kWireVersion = 2;
+constexpr uint32_t kWireVersion = 3;
 constexpr size_t kParcelBytes = 1 << 20;
 
 constexpr Nanos kWarningGap = 10 * kSecond;

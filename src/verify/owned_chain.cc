@@ -141,6 +141,7 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
     for (const pb::Function& function : chain.functions()) all += " " + function.witness().rpc_address();
     return all;
   };
+  settings_.set_shut(settings.shut());
   if (settings.removed() && !settings_.removed()) {
     settings_.set_removed(true);
     patient_since_ = host_.runtime.now();
@@ -154,7 +155,8 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
 }
 
 void OwnedChain::wind_up(bool tap_lost) {
-  stopped_at_ = std::min(stopped_at_, host_.runtime.now());
+  // A chain is shut only once its packets have had their time to leave.
+  stopped_at_ = std::min(stopped_at_, host_.runtime.now() - (settings_.shut() ? kStallLimit : 0));
   if (tap_lost) tap_lost_at_ = std::min(tap_lost_at_, host_.runtime.now());
 }
 

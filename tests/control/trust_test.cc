@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "control/certificate_clock.h"
 #include "control/protocol.h"

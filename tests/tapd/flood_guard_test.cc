@@ -1,6 +1,5 @@
 #include "tapd/flood_guard.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
