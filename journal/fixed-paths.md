@@ -26,7 +26,8 @@ and every narrow one accused honest packets. About thirty earlier bugs were in t
   replaced at the same address or host name, or by successors. An expelled server's inline chains are in the same position. `node drain` needed nothing new.
 - **A VNI is one tenant's for good.** A row of its own says whose, so it outlives the chain's record. This let me delete the 0.6 s for which a restarted tap waited
   for the cluster, and the extra calls that it made meanwhile. That wait was N1002. The same tenant may reuse a VNI once all the old chain's taps have saved its end.
-  A disk image from before then would send its packets by the tenant's own former path, until the tap hears. Refusing that too would leave a tenant whose VNI is fixed with no way to change a path.
+  I first let it do so on any path, for tenants whose VNI is fixed. A reviewer (a model) then swapped two functions that way, and an old disk made a loop that read `inject` (N1390).
+  So the row also keeps a digest of the taps' names and the functions' addresses, and an inline chain must match it. Taps' addresses are left out: an old one only loses packets, as a dead tap does.
 - **`chain add --wait` is answered once the taps have saved the chain,** and have looked up the names in it. Otherwise the operator could not know when to switch (N1072, N640).
   At first every inline chain was awaited. That broke four scripts that add a chain while a tap is down, as the manual allows.
 - **Removal** waits for the tagger's word, then 3 s for each hop, then shuts the inline taps, then waits for the exit's word. Only then does the verifier end the list. So

@@ -108,7 +108,7 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
   }
   if (old != nullptr && describe_change(old->chain(), chain).empty())
     return edit.result.set_unchanged(edit.result.unchanged() + 1);
-  edit.state.give_vni(chain.vni(), chain.tenant());
+  edit.state.give_vni(chain);
   const NodeNames had = old == nullptr ? NodeNames() : tap_names(old->chain());
   for (const std::string& tap : tap_names(chain)) {
     if (old == nullptr ? edit.command.apply().wait() : !had.contains(tap))

@@ -32,6 +32,14 @@ Status check_vni(const ClusterState& state, const pb::Chain& chain) {
     return fail(Code::kConflict, "VNI {} was given to tenant '{}', and is never another's", chain.vni(),
                 *owner);
   if (state.chain_with_vni(chain.vni()) != nullptr) return {};  // It has it already.
+  if (const std::string* course = state.course_of_vni(chain.vni());
+      course != nullptr && has_inline_tap(chain) && *course != course_of(chain)) {
+    return fail(
+        Code::kConflict,
+        "VNI {} has had an inline path through other taps or functions, which a tap with an old disk would "
+        "still follow; take a new VNI",
+        chain.vni());
+  }
   const std::vector<const pb::ChainRecord*> former = state.chains_releasing(chain.vni());
   if (former.empty()) return {};
   const auto held =

@@ -16,7 +16,8 @@ constexpr char kGroup = 'g';
 constexpr char kNode = 'n';
 constexpr char kSettings = 's';
 constexpr char kTenant = 't';
-constexpr char kVni = 'v';  // Its value is a tenant's name.
+constexpr char kVni = 'v';     // Its value is a tenant's name.
+constexpr char kCourse = 'w';  // Of a VNI. Its value is from course_of().
 constexpr char kExpulsion =
     'x';  // Then 's' for a server, 'n' for a node or 'm' for its moves, before the name.
 
@@ -80,6 +81,9 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
       return settings_.ParseFromString(value);
     case kTenant:
       return tenants_[name].ParseFromString(value);
+    case kCourse:
+      vni_courses_[raft::read_ordered(name)] = value;
+      return true;
     case kVni:
       vni_owners_[raft::read_ordered(name)] = value;
       return true;
@@ -153,6 +157,8 @@ const pb::ChainRecord* ClusterState::chain_with_vni(uint32_t vni) const {
 }
 
 const std::string* ClusterState::owner_of_vni(uint32_t vni) const { return find_in(vni_owners_, vni); }
+
+const std::string* ClusterState::course_of_vni(uint32_t vni) const { return find_in(vni_courses_, vni); }
 
 std::vector<const pb::ChainRecord*> ClusterState::chains_releasing(uint32_t vni) const {
   std::vector<const pb::ChainRecord*> records;
@@ -307,6 +313,12 @@ void ClusterState::note_start(const std::string& tap, uint64_t life) {
 
 void ClusterState::give_vni(uint32_t vni, const std::string& tenant) {
   if (std::exchange(vni_owners_[vni], tenant) != tenant) unsaved_.put(key_of(kVni, vni), tenant);
+}
+
+void ClusterState::give_vni(const pb::Chain& chain) {
+  give_vni(chain.vni(), chain.tenant());
+  if (has_inline_tap(chain))
+    unsaved_.put(key_of(kCourse, chain.vni()), vni_courses_[chain.vni()] = course_of(chain));
 }
 
 void ClusterState::set_pulse(uint64_t pulse) {

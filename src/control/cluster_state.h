@@ -86,7 +86,8 @@ class ClusterState {
   const pb::ChainRecord* chain(const std::string& tenant, const std::string& name) const;
   const pb::ChainRecord* chain_with_vni(uint32_t vni) const;
   const pb::ControlResult* answer_to(uint64_t command) const;
-  const std::string* owner_of_vni(uint32_t vni) const;  // The tenant that has it, or ever had it.
+  const std::string* owner_of_vni(uint32_t vni) const;   // The tenant that has it, or ever had it.
+  const std::string* course_of_vni(uint32_t vni) const;  // That of the last inline chain which had it.
 
   std::vector<const pb::ChainRecord*> chains_releasing(uint32_t vni) const;
 
@@ -111,6 +112,7 @@ class ClusterState {
   // These take no revision, since no node hears of them.
   void note_start(const std::string& tap, uint64_t life);
   void give_vni(uint32_t vni, const std::string& tenant);
+  void give_vni(const pb::Chain& chain);
 
   // Takes no revision, since no node needs to hear of it.
   void set_pulse(uint64_t pulse);
@@ -141,6 +143,7 @@ class ClusterState {
   std::deque<pb::ChainRecord> chains_;
   std::map<ChainId, size_t> runs_;  // Where each run of consecutive ids begins in `chains_`.
   std::unordered_map<uint32_t, std::string> vni_owners_;
+  std::unordered_map<uint32_t, std::string> vni_courses_;
   std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
 
   std::map<uint64_t, ChainId> by_revision_;

@@ -1,8 +1,11 @@
 #include "control/path.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/point.h"
+#include "control/token.h"
 
 namespace cw::control {
 namespace {
@@ -53,6 +56,14 @@ bool has_inline_tap(const pb::Chain& chain) {
 }
 
 bool same_path(const pb::Chain& a, const pb::Chain& b) { return path_of(a) == path_of(b); }
+
+std::string course_of(const pb::Chain& chain) {
+  std::string course;
+  for (const pb::Tap* tap : taps_of(chain)) course += tap->node() + '\n';
+  for (const pb::Function& function : chain.functions())
+    course += fmt::format("{} {}\n", function.address(), fmt::join(function.instances(), " "));
+  return hash_token(course);
+}
 
 bool has_stopped(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();

@@ -25,6 +25,10 @@ bool has_inline_tap(const pb::Chain& chain);
 // Where an inline exit sends is past the path.
 bool same_path(const pb::Chain& a, const pb::Chain& b);
 
+// A digest of its taps' names, in order, and of its functions' addresses. A tap with a disk from an earlier
+// chain of the same course can lose packets, but cannot pass them to the wrong hop.
+std::string course_of(const pb::Chain& chain);
+
 // A removed chain closes in steps, so that it loses no packet, and delivers none that is not judged:
 //   1. Its tagger confirms that it admits no more.
 //   2. After `emptying_time` the chain is shut, and its inline taps take no more packets.

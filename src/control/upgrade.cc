@@ -47,7 +47,7 @@ void note_vni_owners(ClusterState& state) {
       for (const pb::ChainRecord::GivenUp& former : record.given_up()) {
         if (former.vni() != 0) state.give_vni(former.vni(), record.chain().tenant());
       }
-      state.give_vni(record.chain().vni(), record.chain().tenant());
+      state.give_vni(record.chain());
     }
   }
 }
@@ -92,10 +92,10 @@ bool awaits_upgrade(const ClusterState& state) {
 void migrate(Edit edit) {
   ClusterState& state = edit.state;
   state.leap_to(state.revision() + kRevisionsSkipped);
-  note_vni_owners(state);
   for (const pb::ChainRecord& record : state.chains()) {
     if (!record.retired()) end_rollout(edit, record);
   }
+  note_vni_owners(state);
   pb::ClusterSettings settings = state.settings();
   settings.set_edition(kEdition);
   state.put(std::move(settings));

@@ -54,7 +54,8 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
 
 TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
                      std::unique_ptr<kernel::Watcher> watcher, io::Descriptor wake)
-    : role_(options.role),
+    : runtime_(runtime),
+      role_(options.role),
       node_(options.node),
       next_hops_(runtime,
                  [this](const std::string& address, const io::Endpoint& endpoint) {
@@ -104,7 +105,8 @@ void TapServer::set_chain(const pb::Chain& settings) {
 }
 
 void TapServer::apply(const pb::Chain& settings) {
-  post([this, settings](TapPump& pump) {
+  post([this, settings, gone = std::exchange(gone_, {})](TapPump& pump) {
+    for (const ChainId id : gone) pump.remove_chain(id);
     // A hold and the tick that ends it must fit in max_delay together.
     const Nanos max_delay = settings.max_delay_us() * kMicrosecond;
     if (role_ == tap::Role::kTagger) pacer_.limit_ticks(max_delay / 2, max_delay / 5);
@@ -112,10 +114,18 @@ void TapServer::apply(const pb::Chain& settings) {
   });
 }
 
+// After a restore, the chain that is set next may take over the VNI. Both go in one job, or packets in
+// between would find no chain.
 void TapServer::remove_chain(ChainId id) {
   next_hops_.set(id, {});
   awaiting_names_.erase(id);
-  post([id](TapPump& pump) { pump.remove_chain(id); });
+  gone_.push_back(id);
+  runtime_.after(0, [this] {
+    if (gone_.empty()) return;
+    post([gone = std::exchange(gone_, {})](TapPump& pump) {
+      for (const ChainId id : gone) pump.remove_chain(id);
+    });
+  });
 }
 
 Result<std::string> TapServer::serve_pull(const std::string& request) {

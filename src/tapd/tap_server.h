@@ -69,12 +69,14 @@ class TapServer {
   void forward();
   void run_next_job();
 
+  Runtime& runtime_;
   const tap::Role role_;
   const std::string node_;
   std::vector<io::Endpoint> endpoints_;
   std::vector<int> fds_;
   NextHops next_hops_;
   std::map<ChainId, pb::Chain> awaiting_names_;
+  std::vector<ChainId> gone_;  // Removed, but not yet posted.
   TapServerStats served_;
 
   // The data thread lets go of these only while it sleeps for want of packets.

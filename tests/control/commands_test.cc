@@ -309,6 +309,22 @@ TEST_F(Commands, N915_AVniNeverGoesToAnotherTenant) {
   EXPECT_EQ(run(apply({chain("a", 1), chain("b", 2)})).added(), 2);
 }
 
+TEST_F(Commands, N1390_AVniIsReusedInlineOnlyThroughTheSameTapsAndFunctions) {
+  remove_web();
+  retire_web();
+  raft::MemoryStore store;
+  ClusterState loaded;
+  ASSERT_NO_FATAL_FAILURE(save_and_load(state_, store, loaded));
+  state_ = std::move(loaded);
+  pb::ChainSpec other_witness = chain("new", 1);
+  other_witness.mutable_functions(0)->set_witness("w2");
+  pb::ChainSpec other_function = chain("new", 1);
+  other_function.mutable_functions(0)->set_address("c:2");
+  for (const pb::ChainSpec& spec : {other_witness, other_function})
+    EXPECT_THAT(run(apply({spec})).error(), HasSubstr("take a new VNI"));
+  EXPECT_EQ(run(apply({chain("new", 1)})).added(), 1);
+}
+
 TEST_F(Commands, G16_NoTwoChainsHaveTheSameFramesAtATap) {
   const auto at = [](const std::string& name, uint32_t vni, const std::string& point) {
     pb::ChainSpec spec = watched(name, vni);

@@ -267,11 +267,9 @@ TEST_F(Changeovers, ARestoreUndoesNoChangeOfAChainAtItsTaps) {
 
 TEST_F(Changeovers, NorTheRenewalOfAChainOnItsOwnVni) {
   remove("chain-0");
-  pb::ChainSpec again = chain_spec(0, 0);
-  again.mutable_functions(0)->set_witness("witness-1");
-  ASSERT_TRUE(apply(again));
+  ASSERT_TRUE(apply(chain_spec(0, 0)));
   restore();
-  EXPECT_TRUE(held("tagger-0", 3) && held("witness-1", 3) && held("exit-0", 3));
+  EXPECT_TRUE(held("tagger-0", 3) && held("witness-0", 3) && held("exit-0", 3));
   EXPECT_FALSE(held("tagger-0", 1) || held("witness-0", 1) || held("exit-0", 1));
 }
 

@@ -21,7 +21,7 @@ class Path : public testing::Test {
   }
 
   bool another_chain_gets_the_vni() {
-    pb::ChainSpec spec = chain_spec(7, 1);
+    pb::ChainSpec spec = watched(chain_spec(7, 1));
     spec.set_vni(chain_spec(0, 0).vni());
     return static_cast<bool>(fleet_.apply(spec));
   }
@@ -81,7 +81,7 @@ TEST_F(Path, ARemovedChainsVniIsFreeOnlyOnceEveryTapHasHeardOrIsGone) {
   fleet_.world().run_for(30 * kSecond);
   ASSERT_TRUE(record().retired());
   EXPECT_FALSE(another_chain_gets_the_vni());
-  EXPECT_FALSE(fleet_.apply(chain_spec(0, 1)));
+  EXPECT_FALSE(fleet_.apply(chain_spec(0, 0)));
   pb::ControlCommand command;
   command.set_expel_node("witness-0");
   fleet_.must(command);

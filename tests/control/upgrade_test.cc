@@ -29,7 +29,7 @@ class Upgrade : public testing::Test {
       rewrite(state, name);
       raft::Batch changes = saved.new_changes();
       state.flush(changes);
-      changes.erase_range("v", "w");
+      changes.erase_range("v", "x");
       ASSERT_TRUE(process.disk().write(changes) && process.disk().sync());
     }
     for (const std::string& name : fleet_.ledgers()) fleet_.process(name).start();

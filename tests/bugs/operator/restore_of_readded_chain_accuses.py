@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A slow function (1.5 s) is inserted after a backup, by removing the chain and adding it again.
+"""A slow function (1.5 s) is inserted after a backup, by removing the chain and adding it on a new VNI.
 The backup is restored under traffic. Nobody tampers. No packet may be lost once the taps have restarted, or
 go round the function, and none may be accused when the operator has added the chain again. With --control nothing is
 restored.
@@ -51,14 +51,14 @@ def scene(f):
     seen = collections.Counter()
     add_function(f, 1, 0, collections.Counter())
     add_function(f, 2, 1.5, seen)
-    f.chains = path(1)
+    f.chains, later = path(1), path(1, 2).replace("vni = 100", "vni = 101")
     f.boot()
     f.operator("backup", "monday.cwb")
     f.operator("chain", "remove", "web")
     time.sleep(15)
-    apply(f, path(1, 2))
+    apply(f, later)
     time.sleep(1)
-    f.traffic(rate=300, seconds=120)
+    f.traffic(vnis=[101], rate=300, seconds=120)
     time.sleep(6)
     assert f.arrived > 1000
     if not CONTROL:
@@ -70,7 +70,7 @@ def scene(f):
     lost = f.lost(3) - before
     if not CONTROL:
         f.operator("chain", "remove", "web")
-        assert wait(lambda: apply(f, path(1, 2)), 60, 1)
+        assert wait(lambda: apply(f, later), 60, 1)
     assert f.healthy() and wait(lambda: any(v["verdict"] == "clean" for v in f.verdicts()), 20)
     time.sleep(5)
     found = collections.Counter()

@@ -13,7 +13,7 @@ import os
 import sys
 import threading
 
-from fleet import CONTROL, FRONT, NEW, main
+from fleet import CONTROL, FRONT, NEW, main, wait
 
 
 def scene(f):
@@ -48,7 +48,7 @@ def scene(f):
             pass
 
     threading.Thread(target=http.server.HTTPServer((FRONT, 7602), Listener).serve_forever, daemon=True).start()
-    f.operator("status")
+    assert wait(lambda: f.operator("status", check=False).returncode == 0, 30)
     assert CONTROL or heard
     told = f"Bearer {(f.setup / 'operator.token').read_text().strip()}" in heard
     return told, f"the expelled gateway's address was sent the operator's token: {told}"
