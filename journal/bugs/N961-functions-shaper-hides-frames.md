@@ -1,6 +1,6 @@
 # N961: a container's own shaper can hide its frames from an `rx` point
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -9,8 +9,6 @@ Fed by a tc filter, the shaper did no harm until the filter was removed. The 92 
 
 **Cause.** That of [N963](N963-link-injects-past-a-point.md) at `rx`: a frame that leaves `ifb` and meets no tc action skips every filter at the other end of the veth pair. The witness never learns that it missed one.
 
-**Fix.** None. N963 has what was tried. An excuse from the interface's counter would be worse here than a doubt is there: a function could earn one at will, and alter as many packets without a finding.
+**Fix.** [The audit](../auditing-points.md) makes that time `tap_blind`, so the function is not accused. No hook sees such a frame, so the evidence cannot show more.
 
-Feed such a shaper with tc's `mirred`, and keep the filter until the shaper is empty.
-
-**Test.** `tests/bugs/kernel/functions_shaper_hides_frames.py --nft`, which is expected to fail, and is skipped on a kernel that clears the flag.
+**Test.** `tests/bugs/kernel/functions_shaper_hides_frames.py --nft`, which is skipped on a kernel that clears the flag, and `AuditTest.AFrameThatLeftAnIfbDeviceIsLoggedOrNoticed`.

@@ -92,18 +92,18 @@ Status add_bucket(int device, uint32_t limit) {
         plug_time(size) / kByteTime >> shape.size_log;
 
   const tc_tbf_qopt bucket{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = kSecond / kByteTime}};
-  const Status added = Netlink(RTM_NEWQDISC, kNew,
-                               tcmsg{.tcm_ifindex = device, .tcm_handle = kBucket, .tcm_parent = TC_H_ROOT})
-                           .add(TCA_KIND, "tbf")
-                           .open(TCA_OPTIONS)
-                           .add_value(TCA_TBF_PARMS, bucket)
-                           .add_value(TCA_TBF_BURST, kBucketTime / kByteTime)
-                           .close()
-                           .open(TCA_STAB)
-                           .add_value(TCA_STAB_BASE, shape)
-                           .add(TCA_STAB_DATA, table.data(), table.size() * sizeof table[0])
-                           .close()
-                           .send("give the tagger's queue a tbf qdisc");
+  Status added = Netlink(RTM_NEWQDISC, kNew,
+                         tcmsg{.tcm_ifindex = device, .tcm_handle = kBucket, .tcm_parent = TC_H_ROOT})
+                     .add(TCA_KIND, "tbf")
+                     .open(TCA_OPTIONS)
+                     .add_value(TCA_TBF_PARMS, bucket)
+                     .add_value(TCA_TBF_BURST, kBucketTime / kByteTime)
+                     .close()
+                     .open(TCA_STAB)
+                     .add_value(TCA_STAB_BASE, shape)
+                     .add(TCA_STAB_DATA, table.data(), table.size() * sizeof table[0])
+                     .close()
+                     .send("give the tagger's queue a tbf qdisc");
   if (!added) return added;
   return Netlink(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
                  tcmsg{.tcm_ifindex = device, .tcm_parent = TC_H_MAKE(kBucket, 1)})

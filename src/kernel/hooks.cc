@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <system_error>
 
-#include "kernel/programs/layout.h"
+#include "kernel/kernel_fields.h"
 #include "kernel/shapers.h"
 #include "os/clock.h"
 
@@ -18,8 +18,6 @@ namespace cw::kernel {
 namespace {
 
 using Direction = Point::Direction;
-
-constexpr uint8_t kYes = 1;
 
 // A busy shaper may never be empty.
 constexpr Nanos kLongestQueue = 10 * kSecond;
@@ -64,7 +62,11 @@ Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, Owner owner, 
   const sockaddr_nl groups{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
   if (changes.get() < 0 || bind(changes.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) < 0)
     return fail(Code::kIo, "cannot hear of changes to interfaces: {}", cause(errno));
-  return std::unique_ptr<Hooks>(new Hooks(program, std::move(owner), std::move(on_hook), std::move(changes)));
+  const Result<ShapedBit> shaped_bit = find_shaped_bit();
+  if (!shaped_bit) return shaped_bit.error();
+  std::unique_ptr<Hooks> hooks(new Hooks(program, std::move(owner), std::move(on_hook), std::move(changes)));
+  hooks->shaped_bit_ = *shaped_bit;
+  return hooks;
 }
 
 Hooks::Hooks(Program program, Owner owner, OnHook on_hook, io::Descriptor changes)
@@ -135,7 +137,10 @@ std::vector<Hooks::Hook> Hooks::mend() {
     const bool concerned =
         news.concerns(state.index) || (state.has_former && !news.interfaces.empty()) ||
         std::ranges::any_of(state.shapers, [&](int shaper) { return news.concerns(shaper); });
-    if ((concerned && set_shapers(state, find_shapers(state))) || !state.leaving.empty()) off.push_back(hook);
+    if ((concerned && set_shapers(state, find_shapers(state))) || !state.leaving.empty()) {
+      off.push_back(hook);
+      auditor_->begin(state.index, hook.direction, state.shapers);
+    }
     forget_empty_shapers(state);
     awaits_shaper_ |= !state.leaving.empty();
   }
@@ -184,9 +189,11 @@ void Hooks::attach(const Hook& hook, State& state) const {
     state.interface =
         fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact", hook.interface);
   }
+  if (state.interface) auditor_->begin(state.index, hook.direction, state.shapers);
 }
 
 void Hooks::detach(const Hook& hook, State& state) const {
+  auditor_->end(state.index, hook.direction);
   owner_.filter(state.index, hook.direction).detach();
   set_shapers(state, {});
   state.leaving.clear();
@@ -236,7 +243,7 @@ bool Hooks::set_shapers(State& state, const std::set<int>& shapers) const {
   }
   for (const int shaper : shapers) {
     const ShaperKey key{static_cast<__u32>(state.index), static_cast<__u32>(shaper)};
-    bpf_map_update_elem(map, &key, &kYes, BPF_ANY);
+    bpf_map_update_elem(map, &key, &shaped_bit_, BPF_ANY);
   }
   return true;
 }

@@ -6,6 +6,7 @@
 
 #include "base/point.h"
 #include "base/time.h"
+#include "kernel/auditor.h"
 #include "kernel/program.h"
 #include "kernel/tc_filter.h"
 #include "os/udp.h"
@@ -56,6 +57,9 @@ class Hooks {
   std::vector<Hook> mend();
   bool awaits_shaper() const { return awaits_shaper_; }  // Then mend() has work even without news.
 
+  // Of the hooks that are attached. One that mend() returns starts with a clean account.
+  Auditor::News take_audit() { return auditor_->take_news(); }
+
  private:
   struct State {
     size_t users = 0;
@@ -93,7 +97,9 @@ class Hooks {
   Owner owner_;
   OnHook on_hook_;
   io::Descriptor changes_;
+  std::unique_ptr<Auditor> auditor_ = std::make_unique<Auditor>(program_);
   std::map<Hook, State> hooks_;
+  ShapedBit shaped_bit_ = 0;
   bool awaits_shaper_ = false;
 };
 

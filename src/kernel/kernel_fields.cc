@@ -11,11 +11,11 @@ namespace {
 
 constexpr uint32_t kDeviceAlignment = 32;  // NETDEV_ALIGN
 
-// It looks into members that have no name.
+// In bits. It looks into members that have no name.
 std::optional<uint32_t> offset_in(const btf* types, const btf_type* structure, std::string_view name) {
   for (uint32_t index = 0; btf_is_composite(structure) && index < btf_vlen(structure); ++index) {
     const btf_member& member = btf_members(structure)[index];
-    const uint32_t offset = btf_member_bit_offset(structure, index) / 8;
+    const uint32_t offset = btf_member_bit_offset(structure, index);
     if (btf__name_by_offset(types, member.name_off) == name) return offset;
     if (member.name_off != 0) continue;
     if (const auto inner = offset_in(types, btf__type_by_id(types, member.type), name))
@@ -24,21 +24,39 @@ std::optional<uint32_t> offset_in(const btf* types, const btf_type* structure, s
   return std::nullopt;
 }
 
+using Types = std::unique_ptr<btf, decltype(&btf__free)>;
+
+Result<Types> read_types() {
+  constexpr const char* kPath = "/sys/kernel/btf/vmlinux";
+  Types types(btf__parse_raw(kPath), btf__free);
+  if (!types) return fail(Code::kIo, "cannot read {}: {}", kPath, std::system_category().message(errno));
+  return types;
+}
+
+// One with no members, if there is none.
+const btf_type* structure_in(const btf* types, const char* name) {
+  return btf__type_by_id(types, std::max(0, btf__find_by_name_kind(types, name, BTF_KIND_STRUCT)));
+}
+
 }  // namespace
 
+Result<ShapedBit> find_shaped_bit() {
+  const Result<Types> types = read_types();
+  if (!types) return types.error();
+  if (const auto bit = offset_in(types->get(), structure_in(types->get(), "sk_buff"), "tc_skip_classify"))
+    return *bit;
+  return fail(Code::kIo, "this kernel has no field tc_skip_classify");
+}
+
 Result<KernelFields> find_kernel_fields() {
-  constexpr const char* kPath = "/sys/kernel/btf/vmlinux";
-  const std::unique_ptr<btf, decltype(&btf__free)> types(btf__parse_raw(kPath), btf__free);
-  if (!types) return fail(Code::kIo, "cannot read {}: {}", kPath, std::system_category().message(errno));
-  const auto structure = [&](const char* name) {
-    return btf__type_by_id(types.get(),
-                           std::max(0, btf__find_by_name_kind(types.get(), name, BTF_KIND_STRUCT)));
-  };
+  const Result<Types> types = read_types();
+  if (!types) return types.error();
+  const auto structure = [&](const char* name) { return structure_in(types->get(), name); };
   const btf_type* frame = structure("sk_buff");
   const btf_type* device = structure("net_device");
   const btf_type* queue = structure("netdev_rx_queue");
   const auto optional = [&](const btf_type* in, const char* name) {
-    return offset_in(types.get(), in, name).value_or(0);
+    return offset_in(types->get(), in, name).value_or(0) / 8;
   };
   const char* missing = nullptr;
   const auto needed = [&](const btf_type* in, const char* name) {

@@ -69,14 +69,14 @@ std::set<int> shapers_of(int interface) {
   return devices;
 }
 
-bool has_queue(int interface) {
-  bool any = false;
+uint64_t queue_length(int interface) {
+  uint64_t frames = 0;
   list(RTM_GETQDISC, {.tcm_ifindex = interface}, [&](const tcmsg& place, Bytes discipline) {
     const Bytes counts = value_in(discipline, TCA_STATS);
-    any |= place.tcm_ifindex == interface && counts.size() >= sizeof(tc_stats) &&
-           load<tc_stats>(counts.data()).qlen != 0;
+    if (place.tcm_ifindex == interface && place.tcm_parent == TC_H_ROOT && counts.size() >= sizeof(tc_stats))
+      frames = load<tc_stats>(counts.data()).qlen;
   });
-  return any;
+  return frames;
 }
 
 }  // namespace cw::kernel

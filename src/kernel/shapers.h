@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <set>
 
 namespace cw::kernel {
@@ -10,7 +11,8 @@ bool is_ifb(int interface);
 // each frame back to the interface, whose filters then all run again.
 std::set<int> shapers_of(int interface);
 
-// Whether a frame waits in one of the interface's queueing disciplines.
-bool has_queue(int interface);
+// The frames that wait in the interface's queueing disciplines.
+uint64_t queue_length(int interface);
+inline bool has_queue(int interface) { return queue_length(interface) != 0; }
 
 }  // namespace cw::kernel

@@ -19,6 +19,11 @@ constexpr size_t kWakeBytes = 1 << 20;
 // The kernel tells of a change just after making it.
 constexpr Nanos kNewsLag = 10 * kMillisecond;
 
+constexpr uint16_t kGenevePort = 6081;
+
+// Long enough for a health check to see a single bypass.
+constexpr Nanos kBypassIsTrouble = 30 * kSecond;
+
 // At one tx hook, a witness sees what the tagger has let go.
 Hooks::Owner owner_of(const WatcherOptions& options) {
   const uint16_t priority = options.role == tap::Role::kTagger    ? 1
@@ -163,6 +168,7 @@ void Watcher::remove_side(SideId id) {
   if (gates() != nullptr) gates()->remove_chain(id.first);
   sides_.erase(found);
   unwatched_.erase(id);
+  bypassed_.erase(id);
 }
 
 void Watcher::claim(const Spot& spot, SideId id) {
@@ -199,6 +205,9 @@ void Watcher::settle_around(const Spot& spot, Nanos since) {
 Result<Watcher::SideId> Watcher::choose_holder(const Spot& spot) const {
   if (const Result<int>& interface = loaded_->hooks->attached(spot.hook); !interface)
     return interface.error();
+  if (spot.port == kGenevePort)
+    return fail(Code::kInvalid, "port {} is Geneve's, and a point reads only VXLAN; name the Geneve device",
+                spot.port);
   std::vector<SideId> rivals;
   for (const Spot& each : overlapping(spot))
     std::ranges::copy(claims_.at(each).sides, std::back_inserter(rivals));
@@ -284,6 +293,28 @@ void Watcher::hear_changes() {
   }
 }
 
+void Watcher::hear_audit() {
+  const Auditor::News news = loaded_->hooks->take_audit();
+  const Nanos now = io::monotonic_now();
+  audited_through_ = news.through;
+  std::erase_if(bypassed_, [now](const auto& each) { return each.second.first < now; });
+  for (const Auditor::Bypass& bypass : news.bypasses) {
+    for (const auto& [spot, claims] : claims_) {
+      if (!claims.key || std::cmp_not_equal(claims.key->interface, bypass.interface) ||
+          spot.hook.direction != bypass.direction)
+        continue;
+      const SideId id = *claims.holder;
+      const Error why =
+          fail(Code::kIo, "frames get past its program at {}, as by tcx, XDP or an earlier filter",
+               format_point({spot.hook.interface, spot.hook.direction}));
+      if (bypassed_.insert_or_assign(id, std::pair(now + kBypassIsTrouble, why)).second)
+        note_unwatched(id, bypass.since, why);
+      Nanos& since = unwatched_.try_emplace(id, bypass.since).first->second;
+      since = std::min(since, bypass.since);
+    }
+  }
+}
+
 void Watcher::tell_unwatched(Sink& sink) {
   for (auto each = unwatched_.begin(); each != unwatched_.end();) {
     const auto [chain, side] = each->first;
@@ -300,6 +331,7 @@ bool Watcher::drain(Sink& sink) {
   }
   if (loaded_) {
     hear_changes();
+    hear_audit();
   } else if (!sides_.empty()) {
     heard_at_ = io::monotonic_now();
   }
@@ -322,6 +354,10 @@ WatcherStats Watcher::stats() const {
     const Status watched = check(id);
     if (watched || sides_.at(id).removed || stats.unwatched++ > 0) continue;
     stats.trouble = "a chain is not watched: " + watched.error().message;
+  }
+  for (const auto& [id, trouble] : bypassed_) {
+    if (!check(id) || sides_.at(id).removed || stats.unwatched++ > 0) continue;
+    stats.trouble = "a chain is not watched: " + trouble.second.message;
   }
   return stats;
 }

@@ -42,6 +42,9 @@ class Watcher {
   bool drain(Sink& sink);
   Nanos through() const;  // kForever while it watches no chain.
 
+  // No later than through(), and only as far as it is shown that no frame got past the program untold.
+  Nanos audited_through() const { return std::min(through(), audited_through_); }
+
   // Drain by then too. A change to an interface has no date, and so excuses all the time since the last
   // drain.
   Nanos next_drain() const { return loaded_ && !sides_.empty() ? heard_at_ + kLongestDeaf : kForever; }
@@ -108,6 +111,7 @@ class Watcher {
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes();
+  void hear_audit();
   void tell_unwatched(Sink& sink);
 
   WatcherOptions options_;
@@ -118,8 +122,10 @@ class Watcher {
   std::map<ChainId, pb::Chain> awaiting_load_;
   std::map<SideId, WatchedSide> sides_;
   std::map<Spot, Claims> claims_;
-  std::map<SideId, Nanos> unwatched_;  // Since when that is still to be told.
-  Nanos heard_at_ = kLongAgo;          // It knows of all changes to interfaces before this.
+  std::map<SideId, Nanos> unwatched_;                   // Since when that is still to be told.
+  std::map<SideId, std::pair<Nanos, Error>> bypassed_;  // Until when that is trouble.
+  Nanos audited_through_ = kForever;
+  Nanos heard_at_ = kLongAgo;  // It knows of all changes to interfaces before this.
 };
 
 }  // namespace cw::kernel

@@ -320,7 +320,7 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
     if (port.queues == nullptr) continue;
     for (const io::UdpSocket::Overflow& starved : port.queues->take_starved()) report(port.side, starved);
   }
-  Nanos through = watcher_ != nullptr ? watcher_->through() : kForever;
+  Nanos through = watcher_ != nullptr ? watcher_->audited_through() : kForever;
   for (const io::UdpPort& socket : sockets_) through = std::min(through, socket.through());
   watch_for_sleep();
   Result<tap::PullAnswer> answer = tap_->pull(pull, io::monotonic_now(), through, turn_if_due);

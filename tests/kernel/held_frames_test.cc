@@ -481,13 +481,7 @@ TEST_P(SentGatesTest, NothingIsHeldBehindAnEarlierFilter) {
 }
 
 TEST_P(SentGatesTest, NothingIsHeldBehindATcxProgram) {
-  constexpr auto kTcxEgress = static_cast<bpf_attach_type>(47);
-  const std::array<bpf_insn, 2> steps{
-      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
-  const io::Descriptor program(
-      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "other", "", steps.data(), steps.size(), nullptr));
-  if (bpf_prog_attach(program.get(), if_nametoindex("a"), kTcxEgress, 0) != 0)
-    GTEST_SKIP() << "it needs Linux 6.6";
+  if (!add_tcx_at_tx("a", TC_ACT_UNSPEC)) GTEST_SKIP() << "it needs Linux 6.6";
   start({{1, kShut}});
   expect_unheld("runs before");
 }
@@ -581,7 +575,7 @@ TEST_P(KeyedTunnelGatesTest, AHeldFrameKeepsItsTunnelsKey) {
       "ip link set dev d up && tc qdisc add dev c clsact");
   add_first_filter("c", Point::Direction::kTx,
                    {{BPF_ALU64 | BPF_MOV | BPF_X, 2, 10, 0, 0},
-                    {BPF_ALU64 | BPF_ADD | BPF_K, 2, 0, 0, -32},
+                    {BPF_ALU64 | BPF_ADD, 2, 0, 0, -32},
                     {BPF_ALU64 | BPF_MOV | BPF_K, 3, 0, 0, offsetof(bpf_tunnel_key, tunnel_label)},
                     {BPF_ALU64 | BPF_MOV | BPF_K, 4, 0, 0, 0},
                     {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_skb_get_tunnel_key},

@@ -27,6 +27,18 @@ inline void add_first_filter(const char* interface, Point::Direction direction,
   ASSERT_TRUE((TcFilter{static_cast<int>(if_nametoindex(interface)), direction, 4, 1}.attach(program.get())));
 }
 
+// The same with a program that only returns `verdict`, by tcx. False before Linux 6.6.
+inline bool add_tcx_at_tx(const char* interface, int verdict) {
+  constexpr int kTcxEgress = 47;
+  const std::array<bpf_insn, 2> steps{
+      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, verdict}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
+  const io::Descriptor program(
+      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "other", "", steps.data(), steps.size(), nullptr));
+  // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): Debian 12's header lacks it.
+  const auto hook = static_cast<bpf_attach_type>(kTcxEgress);
+  return bpf_prog_attach(program.get(), if_nametoindex(interface), hook, 0) == 0;
+}
+
 // For tests that attach programs, in a network namespace of their own. A derived SetUp() must return if
 // IsSkipped().
 class InOwnNetwork : public testing::Test {

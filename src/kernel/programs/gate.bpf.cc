@@ -3,12 +3,10 @@
 //
 // The steps are global functions, which the kernel checks once each. Inlined, they are too long for
 // Linux 6.18. Their arguments are plain structures with no padding, since Linux refuses others.
+#include "count.h"
 #include "hub.h"
 
 using namespace cw::kernel;
-
-// Linux lets only such programs read its memory. See LICENSE.md.
-extern "C" CW_SECTION("license") const char kLicense[] = "Dual BSD/GPL";
 
 // What the first filter of an rx hook leaves for the last.
 struct PassageMap {
@@ -122,15 +120,19 @@ static CW_INLINE void tag(__sk_buff* frame, bool sent, Tour& tour) {
 
 // A held frame comes back to the start of a tx hook, so the first filter there holds it.
 extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) {
-  if (has_returned(frame)) return TC_ACT_UNSPEC;
-  Tour tour{};
-  tag(frame, true, tour);
-  if (tour.passage.time == 0 || admit(frame, &tour.passage) == 0) return TC_ACT_UNSPEC;
-  return send_to(device_of(frame->cb[1] & 0xffff));
+  if (!has_returned(frame)) {
+    Tour tour{};
+    tag(frame, true, tour);
+    if (tour.passage.time != 0 && admit(frame, &tour.passage) != 0)
+      return send_to(device_of(frame->cb[1] & 0xffff));
+  }
+  count_frame(frame, true);
+  return TC_ACT_UNSPEC;
 }
 
 // It comes back behind the end of an rx hook, so only the last filter there may hold it.
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) {
+  count_frame(frame, false);
   Tour tour{};
   tag(frame, false, tour);
   Passage* kept = look_up<Passage>(&passages, __u32{0});

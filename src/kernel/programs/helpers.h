@@ -11,6 +11,9 @@
 // A property of a map, as libbpf reads it from the map's type.
 #define CW_MAP_NUMBER(name, value) int(*name)[value]  // NOLINT(bugprone-macro-parentheses)
 
+// Linux lets only such programs read its memory. See LICENSE.md.
+extern "C" CW_SECTION("license") const char kLicense[] = "Dual BSD/GPL";
+
 namespace cw::kernel {
 
 template <typename Result = long, typename... Arguments>
@@ -27,6 +30,14 @@ CW_INLINE Value* look_up(void* map, const Key& key) {
 template <typename Value>
 CW_INLINE Value current(const Value& value) {
   return *static_cast<const volatile Value*>(&value);
+}
+
+// From the kernel's memory. 0 if nothing is there.
+template <typename Value>
+CW_INLINE Value read(__u64 address) {
+  Value value = 0;
+  if (address != 0) call(BPF_FUNC_probe_read_kernel, &value, sizeof value, address);
+  return value;
 }
 
 // False if the frame ends before that.

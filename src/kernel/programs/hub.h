@@ -11,7 +11,6 @@ namespace cw::kernel {
 struct Returning {
   __u64 address;
   __u64 fingerprint;
-  __u64 seed;  // Only to make a plain number of an address.
 };
 
 }  // namespace cw::kernel
@@ -69,7 +68,7 @@ CW_INLINE void take_tag_out(__sk_buff* frame) {
 CW_INLINE int return_sent(__sk_buff* frame, const Label& label) {
   if (label.kind == Label::kSentTagged) take_tag_out(frame);
   if (Returning* next = look_up<Returning>(&returning, __u32{0}))
-    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame), 0};
+    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame)};
   for (int word = 0; word < 4; ++word) frame->cb[word] = kPass[word];
   frame->cb[4] = label.interface;
   return call(BPF_FUNC_redirect, label.interface, 0);
@@ -121,11 +120,8 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
 // Its programs run even while it is down, but a mirred action would drop what it sends there.
 CW_INLINE bool is_hub_up(__sk_buff* seed, const HoldState& state) {
   constexpr __u32 kUp = 1;  // IFF_UP
-  Returning* own = look_up<Returning>(&returning, __u32{0});
-  if (own == nullptr) return false;
-  own->seed = reinterpret_cast<__u64>(seed);
-  return (field<__u32>(field(current(own->seed), state.fields.frame_device), state.fields.device_flags) &
-          kUp) != 0;
+  const __u64 hub = field(address_of(seed), state.fields.frame_device);
+  return (field<__u32>(hub, state.fields.device_flags) & kUp) != 0;
 }
 
 // At the hub's tx hook. What it passes on goes to the filters that lead to the rx queues.

@@ -47,6 +47,20 @@ struct ShaperKey {
   __u32 shaper = 0;
 };
 
+// The number of the bit in the kernel's frame that a shaper sets, and the next tc action clears.
+using ShapedBit = __u32;
+
+// What has passed one hook's program, as a link's counter would have it: if the link keeps ordinary merged
+// frames whole, and at most.
+struct HookCounts {
+  __u64 whole = 0;
+  __u64 cut = 0;
+};
+
+__attribute__((always_inline)) constexpr __u32 hook_key(__u32 interface, bool sent) {
+  return interface << 1 | (sent ? 1 : 0);
+}
+
 // The counts of a slot are never reset.
 struct SlotCounts {
   // Wire packets that passed and are in no record. Each is in one of these.

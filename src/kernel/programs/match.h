@@ -17,7 +17,7 @@ struct ShapersMap {
   CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
   CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
   CW_MAP_NUMBER(key_size, sizeof(cw::kernel::ShaperKey));
-  CW_MAP_NUMBER(value_size, 1);
+  CW_MAP_NUMBER(value_size, sizeof(cw::kernel::ShapedBit));
 };
 
 PointsMap points CW_SECTION(".maps");
@@ -136,8 +136,11 @@ extern "C" __attribute__((noinline)) int is_train(__sk_buff* frame, __u32 datagr
   return cut == nullptr || cut->first_size <= datagrams_at + frame->gso_size ? 1 : 0;
 }
 
+// A frame that a shared shaper gave back to a device above this one has met that device's action since.
 CW_INLINE bool was_seen_before(__sk_buff* frame, bool sent) {
-  return sent && look_up<__u8>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex}) != nullptr;
+  const auto* bit =
+      sent ? look_up<ShapedBit>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex}) : nullptr;
+  return bit != nullptr && (read<__u8>(address_of(frame) + *bit / 8) >> *bit % 8 & 1) != 0;
 }
 
 // Returns the frame's match, unless it is a train. That sets `walk.step`, and needs next_match().

@@ -21,14 +21,6 @@ PrecededMap preceded CW_SECTION(".maps");
 
 namespace cw::kernel {
 
-// 0 if nothing is there.
-template <typename Value>
-CW_INLINE Value read(__u64 address) {
-  Value value = 0;
-  if (address != 0) call(BPF_FUNC_probe_read_kernel, &value, sizeof value, address);
-  return value;
-}
-
 template <typename Value = __u64>
 CW_INLINE Value field(__u64 structure, __u32 offset) {
   return structure != 0 && offset != 0 ? read<Value>(structure + offset) : 0;
@@ -47,10 +39,10 @@ struct Survey {
 // Linux 6.4 it counts as redirected, and so skips the next generic XDP program. A veth's private data begins
 // with its peer. `address` is the frame's.
 CW_INLINE Obstacle survey_sent(__sk_buff* frame, const KernelFields& at, __u64 address) {
+  const __u32 interface = frame->ifindex;
   constexpr __u64 kVeth = 0x68746576;  // With its terminating 0, these are five bytes.
   const __u64 device = field(address, at.frame_device);
-  if (read<__u64>(field(device, at.device_tcx)) != 0 ||
-      look_up<__u8>(&preceded, __u32{frame->ifindex}) != nullptr)
+  if (read<__u64>(field(device, at.device_tcx)) != 0 || look_up<__u8>(&preceded, interface) != nullptr)
     return Obstacle::kPreceded;
   const __u64 kind = field(field(device, at.device_type), at.type_name);
   if ((read<__u64>(kind) & 0xffffffffff) != kVeth) return Obstacle::kNone;

@@ -16,6 +16,7 @@ struct Sampling {
   __u32 first_size;
   __u64 flags;  // For its Records.
   Sample sample;
+  __u64 address;  // For address_of().
 };
 
 }  // namespace cw::kernel
@@ -32,6 +33,14 @@ SamplingMap sampling CW_SECTION(".maps");
 namespace cw::kernel {
 
 CW_INLINE Sampling* last_sampling() { return look_up<Sampling>(&sampling, __u32{0}); }
+
+// As a plain number. The kernel lets a program add to it only once it has lost track of what it is.
+CW_INLINE __u64 address_of(__sk_buff* frame) {
+  Sampling* state = last_sampling();
+  if (state == nullptr) return 0;
+  state->address = reinterpret_cast<__u64>(frame);
+  return current(state->address);
+}
 
 // The devices' filter. It lets nothing through.
 extern "C" CW_SECTION("socket") int on_piece(__sk_buff* piece) {

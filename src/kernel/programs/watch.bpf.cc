@@ -1,5 +1,5 @@
 // A witness's or an exit's program. Every frame goes on to the interface's next filter.
-#include "copy.h"
+#include "count.h"
 
 using namespace cw::kernel;
 
@@ -22,6 +22,7 @@ static long watch_datagram([[maybe_unused]] __u32 index, Tour* tour) {
 }
 
 static CW_INLINE int watch(__sk_buff* frame, bool sent) {
+  count_frame(frame, sent);
   Tour tour{};
   const Match whole = begin_walk(frame, sent, tour.walk);
   copy_if_matched(tour, whole);

@@ -5,7 +5,7 @@ arrives, so there may be no finding.
 With --control the filter is tc's, and stays.
 """
 
-# Open: N961 --nft
+# Fixed: N961 --nft
 
 import sys
 import time

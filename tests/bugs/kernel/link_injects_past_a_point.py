@@ -5,8 +5,8 @@ With --bypass the exit is at `tx`, and a switch in user space sends there with P
 With --control they are sent plainly.
 """
 
-# Open: N963
-# Open: N963 --bypass
+# Fixed: N963
+# Fixed: N963 --bypass
 
 import datetime
 import socket
@@ -38,10 +38,14 @@ def time_of(text):
     return datetime.datetime.fromisoformat(text).timestamp()
 
 
-def admits_blindness(verdict, began, ended):
-    """A tap's chance trouble at some other time does not tell of the injection."""
-    return verdict.get("contents") == "unknown" and (
-        time_of(verdict["first_time"]) <= began + 0.2 and time_of(verdict["last_time"]) >= ended - 0.2
+def admits_blindness(verdicts, began, ended):
+    """The blocks of that whole time must. A tap's chance trouble at some other time does not tell of the injection."""
+    during = [each for each in verdicts if time_of(each["first_time"]) <= ended and time_of(each["last_time"]) >= began]
+    return (
+        bool(during)
+        and all(each.get("contents") == "unknown" for each in during)
+        and min(time_of(each["first_time"]) for each in during) <= began + 0.2
+        and max(time_of(each["last_time"]) for each in during) >= ended - 0.2
     )
 
 
@@ -71,7 +75,7 @@ def test():
     assert verdicts, "no verdicts"
     found = findings(verdicts)
     told = any(each.startswith("inject") for each in found)
-    told |= any(admits_blindness(each, began, ended) for each in verdicts)
+    told |= admits_blindness(verdicts, began, ended)
     return not told, f"the server got 50 forged; verdicts {tally(verdicts)}, findings {found}"
 
 

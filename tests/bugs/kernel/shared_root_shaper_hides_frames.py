@@ -1,11 +1,11 @@
 """One ifb device caps what two interfaces send, through `mirred` filters under their root qdiscs. One is a bridge,
 and has UDP shaped. The other is its port, the exit's point, and has only TCP shaped.
-Every datagram arrives once, so there may be no finding.
+Every datagram arrives once, so there may be no finding, and no tap may be blind.
 
 With --control the port has a shaper of its own.
 """
 
-# Open: N1062
+# Fixed: N1062
 
 from net import CONTROL, Cluster, Job, chain, findings, main, network, sh, sink, tally, trickle
 
@@ -26,7 +26,8 @@ def test():
     verdicts = cluster.verdicts()
     assert verdicts, "no verdicts"
     found = findings(verdicts)
-    return bool(found), f"{len(got)} of {sent} delivered once; verdicts {tally(verdicts)}, findings {found}"
+    stands = bool(found) or tally(verdicts).get("tap_blind", 0) > 0
+    return stands, f"{len(got)} of {sent} delivered once; verdicts {tally(verdicts)}, findings {found}"
 
 
 main(test)

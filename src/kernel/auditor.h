@@ -1,0 +1,71 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "kernel/balance.h"
+#include "kernel/link_counter.h"
+#include "kernel/program.h"
+#include "kernel/programs/layout.h"
+
+namespace cw::kernel {
+
+// Finds the times at which frames got past a program that was attached, as by an earlier filter, tcx, XDP,
+// `bpf_redirect_peer` or PACKET_QDISC_BYPASS. It asks Linux from a thread of its own, since that may have to
+// wait for a lock that all the host's interfaces share.
+class Auditor {
+ public:
+  static constexpr Nanos kSampleEvery = 40 * kMillisecond;  // Less often, if there are hundreds of hooks.
+
+  struct Bypass {
+    int interface = 0;
+    Point::Direction direction = Point::Direction::kRx;
+    Nanos since = 0;
+  };
+
+  struct News {
+    std::vector<Bypass> bypasses;
+    Nanos through = kForever;  // Every bypass that began by then has now been told.
+  };
+
+  explicit Auditor(Program program);
+
+  // Audits the hook from now on, with nothing owed. `shapers` may keep or cut its frames.
+  void begin(int interface, Point::Direction direction, std::set<int> shapers);
+  void end(int interface, Point::Direction direction);
+
+  News take_news();
+
+ private:
+  // Only `through` is shared between the threads.
+  struct Hook {
+    int interface = 0;
+    Point::Direction direction = Point::Direction::kRx;
+    std::set<int> shapers;
+    Nanos through = 0;
+    std::optional<LinkCounter> counter;
+    std::optional<Balance> balance;
+    Nanos described_at = kLongAgo;
+    HookCounts when_described;
+    bool whole = false;   // Which of those counts is compared.
+    uint64_t offset = 0;  // Keeps the balance when that changes.
+  };
+
+  void run(const std::stop_token& stop);
+  void audit(Hook& hook);
+  void describe(Hook& hook) const;
+  HookCounts counts_of(const Hook& hook) const;
+  uint64_t seen(const Hook& hook) const;
+
+  Program program_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::map<uint32_t, std::shared_ptr<Hook>> hooks_;
+  std::vector<Bypass> bypasses_;
+  std::jthread thread_;
+};
+
+}  // namespace cw::kernel

@@ -1,0 +1,117 @@
+#include "kernel/link_counter.h"
+
+#include <linux/ethtool.h>
+#include <linux/if_link.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+
+#include "kernel/netlink.h"
+#include "os/udp.h"
+
+namespace cw::kernel {
+namespace {
+
+using Direction = Point::Direction;
+using packet::load;
+
+constexpr uint32_t kUsualMostBytes = 1 << 16;
+constexpr uint32_t kUsualMostSegments = 0xffff;
+constexpr uint32_t kWithoutStats = RTEXT_FILTER_SKIP_STATS;
+
+template <typename Value>
+std::optional<Value> number_in(Bytes attributes, uint16_t type) {
+  const Bytes value = value_in(attributes, type);
+  return value.size() >= sizeof(Value) ? std::optional(load<Value>(value.data())) : std::nullopt;
+}
+
+std::string text_in(Bytes attributes, uint16_t type) {
+  const Bytes value = value_in(attributes, type);
+  return {value.begin(), std::ranges::find(value, 0)};
+}
+
+// The names of the features that the interface has and that are switched off. None if the kernel does not
+// say.
+std::vector<std::string> features_off(Bytes link) {
+  const std::string name = text_in(link, IFLA_IFNAME);
+  constexpr uint32_t kBlocks = 4;
+  const io::Descriptor control(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const auto ask = [&](void* question) {
+    ifreq request{};
+    name.copy(request.ifr_name, sizeof request.ifr_name - 1);
+    request.ifr_data = static_cast<char*>(question);
+    return ioctl(control.get(), SIOCETHTOOL, &request) == 0;
+  };
+  // The kernel's own structures end in arrays of no length.
+  struct {
+    uint32_t command = ETHTOOL_GSTRINGS, set = ETH_SS_FEATURES, count = 0;
+    std::array<std::array<char, ETH_GSTRING_LEN>, size_t{32} * kBlocks> names{};
+  } strings;
+  struct {
+    uint32_t command = ETHTOOL_GFEATURES, count = kBlocks;
+    std::array<ethtool_get_features_block, kBlocks> blocks{};
+  } features;
+  std::vector<std::string> off;
+  if (!ask(&features) || features.count > kBlocks || !ask(&strings)) return off;
+  for (uint32_t bit = 0; bit < strings.count; ++bit) {
+    const ethtool_get_features_block& block = features.blocks.at(bit / 32);
+    if (((block.available & ~block.active) >> bit % 32 & 1) != 0)
+      off.emplace_back(strings.names.at(bit).data());
+  }
+  return off;
+}
+
+bool keeps_frames_whole(const std::string& feature) {
+  return feature.ends_with("-segmentation") || feature.starts_with("tx-scatter-gather") ||
+         feature.starts_with("tx-checksum") || feature == "tx-gso-list";
+}
+
+// A queueing discipline may cut a frame too.
+bool sends_whole(Bytes link) {
+  return text_in(link, IFLA_QDISC) == "noqueue" &&
+         number_in<uint32_t>(link, IFLA_GSO_MAX_SIZE) >= kUsualMostBytes &&
+         number_in<uint32_t>(link, IFLA_GSO_MAX_SEGS) >= kUsualMostSegments &&
+         std::ranges::none_of(features_off(link), keeps_frames_whole);
+}
+
+}  // namespace
+
+// A veth that merges what it receives counts it before that.
+std::optional<LinkCounter> LinkCounter::of(int interface, Direction direction) {
+  std::optional<LinkCounter> found;
+  const auto describe = [&](Bytes message) {
+    const Bytes link = message.subspan(sizeof(ifinfomsg));
+    found = LinkCounter{{.interface = interface, .direction = direction}};
+    if (text_in(value_in(link, IFLA_LINKINFO), IFLA_INFO_KIND) != "veth") return;
+    found->exact = true;
+    if (direction == Direction::kRx) {
+      found->whole = std::ranges::count(features_off(link), "rx-gro") > 0;
+    } else {
+      found->source = {number_in<int>(link, IFLA_LINK).value_or(interface),
+                       number_in<int32_t>(link, IFLA_LINK_NETNSID)};
+      found->whole = sends_whole(link);
+    }
+  };
+  std::ignore = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = interface})
+                    .add_value(IFLA_EXT_MASK, kWithoutStats)
+                    .send("ask", describe);
+  return found;
+}
+
+std::optional<uint64_t> LinkCounter::read() const {
+  std::optional<uint64_t> count;
+  Netlink request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = source.interface});
+  if (source.space) request.add_value(IFLA_TARGET_NETNSID, *source.space);
+  std::ignore = request.send("ask", [&](Bytes link) {
+    const Bytes counts = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_STATS64);
+    const size_t at = source.direction == Direction::kRx ? offsetof(rtnl_link_stats64, rx_packets)
+                                                         : offsetof(rtnl_link_stats64, tx_packets);
+    if (counts.size() >= at + sizeof(uint64_t)) count = load<uint64_t>(&counts[at]);
+  });
+  return count;
+}
+
+}  // namespace cw::kernel

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "base/point.h"
+
+namespace cw::kernel {
+
+// Linux's count of the frames that an interface has received, or has sent. It counts them whatever hooks
+// they passed. For what a veth sends it is the peer's, since a program can put frames straight into that.
+struct LinkCounter {
+  // Nothing if the interface has gone.
+  static std::optional<LinkCounter> of(int interface, Point::Direction direction);
+
+  std::optional<uint64_t> read() const;
+
+  struct Source {
+    int interface = 0;
+    std::optional<int32_t> space;  // The id of its network namespace, if that is another.
+    Point::Direction direction = Point::Direction::kRx;
+
+    bool operator==(const Source&) const = default;
+  };
+
+  Source source;
+  bool exact = false;  // It neither lags nor counts anything else.
+  bool whole = false;  // It counts a merged frame as the hook has it, and not perhaps as its packets.
+};
+
+}  // namespace cw::kernel

@@ -1,0 +1,140 @@
+#include <fcntl.h>
+#include <linux/pkt_cls.h>
+
+#include "tests/kernel/watcher_fixture.h"
+
+// Frames that get past an attached program make their time unwatched, and no others do.
+namespace cw::kernel {
+namespace {
+
+using tap::Side;
+
+class AuditTest : public WatcherTest {
+ protected:
+  void watch() {
+    watcher->set_chain(chain(1, {enters}));
+    await_audit();
+    sink.lapses.clear();
+  }
+
+  void await_audit() {
+    const Nanos now = io::monotonic_now();
+    drain_until([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      return watcher->audited_through() > now;
+    });
+  }
+
+  // The deed ends with the frame that gets past.
+  void expect_blind(Side side, const std::function<void()>& deed) {
+    watch();
+    deed();
+    const Nanos done = io::monotonic_now();
+    await_audit();
+    EXPECT_TRUE(unwatched(1, side, done, done + 1));
+    EXPECT_THAT(watcher->stats().trouble, testing::HasSubstr("get past"));
+    EXPECT_EQ(watcher->stats().unwatched, 1);
+  }
+
+  // A shaper may refuse some.
+  void send_all_kinds() {
+    for (int i = 0; i < 20; ++i) {
+      try_to_send(numbered_frame(i), {});
+      Packet merged = stream_frame(0, 5000, 0);
+      lab::leave_checksum_to_offload(merged);
+      try_to_send(merged, merged_tcp(1000));
+      send_train(Packet(1000, 1), 100);
+    }
+  }
+
+  std::string enters = "a:tx";
+  io::Descriptor own_space{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+};
+
+TEST_F(AuditTest, AFrameThatSkipsTheQdiscIsNoticedAmongMergedOnes) {
+  expect_blind(Side::kIn, [&] {
+    send_all_kinds();
+    const int on = 1;
+    ASSERT_EQ(setsockopt(raw.get(), SOL_PACKET, PACKET_QDISC_BYPASS, &on, sizeof on), 0);
+    send(numbered_frame(1));
+  });
+}
+
+TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
+  expect_blind(Side::kOut, [&] {
+    add_first_filter("b", Point::Direction::kRx,
+                     {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+    send(numbered_frame(1));
+  });
+}
+
+TEST_F(AuditTest, AFrameThatATcxProgramAcceptsIsNoticed) {
+  if (!add_tcx_at_tx("a", TC_ACT_OK)) GTEST_SKIP() << "it needs Linux 6.6";
+  expect_blind(Side::kIn, [&] { send(numbered_frame(1)); });
+}
+
+// The peer must be in another namespace.
+TEST_F(AuditTest, AFrameThatIsPutStraightIntoThePeerIsNoticed) {
+  io::Descriptor other(-1);
+  std::thread([&] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    other = io::Descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+    io::OwnNetwork::run(
+        fmt::format("sysctl -qwe net.ipv6.conf.default.disable_ipv6=1 && "
+                    "ip link add name far up type veth peer name near netns /proc/{}/fd/{}",
+                    getpid(), own_space.get()));
+  }).join();
+  io::OwnNetwork::run("ip link set dev near up");
+  add_pair("c", "d");
+  add_first_filter("d", Point::Direction::kRx,
+                   {{BPF_ALU64 | BPF_MOV | BPF_K, 1, 0, 0, static_cast<int>(if_nametoindex("near"))},
+                    {BPF_ALU64 | BPF_MOV | BPF_K, 2, 0, 0, 0},
+                    {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_redirect_peer},
+                    {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  enters = "near:tx";
+  expect_blind(Side::kIn, [&] { send(numbered_frame(1), {}, "c"); });
+}
+
+// On some kernels the device's flag makes it skip the peer's hooks.
+TEST_F(AuditTest, AFrameThatLeftAnIfbDeviceIsLoggedOrNoticed) {
+  io::OwnNetwork::run(
+      "ip link add name slow up type ifb && "
+      "nft 'table netdev t { chain c { type filter hook egress device a priority 0; fwd to slow; }; }'");
+  watch();
+  send(numbered_frame(1));
+  const Nanos done = io::monotonic_now();
+  drain_until([&] { return !sink.got[1].empty() || unwatched(1, Side::kOut, done, done + 1); });
+}
+
+TEST_F(AuditTest, APointOnGenevesPortIsNotWatched) {
+  watcher->set_chain(chain(1, {"a:tx:6081"}));
+  EXPECT_THAT(watcher->stats().trouble, testing::HasSubstr("Geneve"));
+}
+
+class HonestAuditTest : public AuditTest, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Links, HonestAuditTest,
+    testing::Values(
+        "true", "ethtool -K a tso off", "ethtool -K a tx-udp-segmentation off", "ethtool -K a sg off",
+        "ethtool -K a tso off && ethtool -K b gro on", "ip link set dev a gso_max_segs 2",
+        "tc qdisc add dev a root tbf rate 500kbit burst 2k limit 60k",
+        "ip link add name slow up type ifb && tc qdisc add dev slow root tbf rate 500kbit burst 2k limit 60k "
+        "&& "
+        "tc filter add dev a egress priority 10 u32 match u32 0 0 action mirred egress redirect dev slow"));
+
+// The link changes while it is watched.
+TEST_P(HonestAuditTest, NoTimeIsUnwatched) {
+  watch();
+  io::OwnNetwork::run(fmt::format("{{ {}; }} >/dev/null", GetParam()));
+  await_audit();
+  sink.lapses.clear();
+  send_all_kinds();
+  const Nanos end = io::monotonic_now() + 3 * Balance::kSettling;
+  while (io::monotonic_now() < end) await_audit();
+  EXPECT_EQ(std::ranges::count(sink.lapses, tap::Lapse::Kind::kUnwatched, &tap::Lapse::kind), 0);
+  EXPECT_EQ(watcher->stats().trouble, "");
+}
+
+}  // namespace
+}  // namespace cw::kernel

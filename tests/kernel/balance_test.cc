@@ -1,0 +1,100 @@
+#include "kernel/balance.h"
+
+#include <gmock/gmock.h>
+
+namespace cw::kernel {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Nanos kStep = 50 * kMillisecond;
+
+class BalanceTest : public testing::Test {
+ protected:
+  // Before each sample, the program sees `seen` frames more, and the link delivers `delivered`.
+  void run(int samples, uint64_t seen = 0, uint64_t delivered = 0) {
+    for (int i = 0; i < samples; ++i) {
+      sample.time += kStep;
+      sample.seen_after = sample.seen_before += seen;
+      sample.delivered += delivered;
+      if (const std::optional<Nanos> since = balance.add(sample, [this] { return queued; }))
+        blind.push_back(*since);
+    }
+  }
+
+  Balance balance{true, 0};
+  Balance::Sample sample{.delivered = 1000};
+  uint64_t queued = 0;
+  std::vector<Nanos> blind;
+};
+
+TEST_F(BalanceTest, TimeIsWatchedUpToEachSampleThatAgrees) {
+  run(30, 7, 7);
+  EXPECT_EQ(balance.through(), sample.time);
+  EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, FramesOnTheirWayOnlyHoldTheTimeBack) {
+  run(1);
+  run(4, 0, 5);
+  EXPECT_EQ(balance.through(), kStep);
+  run(1, 20, 0);
+  EXPECT_EQ(balance.through(), sample.time);
+  EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, OneUnseenFrameInAFlowIsToldOnceFromTheLastAgreement) {
+  run(3, 100, 100);
+  run(1, 100, 101);
+  run(40, 100, 100);
+  EXPECT_THAT(blind, ElementsAre(3 * kStep));
+  EXPECT_EQ(balance.through(), sample.time);
+}
+
+TEST_F(BalanceTest, OneLateSampleProvesNothing) {
+  run(1);
+  sample.time += 10 * kSecond;
+  run(1, 0, 5);
+  run(1, 5, 0);
+  EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, OldDropsHideNoLaterFrames) {
+  run(1);
+  run(1, 50, 0);
+  run(20);
+  run(1, 0, 50);
+  run(20);
+  EXPECT_EQ(blind.size(), 1);
+}
+
+TEST_F(BalanceTest, AShapersQueueIsNoDrop) {
+  run(1);
+  queued = 50;
+  run(1, 50, 0);
+  run(50, 0, 1);
+  queued = 0;
+  run(20);
+  EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, ARoughCounterMayLagAndCountOtherwise) {
+  balance = {false, 0};
+  run(30, 1, 45);
+  run(30);
+  run(1, 0, 5000);
+  run(30);
+  EXPECT_THAT(blind, IsEmpty());
+  EXPECT_EQ(balance.through(), sample.time);
+}
+
+TEST_F(BalanceTest, ARoughCounterShowsAFlowOfWhichNothingIsSeen) {
+  balance = {false, 0};
+  run(2);
+  run(Balance::kSamples, 0, 1);
+  EXPECT_THAT(blind, ElementsAre(2 * kStep));
+}
+
+}  // namespace
+}  // namespace cw::kernel
