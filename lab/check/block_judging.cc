@@ -107,6 +107,7 @@ void ChainChecker::mark(const Block& block, bool right) {
   for (Departure* packet : block.members) {
     packet->maybe_owned |= verdict.flow != kPoolFlow;
     packet->owned = verdict.flow != kPoolFlow && (holds_all || is_sure(block, *packet));
+    packet->counted = packet->owned && holds_all;
     if (packet->owned) packet->marks = {};
     tally_.shared_tags += packet->owned && packet->connection != connection;
     packet->marks.judged = true;

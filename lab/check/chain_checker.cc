@@ -234,10 +234,12 @@ void ChainChecker::retire(const Departure& packet) {
   }
   if (packet.has_deeds) {
     const auto harm = harms_.find(&packet);
+    const bool homeless = !packet.needed && (!marks.judged || (packet.recorded && !packet.counted));
+    totals_.harmed_in_no_block += packet.spoiled && homeless && harm->second.homes.empty();
     for (Deed& deed : harm->second.deeds) {
       deed.needed = packet.needed;
       deed.unjudged = !marks.judged && !packet.recorded;
-      deed.homeless = !packet.needed && (!marks.judged || packet.recorded);
+      deed.homeless = homeless;
       if (!packet.needed) deed.homes = harm->second.homes;
       accounts_.add(std::move(deed));
     }
@@ -260,6 +262,11 @@ void ChainChecker::check_totals() {
        !accounts_.written_off(kLongAgo, kForever))) {
     tally_.violation("packet_count", fmt::format("{}: {} packets left the tagger, but its blocks hold {}",
                                                  chain_, totals.departed, totals.in_verdicts));
+  } else if (totals.in_verdicts + totals.harmed_in_no_block > totals.departed + totals.unseen) {
+    tally_.violation(
+        "false_clean",
+        fmt::format("{}: its blocks' counts leave no room for {} harmed packets that passed for unlogged",
+                    chain_, totals.harmed_in_no_block));
   }
   const bool all_shown = totals.contents_known && totals.without_verdict == 0;
   if (totals.policy_sends_shown > totals.policy_sends ||

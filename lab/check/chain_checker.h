@@ -145,6 +145,7 @@ class ChainChecker {
     uint64_t without_verdict = 0;
     uint64_t in_verdicts = 0;
     uint64_t maybe_unlogged = 0;
+    uint64_t harmed_in_no_block = 0;  // Or else in one that is vouched for.
     uint64_t policy_sends = 0;
     uint64_t policy_sends_shown = 0;
     bool contents_known = true;

@@ -69,8 +69,12 @@ std::vector<Deed> DeedRules::deeds_of(const PacketTruth& packet, std::span<const
     if (packet.change == Change::kNone || !slips[index].where[ends]) continue;
 
     // No tap saw the changed packet in time, so it is missing where it left. It may be extra when it arrives.
-    drop.readings.add(Kind::kDrop, only(begins));
     deeds.front().readings.add(Kind::kDrop, only(begins));
+    if (packet.fate == Fate::kLostByLab && slips.size() == 1 && slips[index].where == only(ends)) {
+      drop.readings = {};  // It never does, so the change and the loss are one drop.
+      continue;
+    }
+    drop.readings.add(Kind::kDrop, only(begins));
     deeds.front().readings.add(Kind::kInject, only(ends));
   }
 

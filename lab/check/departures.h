@@ -28,6 +28,7 @@ struct Departure {
   bool maybe_blocked : 1 = false;
   bool owned : 1 = false;  // Surely in a block of its connection's own flow.
   bool maybe_owned : 1 = false;
+  bool counted : 1 = false;   // By such a block whose count leaves out no packet that may be in it.
   bool recorded : 1 = false;  // A record says that packets of its time passed the tagger unlogged.
   bool needed : 1 = false;  // It is spoiled, but a vouched block's count cannot be met without such packets.
 

@@ -8,7 +8,9 @@
 // What a verdict says, as every check reads it.
 namespace cw::lab {
 
-inline bool vouches(const Verdict& verdict) { return verdict.outcome == Outcome::kClean || verdict.intact; }
+inline bool vouches(const Verdict& verdict) {
+  return verdict.outcome == Outcome::kClean || (verdict.outcome == Outcome::kUnverifiable && verdict.intact);
+}
 inline bool is_unknown(const Verdict& verdict) {
   return verdict.outcome == Outcome::kUnverifiable && !verdict.intact;
 }

@@ -300,6 +300,12 @@ TEST_F(CheckerTest, CatchesAFalseTampered) {
   EXPECT_EQ(check().violations, (Counts{{"false_tampered", 1}}));
 }
 
+TEST_F(CheckerTest, CatchesAFalseTamperedThatAlsoSaysIntact) {
+  accuse(250, Kind::kDrop, "ids>dpi");
+  verdict_of(250).intact = true;
+  EXPECT_THAT(check().violations, Contains(Key("false_tampered")));
+}
+
 TEST_F(CheckerTest, CatchesATapsOwnLossCalledADrop) {
   befall(250, Fate::kLostByTap, 2);
   accuse(250, Kind::kDrop, "ids>dpi");
@@ -330,6 +336,19 @@ TEST_F(CheckerTest, LetsAPacketThatWasLostOnItsDetourBeToldAsDroppedWhereItLeft)
   EXPECT_EQ(check().violations, (Counts{{"finding_missed", 1}, {"wrong_finding", 1}}));
   lose(250, link_stage(2));
   EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(CheckerTest, LetsAnAlteredPacketThatWasLostOnThatLinkBeToldAsOneDropOnly) {
+  befall(250, Change::kModified, 2);
+  lose(250, link_stage(2));
+  accuse(250, Kind::kDrop, "ids>dpi");
+  EXPECT_THAT(check().examples, IsEmpty());
+
+  verdict_of(250).findings[0].packets = 2;
+  EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
+
+  verdict_of(250).findings = {{Kind::kInject, 1, "ids>dpi", connection_of(250)}};
+  EXPECT_THAT(check().violations, Contains(Key("wrong_finding"))) << "it never arrived";
 }
 
 TEST_F(CheckerTest, CatchesAModificationToldAsADropAndAnInjection) {
@@ -740,6 +759,34 @@ TEST_F(UnloggedCheckerTest, AnotherTapsRecordStandsForNone) {
 TEST_F(UnloggedCheckerTest, ARecordExcusesNoTamperingInABlockThatHasAllItsPackets) {
   record().last_time += 50 * kGap;
   befall(1220, Fate::kDropped);
+  EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
+}
+
+TEST_F(UnloggedCheckerTest, ARecordLetsNoOtherBlockOfTheFlowTellOfAPacketInABlockThatHasAll) {
+  record().last_time += 50 * kGap;
+  befall(1220, Fate::kDropped, 2);
+  const auto block_at = [&](uint32_t packet) -> Verdict& { return verdicts_[place_of(packet) - 1]; };
+  block_at(1220).outcome = Outcome::kUnverifiable;
+  block_at(1220).reason = Reason::kTapOverflow;
+  EXPECT_THAT(check().examples, IsEmpty());
+
+  block_at(1520).outcome = Outcome::kTampered;
+  block_at(1520).findings = {{Kind::kDrop, 1, "ids>dpi", connection_of(1220)}};
+  EXPECT_THAT(check().violations, Contains(Key("false_tampered")));
+}
+
+// The next block's first packets were sent so early that they may be in this one. They seem to leave room.
+TEST_F(CheckerTest, ARecordExcusesNoTamperingIfTheChainsBlocksHoldEveryPacket) {
+  for (const uint32_t packet : {1200, 1201, 1202}) truth_.packets[packet].sent = kStart + 1197 * kGap;
+  truth_.packets[1199].sent = kStart + 1197 * kGap;
+  verdicts_.insert(verdicts_.begin() + place_of(1201), {.log = 1,
+                                                        .flow = kStrayFlow,
+                                                        .first_time = kStart + 1150 * kGap,
+                                                        .last_time = kStart + 1150 * kGap,
+                                                        .reason = Reason::kTapOverflow,
+                                                        .where = "tagger"});
+  EXPECT_THAT(check().examples, IsEmpty());
+  befall(1150, Fate::kDropped);
   EXPECT_EQ(check().violations, (Counts{{"false_clean", 1}}));
 }
 
