@@ -315,3 +315,67 @@ The first limit is back. It passed 27 of 27 runs, most of them eight at once on 
 Another developer (a model), who wrote none of them, read those three tightenings and the tests changed in `3b73013`. The tightenings only add assertions or take a wait out. `paused_after_leaving_accuses.py` has wider times, so that
 the reopened N1003 always shows, and the same assertion. `Rollout.OldPathClosesThoughAWitnessFallsSilentAfterConfirming` replaces the test of the rule that was undone.
 In `0161140` and `51e3a8d`, the tests of undone fixes became expected failures with the same cases.
+
+# From `207f277` on
+
+The reviewer is a model, and wrote none of these tests or the code under them. It read the hunks that remove or alter a line under tests/ and lab/, from `d20ae69e` to `9bc15bbc`.
+Of the deleted files it read the names and bug ids, and only one script whole. It read only parts of `lab/station`, which records the truth. Judgements are from reading, unless a run is named.
+
+## The live checker (`ee7d6525`)
+
+Its author listed eight loosenings.
+
+| Loosening | Judgement |
+|---|---|
+| A packet in a tagger's record may be in no block | Forced, since the lab cannot see which passed unlogged. But it went further than that needs, in two ways. See below. |
+| A packet's time may be 20 ms after Linux's stamp | Forced with taps in the kernel (N1280, whose class `TEST` is agreed). Inline taps do not need it. It only blurs blocks' edges, and the chain's totals stay exact. |
+| A stray about a returned packet has 10 s of reach, not 0.5 s | A real loss, and left. No promise dates a stray, and it still needs a deed of its own at that place and connection. |
+| Copies spend no budget | The requirements allow it. |
+| In `bench`, any overflow within 5 s excuses | As before. So only `faults` checks promise 4's bound, and an overflow that a product invented would pass `bench`. |
+| A changed packet that the lab lost on that link may read `drop` or `inject` | Forced for one drop. More was allowed. See below. |
+| A drop beside an injection may be told by a nameless `modify` | Forced: the logs are the same. Both deeds must exist, and neither may be told again. |
+| A wrong finding forfeits no coverage by connection | Harmless, since such a run fails. |
+
+Five wrong verdicts were planted, and the new checker passed them all. By its code the old one caught them; it was not run on them. Each now has a test in `CheckerTest`, and is caught.
+
+| Planted | Cure |
+|---|---|
+| A clean block with a dropped packet, beside a record, where the next block's first packets seem to leave room | The chain's totals must leave room for every harmed packet that is taken to be in no block. In a chain that really has many unlogged packets this bound is slack, and the lab can know no more. |
+| A drop told in an untouched block of its flow, though its own block counts all its packets | A record excuses nothing there. |
+| One altered packet that the lab lost on that link, told as two drops | The change and the loss are one drop. If the lab only held it, or cannot place the loss at that link alone, two are still allowed. |
+| The same packet told as `inject`, though it never arrived | The same |
+| A false `tampered` that also says `intact` | Its findings were skipped. Only an unverifiable verdict can be intact. |
+
+The stricter checker had no false alarm in one starved run with taps in the kernel, in which the lab lost 50,589 packets.
+
+## A promise that lost its guard
+
+**An old disk on a VNI that is used again.** The scripts of old disks went, since "this cannot arise". It can: a tenant may add a chain with another path on its former VNI. N913's script,
+changed to do that, gave 1,879 false injections. That is [N1390](bugs/N1390-old-disk-after-vni-reuse-accuses.md), which is open.
+
+Five more entries said "this cannot arise" of things that can, and that still have tests (N80, N290, N291, N343, N883). They now name those.
+
+## Made strict again
+
+| Test | What it had lost | Run |
+|---|---|---|
+| `AKillLosesNothingAndTheNextProcessWaits...` | It looked only after the next process had started, so it no longer showed promise 8. `AllPassesAfterAKillThoughNoProcessFollows` does. | Passed 5 of 5 |
+| `APauseLosesNothing` | That the process holds again after the pause | Passed 5 of 5 |
+| `BridgeGatesTest`, `KeyedTunnelGatesTest` | That each frame is logged | Passed 5 of 5 |
+| `restore_of_readded_chain_accuses.py` | It adds the chain again before it reads, so it saw no verdict of the restored chain, which is what N343 accused. It now reads the incidents too. | Passed once |
+
+## Rightly changed
+
+| Change | Judgement |
+|---|---|
+| The kernel's tests of the brake, the lines, the pace and the hold threads are gone | They went with their code. What replaces them allows no loss where the old ones allowed some, and so do `live_check` and `watched.sh`. |
+| Floods behind a held frame have 2,000 to 10,000 packets, not 20,000 and more | A spell now ends at a count, and the tests go on until it has. |
+| Nothing is held beside generic XDP, and chains in one train wait for each other | Those cost coverage and delay, on purpose, and the manual says so. No test bounds such a wait by the smaller `max_delay`. |
+| After a restore, every tenant's read of earlier time says `lost` | Forced. Nobody can know whose chains were added after the backup, and this is the cautious answer. |
+| Plain copies, and a majority that is seeded again, wait for the operator | That costs time, and is past the faults that the promises cover. The tests still want every kept verdict. |
+| A restore may lose packets while an inline tap restarts | The new incarnation needs that restart. None may be lost before or after. |
+| The simulator's restores in place are gone | Weaker, and left. `Salvage` applies a log's tail, but only a real-time test covers that, and need not stop at the moment when only the leader has applied a verdict. |
+| A removed chain may take 3 s a hop longer to retire | It now delivers what is inside (N916). |
+| `check-export` exits 3 on `INCOMPLETE`; alerts' windows are 3 minutes | On purpose (G18, G31). The drill's times doubled with the rules' waits. |
+| K67's test wants the unheard nodes named, not a refusal by a node that cannot have heard | That is the rule which was asked for. |
+| A bug's script may exit 77, which skips it | Only two do, after a probe of the kernel. `make test-unskipped` fails on a skip. |

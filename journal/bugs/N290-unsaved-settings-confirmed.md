@@ -23,4 +23,4 @@ cache that cannot be replaced would stop the tap's other chains at its next rest
 **Cost.** A change costs each of its taps one more sync, and each step of a rollout waits for a disk. A cache takes twice the
 room, and five calls of `fsync` in place of two. A tap that cannot save holds up the changes that wait for it.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.
+**Since then.** [Inline paths no longer change](../fixed-paths.md), but a VNI can still pass to the same tenant's next chain. `OperatorApi.N1072_*` and `full_disk_tap_crosses_tenants.py` guard this.

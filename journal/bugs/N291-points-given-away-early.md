@@ -17,4 +17,4 @@ tap that is leaving a chain keeps its old settings, so it has not let go before 
 **Cost.** An interface goes to another tenant about 10 s after a removal, or 3 s after a change. Two tenants can no longer name
 one tap's plain point, which had left both unwatched.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.
+**Since then.** The rollout [is gone](../fixed-paths.md), and those tests are now `Path.APlainPointGoesToAnotherTenantOnlyOnceItsTapHasHeard` and the one after it.

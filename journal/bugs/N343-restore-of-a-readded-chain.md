@@ -17,4 +17,4 @@ That alone would let a tap that comes late bring back the path of a chain that i
 
 **Cost.** A tap's cache keeps the last settings of a removed inline chain.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.
+**Since then.** The rollout [is gone](../fixed-paths.md), with its library tests. The script still guards this, under the [new restore](../incarnations.md).

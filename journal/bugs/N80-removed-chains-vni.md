@@ -16,4 +16,4 @@ Status: fixed
 **Cost.** A dead tap keeps its chains' VNIs from reuse until `node remove`. The refusal names the taps. A chain's record has a new
 field.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.
+**Since then.** A VNI [stays with its tenant](../fixed-paths.md). The test is now `Path.ARemovedChainsVniIsFreeOnlyOnceEveryTapHasHeardOrIsGone`.

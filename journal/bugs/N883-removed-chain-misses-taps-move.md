@@ -22,4 +22,4 @@ A marked chain is not handed to another verifier for its tap's silence, since ea
 
 **Cost.** One more field in a chain's record, `tap_lost`. The chain is still behind for those 10 s, and its last blocks still have only that record.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), so this cannot arise. The tests of a change in place went with that code.
+**Since then.** [Inline paths no longer change](../fixed-paths.md), so the second script went. The first still guards this.

@@ -170,11 +170,23 @@ TEST_P(GatesTest, AKillLosesNothingAndTheNextProcessWaitsForWhatIsHeld) {
   OwnNetwork::run("! ip link | grep cwh && ! tc filter show dev b ingress | grep bpf");
 }
 
+TEST_P(GatesTest, AllPassesAfterAKillThoughNoProcessFollows) {
+  start_child(kLong);
+  send_until_one_is_missed();
+  end_child();
+  send_slowly(200);
+  expect_all_in_order();
+}
+
 TEST_P(GatesTest, APauseLosesNothing) {
   start_child(kLong);
   send_until_one_is_missed();
   pause_child();
   send_slowly(100);
+  ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+
+  kill(child, SIGCONT);
+  send_until_one_is_missed();
   expect_all_in_order();
 }
 

@@ -343,6 +343,7 @@ TEST_P(BridgeGatesTest, AFrameThatABridgePassesUpIsHeldUnlessNetfilterHasTracked
   send_slowly(20);
   expect_all_in_order();
   EXPECT_GT(stats().held, 0);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == sent; });
 
   watcher.reset();
   OwnNetwork::run(
@@ -588,6 +589,7 @@ TEST_P(KeyedTunnelGatesTest, AHeldFrameKeepsItsTunnelsKey) {
     ASSERT_EQ(::send(sender.get(), one.data(), one.size(), 0), one.size());
     ASSERT_NO_FATAL_FAILURE(wait_until([&] { return far.next().has_value(); }));
   }
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == 20; });
   EXPECT_GT(stats().held, 0);
 }
 

@@ -7,6 +7,7 @@ restored.
 # Fixed: N343
 
 import collections
+import json
 import queue
 import socket
 import threading
@@ -77,8 +78,12 @@ def scene(f):
     for verdict in f.verdicts():
         for finding in verdict.get("findings", []):
             found[f"{finding['kind']} at {finding['where']}"] += finding["packets"]
-    print(f.operator("incidents", check=False).stdout)
-    return bool(found or lost or f.arrived > len(seen)), f"findings: {dict(found)}; {lost} packets were lost"
+    # The name now means the latest chain, but incidents tell of the restored one too.
+    code, body = f.get("/v1/incidents?type=tampering")
+    assert code == 200, body
+    incidents = json.loads(body)["incidents"]
+    saw = f"findings: {dict(found)}; incidents: {incidents}; {lost} packets were lost"
+    return bool(found or incidents or lost or f.arrived > len(seen)), saw
 
 
 main(scene)
