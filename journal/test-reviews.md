@@ -218,7 +218,7 @@ any bound on the extra ones. `ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyO
 ## Weaker, and left
 
 **`expired_server_returns_before_gateway.py --late`** gives the late gateway a new bundle. That is right: its own certificate of 30 s has expired, and the cluster must not believe such a node. The script asserts that it joins,
-and was run on a build from before the fix, where it fails. But until an operator renews such a gateway, the expired server stays in. That is N600's case, which is open.
+and was run on a build from before the fix, where it fails. But until an operator renews such a gateway, the expired server stays in. That is N600's case, which was then fixed. The script stays.
 
 **The tests of the brake** wait for its queues, where they had them as the chain started. That is N612's cost: a new chain has no brake for a moment. No promise names the brake, and the limits on the surge are the same.
 `ABrakeThatIsDeleted...` now waits for the queues and not only the device, which is stricter. `new_brakes_stall_tagger.py` does not run in CI, since it checks speed.
@@ -350,7 +350,7 @@ The stricter checker had no false alarm in one starved run with taps in the kern
 
 ## A promise that lost its guard
 
-**An old disk on a VNI that is used again.** The scripts of old disks went, since "this cannot arise". It can: a tenant may add a chain with another path on its former VNI. N913's script,
+**An old disk on a VNI that is used again.** The scripts of old disks went, since "this cannot arise". It could: a tenant might add a chain with another path on its former VNI. N913's script,
 changed to do that, gave 1,879 false injections. That is [N1390](bugs/N1390-old-disk-after-vni-reuse-accuses.md), which is open.
 
 Five more entries said "this cannot arise" of things that can, and that still have tests (N80, N290, N291, N343, N883). They now name those.

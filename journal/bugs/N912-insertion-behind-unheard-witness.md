@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** On a chain that has ever changed, an injection on any link is not proved while an inline witness is down, or for up to 3 s after. The verifier cannot tell a dead witness from one that ran on an old disk. The chain carries nothing past a dead one, and the time has an incident. In 1,000 simulated seeds full of faults, 18,770 tamperings were told where 18,854 had been, and the rest read `tap_blind`.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), and this excuse went with its tests. A VNI that is used again still has the fault: [N1390](N1390-old-disk-after-vni-reuse-accuses.md).
+**Since then.** [Inline paths no longer change](../fixed-paths.md), and this excuse went with its tests. A VNI that is used again still had the fault: [N1390](N1390-old-disk-after-vni-reuse-accuses.md).

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** See N912.
 
-**Since then.** [Inline paths no longer change](../fixed-paths.md), and that test went. A VNI that is used again still has the fault: [N1390](N1390-old-disk-after-vni-reuse-accuses.md).
+**Since then.** [Inline paths no longer change](../fixed-paths.md), and that test went. A VNI that is used again still had the fault: [N1390](N1390-old-disk-after-vni-reuse-accuses.md).

@@ -1,11 +1,12 @@
 """A chain is removed, and added again on its VNI with the two functions swapped. Later a witness returns with a disk
 from before. Until it hears from the cluster it sends by the old order, so packets circle between the two witnesses.
-Nobody tampers, so there must be no finding.
+Nobody tampers, so there must be no finding. If the swap is refused, the chain is added again as it was.
 
 The witness is cut off for 2 s as it starts, or with `--in-touch` not at all. With `--control` it keeps its own disk.
 """
 
-# Open: N1390
+# Fixed: N1390
+# Fixed: N1390 --in-touch
 
 import collections
 import os
@@ -31,7 +32,7 @@ class MarkedRig(Rig):
             self.nodes[node] = subprocess.Popen(words, cwd=self.folder, stdout=log, stderr=log, group=group)
 
 
-def add_again_swapped(rig, chain):
+def add_again(rig, chain):
     head, first, last = chain.toml().split("[[chain.function]]")
     Path(rig.folder, "new.toml").write_text("[[chain.function]]".join((head, last, first)))
     rig.cli("chain", "remove", chain.name)
@@ -40,6 +41,8 @@ def add_again_swapped(rig, chain):
             return rig.cli("chain", "apply", "--wait", "new.toml")
         except subprocess.CalledProcessError as refused:
             need(rig.now() < 90, refused.stderr)
+            if "take a new VNI" in refused.stderr:
+                Path(rig.folder, "new.toml").write_text(chain.toml())
             rig.run(rig.now() + 1)
 
 
@@ -65,7 +68,7 @@ def job():
         disk, old = Path(rig.folder, "chainwitness-data/state/witness-1"), Path(rig.folder, "old")
         with rig.stopped("witness-1"):
             shutil.copytree(disk, old)
-        add_again_swapped(rig, chain)
+        add_again(rig, chain)
         rig.began += rig.now() + 4
         rig.stream(chain, 1000 if IN_TOUCH else 20, 0, END, lambda n: udp(4000, os.urandom(24)))
         rig.later(6, restart)
