@@ -71,7 +71,7 @@ Status adopt(const pb::ControlCommand& command, const raft::View& saved, Cluster
   ClusterState agreed;
   if (Status loaded = agreed.load(restated); !loaded) return loaded;
   changes.erase_range("", raft::prefix_end(kRestatedKeys));
-  const Status copied = restated.scan("", "", [&](std::string_view key, std::string_view value) {
+  Status copied = restated.scan("", "", [&](std::string_view key, std::string_view value) {
     changes.put(key, std::string(value));
     return true;
   });

@@ -132,6 +132,7 @@ void UdpPort::take_until(Nanos time) {
 
 std::vector<UdpSocket::Overflow> UdpPort::take_starved() {
   std::vector<UdpSocket::Overflow> starved;
+  starved.reserve(queues_.size());
   for (Queue& queue : queues_) starved.push_back(queue.socket.take_starved());
   return starved;
 }

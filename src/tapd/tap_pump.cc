@@ -40,6 +40,7 @@ TapPump::TapPump(const tap::TapOptions& options, std::vector<io::UdpSocket> sock
 
 std::vector<int> TapPump::fds() const {
   std::vector<int> fds;
+  fds.reserve(sockets_.size() + 1);
   for (const io::UdpPort& socket : sockets_) fds.push_back(socket.fd());
   if (watcher_ != nullptr) fds.push_back(watcher_->fd());
   return fds;

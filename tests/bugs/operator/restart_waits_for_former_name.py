@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While an inline exit is down, its chain gets a successor whose egress has another name, and the former name's zone
-stops answering. The exit restarts with the cluster in touch, and must forward within 1 s. It first looks up the name on its
-disk, which it has no use for, and the new one queues behind that.
+stops answering. The exit restarts with the cluster in touch, and must forward within 1 s. It first looks up the name
+on its disk, which it has no use for, and the new one queues behind that.
 With --slow both names are answered, each in 0.6 s. With --control both are answered at once.
 """
 # Fixed: N1071
