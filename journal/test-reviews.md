@@ -318,7 +318,7 @@ In `0161140` and `51e3a8d`, the tests of undone fixes became expected failures w
 
 # From `207f277` on
 
-The reviewer is a model, and wrote none of these tests or the code under them. It read the hunks that remove or alter a line under tests/ and lab/, from `d20ae69e` to `9bc15bbc`.
+The reviewer is a model, and wrote none of these tests or the code under them. It read the hunks that remove or alter a line under tests/ and lab/, from `d20ae69e` to `c6fae642`.
 Of the deleted files it read the names and bug ids, and only one script whole. It read only parts of `lab/station`, which records the truth. Judgements are from reading, unless a run is named.
 
 ## The live checker (`ee7d6525`)
@@ -379,3 +379,55 @@ Five more entries said "this cannot arise" of things that can, and that still ha
 | `check-export` exits 3 on `INCOMPLETE`; alerts' windows are 3 minutes | On purpose (G18, G31). The drill's times doubled with the rules' waits. |
 | K67's test wants the unheard nodes named, not a refusal by a node that cannot have heard | That is the rule which was asked for. |
 | A bug's script may exit 77, which skips it | Only two do, after a probe of the kernel. `make test-unskipped` fails on a skip. |
+| `link_injects_past_a_point.py` (`c6fae642`) | It wanted one unknown verdict over the injection, and now wants every block of that time unknown. That is stricter. |
+
+`TapServer.LosesNoPacketBetweenAChainsRemovalAndItsHeirsStart` failed 4 of 4 runs after `1fda54e8`, which had deleted what it guards. The test stayed, and its author put that code back.
+
+## Floods that were paced after one failed
+
+Three flood tests of `GatesTest` were to keep under 900 packets on their way, after one lost up to 3,868 on Linux 6.1 in a starved emulator. **The reviewer did not agree.** Nothing shows that the test was wrong:
+a flood with no holds was not tried there, and a long release is one way to start that loss. It asked that they be paced only before Linux 6.5, and for that control or else an open entry. The outcome was not known when this was written.
+
+## Deciding by counts (to `69f12bbc`)
+
+The reviewer read the changed hunks of tests/verify, tests/bugs, tests/captures and lab/rig, and those that remove a line from the witness's and the permissions' tests. It did not read the new tests of tests/decide, their generator, oracle or
+planted bugs, nor `recovery_test.cc`, `changes_test.cc` and `extras_test.cc`. It did not check that each entry which was closed has a test that shows its bug.
+
+These were too loose. Stricter forms were run, added no failure, and were given to their authors.
+
+| Test | Too loose | Stricter |
+|---|---|---|
+| `KeepaliveStory`, `Stream::told` | Any deed could have a sequel, so a plain drop could be told twice | Only a modification or a reroute has two halves |
+| The histories' reference | One deed could have any number of sequels | No more findings and sequels than halves |
+| The tests of N701 and N706 | Their entries rest on the block not being vouched for, which nothing checked | They check it |
+
+These objections were sent to the authors. Their outcomes were not known when this was written.
+
+- A packet that leaves a NAT twice, 7 s after a new permission, was an `inject` and is now only in doubt. The old code shows that the evidence can tell, so that needs an open entry.
+- The tests that new settings do not free a NAT to stop or to redirect are gone. The reviewer found a successor only for a new key, and none for a new permission.
+- Two tests of held packets moved from 32 s to 34 s and 37 s. The manual's 30 s should say that a key or a restart extends it.
+- The reference objects to 22 histories, which are skipped as N1221, and that had no entry. Run one by one, 12 were a deed untold, 8 a finding in the wrong block and 1 a wrong kind or hop, and 1 passed.
+
+These are weaker, and within the requirements.
+
+| Change | Judgement |
+|---|---|
+| At 1,000 packets/s, 97% of deeds must have their true kind first, not all | The rest list it, and are counted once. Counts cannot order a drop and an injection in one connection. |
+| A drop beside a replay is a plain `modify` | A drop beside a forgery always was. It loses a true alternative, but accuses the right hop. |
+| A modification among a tap's losses, and a reroute just before the tagger's restart, may be told second | The true kind must still be listed. |
+| After a move, the verdicts must pass the reference, and need not be the same as without it | Promise 7 asks no more. |
+| The reference no longer wants an overtaken packet decided in 1 s; a new key may add 0.1 s to the usual lag, up to 2 s | The rule now needs three later packets. Other tests keep the 2 s. |
+| The first 1.4 s after a gap may be unknown | Vouching there was N975. |
+| What a trimmed checkpoint has forgotten is a sequel | It is still shown, and the totals are exact. |
+| Among a NAT's lookalikes, a drop may have no name, and its block be unknown | Promise 3 allows it. Each drop must still be told once. |
+
+## Proofs of limits
+
+| Bug | Judgement |
+|---|---|
+| N701, N706 | Agreed. An honest queue that is one period longer for that time leaves the same logs, and the harmed block is not vouched for. |
+| K51 | Agreed. Some of the tagger's log always dies with it, promise 4 excuses that, and it gets a record. |
+| N975 | Agreed that what is left is K3. |
+| K47 | Agreed: a changed port is the same on the wire as a drop and a forgery. But it counts as two packets, so the manual may not say that the counts never exceed the packets harmed. |
+| K31 | Not agreed. The proof needs a period within the hop's limit, and logs that cannot show the stream drained. Nobody has shown that of its seven seeds, and seed 5163 was told until this product's allowance for clocks grew by 2 ms. |
+| N595 | Not agreed. The proof is sound, but by the entry's own account 0.25 s of the standstill is not forced, and the product accuses there. |
