@@ -418,12 +418,12 @@ TEST_F(HostTest, MalformedMessagesAndOtherVersionsAreRefused) {
   start();
   sim::Process& stranger = cluster->world().add("stranger:1");
   std::vector<std::string> errors;
-  for (const char* request : {"\xff\xff\xff", "\x08\x01", "\x08\x02"}) {
+  for (const char* request : {"\xff\xff\xff", "\x08\x02", "\x08\x03"}) {
     stranger.call(Cluster::address(leader), kDeliverMethod, request, kSecond,
                   [&](const auto& reply) { errors.push_back(reply ? "" : reply.error().message); });
     cluster->world().run_for(kSecond);
   }
-  EXPECT_THAT(errors, ElementsAre(HasSubstr("malformed"), HasSubstr("version 2"), HasSubstr("calls itself")));
+  EXPECT_THAT(errors, ElementsAre(HasSubstr("malformed"), HasSubstr("version 3"), HasSubstr("calls itself")));
   EXPECT_TRUE(cluster->write("a"));
 }
 

@@ -5,6 +5,7 @@ replicas, which they cannot have, and `status` fails altogether. --control: hone
 
 # Fixed: F38
 # Fixed: F38 --large
+# Needs: cores, to be done before the killed taps make their verifier late
 
 import sys
 
