@@ -74,13 +74,14 @@ The wait was at first limited to 5 ms. Under emulation on a starved host that re
 | 120,000/s with the rule below; with no holds it lost 133,137 | | none held; 17,219 | none held; 64,704 |
 | Three pauses and three kills during holds | | 0 of 6,425 | 0 of 6,425 |
 
-A short run's last round is never clean, which is most of what is missing there.
+A short run's last round is never clean, which is most of what is missing there. A lone chain of 1,000 packets/s for 90 s was 99.3% clean at `rx` and 98.7% at `tx`.
+All the rest was `too_few_carriers`, about one round's worth, and 2% of packets were held. One TCP stream at 1 Gbit/s had no `timing_noise` either, with 10% held.
 
 **The wrong guess was that a bound on one spell is enough.** A spell leaves its CPU less to do, and one that is 95% busy never makes that up. The old pace rule guessed
 that from the process's speed. Now the kernel's own counts say it: `time_squeeze`, which a card's ring raises too, and the backlog's length.
 The first alone did not move on a CPU that RPS had overloaded, which then held 68,674 packets; why was not found. The program cannot read those counts, since
 libbpf finds a per-CPU variable only under `CONFIG_KALLSYMS_ALL`. So the process reads them every 0.1 s, and a flood's first spells are only bounded.
-Past the CPU's limit, the losses are those of the logging programs, and follow the machine's mood. This machine's backlog is 16,384, so **Linux's default of 1,000 was not tried.**
+Past the CPU's limit, the losses are those of the logging programs, and follow the machine's mood. This machine's backlog is 16,384, so **Linux's default of 1,000 was tried only under emulation.**
 
 ## Mixed trains
 
@@ -102,6 +103,15 @@ softirq can be put off to `ksoftirqd`; that is a guess, and was not traced. A lo
 - **A frame held at `tx` skipped the peer's generic XDP program,** since from 6.4 a redirect marks it. Nothing clears that mark but an `ifb` or an `rx` hook. The old design had this too.
 - **A queue was given up 1 s after it was due,** which a stalled machine outlasts. Now a late queue is tried with a plug, and only one that refuses it is passed.
 - **`ifb` overwrites a frame's receive queue,** by which a card's send queue is chosen. It has as many queues as there are CPUs, and the program adds the 1 that it takes away.
+
+## Debian 12's kernel
+
+The kernel tests ran on 6.1.197 under QEMU, with its default backlog of 1,000. They found two things.
+
+- With the hub set down, `mirred` dropped frames that the program had already decided to hold. A spell now begins only while the hub is up.
+- **A flood of 10,000 from a local sender lost 188 to 3,868 packets in some runs on a starved emulator,** each time exactly what the backlog had dropped. That kernel leaves all receiving
+  to `ksoftirqd` once it has been woken, and the sender then runs ahead of it. A long release is one way to wake it. Whether a flood with no holds loses as many was not tried.
+  The test now keeps under 900 packets on their way, and the manual has the limit.
 
 ## What is left
 

@@ -201,6 +201,16 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
     }
   }
 
+  // Linux 6.1 lets a sender overflow its own CPU's backlog while ksoftirqd is kept waiting, before any tap
+  // has the packets. So this keeps fewer on their way than a backlog takes, and three times what a queue
+  // does.
+  void flood(size_t count) {
+    for (size_t i = 0; i < count && !HasFatalFailure(); ++i) {
+      send();
+      wait_until([&] { return sent - read_at.size() < 900; });
+    }
+  }
+
   void wait_until(const std::function<bool()>& done) {
     const Nanos limit = io::monotonic_now() + 60 * kSecond;
     for (receive(); !done(); receive()) {

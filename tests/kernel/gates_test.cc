@@ -255,7 +255,7 @@ TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
   while (stats().flushes == 0) {
     watcher->gates()->set_schedule(1, kLong);
     send_until_one_waits();
-    for (int i = 0; i < 2000; ++i) send();
+    flood(2000);
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
   }
 }
@@ -263,7 +263,7 @@ TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
 // Each spell begins in the last, so a queue has many plugs.
 TEST_P(GatesTest, AFloodUnderManySpellsLosesNone) {
   start({{1, kShut}});
-  for (int i = 0; i < 10'000; ++i) send();
+  flood(10'000);
   expect_all_in_order();
   EXPECT_GT(stats().held, 0);
 }
@@ -272,7 +272,7 @@ TEST_P(GatesTest, AFloodThatComesFromAnotherCpuLosesNone) {
   start({{1, kLong}});
   send_until_one_waits();
   move_to(other_cpu());
-  for (int i = 0; i < 2000; ++i) send();
+  flood(2000);
   expect_all_in_order();
 }
 
