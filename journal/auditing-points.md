@@ -36,6 +36,9 @@ A card's counter may lag by seconds and counts in other units, so there only a f
 **A wrong first try:** when the unit changed, the balance began anew. A shaper that had just been added then held frames that the new base did not know, and honest traffic
 read `tap_blind`. Now the count changes its unit from when the link was last looked at, and a new balance adds what is queued.
 
+**A second:** the first sample alone set the base. Under emulation, one run in eight caught a frame between the two counters there, and so had a surplus of one for good.
+The base is now the greatest of the first five, so a hook's first 0.2 s are not audited.
+
 On the real programs, on Linux 7.3:
 
 | Case | Before | Now |

@@ -6,9 +6,10 @@
 namespace cw::kernel {
 
 std::optional<Nanos> Balance::add(const Sample& sample, const Queued& queued) {
-  if (!last_) {
-    last_ = sample;
-    base_ = static_cast<int64_t>(sample.delivered + queued() - sample.seen_before);
+  if (!last_) last_ = sample;
+  if (opening_ < kSamples) {
+    const auto surplus = static_cast<int64_t>(sample.delivered + queued() - sample.seen_before);
+    base_ = opening_++ == 0 ? surplus : std::max(base_, surplus);
   }
   const std::optional<Nanos> blind = exact_ ? add_exact(sample, queued) : add_rough(sample, queued);
   last_ = sample;

@@ -46,6 +46,7 @@ class Balance {
   Nanos through_;
   std::optional<Sample> last_;
   int64_t base_ = 0;  // How many more may have been delivered than seen.
+  int opening_ = 0;   // The first kSamples set that, since any one may catch a frame on its way.
   int doubts_ = 0;    // Samples since `through_` that showed more.
 
   // The samples since the last that did not show fewer.

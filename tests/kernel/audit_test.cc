@@ -13,7 +13,7 @@ class AuditTest : public WatcherTest {
  protected:
   void watch() {
     watcher->set_chain(chain(1, {enters}));
-    await_audit();
+    for (int sample = 0; sample <= Balance::kSamples; ++sample) await_audit();
     sink.lapses.clear();
   }
 

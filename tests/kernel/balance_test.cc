@@ -12,6 +12,11 @@ constexpr Nanos kStep = 50 * kMillisecond;
 
 class BalanceTest : public testing::Test {
  protected:
+  void SetUp() override {
+    sample.time = -Balance::kSamples * kStep;
+    run(Balance::kSamples);
+  }
+
   // Before each sample, the program sees `seen` frames more, and the link delivers `delivered`.
   void run(int samples, uint64_t seen = 0, uint64_t delivered = 0) {
     for (int i = 0; i < samples; ++i) {
@@ -50,6 +55,14 @@ TEST_F(BalanceTest, OneUnseenFrameInAFlowIsToldOnceFromTheLastAgreement) {
   run(40, 100, 100);
   EXPECT_THAT(blind, ElementsAre(3 * kStep));
   EXPECT_EQ(balance.through(), sample.time);
+}
+
+TEST_F(BalanceTest, AFrameOnItsWayAtTheStartIsNoSurplusLater) {
+  balance = {true, 0};
+  run(1, 1, 0);
+  run(1, 0, 1);
+  run(30);
+  EXPECT_THAT(blind, IsEmpty());
 }
 
 TEST_F(BalanceTest, OneLateSampleProvesNothing) {
