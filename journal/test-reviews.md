@@ -385,15 +385,15 @@ Five more entries said "this cannot arise" of things that can, and that still ha
 
 ## Floods that were paced after one failed
 
-Three flood tests of `GatesTest` were to keep under 900 packets on their way, after one lost up to 3,868 on Linux 6.1 in a starved emulator. **The reviewer did not agree.** Nothing shows that the test was wrong:
-a flood with no holds was not tried there, and a long release is one way to start that loss. It asked that they be paced only before Linux 6.5, and for that control or else an open entry. The outcome was not known when this was written.
+Three flood tests of `GatesTest` were made to keep under 900 packets on their way, after one lost up to 3,868 on Linux 6.1 in a starved emulator. **The reviewer did not agree.** Nothing shows that the test was wrong:
+a flood with no holds was not tried there, and a long release is one way to start that loss. So the reviewer had them paced only before Linux 6.5, and filed [N1391](bugs/N1391-local-flood-on-old-kernels.md).
 
-## Deciding by counts (to `69f12bbc`)
+## Deciding by counts (to `13b835b2`)
 
 The reviewer read the changed hunks of tests/verify, tests/bugs, tests/captures and lab/rig, and those that remove a line from the witness's and the permissions' tests. It did not read the new tests of tests/decide, their generator, oracle or
 planted bugs, nor `recovery_test.cc`, `changes_test.cc` and `extras_test.cc`. It did not check that each entry which was closed has a test that shows its bug.
 
-These were too loose. Stricter forms were run, added no failure, and were given to their authors.
+These were too loose. Stricter forms were run, added no failure, and are in.
 
 | Test | Too loose | Stricter |
 |---|---|---|
@@ -401,12 +401,15 @@ These were too loose. Stricter forms were run, added no failure, and were given 
 | The histories' reference | One deed could have any number of sequels | No more findings and sequels than halves |
 | The tests of N701 and N706 | Their entries rest on the block not being vouched for, which nothing checked | They check it |
 
-These objections were sent to the authors. Their outcomes were not known when this was written.
+These objections went to the authors.
 
-- A packet that leaves a NAT twice, 7 s after a new permission, was an `inject` and is now only in doubt. The old code shows that the evidence can tell, so that needs an open entry.
-- The tests that new settings do not free a NAT to stop or to redirect are gone. The reviewer found a successor only for a new key, and none for a new permission.
-- Two tests of held packets moved from 32 s to 34 s and 37 s. The manual's 30 s should say that a key or a restart extends it.
-- The reference objects to 22 histories, which are skipped as N1221, and that had no entry. Run one by one, 12 were a deed untold, 8 a finding in the wrong block and 1 a wrong kind or hop, and 1 passed.
+- A packet that leaves a NAT twice, 7 s after a new permission, was an `inject` and is now only in doubt. The old code shows that the evidence can tell, so that is now open as N1260.
+- The tests that new settings do not free a NAT to stop or to redirect are gone. The reviewer found a successor only for a new key, and none for a new permission. `53f052fa` holds a NAT to its translations there, with a test. Sequence offsets still have none.
+- Two tests of held packets moved from 32 s to 34 s and 37 s. The core waits 33 s there, which its author says that the manual states.
+- The reference objects to 22 histories, which are skipped as N1221, and that had no entry. Run one by one, 12 were a deed untold, 8 a finding in the wrong block and 1 a wrong kind or hop, and 1 passed. It has an entry now.
+
+Old tests that counting does not meet became expected failures, each with an open entry and a weaker bound that still holds (N1220 to N1223). The classes `OTHER` for N1220 and `CAUTIOUS` for N1242 are agreed.
+N1260 is `CAUTIOUS`, as N750 was. The reviewer first asked for `WRONG`, having misstated N750's class.
 
 These are weaker, and within the requirements.
 
@@ -417,6 +420,7 @@ These are weaker, and within the requirements.
 | A modification among a tap's losses, and a reroute just before the tagger's restart, may be told second | The true kind must still be listed. |
 | After a move, the verdicts must pass the reference, and need not be the same as without it | Promise 7 asks no more. |
 | The reference no longer wants an overtaken packet decided in 1 s; a new key may add 0.1 s to the usual lag, up to 2 s | The rule now needs three later packets. Other tests keep the 2 s. |
+| Where a witness misses packets, the floor on the clean share is on the stories' mean, not on each | One seed fell under it, and was not tried on `207f277`. No story may have a finding, as before, and no coverage is promised there. |
 | The first 1.4 s after a gap may be unknown | Vouching there was N975. |
 | What a trimmed checkpoint has forgotten is a sequel | It is still shown, and the totals are exact. |
 | Among a NAT's lookalikes, a drop may have no name, and its block be unknown | Promise 3 allows it. Each drop must still be told once. |

@@ -6,9 +6,11 @@
 #include <net/if.h>
 #include <netinet/udp.h>
 #include <spdlog/spdlog.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 #include <fstream>
 
 #include "kernel/watcher.h"
@@ -202,12 +204,14 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
   }
 
   // Linux 6.1 lets a sender overflow its own CPU's backlog while ksoftirqd is kept waiting, before any tap
-  // has the packets. So this keeps fewer on their way than a backlog takes, and three times what a queue
-  // does.
+  // has the packets. So before 6.5 this keeps fewer on their way than a backlog takes (N1391).
   void flood(size_t count) {
+    utsname system{};
+    uname(&system);
+    const bool paced = strverscmp(system.release, "6.5") < 0;
     for (size_t i = 0; i < count && !HasFatalFailure(); ++i) {
       send();
-      wait_until([&] { return sent - read_at.size() < 900; });
+      if (paced) wait_until([&] { return sent - read_at.size() < 900; });
     }
   }
 
