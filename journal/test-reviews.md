@@ -218,7 +218,7 @@ any bound on the extra ones. `ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyO
 ## Weaker, and left
 
 **`expired_server_returns_before_gateway.py --late`** gives the late gateway a new bundle. That is right: its own certificate of 30 s has expired, and the cluster must not believe such a node. The script asserts that it joins,
-and was run on a build from before the fix, where it fails. But until an operator renews such a gateway, the expired server stays in. That is N600's case, which is open.
+and was run on a build from before the fix, where it fails. But until an operator renews such a gateway, the expired server stays in. That is N600's case, which was then fixed. The script stays.
 
 **The tests of the brake** wait for its queues, where they had them as the chain started. That is N612's cost: a new chain has no brake for a moment. No promise names the brake, and the limits on the surge are the same.
 `ABrakeThatIsDeleted...` now waits for the queues and not only the device, which is stricter. `new_brakes_stall_tagger.py` does not run in CI, since it checks speed.
@@ -315,3 +315,123 @@ The first limit is back. It passed 27 of 27 runs, most of them eight at once on 
 Another developer (a model), who wrote none of them, read those three tightenings and the tests changed in `3b73013`. The tightenings only add assertions or take a wait out. `paused_after_leaving_accuses.py` has wider times, so that
 the reopened N1003 always shows, and the same assertion. `Rollout.OldPathClosesThoughAWitnessFallsSilentAfterConfirming` replaces the test of the rule that was undone.
 In `0161140` and `51e3a8d`, the tests of undone fixes became expected failures with the same cases.
+
+# From `207f277` on
+
+The reviewer is a model, and wrote none of these tests or the code under them. It read the hunks that remove or alter a line under tests/ and lab/, from `d20ae69e` to `c6fae642`.
+Of the deleted files it read the names and bug ids, and only one script whole. It read only parts of `lab/station`, which records the truth. Judgements are from reading, unless a run is named.
+
+## The live checker (`ee7d6525`)
+
+Its author listed eight loosenings.
+
+| Loosening | Judgement |
+|---|---|
+| A packet in a tagger's record may be in no block | Forced, since the lab cannot see which passed unlogged. But it went further than that needs, in two ways. See below. |
+| A packet's time may be 20 ms after Linux's stamp | Forced with taps in the kernel (N1280, whose class `TEST` is agreed). Inline taps do not need it. It only blurs blocks' edges, and the chain's totals stay exact. |
+| A stray about a returned packet has 10 s of reach, not 0.5 s | A real loss, and left. No promise dates a stray, and it still needs a deed of its own at that place and connection. |
+| Copies spend no budget | The requirements allow it. |
+| In `bench`, any overflow within 5 s excuses | As before. So only `faults` checks promise 4's bound, and an overflow that a product invented would pass `bench`. |
+| A changed packet that the lab lost on that link may read `drop` or `inject` | Forced for one drop. More was allowed. See below. |
+| A drop beside an injection may be told by a nameless `modify` | Forced: the logs are the same. Both deeds must exist, and neither may be told again. |
+| A wrong finding forfeits no coverage by connection | Harmless, since such a run fails. |
+
+Five wrong verdicts were planted, and the new checker passed them all. By its code the old one caught them; it was not run on them. Each now has a test in `CheckerTest`, and is caught.
+
+| Planted | Cure |
+|---|---|
+| A clean block with a dropped packet, beside a record, where the next block's first packets seem to leave room | The chain's totals must leave room for every harmed packet that is taken to be in no block. In a chain that really has many unlogged packets this bound is slack, and the lab can know no more. |
+| A drop told in an untouched block of its flow, though its own block counts all its packets | A record excuses nothing there. |
+| One altered packet that the lab lost on that link, told as two drops | The change and the loss are one drop. If the lab only held it, or cannot place the loss at that link alone, two are still allowed. |
+| The same packet told as `inject`, though it never arrived | The same |
+| A false `tampered` that also says `intact` | Its findings were skipped. Only an unverifiable verdict can be intact. |
+
+The stricter checker had no false alarm in one starved run with taps in the kernel, in which the lab lost 50,589 packets.
+
+## A promise that lost its guard
+
+**An old disk on a VNI that is used again.** The scripts of old disks went, since "this cannot arise". It could: a tenant might add a chain with another path on its former VNI. N913's script,
+changed to do that, gave 1,879 false injections. That is [N1390](bugs/N1390-old-disk-after-vni-reuse-accuses.md), which is open.
+
+Five more entries said "this cannot arise" of things that can, and that still have tests (N80, N290, N291, N343, N883). They now name those.
+
+## Made strict again
+
+| Test | What it had lost | Run |
+|---|---|---|
+| `AKillLosesNothingAndTheNextProcessWaits...` | It looked only after the next process had started, so it no longer showed promise 8. `AllPassesAfterAKillThoughNoProcessFollows` does. | Passed 5 of 5 |
+| `APauseLosesNothing` | That the process holds again after the pause | Passed 5 of 5 |
+| `BridgeGatesTest`, `KeyedTunnelGatesTest` | That each frame is logged | Passed 5 of 5 |
+| `restore_of_readded_chain_accuses.py` | It adds the chain again before it reads, so it saw no verdict of the restored chain, which is what N343 accused. It now reads the incidents too. | Passed once |
+
+## Rightly changed
+
+| Change | Judgement |
+|---|---|
+| The kernel's tests of the brake, the lines, the pace and the hold threads are gone | They went with their code. What replaces them allows no loss where the old ones allowed some, and so do `live_check` and `watched.sh`. |
+| Floods behind a held frame have 2,000 to 10,000 packets, not 20,000 and more | A spell now ends at a count, and the tests go on until it has. |
+| Nothing is held beside generic XDP, and chains in one train wait for each other | Those cost coverage and delay, on purpose, and the manual says so. No test bounds such a wait by the smaller `max_delay`. |
+| After a restore, every tenant's read of earlier time says `lost` | Forced. Nobody can know whose chains were added after the backup, and this is the cautious answer. |
+| Plain copies, and a majority that is seeded again, wait for the operator | That costs time, and is past the faults that the promises cover. The tests still want every kept verdict. |
+| A restore may lose packets while an inline tap restarts | The new incarnation needs that restart. None may be lost before or after. |
+| The simulator's restores in place are gone | Weaker, and left. `Salvage` applies a log's tail, but only a real-time test covers that, and need not stop at the moment when only the leader has applied a verdict. |
+| A removed chain may take 3 s a hop longer to retire | It now delivers what is inside (N916). |
+| `check-export` exits 3 on `INCOMPLETE`; alerts' windows are 3 minutes | On purpose (G18, G31). The drill's times doubled with the rules' waits. |
+| K67's test wants the unheard nodes named, not a refusal by a node that cannot have heard | That is the rule which was asked for. |
+| A bug's script may exit 77, which skips it | Only two do, after a probe of the kernel. `make test-unskipped` fails on a skip. |
+| `link_injects_past_a_point.py` (`c6fae642`) | It wanted one unknown verdict over the injection, and now wants every block of that time unknown. That is stricter. |
+
+`TapServer.LosesNoPacketBetweenAChainsRemovalAndItsHeirsStart` failed 4 of 4 runs after `1fda54e8`, which had deleted what it guards. The test stayed, and its author put that code back.
+
+## Floods that were paced after one failed
+
+Three flood tests of `GatesTest` were made to keep under 900 packets on their way, after one lost up to 3,868 on Linux 6.1 in a starved emulator. **The reviewer did not agree.** Nothing shows that the test was wrong:
+a flood with no holds was not tried there, and a long release is one way to start that loss. So the reviewer had them paced only before Linux 6.5, and filed [N1391](bugs/N1391-local-flood-on-old-kernels.md).
+
+## Deciding by counts (to `13b835b2`)
+
+The reviewer read the changed hunks of tests/verify, tests/bugs, tests/captures and lab/rig, and those that remove a line from the witness's and the permissions' tests. It did not read the new tests of tests/decide, their generator, oracle or
+planted bugs, nor `recovery_test.cc`, `changes_test.cc` and `extras_test.cc`. It did not check that each entry which was closed has a test that shows its bug.
+
+These were too loose. Stricter forms were run, added no failure, and are in.
+
+| Test | Too loose | Stricter |
+|---|---|---|
+| `KeepaliveStory`, `Stream::told` | Any deed could have a sequel, so a plain drop could be told twice | Only a modification or a reroute has two halves |
+| The histories' reference | One deed could have any number of sequels | No more findings and sequels than halves |
+| The tests of N701 and N706 | Their entries rest on the block not being vouched for, which nothing checked | They check it |
+
+These objections went to the authors.
+
+- A packet that leaves a NAT twice, 7 s after a new permission, was an `inject` and is now only in doubt. The old code shows that the evidence can tell, so that is now open as N1260.
+- The tests that new settings do not free a NAT to stop or to redirect are gone. The reviewer found a successor only for a new key, and none for a new permission. `53f052fa` holds a NAT to its translations there, with a test. Sequence offsets still have none.
+- Two tests of held packets moved from 32 s to 34 s and 37 s. The core waits 33 s there, which its author says that the manual states.
+- The reference objects to 22 histories, which are skipped as N1221, and that had no entry. Run one by one, 12 were a deed untold, 8 a finding in the wrong block and 1 a wrong kind or hop, and 1 passed. It has an entry now.
+
+Old tests that counting does not meet became expected failures, each with an open entry and a weaker bound that still holds (N1220 to N1223). The classes `OTHER` for N1220 and `CAUTIOUS` for N1242 are agreed.
+N1260 is `CAUTIOUS`, as N750 was. The reviewer first asked for `WRONG`, having misstated N750's class.
+
+These are weaker, and within the requirements.
+
+| Change | Judgement |
+|---|---|
+| At 1,000 packets/s, 97% of deeds must have their true kind first, not all | The rest list it, and are counted once. Counts cannot order a drop and an injection in one connection. |
+| A drop beside a replay is a plain `modify` | A drop beside a forgery always was. It loses a true alternative, but accuses the right hop. |
+| A modification among a tap's losses, and a reroute just before the tagger's restart, may be told second | The true kind must still be listed. |
+| After a move, the verdicts must pass the reference, and need not be the same as without it | Promise 7 asks no more. |
+| The reference no longer wants an overtaken packet decided in 1 s; a new key may add 0.1 s to the usual lag, up to 2 s | The rule now needs three later packets. Other tests keep the 2 s. |
+| Where a witness misses packets, the floor on the clean share is on the stories' mean, not on each | One seed fell under it, and was not tried on `207f277`. No story may have a finding, as before, and no coverage is promised there. |
+| The first 1.4 s after a gap may be unknown | Vouching there was N975. |
+| What a trimmed checkpoint has forgotten is a sequel | It is still shown, and the totals are exact. |
+| Among a NAT's lookalikes, a drop may have no name, and its block be unknown | Promise 3 allows it. Each drop must still be told once. |
+
+## Proofs of limits
+
+| Bug | Judgement |
+|---|---|
+| N701, N706 | Agreed. An honest queue that is one period longer for that time leaves the same logs, and the harmed block is not vouched for. |
+| K51 | Agreed. Some of the tagger's log always dies with it, promise 4 excuses that, and it gets a record. |
+| N975 | Agreed that what is left is K3. |
+| K47 | Agreed: a changed port is the same on the wire as a drop and a forgery. But it counts as two packets, so the manual may not say that the counts never exceed the packets harmed. |
+| K31 | Not agreed. The proof needs a period within the hop's limit, and logs that cannot show the stream drained. Nobody has shown that of its seven seeds, and seed 5163 was told until this product's allowance for clocks grew by 2 ms. |
+| N595 | Not agreed. The proof is sound, but by the entry's own account 0.25 s of the standstill is not forced, and the product accuses there. |

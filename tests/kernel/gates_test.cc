@@ -170,11 +170,23 @@ TEST_P(GatesTest, AKillLosesNothingAndTheNextProcessWaitsForWhatIsHeld) {
   OwnNetwork::run("! ip link | grep cwh && ! tc filter show dev b ingress | grep bpf");
 }
 
+TEST_P(GatesTest, AllPassesAfterAKillThoughNoProcessFollows) {
+  start_child(kLong);
+  send_until_one_is_missed();
+  end_child();
+  send_slowly(200);
+  expect_all_in_order();
+}
+
 TEST_P(GatesTest, APauseLosesNothing) {
   start_child(kLong);
   send_until_one_is_missed();
   pause_child();
   send_slowly(100);
+  ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+
+  kill(child, SIGCONT);
+  send_until_one_is_missed();
   expect_all_in_order();
 }
 
@@ -243,7 +255,7 @@ TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
   while (stats().flushes == 0) {
     watcher->gates()->set_schedule(1, kLong);
     send_until_one_waits();
-    for (int i = 0; i < 2000; ++i) send();
+    flood(2000);
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
   }
 }
@@ -251,7 +263,7 @@ TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {
 // Each spell begins in the last, so a queue has many plugs.
 TEST_P(GatesTest, AFloodUnderManySpellsLosesNone) {
   start({{1, kShut}});
-  for (int i = 0; i < 10'000; ++i) send();
+  flood(10'000);
   expect_all_in_order();
   EXPECT_GT(stats().held, 0);
 }
@@ -260,7 +272,7 @@ TEST_P(GatesTest, AFloodThatComesFromAnotherCpuLosesNone) {
   start({{1, kLong}});
   send_until_one_waits();
   move_to(other_cpu());
-  for (int i = 0; i < 2000; ++i) send();
+  flood(2000);
   expect_all_in_order();
 }
 
