@@ -27,7 +27,7 @@ def test():
     if "--restart" in sys.argv:
         cluster.run("chain", "apply", "more.toml")
         time.sleep(9)
-    sink = net.Job("server", net.sink)
+    sink = net.start_sink()
     time.sleep(0.3)
     sender = net.Job("client", net.trickle, SECONDS, 2000)
     end = time.time() + SECONDS - 1

@@ -23,7 +23,7 @@ def test():
         " host; ip link add name plug up master host type veth peer name cable; ip link set dev cable master link1 up"
     )
     cluster = net.Cluster(net.chain(tagger="plug:tx"))
-    sink = net.Job("server", net.sink)
+    sink = net.start_sink()
     jobs = [net.Job("client", net.trickle, 4), net.Job(None, runts, 4)]
     sent, _ = [job.result() for job in jobs]
     got = len(sink.result())

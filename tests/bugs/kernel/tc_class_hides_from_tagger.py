@@ -13,7 +13,7 @@ def test():
         "client",
     )
     cluster = net.Cluster(net.chain())
-    sinks = [net.Job("server", net.sink, port) for port in (5000, 5001)]
+    sinks = [net.start_sink(port) for port in (5000, 5001)]
     senders = [net.Job("client", net.trickle, 4, 500, 5000), net.Job("client", net.trickle, 4, 50, 5001)]
     sent, got = [job.result() for job in senders], [len(job.result()) for job in sinks]
     verdicts = cluster.verdicts()

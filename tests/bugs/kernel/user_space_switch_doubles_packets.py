@@ -42,7 +42,7 @@ def test():
         net.sh("ip link set dev in nomaster")
         net.Job(None, switch)
     cluster = net.Cluster(net.chain() + net.chain("caller:rx", None, None, "callee:tx", name="voice", vni=101))
-    jobs = net.Job("server", net.sink), net.Job("client", net.trickle, SECONDS), net.Job("caller", call)
+    jobs = net.start_sink(), net.Job("client", net.trickle, SECONDS), net.Job("caller", call)
     got, sent, _ = [job.result() for job in jobs]
     deadline = time.time() + 15
     while not (told := net.CONTROL or "user space" in cluster.run("status").stdout) and time.time() < deadline:
