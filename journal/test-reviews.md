@@ -435,3 +435,8 @@ These are weaker, and within the requirements.
 | K47 | Agreed: a changed port is the same on the wire as a drop and a forgery. But it counts as two packets, so the manual may not say that the counts never exceed the packets harmed. |
 | K31 | Not agreed. The proof needs a period within the hop's limit, and logs that cannot show the stream drained. Nobody has shown that of its seven seeds, and seed 5163 was told until this product's allowance for clocks grew by 2 ms. |
 | N595 | Not agreed. The proof is sound, but by the entry's own account 0.25 s of the standstill is not forced, and the product accuses there. |
+
+## A sink that listened too late
+
+G4's script once counted 3,999 datagrams of 4,000, though the exit had logged them all. Its sink and its sender started together, and now the sender waits for the sink, in four scripts.
+A reviewer (a model) agrees that they are as strict. With 3 ms planted before the sink's `bind`, the old form lost the first three datagrams and the new one none. The failed run did not say which it lacked, so that cause is likely and not proven.
