@@ -39,3 +39,9 @@ Dense is not the same as starved. With eight other developers' tests on the same
 
 **A wrong belief.** The Makefile said that checkouts in different folders share what they have compiled. They shared nothing: with `-g`, ccache hashes the working folder, and nine checkouts had 0 hits
 in 4,466 calls. `CCACHE_NOHASHDIR` mends it. A fresh clone on a machine that has built the same sources then builds in about half a minute.
+
+**Where it stands.** On a quiet machine with warm caches, two runs took 0.6 minutes to build and 5.4 to test, and the sanitizers 8.5 more. Each run failed one test of 3,633. The first was a race in a script
+([test-reviews.md](test-reviews.md)). In the second, a tagger called its CPU saturated where the test wanted another reason for holding nothing. Linux counts saturation for the whole machine, so the likely cause is another test's
+flood. The kernel's tests now run alone, and a script gets a whole core. No test's limits changed.
+
+That gives back an estimated four minutes, so 15 is missed, and by more with cold caches. The sanitizers are now the longest stage: about 6,000 core-seconds, with a few simulations of over 200 s that start late.

@@ -2,7 +2,7 @@ include(GoogleTest)
 
 # `make test` gives ctest two slots for each core. A test takes as many as it needs to keep its time limits. The longest
 # start first.
-set(waiting_properties PROCESSORS 1 COST 200)  # A bug's script mostly sleeps.
+set(waiting_properties PROCESSORS 2 COST 200)  # A bug's script mostly sleeps.
 set(computing_properties PROCESSORS 2)
 set(socket_properties PROCESSORS 4)
 set(cluster_properties PROCESSORS 8 COST 300)
@@ -57,6 +57,10 @@ foreach(path ${paths})
     list(APPEND properties ${socket_properties} COST 250)
   else()
     list(APPEND properties ${computing_properties})
+  endif()
+  # A tagger holds nothing on a CPU that is saturated, and another test's flood would do that in any namespace.
+  if(folder STREQUAL kernel)
+    list(APPEND properties RUN_SERIAL ON)
   endif()
   if(folder IN_LIST slow_folders)
     list(APPEND properties COST 240)
