@@ -13,11 +13,11 @@ void Ending::transfer(Archive& archive, size_t hops) {
   archive.number(cause);
 }
 
-Id Fates::open(Source source, uint32_t connection) {
+Id Fates::open(Source source, uint32_t label) {
   std::vector<Track>& instances = tracks_[source.point];
   if (instances.size() <= source.instance) instances.resize(source.instance + 1);
   Track& track = instances[source.instance];
-  track.cells.push_back({.connection = connection, .holds = 1, .read = source.point == 0});
+  track.cells.push_back({.label = label, .holds = 1, .read = source.point == 0});
   return id_of(source, track.first + track.cells.size() - 1);
 }
 
@@ -45,7 +45,7 @@ void Fates::release(Id id, const Ending& ending, Output& out) {
   assert(cell != nullptr && cell->holds > 0);
   cell->ending.worsen(ending);
   if (--cell->holds > 0 || source_of(id).point > 0 || cell->ending.fate == Fate::kVouched) return;
-  const Packet packet{source_of(id), place_of(id), cell->connection};
+  const Packet packet{source_of(id), place_of(id), cell->label};
   out.doubts.push_back({packet, cell->ending.fate, cell->ending.hop, cell->ending.cause});
 }
 
@@ -70,7 +70,7 @@ std::optional<Ending> Fates::ending(Id id) const {
 std::optional<Fates::Origin> Fates::origin(Id id) const {
   Origin origin;
   for (const Cell* cell = find(id); cell != nullptr && cell->holds > 0; cell = find(id)) {
-    if (source_of(id).point == 0) origin.packet = {source_of(id), place_of(id), cell->connection};
+    if (source_of(id).point == 0) origin.packet = {source_of(id), place_of(id), cell->label};
     if (!cell->read) return std::nullopt;
     origin.is_guess |= cell->is_guess;
     if (source_of(cell->above).point >= source_of(id).point) break;
@@ -109,16 +109,6 @@ size_t Fates::bytes() const {
   return bytes;
 }
 
-void Fates::rename(const std::function<void(Names&)>& rename) {
-  for (Track& track : tracks_.front()) {
-    for (Cell& cell : track.cells) {
-      Names names{.connection = cell.connection};
-      rename(names);
-      cell.connection = names.connection;
-    }
-  }
-}
-
 void Fates::transfer(Archive& archive, size_t most_places) {
   last_transferred_ = {};
   for (size_t point = 0; point < tracks_.size(); ++point) {
@@ -149,7 +139,7 @@ void Fates::transfer(Archive& archive, Track& track, bool is_tagger, size_t& mos
 
     if (has_above) transfer_id(archive, cell.above);
     if (has_ending) cell.ending.transfer(archive, tracks_.size() - 1);
-    if (is_tagger) archive.number(cell.connection);
+    if (is_tagger) archive.number(cell.label);
   }
 }
 

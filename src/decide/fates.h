@@ -48,7 +48,7 @@ class Fates {
   explicit Fates(size_t points) : tracks_(points) {}
 
   // Takes in a source's next sighting, held once.
-  Id open(Source source, uint32_t connection);
+  Id open(Source source, uint32_t label);
 
   // Holds it once more, unless it is settled. Returns whether it did.
   bool hold(Id id);
@@ -76,7 +76,6 @@ class Fates {
   // Forgets the sightings that are settled and read.
   void trim();
   size_t bytes() const;
-  void rename(const std::function<void(Names&)>& rename);
 
   // No hold is saved. Each holder renews its own as it is read back, with `transfer_hold`.
   void transfer(Archive& archive, size_t most_places);
@@ -88,7 +87,7 @@ class Fates {
  private:
   struct Cell {
     Id above = Id::kNone;
-    uint32_t connection = 0;
+    uint32_t label = 0;
     uint32_t holds = 0;
     Ending ending;
     bool read = true;

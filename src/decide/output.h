@@ -13,7 +13,7 @@ namespace cw::decide {
 struct Packet {
   Source source;
   Place place = 0;
-  uint32_t connection = 0;
+  uint32_t label = 0;
 
   bool operator==(const Packet&) const = default;
 };

@@ -167,7 +167,7 @@ void Core::State::gather() {
   exits_.clear();
   for (auto& [source, log] : logs) {
     for (const Sighting& entry : entries_.emplace_back(log.take_entries(now)).sightings)
-      fates.open(source, entry.connection);
+      fates.open(source, entry.label);
     const Log::Batch& batch = exits_.emplace_back(log.read_exits(now));
     const auto unsent = unsent_.find(source);
     for (size_t i = 0; i < batch.sightings.size() && source.point > 0; ++i) {
@@ -318,7 +318,6 @@ size_t Core::State::bytes() const {
 void Core::State::rename(const std::function<void(Names&)>& rename) {
   for (auto& [source, log] : logs) log.rename(rename);
   for (auto& [where, counter] : counters_) counter.rename(rename);
-  fates.rename(rename);
   teller_.rename(rename);
 }
 

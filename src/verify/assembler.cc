@@ -224,13 +224,6 @@ Block* Assembler::find(std::optional<Tag> tag, Has has) {
   return nullptr;
 }
 
-template <typename Has>
-Block* Assembler::find_own(Tag tag, Has has) {
-  Block* block = find(tag, has);
-  const Tag own = own_tag_(tag);
-  return block != nullptr || own == tag ? block : find(own, has);
-}
-
 Block* Assembler::pool_at(decide::Place place) {
   Block* block =
       find(std::nullopt, [=](const Block& each) { return each.begin <= place && place < each.end; });
@@ -238,13 +231,14 @@ Block* Assembler::pool_at(decide::Place place) {
 }
 
 Block* Assembler::block_of(decide::Place place, Tag tag) {
-  Block* own = find_own(tag, [=](const Block& each) { return each.begin <= place && place < each.end; });
+  Block* own = find(tag, [=](const Block& each) { return each.begin <= place && place < each.end; });
   return own == nullptr ? pool_at(place) : own->told ? nullptr : own;
 }
 
 Block* Assembler::block_during(Nanos from, Nanos to, Tag tag) {
   const auto has = [=](const Block& each) { return each.origin.start <= to && from <= each.ended; };
-  Block* block = find_own(tag, has);
+  Block* block = find(tag, has);
+  if (block == nullptr) block = find(own_tag_(tag), has);
   if (block == nullptr) block = find(std::nullopt, has);
   return block != nullptr && !block->told ? block : nullptr;
 }

@@ -84,10 +84,6 @@ class Assembler {
   template <typename Has>
   Block* find(std::optional<Tag> tag, Has has);
 
-  // By a tag as the core gives it, which may be a former one.
-  template <typename Has>
-  Block* find_own(Tag tag, Has has);
-
   Round* begin_log(const recover::SentRun& start);
   void open(const recover::SentRun& run);
   std::vector<Block*> deal_packets(const recover::SentRun& run);

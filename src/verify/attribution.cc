@@ -82,7 +82,7 @@ void Attribution::add(const decide::Output& output, const decide::Core& core, To
   boost::unordered_flat_set<decide::Place> blocked;  // Several pieces of one packet may be.
   for (const auto& [hop, packet] : output.blocked) {
     const bool is_new = packet && blocked.insert(packet->place).second;
-    Block* block = is_new ? assembler_.block_of(packet->place, packet->connection) : nullptr;
+    Block* block = is_new ? assembler_.block_of(packet->place, packet->label) : nullptr;
     if (block != nullptr) block->noted().count_blocked(layout_.tap_name(hop));
   }
   for (const decide::Extra& extra : output.excused) add_excused(extra);
@@ -105,7 +105,7 @@ std::pair<Reason, std::string> Attribution::reason_of(decide::Cause cause, int h
 }
 
 void Attribution::add(const decide::Doubt& doubt) {
-  Block* block = assembler_.block_of(doubt.packet.place, doubt.packet.connection);
+  Block* block = assembler_.block_of(doubt.packet.place, doubt.packet.label);
   if (block == nullptr) return;
   Notes& notes = block->noted();
   if (doubt.fate == decide::Fate::kSilent) {
@@ -195,7 +195,7 @@ bool Attribution::try_to_name(LooseFinding& loose) {
   const std::optional<decide::Packet>& packet = loose.packet;
   if (packet && packet->place >= assembler_.dealt()) return false;
   std::optional<std::optional<Connection>> name(std::in_place);
-  if (packet && packet->connection != tag) {
+  if (packet && packet->label != tag) {
     name = recovery_.name(*packet);
   } else if (packet || is_injection(loose.finding) || !layout_.is_behind_nat(source.point)) {
     name = recovery_.name(source.point, tag, lo, hi);
@@ -213,7 +213,7 @@ Block* Attribution::home_of(const LooseFinding& loose) {
     const bool is_guess = loose.finding.kind == Kind::kModify && layout_.names_function(loose.finding.where);
     const bool is_certain = loose.lone || (!is_guess && missing_.contains(loose.packet->place));
     const bool may_be_told = !is_certain && earliest_sent(loose) < told_.doubted;
-    return may_be_told ? nullptr : assembler_.block_of(loose.packet->place, loose.packet->connection);
+    return may_be_told ? nullptr : assembler_.block_of(loose.packet->place, loose.packet->label);
   }
   if (loose.finding.kind != Kind::kInject) return nullptr;
   // It has no copies, and may be the harmed form of its connection's packet in another block.

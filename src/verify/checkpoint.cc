@@ -58,7 +58,7 @@ void write_loose(Writer& out, const LooseFinding& loose) {
   out.fixed((loose.packet ? 1 : 0) | (loose.lone ? 2 : 0) | (loose.needs_name ? 4 : 0), 1);
   if (loose.packet) {
     out.varint(loose.packet->place);
-    out.fixed(loose.packet->connection, sizeof(Tag));
+    out.fixed(loose.packet->label, sizeof(Tag));
   }
   out.fixed(loose.seen.source.point, 1);
   out.fixed(loose.seen.connection, sizeof(Tag));

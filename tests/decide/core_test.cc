@@ -40,9 +40,9 @@ TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
   reach(kForever);
   ASSERT_EQ(out.findings.size(), 1);
   EXPECT_EQ(out.findings[0].hop, 2);
-  EXPECT_EQ(out.findings[0].packet, (Packet{{0}, 20, kConnection}));
+  EXPECT_EQ(out.findings[0].packet, (Packet{{0}, 20}));
   EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 20, kConnection}, Fate::kMissing, 2}));
-  EXPECT_THAT(out.blocked, ElementsAre(Blocked{1, Packet{{0}, 30, kConnection}}));
+  EXPECT_THAT(out.blocked, ElementsAre(Blocked{1, Packet{{0}, 30}}));
   EXPECT_EQ(core.decided({0}), 100);
   EXPECT_TRUE(core.idle());
 }

@@ -100,6 +100,7 @@ class Owners {
         Sighting& sighting = batch_.emplace_back(log.sightings[feed.next]);
         sighting.lo += shift_;
         sighting.hi += shift_;
+        sighting.label = sighting.connection;
         if (!is_rekeyed_) continue;
         for (uint64_t* name : {&sighting.digest, &sighting.family, &sighting.was}) *name = new_name(*name);
         sighting.connection = new_name(sighting.connection);
@@ -119,9 +120,7 @@ class Owners {
   void translate(Packet& packet) {
     const size_t index = feeds_[packet.source].first + packet.place;
     const Logs::Log& log = logs_.at.at(packet.source);
-    const uint32_t connection = log.sightings[index].connection;
-    check(packet.connection == (is_rekeyed_ ? uint32_t(new_name(connection)) : connection),
-          "a packet has its own connection");
+    check(packet.label == log.sightings[index].connection, "a packet keeps its label, under any key");
     packet = {{}, log.sent[index], 0};
     check(answers_.decided_at[packet.place] == kForever, "nothing names a packet after it is decided");
   }

@@ -42,6 +42,7 @@ decide::Sighting sighting_of(const Trace& trace, Bounds bounds) {
       {trace.digest, trace.digest, envelope & ~kTtlMask, trace.tag}, bounds.lo, bounds.hi};
   sighting.ttl = envelope & kTtlMask;
   sighting.health = trace.health;
+  sighting.label = trace.tag;
   if (envelope != trace.envelope) sighting.unpadded = trace.envelope & kTtlMask;
   return sighting;
 }
@@ -378,7 +379,7 @@ Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
 // If it must be early, packets that have only a former name may be inside a hop, or blocked and yet to
 // return.
 void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
-  const Nanos unnamed_until = renamer_.finish(core, keys, core.decided({}) >= sent_as_logged_);
+  const Nanos unnamed_until = renamer_.finish(core, keys);
   const Nanos now = std::max(core.now(), through());
   for (size_t point = 0; point < sources_.size(); ++point) {
     if (now < unnamed_until + kSeam) {
@@ -500,7 +501,6 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
   const PointLog::Run& run = source.log.runs().front();
   const Renamer::Keys& keys = source.keys[run.id.life];
   renamer_.note_given(keys, bounds.hi);
-  if (source.id.point == 0 && keys.own == renamer_.key()) sent_as_logged_ = next_sent_ + run.summary.count;
   for (size_t index = 0; keys.own != renamer_.key() && index < run.details.size(); ++index) {
     const tap::KeyedName& former = *run.details[index].former;
     renamer_.give_former(
@@ -604,7 +604,7 @@ std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& pa
   Source& tagger = sources_.front();
   const Given::Run* run = tagger.given.holding(packet.place);
   if (run == nullptr) return std::optional<Connection>();
-  return tagger.given.name(packet.connection, run->bounds, tagger.log);
+  return tagger.given.name(packet.label, run->bounds, tagger.log);
 }
 
 bool Recovery::had_lookalikes(size_t point, Nanos since) const {

@@ -248,7 +248,6 @@ class Recovery {
   Nanos unsettled_since_ = kForever;  // Of the run for which settle() last had to wait.
   uint32_t sent_lives_ = 0;
   decide::Place next_sent_ = 0;
-  decide::Place sent_as_logged_ = 0;  // From here on, the core knows the packets by their former tags.
   std::vector<LostLog> lost_logs_;
   std::vector<LinkTalk> link_talk_;
   std::vector<decide::Extra> unchecked_;

@@ -32,18 +32,17 @@ Tag Renamer::own_tag(Tag former) const {
 }
 
 // A witness gives both sides of its function the same family whatever the key, so those stay.
-Nanos Renamer::finish(decide::Core& core, const Keys& keys, bool tags_too) {
+Nanos Renamer::finish(decide::Core& core, const Keys& keys) {
   const auto rename = [](const Names& names, auto& name) {
     if (const auto found = names.find(name); found != names.end()) name = found->second;
   };
   core.rename([&](decide::Names& names) {
     rename(digests_, names.digest);
     rename(envelopes_, names.envelope);
-    if (tags_too && names.connection != 0) rename(tags_, names.connection);
+    if (names.connection != 0) rename(tags_, names.connection);
   });
   key_ = std::exchange(next_, std::nullopt).value_or(keys.own);
-  digests_ = envelopes_ = {};
-  if (tags_too) tags_ = {};
+  digests_ = envelopes_ = tags_ = {};
   return std::exchange(last_of_key_, std::exchange(last_of_next_, kLongAgo));
 }
 

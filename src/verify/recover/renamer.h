@@ -52,9 +52,7 @@ class Renamer {
 
   // Renames the core by the key that the former names were given for, or else takes it to be under `keys`.
   // Returns the time up to which it has had packets that keep a name by which no tap knows them.
-  //
-  // Without `tags_too` it keeps the tags, as it must while it has to answer for blocks of the former key.
-  Nanos finish(decide::Core& core, const Keys& keys, bool tags_too);
+  Nanos finish(decide::Core& core, const Keys& keys);
 
   Tag own_tag(Tag former) const;  // Or `former`, if it is none.
 

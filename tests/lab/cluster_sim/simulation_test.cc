@@ -70,8 +70,8 @@ TEST_F(Simulations, Open_N1242_LeaveNoBlockUnknownWithoutCause) {
       EXPECT_FALSE(any_shows("unknown", {355176027001624, 355176027002131, 355176027002631})), "");
 }
 
-TEST_F(Simulations, Open_N1243_VouchForNoCopyThatADeadTapLost) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shows("vouched for", {355176027012012})), "");
+TEST_F(Simulations, N1243_VouchForNoCopyThatADeadTapLost) {
+  EXPECT_FALSE(any_shows("vouched for", {355176027012012}));
 }
 
 TEST_F(Simulations, N1244_CallNoListCompleteTooSoon) { EXPECT_FALSE(any_shows("stale", {355176027005415})); }
