@@ -130,17 +130,15 @@ bool ChainFeeds::have_read_to_end() const {
                              [](const Point& point) { return point.link->has_read_to_end(point.feed); });
 }
 
-// A tap that has left the chain, or is down, never says that its log has ended.
+// A tap that has left the chain, is down or has not heard never says that its log has ended.
 bool ChainFeeds::have_ended(Nanos now) {
+  ending_since_ = std::min(ending_since_, now);
   const auto has_ended = [](const Point& point) { return point.feed.successor.has_value(); };
-  const auto is_gone = [&](const Point& point) {
-    const bool is_dropped = point.feed.state == TapLink::Feed::State::kSent;
-    return has_ended(point) || is_dropped || point.link->last_heard() < now - kLastEndWait;
-  };
   const auto is_read = [&](const Point& point) {
-    return is_gone(point) || through(point.feed.point) > ending_since_;
+    const bool is_dropped = point.feed.state == TapLink::Feed::State::kSent;
+    return has_ended(point) || is_dropped || point.link->last_heard() < now - kLastEndWait ||
+           through(point.feed.point) > ending_since_;
   };
-  ending_since_ = std::ranges::any_of(points_, is_gone) ? std::min(ending_since_, now) : kForever;
   return std::ranges::all_of(points_, has_ended) ||
          (now - kLastEndWait >= ending_since_ && std::ranges::all_of(points_, is_read));
 }

@@ -79,6 +79,7 @@ struct ChainVerifier::Parts {
 
     decide::Output output;
     core->advance(output);
+    if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end);
     attribution.add(output, *core, judge.told());
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
     for (const recover::LinkTalk& talk : recovery.take_link_talk()) judge.add(talk);
@@ -116,6 +117,7 @@ struct ChainVerifier::Parts {
   Judge judge;
   LostTime lost_time;
   Nanos logs_end = kForever;
+  Nanos found_at = kLongAgo;
   bool unfinished = false;
   bool must_save = false;
 };
@@ -245,6 +247,7 @@ void ChainVerifier::note_idle(Nanos until, std::optional<Nanos> wall_offset) {
 uint64_t ChainVerifier::oldest_needed(size_t point) const { return parts_->recovery.oldest_needed(point); }
 bool ChainVerifier::must_save_checkpoint() const { return parts_->must_save; }
 Nanos ChainVerifier::complete_through() const { return parts_->complete_through(); }
+Nanos ChainVerifier::found_at() const { return parts_->found_at; }
 bool ChainVerifier::unfinished() const { return parts_->unfinished; }
 void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) {
   parts_->strays.set_wall_offset(offset, error);

@@ -158,6 +158,7 @@ void OwnedChain::set_settings(const pb::Chain& settings) {
     return take_next_settings();
   }
   later_settings_.push_back(settings);
+  if (host_.lease_end < host_.runtime.now()) stale_from_ = std::min(stale_from_, host_.lease_end);
   stir();
 }
 
@@ -189,6 +190,7 @@ void OwnedChain::take_next_settings() {
   if (list_ && !claim_again_at_) resume();
   while (!later_settings_.empty() && go_on_under(later_settings_.front()))
     later_settings_.erase(later_settings_.begin());
+  if (later_settings_.empty()) stale_from_ = kForever;
 }
 
 void OwnedChain::wind_up(bool tap_lost) {
@@ -297,9 +299,14 @@ void OwnedChain::renew_note() {
 void OwnedChain::set_aside() {
   if (!verifier_) return;
   note_idle();
+  if (!away()) list_->set_checkpoint(verifier_->checkpoint());
+  drop_verifier();
+}
+
+// The next one begins from the last checkpoint.
+void OwnedChain::drop_verifier() {
   decided_ = decided_through();
   resting_ = idle_ = awake_ = clock_jumped_ = backed_up_ = false;
-  if (!away()) list_->set_checkpoint(verifier_->checkpoint());
   if (std::exchange(heavy_, nullptr)) host_.side_threads.discard(std::move(verifier_));
   count_memory(0);
   verifier_.reset();
@@ -474,6 +481,10 @@ void OwnedChain::rewind() {
 }
 
 void OwnedChain::end_step(std::vector<Verdict> verdicts) {
+  if (verifier_->found_at() > std::min(host_.lease_end, stale_from_)) {
+    needs_lease_until_ = verifier_->found_at();
+    return drop_verifier();
+  }
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
 
@@ -564,7 +575,7 @@ void OwnedChain::tend(Nanos now) {
     if (idle_ && now >= list_->note_due()) renew_note();
     rests_until_ = std::min(list_->note_due(), forgets_at_);
     resting_ = idle_ && !settings_.removed() && all_saved() && feeds_.keep_up();
-  } else if (all_saved() && feeds_.all_answer(now)) {
+  } else if (all_saved() && feeds_.all_answer(now) && host_.lease_end >= needs_lease_until_) {
     resume();
   }
   // This comes last, since the steps above wait until all is saved.

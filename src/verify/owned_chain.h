@@ -48,6 +48,8 @@ class OwnedChain final : private TapLink::Reader {
     MemoryShares& memory;
     FoldBoard& folds;
     Alarm& fold_alarm;  // Has the chains work that `folds` has woken.
+    // Past this, settings may have changed unheard of, and what they now allow must not be accused.
+    Nanos lease_end = kForever;
   };
 
   OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);
@@ -140,6 +142,7 @@ class OwnedChain final : private TapLink::Reader {
   void watch_backlog(Nanos now);
   void skip_backlog(std::string_view why);
   void set_aside();
+  void drop_verifier();
   void note_idle();
   void recall_clocks();
   void note_clocks();
@@ -172,6 +175,8 @@ class OwnedChain final : private TapLink::Reader {
   pb::Chain settings_;                     // Those of `verifier_`.
   std::vector<pb::Chain> later_settings_;  // Oldest first.
   Nanos logs_ended_at_ = kForever;         // When `verifier_` was told so.
+  Nanos stale_from_ = kForever;            // The end of a lease that had run out when they were heard of.
+  Nanos needs_lease_until_ = kLongAgo;     // For a finding that it has had to drop.
   uint32_t group_;
   uint64_t assignment_;
 

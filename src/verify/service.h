@@ -35,6 +35,9 @@ class VerifierService {
   void wind_up(ChainId chain, bool tap_lost) { chains_.at(chain)->wind_up(tap_lost); }
   void unassign(ChainId chain);
 
+  // Its settings can be taken as current until then. Until this is called they always can.
+  void set_lease(Nanos end) { host_.lease_end = end; }
+
   VerifierStats stats() const;
 
  private:

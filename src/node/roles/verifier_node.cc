@@ -8,6 +8,9 @@ namespace {
 
 constexpr Nanos kGroupPatience = 8 * kSecond;  // Several elections.
 
+// Two syncs and the wait for a slow answer. The manual tells operators to wait longer before they rewire.
+constexpr Nanos kSettingsLease = 1400 * kMillisecond;
+
 }  // namespace
 
 VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify::SideThreads::Pool threads,
@@ -35,7 +38,11 @@ control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   hooks.on_group = [this](const pb::Group& group) {
     groups_.set_members(group.id(), agent_.directory().group_addresses(group.id()));
   };
-  hooks.report = [this](pb::NodeReport& report) { report_load(report); };
+  // This runs after on_chain, so new settings are met with the lease of the old.
+  hooks.report = [this](pb::NodeReport& report) {
+    verifier_.set_lease(agent_.synced_at() + kSettingsLease);
+    report_load(report);
+  };
   return hooks;
 }
 

@@ -90,6 +90,44 @@ TEST_P(Changes, G10_NoneSwallowsABypassThatCameBeforeIt) {
   EXPECT_GE(findings.at("reroute ids"), GetParam() % 2 == 0 ? 100 : 500) << testing::PrintToString(findings);
 }
 
+// The verifier hears nothing from the cluster after 2 s. A link drops 500 packets from 3 s on.
+struct CutOff : Changes {
+  CutOff() {
+    set_lease_at(0, 2 * kSecond);
+    chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+      const uint32_t serial = PlayedChain::serial(datagram);
+      return hop == kMiddleLink && (serial == 100 || (serial >= 1500 && serial < 2000));
+    };
+  }
+
+  void set_lease_at(Nanos time, Nanos length) {
+    chain.verifier->after(time, [=, this] {
+      chain.verifier->program<SimVerifier>()->service.set_lease(chain.verifier->now() + length);
+    });
+  }
+  void send() {
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kGap, 12 * kSecond);
+  }
+};
+
+TEST_P(CutOff, N1261_NothingIsAccusedUnderSettingsThatMayHaveChanged) {
+  chain.allow("reject");
+  rotate_at(7 * kSecond);
+  set_lease_at(7100 * kMillisecond, 60 * kSecond);
+  send();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
+  EXPECT_GT(count([](const Verdict& each) { return each.reason == Reason::kSettingsChanged; }), 0);
+  EXPECT_EQ(chain.saved().verdicts.back().settings_version, 2);
+}
+
+TEST_P(CutOff, AllIsToldOnceTheSettingsProveUnchanged) {
+  set_lease_at(7 * kSecond, 60 * kSecond);
+  send();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 501)));
+  EXPECT_EQ(count([](const Verdict&) { return true; }), 12 * kSecond / kGap);
+  EXPECT_EQ(unknown(), 0);
+}
+
 TEST_P(Changes, NoBlockIsCleanWhileATapHasOnlyTheOldKey) {
   chain.deaf = 2;
   rotate_at(2 * kSecond);
@@ -102,6 +140,7 @@ TEST_P(Changes, NoBlockIsCleanWhileATapHasOnlyTheOldKey) {
             0);
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, CutOff, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Changes, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
