@@ -64,10 +64,11 @@ void Judge::span_both_clocks(Nanos& first, Nanos& last, Nanos wall_offset) const
   last += step;
 }
 
-// Whether nothing more can come into the notes of its blocks.
+// Whether nothing more can come into the notes of its blocks. A new log waits for the core too: a record of
+// lost logs reaches back only to the mark, so that must not pass a time in which a stray may yet be found.
 bool Judge::is_settled(const Round& round, const decide::Core& core) const {
   if (!round.timed) return false;
-  if (round.origin.empty()) return true;
+  if (round.origin.empty() && !round.new_log) return true;
   return core.decided({}) >= round.end && core.told_through() > round.ended &&
          !parts_.attribution.holds(round);
 }
@@ -159,7 +160,7 @@ void Judge::close_log(const Round& next, Sitting& sitting) {
   }
   // If the new log's start is gone too, nothing says when its first blocks began.
   mark_ = {.log = next.log, .settings_version = settings_version_, .last_time = mark_.last_time};
-  if (next.whole) date_mark(next.last, next);
+  if (next.whole) date_mark(next.last - kClockError, next);
 }
 
 // The record takes the pool's next number. If the tagger has yet to use that, later verdicts number on from

@@ -76,6 +76,14 @@ TEST_F(Simulations, N1243_VouchForNoCopyThatADeadTapLost) {
 
 TEST_F(Simulations, N1244_CallNoListCompleteTooSoon) { EXPECT_FALSE(any_shows("stale", {355176027005415})); }
 
+TEST_F(Simulations, N1420_RecordTheUnreadLogsOfAnIdleChain) {
+  EXPECT_FALSE(any_shows("missed", {165340935000003, 900001160}));
+}
+
+TEST_F(Simulations, N1421_BeginTheRecordOfALogBeforeItsFirstPacket) {
+  EXPECT_THAT(simulate(910000977, {.small_logs = true}).violations, IsEmpty());
+}
+
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const Report once = simulate(seed, {.list_verdicts = true});

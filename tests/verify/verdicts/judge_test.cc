@@ -41,9 +41,11 @@ class HomelessFindings : public testing::Test {
     size_t room = SIZE_MAX;
     judge_.decide(core, room, verdicts);
     std::erase_if(verdicts, [](const Verdict& verdict) { return verdict.findings.empty(); });
-    EXPECT_TRUE(judge_.take_news());
+    EXPECT_EQ(judge_.take_news(), !verdicts.empty());
     return verdicts;
   }
+
+  const Mark& mark() const { return judge_.mark(); }
 
   Strays strays{0, kCalledComplete};
 
@@ -77,6 +79,15 @@ TEST_F(HomelessFindings, OfAnUnknownFlowAreStrays) {
 
 TEST_F(HomelessFindings, OfAPoolThatTheTaggerDidNotListAreStrays) {
   EXPECT_THAT(told({.unlisted = harmed_block()}), ElementsAre(Field(&Verdict::flow, kStrayFlow)));
+}
+
+using Judging = HomelessFindings;
+
+TEST_F(Judging, N1420_TheMarkWaitsForTheCoreAtANewLog) {
+  told({.new_log = true, .first_number = 3, .ended = kLast});
+  EXPECT_EQ(mark().next_block, 3);
+  told({.new_log = true, .first_number = 7, .ended = kCalledComplete + kSecond});
+  EXPECT_EQ(mark().next_block, 3);
 }
 
 }  // namespace
