@@ -37,6 +37,9 @@ class Auditor {
         blocks_(history, verdicts_, audit_.wrong),
         copies_(history),
         allowances_(history.allowances) {
+    // A copy is excused without a bound, so it leaves its lapse's count to another packet.
+    for (History::Allowance& each : allowances_)
+      each.packets += each.unsent != History::kNoPacket && copies_.of(each.unsent).packets > 1;
     for (size_t block = 0; block < verdicts_.size(); ++block) {
       const Verdict& verdict = verdicts_[block];
       int64_t unnamed = verdict.flow == kStrayFlow ? verdict.packets : 0;
@@ -157,19 +160,42 @@ class Auditor {
     if (injected && !act.logged && std::ranges::any_of(all_blocks(), tells_of_lapse) && spend_allowance(act))
       return true;
     const Nanos began = injected ? act.time : history_.packets[act.packet].departed;
-    const auto pleads = [&](size_t block) {
-      return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
-    };
     // An extra packet looks like one that waited in a paused tap. A modified or rerouted one is missing too,
     // which only a copy can hide.
     const bool only_extra = injected || (act.kind != Kind::kDrop && copies_.of(act.packet).packets > 1);
     const bool blind =
         (only_extra && may_be_from_blindness(act)) || (!injected && may_have_been_blind(began));
-    if (blind && std::ranges::any_of(all_blocks(), pleads)) return true;
+    if ((blind && blindness_is_told(act)) || (only_extra && may_be_a_held_copy(act))) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);
     return (may_have_been_blind(began) || spend_allowance(act)) && count_as_stray(act);
+  }
+
+  bool blindness_is_told(const Act& act) const {
+    return std::ranges::any_of(all_blocks(), [&](size_t block) {
+      return pleads_blindness(verdicts_[block]) && blocks_.near(act, block, kLongestWait);
+    });
+  }
+
+  // A copy that entered a hop unlogged may leave in the next one's place, and so on, until the stream pauses
+  // or three other packets overtake it. The last then looks like a replay. Its block must be unknown.
+  bool may_be_a_held_copy(Act act) const {
+    if (act.packet == History::kNoPacket || copies_.of(act.packet).packets == 1) return false;
+    const size_t block = blocks_.block_of(act.packet);
+    if (block != BlockMap::kNoBlock && vouches(verdicts_[block])) return false;
+    std::set<const CopyGroup*> overtakers;
+    for (size_t index = act.packet + 1; index-- > 0 && overtakers.size() < 3;) {
+      const History::Packet& packet = history_.packets[index];
+      if (&copies_.of(index) == &copies_.of(act.packet)) {
+        act.time = std::min(act.time, packet.last_seen);
+        if ((may_be_from_blindness(act) && blindness_is_told(act)) || packet.unlogged) return true;
+        overtakers.clear();
+      } else if (packet.last_place >= act.to && packet.last_seen + kLongestOvertaken < act.time) {
+        overtakers.insert(&copies_.of(index));
+      }
+    }
+    return false;
   }
 
   // Only a packet that was not logged can seem to come from nowhere. No count bounds the copies that a lapse
@@ -177,6 +203,7 @@ class Auditor {
   bool spend_allowance(const Act& act) {
     const bool unbounded = act.packet != History::kNoPacket && copies_.of(act.packet).packets > 1;
     const auto fits = [&](const History::Allowance& allowance) {
+      if (allowance.unsent != History::kNoPacket && allowance.place != act.from) return false;
       return (unbounded || allowance.packets > 0) && allowance.place >= act.from &&
              allowance.place <= act.to && (act.kind == Kind::kDrop || allowance.unlogged) &&
              act.time + kLongestWait >= allowance.from && act.time - kLongestWait <= allowance.to;

@@ -8,6 +8,7 @@ namespace cw::lab {
 // clocks.
 inline constexpr Nanos kVerifierSlack = 600 * kMillisecond;
 inline constexpr Nanos kLongestWait = 3 * kSecond + kVerifierSlack;
+inline constexpr Nanos kLongestOvertaken = 400 * kMillisecond + kVerifierSlack;
 
 // Identical packets that follow each other so closely that a verifier may take one for another.
 struct CopyGroup {

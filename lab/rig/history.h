@@ -49,6 +49,8 @@ struct History {
     Nanos to = 0;
     uint64_t packets = 0;
     bool unlogged = false;  // Such packets may also appear from nowhere.
+    // The packet that it failed to send, if it is such a lapse. That explains a loss only on the link below.
+    size_t unsent = kNoPacket;
 
     bool operator==(const Allowance&) const = default;
   };

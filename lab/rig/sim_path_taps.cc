@@ -77,6 +77,7 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
   if (place == 0) history_.packets[flight.packet].departed = now() - (process.now() - sent.logged);
   note_logged(flight);
   if (flight.honest && place < places() - 1 && mishaps_.chance(settings_.mishaps.failed_sends)) {
+    history_.allowances.push_back({.place = place, .from = now(), .to = now(), .unsent = flight.packet});
     return add_lapse(place, {Lapse::Kind::kSendFailed, sent.side, sent.logged, process.now(), 1, vni_},
                      false);
   }

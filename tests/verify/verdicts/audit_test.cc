@@ -108,6 +108,49 @@ TEST_F(DroppedTwin, IsExcusedOnlyByALapseOfThatPlaceAndTimeWhoseCountBoundsLoneP
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
 }
 
+TEST_F(DroppedTwin, IsExcusedByAFailedSendOnlyOnItsLinkAndIfEitherHasCopies) {
+  excuse_both(Reason::kTapOverflow);
+  history_.packets[1].lost_by_tap = true;
+  history_.allowances = {{.place = 2, .from = kLater, .to = kLater, .unsent = 1}};
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+  history_.allowances[0].place = 1;
+  EXPECT_THAT(wrong(), IsEmpty());
+  ++history_.packets[1].serial;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+// A keepalive every 2 s from the end of a tap's blindness on, of which the fourth is replayed.
+TEST(ReplayedKeepalive, IsExcusedOnlyIfItsBlockIsUnknownAndNothingHasOvertakenItsStream) {
+  History history{.last_blindness = 100 * kSecond};
+  std::vector<Verdict> verdicts;
+  const auto play = [&](uint32_t overtakers) {
+    history.packets.clear();
+    verdicts.clear();
+    const auto send = [&](Nanos time, uint32_t serial) {
+      history.packets.push_back({kCall.connection(), 0, serial, time, time, 4});
+      verdicts.push_back({.block = verdicts.size(), .packets = 1, .first_time = time, .last_time = time});
+      verdicts.back().reason =
+          verdicts.size() == 1 || serial > 0 ? Reason::kTapBlind : Reason::kIdenticalCopies;
+    };
+    for (const Nanos second : {100, 102, 104, 106}) {
+      send(second * kSecond, 0);
+      for (uint32_t nth = 1; second == 102 && nth <= overtakers; ++nth)
+        send(second * kSecond + nth * kMillisecond, nth);
+    }
+    history.acts = {{Kind::kInject, "firewall>ids", kCall.connection(), 106 * kSecond, verdicts.size() - 1, 0,
+                     1, 2, true}};
+  };
+  const auto wrong = [&] {
+    return audit(history, {.verdicts = verdicts, .saved_at = std::vector<Nanos>(verdicts.size())}).wrong;
+  };
+  play(2);
+  EXPECT_THAT(wrong(), IsEmpty());
+  verdicts.back().intact = true;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+  play(3);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
 TEST_F(DroppedTwin, IsExcusedByBlindnessOnlyIfATapWasBlind) {
   excuse_both(Reason::kTapBlind);
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
