@@ -25,7 +25,7 @@ set(slow_folders control raft verdicts)
 # These need only the lab's models.
 set(model_folders captures fuzz kernel net os packet permit raft store verdicts)
 # These are named after a library, and need the whole lab.
-set(lab_folders access cli control gateway setup tap tapd)
+set(lab_folders access cli control gateway push setup tap tapd)
 
 # The folders mirror src/, and lab/ mirrors the lab. Each that holds *_test.cc files is one program, named after the
 # last part of its path: verify/verdicts is verdicts_tests. A folder named after a library links that library alone; any
@@ -92,6 +92,8 @@ cluster_script(ReleasedDataOpensWhole
                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
 cluster_script(LedgersAreRestored
                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/setup/recovery_check.py ${CMAKE_BINARY_DIR})
+cluster_script(IncidentsArePushed env CHAINWITNESS=$<TARGET_FILE:chainwitness>
+               ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh Fixed ${CMAKE_CURRENT_SOURCE_DIR}/push/push_check.py)
 
 # See bugs/README.md.
 file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)

@@ -34,8 +34,8 @@ Status OperatorClient::exchange(std::string_view method, const std::string& path
   }
   int attempts = method == "GET" ? kAttemptsToRead : 1;
   while (true) {
-    const auto response =
-        http_->request(method, "/v1/operator/" + path, body == nullptr ? "" : node::to_json(*body));
+    const auto response = http_->request(method, path.starts_with('/') ? path : "/v1/operator/" + path,
+                                         body == nullptr ? "" : node::to_json(*body));
     if (response && response->status == 200) return node::from_json(response->body, answer);
     const Error error = response ? refusal(*response) : response.error();
     if (error.code != Code::kUnavailable || --attempts == 0) return error;

@@ -16,7 +16,7 @@ class OperatorClient {
   // As GatewayOptions::own_folder.
   const std::optional<node::DataFolder>& own_folder() const { return folder_; }
 
-  // `path` follows "/v1/operator/". The gateway's refusal becomes the error.
+  // `path` follows "/v1/operator/", unless it begins with a slash. The gateway's refusal becomes the error.
   template <typename Answer>
   Result<Answer> ask(std::string_view method, const std::string& path,
                      const google::protobuf::Message* body = nullptr) {

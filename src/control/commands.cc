@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "control/edit.h"
 #include "control/protocol.h"
+#include "control/pushing.h"
 #include "control/rollback.h"
 #include "control/token.h"
 
@@ -36,12 +37,6 @@ Status seed(Edit edit, const pb::ClusterSeed& seed) {
   return {};
 }
 
-Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::string& name) {
-  const pb::TenantRecord* tenant = state.tenant(name);
-  if (tenant == nullptr || tenant->removed()) return fail(Code::kNotFound, "there is no tenant '{}'", name);
-  return *tenant;
-}
-
 Status check_no_chains(const ClusterState& state, const std::string& name) {
   const auto& chains = state.chains_by_name();
   for (auto at = chains.lower_bound({name, ""}); at != chains.end() && at->first.first == name; ++at) {
@@ -58,6 +53,7 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   if (Status empty = check_no_chains(state, name); !empty) return empty;
   tenant->set_removed(true);
   tenant->clear_token_hash();
+  tenant->clear_push();
   state.put(std::move(*tenant));
   return {};
 }
@@ -265,6 +261,10 @@ Status dispatch(Edit edit) {
       return compare_with(edit, command.seen());
     case Command::kStarts:
       return note_starts(edit.state, command.starts());
+    case Command::kPush:
+      return change_push(edit, command.push());
+    case Command::kPushed:
+      return note_pushed(edit.state, command.pushed());
     case Command::kRestatement:  // The Machine applies it.
     case Command::ACTION_NOT_SET:
       break;
@@ -273,6 +273,12 @@ Status dispatch(Edit edit) {
 }
 
 }  // namespace
+
+Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::string& name) {
+  const pb::TenantRecord* tenant = state.tenant(name);
+  if (tenant == nullptr || tenant->removed()) return fail(Code::kNotFound, "there is no tenant '{}'", name);
+  return *tenant;
+}
 
 void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t()>& random) {
   command.set_format(kFormat);
@@ -285,9 +291,10 @@ void stamp(pb::ControlCommand& command, Nanos wall, const std::function<uint64_t
 }
 
 pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command) {
-  // Decisions, starts, pulses and registrations are too many to remember, and a repeat of one does no harm.
+  // Decisions, starts, pulses, reports and registrations are too many to remember, and a repeat of one does
+  // no harm.
   const bool may_repeat = !command.has_decisions() && !command.has_starts() && !command.has_seen() &&
-                          command.apply().nodes().empty();
+                          !command.has_pushed() && command.apply().nodes().empty();
   if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
 
   pb::ControlResult result;

@@ -22,6 +22,9 @@ inline FindNode nodes_of(const ClusterState& state) {
   };
 }
 
+// commands.cc
+Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::string& name);
+
 // chain_rules.cc
 // Whether the cluster can take these chains, new or changed, beside its others.
 Status admit_chains(const ClusterState& state, std::span<const pb::Chain> chains, const FindNode& find_node);

@@ -15,12 +15,13 @@ inline constexpr uint32_t kFormat = 1;
 inline constexpr uint32_t kEdition = 3;
 
 // Served by group 0's replicas.
-inline constexpr Method kSync = 60;      // SyncRequest -> SyncUpdate
-inline constexpr Method kCommand = 61;   // ControlCommand -> ControlResult
-inline constexpr Method kStatus = 62;    // StatusRequest -> ClusterStatus
-inline constexpr Method kPresence = 63;  // StatusRequest -> TapPresence
-inline constexpr Method kRelay = 64;     // Heartbeats -> an empty message
-inline constexpr Method kUnheard = 68;   // Audience -> Unheard
+inline constexpr Method kSync = 60;        // SyncRequest -> SyncUpdate
+inline constexpr Method kCommand = 61;     // ControlCommand -> ControlResult
+inline constexpr Method kStatus = 62;      // StatusRequest -> ClusterStatus
+inline constexpr Method kPresence = 63;    // StatusRequest -> TapPresence
+inline constexpr Method kRelay = 64;       // Heartbeats -> an empty message
+inline constexpr Method kUnheard = 68;     // Audience -> Unheard
+inline constexpr Method kGatewaysUp = 80;  // An empty message -> GatewayNames
 
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.

@@ -13,6 +13,7 @@
 #include "node/roles/verifier_node.h"
 #include "os/host.h"
 #include "os/privileges.h"
+#include "push/courier.h"
 #include "setup/cache_file.h"
 #include "setup/founding.h"
 #include "setup/recovery/token_reset.h"
@@ -134,7 +135,8 @@ class Process {
     pulse_.emplace(*runtime_, data_.pulse(node_.name));
     membership.pulse = pulse_->load();
     membership.save_pulse = [this](const std::string& pulse) { pulse_->save(pulse); };
-    auto gateway = std::make_unique<GatewayNode>(*runtime_, std::move(membership));
+    auto gateway = std::make_unique<GatewayNode>(
+        *runtime_, std::move(membership), std::bind_front(&push::Courier::deliver, &courier_.emplace(loop_)));
     const http::Router& router = gateway->router();
     service_ = std::move(gateway);
     http::Server::Options options{.listen = node_.listen_address(node_.api_port)};
@@ -167,6 +169,7 @@ class Process {
   std::optional<CacheFile> pulse_;
   std::unique_ptr<Service> service_;
   std::optional<io::ThreadPool> side_threads_;
+  std::optional<push::Courier> courier_;
   std::optional<Renewer> renewer_;
   http::Router monitor_routes_;
   std::unique_ptr<http::Server> api_server_;

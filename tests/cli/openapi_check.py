@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import json
+import socket
 import unittest
 from pathlib import Path
 from typing import Any
@@ -113,7 +114,13 @@ class OpenApi(unittest.TestCase):
         self.call("get", CHAIN + "/verdicts", chain="calls", last=1000)
 
     def change_cluster(self) -> None:
-        self.call("get", OPERATOR + "/tenants")
+        for tenant in self.call("get", OPERATOR + "/tenants")["tenants"]:
+            self.call("put", OPERATOR + "/tenants/{tenant}/push", {"allowed": ["127.0.0.1"]}, tenant=tenant["name"])
+        with socket.create_server(("127.0.0.1", 0)) as receiver:
+            url = f"https://127.0.0.1:{receiver.getsockname()[1]}/"
+            self.call("post", "/v1/destinations", {"name": "pager", "url": url, "severity": "critical"})
+            self.call("get", "/v1/destinations")
+            self.call("delete", "/v1/destinations/{name}", name="pager")
         self.call("post", OPERATOR + "/tenants/{tenant}/rotate-token", tenant="new")
         self.call("delete", OPERATOR + "/tenants/{tenant}", tenant="new")
         self.call("put", OPERATOR + "/retention", {"retention": "30d"})

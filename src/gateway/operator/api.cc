@@ -8,6 +8,8 @@
 #include "gateway/operator/listings.h"
 #include "gateway/operator/proto_json.h"
 #include "gateway/tenant/params.h"
+#include "push/allowance.h"
+#include "push/message.h"
 #include "raft.pb.h"
 
 namespace cw::node {
@@ -187,6 +189,14 @@ void OperatorApi::add_tenant_routes(http::Router& router) {
                give_token(*change.command.mutable_rotate_token(), change.tokens);
                return Status();
              }));
+  router.add("PUT", route("tenants/{tenant}/push"),
+             changing([](const Request& request, Change& change) -> Status {
+               change.command.mutable_push()->set_tenant(request.params.at("tenant"));
+               pb::AllowedReceivers& body = *change.command.mutable_push()->mutable_allow();
+               if (Status parsed = from_json(request.body, body); !parsed) return parsed;
+               const auto allowance = push::Allowance::parse({body.allowed().begin(), body.allowed().end()});
+               return allowance ? Status() : allowance.error();
+             }));
   // The caller makes the operator's new token, so that a lost answer cannot lock it out.
   router.add("PUT", route("token"), changing([](const Request& request, Change& change) {
                pb::OperatorToken token;
@@ -252,8 +262,10 @@ void OperatorApi::submit(Change change, Responder responder) {
   const bool rotates = change.command.has_rotate_token();
   const bool expels_this = change.command.expel_node() == agent_.self().name() ||
                            change.command.expel_server() == agent_.self().host();
+  const std::string secret = change.command.push().add().secret();
+  groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
   client_.submit(
-      std::move(change.command), [this, rotates, expels_this, tokens = std::move(change.tokens),
+      std::move(change.command), [this, rotates, expels_this, secret, tokens = std::move(change.tokens),
                                   responder = std::move(responder)](const Result<pb::ControlResult>& result) {
         if (!result) {
           Error error = result.error();
@@ -265,6 +277,7 @@ void OperatorApi::submit(Change change, Responder responder) {
         answer.set_changed(result->changed());
         answer.set_unchanged(result->unchanged());
         answer.set_removed(result->removed());
+        if (!secret.empty()) answer.set_secret(push::format_secret(secret));
         const std::set<std::string> made(result->new_tenants().begin(), result->new_tenants().end());
         for (const auto& [tenant, token] : tokens) {
           if (!rotates && !made.contains(tenant)) continue;

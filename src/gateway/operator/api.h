@@ -16,7 +16,6 @@ class OperatorApi {
 
   void add_routes(http::Router& router);
 
- private:
   using Responder = std::shared_ptr<http::Responder>;
 
   // A command, and the tokens to show if it makes or re-keys their tenants.
@@ -25,6 +24,10 @@ class OperatorApi {
     std::map<std::string, std::string> tokens;
   };
 
+  // Gives a command that its caller has been found to have the right to, and answers.
+  void submit(Change change, Responder responder);
+
+ private:
   // An answer that waits for a change's audience.
   struct Hearing {
     pb::Audience audience;
@@ -39,7 +42,6 @@ class OperatorApi {
   void add_tenant_routes(http::Router& router);
   void add_cluster_routes(http::Router& router);
 
-  void submit(Change change, Responder responder);
   void answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer, Responder responder);
   void answer_when_heard(pb::Audience audience, pb::ChangeAnswer answer, Responder responder);
   void ask_who_has_heard(const std::shared_ptr<Hearing>& hearing);

@@ -36,13 +36,17 @@ TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std:
       incidents_(ledger_, std::move(synced_at)),
       incident_followers_(ledger_, incidents_) {}
 
+void TenantApi::add_route(http::Router& router, const char* method, std::string_view pattern,
+                          Endpoint endpoint) {
+  router.add(method, pattern,
+             [this, endpoint = std::move(endpoint)](http::Request request, const auto& responder) {
+               if (const Status admitted = admit(endpoint, std::move(request), responder); !admitted)
+                 respond(*responder, admitted.error());
+             });
+}
+
 void TenantApi::add_routes(http::Router& router) {
-  const auto add = [&](const char* method, std::string_view pattern, Endpoint endpoint) {
-    router.add(method, pattern, [this, endpoint](http::Request request, const auto& responder) {
-      if (const Status admitted = admit(endpoint, std::move(request), responder); !admitted)
-        respond(*responder, admitted.error());
-    });
-  };
+  const auto add = std::bind_front(&TenantApi::add_route, this, std::ref(router));
   add("GET", "/v1/chains", &TenantApi::list_chains);
   add("GET", "/v1/chains/{chain}/flows", &TenantApi::list_flows);
   add("GET", "/v1/chains/{chain}/verdicts", &TenantApi::list_verdicts);
@@ -70,7 +74,7 @@ Result<control::Principal> TenantApi::authenticate(const http::Request& request)
   return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
 }
 
-Status TenantApi::admit(Endpoint endpoint, http::Request request,
+Status TenantApi::admit(const Endpoint& endpoint, http::Request request,
                         const std::shared_ptr<http::Responder>& responder) {
   ++stats_.requests;
   const auto principal = authenticate(request);
@@ -87,7 +91,7 @@ Status TenantApi::admit(Endpoint endpoint, http::Request request,
 }
 
 // The token may have been withdrawn while the request waited.
-Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
+Status TenantApi::handle(const Endpoint& endpoint, const http::Request& request,
                          const std::shared_ptr<http::Responder>& responder) {
   const auto principal = authenticate(request);
   if (!principal) return principal.error();
@@ -98,7 +102,7 @@ Status TenantApi::handle(Endpoint endpoint, const http::Request& request,
   const bool known = principal->is_operator
                          ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
                          : call.tenant == principal->tenant;
-  Status handled = known ? (this->*endpoint)(call)
+  Status handled = known ? endpoint(*this, call)
                          : fail(Code::kNotFound, "this token reads no tenant named '{}'", call.tenant);
   if (handled || handled.error().code != Code::kNotFound) return handled;
   const Status absent = streams_.absence_known();
@@ -177,10 +181,16 @@ Status TenantApi::list_chains(Call& call) {
   return {};
 }
 
-Status TenantApi::list_incidents(Call& call) {
+Result<Key> TenantApi::cursor_key() const {
   const auto secret = Key::from_bytes(directory_.export_key());
   if (!secret) return fail(Code::kUnavailable, "the cluster has yet to make its key for cursors; try again");
-  const Key key = secret->derive("cursors");
+  return secret->derive("cursors");
+}
+
+Status TenantApi::list_incidents(Call& call) {
+  const auto made = cursor_key();
+  if (!made) return made.error();
+  const Key key = *made;
   const auto& groups = directory_.groups();
   FeedQuery query = FeedQuery::from(call.params, key, groups.empty() ? 0 : groups.rbegin()->first);
   query.tenant = call.tenant;

@@ -2,6 +2,7 @@
 
 #include "gateway/tenant/followers.h"
 #include "gateway/tenant/incident_followers.h"
+#include "push/subscription.h"
 
 namespace cw::node {
 namespace tenant {
@@ -30,7 +31,6 @@ class TenantApi {
   void add_routes(http::Router& router);
   Stats stats() const;
 
- private:
   // A request whose token is good.
   struct Call {
     const http::Request& request;
@@ -44,7 +44,14 @@ class TenantApi {
   };
 
   // Each either fails, or sees to the response.
-  using Endpoint = Status (TenantApi::*)(Call&);
+  using Endpoint = std::function<Status(TenantApi&, Call&)>;
+  void add_route(http::Router& router, const char* method, std::string_view pattern, Endpoint endpoint);
+
+  // For pushing, which needs no token. With no cursor it gives only the place where the incidents now end.
+  void read_news(const std::string& tenant, const std::optional<std::string>& cursor,
+                 const std::function<void(Result<push::News>)>& done);
+
+ private:
   Status list_chains(Call& call);
   Status list_flows(Call& call);
   Status list_verdicts(Call& call);
@@ -55,10 +62,12 @@ class TenantApi {
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
 
-  Status admit(Endpoint endpoint, http::Request request, const std::shared_ptr<http::Responder>& responder);
-  Status handle(Endpoint endpoint, const http::Request& request,
+  Status admit(const Endpoint& endpoint, http::Request request,
+               const std::shared_ptr<http::Responder>& responder);
+  Status handle(const Endpoint& endpoint, const http::Request& request,
                 const std::shared_ptr<http::Responder>& responder);
   Result<control::Principal> authenticate(const http::Request& request);
+  Result<Key> cursor_key() const;
 
   // Of the chains that have had the name: the one with `id`, else the one that `cursor` is of, else the
   // newest.

@@ -4,6 +4,7 @@
 #include "base/verdict_text.h"
 #include "gateway/tenant/incident_query.h"
 #include "ledger/coverage.h"
+#include "ledger/severity.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -89,6 +90,7 @@ void add_blackout(Json& json, const pb::Incident& incident) {
 Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
   Json json{{"id", incident_id(incident)},
             {"type", kIncidentTypes.at(static_cast<size_t>(ledger::type_of(incident)))},
+            {"severity", severity_name(ledger::severity_of(incident))},
             {"chain", chain.name()},
             {"chain_id", chain.id()},
             {"first_time", format_time(incident.first_time())},
@@ -110,6 +112,7 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
 Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change) {
   return {{"id", fmt::format("{}.settings.{}", chain.id(), change.revision())},
           {"type", "settings_changed"},
+          {"severity", severity_name(ledger::Severity::kInfo)},
           {"chain", chain.name()},
           {"chain_id", chain.id()},
           {"first_time", format_time(change.time())},

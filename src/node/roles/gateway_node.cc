@@ -1,8 +1,10 @@
 #include "node/roles/gateway_node.h"
 
+#include "gateway/tenant/push_api.h"
+
 namespace cw::node {
 
-GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
+GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver)
     : runtime_(runtime),
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              {.on_trust = reviewing_peers(runtime), .save = std::move(membership.save)}),
@@ -14,6 +16,10 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership)
   tenant_api_.add_routes(router_);
   operator_api_.add_routes(router_);
   standing_api_.add_routes(router_);
+  add_push_routes(router_, agent_.directory(), tenant_api_, operator_api_);
+  if (deliver)
+    pusher_.emplace(runtime, agent_, std::bind_front(&TenantApi::read_news, &tenant_api_),
+                    std::move(deliver));
   router_.add("GET", "/healthz", [this](const http::Request&, const std::shared_ptr<http::Responder>& out) {
     out->respond(health_response(health()));
   });
@@ -27,6 +33,8 @@ void GatewayNode::report(io::Metrics& metrics) {
   metrics.counter("chainwitness_api_requests_total", "Requests to read verdicts.", stats.requests);
   metrics.counter("chainwitness_api_denied_total", "Those refused for want of a valid token.", stats.denied);
   metrics.gauge("chainwitness_api_followers", "Streams that are open.", stats.streams);
+  metrics.gauge("chainwitness_push_destinations", "Destinations that this gateway serves.",
+                pusher_ ? pusher_->served() : 0);
 }
 
 }  // namespace cw::node

@@ -7,13 +7,15 @@
 #include "gateway/tenant/api.h"
 #include "net/http.h"
 #include "node/roles/service.h"
+#include "push/pusher.h"
 
 namespace cw::node {
 
 // The HTTP API. A server, or a simulated client, hands requests to its router.
 class GatewayNode final : public Service {
  public:
-  GatewayNode(GatedRuntime& runtime, Membership membership);
+  // With no `deliver` it pushes nothing.
+  GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver = {});
 
   const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }
@@ -29,6 +31,7 @@ class GatewayNode final : public Service {
   OperatorApi operator_api_;
   TenantApi tenant_api_;
   StandingApi standing_api_{runtime_, agent_.directory()};
+  std::optional<push::Pusher> pusher_;
   http::Router router_;
 };
 

@@ -1,0 +1,69 @@
+#include "control/pushing.h"
+
+#include "control/machine.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+Status add_destination(const pb::Destination& destination, pb::TenantPush& push) {
+  if (std::ranges::count(push.destinations(), destination.name(), &pb::Destination::name) > 0)
+    return fail(Code::kConflict, "there is a destination '{}' already", destination.name());
+  if (push.destinations_size() >= kMaxDestinations)
+    return fail(Code::kConflict, "a tenant may have {} destinations; remove one first", kMaxDestinations);
+  *push.add_destinations() = destination;
+  return {};
+}
+
+Status remove_destination(const std::string& name, pb::TenantPush& push) {
+  const auto found = std::ranges::find(push.destinations(), name, &pb::Destination::name);
+  if (found == push.destinations().end()) return fail(Code::kNotFound, "there is no destination '{}'", name);
+  push.mutable_destinations()->erase(found);
+  return {};
+}
+
+}  // namespace
+
+Status change_push(Edit edit, const pb::PushChange& change) {
+  auto tenant = find_tenant(edit.state, change.tenant());
+  if (!tenant) return tenant.error();
+  pb::TenantPush& push = *tenant->mutable_push();
+  Status changed;
+  if (change.has_allow()) *push.mutable_allowed() = change.allow().allowed();
+  if (change.has_add()) changed = add_destination(change.add(), push);
+  if (change.has_remove()) changed = remove_destination(change.remove(), push);
+  if (!changed) return changed;
+  edit.state.put(std::move(*tenant));
+  if (!change.has_add()) edit.result.mutable_audience()->set_gateways(true);
+  return {};
+}
+
+Status note_pushed(ClusterState& state, const pb::PushReport& report) {
+  for (const pb::PushReport::Entry& entry : report.entries()) {
+    auto tenant = find_tenant(state, entry.tenant());
+    if (!tenant) continue;
+    auto& destinations = *tenant->mutable_push()->mutable_destinations();
+    const auto found = std::ranges::find(destinations, entry.destination(), &pb::Destination::id);
+    if (found == destinations.end()) continue;
+    *found->mutable_progress() = entry.progress();
+    state.put(std::move(*tenant));
+  }
+  return {};
+}
+
+void serve_gateways_up(Runtime& runtime, raft::Host& host, const Roster& roster) {
+  raft::serve<pb::GatewayNames, pb::GatewayNames>(
+      host, kGatewaysUp, [&](raft::GroupId, const pb::GatewayNames&, const auto& answer) {
+        const ClusterState* state = state_on(host);
+        if (state == nullptr) return answer(no_state());
+        pb::GatewayNames up;
+        for (const auto& [name, node] : state->nodes()) {
+          if (node.spec().role() == pb::NodeSpec::GATEWAY &&
+              roster.silence(name, runtime.now()) < kSilenceLimit)
+            up.add_names(name);
+        }
+        answer(std::move(up));
+      });
+}
+
+}  // namespace cw::control

@@ -1,0 +1,35 @@
+#include "gateway/tenant/api.h"
+
+namespace cw::node {
+
+using namespace tenant;
+
+void TenantApi::read_news(const std::string& tenant, const std::optional<std::string>& cursor,
+                          const std::function<void(Result<push::News>)>& done) {
+  constexpr uint32_t kPage = 100;
+  const auto refuse = [&](const Error& error) { runtime_.after(0, [done, error] { done(error); }); };
+  // A destination is trusted for no longer than a token is.
+  if (const Status known = streams_.tokens_known(); !known) return refuse(known.error());
+  const auto key = cursor_key();
+  if (!key) return refuse(key.error());
+  FeedQuery query{.tenant = tenant, .limit = cursor ? kPage : 0, .newest = !cursor};
+  if (cursor) {
+    const auto parsed = FeedCursor::parse(*key, UINT32_MAX, *cursor);
+    if (!parsed) return refuse(parsed.error());
+    query.cursor = *parsed;
+  }
+  const Share share{tenant, true};
+  incidents_.read(share, query, [this, share, key, done, begins = !cursor](const Result<FeedPage>& page) {
+    if (!page) return done(page.error());
+    if (begins && !page->silent.empty())
+      return done(fail(Code::kUnavailable, "the ledger does not answer; try again"));
+    push::News news{.cursor = page->cursor.format(*key), .more = page->more, .expired = page->expired};
+    for (const FeedItem& item : page->items) {
+      news.incidents.push_back(incidents_.json_of(item, share));
+      news.incidents.back()["tenant"] = share.tenant;
+    }
+    done(std::move(news));
+  });
+}
+
+}  // namespace cw::node

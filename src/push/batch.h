@@ -1,0 +1,26 @@
+#pragma once
+
+#include "push/allowance.h"
+#include "push/message.h"
+#include "push/receiver.h"
+
+namespace cw::push {
+
+// Incidents for one destination, to be delivered in order over one connection.
+struct Batch {
+  Receiver receiver;
+  Allowance allowance;
+  std::string authorities;  // PEM. Empty: the system's.
+  std::string secret;
+  std::vector<Json> incidents;
+};
+
+struct Receipt {
+  size_t delivered = 0;  // The receiver has taken this many of the first incidents.
+  std::string error;     // Why not all.
+};
+
+// Delivers a batch, and calls back later on the caller's thread.
+using Deliver = std::function<void(Batch, std::function<void(Receipt)>)>;
+
+}  // namespace cw::push

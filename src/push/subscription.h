@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+
+#include "base/runtime.h"
+#include "push.pb.h"
+#include "push/batch.h"
+
+namespace cw::push {
+
+// A tenant's incidents after a cursor, as the API gives them.
+struct News {
+  std::vector<Json> incidents;
+  std::string cursor;
+  bool more = false;
+  bool expired = false;  // Retention has erased some that lay after the cursor.
+};
+
+using ReadNews = std::function<void(const std::string& tenant, const std::string& cursor,
+                                    std::function<void(Result<News>)>)>;
+
+// Serves one destination for as long as it is held. The ledger is its queue: the cursor passes an incident
+// only once the receiver has taken it.
+//
+// An incident is sent when it is new, when its type or severity changes, and every kRemindAfter while it
+// grows.
+class Subscription : public std::enable_shared_from_this<Subscription> {
+ public:
+  static constexpr Nanos kRemindAfter = 300 * kSecond;
+
+  struct World {
+    Runtime& runtime;
+    ReadNews read;
+    Deliver deliver;
+  };
+
+  Subscription(const World& world, std::string tenant, pb::Destination destination)
+      : world_(world), tenant_(std::move(tenant)), destination_(std::move(destination)) {}
+
+  void start() { poll_after(0); }
+  void allow(const pb::TenantPush& push) { allowed_.assign(push.allowed().begin(), push.allowed().end()); }
+
+  // Adds its progress, if that is worth saving. Call report_lost() if it was not saved after all.
+  void report(pb::PushReport& report);
+  void report_lost() { unsaved_ = true; }
+
+ private:
+  struct Told {
+    std::string as;  // Its type and severity.
+    Nanos at = 0;
+  };
+
+  void poll_after(Nanos delay);
+  void send(News news);
+  bool is_due(const Json& incident) const;
+  void take(const News& news, const Receipt& receipt);
+
+  const World& world_;
+  const std::string tenant_;
+  pb::Destination destination_;  // Its progress is ahead of the cluster's.
+  std::vector<std::string> allowed_;
+  std::map<std::string, Told> told_;  // By the incident's id.
+  int failures_ = 0;                  // In a row.
+  bool unsaved_ = false;
+};
+
+}  // namespace cw::push

@@ -1,0 +1,138 @@
+#include "push/subscription.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/sim/world.h"
+
+namespace cw::push {
+namespace {
+
+using testing::ElementsAre;
+
+// A feed whose cursor is an index, and a receiver, in simulated time.
+class Subscriptions : public testing::Test {
+ protected:
+  void subscribe(const pb::Destination& destination = {}) {
+    pb::Destination full = destination;
+    full.set_url("https://a.example/");
+    subscription = std::make_shared<Subscription>(parts, "acme", full);
+    pb::TenantPush push;
+    push.add_allowed("*");
+    subscription->allow(push);
+    subscription->start();
+  }
+
+  void raise(const std::string& id, const std::string& severity = "critical") {
+    feed.push_back({{"id", id}, {"type", "drop"}, {"severity", severity}});
+  }
+
+  pb::PushProgress progress() const {
+    pb::PushReport report;
+    subscription->report(report);
+    return report.entries().empty() ? pb::PushProgress() : report.entries(0).progress();
+  }
+
+  void read(const std::string& /*tenant*/, const std::string& cursor,
+            const std::function<void(Result<News>)>& done) {
+    const ptrdiff_t begin = cursor.empty() ? 0 : std::stol(cursor);
+    const ptrdiff_t end = std::min(begin + 100, std::ssize(feed));
+    const News news{{feed.begin() + begin, feed.begin() + end},
+                    std::to_string(end),
+                    end < std::ssize(feed),
+                    begin < expired_before};
+    parts.runtime.after(kMillisecond, [=] { done(news); });
+  }
+
+  void deliver(const Batch& batch, const std::function<void(Receipt)>& done) {
+    const size_t taken = std::min(batch.incidents.size(), takes);
+    for (size_t i = 0; i < taken; ++i) received.push_back(batch.incidents[i]["id"]);
+    parts.runtime.after(delay, [=] { done({taken, "refused"}); });
+  }
+
+  sim::World world{1};
+  const Subscription::World parts{world.add("gateway:1"), std::bind_front(&Subscriptions::read, this),
+                                  std::bind_front(&Subscriptions::deliver, this)};
+  std::shared_ptr<Subscription> subscription;
+  std::vector<Json> feed;
+  ptrdiff_t expired_before = 0;
+  std::vector<std::string> received;
+  size_t takes = SIZE_MAX;  // Of each batch.
+  Nanos delay = kMillisecond;
+};
+
+TEST_F(Subscriptions, DeliverAllInOrderAfterAnHoursOutage) {
+  subscribe();
+  takes = 0;
+  std::vector<std::string> raised;
+  for (int second = 0; second < 3600; ++second) {
+    raise(raised.emplace_back(std::to_string(second)));
+    world.run_for(kSecond);
+  }
+  EXPECT_EQ(progress().error(), "refused");
+  takes = SIZE_MAX;
+  world.run_for(5 * kSecond);
+  EXPECT_EQ(received, raised);
+  EXPECT_EQ(progress().cursor(), "3600");
+}
+
+TEST_F(Subscriptions, RepeatNothingToAReceiverThatIsSlowAndKeepsFailing) {
+  subscribe();
+  takes = 1;
+  delay = 9 * kSecond;
+  std::vector<std::string> raised;
+  for (int n = 0; n < 150; ++n) raise(raised.emplace_back(std::to_string(n)));
+  world.run_for(3600 * kSecond);
+  EXPECT_EQ(received, raised);
+}
+
+TEST_F(Subscriptions, LeaveAnHeirAllThatWasNotTaken) {
+  subscribe();
+  raise("a");
+  world.run_for(2 * kSecond);
+  takes = 1;
+  raise("b");
+  raise("c");
+  ASSERT_TRUE(world.run_until([&] { return received.size() == 2; }, 2 * kSecond));
+  takes = 0;
+  world.run_for(2 * kSecond);
+  pb::Destination saved;
+  *saved.mutable_progress() = progress();
+  takes = SIZE_MAX;
+  subscribe(saved);
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a", "b", "b", "c"));
+}
+
+TEST_F(Subscriptions, SendAGrowingIncidentWhenItWorsensAndEveryFiveMinutes) {
+  pb::Destination warnings;
+  warnings.set_severity(1);
+  subscribe(warnings);
+  for (const auto& [severity, seconds, sent] :
+       {std::tuple("info", 10, 0), {"warning", 10, 1}, {"critical", 290, 2}, {"critical", 20, 3}}) {
+    for (int n = 0; n < seconds; ++n) {
+      raise("a", severity);
+      world.run_for(kSecond);
+    }
+    EXPECT_EQ(received.size(), sent) << severity;
+  }
+}
+
+TEST_F(Subscriptions, TellOfIncidentsThatExpiredFirst) {
+  raise("a");
+  expired_before = 1;
+  subscribe();
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(received, ElementsAre("missed.", "a"));
+}
+
+TEST_F(Subscriptions, SendNothingOnceTheOperatorForbidsIt) {
+  subscribe();
+  subscription->allow({});
+  raise("a");
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(received, testing::IsEmpty());
+  EXPECT_THAT(progress().error(), testing::HasSubstr("no longer allows"));
+}
+
+}  // namespace
+}  // namespace cw::push
