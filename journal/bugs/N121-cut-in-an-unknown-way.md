@@ -19,3 +19,5 @@ The build machine has no SCTP, so that part is from reading.
 
 **Cost.** Such packets are never clean. As before F68's fix, a budget that they do not use can excuse as many real losses of that moment, which then read `unverifiable`. A verifier that takes over
 is given the whole budget again. The tap protocol has one more kind of lapse.
+
+**Since replaced** by [aliases](../ids-that-linux-chooses.md). The same script tests it.

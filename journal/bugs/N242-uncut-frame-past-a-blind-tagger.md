@@ -22,3 +22,5 @@ see [N491](N491-uncut-frame-past-a-detached-tagger.md). We had thought that a ma
 
 **Cost.** A record has only the sum of the two counts, so several gaps that are read together may each be taken to hold the same uncut packets. IPv4 UFO that meets a full ring counts as uncut too.
 Either lends more than was needed, but never more than the source missed. The changed programs use no new helper, and were loaded only on Linux 7.3.
+
+**Since replaced** by [aliases](../ids-that-linux-chooses.md). The same script tests it.

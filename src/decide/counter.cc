@@ -110,12 +110,22 @@ Counter::Excuse Counter::shadow_over(const Sighting& exit, const Tick& tick) con
   return excuse;
 }
 
+// The name under which it entered.
+uint64_t Counter::entered_as(const Sighting& exit) const {
+  const uint64_t name = exit.was != 0 ? exit.was : name_of(exit);
+  if (exit.alias == 0) return name;
+  const auto is_known = [&](uint64_t each) {
+    return classes_.contains(key_of(each, exit.envelope, exit.ttl)) || recall_.has(each);
+  };
+  return !is_known(name) && is_known(exit.alias) ? exit.alias : name;
+}
+
 void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   last_exit_ = exit.hi;
   if (exit.role == Sighting::kOwn) {
     return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
   }
-  const uint64_t name = exit.was != 0 ? exit.was : name_of(exit);
+  const uint64_t name = entered_as(exit);
   const auto found = classes_.find(key_of(name, exit.envelope, exit.ttl));
   const bool harmed = found != classes_.end() && is_harmed(found->second, exit);
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
@@ -126,7 +136,11 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
     if (copies == nullptr ? was_recalled : copies->entries.back().hi + kOvertakenLimit < exit.lo)
       last_slow_exit_ = exit.hi;
   }
-  if (copies != nullptr && copies->open < copies->size()) copies->exits.push_back({id, exit.hi});
+  if (copies != nullptr && copies->open < copies->size()) {
+    copies->exits.push_back({id, exit.hi});
+    if (exit.alias != 0 && name == exit.alias)
+      copies->exits.push_back({Id::kNone, exit.hi, ending(Fate::kGap, kByAlias)});
+  }
   if (copies != nullptr && copies->must < copies->size()) {
     tick.fates.set_above(id, copies->entries[copies->must].id, copies->entered > 1 || was_recalled);
   }
@@ -337,8 +351,11 @@ void Counter::expect_any(Nanos until) {
 
 bool Counter::may_pass_on(const Sighting& packet) const {
   if (rules_.may_send || rules_.may_answer || rules_.rewrites) return true;
+  const auto knows = [this](uint64_t name) {
+    return classes_.contains(name) || recall_.has(name) || expected_.has(name);
+  };
   return packet.lo <= std::max({opaque_until_, forgot_until_ + kStallLimit, shed_until_ + kStallLimit}) ||
-         classes_.contains(packet.digest) || recall_.has(packet.digest) || expected_.has(packet.digest);
+         knows(packet.digest) || (packet.alias != 0 && knows(packet.alias));
 }
 
 }  // namespace cw::decide

@@ -99,6 +99,7 @@ class Counter {
   Half half_of(const Copies& copies, uint32_t index, Nanos to) const;
   void note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick);
 
+  uint64_t entered_as(const Sighting& exit) const;
   bool is_harmed(const Copies& copies, const Sighting& exit) const;
   Excuse shadow_over(const Sighting& exit, const Tick& tick) const;
   void take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick);

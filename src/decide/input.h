@@ -54,6 +54,11 @@ struct Sighting : Names {
   bool again = false;  // It is the packet of the sighting before, which was joined from several.
   uint64_t was = 0;  // If not 0, the class that it entered in: a family, or a digest if nothing is rewritten.
 
+  // If not 0, its digest before a change that an honest host may have made. If no packet of its own class is
+  // inside, it may be the exit of one with this digest. That is no finding, and the packet is not vouched
+  // for.
+  uint64_t alias = 0;
+
   Nanos sent_by = kLongAgo;  // If its tap held it past `hi`, the limits of the hops below count from this.
   // The length of a short frame, if nothing else gives that. A link may only pad it, which makes this 0.
   uint8_t unpadded = 0;
@@ -63,6 +68,7 @@ struct Sighting : Names {
 // The caller's own note of why there was a gap. It comes back with all that the gap explains.
 using Cause = uint16_t;
 inline constexpr Cause kOverCap = 0xffff;  // The core's own: see Caps.
+inline constexpr Cause kByAlias = 0xfffe;  // Likewise: see Sighting::alias.
 
 // A time in which one source's log is not the whole truth about up to `count` packets.
 //

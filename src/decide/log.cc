@@ -44,12 +44,15 @@ Nanos Log::next_due() const {
 }
 
 void Log::rename(const std::function<void(Names&)>& rename) {
+  const auto renamed = [&](uint64_t name) {
+    Names names{name, name};
+    rename(names);
+    return names;
+  };
   for (Sighting& sighting : sightings_) {
     rename(sighting);
-    if (sighting.was == 0) continue;
-    Names was{sighting.was, sighting.was};
-    rename(was);
-    sighting.was = was.family;
+    if (sighting.was != 0) sighting.was = renamed(sighting.was).family;
+    if (sighting.alias != 0) sighting.alias = renamed(sighting.alias).digest;
   }
 }
 
@@ -73,7 +76,8 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     bool is_unwell = sighting.health != Health::kHealthy;
     bool has_ttl = sighting.ttl != 0;
     bool is_short = sighting.unpadded != 0;
-    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short);
+    bool has_alias = sighting.alias != 0;
+    archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias);
     archive.names(sighting);
     archive.bounds(sighting.lo, sighting.hi);
     if (is_tied) archive.name(sighting.was);
@@ -81,6 +85,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     if (is_unwell) archive.number(sighting.health, Health::kSpoilt);
     if (has_ttl) archive.number(sighting.ttl);
     if (is_short) archive.number(sighting.unpadded);
+    if (has_alias) archive.name(sighting.alias);
     if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
   }
 }

@@ -90,7 +90,14 @@ Frames::Outcome Frames::read(Bytes room, const Ends& ends, Nanos time, std::vect
   const Record& record = *reinterpret_cast<const Record*>(room.data());
   const Bytes bytes = room.subspan(sizeof record, record.size);
   const Bytes datagram = room.subspan(offsetof(Record, vxlan), kVxlanSize + record.size);
-  sample_ = has(record, Record::kSampled) ? room.last(sizeof(Sample)) : Bytes();
+  sample_ = {};
+  sctp_sizes_ = {};
+  if (has(record, Record::kSampled) && record.segment_size == kUnevenPieces) {
+    const auto& pieces = *reinterpret_cast<const PieceSizes*>(room.last<sizeof(PieceSizes)>().data());
+    sctp_sizes_ = std::span(pieces.sizes).first(std::min<size_t>(pieces.count, std::size(pieces.sizes)));
+  } else if (has(record, Record::kSampled)) {
+    sample_ = room.last(sizeof(Sample));
+  }
   if (record.form == Record::kPlain)
     return read_plain(record, {with_vlan_tag(record, datagram), time, !reaches_plainly(ends, bytes)}, out);
   if (record.form == Record::kTunnel) {
@@ -162,7 +169,7 @@ Frames::Outcome Frames::read_merged_tunnel(const Record& record, const Ends& end
                              !ends.to.empty() && !(sound && arrives(ends, record, frame, outer, datagram))};
   // Unless the packet inside awaits the card, it is the datagram that is cut, and its receiver joins it
   // again.
-  if (other_kind && inner.connection.proto != packet::kSctp && !packet::awaits_offload(inner)) {
+  if (other_kind && record.segment_size != kUnevenPieces && !packet::awaits_offload(inner)) {
     out.push_back(arrival);
     return Outcome::kRead;
   }
@@ -175,12 +182,13 @@ Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arr
   const Bytes frame = datagram.subspan(kVxlanSize);
   ZeroLengths taken = zero_lengths_;
   taken.ipv6 |= datagram.size() != arrival.datagram.size();
-  auto segmenter = packet::Segmenter::of(frame, record.segment_size, layer);
-  const bool unknown = fragments && !(segmenter && segmenter->cut_into_fragments());
-  if (unknown || !segmenter || !states_its_length(segmenter->layers(), frame, taken)) {
+  const bool is_sctp = record.segment_size == kUnevenPieces;
+  auto segmenter = is_sctp ? packet::Segmenter::of_sctp(frame, sctp_sizes_)
+                           : packet::Segmenter::of(frame, record.segment_size, layer);
+  if (!segmenter || (fragments && !is_sctp && !segmenter->cut_into_fragments()) ||
+      !states_its_length(segmenter->layers(), frame, taken)) {
     out.push_back(arrival);
-    out.back().uncut = unknown;
-    return unknown ? Outcome::kUncut : Outcome::kRead;
+    return Outcome::kRead;
   }
   if (!sample_.empty()) {
     // The sample begins where the record's bytes do, and has no VLAN tag that was kept outside them.

@@ -16,7 +16,6 @@ class Frames {
   enum class Outcome : uint8_t {
     kRead,
     kDamaged,  // Its outer headers are wrong, so whoever receives it will discard it.
-    kUncut,    // The kernel will cut it in a way that cannot be worked out, so it is one datagram.
   };
 
   explicit Frames(ZeroLengths zero_lengths) : zero_lengths_(zero_lengths) {}
@@ -42,7 +41,8 @@ class Frames {
 
   ZeroLengths zero_lengths_;
   tap::Cutter cutter_;
-  Bytes sample_;  // The record's that is being read, if it has one.
+  Bytes sample_;                          // The record's that is being read, if it has one.
+  std::span<const uint16_t> sctp_sizes_;  // Likewise.
 };
 
 }  // namespace cw::kernel

@@ -33,15 +33,11 @@ std::optional<uint32_t> Reader::open_slot() {
   if (closed_.empty()) return std::nullopt;
   const uint32_t slot = closed_.front();
   closed_.pop_front();
-  const uint64_t uncut = current(counts_[slot].lost_uncut);
-  slots_[slot] = {.lost = current(counts_[slot].lost) + uncut, .lost_uncut = uncut};
+  slots_[slot] = {.lost = current(counts_[slot].lost)};
   return slot;
 }
 
-void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse, bool is_source) {
-  slots_[slot].lapse = lapse;
-  slots_[slot].is_source = is_source;
-}
+void Reader::describe_slot(uint32_t slot, const tap::Lapse& lapse) { slots_[slot].lapse = lapse; }
 
 void Reader::describe_point(uint32_t slot, uint16_t number, const Point& point) {
   std::vector<Point>& all = slots_[slot].points;
@@ -96,7 +92,7 @@ void Reader::watch_shares() {
     const Slot& slot = slots_[index];
     if (slot.lapse.chain == 0) continue;
     cramped.push_back(slot.lapse.chain);
-    if (current(counts.lost) + current(counts.lost_uncut) > slot.lost) flooded_.insert(slot.lapse.chain);
+    if (current(counts.lost) > slot.lost) flooded_.insert(slot.lapse.chain);
   }
   shedding_ = std::ranges::any_of(cramped, [this](ChainId chain) { return !flooded_.contains(chain); });
 }
@@ -132,9 +128,7 @@ void Reader::read(Bytes room, Sink& sink) {
     }
     tell_doubt(slot, stamp, last_time_, sink);
   }
-  if (take(room, sink) != Frames::Outcome::kUncut || !slot.is_source) return;
-  batch_.pop_back();
-  tell_uncut(slot, stamp, last_time_, record.packets, sink);
+  take(room, sink);
 }
 
 Frames::Outcome Reader::take(Bytes room, Sink& sink) {
@@ -202,25 +196,19 @@ void Reader::tell_losses(Sink& sink) {
   const Nanos start = io::monotonic_now();
   if (const uint64_t lost = current(shared_.lost); std::exchange(lost_, lost) != lost) {
     for (size_t index = 0; index < slots_.size(); ++index) {
-      const uint64_t uncut = current(counts_[index].lost_uncut);
-      const uint64_t count = current(counts_[index].lost) + uncut;
+      const uint64_t count = current(counts_[index].lost);
       if (count > slots_[index].lost) tell_count(index, count, io::monotonic_now(), sink);
-      slots_[index].lost_uncut = uncut;
     }
   }
   counted_at_ = start;
 }
 
-// A record has only the sum. So until tell_losses(), each gap may hold all the packets that are newly uncut.
 void Reader::tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink) {
   Slot& slot = slots_[index];
   if (lost <= slot.lost) return;
   const uint64_t packets = lost - std::exchange(slot.lost, lost);
   const Nanos from = std::min(std::max(slot.whole_at, counted_at_), time);
-  const uint64_t uncut =
-      slot.is_source ? std::min<uint64_t>(packets, current(counts_[index].lost_uncut) - slot.lost_uncut) : 0;
-  if (uncut > 0) tell_uncut(slot, from, time, uncut, sink);
-  if (uncut < packets) tell_loss(slot, from, time, packets - uncut, sink);
+  tell_loss(slot, from, time, packets, sink);
   if (index != kFragmentsSlot) return;
   reassembler_.lose_until(time);
   tell_doubts(time, sink);
@@ -229,11 +217,6 @@ void Reader::tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink) {
 void Reader::tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
   if (slot.lapse.chain != 0) stats_.unlogged += packets;
   tell(slot.lapse.kind, slot, from, to, packets * slot.lapse.packets, sink);
-}
-
-void Reader::tell_uncut(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink) {
-  if (slot.lapse.chain != 0) stats_.unlogged += packets;
-  tell(tap::Lapse::Kind::kUncut, slot, from, to, packets, sink);
 }
 
 void Reader::flush(Sink& sink) {

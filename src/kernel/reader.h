@@ -47,9 +47,7 @@ class Reader {
   std::optional<uint32_t> open_slot();
 
   // Its losses are told as `lapse`, with their time filled in, and its `packets` for each that was missed.
-  // If it `is_source`, packets that are new there are no tampering, so it need not log one that it cannot
-  // cut.
-  void describe_slot(uint32_t slot, const tap::Lapse& lapse, bool is_source = false);
+  void describe_slot(uint32_t slot, const tap::Lapse& lapse);
 
   // `number` is as its records give it.
   void describe_point(uint32_t slot, uint16_t number, const Point& point);
@@ -66,10 +64,8 @@ class Reader {
  private:
   struct Slot {
     tap::Lapse lapse;           // Of chain 0 while it is closed.
-    uint64_t lost = 0;          // What has been told of the sum of its counts.
-    uint64_t lost_uncut = 0;    // At least this much of that was of the second.
-    Nanos whole_at = kLongAgo;  // The sum was no higher at this time.
-    bool is_source = false;
+    uint64_t lost = 0;          // What has been told of its count.
+    Nanos whole_at = kLongAgo;  // The count was no higher at this time.
     std::vector<Point> points{1};
   };
 
@@ -90,7 +86,6 @@ class Reader {
   void tell_losses(Sink& sink);
   void tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink);
   void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
-  void tell_uncut(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
   void flush(Sink& sink);
 
   Ring ring_;

@@ -3,17 +3,15 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
-#include <boost/crc.hpp>
 #include <cstring>
 
 #include "packet/offload.h"
+#include "packet/segmenter.h"
 
 namespace cw::kernel {
 namespace {
 
 using packet::Parsed;
-
-constexpr size_t kSctpSize = 12;
 
 uint8_t* writable(const Parsed& layer, size_t at, std::span<uint8_t> frame) {
   return &frame[layer.body.data() - frame.data() + at];
@@ -46,12 +44,10 @@ bool finish_if_zero(const Parsed& layer, std::span<uint8_t> frame) {
     finish_from_field(layer, layer.transport + 4, frame);
     return true;
   }
-  if (layer.connection.proto != packet::kSctp || layer.fragment || header.size() < kSctpSize ||
+  if (layer.connection.proto != packet::kSctp || layer.fragment || header.size() < packet::kSctpSize ||
       packet::load<uint32_t>(&header[8]) != 0)
     return false;
-  boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> crc32c;
-  crc32c.process_bytes(header.data(), header.size());
-  packet::store<uint32_t>(writable(layer, layer.transport + 8, frame), crc32c.checksum());
+  packet::write_sctp_checksum({writable(layer, layer.transport, frame), header.size()});
   return true;
 }
 

@@ -41,13 +41,6 @@ Lapse one_missed(ChainId chain, Side side, Permissions allowed) {
           .chain = chain};
 }
 
-// No link comes before a tagger, and a function that may send needs no excuse for a packet of its own.
-bool is_source(const pb::Chain& settings, const WatcherOptions& options, Side side) {
-  if (options.role != tap::Role::kWitness) return options.role == tap::Role::kTagger;
-  return side == Side::kOut &&
-         settings.functions(tap::find_place(settings, options.role, options.node)->function).may_send();
-}
-
 Error failed_to(std::string_view what) {
   return fail(Code::kIo, "cannot {}: {}", what, std::system_category().message(errno));
 }
@@ -143,8 +136,7 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   side.removed = settings.removed();
   if (is_new || !side.slot) side.slot = open_slot();
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
-  loaded_->reader.describe_slot(*side.slot, one_missed(id.first, id.second, allowed),
-                                is_source(settings, options_, id.second));
+  loaded_->reader.describe_slot(*side.slot, one_missed(id.first, id.second, allowed));
   if (gates() != nullptr) gates()->set_chain(id.first, *side.slot, settings.max_delay_us());
 
   const std::vector<Spot> old = std::exchange(side.spots, {});

@@ -38,6 +38,7 @@ inline constexpr size_t kLinkAddressSize = 6;
 inline constexpr size_t kEthernetSize = 14;
 inline constexpr size_t kIpv4Size = 20;  // Without options.
 inline constexpr size_t kIpv6Size = 40;
+inline constexpr size_t kFragmentHeaderSize = 8;
 inline constexpr size_t kUdpSize = 8;
 inline constexpr size_t kTcpSize = 20;  // Without options.
 

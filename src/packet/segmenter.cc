@@ -1,7 +1,9 @@
 #include "packet/segmenter.h"
 
 #include <algorithm>
+#include <boost/crc.hpp>
 #include <cassert>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -34,16 +36,20 @@ Layers layers_to(Segmenter::Layer merged, const Parsed& outermost) {
   return layers;
 }
 
-bool can_cut(const Layers& layers) {
-  const Parsed& merged = layers.back();
-  const uint8_t proto = merged.connection.proto;
-  const size_t least_header = proto == kTcp ? kTcpSize : kUdpSize;
-  if ((proto != kTcp && proto != kUdp) || merged.payload < merged.transport + least_header) return false;
+bool are_whole(const Layers& layers) {
   return std::ranges::none_of(layers, [](const Parsed& layer) {
     const bool jumbo_option =
         layer.connection.family == 6 && layer.transport > kIpv6Size && load<uint16_t>(&layer.body[4]) == 0;
     return layer.cut || wrap_of(layer) == Wrap::kMirror || jumbo_option;
   });
+}
+
+bool can_cut(const Layers& layers) {
+  const Parsed& merged = layers.back();
+  const uint8_t proto = merged.connection.proto;
+  const size_t least_header = proto == kTcp ? kTcpSize : kUdpSize;
+  return (proto == kTcp || proto == kUdp) && merged.payload >= merged.transport + least_header &&
+         are_whole(layers);
 }
 
 // Makes the copy of a layer's headers in `packet` those of a packet of that size, with an IPv4 id that is
@@ -84,6 +90,39 @@ std::optional<Segmenter> Segmenter::of(Bytes frame, size_t segment_size, Layer l
   return segmenter;
 }
 
+std::optional<Segmenter> Segmenter::of_sctp(Bytes frame, std::span<const uint16_t> sizes) {
+  Segmenter segmenter;
+  const Layers& layers = segmenter.layers_ = layers_of(parse(frame));
+  const Parsed& merged = layers.back();
+  if ((merged.connection.proto != kSctp && merged.connection.proto != kUdp) || merged.fragment ||
+      sizes.empty() || merged.body.size() < merged.payload + kSctpSize || !are_whole(layers))
+    return std::nullopt;
+  segmenter.payload_ = merged.body.subspan(merged.payload + kSctpSize);
+  segmenter.headers_ = frame.first(segmenter.payload_.data() - frame.data());
+  const size_t sum = std::accumulate(sizes.begin(), sizes.end(), size_t{0});
+  const size_t headers = sum - segmenter.payload_.size();
+  if (sum < segmenter.payload_.size() || headers % sizes.size() != 0 ||
+      std::ranges::min(sizes) < headers / sizes.size())
+    return std::nullopt;
+  segmenter.sctp_sizes_ = sizes;
+  segmenter.sctp_headers_ = headers / sizes.size();
+  return segmenter;
+}
+
+size_t Segmenter::count() const {
+  if (!sctp_sizes_.empty()) return sctp_sizes_.size();
+  return payload_.empty() ? 1 : (payload_.size() - 1) / segment_size_ + 1;
+}
+
+RaisedId Segmenter::raised_id(size_t index) const {
+  const Parsed& merged = layers_.back();
+  const size_t at = merged.body.data() + 4 - headers_.data();
+  if (merged.connection.family != 4 || merged.connection.proto != kUdp || fragments_ ||
+      !sctp_sizes_.empty() || keeps_id_[layers_.size() - 1] || at > UINT16_MAX)
+    return {};
+  return {static_cast<uint16_t>(index), static_cast<uint16_t>(at)};
+}
+
 void Segmenter::follow(Bytes second, ptrdiff_t start) {
   const auto kept = [&](const uint8_t& byte, uint8_t bits) {
     const size_t at = &byte - headers_.data() - start;
@@ -97,24 +136,40 @@ void Segmenter::follow(Bytes second, ptrdiff_t start) {
 
 bool Segmenter::cut_into_fragments() {
   const Parsed& whole = layers_.back();
-  if (whole.connection.family != 4 || whole.connection.proto != kUdp || segment_size_ < kUdpSize)
-    return false;
+  const bool has_extensions = whole.connection.family == 6 && whole.transport != kIpv6Size;
+  if (has_extensions || whole.connection.proto != kUdp || segment_size_ < kUdpSize) return false;
   payload_ = whole.body.subspan(whole.transport);
   headers_ = headers_.first(payload_.data() - headers_.data());
   return fragments_ = true;
 }
 
+Bytes Segmenter::piece(size_t index) const {
+  if (sctp_sizes_.empty()) {
+    const size_t offset = index * segment_size_;
+    return payload_.subspan(offset, std::min(segment_size_, payload_.size() - offset));
+  }
+  const size_t before = std::accumulate(sctp_sizes_.begin(), sctp_sizes_.begin() + index, size_t{0});
+  return payload_.subspan(before - index * sctp_headers_, sctp_sizes_[index] - sctp_headers_);
+}
+
 std::span<uint8_t> Segmenter::write(size_t index, std::span<uint8_t> out) const {
   assert(index < count());
-  const size_t offset = index * segment_size_;
-  const Bytes piece = payload_.subspan(offset, std::min(segment_size_, payload_.size() - offset));
-  assert(out.size() >= headers_.size() + piece.size());
-  out = out.first(headers_.size() + piece.size());
-  std::ranges::copy(piece, std::ranges::copy(headers_, out.begin()).out);
+  const Bytes own = piece(index);
+  const size_t added = fragments_ && layers_.back().connection.family == 6 ? kFragmentHeaderSize : 0;
+  assert(out.size() >= headers_.size() + added + own.size());
+  out = out.first(headers_.size() + added + own.size());
+  std::copy_n(headers_.data(), headers_.size(), out.data());
+  std::copy_n(own.data(), own.size(), out.last(own.size()).data());
 
   const auto place_of = [&](const Parsed& layer) { return out.subspan(layer.body.data() - headers_.data()); };
-  fragments_ ? write_fragment(index, place_of(layers_.back()))
-             : write_segment(index, place_of(layers_.back()));
+  if (fragments_) {
+    write_fragment(index, place_of(layers_.back()));
+  } else if (!sctp_sizes_.empty()) {
+    write_sctp_checksum(out.last(kSctpSize + own.size()));
+    rewrite(layers_.back(), place_of(layers_.back()), index, /*is_tunnel=*/true);
+  } else {
+    write_segment(index, place_of(layers_.back()));
+  }
   for (size_t depth = layers_.size() - 1; depth-- > 0;)
     rewrite(layers_[depth], place_of(layers_[depth]), keeps_id_[depth] ? 0 : index, /*is_tunnel=*/true);
   return out;
@@ -135,14 +190,24 @@ void Segmenter::write_segment(size_t index, std::span<uint8_t> packet) const {
 
 void Segmenter::write_fragment(size_t index, std::span<uint8_t> packet) const {
   constexpr uint16_t kMoreFragments = 0x2000;
+  constexpr uint8_t kFragmentHeader = 44;
   const Parsed& whole = layers_.back();
-  store_be16(&packet[2], packet.size());
-  store_be16(&packet[6], index * segment_size_ / 8 | (index + 1 != count() ? kMoreFragments : 0));
-  write_checksum(&packet[10], packet.first(whole.transport), 0);
+  const bool more = index + 1 != count();
+  if (whole.connection.family == 4) {
+    store_be16(&packet[2], packet.size());
+    store_be16(&packet[6], index * segment_size_ / 8 | (more ? kMoreFragments : 0));
+    write_checksum(&packet[10], packet.first(whole.transport), 0);
+  } else {
+    store_be16(&packet[4], packet.size() - kIpv6Size);
+    store<uint64_t>(&packet[kIpv6Size], 0);
+    packet[kIpv6Size] = std::exchange(packet[6], kFragmentHeader);
+    store_be16(&packet[kIpv6Size + 2], index * segment_size_ | (more ? 1 : 0));
+  }
   if (index != 0) return;
-  uint8_t* checksum = &packet[whole.transport + 6];
+  const std::span<uint8_t> udp = packet.last(piece(0).size());
+  uint8_t* checksum = &udp[6];
   const uint64_t rest = sum_words(payload_.subspan(kUdpSize)) + sum_pseudo_header(whole);
-  write_checksum(checksum, packet.subspan(whole.transport, kUdpSize), rest);
+  write_checksum(checksum, udp.first(kUdpSize), rest);
   if (load<uint16_t>(checksum) == 0) store_be16(checksum, 0xffff);
   if (spoils_) make_wrong(checksum);
 }
@@ -153,6 +218,13 @@ void finish_checksums(std::span<uint8_t> frame, Link link) {
     if (lacks_checksum(layer)) layer.checksum = 0;
     write_checksums(layer, frame.data() + (layer.body.data() - frame.data()));
   }
+}
+
+void write_sctp_checksum(std::span<uint8_t> packet) {
+  store<uint32_t>(&packet[8], 0);
+  boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> crc32c;
+  crc32c.process_bytes(packet.data(), packet.size());
+  store<uint32_t>(&packet[8], crc32c.checksum());
 }
 
 }  // namespace cw::packet

@@ -3,12 +3,15 @@
 #include <optional>
 #include <span>
 
+#include "packet/chosen_id.h"
 #include "packet/layers.h"
 
 // Offloads show a tap or a capture frames that are not what the wire carries. These give the wire's.
 namespace cw::packet {
 
-// Cuts a merged (GSO or GRO) TCP or UDP frame into the packets that it stands for, as Linux does: IPv4 ids
+inline constexpr size_t kSctpSize = 12;
+
+// Cuts a merged (GSO or GRO) frame into the packets that it stands for, as Linux does: IPv4 ids
 // count up, only the first segment keeps CWR, and only the last keeps FIN and PSH. It never allocates.
 class Segmenter {
  public:
@@ -24,6 +27,10 @@ class Segmenter {
   static std::optional<Segmenter> of(Bytes frame, size_t segment_size, Layer layer = Layer::kInnermost,
                                      Link link = Link::kEthernet);
 
+  // For merged SCTP, also in UDP. `sizes` are those of its packets, each with the same link header of any
+  // length. Nothing unless they add up to the frame. They must outlive it too.
+  static std::optional<Segmenter> of_sctp(Bytes frame, std::span<const uint16_t> sizes);
+
   // The merged packets all had one IPv4 id. A tunnel's still count up.
   void keep_ip_id() { keeps_id_[layers_.size() - 1] = true; }
 
@@ -31,8 +38,8 @@ class Segmenter {
   // packet's start, and its first byte stands for the frame's at `start`, which may be negative.
   void follow(Bytes second, ptrdiff_t start);
 
-  // The frame is one UDP datagram, and `segment_size` is the size of its IP fragments (UFO). False if they
-  // cannot be worked out: in IPv6, the kernel chooses their id as it cuts.
+  // The frame is one UDP datagram, and `segment_size` is the size of its IP fragments (UFO). In IPv6 they get
+  // the id 0, since Linux chooses one only as it cuts. False if Linux would make no sound fragments of it.
   bool cut_into_fragments();
 
   // Gives every packet a wrong TCP or UDP checksum.
@@ -40,21 +47,27 @@ class Segmenter {
 
   const Layers& layers() const { return layers_; }  // Down to the merged one.
 
-  size_t count() const { return payload_.empty() ? 1 : (payload_.size() - 1) / segment_size_ + 1; }
+  size_t count() const;
 
-  // Writes packet `index` at the start of `out`, for which the frame's own size is enough, and returns it.
-  // Its checksums are right whatever the frame's were, but a tunnel without a UDP checksum gets none.
+  // Linux also merges UDP datagrams that all have one IPv4 id, and keeps no note of that.
+  RaisedId raised_id(size_t index) const;
+
+  // Writes packet `index` at the start of `out`, and returns it. The frame's size and kFragmentHeaderSize are
+  // enough. Its checksums are right whatever the frame's were, but a tunnel without a UDP checksum gets none.
   std::span<uint8_t> write(size_t index, std::span<uint8_t> out) const;
 
  private:
   Segmenter() = default;
 
+  Bytes piece(size_t index) const;
   void write_fragment(size_t index, std::span<uint8_t> packet) const;
   void write_segment(size_t index, std::span<uint8_t> packet) const;
 
   Bytes headers_;  // From the start of the frame.
   Bytes payload_;
   size_t segment_size_ = 0;
+  std::span<const uint16_t> sctp_sizes_;
+  size_t sctp_headers_ = 0;                               // What each of those counts besides its chunks.
   std::array<bool, Layers::static_capacity> keeps_id_{};  // By layer.
   bool keeps_cwr_ = false;
   bool fragments_ = false;
@@ -65,5 +78,8 @@ class Segmenter {
 // Fills in the checksums of a frame that the kernel says were left to an offload (CHECKSUM_PARTIAL), from the
 // innermost packet outwards. Use it on no other frame, since it also mends a checksum that is wrong.
 void finish_checksums(std::span<uint8_t> frame, Link link = Link::kEthernet);
+
+// `packet` begins with its SCTP header.
+void write_sctp_checksum(std::span<uint8_t> packet);
 
 }  // namespace cw::packet

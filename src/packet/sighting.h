@@ -25,13 +25,9 @@ inline constexpr Envelope kUnpadded = 0x2'0000;    // It is not IP, and its leng
 inline constexpr Envelope kNoChecksum = 0x1'0000;  // It is UDP without one.
 inline constexpr Envelope kTtlMask = 0xff;
 
-// Both flags: it is a merged frame, which Linux may yet cut into pieces that cannot be foreseen.
-inline constexpr Envelope kUncut = kUnpadded | kNoChecksum;
-constexpr bool is_uncut(Envelope envelope) { return (envelope & kUncut) == kUncut; }
-
 // A cable pads a short frame, which is the one change that a link may make.
 constexpr Envelope padded(Envelope envelope) {
-  return (envelope & kUnpadded) != 0 && !is_uncut(envelope) ? envelope & kHeaderMask : envelope;
+  return (envelope & kUnpadded) != 0 ? envelope & kHeaderMask : envelope;
 }
 
 // One packet at one point of a chain.

@@ -21,7 +21,6 @@ inline constexpr uint8_t kTcpAck = 0x10;
 inline constexpr uint8_t kTcpUrg = 0x20;
 
 inline constexpr uint8_t kFragmentHeader = 44;
-inline constexpr size_t kFragmentHeaderSize = 8;
 
 // What a function must change in one way for a whole connection, and what says where that begins.
 struct Header {

@@ -56,7 +56,6 @@ void LapseLog::add(Lapse lapse) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }
-  // An uncut frame opens no connection, and a function can make them at will.
   if (lapse.kind == Lapse::Kind::kUnlogged || is_boundless(lapse)) {
     list.unlogged.packets += is_boundless(lapse) ? UINT32_MAX : lapse.packets;
     list.unlogged.until = std::max(list.unlogged.until, lapse.to);

@@ -54,7 +54,7 @@ class LapseLog {
   // The end of the last lapse in which packets of the chain may have reached that side and not been logged.
   Nanos last_missed(ChainId chain, Side side) const;
 
-  // The chain's packets that have passed either side unlogged, in all, but for uncut frames. A lapse without
+  // The chain's packets that have passed either side unlogged, in all. A lapse without
   // a bound counts as very many.
   struct Unlogged {
     uint64_t packets = 0;

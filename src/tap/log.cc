@@ -50,8 +50,16 @@ void Log::close_with(const PackedPackets& packets) {
   const Nanos last = open_.last;
   open_.link_talk = std::exchange(link_talk_, 0);
   summarize(packets);
+  if (!aliases_.empty()) take_aliases(packets);
   store(open_, first, last, packets, digests);
   open_ = {};
+}
+
+void Log::take_aliases(const PackedPackets& packets) {
+  for (const Digest digest : packets.digests()) {
+    if (const auto alias = aliases_.extract(digest)) open_.aliases.push_back(alias.mapped());
+  }
+  std::ranges::sort(open_.aliases, {}, &Alias::packet);
 }
 
 void Log::store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests) {

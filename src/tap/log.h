@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <string>
 
 #include "base/prefetch.h"
@@ -50,6 +51,9 @@ class alignas(kCacheLine) Log {
 
   // Witness: the packet just added has this tie.
   void tie(const Edit& edit) { open_.ties.add(open_.count - 1, edit); }
+
+  // Its packet must be added later, and takes it into its run.
+  void add_alias(const Alias& alias) { aliases_.emplace(alias.packet, alias); }
 
   // Closes the open run, if there is one. A pull does this too.
   void close();
@@ -138,6 +142,7 @@ class alignas(kCacheLine) Log {
   void begin_run(Nanos time);
   void close_with(const PackedPackets& packets);
   void summarize(const PackedPackets& packets);
+  void take_aliases(const PackedPackets& packets);
   void store(const Run& run, Nanos first, Nanos last, const PackedPackets& packets, Sum digests);
   void drop_details(Stored& run);
 
@@ -153,6 +158,7 @@ class alignas(kCacheLine) Log {
   uint64_t reader_ = 0;
   uint32_t link_talk_ = 0;
   bool seamless_ = false;
+  std::multimap<Digest, Alias> aliases_;  // Of packets that are in no closed run yet.
 
   std::deque<Stored> runs_;
   uint64_t first_run_ = 0;

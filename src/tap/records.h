@@ -129,6 +129,15 @@ struct Absent {
   bool operator==(const Absent&) const = default;
 };
 
+// What a tap above may have logged for a packet, before Linux gave that its IP id (packet/chosen_id.h).
+struct Alias {
+  Digest packet = 0;
+  Digest digest = 0;
+  Digest former = 0;  // The same by the key before, if the packet is named by that too.
+
+  bool operator==(const Alias&) const = default;
+};
+
 // Consecutive packets of one chain at one point, in the order that they left a tagger or reached any
 // other tap. Runs are numbered from 0 in their log. Only a tagger's run may be empty: it closes blocks.
 struct Run {
@@ -154,6 +163,7 @@ struct Run {
 
   std::vector<Absent> absent;       // Witness, kIn only; by rising index.
   Ties ties;                        // Witness only.
+  std::vector<Alias> aliases;       // Not a tagger's. By rising `packet`.
   Manifest manifest;                // Tagger only.
   std::vector<Sighting> sightings;  // Exit only.
 
@@ -163,8 +173,8 @@ struct Run {
 // What a run takes in memory, and at most on the wire, in units of about one sighting.
 inline size_t weight_of(const Run& run) {
   const Manifest& manifest = run.manifest;
-  return 8 + run.sightings.size() + run.absent.size() + 2 * run.ties.size() + 2 * manifest.opened.size() +
-         (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
+  return 8 + run.sightings.size() + run.absent.size() + 2 * run.ties.size() + 2 * run.aliases.size() +
+         2 * manifest.opened.size() + (manifest.arrivals ? manifest.arrivals->cells.size() / 4 : 0) +
          (manifest.round ? manifest.round->blocks.size() + manifest.round->guests.size() : 0);
 }
 
@@ -192,7 +202,6 @@ struct Lapse {
     kDoubt,       // Others may have done so. It excuses nothing.
     kUnwatched,   // Any number may have done so, whatever `packets` says.
     kRemoved,     // The same, because the chain has been removed.
-    kUncut,       // As kUnlogged. They were merged, and later points may see them whole or in pieces.
   };
 
   Kind kind = Kind::kOverflow;

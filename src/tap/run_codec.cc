@@ -30,6 +30,7 @@ enum RunFlag : uint32_t {
   kHasGuests = 1 << 16,
   kHasLinkTalk = 1 << 17,
   kHasMixed = 1 << 18,
+  kHasAliases = 1 << 19,
 };
 
 constexpr size_t kMarkerBytes = 3;
@@ -47,7 +48,7 @@ uint32_t flags_of(const Run& run) {
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished) |
          flag(run.manifest.round && run.manifest.round->seat, kHasSeat) |
          flag(run.manifest.round && !run.manifest.round->guests.empty(), kHasGuests) |
-         flag(run.link_talk != 0, kHasLinkTalk) |
+         flag(run.link_talk != 0, kHasLinkTalk) | flag(!run.aliases.empty(), kHasAliases) |
          flag(run.manifest.round && std::ranges::any_of(run.manifest.round->blocks, &Closed::mixed),
               kHasMixed);
 }
@@ -290,6 +291,26 @@ void read_sightings(Reader& in, Run& run) {
   read_envelopes_of(in, run.sightings, &Sighting::envelope);
 }
 
+void write_aliases(Writer& out, const std::vector<Alias>& aliases) {
+  const bool has_former = std::ranges::any_of(aliases, &Alias::former);
+  out.varint(aliases.size() << 1 | (has_former ? 1 : 0));
+  for (const Alias& alias : aliases) {
+    out.fixed(alias.packet, kDigestBytes);
+    out.fixed(alias.digest, kDigestBytes);
+    if (has_former) out.fixed(alias.former, kDigestBytes);
+  }
+}
+
+std::vector<Alias> read_aliases(Reader& in, uint32_t run_count) {
+  const uint64_t head = in.varint();
+  if (head >> 1 > run_count) in.fail();
+  std::vector<Alias> aliases(in.ok() ? head >> 1 : 0);
+  for (Alias& alias : aliases)
+    alias = {in.fixed(kDigestBytes), in.fixed(kDigestBytes), (head & 1) != 0 ? in.fixed(kDigestBytes) : 0};
+  if (!std::ranges::is_sorted(aliases, {}, &Alias::packet)) in.fail();
+  return aliases;
+}
+
 }  // namespace
 
 void RunCodec::write(Writer& out, const Run& run) {
@@ -317,6 +338,7 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasGuests) write_guests(out, run.manifest.round->guests);
   if (flags & kHasMixed) write_mixed(out, run.manifest.round->blocks);
   if (flags & kHasLinkTalk) out.varint(run.link_talk);
+  if (flags & kHasAliases) write_aliases(out, run.aliases);
   if (flags & kHasSightings) write_sightings(out, run);
 }
 
@@ -354,6 +376,7 @@ Run RunCodec::read(Reader& in) {
     if (flags & kHasMixed) read_mixed(in, run.manifest.round->blocks);
   }
   if (flags & kHasLinkTalk) run.link_talk = in.varint();
+  if (flags & kHasAliases) run.aliases = read_aliases(in, run.count);
   if (flags & kHasSightings) read_sightings(in, run);
   const auto has_lane = [](const Opened& opened) { return opened.own_lane.has_value(); };
   if (!legacy_ && ((flags & kHasRecalled) != 0 || std::ranges::any_of(run.manifest.opened, has_lane)))

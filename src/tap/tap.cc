@@ -44,7 +44,7 @@ std::string wiring_of(const pb::Chain& chain, Role role, const Place& place) {
 
 // No link knows a header whose keyed bits are inverted, so that reads as the link's change.
 Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
-  return (envelope ^ (arrival.astray ? kHeaderMask : 0)) | (arrival.uncut ? kUncut : 0);
+  return envelope ^ (arrival.astray ? kHeaderMask : 0);
 }
 
 bool has_kernel_tap(const pb::Chain& chain) {
@@ -245,6 +245,29 @@ void Tap::digest(Admitted& admitted, Side side) {
   result.has_former = false;
   if (admitted.chain->former_namer) [[unlikely]]
     name_by_former_key(admitted, datagram);
+  if (admitted.chain->has_offloads &&
+      (admitted.arrival.raised_id.by != 0 || packet::may_have_chosen_id(parsed))) [[unlikely]]
+    add_alias(admitted, side, datagram);
+}
+
+// No tap is above a tagger.
+void Tap::add_alias(const Admitted& admitted, Side side, Bytes datagram) {
+  if (logs_.role() == Role::kTagger || admitted.skipped) return;
+  const std::span<uint8_t> before = copy_of(datagram);
+  packet::restore_id(before.subspan(packet::kVxlanSize), admitted.arrival.raised_id);
+  const auto digest_by = [&](Namer& namer) {
+    packet::Digested named;
+    namer.finish(before, namer.begin(before, named), named);
+    return named.digest;
+  };
+  Chain& chain = *admitted.chain;
+  log_of(chain, side)
+      .add_alias({admitted.packet.digest, digest_by(chain.namer),
+                  admitted.packet.has_former ? digest_by(*chain.former_namer) : 0});
+}
+
+Log& Tap::log_of(const Chain& chain, Side side) {
+  return *logs_.find({chain.id, chain.function, logs_.role() == Role::kWitness ? side : Side::kIn});
 }
 
 void Tap::name_by_former_key(Admitted& admitted, Bytes datagram) {
@@ -258,7 +281,7 @@ void Tap::name_by_former_key(Admitted& admitted, Bytes datagram) {
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {
   const Chain& chain = *admitted.chain;
-  logs_.find({chain.id, chain.function, logs_.role() == Role::kWitness ? side : Side::kIn})->add_link_talk();
+  log_of(chain, side).add_link_talk();
   ++stats_.link_talk;
   --stats_.packets;
   stats_.bytes -= admitted.arrival.datagram.size();

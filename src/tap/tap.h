@@ -6,6 +6,7 @@
 #include "base/point.h"
 #include "base/prefetch.h"
 #include "chain.pb.h"
+#include "packet/chosen_id.h"
 #include "tap/link_talk.h"
 #include "tap/namer.h"
 #include "tap/pull_service.h"
@@ -17,8 +18,8 @@ namespace cw::tap {
 struct Arrival {
   Bytes datagram;
   Nanos time = 0;
-  bool astray = false;  // The headers that it came in may have kept it from its receiver.
-  bool uncut = false;   // See kUncut.
+  bool astray = false;         // The headers that it came in may have kept it from its receiver.
+  packet::RaisedId raised_id;  // If it was cut out of merged UDP.
 };
 
 // Where a tap's datagrams go.
@@ -248,6 +249,8 @@ class Tap {
   std::span<uint8_t> copy_of(Bytes datagram);
   Chain& begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now);
   void name_by_former_key(Admitted& admitted, Bytes datagram);
+  void add_alias(const Admitted& admitted, Side side, Bytes datagram);
+  Log& log_of(const Chain& chain, Side side);
   void end_chain(ChainId id, Nanos now);
   void forget_retired(Nanos now);
   void stop_admitting(const Chain& chain);

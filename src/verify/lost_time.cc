@@ -43,7 +43,7 @@ void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset) {
   const bool unwatched = tap::spoils_its_time(lapse);
   Point& point = points_[index];
   // What a capture file lacks shows in its own summary.
-  if (options_.began <= kLongAgo || (!unwatched && lapse.kind != kUnlogged && lapse.kind != kUncut)) return;
+  if (options_.began <= kLongAgo || (!unwatched && lapse.kind != kUnlogged)) return;
   if (point.log == 0) return point.early.push_back({lapse, offset});
   if (lapse.to <= point.recorded_before) return;
   spells_.push_back({index, std::max(lapse.from, point.recorded_before) + offset, lapse.to + offset,

@@ -114,6 +114,32 @@ TEST_F(Firewall, ALinkMayPadAShortFrameAndNotCutIt) {
   }
 }
 
+TEST_F(Firewall, APacketThatComesOutUnderItsAliasIsNeitherAccusedNorVouchedFor) {
+  send(1, kSecond, 3);
+  Sighting renumbered{{2, 2, 0, kConnection}, kSecond, kSecond};
+  renumbered.alias = 1;
+  add({3}, renumbered);
+  reach(10 * kSecond);
+  EXPECT_THAT(out.findings, IsEmpty());
+  EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::cause, kByAlias)));
+
+  renumbered.lo = renumbered.hi = 11 * kSecond;
+  add({3}, renumbered);
+  reach(kForever);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kInject)));
+}
+
+TEST_F(Firewall, AnAliasCostsNothingIfThePacketEnteredAsItIs) {
+  send(1, kSecond, 3);
+  send(2, kSecond, 3);
+  Sighting same{{2, 2, 0, kConnection}, kSecond, kSecond};
+  same.alias = 1;
+  add({3}, same);
+  reach(kForever);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kDrop)));
+  EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::packet, Field(&Packet::place, 0))));
+}
+
 TEST_F(Firewall, OneUnloggedPacketMayBeCutIntoManyOfItsConnection) {
   core = Core(plain_chain(std::vector<Rules>{{.rewrites = true, .recuts = true}}), 0);
   core.add({{1}, Gap::kUnlogged, kSecond, kSecond, 1});

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "packet/checksum.h"
@@ -45,7 +43,7 @@ class CuttingTest : public WatcherTest {
     const uint8_t kind = kKinds.at(random() % kKinds.size());
     if (kind == kDatagrams && !ZeroLengths::of_this_kernel().ipv4) return 0;  // Linux 6.1 takes none so.
     const bool tcp = kind == kTcp4 || kind == kTcp6 || (kind == 0 && random() % 2 == 0);
-    const bool ipv6 = kind == kTcp6 || (kind != kTcp4 && kind != kFragments && random() % 2 == 0);
+    const bool ipv6 = kind == kTcp6 || (kind != kTcp4 && random() % 2 == 0);
     const uint16_t each = kind == kFragments ? 8 * (40 + random() % 120) : 300 + random() % 1000;
     Packet payload(kind == 0 ? 1 + random() % 1000 : each + 1 + random() % (20 * each));
     for (uint8_t& byte : payload) byte = random();
@@ -79,7 +77,11 @@ class CuttingTest : public WatcherTest {
       const size_t packets = send_any(random, from, tunnelled);
       drain_until([&] { return sink.got[1].size() >= packets; });
       ASSERT_EQ(sink.got[0].size(), packets) << frame;
-      ASSERT_EQ(in_hex(sink.got[0]), in_hex(sink.got[1])) << frame;
+      const auto has_chosen_id = [](const Packet& datagram) {
+        return packet::may_have_chosen_id(packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)));
+      };
+      const bool has_new_id = packets > 0 && has_chosen_id(sink.got[1][0]) && !has_chosen_id(sink.got[0][0]);
+      ASSERT_EQ(in_hex(sink.got[0]), in_hex(has_new_id ? sink.aliases[1] : sink.got[1])) << frame;
       ASSERT_EQ(sink.story.find_first_not_of("io"), std::string::npos) << frame;
     }
   }
@@ -170,13 +172,50 @@ TEST_F(CuttingTest, AMergedFrameOfOver64KiB) {
 }
 
 // Linux merges them, and keeps no note of their ids.
-TEST_F(CuttingTest, Open_K24_UdpDatagramsWithOneIdThatAreMergedKeepIt) {
+TEST_F(CuttingTest, Fixed_K24_UdpDatagramsWithOneIdThatAreMergedHaveItInTheirAliases) {
   merge_at_receiver();
   OwnNetwork::run("ethtool -K b rx-udp-gro-forwarding on");
   watcher->set_chain(chain(1));
   for (size_t count = 1; count <= 20; ++count) send(unfragmentable(numbered_frame(0, 1000)));
   drain_until([&] { return sink.got[1].size() == 20; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sink.got[0] == sink.got[1]), "");
+  EXPECT_NE(sink.got[0], sink.got[1]);
+  EXPECT_EQ(in_hex(sink.got[0]), in_hex(sink.aliases[1]));
+}
+
+TEST_F(CuttingTest, MergedSctp) {
+  const auto open_sctp = [] {
+    return io::Descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, IPPROTO_SCTP));
+  };
+  const io::Descriptor client = open_sctp();
+  if (client.get() < 0) GTEST_SKIP() << "this kernel has no SCTP";
+  const io::Endpoint to = *io::Endpoint::resolve("192.0.2.9:9");
+  const auto* address = reinterpret_cast<const sockaddr*>(&to.address);
+  io::Descriptor listener(-1);
+  std::jthread([&, home = gettid()] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    OwnNetwork::run(fmt::format(
+        "ip link add name d up type veth peer name c netns {} && ip address add 192.0.2.9/24 dev d", home));
+    listener = open_sctp();
+    ASSERT_EQ(bind(listener.get(), address, to.size()) | listen(listener.get(), 1), 0);
+  }).join();
+  OwnNetwork::run(
+      "ip link add name br up type bridge && ip link set dev b master br && ip link set dev c master br up "
+      "&& "
+      "sysctl -qw net.ipv4.conf.all.arp_ignore=1 && ip address add 192.0.2.8/24 dev a && "
+      "ethtool -K a tx-sctp-segmentation off && tc qdisc add dev a clsact && "
+      "tc filter add dev a egress priority 9 u32 match u16 0x1000 0x1000 at 2 action mirred egress mirror "
+      "dev lo");
+  ASSERT_EQ(connect(client.get(), address, to.size()), 0);
+  const io::Descriptor server(accept(listener.get(), nullptr, nullptr));
+  watcher->set_chain(chain(1));
+  Packet message(30'000, 'x');
+  for (size_t size = 2000; size < message.size(); size += 1111) {
+    ASSERT_EQ(::send(client.get(), message.data(), size, 0), size);
+    ASSERT_EQ(recv(server.get(), message.data(), size, MSG_WAITALL), size);
+  }
+  drain_until([&] { return sink.got[1].size() >= sink.got[0].size(); });
+  EXPECT_EQ(in_hex(sink.got[0]), in_hex(sink.got[1]));
+  OwnNetwork::run("tc -s filter show dev a egress | grep -q 'Sent [1-9]'");  // Some were merged.
 }
 
 // The frame is as a sender leaves it, but the kernel has been told to put its checksum into the payload, or

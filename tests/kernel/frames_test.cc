@@ -172,7 +172,25 @@ TEST_F(FramesTest, ATrainWithASpoiltSeedIsAstray) {
 TEST_F(FramesTest, AFrameThatLinuxCutsInAnUnknownWayIsOneDatagram) {
   const Packet frame = test::frame_of(test::v4(packet::kSctp), 3000);
   EXPECT_THAT(read(frame, {.segment_size = 0xffff}), ElementsAre(frame));
-  EXPECT_EQ(outcome, Frames::Outcome::kUncut);
+}
+
+TEST_F(FramesTest, MergedSctpIsCutWhereLinuxCutItsCopy) {
+  const auto sctp = [](size_t chunks, uint16_t id) {
+    Packet payload(packet::kSctpSize);
+    payload.resize(payload.size() + chunks, 'x');
+    return lab::build_frame({.connection = test::v4(packet::kSctp), .payload = payload, .ip_id = id});
+  };
+  const Packet first = read(sctp(1000, 7), kSingle).at(0);
+  const Packet second = read(sctp(1200, 8), kSingle).at(0);
+  const auto cut_into = [&](uint16_t one, uint16_t other) {
+    Packet tail(sizeof(PieceSizes) + 2);  // It is aligned, as in a ring.
+    packet::store(&tail[2], PieceSizes{2, {one, other}});
+    return read(sctp(2200, 7),
+                {.segment_size = kUnevenPieces, .flags = Record::kUnfinished | Record::kSampled}, tail);
+  };
+  EXPECT_THAT(cut_into(first.size(), second.size()), ElementsAre(first, second));
+  for (const auto& [one, other] : {std::pair(1046, 1247), {1000, 1000}, {10, 4000}})
+    EXPECT_THAT(cut_into(one, other), ElementsAre(sctp(2200, 7)));
 }
 
 // RFC 3720, B.4, gives the CRC of 32 zero bytes.

@@ -23,7 +23,7 @@ for tool in "$program" sh mount unshare insmod ip tc nft ethtool sysctl grep sle
   ldd "$(command -v "$tool")" | grep -o '/[^ ]*' | xargs cp --update --parents --target-directory root
 done
 modules=$(modprobe --dirname kernel --set-version "$version" --all --show-depends \
-  sch_ingress sch_htb sch_tbf cls_bpf cls_u32 act_mirred ifb macvlan veth tun vxlan br_netfilter nft_ct nft_fwd_netdev |
+  sch_ingress sch_htb sch_tbf cls_bpf cls_u32 act_mirred ifb macvlan veth tun vxlan sctp br_netfilter nft_ct nft_fwd_netdev |
   awk '!seen[$2]++ { print $2 }')
 xargs cp --target-directory root <<<"$modules"
 

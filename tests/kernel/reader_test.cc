@@ -60,7 +60,7 @@ class ReaderTest : public testing::Test {
       frame.insert(frame.end(), reinterpret_cast<const uint8_t*>(&head),
                    reinterpret_cast<const uint8_t*>(&head + 1));
     record.time = record.time != 0 ? record.time : io::monotonic_now();
-    record.lost = counts[slot].lost + counts[slot].lost_uncut;
+    record.lost = counts[slot].lost;
     record.slot = slot;
     record.size = bytes.size();
     packet::write_vxlan(record.vxlan, kVni);
@@ -218,43 +218,6 @@ TEST_F(ReaderTest, AMergedFrameThatCannotBeCutIsLoggedWholeAndExcusesNothing) {
   reader.drain(sink);
   EXPECT_EQ(sink.story, "i");
   EXPECT_THAT(sink.got[0], ElementsAre(in_vxlan(frame, kVni)));
-}
-
-TEST_F(ReaderTest, WhereItMayBeNewSuchAFrameIsCountedInstead) {
-  reader.describe_slot(in, {.kind = Lapse::Kind::kUnlogged, .packets = 1, .chain = 1}, /*is_source=*/true);
-  Packet frame = numbered_frame(1, 3000);
-  frame[packet::kEthernetSize + 9] = packet::kSctp;
-  put(in, numbered_frame(1));
-  put(in, frame, {.segment_size = 1000, .packets = 3});
-  reader.drain(sink);
-  ASSERT_EQ(sink.story, "iL");
-  EXPECT_EQ(sink.lapses[0].kind, Lapse::Kind::kUncut);
-  EXPECT_EQ(sink.unlogged(1), 3);
-}
-
-TEST_F(ReaderTest, OnlyThereAreSuchFramesToldApartWhenTheRingIsFull) {
-  reader.describe_slot(in, {.kind = Lapse::Kind::kUnlogged, .packets = 1, .chain = 1}, /*is_source=*/true);
-  const auto told = [this] {
-    sink = {};
-    reader.drain(sink);
-    std::vector<std::pair<Lapse::Kind, uint64_t>> all;
-    all.reserve(sink.lapses.size());
-    for (const Lapse& lapse : sink.lapses) all.emplace_back(lapse.kind, lapse.packets);
-    return all;
-  };
-  using enum Lapse::Kind;
-  using testing::Pair;
-  for (const bool record_follows : {true, false}) {
-    for (const uint32_t slot : {in, out}) {
-      lose(slot, 5);
-      counts[slot].lost_uncut += 3;
-      shared.lost += 3;
-      if (record_follows) put(slot, numbered_frame(1));
-    }
-    EXPECT_THAT(told(), ElementsAre(Pair(kUncut, 3), Pair(kUnlogged, 5), Pair(kUnlogged, 8)));
-    lose(in, 2);
-    EXPECT_THAT(told(), ElementsAre(Pair(kUnlogged, 2)));
-  }
 }
 
 TEST_F(ReaderTest, ADatagramThatIsNotAddressedAsThePointSaysIsAstray) {

@@ -39,6 +39,10 @@ struct RecordingSink : Sink {
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override {
     for (const tap::Arrival& arrival : arrivals) {
       got[static_cast<size_t>(side)].emplace_back(arrival.datagram.begin(), arrival.datagram.end());
+      Packet& before = aliases[static_cast<size_t>(side)].emplace_back(got[static_cast<size_t>(side)].back());
+      const std::span<uint8_t> frame = std::span(before).subspan(std::min(before.size(), packet::kVxlanSize));
+      if (arrival.raised_id.by != 0 || packet::may_have_chosen_id(packet::parse(frame)))
+        packet::restore_id(frame, arrival.raised_id);
       times.push_back(arrival.time);
       story += (arrival.astray ? "IO" : "io")[static_cast<size_t>(side)];
     }
@@ -55,7 +59,8 @@ struct RecordingSink : Sink {
     return packets;
   }
 
-  std::array<std::vector<Packet>, 2> got;  // By side.
+  std::array<std::vector<Packet>, 2> got;      // By side.
+  std::array<std::vector<Packet>, 2> aliases;  // The same, before Linux may have chosen their ids.
   std::vector<Nanos> times;
   std::vector<tap::Lapse> lapses;
   std::string story;  // A letter for each packet or lapse. One that is astray has a capital.

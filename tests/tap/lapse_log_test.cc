@@ -51,17 +51,6 @@ TEST(LapseLog, ASocketsOverflowIsNothingThatAChainInTheKernelMissed) {
   EXPECT_EQ(log.last_missed(2, Side::kIn), kLongAgo);
 }
 
-TEST(LapseLog, AnUncutFrameIsNoStartOfAConnectionThatWentUnseen) {
-  LapseLog log;
-  Lapse lapse{.from = 0, .to = kSecond, .packets = 3};
-  lapse.chain = 1;
-  for (const Lapse::Kind kind : {Lapse::Kind::kUncut, Lapse::Kind::kUnlogged}) {
-    lapse.kind = kind;
-    log.add(lapse);
-  }
-  EXPECT_EQ(log.unlogged(1).packets, 3);
-}
-
 TEST(LapseLog, PastItsBoundItForgetsNoLossAndWidensOnlyOldLapsesOfTheSameChain) {
   LapseLog log;
   const size_t count = 3 * LapseLog::kMaxLapses;

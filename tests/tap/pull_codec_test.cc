@@ -99,6 +99,7 @@ class Maker {
     if (coin()) run.envelopes = random_() & kSumMask;
     if (coin()) run.header = random_() & kHeaderMask;
     if (coin()) run.link_talk = word();
+    if (coin()) run.aliases = {{1, packet().digest, coin() ? packet().digest : 0}, {2, packet().digest}};
     if (coin()) run.manifest = manifest();
     if (coin()) run.manifest.arrivals = arrivals(run.count);
     uint32_t index = 0;

@@ -47,10 +47,11 @@ CW_INLINE __u32 wire_packets(__sk_buff* frame, const Match& match) {
   return counted ? frame->gso_segs : (match.size + step - 1) / step;
 }
 
-// Such as SCTP or UFO.
-CW_INLINE bool is_of_other_kind(__sk_buff* frame, const Match& match, __u32 flags) {
-  return frame->gso_size != 0 && (flags & (Record::kMergedTcp | Record::kMergedUdp)) == 0 &&
-         (match.form == Record::kPlain || match.form == Record::kTunnel) && has_account(frame);
+// Linux's own count of UFO's fragments leaves the UDP header out, and so may be one too low.
+CW_INLINE __u32 most_packets(__sk_buff* frame, const Match& match, __u32 flags) {
+  const bool may_be_ufo = frame->gso_size != 0 && (flags & (Record::kMergedTcp | Record::kMergedUdp)) == 0 &&
+                          match.form != Record::kDatagrams;
+  return wire_packets(frame, match) + (may_be_ufo ? 1 : 0);
 }
 
 // Every slot's count of crowding begins anew once the ring has been under half full. In a flood that lasts
@@ -88,7 +89,6 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   const Sampling* answer = last_sampling();
   if (counts == nullptr || state == nullptr || answer == nullptr) return false;
 
-  const __u32 packets = wire_packets(frame, match);
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
   note_fill(*counts, *state, used);
   Record* record = nullptr;
@@ -96,7 +96,11 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;
   if (match.form == Record::kDatagrams) flags &= ~Record::kSampled;
   const bool sampled = (flags & Record::kSampled) != 0;
-  const __u32 tail_size = match.form == Record::kDatagrams ? sizeof(TrainHead) : sampled ? sizeof(Sample) : 0;
+  const __u32 packets = most_packets(frame, match, flags);
+  const __u32 tail_size = match.form == Record::kDatagrams   ? sizeof(TrainHead)
+                          : !sampled                         ? 0
+                          : frame->gso_size == kUnevenPieces ? sizeof(PieceSizes)
+                                                             : sizeof(Sample);
   __u8* end = nullptr;
   with_room<136, 264, 456, 648, 1736, 4040, 9224, 16328, 32712, kLongestFrame + sizeof(Sample), 3 << 16,
             kLongestMerged>(match.size + tail_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
@@ -106,11 +110,12 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
     record->time = call<__u64>(BPF_FUNC_ktime_get_boot_ns) + state->clock_offset;
     whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
     end = reinterpret_cast<__u8*>(record + 1) + kRoom;
+    if (kRoom > sizeof(PieceSizes) && tail_size == sizeof(PieceSizes))
+      call(BPF_FUNC_probe_read_kernel, end - sizeof(PieceSizes), sizeof(PieceSizes), &answer->pieces);
   });
   if (record == nullptr || !whole) {
     if (record != nullptr) call(BPF_FUNC_ringbuf_discard, record, BPF_RB_NO_WAKEUP);
-    __sync_fetch_and_add(is_of_other_kind(frame, match, flags) ? &counts->lost_uncut : &counts->lost,
-                         packets);
+    __sync_fetch_and_add(&counts->lost, packets);
     __sync_fetch_and_add(&state->lost, packets);
     return false;
   }
@@ -120,10 +125,10 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
     head.frame_size = frame->len;
     head.end = match.at + match.size;
     load(frame, 0, head.bytes);
-  } else if (sampled) {
+  } else if (tail_size == sizeof(Sample)) {
     reinterpret_cast<Sample*>(end)[-1] = answer->sample;
   }
-  record->lost = counts->lost + counts->lost_uncut;
+  record->lost = counts->lost;
   record->slot = slot;
   record->size = match.size;
   record->segment_size = frame->gso_size;

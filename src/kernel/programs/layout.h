@@ -63,10 +63,7 @@ __attribute__((always_inline)) constexpr __u32 hook_key(__u32 interface, bool se
 
 // The counts of a slot are never reset.
 struct SlotCounts {
-  // Wire packets that passed and are in no record. Each is in one of these.
-  __u64 lost = 0;
-  __u64 lost_uncut = 0;  // Of merged frames that are cut into neither TCP segments nor UDP datagrams.
-
+  __u64 lost = 0;       // Wire packets that passed and are in no record.
   __u64 crowding = 0;   // The bytes that it has put into the ring's second half,
   __u64 crossings = 0;  // while the shared count was this.
 };
@@ -100,13 +97,13 @@ struct Record {
     kMergedUdp = 16,       // Into datagrams.
     kMergedInTunnel = 32,  // With one of those two: what is cut is the packet inside a tunnel.
 
-    kSampled = 64,  // The record ends in a Sample.
+    kSampled = 64,  // The record ends in a Sample, or with kUnevenPieces in PieceSizes.
     kUnanswered =
         128,  // Nothing came of its copy: Linux refused to finish or cut it, or had no device for it.
   };
 
   __u64 time;  // The process's CLOCK_BOOTTIME, read after the record had its place in the ring.
-  __u64 lost;  // The sum of the slot's two counts, read after that.
+  __u64 lost;  // The slot's count, read after that.
   __u32 slot;
   __u32 size;
   __u16 segment_size;  // Not 0 if the frame stands for several packets,
@@ -123,6 +120,15 @@ struct Record {
 // The start of what Linux has made of a copy of the frame: the finished packet, or the second piece.
 struct Sample {
   alignas(8) __u8 bytes[160];
+};
+
+// The segment size of merged SCTP, whose packets end where its chunks do (GSO_BY_FRAGS).
+inline constexpr __u16 kUnevenPieces = 0xffff;
+
+// What Linux has cut a copy of a frame into. Any two of SCTP's in a row have over 512 bytes.
+struct alignas(8) PieceSizes {
+  __u32 count;
+  __u16 sizes[302];
 };
 
 struct TrainHead {

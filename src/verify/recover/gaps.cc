@@ -35,13 +35,6 @@ void Gaps::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error)
                         lapse.to, lapse.to + offset - error};
   add(point, kind, time, lapse.packets, Reason::kTapOverflow);
   waiting_.back().lapse = counted;
-
-  // Linux may cut merged packets on any later hop.
-  for (size_t later = point + 1; lapse.kind == kUncut && later < in_kernel_.size(); ++later) {
-    add(later, kind, {time.lo, time.hi + decide::kOvertakenLimit}, lapse.packets, Reason::kTapOverflow);
-    waiting_.back().cause = Cause{static_cast<uint8_t>(point), Reason::kTapOverflow}.packed();
-    waiting_.back().lapse = counted;
-  }
 }
 
 void Gaps::add_blind(size_t point, Bounds time, Reason reason, bool forgot) {

@@ -501,11 +501,20 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
   const PointLog::Run& run = source.log.runs().front();
   const Renamer::Keys& keys = source.keys[run.id.life];
   renamer_.note_given(keys, bounds.hi);
+  if (!run.summary.aliases.empty()) give_aliases(run.summary.aliases, keys.own != renamer_.key());
   for (size_t index = 0; keys.own != renamer_.key() && index < run.details.size(); ++index) {
     const tap::KeyedName& former = *run.details[index].former;
     renamer_.give_former(
         sighting_of({.digest = former.digest, .envelope = former.envelope, .tag = former.tag}, bounds),
         packets_.sightings[index]);
+  }
+}
+
+void Recovery::give_aliases(std::span<const tap::Alias> aliases, bool by_former) {
+  for (decide::Sighting& sighting : packets_.sightings) {
+    const auto alias = std::ranges::lower_bound(aliases, sighting.digest, {}, &tap::Alias::packet);
+    if (alias == aliases.end() || alias->packet != sighting.digest) continue;
+    sighting.alias = by_former ? renamer_.former_digest(alias->former, alias->digest) : alias->digest;
   }
 }
 

@@ -220,6 +220,7 @@ class Recovery {
   static void follow_overruns(Source& source);
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
+  void give_aliases(std::span<const tap::Alias> aliases, bool by_former);
   void read_ties(const Source& source, bool is_new);
   void lose_run(const Source& source, Bounds bounds);
   void note_sent_starts();

@@ -49,6 +49,7 @@ class Renamer {
 
   // `sighting` has the packet's own names, and `former` its former ones.
   void give_former(const decide::Names& former, decide::Names& sighting);
+  Digest former_digest(Digest former, Digest own) { return former_or_own(digests_, former, own); }
 
   // Renames the core by the key that the former names were given for, or else takes it to be under `keys`.
   // Returns the time up to which it has had packets that keep a name by which no tap knows them.

@@ -13,7 +13,7 @@ with its filter removed (--detached). With --drop the last link loses the ordina
 # Fixed: N242 --full-ring
 # Fixed: N242 --dead-tagger
 # Fixed: N242 --dead-tagger --drop
-# Open: N491 --detached
+# Fixed: N491 --detached
 
 import fcntl
 import os
@@ -78,7 +78,7 @@ def test():
     lost = ordinary if "--drop" in sys.argv else 0
     assert cluster.metric("exit", "tap_packets_total") > ordinary - lost + 2 * sent or CONTROL, "it saw no fragments"
     if "--inject" in sys.argv:
-        stands = found.get("inject at tagger>fw", 0) != sent
+        stands = found != {"inject at tagger>fw": 3 * sent}  # Each is three fragments.
     elif lost:
         stands = list(found) != ["drop at fw>exit"] or found["drop at fw>exit"] > lost
     else:
