@@ -130,7 +130,9 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   }
   end_chain(settings.id(), now);
 
-  Chain& chain = *(chains_[settings.id()] = begin(settings, key, place, loggable(now)));
+  pb::Chain own = settings;
+  if (undrained_vnis_.erase(settings.vni()) > 0) own.set_remembered(true);
+  Chain& chain = *(chains_[settings.id()] = begin(own, key, place, loggable(now)));
   chain.former_namer = std::move(former_namer);
   chain.overlap_until = overlap_until;
   chain.wiring = std::move(wiring);
@@ -159,6 +161,7 @@ void Tap::end_chain(ChainId id, Nanos now) {
   if (chain == nullptr) return;
   wind_down(*chain, loggable(now));
   stop_admitting(*chain);
+  if (!chain->removed && !chain->in_kernel) undrained_vnis_.insert(chain->vni);
   for (const Side side : {Side::kIn, Side::kOut}) {
     if (!chain->removed) logs_.retire({id, chain->function, side}, earliest_time_ - kMicrosecond, now);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <set>
 #include <span>
 
 #include "base/point.h"
@@ -261,6 +262,9 @@ class Tap {
   PullService pulls_;
   boost::unordered_flat_map<ChainId, std::unique_ptr<Chain>> chains_;
   boost::unordered_flat_map<uint32_t, Chain*, packet::VniHash> by_vni_;
+  // Of inline chains that ended unclosed, as after a restore. The next chain there finds their packets
+  // inside.
+  std::set<uint32_t> undrained_vnis_;
   bool watching_ = false;
   Nanos earliest_time_ = kLongAgo;
   TapStats stats_;

@@ -23,8 +23,11 @@ Nanos earliest_sent(const LooseFinding& loose) {
   return loose.from - loose.seen.source.point * decide::kStallLimit;
 }
 
+// Or else it was held too long behind a gap, and has no other name either.
 bool is_injection(const Finding& finding) {
-  const auto injects = [](const Alternative& other) { return other.kind == Kind::kInject; };
+  const auto injects = [](const Alternative& other) {
+    return other.kind == Kind::kInject || other.kind == Kind::kDrop;
+  };
   return finding.kind == Kind::kInject && std::ranges::all_of(finding.others, injects);
 }
 
@@ -131,10 +134,11 @@ void Attribution::add_excused(const decide::Extra& extra) {
   if (block != nullptr) block->noted().doubt(reason, where);
   // The packets of a tagger's run that could not be recovered are all extra, and their blocks count them.
   if (block != nullptr && reason == Reason::kNoEvidence && extra.hop == 0) return;
-  // What passed a blind tap may be in a block, which counts it.
+  // What passed a blind tap may be in a block, which counts it. So may all while the clocks are in doubt.
   const Nanos sent = extra.hop == 0 ? lo : lo - decide::kStallLimit;
-  const bool may_be_counted = reason == Reason::kTapBlind &&
-                              (sent < told_.any || (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
+  const bool may_be_counted =
+      reason == Reason::kTapBlind && (sent < std::max(told_.any, recovery_.doubt_until()) ||
+                                      (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
   strays_.with_doubt(lo, hi, reason, where).extras +=
       !may_be_counted && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
 }

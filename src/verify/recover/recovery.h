@@ -129,6 +129,7 @@ class Recovery {
   bool advance(decide::Core& core);
 
   Nanos through() const;  // The core has had all sightings and gaps that begin by then.
+  Nanos doubt_until() const { return options_.doubt_until; }
 
   // The tagger's log in order. A run is here no later than the core has it. The caller pops.
   verify::Fifo<SentRun>& sent() { return sent_; }
