@@ -9,20 +9,26 @@ Status: open
 **Cause.** Clocks may drift by a thousandth, so a note cannot tell a standstill of under two thousandths of its age from drift, and an idle chain's note grew old without limit. A standstill is missed too if it is under a few
 milliseconds, under 1 s at a tap that has known of a sleep, or if every other tap has restarted.
 
-**Fix.** In part. An idle chain saves a new note every 90 to 120 s, so what drift can hide is under 0.25 s, plus two thousandths of the time without an owner.
-It does so without waking, or a log that was lost at that moment would get a record back to the chain's last verdict.
+**Fix.** A verifier tells each tap, once a second, where it has placed that tap's clock. The tap hands the last owner's placing to the next. So a new owner compares with readings from the last owner's last second, however old the checkpoint.
+A new owner takes the old one's place at the taps only once it has found no standstill, or has saved the one that it found.
 
-The rest cannot be closed by clocks: a standstill that is shorter than their error leaves no trace, and a paused machine cannot count what never reached it.
+| Option | Verdict |
+|---|---|
+| Save a note with the checkpoint every 90 to 120 s | The first fix. It still hid 0.25 s, and a reviewer refused to call that a limit. It stays, since it also dates the mark. |
+| Save one whenever the clocks have drifted by 2 ms | At 100 ppm, a write for each idle chain every 20 s. And nothing says how long the last note held. |
+| Doubt every backlog behind an old note | A link could drop at will on a quiet chain during each failover. |
+| **The taps keep the last owner's placings** | About 30 bytes a second between a verifier and a tap, and no write. |
 
-**Proof that no verifier can end it** (not yet checked by another). All that a verifier learns of a tap's clock is that each reading fell between a request and its answer. Take two such readings, a time `T` apart, and a standstill
-of length `s` between them, in which the machine takes no packets. Now take the history in which the machine never pauses, its clock runs slow by `s / T` between the two readings, and the link drops the same packets. If `s` is under `T / 1000`, that
-clock is within what the requirements allow with NTP's slewing. Both histories give the same readings, no lapse, and the same packets at every point. Only the tap's times differ, by under `s`, and a link may delay any packet by that much. The first history must not
-be `tampered` and the second must be. The same holds for any `T` if `s` is less than the round trips' spread. While a chain has no owner nobody reads the clock, so `T` has no bound. The cautious answer, to accuse nothing that passed without an owner, would let a link
-drop at will during every failover, which promise 4 forbids.
+**What is left, and why no verifier can end it.** All that a verifier learns of a tap's clock is that each reading fell between a request and its answer. Take two such readings, a time `T` apart, and a standstill
+of length `s` between them, in which the machine takes no packets. Now take the history in which the machine never pauses, its clock runs slow by `s / T`, and the link drops the same packets. Both give the same readings, no lapse, and the
+same packets at every point. The first must not be `tampered`, and the second must be. The second is a history that we must bear in these cases:
 
-What is not forced is the part of `T` before the last owner died: up to 120 s on an idle chain, which hides 0.25 s. Taps could echo the last owner's clock to the next, which would cut it to one pull. That is not built, since the bug would remain.
+- `s` is within the round trips' spread.
+- `s` is under two thousandths of `T`, since NTP slews each clock by 500 ppm and two taps are compared through a third clock. `T` is now the time without an owner, plus a second. Nobody reads the clocks in that time.
+- `s` is under 10 ms, between two polls 240 ms apart. chrony slews by up to 8.3% unless it is told otherwise, and `Sleeps.ASlewedClockInABacklogNeitherAccusesNorHidesADrop` wants such a chain's drops told.
+- `s` is under 1 s at a machine that has slept, since Linux may measure a sleep in whole seconds.
+- Every other clock of the chain has restarted, so there is no second reading.
 
-**Test.** `Sleeps.ANewOwnerSeesOneHoweverLongTheChainWasIdle`, which failed before, and `Sleeps.AnIdleChainStaysCurrentWhileItSavesItsClocks`.
-`ClockNote.Open_N595_ShowsAStandstillThatAnOwnerWouldHaveSeen` shows what is left.
+The cautious answer would be to accuse no loss that fits in 10 ms, which is every single drop. Promise 4 forbids that. [The manual](../../docs/verdicts.md#standstills) states the limit.
 
-**Cost.** A write to the ledger for each idle chain every 105 s on average: about 95 a second for 10,000 chains, which made none before. `bench idle` was not run again.
+**Test.** `Sleeps.N595_ANewOwnerSeesAShortOneHoweverOldTheCheckpoint` has a standstill of 30 ms, after one and two owners, and the same loss without a standstill.

@@ -92,6 +92,12 @@ void rein_in(PullAnswer& answer) {
   }
   for (News& news : answer.news) {
     if (news.start) past(news.start->since);
+    if (news.start && news.start->placing) {
+      auto& [reader, time, offset, error, doubt_until] = *news.start->placing;
+      for (Nanos* each : {&time, &offset}) *each = std::clamp(*each, -kLatestClock, kLatestClock);
+      error = std::clamp<Nanos>(error, 0, kFarthest);
+      doubt_until = doubt_until < time - kFarthest ? kLongAgo : std::min(doubt_until, time);
+    }
     if (news.through) past(*news.through);
   }
 }

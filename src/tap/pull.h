@@ -61,6 +61,18 @@ struct TimingReport {
   bool operator==(const TimingReport&) const = default;
 };
 
+// How a reader has placed the tap's clock on its own. The tap hands it on to a chain's next reader, which
+// learns from those of all the chain's taps whether a clock stood still while nobody was reading.
+struct Placing {
+  uint64_t reader = 0;  // Names the clock of the times below.
+  Nanos time = 0;       // Then `offset` led from the tap's clock to that one, to within `error`.
+  Nanos offset = 0;
+  Nanos error = 0;
+  Nanos doubt_until = kLongAgo;  // One of the two last stood still before this.
+
+  bool operator==(const Placing&) const = default;
+};
+
 struct Pull {
   uint64_t session = 0;         // Random.
   uint64_t sequence = 0;        // 0 opens the session. Anything but the next number is refused (kConflict).
@@ -73,6 +85,8 @@ struct Pull {
 
   // Sorted. If there are any, the pull closes and brings only their runs, and `through` speaks only for them.
   std::vector<ChainId> only;
+
+  std::optional<Placing> placing;
 
   bool operator==(const Pull&) const = default;
 };
@@ -88,6 +102,9 @@ struct LogStart {
 
   // The reader has had all of the log of the settings before, and no packet is missing between the two.
   bool continues = false;
+
+  // The latest of the reader that last sent a release for this chain, or else of its first.
+  std::optional<Placing> placing;
 
   bool operator==(const LogStart&) const = default;
 };

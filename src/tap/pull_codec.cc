@@ -119,6 +119,21 @@ Question read_question(Reader& in) {
   return question;
 }
 
+void write_placing(Writer& out, const std::optional<Placing>& placing) {
+  out.varint(placing ? placing->reader : 0);
+  if (!placing) return;
+  for (const Nanos each : {placing->time, placing->offset, placing->error}) out.zigzag(each);
+  write_time(out, placing->doubt_until, kLongAgo);
+}
+
+std::optional<Placing> read_placing(Reader& in) {
+  Placing placing{.reader = in.varint()};
+  if (placing.reader == 0) return std::nullopt;
+  for (Nanos* each : {&placing.time, &placing.offset, &placing.error}) *each = in.zigzag();
+  placing.doubt_until = read_time(in, kLongAgo);
+  return placing;
+}
+
 void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
   out.fixed(static_cast<uint8_t>(lapse.kind) << 1 | static_cast<uint8_t>(lapse.side), 1);
   write_time(out, lapse.to, now);
@@ -190,6 +205,7 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
     out.varint(news.start->run);
     write_time(out, news.start->since, now);
     out.varint(news.start->blocks);
+    write_placing(out, news.start->placing);
   }
   if (news.through) write_time(out, *news.through, now);
   for (size_t i = 0; i < lags.size(); ++i) {
@@ -216,6 +232,7 @@ News read_news(Reader& in, size_t& room, RunCodec& codec, const News& before, Na
     start.run = in.varint();
     start.since = read_time(in, now);
     start.blocks = in.varint();
+    start.placing = read_placing(in);
   }
   if (flags & kHasThrough) news.through = read_time(in, now);
   if (flags & kMirrored) {
@@ -258,6 +275,7 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
   write_list(out, pull.reports, [&](const TimingReport& report) { write_report(out, report); });
+  write_placing(out, pull.placing);
   ChainId last = 0;
   if (kind == kSomeNews)
     write_list(out, pull.only, [&](ChainId id) { out.varint(id - std::exchange(last, id)); });
@@ -282,6 +300,7 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, room, [&] { return read_question(in); });
   pull.reports = read_list(in, room, [&] { return read_report(in); });
+  pull.placing = read_placing(in);
   ChainId last = 0;
   if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });
   if (kind > kSomeNews || (kind == kSomeNews && pull.only.empty()) || !std::ranges::is_sorted(pull.only))

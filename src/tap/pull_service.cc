@@ -54,6 +54,8 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
                 pull.sequence);
   Session& session = *admitted;
   session.id = pull.session;
+  if (pull.placing && !session.placing) session.placing = std::make_shared<Placing>();
+  if (pull.placing) *session.placing = *pull.placing;
 
   for (const LogKey& key : pull.unsubscribe) unsubscribe(session, key);
   for (const Subscribe& subscription : pull.subscribe) {
@@ -74,6 +76,7 @@ Result<PullAnswer> PullService::pull(const Pull& pull, Nanos now, Nanos through,
   for (const Release& release : pull.release) {
     Log* log = logs_.find(release.key, release.log);
     if (log == nullptr) continue;
+    if (session.placing) placings_[release.key.chain] = session.placing;
     if (release.run > 0) logs_.forget_before(release.key, release.log);
     for (const uint64_t end = std::min(release.run, log->open_run()); log->oldest_run() < end; meanwhile()) {
       log->release(std::min(end, log->oldest_run() + kRunsFreedAtOnce));
@@ -215,9 +218,19 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
     cursor.run = cursor.run == Subscribe::kNextRun ? log->open_run() : log->oldest_run();
   }
   if (!in_log || !cursor.started) reading.news.start = log->start_at(cursor.run);
+  if (reading.news.start) reading.news.start->placing = hand_on_placing(cursor);
   if (std::exchange(cursor.continues, false) && in_log) reading.news.start->continues = true;
   cursor.started = true;
   return reading;
+}
+
+// A new reader takes the last one's place only by a release, since it may fail before it has looked.
+std::optional<Placing> PullService::hand_on_placing(const Cursor& cursor) {
+  const std::shared_ptr<Placing>& own = cursor.session->placing;
+  if (!own) return std::nullopt;
+  std::shared_ptr<const Placing>& last = placings_[cursor.key.chain];
+  if (!last || last->reader == own->reader) last = own;
+  return *last;
 }
 
 // A log may overrun its cursor while the answer is made. The next answer then starts it again.

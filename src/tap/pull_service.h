@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <map>
+#include <memory>
 
 #include "base/sessions.h"
 #include "tap/logs.h"
@@ -35,6 +36,8 @@ class PullService {
   // logs from now on will be later, in whole microseconds. It also deals with `pull.noise`.
   Result<PullAnswer> pull(const Pull& pull, Nanos now, Nanos through, const Meanwhile& meanwhile = [] {});
 
+  void forget(ChainId chain) { placings_.erase(chain); }
+
   size_t sessions() const { return sessions_.size(); }
 
  private:
@@ -55,6 +58,7 @@ class PullService {
     LapseLog::Position lapse_position;
     std::map<LogKey, Cursor> cursors;
     std::vector<Cursor*> dirty;
+    std::shared_ptr<Placing> placing;
   };
 
   // One dirty cursor's share of an answer.
@@ -82,11 +86,13 @@ class PullService {
                    const Meanwhile& meanwhile);
   const Logs::Retired* follow_retired(Cursor& cursor);
   Reading begin_reading(Cursor& cursor, const PullAnswer& answer);
+  std::optional<Placing> hand_on_placing(const Cursor& cursor);
 
   Logs& logs_;
   size_t answer_weight_;
   Sessions<Session> sessions_;
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Cursor*, 1>> readers_;  // By key.
+  boost::unordered_flat_map<ChainId, std::shared_ptr<const Placing>> placings_;  // As in LogStart.
 };
 
 }  // namespace cw::tap

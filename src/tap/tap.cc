@@ -151,7 +151,12 @@ void Tap::remove_chain(ChainId id, Nanos now) {
   const Chain* chain = find(id);
   const bool is_over = chain != nullptr && chain->removed;
   end_chain(id, now);
-  if (is_over) logs_.lapses().forget(id);
+  if (is_over) forget(id);
+}
+
+void Tap::forget(ChainId id) {
+  logs_.lapses().forget(id);
+  pulls_.forget(id);
 }
 
 // A removed chain has waited for its last verdicts already.
@@ -170,7 +175,7 @@ void Tap::end_chain(ChainId id, Nanos now) {
 
 void Tap::forget_retired(Nanos now) {
   for (const ChainId id : logs_.expire(now)) {
-    if (find(id) == nullptr) logs_.lapses().forget(id);
+    if (find(id) == nullptr) forget(id);
   }
 }
 

@@ -253,6 +253,7 @@ class Tap {
   void add_alias(const Admitted& admitted, Side side, Bytes datagram);
   Log& log_of(const Chain& chain, Side side);
   void end_chain(ChainId id, Nanos now);
+  void forget(ChainId id);
   void forget_retired(Nanos now);
   void stop_admitting(const Chain& chain);
 

@@ -121,6 +121,30 @@ boost::container::small_vector<PlacedClock, 5> ChainFeeds::clocks() const {
   return clocks;
 }
 
+ClockNote ChainFeeds::last_owners_note() const {
+  const tap::Placing* oldest = nullptr;
+  for (const Point& point : points_) {
+    const std::optional<tap::Placing>& placing = point.feed.placing;
+    if (placing && placing->reader != point.link->timeline() &&
+        (oldest == nullptr || placing->time < oldest->time))
+      oldest = &*placing;
+  }
+  if (oldest == nullptr) return {};
+  std::vector<PlacedClock> clocks;
+  Nanos doubt = kLongAgo;
+  for (const Point& point : points_) {
+    const std::optional<tap::Placing>& placing = point.feed.placing;
+    if (!placing || placing->reader != oldest->reader) continue;
+    clocks.push_back({point.link->placed_clock().boot, placing->offset, placing->error});
+    doubt = std::max(doubt, placing->doubt_until);
+  }
+  return ClockNote::take(clocks, {std::max(oldest->time, doubt)}, 0, doubt);
+}
+
+void ChainFeeds::leave_own_note() {
+  for (const Point& point : points_) point.link->release({point.key, point.feed.next.log});
+}
+
 bool ChainFeeds::have_started() const {
   return std::ranges::all_of(points_, [](const Point& point) { return point.feed.started; });
 }

@@ -65,6 +65,10 @@ class ChainFeeds {
   // Call it once every feed has started.
   boost::container::small_vector<PlacedClock, 5> clocks() const;
 
+  // So is this. It is what the last owner left with the taps, and cannot date the mark.
+  ClockNote last_owners_note() const;
+  void leave_own_note();  // In place of that one, from now on. So does release().
+
   bool have_started() const;
   bool have_read_to_end() const;
 

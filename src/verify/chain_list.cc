@@ -12,8 +12,7 @@ constexpr uint64_t kPacketsWorthACheckpoint = 2000;
 constexpr uint64_t kPacketsWorthAByte = 4;
 constexpr uint64_t kPacketsWorthAVerdict = 10;  // In the time that a replay takes.
 
-// A note of the clocks shows a standstill of over two thousandths of its age. Idle chains take turns to save
-// one.
+// A note of the clocks dates the mark to a thousandth of its age. Idle chains take turns to save one.
 constexpr Nanos kOldestNote = 120 * kSecond;
 constexpr ChainId kNoteTurns = 30;
 

@@ -50,7 +50,7 @@ class ChainList {
   const ClockNote& clocks() const { return clocks_; }
   void set_clocks(ClockNote clocks, Nanos doubt_until);
 
-  // An old note cannot tell a standstill from drift, so from this time on add() saves one with no verdict.
+  // An old note dates the mark poorly, so from this time on add() saves one with no verdict.
   Nanos note_due() const;
 
   // What was saved cannot be true. The chain goes on from the present without it.

@@ -269,10 +269,13 @@ void OwnedChain::recall_clocks() {
   give([offset = mark_wall_offset_ = past.wall_offset](ChainVerifier& verifier) {
     verifier.set_mark_wall_offset(offset);
   });
-  if (past.stood_still)
+  const ClockNote::Recollection lately =
+      feeds_.last_owners_note().recall({clocks.data(), clocks.size()}, {now});
+  const bool stood_still = past.stood_still || lately.stood_still;
+  if (stood_still)
     spdlog::warn("a clock of chain {} has stood still, so its backlog proves nothing", settings_.id());
-  const Nanos doubt = past.stood_still ? now : past.doubt_until;
-  if (doubt <= feeds_.doubt_until()) return;
+  const Nanos doubt = stood_still ? now : std::max(past.doubt_until, lately.doubt_until);
+  if (doubt <= feeds_.doubt_until()) return feeds_.leave_own_note();
   feeds_.doubt(doubt);
   on_clock_jump();
 }

@@ -67,7 +67,7 @@ void VerifierService::unassign(ChainId chain) {
 std::shared_ptr<TapLink> VerifierService::link_to(const pb::Tap& tap, size_t point) {
   Link& entry = links_[tap.rpc_address()];
   if (!entry.link) {
-    entry.link = std::make_shared<TapLink>(runtime_, tap.rpc_address(),
+    entry.link = std::make_shared<TapLink>(runtime_, timeline_, tap.rpc_address(),
                                            std::bind_front(&VerifierService::work_after, this));
   }
   entry.depth = std::max(entry.depth, point);

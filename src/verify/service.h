@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -53,6 +54,8 @@ class VerifierService {
   void tend();
 
   Runtime& runtime_;
+  // Names this process, by when it began on both clocks.
+  const uint64_t timeline_ = (runtime_.wall() ^ std::rotl<uint64_t>(runtime_.now(), 32)) | 1;
   Explanations explanations_;
   Counters counters_;
   PollSchedule schedule_;

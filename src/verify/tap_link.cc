@@ -9,6 +9,7 @@ namespace cw::verify {
 namespace {
 
 constexpr Nanos kPullTimeout = 2 * kSecond;
+constexpr Nanos kPlacingEvery = kSecond;  // The clocks then drift by a millisecond at most.
 constexpr Nanos kErrorFades =
     kMillisecond / 4;  // With each answer, as times placed by a rougher clock get their verdicts.
 // In a pull, so that the tap's answer stays a few megabytes. Every tenant's news waits for it, so one tenant
@@ -20,8 +21,9 @@ constexpr Nanos kSlowAnswer = 20 * kMillisecond;  // Beyond the round trip.
 
 }  // namespace
 
-TapLink::TapLink(Runtime& runtime, std::string address, OnAnswer on_answer)
+TapLink::TapLink(Runtime& runtime, uint64_t timeline, std::string address, OnAnswer on_answer)
     : runtime_(runtime),
+      timeline_(timeline),
       address_(std::move(address)),
       on_answer_(std::move(on_answer)),
       session_(runtime.random()),
@@ -132,6 +134,9 @@ void TapLink::choose_news(tap::Pull& pull) {
     std::ranges::sort(pull.only);
     pull.only.erase(std::ranges::unique(pull.only).begin(), pull.only.end());
     return;
+  }
+  if (last_heard_ >= placing_sent_at_ + kPlacingEvery) {
+    pull.placing = {timeline_, placing_sent_at_ = last_heard_, clock_.offset(), clock_.error(), doubt_until_};
   }
   pull.unsubscribe = std::exchange(unsubscribed_, {});
   for (const tap::LogKey key : std::exchange(unsent_, {})) {
@@ -302,6 +307,7 @@ void TapLink::take_start(Feed& feed, tap::LogStart start) {
   if (start.settings_version != feed.settings_version) return;
   start.continues = feed.started && feed.continues_in == start.log && start.run == 0;
   feed.continues_in = 0;
+  if (!feed.started) feed.placing = start.placing;
   if (!std::exchange(feed.started, true) || start.log != feed.next.log || start.run != feed.next.run) {
     feed.reader->on_start(feed.point, start, clock_.offset());
   }
@@ -323,6 +329,7 @@ void TapLink::lose_session() {
   session_ = runtime_.random();
   lapses_.begin_session();
   sequence_ = 0;
+  placing_sent_at_ = kLongAgo;
   busy_ = false;
   hurried_.clear();
   unsubscribed_.clear();

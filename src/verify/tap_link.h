@@ -48,6 +48,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     std::optional<tap::LogStart> successor;  // Of later settings. The feed has brought all of its own log.
     LogId continues_in = 0;                  // If this log starts next, no packet is missing before it.
     uint64_t serial = 0;                     // Tells it from earlier feeds with its key.
+    std::optional<tap::Placing> placing;     // From its first start.
     uint64_t started_in_sweep = 0;
     uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
     Nanos own_through = kLongAgo;  // That, or a pull of few chains', or where it stopped being live.
@@ -56,7 +57,8 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   // Runs after each answer has been given to the readers, and hears whether it was for all their chains.
   using OnAnswer = std::function<void(TapLink&, bool swept)>;
 
-  TapLink(Runtime& runtime, std::string address, OnAnswer on_answer);
+  // `timeline` names the verifier's clock, and is not 0.
+  TapLink(Runtime& runtime, uint64_t timeline, std::string address, OnAnswer on_answer);
 
   void subscribe(Feed& feed);
   void unsubscribe(const Feed& feed);
@@ -100,6 +102,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     return feed.state == Feed::State::kLive && feed.started_in_sweep < last_whole_sweep_;
   }
 
+  uint64_t timeline() const { return timeline_; }
   PlacedClock placed_clock() const;  // Once it has been heard.
 
   const LapseHistory& lapses() const { return lapses_; }
@@ -144,6 +147,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void lose_session();
 
   Runtime& runtime_;
+  uint64_t timeline_;
   std::string address_;
   OnAnswer on_answer_;
 
@@ -173,6 +177,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   LapseHistory lapses_;
   Nanos through_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;
+  Nanos placing_sent_at_ = kLongAgo;
   Backoff backoff_{80 * kMillisecond, 1500 * kMillisecond};
   Nanos retry_at_ = kLongAgo;
   bool busy_ = false;  // A pull is in flight, or about to be.

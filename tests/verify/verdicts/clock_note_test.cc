@@ -22,10 +22,6 @@ TEST(ClockNote, ShowsAShortStandstill) {
   EXPECT_TRUE(after(3 * kSecond, 20 * kMillisecond).stood_still);
 }
 
-TEST(ClockNote, Open_N595_ShowsAStandstillThatAnOwnerWouldHaveSeen) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(after(120 * kSecond, 200 * kMillisecond).stood_still), "");
-}
-
 TEST(ClockNote, HandsOnWhenAStandstillWasFound) {
   const std::array<PlacedClock, 1> then{{{1, 40 * kSecond}}};
   const std::array<PlacedClock, 1> now{{{1, 40 * kSecond + kAhead}}};

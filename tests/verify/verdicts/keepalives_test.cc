@@ -275,5 +275,32 @@ TEST(Keepalives, K38_K43_ADeedInAStreamIsToldOnce) {
   EXPECT_THAT(wrong_stories({245, 257, 562, 1335, 3158}, KeepaliveStory::kToldTwice), IsEmpty());
 }
 
+TEST(Keepalives, G12_OneOnASlowPathIsNotAccusedAfterRestarts) {
+  constexpr int kPhases = 16;
+  constexpr std::array kHopMs{250, 0, 0, 600, 0, 0, 250};
+  for (int phase = 0; phase < kPhases; ++phase) {
+    PlayedChain chain(phase + 1);
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      chain.deliver(hop, datagram, kHopMs.at(hop) * kMillisecond + PlayedChain::kHopTime);
+      return true;
+    };
+    const auto at = [&](int ms, const std::function<void()>& task) {
+      chain.world.after(ms * kMillisecond, task);
+    };
+    at(2000, [&] { chain.tap(1).kill(); });
+    at(4300, [&] { chain.tap(1).start(); });
+    at(10'700, [&] { chain.verifier->restart(); });
+    at(13'900, [&] { chain.verifier->pause(); });
+    at(17'000, [&] { chain.tap(2).kill(); });
+    at(17'600, [&] { chain.tap(2).start(); });
+    at(20'400, [&] { chain.verifier->resume(); });
+    at(phase * 1000 / kPhases,
+       [&] { chain.every(kSecond, 47 * kSecond, [&] { chain.send(PlayedChain::packet(0, 4500)); }); });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth + 1); }, 33 * kMillisecond, 49 * kSecond);
+    EXPECT_THAT(chain.findings(), testing::IsEmpty()) << phase;
+    EXPECT_LT(chain.lag(), 2 * kSecond) << phase;
+  }
+}
+
 }  // namespace
 }  // namespace cw::lab

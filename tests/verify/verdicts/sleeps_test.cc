@@ -107,14 +107,17 @@ TEST(Sleeps, AnIdleChainIsCurrentAgainAfterOne) {
 }
 
 // After a long silence the verifier fails. Before the next begins, the exit misses half a second of a burst.
-PlayedChain::Counts findings_after_a_silence(Nanos silence, Nanos standstill) {
+PlayedChain::Counts findings_after_a_silence(Nanos silence, Nanos standstill, int owners = 1) {
   PlayedChain chain;
   uint32_t sent = 0;
   const auto send = [&](Nanos time) {
     chain.send([&](uint32_t) { return PlayedChain::packet(++sent); }, 10 * kMillisecond, time);
   };
   send(kSecond);
-  chain.world.run_for(silence);
+  for (int owner = 0; owner < owners; ++owner) {
+    if (owner > 0) chain.verifier->restart();
+    chain.world.run_for(silence);
+  }
   chain.verifier->kill();
   send(kSecond);
   bool missing = true;
@@ -135,6 +138,18 @@ TEST(Sleeps, ANewOwnerSeesOneHoweverLongTheChainWasIdle) {
     EXPECT_THAT(findings_after_a_silence(silence, 0),
                 testing::ElementsAre(testing::Pair("drop dpi>exit", 50)))
         << silence;
+  }
+}
+
+TEST(Sleeps, N595_ANewOwnerSeesAShortOneHoweverOldTheCheckpoint) {
+  for (const Nanos silence : {20 * kSecond, 85 * kSecond, 115 * kSecond, 590 * kSecond}) {
+    for (const int owners : {1, 2}) {
+      EXPECT_THAT(findings_after_a_silence(silence, 30 * kMillisecond, owners), testing::IsEmpty())
+          << silence;
+      EXPECT_THAT(findings_after_a_silence(silence, 0, owners),
+                  testing::ElementsAre(testing::Pair("drop dpi>exit", 50)))
+          << silence;
+    }
   }
 }
 

@@ -109,7 +109,7 @@ class LinkAlone : public testing::Test {
   LinkAlone() { rig_.verifier().kill(); }
 
   std::shared_ptr<verify::TapLink> link(const std::string& name) {
-    return std::make_shared<verify::TapLink>(rig_.world().add(name), rig_.tap(4).address(),
+    return std::make_shared<verify::TapLink>(rig_.world().add(name), 1, rig_.tap(4).address(),
                                              [](auto&, bool) {});
   }
 
