@@ -1,6 +1,6 @@
 # N595: a new owner misses a short standstill of a tap's clock
 
-Status: open
+Status: limit
 
 **Found by.** A developer (a model), while fixing [N379](N379-unaware-suspend-accuses.md). It has not been shown on the real programs.
 
@@ -32,3 +32,5 @@ same packets at every point. The first must not be `tampered`, and the second mu
 The cautious answer would be to accuse no loss that fits in 10 ms, which is every single drop. Promise 4 forbids that. [The manual](../../docs/verdicts.md#standstills) states the limit.
 
 **Test.** `Sleeps.N595_ANewOwnerSeesAShortOneHoweverOldTheCheckpoint` has a standstill of 30 ms, after one and two owners, and the same loss without a standstill.
+
+**Review.** A model that wrote neither the code nor the proof agrees. The part that the first review found unforced is cured and tested. Each case that is left has a second history, within what the promises let clocks do, with the same readings.
