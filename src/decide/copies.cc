@@ -18,7 +18,10 @@ void Copies::add(const Sighting& entry, Id id, bool ttl_counts) {
   shared |= entry.connection != names.connection;
   least_ttl = std::min(least_ttl, entry.ttl);
   most_ttl = std::max(most_ttl, entry.ttl);
-  spoilt |= entry.health != health || (ttl_counts && (least_ttl != most_ttl || entry.unpadded != unpadded));
+  // Any function may take a weak packet to dead, so a traceroute's first probes hide no harm to each other.
+  const auto is_low = [](Health each) { return each == Health::kWeak || each == Health::kDead; };
+  spoilt |= entry.health != health && !(is_low(entry.health) && is_low(health));
+  spoilt |= ttl_counts && (least_ttl != most_ttl || entry.unpadded != unpadded);
   health = std::max(health, entry.health);
   const Nanos hi = std::max({entry.hi, entry.sent_by, entries.empty() ? kLongAgo : entries.back().hi});
   entries.push_back({id, entry.lo, hi, entry.connection});
