@@ -67,6 +67,9 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
     if (!found()) held_.each(By::kConnection, left.source, within, kGlance);
     if (!found() && way == nullptr)
       held_.each(By::kAll, 0, within, allows(kNat | kNormalize) ? kMostOthers : kGlance);
+    // A piece that is not found is held against the function, so only the work that is left may end the
+    // search.
+    if (!best && way == nullptr && allows(kNat | kNormalize)) held_.each(By::kAll, 0, within);
   }
   if (!best) return std::nullopt;
   const bool is_placed = !needs_rival || (left.seq != 0 && best->entered->seq == left.seq);

@@ -234,6 +234,10 @@ TEST(SeededStories, AResetForAnUnseenSegmentIsNotHeldAgainstTheOneBefore) {
   EXPECT_THAT(Story(951, Deed::kNone, 0.005).findings, testing::IsEmpty());
 }
 
+TEST(SeededStories, N1400_APieceIsFoundAmongManyBlockedPackets) {
+  EXPECT_THAT(Story(463, Deed::kNone, 0.0005).findings, testing::IsEmpty());
+}
+
 TEST(SeededStories, PiecesMayLeaveOutOfOrderAfterASynThatTaughtNothing) {
   EXPECT_THAT(Story(1231, Deed::kNone, 0.0005).findings, testing::IsEmpty());
 }
