@@ -1,6 +1,6 @@
 # K40: With dense tampering on a rough path, a few findings in 100,000 are wrong or missing
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own list of known wrong answers.
 
@@ -9,8 +9,8 @@ Status: open
 **Cause.** Not traced. It needs no copies. With a fifth of the packets tampered with, on a path that reorders and stalls, the audit objected 52 and 9
 times in two runs of 20 s, and mostly to missing findings. It found no false clean. One denser run without stalls had no objection.
 
-**Fix.** None of its own.
+**At first.** No fix of its own.
 
-**Test.** `DenseTampering.Open_K40_OnARoughPathIsToldAsItWasDone`.
+**Fix.** A slow detour's packet was told as an injection or as another's altered form, with no `reroute` listed. See [naming-deeds.md](../naming-deeds.md).
 
-**Cost.** None yet.
+**Test.** `DenseTampering.K40_OnARoughPathIsToldAsItWasDone`.

@@ -1,6 +1,6 @@
 # K41: Among identical packets, tampering that meets a second event is rarely told twice or wrongly, or otherwise after a change of verifier
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own list of known wrong answers.
 
@@ -10,8 +10,8 @@ of unknown contents without cause.
 
 **Cause.** Not traced.
 
-**Fix.** None beyond the two gates. The reference was not changed.
+**At first.** No fix beyond the two gates. The reference was not changed.
 
-**Test.** The histories above were of the verifier that paired packets. What the present one gets wrong is in [N1221](N1221-two-deeds-among-copies.md), with its test.
+**Fix.** Those histories were of the verifier that paired packets. For the present one see [naming-deeds.md](../naming-deeds.md), which also explains the two of 200,000 that the reference still objects to.
 
-**Cost.** None yet.
+**Test.** `verify_tests`, and `OneHistory.N1221_*`.

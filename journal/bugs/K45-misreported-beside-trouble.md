@@ -1,6 +1,6 @@
 # K45: beside a tap's trouble, about one tampering in a hundred is told with the wrong kind, hop or connection
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents admitted it.
 
@@ -11,6 +11,6 @@ modification is told by its missing half alone. The rest are probably those of K
 
 **Fix.** The gate on sureness should lessen it, but it was not measured again.
 
-**Test.** `BesideALapse.Open_K45_AModificationIsToldAsOne`.
+**Fix.** An extra packet that the function above never had stays a candidate for a missing one's altered form, though a gap may pay for it. For the rest see [naming-deeds.md](../naming-deeds.md): where the logs allow several readings, all are listed.
 
-**Cost.** None.
+**Test.** `BesideALapse.K45_AModificationIsToldAsOne`.

@@ -1,6 +1,6 @@
 # N1221: where a deed meets a second event among copies or beside a gap, it may get no finding of its own, or one in another copy's block
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), when the old tests were run on the verifier that decides by counts. 207f277 passes them.
@@ -13,6 +13,6 @@ counts also fit another story. The reference judges by what happened, so some ob
 
 `simulate --small-logs --seed 2459511067000368` fails likewise. One copy was replayed before a function and one was sent around it, which gives just the counts of one injection after it.
 
-**Fix.** None.
+**Fix.** [naming-deeds.md](../naming-deeds.md). All 22 were the verifier's.
 
-**Test.** `OneHistory.Open_N1221_EachDeedAmongCopiesOrGapsIsToldInItsOwnBlock` lists them all.
+**Test.** `OneHistory.N1221_EachDeedAmongCopiesOrGapsIsToldInItsOwnBlock`.

@@ -1,6 +1,6 @@
 # N1240: among identical packets, a finding may lack the true kind or hop, or lie in another block
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), in the simulator, after the switch to [deciding by counts](../deciding-by-counts.md).
@@ -11,6 +11,8 @@ A later sweep had 35 in 16,000. In 8 more, such as 355176027001844, a deed was t
 
 **Cause.** Not traced. A half is taken to be lone if its own hop held no copy of it. Probably its other half has cancelled against a copy at another hop, or another deed's.
 
-**Fix.** None yet. A finding should list every deed whenever its packet has had a copy anywhere in the chain lately.
+**First idea.** A finding should list every deed whenever its packet has had a copy anywhere in the chain lately.
 
-**Test.** `Simulations.Open_N1240_NameEveryDeedAmongCopiesRightly`.
+**Fix.** [naming-deeds.md](../naming-deeds.md) has the causes as traced, and the rules. Part of it was the checker's.
+
+**Test.** `Simulations.N1240_NameEveryDeedAmongCopiesRightly`.

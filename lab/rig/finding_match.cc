@@ -20,6 +20,24 @@ enum Half : uint8_t { kMissing, kExtra };
 bool has(Kind kind, Half half) { return kind != (half == kMissing ? Kind::kInject : Kind::kDrop); }
 bool has_both(Kind kind) { return has(kind, kMissing) && has(kind, kExtra); }
 
+// The tap that a missing packet did not reach, or that an extra one did not come from. None for a function's.
+std::string_view tap_beside(Kind kind, std::string_view where, Half half) {
+  if (kind == Kind::kReroute)
+    return half == kMissing ? where.substr(0, where.find(',')) : where.substr(where.rfind(',') + 1);
+  const size_t arrow = where.find('>');
+  if (!has(kind, half) || arrow == std::string_view::npos) return {};
+  return half == kMissing ? where.substr(arrow + 1) : where.substr(0, arrow);
+}
+
+// Whether a reading of the finding has that half on the same link as the act.
+bool shares(const Finding& finding, const Act& act, Half half) {
+  const auto fits = [&](const Alternative& reading) {
+    return tap_beside(reading.kind, reading.where, half) == tap_beside(act.kind, act.where, half);
+  };
+  return has(finding.kind, half) &&
+         (fits({finding.kind, finding.where}) || std::ranges::any_of(finding.others, fits));
+}
+
 class Matcher {
  public:
   Matcher(const History& history, const std::vector<Verdict>& verdicts, const BlockMap& blocks,
@@ -37,11 +55,17 @@ class Matcher {
   }
 
   // Each packet of a finding needs a half of its own, or one of each if it gives no reading with fewer. So
-  // does each sequel, which may be the other half of a finding's act.
+  // does each sequel, which may be the other half of a finding's act. However the halves pair up, no more
+  // packets are counted than there were acts.
   std::vector<FindingMatch::Unfounded> unfounded() const {
     Matching halves;
     for (size_t half = 0; half < 2 * acts_.size(); ++half) halves.add_table(1);
     std::vector<FindingMatch::Unfounded> unfounded;
+    std::map<std::optional<Connection>, int64_t> uncounted;  // Acts by connection, and all of them.
+    for (const Act& act : acts_) ++uncounted[act.connection], ++uncounted[std::nullopt];
+    const auto count = [&](const std::optional<Connection>& connection) {
+      return --uncounted[std::nullopt] >= 0 && (!connection || --uncounted[connection] >= 0);
+    };
     for (const auto& [block, finding, links] : claims_) {
       std::array<std::vector<size_t>, 2> needs;
       const bool needs_both =
@@ -52,7 +76,9 @@ class Matcher {
           needs.at(needs_both ? link.half : 0).push_back(2 * link.act + link.half);
       }
       uint32_t left = finding->packets;
-      while (left > 0 && halves.seat(needs[0]) && (!needs_both || halves.seat(needs[1]))) --left;
+      while (left > 0 && halves.seat(needs[0]) && (!needs_both || halves.seat(needs[1])) &&
+             count(finding->connection))
+        --left;
       if (left == 0) continue;
       unfounded.push_back({block, *finding, !links.empty()});
       unfounded.back().finding.packets = left;
@@ -127,14 +153,17 @@ class Matcher {
     auto& [block, finding, links] = claims_.back();
     const Act& act = acts_[index];
     const bool allowed = allows(*finding, act.kind, act.where);
-    if (!allowed && !allows(*finding, finding->kind, act.where)) return;
+    const auto is_shared = [&](Half half) {
+      return has(act.kind, half) && shares(*claims_.back().finding, act, half);
+    };
+    if (!allowed && !is_shared(kMissing) && !is_shared(kExtra)) return;
     const bool far = !finding->connection && shares_lapses(act, block);
     const bool placed = in_place(act, block, far ? kForever / 4 : kLongestWait);
     const bool apart =
         (placed || near_range(act, block, kLongestWait)) && (among_copies(act) || crowded(act));
     const size_t before = links.size();
     for (const Half half : {kMissing, kExtra}) {
-      if (has(act.kind, half) && (allowed ? placed || apart : apart && has(finding->kind, half)))
+      if (has(act.kind, half) && (allowed ? placed || apart : apart && is_shared(half)))
         links.push_back({index, half, apart});
     }
     if (links.size() > before) links_of_act_[index].emplace_back(claims_.size() - 1, apart);
@@ -184,7 +213,11 @@ class Matcher {
       const bool same_hop =
           other.where == act.where || (other.kind == Kind::kReroute && act.kind != Kind::kDrop &&
                                        other.from == act.from && among_copies(other));
-      return &other != &act && complements && same_hop && std::abs(other.time - act.time) < kLongestWait;
+      // A copy with another envelope still has the bytes of one that went missing above.
+      const bool turns_up = act.kind == Kind::kModify && has(other.kind, kMissing) && other.from < act.from &&
+                            &copies_.of(other.packet) == &copies_.of(act.packet);
+      return turns_up ||
+             (&other != &act && complements && same_hop && std::abs(other.time - act.time) < kLongestWait);
     });
   }
 

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "decide/limits.h"
+
 namespace cw::decide {
 
-bool Budgets::add(const Half& half, bool is_new_deed) {
+bool Budgets::add(const Half& half, News news) {
   if (half.budget > 0) {
     left_[{half.hop, half.extra, half.to}] += half.budget;
     return false;
   }
-  const bool is_charged = half.near_gap && !is_new_deed;
-  if (is_charged) {
+  const bool is_charged = half.near_gap ? news != News::kNewDeed : news == News::kUnproven;
+  if (is_charged && half.near_gap) {
     const auto account = left_.lower_bound({half.hop, !half.extra, half.seen.lo});
     if (account != left_.end() && account->first.hop == half.hop && account->first.extra != half.extra) {
       if (--account->second == 0) left_.erase(account);
@@ -24,7 +26,7 @@ bool Budgets::add(const Half& half, bool is_new_deed) {
   }
   Unpaid& own = unpaid_[half.extra];
   own = {own.count + 1, std::max(own.to, half.to)};
-  return is_charged;
+  return is_charged && half.from > unpaid_[!half.extra].forgotten_to + (half.extra ? kLateLimit : 0);
 }
 
 void Budgets::forget(Nanos time) {
@@ -33,7 +35,7 @@ void Budgets::forget(Nanos time) {
     return account.first.to < time;
   });
   for (Unpaid& unpaid : unpaid_) {
-    if (unpaid.to < time) unpaid = {};
+    if (unpaid.to < time) unpaid = {0, unpaid.to, unpaid.to};
   }
 }
 
@@ -51,7 +53,8 @@ void Budgets::transfer(Archive& archive) {
   archive.time(forgotten_to_);
   for (Unpaid& unpaid : unpaid_) {
     archive.number(unpaid.count);
-    if (unpaid.count > 0) archive.time(unpaid.to);
+    archive.time(unpaid.to);
+    archive.time(unpaid.forgotten_to);
   }
 }
 

@@ -15,8 +15,8 @@ namespace cw::decide {
 class Budgets {
  public:
   // Takes a half that the matching has not proven to be a new deed, or else only notes it.
-  // Returns whether it is near a gap, and neither a count nor a half of the other kind is left for it.
-  bool add(const Half& half, bool is_new_deed);
+  // Returns whether neither a count nor a half of the other kind is left for it.
+  bool add(const Half& half, News news);
   // Forgets what ended before `time`.
   void forget(Nanos time);
   void transfer(Archive& archive);
@@ -33,6 +33,7 @@ class Budgets {
   struct Unpaid {
     uint64_t count = 0;
     Nanos to = kLongAgo;
+    Nanos forgotten_to = kLongAgo;
   };
 
   std::map<Account, uint64_t> left_;

@@ -31,7 +31,7 @@ void Copies::trim() {
   assert(may <= must && must <= size() && open <= size());
   const uint32_t passed = std::min(may, open);
   entries.erase(entries.begin(), entries.begin() + passed);
-  for (uint32_t* mark : {&must, &may, &open, &credited, &traced}) *mark -= std::min(*mark, passed);
+  for (uint32_t* mark : {&must, &may, &open, &credited}) *mark -= std::min(*mark, passed);
   const Nanos oldest = open < size() ? entries[open].lo : kForever;
   exits.erase(exits.begin(), std::ranges::lower_bound(exits, oldest, {}, &Exit::hi));
 }
@@ -49,7 +49,7 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   if (is_plain) count = entered = 1;
   if (!is_plain) {
     archive.count(count);
-    for (uint32_t* mark : {&must, &may, &open, &credited, &traced})
+    for (uint32_t* mark : {&must, &may, &open, &credited})
       archive.number(*mark, static_cast<uint32_t>(count));
   }
   archive.require(may <= must && std::min(may, open) < count);
@@ -69,6 +69,7 @@ void Copies::transfer(Archive& archive, Fates& fates, size_t hops) {
   for (int64_t* each : {&entered, &left}) archive.number(*each, kLastPlace);
   for (Nanos* time : {&born, &suspect_from, &suspect_until}) archive.time(*time);
   archive.number(suspects);
+  archive.number(traced);
   suspicion.transfer(archive, hops);
   archive.list(exits, [&](Exit& exit) {
     bool is_settled = exit.id == Id::kNone;
@@ -83,7 +84,7 @@ void Claim::transfer(Archive& archive, Fates& fates, size_t hops) {
   archive.list(exits, [&](Id& id) { fates.transfer_id(archive, id); });
   bool is_steep = steep.has_value();
   bool has_ending = ending.fate != Fate::kVouched || ending.dies;
-  archive.flags(is_steep, has_ending);
+  archive.flags(is_steep, has_ending, has_copies);
   archive.require(!entries.empty());
   if (has_ending) ending.transfer(archive, hops);
   if (!is_steep || !archive.ok()) return;

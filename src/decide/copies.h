@@ -37,11 +37,11 @@ struct Copies {
   uint32_t may = 0;       // The most that it can still hold.
   uint32_t open = 0;      // Those with no claim yet.
   uint32_t credited = 0;  // Those that the function below has not been told to expect.
-  uint32_t traced = 0;    // Those that have given no finding its name.
   Few<Exit> exits;        // Those that may be of open entries.
 
   int64_t entered = 0;
   int64_t left = 0;
+  uint32_t traced = 0;  // So many have been told as led round, and are not yet proven missing.
   Nanos born = 0;
 
   // Until when packets turned up that may be these, altered or led round, and the gap that excused them.
@@ -64,6 +64,13 @@ struct Copies {
     return index < size() && cutoff.covers(entries[index].lo, entries[index].hi);
   }
 
+  // Where the open entries end that may have come by then.
+  uint32_t entered_by(Nanos time) const {
+    uint32_t end = open;
+    while (end < size() && entries[end].lo <= time) ++end;
+    return end;
+  }
+
   void add(const Sighting& entry, Id id, bool ttl_counts);
   // Lets go of the entries that all marks have passed, and the exits that no open entry can have been.
   void trim();
@@ -76,6 +83,7 @@ struct Claim {
   Few<Id> exits;
   Ending ending;              // The worst of the exits that are settled, and no longer listed.
   std::optional<Seen> steep;  // The first entry, if its class was.
+  bool has_copies = false;
 
   void transfer(Archive& archive, Fates& fates, size_t hops);
 };

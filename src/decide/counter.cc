@@ -85,6 +85,7 @@ void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
   --tick.room;
   ++inside_;
   tick.fates.hold(id);
+  lost_.renew(name_of(entry), tick.now + kStallLimit - kLateLimit, tick.now);
   const bool ttl_counts = rules_.ttl_fall != Rules::kAnyTtl;
   classes_[key_of(name_of(entry), entry.envelope, entry.ttl)].add(entry, id, ttl_counts);
   busiest_ = std::max(busiest_, classes_.size());
@@ -102,10 +103,11 @@ Counter::Excuse Counter::shadow_over(const Sighting& exit, const Tick& tick) con
   Excuse excuse;
   for (const Lane& lane : lanes_) {
     if (exit.lo > lane.shadow.until()) continue;
-    if (kind_ == Hop::kLink && exit.lo > opaque_until_ && exit.lo + kAskedWithin > tick.now &&
-        !tick.may_have_passed(lane.source(), exit))
-      continue;
-    excuse = {true, excuse.unbounded || exit.lo <= lane.shadow.unbounded_until(), lane.shadow.cause()};
+    const bool is_foreign = kind_ == Hop::kLink && exit.lo > opaque_until_ &&
+                            exit.lo + kAskedWithin > tick.now && !tick.may_have_passed(lane.source(), exit);
+    if (is_foreign && tick.is_watched(lane.source())) continue;
+    excuse = {true, excuse.unbounded || exit.lo <= lane.shadow.unbounded_until(), lane.shadow.cause(),
+              is_foreign};
   }
   return excuse;
 }
@@ -127,10 +129,11 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   }
   const uint64_t name = entered_as(exit);
   const auto found = classes_.find(key_of(name, exit.envelope, exit.ttl));
-  const bool harmed = found != classes_.end() && is_harmed(found->second, exit);
+  bool harmed = found != classes_.end() && is_harmed(found->second, exit);
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
   const Excuse shadow = shadow_over(exit, tick);
   const bool was_recalled = recall_.has(name);
+  if (was_recalled && exit.health != Health::kHealthy && unwell_.has(name)) harmed = false;
   if (rules_.may_drop) {
     if (copies != nullptr && !was_recalled) extend(newest_left_, copies->born);
     if (copies == nullptr ? was_recalled : copies->entries.back().hi + kOvertakenLimit < exit.lo)
@@ -161,18 +164,22 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
 
   // The most held: an exit that may be of a packet that is not on the list takes none that is.
   const bool unlisted = shadow.holds || (rules_.may_drop && exit.lo <= forgot_until_);
-  if (was_recalled && !unlisted) recall_.take(name);
+  const bool is_copy = was_recalled && recall_.find(name) > (is_one_to_one() && expected_.take(name));
+  if (was_recalled && (!unlisted || (is_one_to_one() && exit.lo > std::max(forgot_until_, opaque_until_))))
+    recall_.take(name);
   if (copies != nullptr && (unlisted || was_recalled) && copies->left < copies->entered) {
     take_none(found, exit, id, was_recalled, tick);
   } else if (copies != nullptr && !unlisted && !was_recalled && copies->may < copies->size()) {
     take_oldest(found, exit, id, tick);
-  } else if (was_recalled && harmed) {
+  } else if (was_recalled && harmed && kind_ != Hop::kFunction) {
     // The recalled one may have been like that when it entered.
     add_stranger(exit, id, copies, harmed, {true, true, shadow.cause}, tick);
-  } else if (!was_recalled || shadow.holds) {
+  } else if (!was_recalled || shadow.holds || harmed) {
     // Copies that touch a gap cannot be counted against it.
-    add_stranger(exit, id, copies, harmed,
-                 {shadow.holds, shadow.unbounded || copies != nullptr || was_recalled, shadow.cause}, tick);
+    add_stranger(
+        exit, id, copies, harmed,
+        {shadow.holds, shadow.unbounded || copies != nullptr || is_copy, shadow.cause, shadow.is_foreign},
+        tick);
   }
 }
 
@@ -211,10 +218,15 @@ void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bo
       lane.add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, false);
   }
   if (copies.left < copies.entered || copies.must < copies.size()) return;
-  for (uint32_t i = copies.may; i < copies.size(); ++i)
-    recall_.add(name_of(copies.names), copies.entries[i].hi, tick.now);
+  for (uint32_t i = copies.may; i < copies.size(); ++i) recall(copies, copies.entries[i].hi, tick.now);
   claim(copies, copies.size(), outcome, tick);
   erase(found);
+}
+
+void Counter::recall(const Copies& copies, Nanos entered, Nanos now) {
+  recall_.add(name_of(copies.names), entered, now);
+  if (copies.health != Health::kHealthy && kind_ == Hop::kFunction)
+    unwell_.add(name_of(copies.names), entered, now);
 }
 
 void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
@@ -233,6 +245,8 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
   stranger.harmed = harmed;
   stranger.at_mirror = kind_ == Hop::kMirror;
   stranger.near_gap = shadow.holds;
+  stranger.is_foreign = shadow.is_foreign;
+  stranger.was_lost = !harmed && !shadow.holds && lost_.take(name_of(stranger.names));
   stranger.excused =
       shadow.holds && (shadow.unbounded || is_further_part(exit.connection, exit.hi, tick.now));
   stranger.cause = shadow.cause;
@@ -259,10 +273,12 @@ void Counter::claim(Copies& copies, uint32_t end, Ending ending, Tick& tick) {
   if (end <= copies.open) return;
   const auto entries = std::span(copies.entries.data(), end).subspan(std::exchange(copies.open, end));
   if (ending.fate != Fate::kVouched) {
+    if (ending.fate == Fate::kMissing && copies.entered > 1) ending.fate = Fate::kCopies;
     for (const Copies::Entry& entry : entries) tick.fates.release(entry.id, ending, tick.out);
     return;
   }
   Claim& claim = claims_.emplace_back();
+  claim.has_copies = copies.entered > 1;
   if (copies.steep)
     claim.steep = {source_of(entries[0].id), entries[0].connection, entries[0].lo, entries[0].hi};
   for (const Copies::Entry& entry : entries) claim.entries.push_back(entry.id);
@@ -306,37 +322,42 @@ void Counter::resolve(Tick& tick) {
     claim.exits.erase(settled.begin(), settled.end());
     if (!claim.exits.empty()) return false;
     if (claim.steep && claim.ending.dies) tell_killed(claim, tick);
-    if (claim.ending.fate == Fate::kMissing && claim.entries.size() > 1) claim.ending.fate = Fate::kCopies;
+    if (claim.ending.fate == Fate::kMissing && claim.has_copies) claim.ending.fate = Fate::kCopies;
     for (const Id entry : claim.entries) fates.release(entry, claim.ending, tick.out);
     return true;
   });
   for (auto& [key, copies] : classes_) {
     for (Copies::Exit& exit : copies.exits) {
-      if (exit.id == Id::kNone) continue;
-      if (const std::optional<Ending> ending = fates.ending(exit.id)) exit = {Id::kNone, exit.hi, *ending};
+      const std::optional<Ending> ending = exit.id == Id::kNone ? std::nullopt : fates.ending(exit.id);
+      if (!ending) continue;
+      exit = {Id::kNone, exit.hi, *ending};
+      // So all the packets that a finding may be about are doubted as it is told.
+      if (ending->fate < Fate::kCopies || copies.entered == 1) continue;
+      claim(copies, copies.entered_by(exit.hi), *ending, tick);
     }
   }
 }
 
-void Counter::credit(const std::function<void(const Names&, Nanos)>& expect) {
-  std::vector<std::pair<const Copies::Entry*, const Names*>> credits;
+void Counter::credit(const std::function<void(const Copies&, Nanos)>& expect) {
+  std::vector<std::pair<const Copies::Entry*, const Copies*>> credits;
   for (auto& [key, copies] : classes_) {
-    uint32_t& next = copies.credited = std::max(copies.credited, copies.may);
+    uint32_t& next = copies.credited;
     for (; next < copies.size() && copies.entries[next].lo <= exit_gap_until_; ++next) {
-      credits.emplace_back(&copies.entries[next], &copies.names);
+      credits.emplace_back(&copies.entries[next], &copies);
     }
   }
   std::ranges::sort(credits, {}, [](const auto& credit) { return credit.first->id; });
-  for (const auto& [entry, names] : credits) expect(*names, entry->hi);
+  for (const auto& [entry, copies] : credits) expect(*copies, entry->hi);
 }
 
 void Counter::credit_again() {
   for (auto& [key, copies] : classes_) copies.credited = 0;
 }
 
-void Counter::expect(const Names& names, Nanos by, bool is_watched, Nanos now) {
-  if (rules_.may_drop) return recall_.add(name_of(names), by, now);
-  if (is_watched) return expected_.add(name_of(names), by, now);
+void Counter::expect(const Copies& copies, Nanos by, bool is_watched, Nanos now) {
+  if (is_one_to_one()) expected_.add(name_of(copies.names), std::min(now, entry_gap_end()), now);
+  if (rules_.may_drop) return recall(copies, by, now);
+  if (is_watched) return expected_.add(name_of(copies.names), by, now);
   extend(opaque_until_, by + 2 * kStallLimit);
 }
 

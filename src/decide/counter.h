@@ -15,8 +15,10 @@ struct Tick {
   Output& out;
   std::vector<Stranger>& strangers;  // This tick's.
   int64_t room = 0;                  // For how many more packets inside.
-  // Whether that packet can be one that this source let pass unlogged.
+  // Whether that packet can be one that this source let pass unlogged, and whether a link may be held to
+  // that.
   std::function<bool(Source, const Sighting&)> may_have_passed;
+  std::function<bool(Source)> is_watched;
 };
 
 // Counts the packets that enter and leave one link, or one instance of a function.
@@ -40,12 +42,12 @@ class Counter {
   void enter(const Sighting& entry, Id id, Tick& tick);
   void leave(const Sighting& exit, Id id, Tick& tick);
 
-  // Calls `expect` once for each entry that may leave unlogged, with its names and its `hi`.
-  void credit(const std::function<void(const Names&, Nanos)>& expect);
+  // Calls `expect` once for each entry that may leave unlogged, with its class and its `hi`.
+  void credit(const std::function<void(const Copies&, Nanos)>& expect);
   void credit_again();
   // A function may get that packet unlogged. Unless `is_watched`, the link below does not ask what it may
   // pass on.
-  void expect(const Names& names, Nanos by, bool is_watched, Nanos now);
+  void expect(const Copies& copies, Nanos by, bool is_watched, Nanos now);
   // Packets that are not known may have entered unlogged until then.
   void expect_any(Nanos until);
   bool may_pass_on(const Sighting& packet) const;
@@ -73,7 +75,9 @@ class Counter {
   // When its oldest class was born.
   Nanos oldest() const;
   size_t inside() const { return inside_; }
-  size_t recalled() const { return std::max(recall_.size(), expected_.size()); }
+  size_t recalled() const {
+    return std::max({recall_.size(), expected_.size(), lost_.size(), unwell_.size()});
+  }
   size_t bytes() const;
   void rename(const std::function<void(Names&)>& rename);
   void transfer(Archive& archive, Fates& fates, Nanos now);
@@ -90,9 +94,12 @@ class Counter {
     bool holds = false;
     bool unbounded = false;
     Cause cause = 0;
+    bool is_foreign = false;
   };
 
   uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
+  // It may drop, and a packet that enters it unlogged can only come out once, by the name that it had above.
+  bool is_one_to_one() const { return rules_.may_drop && !rules_.may_answer && !rules_.recuts; }
   uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
   Lane& lane_of(Source source);
   Half half_of(const Names& names, uint8_t ttl, Seen seen) const;
@@ -104,6 +111,7 @@ class Counter {
   Excuse shadow_over(const Sighting& exit, const Tick& tick) const;
   void take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick);
   void take_none(Classes::iterator found, const Sighting& exit, Id id, bool was_recalled, Tick& tick);
+  void recall(const Copies& copies, Nanos entered, Nanos now);
   void add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
                     Tick& tick);
   bool is_further_part(uint32_t connection, Nanos time, Nanos now);
@@ -148,9 +156,13 @@ class Counter {
   // With `may_drop`, what it has blocked. At any hop, entries whose seeming exits may have been other
   // packets.
   Recall recall_;
-  Recall expected_;  // What a function without `may_drop` may pass on unlogged.
-  Recall
-      parted_;  // With `recuts`: the connections that have lately had a packet missing or extra beside a gap.
+  // What a function may pass on unlogged. With `may_drop`, only while a gap's count can still pay for it.
+  Recall expected_;
+  // What was proven missing. If it comes out while a copy is inside, it takes that one's place, and so on.
+  Recall lost_;
+  Recall unwell_;  // What was not healthy as it entered a function.
+  // With `recuts`: the connections that have lately had a packet missing or extra beside a gap.
+  Recall parted_;
 
   Nanos gaps_from_ = kLongAgo;
   Nanos hiding_until_ = kLongAgo;  // As in Outlook.

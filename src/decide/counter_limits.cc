@@ -40,6 +40,7 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
   }
   if (by_name.empty() && by_connection.empty()) return;
 
+  boost::unordered_flat_set<const Stranger*> owed;
   const Nanos gaps_until = std::max(shadow_until(), exit_gap_until_);
   for (auto& [key, copies] : classes_) {
     if (!rules_.may_drop && (copies.left >= copies.entered || copies.born <= gaps_until)) continue;
@@ -49,6 +50,8 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
       if (found == index->end()) continue;
       for (Stranger* stranger : found->second) {
         copies.turned_up |= index == &by_name;
+        if (index == &by_name && !owed.insert(stranger).second)
+          stranger->lone = false;                                 // In several envelopes.
         if (!rules_.may_drop && stranger->hop == hop_) continue;  // Its missing half will tell.
         if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
@@ -123,27 +126,31 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
 
   if (copies.left == 0 && copies.suspects > 0 &&
       (copies.suspect_from < limits.led_round || (overdue > 0 && in_gap(0)))) {
-    while (copies.traced < copies.size() && give_clue(copies, copies.traced, tick)) ++copies.traced;
-    if (copies.traced > 0) last_detour_ = tick.now;
-    claim(copies, copies.traced, lost, tick);
+    uint32_t end = copies.open;
+    while (end < copies.size() && give_clue(copies, end, tick)) ++end;
+    if (end > copies.open) last_detour_ = tick.now;
+    copies.traced += end - copies.open;
+    if (last_detour_ == tick.now) claim(copies, copies.entered_by(copies.suspect_until), lost, tick);
     copies.suspects = 0;
   }
   for (; copies.must < overdue; ++copies.must) {
     Half half = half_of(copies, copies.must, bound);
     half.near_gap = in_gap(copies.must);
-    half.shown = copies.must < copies.traced;
+    half.paired = copies.traced > 0;
+    copies.traced -= half.paired;
     if (half.near_gap) half.to = tick.now;
     if (copies.suspects > 0 && half.lone) last_detour_ = tick.now;
     // Copies that touch a gap cannot be counted against it.
     if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
+    if (!half.near_gap) lost_.add(name_of(copies.names), half.to, tick.now);
     last_missing_ = std::max(last_missing_, half.to);
     tick.teller.add(half, tick.fates);
   }
   for (; copies.may < overdue; ++copies.may) {
     copies.spoilt = true;
     if (kind_ == Hop::kFunction && in_gap(copies.may))
-      expect(copies.names, copies.entries[copies.may].hi, is_watched, tick.now);
+      expect(copies, copies.entries[copies.may].hi, is_watched, tick.now);
   }
 
   give_up_hidden(copies, limits, tick);
@@ -172,7 +179,7 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
     } else if (due >= copies.must) {
       tick.teller.add_blocked(hop_, entry.id, tick.fates);
     }
-    if (due >= copies.may) recall_.add(name_of(copies.names), entry.hi, tick.now);
+    if (due >= copies.may) recall(copies, entry.hi, tick.now);
     if (fate.fate == Fate::kVouched) continue;
     claim(copies, due, ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
     claim(copies, due + 1, fate, tick);
@@ -217,13 +224,18 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
 
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
-  recall_.expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)
+  for (Recall* list : {&recall_, &unwell_})
+    list->expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)
                                  : all_overdue - below);
-  expected_.expire(bound - kExpectedKept - kAskedWithin);
+  expected_.expire(rules_.may_drop ? tick.now + 3 * kTick - kStallLimit
+                                   : bound - kExpectedKept - kAskedWithin);
+  lost_.expire(bound - kLateLimit);
   parted_.expire(bound - kStallLimit);
 }
 
 void Counter::shed(size_t most) {
+  lost_.shed(most);
+  unwell_.shed(most);
   const Nanos last = recall_.shed(most);
   if (last != kLongAgo)
     shed_until_ = std::max(shed_until_, last + (rules_.may_drop ? kLateLimit : kStallLimit));

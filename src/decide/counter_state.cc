@@ -20,7 +20,8 @@ Nanos Counter::oldest() const {
 
 size_t Counter::bytes() const {
   return classes_.bucket_count() * sizeof(Classes::value_type) + inside_ * sizeof(Copies::Entry) +
-         claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + parted_.bytes();
+         claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + lost_.bytes() +
+         unwell_.bytes() + parted_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename) {
@@ -36,8 +37,7 @@ void Counter::rename(const std::function<void(Names&)>& rename) {
     classes_.emplace(key, std::move(copies));
   }
   const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
-  recall_.rename(new_name);
-  expected_.rename(new_name);
+  for (Recall* list : {&recall_, &expected_, &lost_, &unwell_}) list->rename(new_name);
   parted_.rename(
       [&](uint64_t tag) { return renamed({.connection = static_cast<uint32_t>(tag)}).connection; });
   for (Lane& lane : lanes_) lane.rename(new_name);
@@ -60,8 +60,7 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   archive.list(lanes_, [&](Lane& lane) {
     lane.transfer(archive, !classes_.empty() || (!rules_.may_drop && recall_.size() > 0));
   });
-  recall_.transfer(archive, now);
-  expected_.transfer(archive, now);
+  for (Recall* list : {&recall_, &expected_, &lost_, &unwell_}) list->transfer(archive, now);
   if (rules_.recuts) parted_.transfer(archive, now);
   archive.list(claims_, [&](Claim& claim) {
     claim.transfer(archive, fates, hops_);

@@ -26,19 +26,27 @@ struct Half {
   Nanos from = 0;
   Nanos to = 0;
 
-  bool lone = false;      // It has no copies.
-  bool named = true;      // Its copies are all of one connection.
-  bool harmed = false;    // It would have been an entry's exit, but for its TTL or health.
-  bool near_gap = false;  // A gap's count may pay for it.
-  bool shown = false;  // A finding has named both halves of its reroute, before the missing one was proven.
-  bool is_arrival = false;   // An extra one whose bytes are missing at its own hop.
+  bool lone = false;         // It has no copies.
+  bool named = true;         // Its copies are all of one connection.
+  bool harmed = false;       // It would have been an entry's exit, but for its TTL or health.
+  bool near_gap = false;     // A gap's count may pay for it.
+  bool is_arrival = false;   // An extra one whose bytes are missing, here or above.
   bool paired = false;       // It has been told together with another half, or with a clue.
   bool may_be_late = false;  // It is extra, and may be a lost packet that a gap has made its hop forget.
+  bool was_lost = false;     // It is extra, and a copy that its hop lost may have hidden in a stream since.
+  bool is_foreign = false;   // It is extra beside a gap, and the function above never had it.
   Cause cause = 0;
 
   Clue clue = kNoClue;
   int clue_hop = 0;
   Id entry = Id::kNone;  // The missing packet, or the clue's. The half holds it until it is told.
+};
+
+// What one more half says about the number of deeds.
+enum class News : uint8_t {
+  kNewDeed,   // It is proven that there was one more.
+  kMatched,   // It has found its other half.
+  kUnproven,  // The search ran out of time, or came near a half that is forgotten.
 };
 
 // An exit that took no entry. It becomes a half unless it is excused.

@@ -50,9 +50,9 @@ void Matching::for_keys(const Half& half, Each each) const {
   const uint64_t hop = ~uint64_t{0} - (uint64_t{2} * half.hop << 32);
   const Key gaps{hop - (uint64_t{1} << 32)};
   if (half.budget > 0) return each(gaps);
+  if (half.near_gap) each(gaps);
   each(Key{half.names.digest, kLateLimit});
   if (half.names.family != half.names.digest) each(Key{half.names.family, kLateLimit});
-  if (half.near_gap) each(gaps);
   each(Key{hop - (shapes_[half.hop].rewrites ? 0 : half.names.connection)});
 }
 
@@ -104,17 +104,26 @@ void Matching::pair(Number a, Number b, int change) {
 Matching::Number Matching::add(const Half& half, News& news) {
   const Number number = ++last_;
   nodes_[number] = {.half = half};
-  nodes_[number].half.is_arrival = half.extra && half.budget == 0 && is_missing_there(half);
+  nodes_[number].half.is_arrival =
+      half.extra && half.budget == 0 && glance(half, [](Number) { return true; }) != kNone;
   list(number, nodes_[number], true);
   work_ = std::min(kMostWork, std::max(work_ + kWorkPerHalf, kGlance));
   // A gap comes before all that it pays for, so it has nothing to look for.
   news = half.budget > 0 ? News::kMatched : search(number);
-  if (budgets_.add(half, news == News::kNewDeed) && news == News::kUnproven) news = News::kNewDeed;
+  if (budgets_.add(half, news) && news == News::kUnproven) news = News::kNewDeed;
+  nodes_[number].is_unproven = news == News::kUnproven && !half.near_gap;
+  // Its only mate may be of a deed that is forgotten. But then it is a deed by itself.
+  if (const Number mate = mate_of(number); mate != kNone && std::exchange(nodes_[mate].is_unproven, false)) {
+    const auto is_other = [&](Number other) { return other != mate; };
+    if (!half.near_gap && !is_near_forgotten(half) && find(half, kFree, work_, is_other) == kNone &&
+        find(half, kTaken, work_, is_other) == kNone && work_ >= 0)
+      news = News::kNewDeed;
+  }
   return number;
 }
 
 // Looks, breadth first, for a path that ends at a free half, and on which every second step is a pair.
-Matching::News Matching::search(Number start) {
+News Matching::search(Number start) {
   struct Step {
     Number seeker = kNone;
     Number loses = kNone;  // The mate that it would give up...
@@ -130,6 +139,7 @@ Matching::News Matching::search(Number start) {
     if (free_[!seeker.extra] == 0 && forgotten_free_to_[!seeker.extra] + kLateLimit < seeker.from) break;
     proven &= !is_near_forgotten(seeker);
     if (Number mate = find(seeker, kFree, work_, [](Number) { return true; }); mate != kNone) {
+      nodes_.at(mate).is_unproven &= at == 0;
       for (; at > 0; mate = steps[at].loses, at = steps[at].to) {
         pair(steps[at].seeker, steps[at].loses, -1);
         pair(steps[at].seeker, mate, 1);
@@ -159,6 +169,14 @@ Matching::Number Matching::mate_of(Number number) const {
   return contains(mate) ? mate : kNone;
 }
 
+// A half tries the gaps' counts first. But where those are forgotten, two that a tap caused may take each
+// other.
+bool Matching::exceeds_gaps(Number number) const {
+  const Number mate = mate_of(number);
+  if (mate == kNone || is_near_forgotten((*this)[number])) return false;
+  return (*this)[mate].budget == 0 && !(*this)[mate].near_gap && !(*this)[mate].paired;
+}
+
 void Matching::want_clue(Number number, bool wanted) {
   Node& node = nodes_.at(number);
   if (std::exchange(node.wants_clue, wanted) != wanted) list(number, node.half, kWantsClue, wanted);
@@ -182,12 +200,17 @@ Matching::Number Matching::find_twin(const Half& half) const {
   return glance(half, is_twin);
 }
 
-bool Matching::is_missing_there(const Half& extra) const {
-  const auto is_twin = [&](Number number) {
-    const Half& missing = nodes_.at(number).half;
-    return missing.hop == extra.hop && same_bytes(missing, extra);
-  };
-  return glance(extra, is_twin) != kNone;
+void Matching::for_rivals(const Half& half, const std::function<void(const Half&)>& visit) const {
+  for (const Shelf shelf : {kTaken, kFree}) {
+    int64_t work = kGlance;
+    Half bare = half;
+    bare.near_gap = false;
+    // Those with its bytes come first. All the rest give one reading.
+    find(bare, shelf, work, [&](Number number) {
+      visit(nodes_.at(number).half);
+      return !same_bytes(half, nodes_.at(number).half);
+    });
+  }
 }
 
 Matching::Number Matching::find_wanting(const Half& missing) const {
@@ -242,7 +265,7 @@ void Matching::transfer(Archive& archive) {
     bool is_gap = half.budget > 0;
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
-                  half.may_be_late, half.paired, half.shown, half.is_arrival);
+                  half.may_be_late, half.paired, half.is_foreign, half.is_arrival, node.is_unproven);
     archive.number(half.hop, last_hop);
     archive.time(half.from);
     archive.time(half.to);

@@ -21,12 +21,6 @@ class Matching {
   using Number = uint64_t;  // Counts the halves.
   static constexpr Number kNone = 0;
 
-  enum class News : uint8_t {
-    kNewDeed,   // It is proven that there was one more deed.
-    kMatched,   // The matching has grown.
-    kUnproven,  // The search ran out of time, or came near a half that is forgotten.
-  };
-
   // `chain` has each hop's `from` filled in and sorted.
   explicit Matching(const Chain& chain);
 
@@ -38,6 +32,8 @@ class Matching {
   bool contains(Number number) const { return nodes_.contains(number); }
   // The half's mate, unless that is forgotten.
   Number mate_of(Number number) const;
+  // Whether it is matched, but no gap's count was left for it.
+  bool exceeds_gaps(Number number) const;
 
   // Whether one deed can leave both, or none if either is a gap's count.
   bool fit(const Half& a, const Half& b) const;
@@ -47,6 +43,9 @@ class Matching {
 
   // One of the other kind that fits it, has the same bytes and is not paired. It looks at only a few.
   Number find_twin(const Half& half) const;
+
+  // Visits a few of the halves that fit it, of each sort.
+  void for_rivals(const Half& half, const std::function<void(const Half&)>& visit) const;
 
   // Lists an extra half as wanting a clue, or takes it off the list.
   void want_clue(Number number, bool wanted);
@@ -68,6 +67,7 @@ class Matching {
     Number mate = kNone;  // A gap's count has none. Its mates point to it...
     uint32_t mates = 0;   // ...and all are counted here.
     bool wants_clue = false;
+    bool is_unproven = false;  // It is free, and yet was not counted as a deed.
     uint64_t visited = 0;
 
     bool is_free() const { return mates < std::max(half.budget, 1U); }
@@ -94,7 +94,6 @@ class Matching {
     Hop::Kind kind = Hop::kLink;
   };
 
-  bool is_missing_there(const Half& extra) const;
   bool is_near_forgotten(const Half& half) const;
   template <typename Each>
   void for_keys(const Half& half, Each each) const;

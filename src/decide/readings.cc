@@ -83,7 +83,11 @@ Finding Readings::of_missing(const Half& half) const {
   // With another address or port it would have come out as a packet of another connection.
   if (chain_[half.hop].rules.may_send || hops_[half.hop].last_stranger >= half.from)
     add_other(finding, Kind::kModify, half.hop, half.hop);
-  if (is_troubled(half)) add_for_missing(finding, half);
+  // A function that may drop goes on expecting what may have entered it unlogged.
+  bool is_expected = false;
+  for (int hop = half.hop + 1; hop < std::ssize(hops_); ++hop)
+    is_expected |= chain_[hop].rules.may_drop && hops_[hop].hiding + kLateLimit + kStallLimit >= half.from;
+  if (is_expected || is_troubled(half)) add_for_missing(finding, half);
   return finding;
 }
 
@@ -117,8 +121,7 @@ Finding Readings::of_extra(const Half& half) const {
       chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
   // It may be a packet that was held too long, if a gap hid its entry or excused its loss.
-  if (!chain_[half.hop].rules.may_drop &&
-      (half.is_arrival || hops_[half.hop].hiding + kLateLimit >= half.from))
+  if (!chain_[half.hop].rules.may_drop && hops_[half.hop].hiding + kLateLimit >= half.from)
     add_other(finding, Kind::kDrop, half.hop, half.hop);
   return finding;
 }
@@ -128,8 +131,8 @@ Finding Readings::of_pair(const Half& missing, const Half& extra, Kind kind) con
   finding.last_hop = extra.hop;
   finding.from = std::min(missing.from, extra.from);
   finding.to = std::max(missing.to, extra.to);
-  if (extra.is_arrival) add_other(finding, Kind::kDrop, extra.hop, extra.hop);
-  const bool is_apart = kind == Kind::kModify && extra.seen.lo > missing.seen.hi + kSideBySide;
+  const bool is_apart = kind == Kind::kModify ? extra.seen.lo > missing.seen.hi + kSideBySide
+                                              : kind == Kind::kReroute && extra.seen.lo > missing.to;
   if (is_apart || !finding.sure || !extra.lone || extra.near_gap) {
     add_other(finding, Kind::kDrop, missing.hop, missing.hop);
     add_other(finding, Kind::kInject, extra.hop, extra.hop);

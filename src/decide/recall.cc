@@ -12,7 +12,13 @@ void Recall::add(uint64_t name, Nanos time, Nanos now) {
   const Nanos past = (time - now) % kTick;
   time += past > 0 ? kTick - past : -past;
   items_.push_back({name, items_.empty() ? time : std::max(time, items_.back().time)});
-  ++counts_[name].items;
+  count(items_.back());
+}
+
+void Recall::count(const Item& item) {
+  Count& count = counts_[item.name];
+  ++count.items;
+  count.newest = item.time;
 }
 
 uint32_t Recall::find(uint64_t name) const {
@@ -24,6 +30,14 @@ bool Recall::take(uint64_t name) {
   if (!has(name)) return false;
   ++counts_[name].taken;
   return true;
+}
+
+void Recall::renew(uint64_t name, Nanos time, Nanos now) {
+  if (!has(name) || counts_[name].newest >= time) return;
+  for (uint32_t left = find(name); left > 0; --left) {
+    take(name);
+    add(name, now, now);
+  }
 }
 
 void Recall::forget(size_t count) {
@@ -57,7 +71,7 @@ void Recall::rename(const std::function<uint64_t(uint64_t)>& renamed) {
   for (Item& item : items_) item.name = renamed(item.name);
   for (const auto& [name, count] : std::exchange(counts_, {})) {
     Count& sum = counts_[renamed(name)];
-    sum = {sum.items + count.items, sum.taken + count.taken};
+    sum = {sum.items + count.items, sum.taken + count.taken, std::max(sum.newest, count.newest)};
   }
 }
 
@@ -69,7 +83,7 @@ void Recall::transfer(Archive& archive, Nanos now) {
     archive.tick(item.time, before);
     archive.require(&item == &items_.front() || item.time >= before);
     before = item.time;
-    if (archive.reading()) ++counts_[item.name].items;
+    if (archive.reading()) count(item);
   });
   std::vector<uint64_t> taken;
   for (const auto& [name, count] : counts_) {

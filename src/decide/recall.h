@@ -14,9 +14,12 @@ class Recall {
   // It entered by `time`, which is rounded up to a tick of the grid that `now` is on.
   void add(uint64_t name, Nanos time, Nanos now);
 
+  uint32_t find(uint64_t name) const;  // How many.
   bool has(uint64_t name) const { return !counts_.empty() && find(name) > 0; }
   // Takes the oldest of that name, if there is one.
   bool take(uint64_t name);
+  // If all of that name entered before `time`, they count as having entered now.
+  void renew(uint64_t name, Nanos time, Nanos now);
 
   // Forgets those that entered before `time`, which can no longer come out.
   void expire(Nanos time);
@@ -37,9 +40,10 @@ class Recall {
   struct Count {
     uint32_t items = 0;
     uint32_t taken = 0;
+    Nanos newest = kLongAgo;
   };
 
-  uint32_t find(uint64_t name) const;
+  void count(const Item& item);
   void forget(size_t count);
 
   Queue<Item> items_;  // Their times never fall.

@@ -115,10 +115,10 @@ void Core::State::step(Output& out) {
   // What passed one blind instance of several was seen on its way there, so the link below need not excuse
   // more.
   tick.may_have_passed = [this](Source source, const Sighting& packet) {
-    if (source.point == 0 || chain_[source.point - 1].kind != Hop::kFunction || !has_siblings(source.point))
-      return true;
+    if (source.point == 0 || chain_[source.point - 1].kind != Hop::kFunction) return true;
     return counter(source.point - 1, source.instance).may_pass_on(packet);
   };
+  tick.is_watched = [this](Source source) { return has_siblings(source.point); };
   for (const auto& [where, counter] : counters_) tick.room -= static_cast<int64_t>(counter.inside());
 
   for (; !gaps_.empty() && gaps_.begin()->first <= now; gaps_.erase(gaps_.begin()))
@@ -135,7 +135,11 @@ void Core::State::step(Output& out) {
   trace_strangers(out);
   sweep(tick);
   tell(out);
+  const size_t doubts = out.doubts.size();
   for (auto& [where, counter] : counters_ | std::views::reverse) counter.resolve(tick);
+  // So that nothing depends on the order of a hash map.
+  std::ranges::sort(out.doubts | std::views::drop(doubts), {},
+                    [](const Doubt& doubt) { return id_of(doubt.packet.source, doubt.packet.place); });
 
   fates.trim();
   for (auto& [source, log] : logs) log.trim();
@@ -166,8 +170,12 @@ void Core::State::gather() {
   entries_.clear();
   exits_.clear();
   for (auto& [source, log] : logs) {
-    for (const Sighting& entry : entries_.emplace_back(log.take_entries(now)).sightings)
+    for (const Sighting& entry : entries_.emplace_back(log.take_entries(now)).sightings) {
       fates.open(source, entry.label);
+      if (entry.sent_by < entry.hi + kTick) continue;
+      if (entry.lo > stalls_until_ + kStallLimit * std::ssize(chain_)) stalls_from_ = entry.lo;
+      stalls_until_ = std::max(stalls_until_, entry.sent_by);
+    }
     const Log::Batch& batch = exits_.emplace_back(log.read_exits(now));
     const auto unsent = unsent_.find(source);
     for (size_t i = 0; i < batch.sightings.size() && source.point > 0; ++i) {
@@ -239,8 +247,8 @@ void Core::State::warn_function_below(int link, Counter& counter) {
   }
   if (blind.empty()) return;
   const bool is_watched = has_siblings(hop + 1);
-  counter.credit([&](const Names& names, Nanos entered) {
-    for (Counter* function : blind) function->expect(names, entered + kStallLimit, is_watched, now);
+  counter.credit([&](const Copies& copies, Nanos entered) {
+    for (Counter* function : blind) function->expect(copies, entered + kStallLimit, is_watched, now);
   });
 }
 
@@ -282,7 +290,17 @@ void Core::State::tell(Output& out) {
     counter.look(hops[where.first], now);
     hops[where.first].read = std::min(hops[where.first].read, unread_from(where));
   }
+  const std::array told{std::pair(&out.findings, out.findings.size()),
+                        std::pair(&out.sequels, out.sequels.size())};
   teller_.tell(now, hops, fates, out);
+  // One of the packets that it may be about may have waited in a tap above.
+  for (const auto& [list, before] : told) {
+    for (Finding& finding : *list | std::views::drop(before)) {
+      if (!finding.sure && finding.kind != Kind::kInject &&
+          finding.from < stalls_until_ + kStallLimit * finding.seen.source.point)
+        finding.from = std::min(finding.from, stalls_from_);
+    }
+  }
 }
 
 void Core::State::shed(size_t recalled, size_t halves) {
@@ -369,6 +387,8 @@ void Core::State::transfer(Archive& archive) {
     archive.flags(is_blank);
     if (!is_blank) counter.transfer(archive, fates, now);
   }
+  archive.time(stalls_from_);
+  archive.time(stalls_until_);
   teller_.transfer(archive, fates, now);
 }
 

@@ -71,6 +71,8 @@ class Core::State {
   std::multimap<Nanos, Gap> gaps_;  // Those yet to be taken in, by `from`.
   std::map<Source, Gap> unsent_;    // The last kUnsent of each source at which packets leave the chain.
   Teller teller_;
+  Nanos stalls_from_ = kLongAgo;  // The last series of times in which taps held packets for long.
+  Nanos stalls_until_ = kLongAgo;
 
   // These only last a tick, and are kept for their memory.
   std::vector<Log::Batch> entries_;

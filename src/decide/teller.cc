@@ -22,16 +22,18 @@ bool Teller::is_late_arrival(const Half& a, const Half& b) const {
          a.ttl == b.ttl && !a.harmed && !b.harmed;
 }
 
+Kind Teller::kind_of(const Half& missing, const Half& extra) const {
+  if (missing.hop != extra.hop) return Kind::kReroute;
+  return is_late_arrival(missing, extra) ? Kind::kDrop : Kind::kModify;
+}
+
 void Teller::add(Half half, Fates& fates) {
   const Id entry = std::exchange(half.entry, Id::kNone);
-  Matching::News news{};
-  half.paired = half.shown;
+  News news{};
   const Number number = matching_.add(half, news);
-  if (half.shown) {
-    if (const Number twin = twin_of(number); twin != Matching::kNone) matching_[twin].paired = true;
-  }
-  if (half.budget > 0 || half.shown) return;
-  untold_[number] = news == Matching::News::kNewDeed && !half.may_be_late;
+  if (half.budget > 0 || half.paired) return;
+  matching_[number].may_be_late |= half.was_lost && !matching_[number].is_arrival;
+  untold_[number] = news == News::kNewDeed && !matching_[number].may_be_late;
   if (fates.hold(entry)) matching_[number].entry = entry;
   matching_.want_clue(number, half.extra);
 }
@@ -80,8 +82,9 @@ Teller::Number Teller::twin_of(Number number) const {
       !matching_.same_bytes(half, matching_[twin]))
     twin = matching_.find_twin(half);
   // One that a gap has excused passed a tap unlogged, and says nothing of what else the gap hides.
-  const bool was_excused = twin != Matching::kNone && !untold_.contains(twin) && matching_[twin].near_gap;
-  return was_excused && !half.extra && half.near_gap ? Matching::kNone : twin;
+  const bool is_hidden = twin != Matching::kNone && half.near_gap && matching_[twin].near_gap &&
+                         (!untold_.contains(twin) || is_paid(twin) || is_paid(number));
+  return is_hidden ? Matching::kNone : twin;
 }
 
 void Teller::close(Number number, Sitting& sitting) {
@@ -106,10 +109,7 @@ std::optional<Finding> Teller::describe(const Half& half, const Half* other, con
   const auto origin = sitting.fates.origin(missing.entry != Id::kNone ? missing.entry : extra.entry);
   if (!origin) return std::nullopt;
   const Readings readings(chain_, sitting.hops);
-  const Kind kind = missing.hop != extra.hop          ? Kind::kReroute
-                    : is_late_arrival(missing, extra) ? Kind::kDrop
-                                                      : Kind::kModify;
-  Finding finding = other != nullptr ? readings.of_pair(missing, extra, kind)
+  Finding finding = other != nullptr ? readings.of_pair(missing, extra, kind_of(missing, extra))
                     : half.extra     ? readings.of_extra(half)
                                      : readings.of_missing(half);
   finding.packet = origin->packet;
@@ -124,12 +124,38 @@ std::optional<Finding> Teller::describe(const Half& half, const Half* other, con
   return finding;
 }
 
-// It is told alone, but one deed may have left both it and its mate.
-void Teller::add_mates_reading(Finding& finding, Number number) const {
+// One deed may as well have left it and any other half that fits.
+void Teller::add_rivals(Finding& finding, const Half& half) const {
+  matching_.for_rivals(half, [&](const Half& rival) {
+    const auto [hop, last_hop] = std::minmax(half.hop, rival.hop);
+    add_other(finding, kind_of(half, rival), hop, last_hop);
+    if (half.is_arrival && hop == last_hop && matching_.same_bytes(half, rival))
+      add_other(finding, Kind::kDrop, hop, hop);
+  });
+}
+
+bool Teller::is_paid(Number number) const {
   const Number mate = matching_.mate_of(number);
-  if (mate == Matching::kNone || matching_[mate].budget > 0) return;
-  const auto [hop, last_hop] = std::minmax(matching_[number].hop, matching_[mate].hop);
-  add_other(finding, hop == last_hop ? Kind::kModify : Kind::kReroute, hop, last_hop);
+  return mate != Matching::kNone && matching_[mate].budget > 0;
+}
+
+bool Teller::is_excused(Number number) const {
+  return matching_[number].near_gap && !untold_.at(number) && !matching_.exceeds_gaps(number);
+}
+
+// A half that proved a deed may since have been paid for by a gap, in place of a pair. Then that is the deed.
+void Teller::shift_proofs() {
+  auto heir = untold_.begin();
+  const auto inherits = [&](const auto& each) {
+    const auto mate = untold_.find(matching_.mate_of(each.first));
+    return !each.second && !matching_[each.first].may_be_late && mate != untold_.end() && !mate->second;
+  };
+  for (auto& [number, is_proven] : untold_) {
+    if (!is_proven || !is_paid(number)) continue;
+    heir = std::find_if(heir, untold_.end(), inherits);
+    if (heir == untold_.end()) return;
+    std::swap(heir->second, is_proven);
+  }
 }
 
 // Tells an untold half, with another if there is one. Returns false if it is too soon.
@@ -138,9 +164,9 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
   Half* other = second == Matching::kNone ? nullptr : &matching_[second];
   const bool both_untold = untold_.contains(second);
   const int proven = untold_.at(first) + (both_untold && untold_.at(second));
-  const bool is_excused = proven == 0 && half.near_gap && (!both_untold || other->near_gap);
-  const bool is_no_news = other != nullptr && !both_untold &&
-                          (other->shown || (!other->near_gap && is_late_arrival(half, *other)));
+  const bool is_excused = this->is_excused(first) && (!both_untold || this->is_excused(second));
+  const bool is_no_news =
+      other != nullptr && !both_untold && !other->near_gap && is_late_arrival(half, *other);
   if (!is_excused && !is_no_news) {
     // If its mate is told with another half, one deed is left over for it.
     const auto mate = untold_.find(matching_.mate_of(first));
@@ -148,7 +174,8 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
       return false;
     std::optional<Finding> finding = describe(half, other, sitting);
     if (!finding) return false;
-    if (other == nullptr) add_mates_reading(*finding, first);
+    add_rivals(*finding, half);
+    if (both_untold) add_rivals(*finding, *other);
     // Its twin's finding has counted this deed.
     const bool is_counted = other != nullptr && !both_untold && !other->near_gap;
     const bool counts = !is_counted && (proven > 0 || (sitting.spare > 0 && !half.may_be_late));
@@ -160,8 +187,7 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     if (is_excused && each != nullptr && each->extra)
       sitting.out.excused.push_back({each->hop, each->seen, each->cause});
   }
-  half.shown = other == nullptr && half.clue == Half::kOwed;
-  half.paired = other != nullptr ? !is_excused : half.clue != Half::kNoClue && !half.shown;
+  half.paired = other != nullptr ? !is_excused : half.clue != Half::kNoClue;
   if (other != nullptr) other->paired = !is_excused;
   close(first, sitting);
   close(second, sitting);
@@ -190,8 +216,10 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
         near.lower_bound(half.lone ? half.seen.lo : half.from);  // It may stand for an earlier copy.
     const bool fits = next != near.end() && matching_.fit(half, matching_[next->second]);
     const Number altered = fits ? near.extract(next).mapped() : Matching::kNone;
-    const bool ready =
-        is_ready(half, sitting.now, sitting.hops) && (!fits || is_traced(matching_[altered], sitting.hops));
+    // One that a tap may have lost leaves the first choice to all others.
+    const bool is_free = !fits || (half.near_gap ? is_ready(matching_[altered], sitting.now, sitting.hops)
+                                                 : is_traced(matching_[altered], sitting.hops));
+    const bool ready = is_ready(half, sitting.now, sitting.hops) && is_free;
     if (!ready || !tell(number, altered, sitting)) awaited.insert(altered);
   }
   for (const Number number : numbers) {
@@ -207,13 +235,23 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
   std::vector<Number> numbers;
   numbers.reserve(untold_.size());
   for (const auto& [number, is_proven] : untold_) numbers.push_back(number);
+  shift_proofs();
   boost::unordered_flat_set<Number> awaited;
   for (const Number number : numbers) {
-    if (!untold_.contains(number)) continue;
-    const Number twin = twin_of(number);
-    const bool is_excused = matching_[number].near_gap && !untold_.at(number);
-    if ((twin != Matching::kNone || is_excused) && !tell(number, twin, sitting))
-      awaited.insert({number, twin});
+    const Number twin = untold_.contains(number) ? twin_of(number) : Matching::kNone;
+    if (twin == Matching::kNone || is_paid(number) || is_paid(twin)) continue;
+    const bool is_prompt = untold_.contains(twin) || is_late_arrival(matching_[number], matching_[twin]);
+    if (is_prompt && !tell(number, twin, sitting)) awaited.insert({number, twin});
+  }
+  // An old twin or a gap is the last resort, since its own other half may yet be proven.
+  for (const Number number : numbers) {
+    if (!untold_.contains(number) || awaited.contains(number)) continue;
+    const Half& half = matching_[number];
+    const Number twin = half.clue == Half::kOwed ? Matching::kNone : twin_of(number);
+    if (twin == Matching::kNone && (!is_excused(number) || half.is_foreign)) continue;
+    const bool ready =
+        is_ready(half, now, hops) && (!untold_.contains(twin) || is_ready(matching_[twin], now, hops));
+    if (!ready || !tell(number, twin, sitting)) awaited.insert({number, twin});
   }
   std::erase_if(numbers,
                 [&](Number number) { return !untold_.contains(number) || awaited.contains(number); });
@@ -223,7 +261,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
   for (auto& [number, is_proven] : untold_) {
     const Half& half = matching_[number];
     if (sitting.spare == 0) break;
-    if (!half.may_be_late && !std::exchange(is_proven, true)) --sitting.spare;
+    if (!half.may_be_late && !is_paid(number) && !std::exchange(is_proven, true)) --sitting.spare;
   }
   std::erase_if(blocked_, [&](const Kept& kept) {
     const auto origin = fates.origin(kept.entry);
@@ -267,6 +305,7 @@ void Teller::transfer(Archive& archive, Fates& fates, Nanos now) {
     archive.flags(each.second, wants_clue);
     archive.number(half.clue, Half::kAltered);
     archive.number(half.clue_hop, last_hop);
+    archive.number(half.cause);
     transfer_entry(half.entry);
     archive.require(half.budget == 0 && half.to <= now && !(wants_clue && half.entry != Id::kNone));
     matching_.want_clue(each.first, wants_clue);

@@ -57,7 +57,11 @@ class Teller {
   bool tell(Number first, Number second, Sitting& sitting);
   void tell_alone_or_altered(std::span<const Number> numbers, Sitting& sitting);
   std::optional<Finding> describe(const Half& half, const Half* other, const Sitting& sitting) const;
-  void add_mates_reading(Finding& finding, Number number) const;
+  Kind kind_of(const Half& missing, const Half& extra) const;
+  void add_rivals(Finding& finding, const Half& half) const;
+  bool is_paid(Number number) const;
+  bool is_excused(Number number) const;
+  void shift_proofs();
   void close(Number number, Sitting& sitting);
 
   Chain chain_;

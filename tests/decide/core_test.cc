@@ -41,7 +41,7 @@ TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
   ASSERT_EQ(out.findings.size(), 1);
   EXPECT_EQ(out.findings[0].hop, 2);
   EXPECT_EQ(out.findings[0].packet, (Packet{{0}, 20}));
-  EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 20, kConnection}, Fate::kMissing, 2}));
+  EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 20}, Fate::kMissing, 2}));
   EXPECT_THAT(out.blocked, ElementsAre(Blocked{1, Packet{{0}, 30}}));
   EXPECT_EQ(core.decided({0}), 100);
   EXPECT_TRUE(core.idle());
@@ -79,7 +79,7 @@ TEST_F(Firewall, DoesNotVouchForWhatTheExitFailedToSend) {
   send(2, 2 * kSecond);
   core.add({{3}, Gap::kUnsent, kSecond, kSecond, 1, 5});
   reach(kForever);
-  EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 0, kConnection}, Fate::kGap, 2, 5}));
+  EXPECT_THAT(out.doubts, ElementsAre(Doubt{{{0}, 0}, Fate::kGap, 2, 5}));
 }
 
 TEST_F(Firewall, DoesNotVouchForALatePacketWhileATapStalls) {

@@ -1,6 +1,6 @@
 // Plays random histories, and holds the core's answers to what was really done. A run of one seed prints it.
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <algorithm>
 
@@ -308,9 +308,9 @@ TEST(Histories, N1201_IdleTimeIsNotSkippedPastAJoin) {
   Case(30'470'217, true, tally).check();
 }
 
-TEST(Histories, Open_N1200_AHeldCopyThatHidesInItsStreamIsCountedOnce) {
+TEST(Histories, N1200_AHeldCopyThatHidesInItsStreamIsCountedOnce) {
   Tally tally;
-  EXPECT_NONFATAL_FAILURE(Case(30'022'369, false, tally).check(), "MORE FINDINGS THAN DEEDS");
+  Case(30'022'369, false, tally).check();
 }
 
 TEST(Histories, OfPlainChains) { play_histories(false); }

@@ -300,8 +300,8 @@ bool Duties::maybe_blocked(size_t packet) const {
   return std::ranges::any_of(differences_, [&](const Difference& each) {
     const Nanos later_by = packets_[packet].time - each.flight.time;
     // A copy that is sent meanwhile may be taken for it, let out slowly. And so on, while they keep coming.
-    const bool takes_its_place =
-        each.flight.contents == packets_[packet].contents && later_by > 0 && later_by <= 2 * kPatience;
+    const bool takes_its_place = each.flight.contents == packets_[packet].contents &&
+                                 packet > each.flight.origin && later_by <= 2 * kPatience;
     return each.missing && lawful(each) && (group_[each.flight.origin] == group_[packet] || takes_its_place);
   });
 }

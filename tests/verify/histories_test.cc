@@ -4,7 +4,6 @@
 // replaced at each moment. CW_HISTORIES=N takes N times as many, and from
 // 200 on takes every pair. CW_HISTORY=<name> plays one history, by the name that a failure gives.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -23,8 +22,8 @@ constexpr size_t kCuts = 3;
 constexpr Nanos kAsksWithin = 2 * kSecond;
 constexpr size_t kExamples = 5;  // Of each broken rule.
 
-// Those of the default sample that the reference objects to. See journal/bugs/N1221.
-constexpr std::array<std::string_view, 22> kOpen{
+// Those that showed journal/bugs/N1221.
+constexpr std::array<std::string_view, 22> kOnceWrong{
     "2.9.1.74.128.259", "4.0.0.82.99",       "4.1.0.26.37.128",    "4.2.1.86.102",      "4.3.1.146.222",
     "4.9.1.140.223",    "5.2.1.42.164",      "5.3.2.198.300",      "6.2.1.88.93.128",   "0.7.2.23.335",
     "1.1.2.70.110.257", "2.7.1.101.333",     "4.10.0.143.171.174", "4.11.1.33.149.295", "6.7.1.18.38.302",
@@ -61,13 +60,11 @@ class Family {
     const std::optional<Objection> objection = try_history(history, replacing);
     if (!objection) return;
     const std::string name = fmt::format("{}.{}.{}.{}", script_, layout_, cut, fmt::join(picks, "."));
-    if (skips_open && std::ranges::count(kOpen, name) > 0) return;
     if (broken[objection->rule]++ >= kExamples) return;
     ADD_FAILURE() << fmt::format("{}\n  CW_HISTORY={}\n  {}\n  {}", objection->rule, name, describe(history),
                                  objection->detail);
   }
 
-  bool skips_open = true;
   static inline size_t played = 0;
   static inline std::map<std::string, size_t> broken;
 
@@ -162,15 +159,13 @@ void check_by_name(std::string_view name, bool replacing) {
   std::istringstream parts{std::string(name)};
   for (std::string part; std::getline(parts, part, '.');) numbers.push_back(std::stoul(part));
   ASSERT_GE(numbers.size(), 3);
-  Family family(numbers[0], numbers[1]);
-  family.skips_open = false;
-  family.check(numbers[2], {numbers.begin() + 3, numbers.end()}, replacing);
+  Family(numbers[0], numbers[1]).check(numbers[2], {numbers.begin() + 3, numbers.end()}, replacing);
 }
 
-TEST(OneHistory, Open_N1221_EachDeedAmongCopiesOrGapsIsToldInItsOwnBlock) {
-  for (const std::string_view name : kOpen) {
+TEST(OneHistory, N1221_EachDeedAmongCopiesOrGapsIsToldInItsOwnBlock) {
+  for (const std::string_view name : kOnceWrong) {
     Family::broken.clear();
-    EXPECT_NONFATAL_FAILURE(check_by_name(name, false), std::string(name));
+    check_by_name(name, false);
   }
 }
 

@@ -54,9 +54,8 @@ bool any_shows(std::string_view words, std::initializer_list<uint64_t> seeds) {
   });
 }
 
-TEST_F(Simulations, Open_N1240_NameEveryDeedAmongCopiesRightly) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_FALSE(any_shows("false finding", {242769297000938, 242769297001245, 242769297002140})), "");
+TEST_F(Simulations, N1240_NameEveryDeedAmongCopiesRightly) {
+  EXPECT_FALSE(any_shows("false finding", {242769297000938, 242769297001245, 242769297002140, 355176027001844}));
 }
 
 TEST_F(Simulations, Open_N1241_TellEveryDeedThatNothingExcuses) {
@@ -65,9 +64,8 @@ TEST_F(Simulations, Open_N1241_TellEveryDeedThatNothingExcuses) {
       "");
 }
 
-TEST_F(Simulations, Open_N1242_LeaveNoBlockUnknownWithoutCause) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_FALSE(any_shows("unknown", {355176027001624, 355176027002131, 355176027002631})), "");
+TEST_F(Simulations, N1242_LeaveNoBlockUnknownWithoutCause) {
+  EXPECT_FALSE(any_shows("unknown", {355176027001624, 355176027002131, 355176027002631}));
 }
 
 TEST_F(Simulations, N1243_VouchForNoCopyThatADeadTapLost) {

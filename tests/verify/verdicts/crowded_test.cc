@@ -1,5 +1,4 @@
 // Findings where deeds, troubles or packets come thick.
-#include <gtest/gtest-spi.h>
 
 #include "lab/rig/rig.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -14,7 +13,7 @@ using Datagram = PlayedChain::Datagram;
 
 constexpr uint32_t kMarked = 77'777'777;
 
-TEST(DenseTampering, Open_K40_OnARoughPathIsToldAsItWasDone) {
+TEST(DenseTampering, K40_OnARoughPathIsToldAsItWasDone) {
   std::vector<std::string> wrong;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Rig rig({.seed = seed,
@@ -28,11 +27,11 @@ TEST(DenseTampering, Open_K40_OnARoughPathIsToldAsItWasDone) {
     rig.run_traffic(20 * kSecond);
     std::ranges::move(rig.finish().wrong, std::back_inserter(wrong));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(wrong, IsEmpty()), "");
+  EXPECT_THAT(wrong, IsEmpty());
 }
 
 // The witness above the link says that it passed one packet unlogged, and no other tap sees one.
-TEST(BesideALapse, Open_K45_AModificationIsToldAsOne) {
+TEST(BesideALapse, K45_AModificationIsToldAsOne) {
   PlayedChain chain;
   chain.play = [&](size_t hop, const Datagram& datagram) {
     if (hop != 2 || PlayedChain::serial(datagram) != kMarked) return false;
@@ -46,7 +45,7 @@ TEST(BesideALapse, Open_K45_AModificationIsToldAsOne) {
              4 * kSecond);
   const PlayedChain::Counts findings = chain.findings();
   ASSERT_EQ(findings.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, ElementsAre(Pair("modify firewall>ids", 1))), "");
+  EXPECT_THAT(findings, ElementsAre(Pair("modify firewall>ids", 1)));
 }
 
 // A link holds every third copy for three periods, which is within its limit, among 125,000 other packets a

@@ -303,13 +303,13 @@ TEST(MissAtAWitness, AModificationBehindTheNatIsToldOnce) {
   EXPECT_EQ(findings_beside_a_nats_misses(kLinkAfter, alter), (Counts{{"modify firewall>ids", 1}}));
 }
 
-TEST(MissAtAWitness, Open_N162_ARerouteRoundTheNatIsToldOnce) {
+TEST(MissAtAWitness, N162_ARerouteRoundTheNatIsToldOnce) {
   const auto lead_round = [](PlayedChain& chain, const Datagram& datagram) {
     chain.deliver(kLinkAfter, datagram);
   };
   const Counts findings = findings_beside_a_nats_misses(0, lead_round);
   EXPECT_FALSE(findings.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings, (Counts{{"reroute firewall", 1}})), "");
+  EXPECT_EQ(findings, (Counts{{"reroute firewall", 1}}));
 }
 
 TEST(Vlans, F64_AFlowOfTwoIsNamedAfterNeither) {
