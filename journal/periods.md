@@ -1,5 +1,7 @@
 # Reads by a duration, under wrong clocks
 
+Replaced by [periods by the ledger's order](periods-by-order.md).
+
 A duration was turned into one span of dates, from samples of the tagger's clock. That hid findings when no sample saw the wrong clock ([N781](bugs/N781-clock-excursion-in-outage-hides-finding.md)),
 when one span could not hold the period ([N782](bugs/N782-period-before-step-back-is-empty.md)), and when the clocks that stood in for the tagger's were wrong together ([N783](bugs/N783-two-wrong-clocks-hide-removed-chains-finding.md)).
 

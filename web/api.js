@@ -43,13 +43,8 @@ let clockOffset = 0;
 // When the latest read that got no answer in time was asked for.
 let unansweredSince = -Infinity;
 
-/** By chain id. A chain is absent if its tagger's clock is the gateway's.
- * @type {Map<number | undefined, number>} */
-const skews = new Map();
-
-/** The time on the gateway's clock, or on the one that dates a chain's verdicts. The browser's may be wrong.
- * @type {(chainId?: number) => number} */
-export const now = (chainId) => Date.now() + clockOffset + (skews.get(chainId) ?? 0);
+// The time on the gateway's clock. The browser's may be wrong.
+export const now = () => Date.now() + clockOffset;
 
 /** @type {(path: string, query: Query, signal: AbortSignal) => Promise<Response>} */
 async function request(path, query, signal) {
@@ -86,12 +81,15 @@ export async function getChains(query, signal) {
   const answer = await get('chains', query, signal);
   clockOffset = Date.parse(answer.time) - Date.now();
   session.readsAll = answer.all_tenants;
-  for (const {id, clock_skew_ms: skew, freshness} of /** @type {Chain[]} */ (answer.chains)) {
-    if (skew) skews.set(id, skew);
-    else if (!freshness.behind) skews.delete(id);
+  for (const chain of /** @type {Chain[]} */ (answer.chains)) {
+    if (chain.idle_ms !== undefined) chain.grewAt = now() - chain.idle_ms;
   }
   return answer;
 }
+
+/** Whether any of its verdicts is from after that time on the gateway's clock.
+ * @type {(chain: Chain, from: number) => boolean} */
+export const grewSince = (chain, from) => (chain.grewAt ?? Date.parse(chain.last_time ?? '')) >= from;
 
 /** An outage leaves a chain's figures out of an answer. What was known of it then stays.
  * @type {(read: Chain, known?: Chain) => Chain} */

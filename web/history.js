@@ -12,7 +12,10 @@ const LEAST_SLICE_MS = 1000;
 
 /** @type {(track: Track, starts: number[], length: number) => Child} */
 function drawTrack({name, tone, incidents, cutShort}, starts, length) {
-  const times = incidents.map(({first_time, last_time}) => [Date.parse(first_time), Date.parse(last_time)]);
+  // An incident of the period may be dated outside it.
+  const times = incidents.map(({first_time, last_time}) =>
+    [first_time, last_time].map((time) => Math.min(Math.max(Date.parse(time), starts[0]), starts[starts.length - 1])),
+  );
   const unreadUntil = cutShort ? Math.min(...times.map(([, last]) => last)) : -Infinity;
   const slices = starts.map((from) => {
     const to = from + length;
@@ -25,13 +28,13 @@ function drawTrack({name, tone, incidents, cutShort}, starts, length) {
   return [html('span', {class: 'label'}, name), html('div', {class: 'slices'}, slices)];
 }
 
-/** @type {(tracks: Track[], span: Span, chainId: number) => Child} */
-export function drawHistory(tracks, span, chainId) {
+/** @type {(tracks: Track[], span: Span) => Child} */
+export function drawHistory(tracks, span) {
   const all = tracks.flatMap(({incidents}) => incidents);
-  const to = Math.min(span.to(), now(chainId));
+  const to = Math.min(span.to(), now());
   const from =
     span.from() > -Infinity
-      ? span.from(chainId)
+      ? span.from()
       : Math.min(to, ...all.map(({first_time}) => Date.parse(first_time)));
   const length = Math.max(1, Math.ceil((to - from) / SLICES / LEAST_SLICE_MS)) * LEAST_SLICE_MS;
   const first = Math.floor(from / length) * length;
@@ -47,7 +50,7 @@ export function drawHistory(tracks, span, chainId) {
       'div',
       {class: 'axis'},
       html('span', {}, moment(first)),
-      html('span', {}, span.to() > now(chainId) ? 'now' : moment(to)),
+      html('span', {}, span.to() > now() ? 'now' : moment(to)),
     ),
   );
 }

@@ -5,9 +5,6 @@ import {BEHIND_MS, getIncidents, repeat} from './api.js';
 const POLL_MS = 700;
 const REVIEW_MS = 10_000;
 
-/** @type {(incident: Incident) => number | undefined} */
-const datedBy = ({type, chain_id}) => (type === 'settings_changed' ? undefined : chain_id);
-
 export class IncidentSet {
   /** @type {Map<string, Incident>} */
   #known = new Map();
@@ -15,7 +12,6 @@ export class IncidentSet {
   #askedAt = -Infinity;
   #begunAt = -Infinity;
   #query;
-  #span;
   #size;
   #stop;
 
@@ -39,7 +35,6 @@ export class IncidentSet {
    */
   constructor(query, span, size, stop, onChange) {
     this.#query = {...query, ...span.query};
-    this.#span = span;
     this.#size = size;
     this.#stop = stop;
     repeat(
@@ -75,28 +70,38 @@ export class IncidentSet {
     this.earlier = answer.earlier;
   }
 
-  // A wrong clock may have dated an incident, so only the gateway can say that it has left the period.
-  #needsReview() {
-    return (
-      performance.now() - this.#begunAt > REVIEW_MS &&
-      [...this.#known.values()].some((each) => Date.parse(each.last_time) < this.#span.from(datedBy(each)))
-    );
+  /** The newest, and as many older ones as are pinned.
+   * @returns {Promise<IncidentsAnswer>} */
+  async #readAfresh() {
+    const query = {...this.#query, last: this.#size};
+    const answer = await getIncidents(query, this.#stop);
+    while (this.pinned && answer.earlier && answer.incidents.length < this.#known.size) {
+      const older = await getIncidents({...query, before: answer.earlier}, this.#stop);
+      if (older.earlier === answer.earlier) break;
+      answer.incidents.push(...older.incidents);
+      answer.earlier = older.earlier;
+    }
+    return answer;
   }
 
-  // It reads on from its cursor. It starts again when it has too many, some seem too old, or a source was silent.
-  // An answer that is behind removes nothing.
+  // It reads on from its cursor. Only the gateway can say what has left a period that moves, so now and then one
+  // answer replaces all. One that stopped short, as for a silent source, removes nothing.
   async #refresh() {
-    const crowded = this.#known.size > 2 * this.#size;
-    const afresh = !this.loaded || (!this.pinned && (this.behind || crowded || this.#needsReview()));
-    const place = afresh ? {last: this.#size} : {cursor: this.#cursor, limit: 1000};
     const askedAt = performance.now();
-    const answer = await getIncidents({...this.#query, ...place}, this.#stop);
-    if (afresh && (!this.loaded || !answer.freshness.behind)) {
+    const moves = !!this.#query.since && !String(this.#query.since).includes(':');
+    const due = moves && this.#known.size > 0 && askedAt - this.#begunAt > REVIEW_MS;
+    const crowded = this.#known.size > 2 * this.#size;
+    const afresh = !this.loaded || due || (!this.pinned && (this.behind || crowded));
+    const answer = await (afresh
+      ? this.#readAfresh()
+      : getIncidents({...this.#query, cursor: this.#cursor, limit: 1000}, this.#stop));
+    const wanted = this.pinned ? this.#known.size : this.#size;
+    if (afresh && (!this.loaded || !answer.earlier || answer.incidents.length >= wanted)) {
       this.#known.clear();
-      this.#begunAt = askedAt;
       this.earlier = answer.earlier;
       this.expired = this.lost = false;
     }
+    if (afresh) this.#begunAt = askedAt;
     this.expired ||= answer.expired;
     this.lost ||= !!answer.lost;
     for (const incident of answer.incidents) this.#known.set(incident.id, incident);

@@ -1,6 +1,6 @@
 // The view of all chains, with those that were tampered with first.
 
-import {BEHIND_MS, getChains, keepKnown, repeat, session} from './api.js';
+import {BEHIND_MS, getChains, grewSince, keepKnown, repeat, session} from './api.js';
 import {byId, field, html, mount, note, pill, show} from './dom.js';
 import {count, counted, moment, percent} from './format.js';
 import {FreshnessBadge} from './freshness.js';
@@ -16,8 +16,7 @@ const PAGE = 20;
 // In two minutes, this many packets are enough to carry their own proof, and timing should confirm this share of them.
 const [BUSY_PACKETS, LEAST_COVERAGE] = [3000, 0.9];
 
-/** A clock that has stepped may have dated a chain's `latest` outside the period. So the gateway is also asked for
- * this many of the period's newest incidents, in reads that keep the slighter from crowding out the graver.
+/** How many of the period's newest incidents are read, in reads that keep the slighter from crowding out the graver.
  * @type {[Query, number][]} */
 const READS = [
   [{type: 'tampering,blackout'}, 1000],
@@ -66,8 +65,10 @@ function sortOf(incident) {
 
 /** @type {(chain: Chain, incidents: Incident[], from: number, stale: boolean) => Entry} */
 function entryOf(chain, incidents, from, stale) {
+  // `latest` stands in for incidents that were not read. A fast tagger must not keep them in the period.
+  const lead = Math.max(0, Date.parse(chain.last_time ?? '') - (chain.grewAt ?? NaN)) || 0;
   /** @type {(time?: string) => boolean} */
-  const within = (time = '') => Date.parse(time) >= from;
+  const within = (time = '') => Date.parse(time) - lead >= from;
   /** @type {(standing: Standing) => string | undefined} */
   const timeOf = ({sort = ''}) =>
     within(chain.latest?.[sort]) ? chain.latest?.[sort] : incidents.find((each) => sortOf(each) === sort)?.last_time;
@@ -78,7 +79,7 @@ function entryOf(chain, incidents, from, stale) {
     const thin = packets >= BUSY_PACKETS && 1 - unverifiable / packets < LEAST_COVERAGE;
     return !!timeOf(standing) || (standing === STANDINGS.unconfirmed && thin);
   }
-  const standing = ORDER.find(holds) ?? (within(chain.last_time) ? STANDINGS.clean : STANDINGS.idle);
+  const standing = ORDER.find(holds) ?? (grewSince(chain, from) ? STANDINGS.clean : STANDINGS.idle);
   const hasGaps = [STANDINGS.unchecked, STANDINGS.unsorted, STANDINGS.unconfirmed].some(holds);
   return {chain, standing, time: timeOf(standing), hasGaps};
 }
@@ -203,7 +204,7 @@ export function openOverview(stop) {
       ({chain_id}) => chain_id,
     );
     const entries = chains
-      .map((chain) => entryOf(chain, found.get(chain.id) ?? [], span.from(chain.id), stale && !chain.removed))
+      .map((chain) => entryOf(chain, found.get(chain.id) ?? [], span.from(), stale && !chain.removed))
       .filter(({chain, standing}) => !chain.removed || standing !== STANDINGS.idle);
     entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
     const noted = [

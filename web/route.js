@@ -70,7 +70,7 @@ export function spanOf(at) {
   }
   const {length, words} = PERIODS[periodOf(at)];
   const since = length === Infinity ? undefined : periodOf(at);
-  return {query: {since}, words, from: (chainId) => now(chainId) - length, to: () => Infinity};
+  return {query: {since}, words, from: () => now() - length, to: () => Infinity};
 }
 
 // Runs a part of a view, and starts it afresh whenever what it depends on changes.

@@ -1,6 +1,6 @@
 // A chain's answer for the chosen time: whether its traffic was touched, where and when.
 
-import {getVerdicts, repeat} from './api.js';
+import {getVerdicts, grewSince, repeat} from './api.js';
 import {byId, html, note, show} from './dom.js';
 import {counted, moment, percent} from './format.js';
 import {drawHistory} from './history.js';
@@ -30,8 +30,8 @@ const newest = ({id, last_time}, span) =>
  * @type {(incidents: Incident[], span: Span, cutShort: boolean) => string} */
 function boundOf(incidents, span, cutShort) {
   const overhangs = incidents.some(
-    ({chain_id, first_time, last_time}) =>
-      Date.parse(first_time) < span.from(chain_id) || Date.parse(last_time) > span.to(),
+    ({first_time, last_time}) =>
+      Date.parse(first_time) < span.from() || Date.parse(last_time) > span.to(),
   );
   if (overhangs) return cutShort ? 'About ' : 'Up to ';
   return cutShort ? 'At least ' : '';
@@ -124,7 +124,7 @@ export function summarize(latest, span, stop) {
       harm('drop', [...drops, ...tampering], span, fewDrops),
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
     ].filter(Boolean);
-    const carried = packets ? packets.found : Date.parse(chain.last_time ?? '') >= span.from(id);
+    const carried = packets ? packets.found : grewSince(chain, span.from());
     const reads = packets ? [...sets, packets] : sets;
     const whole = isWhole(...reads);
     show(
@@ -167,7 +167,7 @@ export function summarize(latest, span, stop) {
       },
       {name: 'Not verified', tone: 'warn', incidents: unverified, cutShort: fewUnverified || !drawn},
     ];
-    show(byId('history'), drawHistory(tracks, span, id));
+    show(byId('history'), drawHistory(tracks, span));
   }
 
   const timer = setInterval(draw, REDRAW_MS);

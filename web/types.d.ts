@@ -41,7 +41,8 @@ interface Chain {
   removed: boolean;
   freshness: Freshness;
   // These are absent if the ledger did not answer.
-  clock_skew_ms?: number;
+  idle_ms?: number;
+  grewAt?: number;
   last_time?: string;
   total?: Coverage;
   recent?: Coverage;
@@ -135,7 +136,7 @@ type Route = Partial<
 interface Span {
   query: Query;
   words: string;
-  from: (chainId?: number) => number;
+  from: () => number;
   to: () => number;
 }
 

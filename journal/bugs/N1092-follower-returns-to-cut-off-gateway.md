@@ -1,6 +1,6 @@
 # N1092: a follower can leave a sound gateway that is slow to start, and go back to a cut-off one for 10 s
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,9 +8,6 @@ Status: open
 
 **Cause.** A regression of [N935](N935-follower-leaves-sound-gateway.md). The cut-off gateway still gives an age, so it counts as in touch, and the next gets only 0.3 s to give one.
 
-**Fix.** A developer (a model) had a stream of incidents say `all_groups_answer: false`. That did not mend the script, which follows verdicts, and their streams have no such member. It was not kept.
-N935's fix stays, since that bug delayed incidents by up to 30 s again and again. Left to try: give streams of verdicts the member too.
+**Fix.** Every stream now says `all_groups_answer: false` while a group is silent, and the follower believes that over the age. Giving it only to streams of incidents had not mended the script, which follows verdicts.
 
-**Test.** `tests/bugs/clients/follower_returns_to_cut_off_gateway.py`, expected to fail.
-
-**Cost.** None.
+**Test.** `tests/bugs/clients/follower_returns_to_cut_off_gateway.py`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `tests/bugs/clients/unheard_fast_tagger_shrinks_heirs_loss.py`.
 
-**Cost.** N1039 is open again.
+With the skews gone, the [first block's own lead](../periods-by-order.md) stands in.

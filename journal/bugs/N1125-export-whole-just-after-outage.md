@@ -1,6 +1,6 @@
 # N1125: just after an outage, an export lacks a misdated verdict and does not say so
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Only a tick records the end of a fast spell (`note_seen` in `src/ledger/dating.cc`). Until then the check of [N1035](N1035-wider-export-drops-its-warning.md) finds no set-back, and ignores dates that are ahead of the clock.
 
-**Fix.** None was tried. It was found too late for a change to be tested.
+**Fix.** [Periods go by the ledger's order](../periods-by-order.md).
 
 **Test.** `tests/bugs/clients/export_whole_just_after_outage.py`.

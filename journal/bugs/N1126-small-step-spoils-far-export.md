@@ -1,6 +1,6 @@
 # N1126: a small clock step makes a whole export say INCOMPLETE
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The fix of [N1035](N1035-wider-export-drops-its-warning.md). `borders_them` in `src/ledger/read_verdicts.cc` looks at sequence numbers, and not at the step's size or the neighbour's date.
 
-**Fix.** None was tried. The fix of N1035 stays, since an export that silently lacks a tampered verdict is worse.
+**Fix.** [Periods go by the ledger's order](../periods-by-order.md).
 
 **Test.** `tests/bugs/clients/small_step_spoils_far_export.py`.

@@ -1,6 +1,6 @@
 # N941: a follower that begins in an outage, on a gateway with a fast clock, skips incidents for good
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model).
 
@@ -10,10 +10,6 @@ that clock was put right. It never printed a tampering that was saved before its
 **Cause.** For a silent group, the cursor holds the gateway's wall time (`news_since`). `news_of` later places that against another gateway's clock, or the
 same one after a step.
 
-**Fix.** None was built. No time that all gateways share is known during an outage. The command could go on sending `last` and `waited` while its cursor holds
-such a time, but that mends neither a step on the same gateway nor a saved cursor. Left to try: give no cursor while a group is silent, as with `last=1`,
-which would hold back the other groups' incidents.
+**Fix.** [Periods go by the ledger's order](../periods-by-order.md).
 
-**Test.** `tests/bugs/clients/fast_gateway_makes_follower_skip.py`, expected to fail.
-
-**Cost.** None.
+**Test.** `tests/bugs/clients/fast_gateway_makes_follower_skip.py`.

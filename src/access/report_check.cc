@@ -36,9 +36,6 @@ Status ReportCheck::cut_down(const std::string& server, pb::FreshnessReport& rep
     keep_owned(*report.mutable_roster()->mutable_chains(), *report.mutable_roster()->mutable_epochs(),
                is_owned);
   keep_owned(*report.mutable_late_chains(), *report.mutable_late_ages(), is_owned);
-  auto& skews = *report.mutable_skews();
-  for (auto at = skews.begin(); at != skews.end();)
-    at = is_owned(at->first) ? std::next(at) : skews.erase(at);
   return {};
 }
 

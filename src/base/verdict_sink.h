@@ -45,14 +45,6 @@ class VerdictSink {
   virtual void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
                      std::function<void(Result<SavedChain>)> done) = 0;
 
-  // Has the ledger told, for as long as a claimed chain is held, what its tagger's wall clock shows. The
-  // function gives that less the runtime's clock, if it is known.
-  using WallOffset = std::function<std::optional<Nanos>()>;
-  virtual void watch_clock(ChainId /*chain*/, const WallOffset& /*offset*/) {}
-
-  // Likewise, that wall clock less the tagger's own steady clock. Only a step or a reboot changes it.
-  virtual void watch_boot(ChainId /*chain*/, const WallOffset& /*booted*/) {}
-
   // Succeeds once a majority has the batch on disk. Fails with kConflict if the epoch is old or the batch
   // does not begin at the next sequence number. One append at a time for a chain.
   virtual void append(VerdictBatch batch, std::function<void(Status)> done) = 0;

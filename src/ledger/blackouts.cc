@@ -66,6 +66,13 @@ void tell_if_proven(pb::Incident& blackout, Nanos listed) {
 
 }  // namespace
 
+bool withholds_blackout(const pb::ChainHead& head) {
+  const auto waits = [](const pb::Incident& blackout) {
+    return blackout.withheld() && is_long_enough(blackout);
+  };
+  return waits(head.blackout()) || waits(head.ended_blackout());
+}
+
 void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
   const Passage passage = passage_of(verdict);
   if (passage == Passage::kUnrelated) return;
@@ -109,6 +116,12 @@ bool IncidentWriter::settle_blackouts(Nanos listed) {
   if (head_.has_ended_blackout()) settle(*head_.mutable_ended_blackout());
   if (head_.has_blackout()) settle(*head_.mutable_blackout());
   return meta_.incidents() != told;
+}
+
+// The last blocked block had closed when its verdict arrived, and the tagger's clock has run on since.
+bool IncidentWriter::settle_blackouts() {
+  if (!arrival_ || arrival_->complete_at() < head_.blocked_at()) return false;
+  return settle_blackouts(bounded(head_.last_blocked_time()) + arrival_->complete_at() - head_.blocked_at());
 }
 
 void IncidentWriter::note_parts(const Verdict& verdict, uint64_t sequence) {
@@ -156,6 +169,7 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence) {
   const bool was_dark =
       head_.last_blocked_time() > head_.dark_from() && !is_gap(head_.last_blocked_time(), verdict.first_time);
   head_.set_last_blocked_time(std::max(head_.last_blocked_time(), verdict.last_time));
+  if (arrival_) head_.set_blocked_at(arrival_->clock);
   const bool begins = !head_.has_blackout();
   if (verdict.last_time <= head_.dark_from() || (begins && head_.last_passed_time() == 0)) return;
 

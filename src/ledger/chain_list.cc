@@ -1,7 +1,6 @@
 #include "ledger/chain_list.h"
 
 #include "ledger/coverage.h"
-#include "ledger/dating.h"
 #include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
 #include "ledger/patch.h"
@@ -19,6 +18,10 @@ Zone window_of(const pb::ChainHead& head) {
 }
 
 }  // namespace
+
+std::optional<Arrival> Transaction::arrival(Age age) const {
+  return calendar.empty() ? std::nullopt : std::optional(Arrival{meta.clock(), age});
+}
 
 std::string Transaction::checkpoint(ChainId chain) {
   const auto changed = checkpoints.find(chain);
@@ -69,14 +72,19 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   const uint64_t sealed = window_.end;
   const uint64_t incidents = transaction.meta.incidents();
   if (opens_window) head_.set_window_opened(transaction.meta.clock());
-  const bool must_save = fold(step, transaction.meta, changes, &transaction.rows);
+  const Nanos block_end = fold(step, transaction.meta, changes, &transaction.rows);
+  const bool is_first_block = step.arrival && block_end != 0 && !head_.has_first_lead();
+  if (is_first_block) {
+    const Nanos date = transaction.calendar.date_of_present(step.arrival->clock);
+    head_.set_first_lead(std::max<Nanos>(bounded(block_end) - date, 0));
+  }
   indexer_.flush(changes);
   if (tail_.count() >= layout_.least_page || tail().size() >= layout_.least_page_bytes) seal_tail(changes);
   put_zones(changes);
   if (head_.window_appends() >= layout_.window_appends || window_.size() >= layout_.window_verdicts) {
     close_window(transaction);
   }
-  if (must_save || opens_window || window_.end != sealed || head_.appends() - saved_appends_ > kStepRows)
+  if (is_first_block || opens_window || window_.end != sealed || head_.appends() - saved_appends_ > kStepRows)
     return save(changes);
 
   std::string row;
@@ -84,6 +92,10 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   for (const uint64_t number : {head_.appends(), incidents, step.serial}) out.varint(number);
   out.text(step.page);
   out.text(step.mark);
+  if (step.arrival) {
+    out.varint(step.arrival->clock);
+    out.varint(step.arrival->age);
+  }
   changes.put(RowKey(Table::kStep, id_) / (head_.appends() % kStepRows), std::move(row));
 }
 
@@ -98,7 +110,8 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
   for (auto& [number, in] : steps) {
     pb::LedgerMeta meta;
     meta.set_incidents(in.varint());
-    const Step step{in.varint(), in.text(), in.text()};
+    Step step{in.varint(), in.text(), in.text()};
+    if (!in.done()) step.arrival = {static_cast<Nanos>(in.varint()), static_cast<Age>(in.varint())};
     if (!in.ok() || number != head_.appends() + 1 || !apply_patch(head_.mark(), step.mark)) return false;
     raft::Batch written;
     fold(step, meta, written, nullptr);
@@ -106,26 +119,22 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
   return true;
 }
 
-// Given no rows, it indexes nothing. Returns whether a step row could not repeat what it did to the head.
-bool ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
+// Given no rows, it indexes nothing. Returns the date of the last verdict if that is of a block, and else 0.
+Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
   PageReader reader(step.page, unpack_context(head_.context()));
-  IncidentWriter incidents(id_, head_, meta, changes, reader.version());
-  bool must_save = false;
-  Nanos block_end = 0;  // Of the last verdict, if the tagger dated it.
+  IncidentWriter incidents(id_, head_, meta, changes, reader.version(), step.arrival);
+  const uint64_t first = next_sequence();
+  Nanos block_end = 0;
   for (Verdict verdict; reader.next(verdict);) {
     block_end =
         verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
-    if (rows != nullptr) {
-      indexer_.add(verdict, next_sequence(), *rows, changes);
-      must_save |= note_date(verdict, next_sequence(), meta, head_);
-    } else {
-      note_date_again(verdict, head_);
-    }
+    if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);
-    note_lost_span(verdict, head_);
+    note_lost_span(verdict, next_sequence(), head_);
     if (verdict.reason == Reason::kVerdictsLost) {
       head_.set_loss_end(next_sequence() + 1);
       head_.set_lost_incident(meta.incidents() + 1);
+      if (step.arrival) head_.set_loss_at(step.arrival->clock);
     }
     incidents.add(verdict, next_sequence());
     tail_.add(verdict);
@@ -133,12 +142,13 @@ bool ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& change
     if (tail_.count() >= layout_.full_page || tail().size() >= layout_.full_page_bytes) seal_tail(changes);
   }
   incidents.finish();
+  if (step.arrival && next_sequence() > first) index_arrival(id_, *step.arrival, first, head_, changes);
   if (block_end != 0 && reader.version() >= 3) follow_clock_back(block_end, *head_.mutable_latest());
   head_.set_context(pack(reader.context()));
   head_.set_mark(apply_patch(head_.mark(), step.mark).value_or(""));
   head_.set_serial(step.serial);
   head_.set_appends(head_.appends() + 1);
-  return must_save;
+  return block_end;
 }
 
 void ChainList::seal_tail(raft::Batch& changes) {
@@ -160,6 +170,7 @@ void ChainList::close_window(Transaction& transaction) {
   raft::Batch& changes = transaction.changes;
   seal_tail(changes);
   put_zones(changes);
+  seal_time_index(id_, head_, changes);
   changes.put(RowKey(Table::kWindow, id_) / window_.end, pack(window_));
 
   // The clock is as old as its last tick, so the window's age counts from the latest that the next may show.

@@ -2,9 +2,11 @@
 
 #include <map>
 
+#include "ledger/calendar.h"
 #include "ledger/flow_index.h"
 #include "ledger/page.h"
 #include "ledger/protocol.h"
+#include "ledger/time_index.h"
 #include "ledger/zone.h"
 
 namespace cw::ledger {
@@ -14,13 +16,17 @@ struct Transaction {
   Rows rows;
   raft::Batch& changes;
   pb::LedgerMeta& meta;
+  const Calendar& calendar;                    // Empty until the group's first stamp.
   std::map<ChainId, std::string> checkpoints;  // Those in `changes`, which `rows` does not show yet.
+
+  // Of a write to a chain of that age. Nothing if an earlier release logged the command.
+  std::optional<Arrival> arrival(Age age) const;
 
   std::string checkpoint(ChainId chain);
   void put_checkpoint(ChainId chain, std::string checkpoint);
 };
 
-// The most that one tick moves the ledger's clock.
+// A leader stamps a command at least this often.
 inline constexpr Nanos kLongestTick = 10 * kSecond;
 
 // How a list is cut. Every replica of a group must use the same. Tests shrink them.
@@ -43,6 +49,7 @@ struct Step {
   uint64_t serial = 0;
   std::string_view page;
   std::string_view mark;
+  std::optional<Arrival> arrival;
 };
 
 // One chain's numbered list of verdicts: closed windows of pages, then the open window's pages, then the
@@ -81,7 +88,7 @@ class ChainList {
   void save_alone(raft::Batch& changes);
 
  private:
-  bool fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows);
+  Nanos fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 

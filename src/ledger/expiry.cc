@@ -77,6 +77,7 @@ void erase_window(ChainList& chain, std::string_view age_key, std::string_view a
   chain.head().set_oldest_sequence(window.end);
   if (window.holds != 0)
     chain.head().set_expired_until(std::max(chain.head().expired_until(), window.latest));
+  expire_time_index(chain.id(), chain.head(), transaction.rows, transaction.changes);
   erase_verdicts(chain.id(), window, next, budget, transaction);
   erase_incidents(chain, budget, transaction);
   if (budget.left() && next == window.end) {

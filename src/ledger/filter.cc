@@ -2,19 +2,11 @@
 
 #include <netinet/in.h>
 
-#include "ledger/period.h"
-
 namespace cw::ledger {
 namespace {
 
 bool is_address(const std::string& wanted, const std::array<uint8_t, 16>& address, size_t size) {
   return wanted.empty() || (wanted.size() == size && std::memcmp(wanted.data(), address.data(), size) == 0);
-}
-
-// Of the verdicts in [from, end), which are dated from `first` to `last`.
-bool overlaps(const pb::VerdictFilter& filter, uint64_t from, uint64_t end, Nanos first, Nanos last) {
-  return (!filter.has_since() || last >= filter.since() || exempts_any_before(filter.exempt(), end)) &&
-         (!filter.has_until() || first <= filter.until() || from < filter.exempt().before_sequence());
 }
 
 // IPv6 headers that may follow a fragment's own, and hide the protocol.
@@ -61,14 +53,8 @@ bool in_scope(const pb::VerdictFilter& filter, const Verdict& verdict) {
   return verdict.log == filter.flow().log() && (verdict.flow == filter.flow().flow() || closes_log(verdict));
 }
 
-bool matches_outcome_and_time(const pb::VerdictFilter& filter, const Verdict& verdict, uint64_t sequence) {
-  return (filter.outcomes() == 0 || (filter.outcomes() & bit_of(verdict.outcome)) != 0) &&
-         overlaps(filter, sequence, sequence + 1, verdict.first_time, verdict.last_time);
-}
-
-bool may_match_outcome_and_time(const pb::VerdictFilter& filter, const Zone& zone) {
-  return (filter.outcomes() == 0 || (filter.outcomes() & zone.holds) != 0) &&
-         overlaps(filter, zone.first, zone.end, zone.earliest, zone.latest);
+bool matches_outcome(const pb::VerdictFilter& filter, uint8_t outcomes) {
+  return filter.outcomes() == 0 || (filter.outcomes() & outcomes) != 0;
 }
 
 bool has_nameless_finding(const Verdict& verdict) {

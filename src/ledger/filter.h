@@ -14,16 +14,15 @@ pb::AddressFilter filter_for(const Connection& connection);
 
 // The scopes `flow` and `pools`. The record that closes a log belongs to each of its flows.
 bool in_scope(const pb::VerdictFilter& filter, const Verdict& verdict);
-bool matches_outcome_and_time(const pb::VerdictFilter& filter, const Verdict& verdict, uint64_t sequence);
-bool may_match_outcome_and_time(const pb::VerdictFilter& filter, const Zone& zone);
+bool matches_outcome(const pb::VerdictFilter& filter, uint8_t outcomes);  // Any of them, as bits.
 
 // The verdict must have its flow's connection, if there is one. The record that closes a log may stand for
 // any address.
 bool matches_address(const pb::VerdictFilter& filter, const Verdict& verdict);
 
-// All three, for a filter whose scope is not a connection.
-inline bool matches(const pb::VerdictFilter& filter, const Verdict& verdict, uint64_t sequence) {
-  return in_scope(filter, verdict) && matches_outcome_and_time(filter, verdict, sequence) &&
+// All three, for a filter that has no period, and whose scope is not a connection.
+inline bool matches(const pb::VerdictFilter& filter, const Verdict& verdict) {
+  return in_scope(filter, verdict) && matches_outcome(filter, bit_of(verdict.outcome)) &&
          matches_address(filter, verdict);
 }
 

@@ -13,12 +13,6 @@ constexpr Nanos kDriftDivisor = 500;
 // A leader's clock that gains this much more shows that the verifier's has stood still.
 constexpr Nanos kLeastSleep = 10 * kMillisecond;
 
-// A reply places the leader's clock only to within its round trip, which a pause of either side lengthens.
-constexpr Nanos kPromptReply = 2 * kSecond;
-
-// Times that a verifier gives are held to this, so that sums of a few cannot overflow.
-constexpr Nanos kFarthest = kForever / 2;
-
 }  // namespace
 
 pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t commands, Nanos now) {
@@ -32,7 +26,6 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
     owner.serial = report.serial();
     if (report.has_roster()) {
       owner.roster_version = report.roster_version();
-      owner.booted = {report.roster().booted().begin(), report.roster().booted().end()};
       owner.epochs.clear();
       for (int i = 0; i < report.roster().chains_size(); ++i) {
         owner.epochs[report.roster().chains(i)] = report.roster().epochs(i);
@@ -44,11 +37,6 @@ pb::FreshnessReply Freshness::take(const pb::FreshnessReport& report, uint64_t c
     for (int i = 0; i < report.late_chains_size(); ++i) {
       owner.late[report.late_chains(i)] = moment_of(report.late_ages(i), made_at);
     }
-    owner.wall_offset.reset();
-    if (made_at != kLongAgo && report.wall() > 0)
-      owner.wall_offset = std::min(report.wall(), kFarthest) - made_at;
-    owner.skews = {report.skews().begin(), report.skews().end()};
-    owner.leader_shift = std::clamp(report.leader_shift(), -kFarthest / 2, kFarthest / 2);
   }
 
   pb::FreshnessReply reply;
@@ -80,45 +68,10 @@ Nanos Freshness::complete_at(ChainId chain, uint64_t owner, uint64_t epoch) cons
   return late == said.late.end() ? said.complete_at : late->second;
 }
 
-Nanos Freshness::taggers_clock(ChainId chain, uint64_t owner, Nanos now) const {
-  const Owner* said = owners_.find(owner);
-  if (said == nullptr || !said->wall_offset || !said->epochs.contains(chain)) return 0;
-  const Nanos ahead = verifiers_skew(chain, owner);
-  return std::clamp<Nanos>(std::clamp<Nanos>(now + *said->wall_offset, 0, kFarthest) + ahead, 1, kFarthest);
-}
-
-Nanos Freshness::verifiers_skew(ChainId chain, uint64_t owner) const {
-  const Owner* said = owners_.find(owner);
-  if (said == nullptr) return 0;
-  const auto skew = said->skews.find(chain);
-  return skew == said->skews.end() ? 0 : std::clamp(skew->second, -kFarthest, kFarthest);
-}
-
-Nanos Freshness::leader_shift(uint64_t owner) const {
-  const Owner* said = owners_.find(owner);
-  return said == nullptr ? 0 : said->leader_shift;
-}
-
-Nanos Freshness::booted(ChainId chain, uint64_t owner) const {
-  const Owner* said = owners_.find(owner);
-  if (said == nullptr) return 0;
-  const auto found = said->booted.find(chain);
-  return found == said->booted.end() ? 0 : std::clamp(found->second, -kFarthest / 2, kFarthest);
-}
-
 void Reporter::hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at) {
   held_[chain] = {epoch, std::move(complete_at)};
   late_.push_back(chain);
   ++roster_version_;
-}
-
-void Reporter::watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset) {
-  if (const auto found = held_.find(chain); found != held_.end())
-    found->second.wall_offset = std::move(wall_offset);
-}
-
-void Reporter::watch_boot(ChainId chain, std::function<std::optional<Nanos>()> booted) {
-  if (const auto found = held_.find(chain); found != held_.end()) found->second.read_boot = std::move(booted);
 }
 
 void Reporter::release(ChainId chain) {
@@ -143,24 +96,14 @@ Nanos Reporter::leader_time(Nanos now) const {
   return leader_.now() + since_reply - since_reply / kDriftDivisor;
 }
 
-void Reporter::read_clock(Held& held, Nanos own_offset) {
-  if (const auto offset = held.wall_offset ? held.wall_offset() : std::nullopt)
-    held.skew = *offset - own_offset;
-  const auto booted = held.read_boot ? held.read_boot() : std::nullopt;
-  if (!booted || (*booted > held.booted - kSecond && *booted < held.booted + kSecond)) return;
-  held.booted = std::clamp(*booted, -kFarthest, kFarthest);
-  ++roster_version_;
-}
-
 void Reporter::fill(pb::FreshnessReport::Roster& roster) const {
   for (const auto& [chain, held] : held_) {
     roster.add_chains(chain);
     roster.add_epochs(held.epoch);
-    if (held.booted != 0) (*roster.mutable_booted())[chain] = held.booted;
   }
 }
 
-pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
+pb::FreshnessReport Reporter::report(Nanos now) {
   pb::FreshnessReport report;
   reported_at_ = now;
   report.set_owner(owner_);
@@ -168,19 +111,13 @@ pb::FreshnessReport Reporter::report(Nanos now, Nanos wall) {
   report.set_commands(commands_);
   report.set_clock(leader_.clock());
   report.set_made_at(leader_time(now));
-  if (prompt_) report.set_wall(wall);
-  if (leaders_offset_ && former_offset_) report.set_leader_shift(*leaders_offset_ - *former_offset_);
 
   const Nanos ask_again = std::min(kLongestUnasked, std::ssize(held_) * kUnaskedPerChain);
   Nanos oldest_on_time = now;
   late_.clear();
   for (auto& [chain, held] : held_) {
-    if (held.known < now - ask_again) {
-      held.known = held.complete_at();
-      read_clock(held, wall - now);
-    }
+    if (held.known < now - ask_again) held.known = held.complete_at();
     if (held.known <= woke_) held.known = kLongAgo;
-    if (std::abs(held.skew) > kSameClock) (*report.mutable_skews())[chain] = held.skew;
     const Nanos complete_at = held.known;
     if (complete_at < now - kBehindAfter / 2) late_.push_back(chain);
     if (complete_at >= now - kOnTime) {
@@ -200,9 +137,6 @@ bool Reporter::take(const pb::FreshnessReply& reply, Nanos now) {
   const bool new_leader = reply.clock() != leader_.clock();
   const Nanos passed = now - std::exchange(asked_at_, reported_at_);
   if (!new_leader && reply.now() > leader_.now() + passed + passed / kDriftDivisor + kLeastSleep) woke_ = now;
-  if (new_leader && leaders_offset_) former_offset_ = std::exchange(leaders_offset_, std::nullopt);
-  prompt_ = now - asked_at_ <= kPromptReply;
-  if (prompt_ && reply.wall() > 0) leaders_offset_ = std::min(reply.wall(), kFarthest) - now;
   leader_ = reply;
   replied_at_ = now;
   return new_leader;

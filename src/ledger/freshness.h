@@ -25,18 +25,6 @@ class Freshness {
   // kLongAgo unless the chain's present owner has vouched for it in its present epoch.
   Nanos complete_at(ChainId chain, uint64_t owner, uint64_t epoch) const;
 
-  // What the wall clock of the chain's tagger shows, by that owner's word. It is 0 if unknown.
-  Nanos taggers_clock(ChainId chain, uint64_t owner, Nanos now) const;
-
-  // How far it is ahead of that owner's own.
-  Nanos verifiers_skew(ChainId chain, uint64_t owner) const;
-
-  // How far this leader's wall clock is ahead of the last one's, by that owner's word. It is 0 if unknown.
-  Nanos leader_shift(uint64_t owner) const;
-
-  // When that clock says that its machine booted, by that owner's word. It is 0 if unknown.
-  Nanos booted(ChainId chain, uint64_t owner) const;
-
   void forget_silent_owners(Nanos now) { owners_.forget_unused(now); }
 
  private:
@@ -50,10 +38,6 @@ class Freshness {
     Nanos epochs_checked_at = kLongAgo;
     Nanos complete_at = kLongAgo;
     boost::unordered_flat_map<ChainId, Nanos> late;
-    std::optional<Nanos> wall_offset;  // From the leader's clock.
-    boost::unordered_flat_map<ChainId, Nanos> skews;
-    boost::unordered_flat_map<ChainId, Nanos> booted;
-    Nanos leader_shift = 0;
   };
 
   uint64_t clock_;
@@ -66,14 +50,9 @@ class Reporter {
   // Chains that were complete more recently than this share one age, and cost nothing in a report.
   static constexpr Nanos kOnTime = 600 * kMillisecond;
 
-  // A tagger's clock that is this near the verifier's own costs nothing in a report either.
-  static constexpr Nanos kSameClock = 100 * kMillisecond;
-
   explicit Reporter(uint64_t owner) : owner_(owner) {}
 
   void hold(ChainId chain, uint64_t epoch, std::function<Nanos()> complete_at);
-  void watch_clock(ChainId chain, std::function<std::optional<Nanos>()> wall_offset);
-  void watch_boot(ChainId chain, std::function<std::optional<Nanos>()> booted);
   void release(ChainId chain);
   bool empty() const { return held_.empty(); }
   bool is_of_present_roster(const pb::FreshnessReply& reply) const {
@@ -83,7 +62,7 @@ class Reporter {
   // The group had applied this many commands when it acknowledged a write.
   void acknowledged(uint64_t commands) { commands_ = std::max(commands_, commands); }
 
-  pb::FreshnessReport report(Nanos now, Nanos wall = 0);
+  pb::FreshnessReport report(Nanos now);
 
   // Whether the last report left a chain more than halfway to being behind.
   bool has_late_chains() const { return !late_.empty(); }
@@ -104,14 +83,9 @@ class Reporter {
     uint64_t epoch = 0;
     std::function<Nanos()> complete_at;
     Nanos known = kLongAgo;  // What it last gave.
-    std::function<std::optional<Nanos>()> wall_offset;
-    std::function<std::optional<Nanos>()> read_boot;
-    Nanos skew = 0;    // As of `known`.
-    Nanos booted = 0;  // As the roster has it.
   };
 
   Nanos leader_time(Nanos now) const;
-  void read_clock(Held& held, Nanos own_offset);
   void fill(pb::FreshnessReport::Roster& roster) const;
 
   uint64_t owner_;
@@ -123,12 +97,6 @@ class Reporter {
   pb::FreshnessReply leader_;  // Its last reply,
   Nanos replied_at_ = 0;       // when that arrived,
   Nanos asked_at_ = 0;         // and when its report was made.
-  bool prompt_ = false;        // It came soon enough to compare wall clocks by.
-
-  // From our steady clock to this leader's wall clock, and to the last one's, by their last prompt replies.
-  std::optional<Nanos> leaders_offset_;
-  std::optional<Nanos> former_offset_;
-
   Nanos reported_at_ = 0;
   Nanos woke_ = kLongAgo;  // Our clock last stood still before this. Earlier times are older than they look.
 };

@@ -89,11 +89,12 @@ void add_finding(const Finding& finding, pb::Incident& incident) {
 }  // namespace
 
 IncidentWriter::IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
-                               uint8_t page_version)
+                               uint8_t page_version, std::optional<Arrival> arrival)
     : chain_(chain),
       head_(head),
       meta_(meta),
       changes_(changes),
+      arrival_(arrival),
       first_rules_(page_version == 1),
       third_rules_(page_version >= 3),
       any_withheld_(std::ranges::any_of(head.open_incidents(), &pb::Incident::withheld)) {}
@@ -234,6 +235,7 @@ void IncidentWriter::begin(pb::Incident& incident, pb::Incident::Type type, cons
   incident.set_last_time(verdict.last_time);
   incident.set_reason(static_cast<uint32_t>(verdict.reason));
   incident.set_where(verdict.where);
+  if (arrival_) incident.set_complete_at(std::max<Nanos>(arrival_->complete_at(), 0));
 }
 
 void IncidentWriter::unpublish(pb::Incident& incident) {
@@ -278,6 +280,10 @@ void IncidentWriter::publish(pb::Incident& incident) {
   meta_.set_incidents(meta_.incidents() + 1);
   head_.set_last_incident(meta_.incidents());
   incident.set_position(meta_.incidents());
+  if (arrival_) {
+    incident.set_grew_at(arrival_->clock);
+    head_.set_incident_at(arrival_->clock);
+  }
   if (!third_rules_) {
     *incident.mutable_chain_recent() = recent_coverage(head_, head_.last_time());
     note_heavy_drop(incident, incident.chain_recent(), *head_.mutable_latest());

@@ -2,6 +2,7 @@
 
 #include "ledger/protocol.h"
 #include "ledger/rows.h"
+#include "ledger/time_index.h"
 
 namespace cw::ledger {
 
@@ -33,17 +34,21 @@ inline RowKey incident_key(ChainId chain, uint64_t position) {
   return RowKey(Table::kIncident, chain) / position;
 }
 
+// Whether a blackout waits for nothing but word that the chain is complete past it.
+bool withholds_blackout(const pb::ChainHead& head);
+
 // Folds one append's verdicts into the chain's incidents. The open ones live in the head. An incident has one
 // row, which moves to the end of the group's feed whenever it grows, so a reader that resumes misses nothing
 // and a reader that starts late sees each incident once.
 //
 // A stored append must give the same positions whenever it is applied again. So verdicts from a page of
 // version 1 make incidents as they did then: one for all kinds of finding, and one for every restart. Those
-// of version 2 keep the rules of their day for rates, blackouts and idle chains.
+// of version 2 keep the rules of their day for rates, blackouts and idle chains. So do appends with no
+// `arrival` for blackouts.
 class IncidentWriter {
  public:
   IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
-                 uint8_t page_version);
+                 uint8_t page_version, std::optional<Arrival> arrival);
 
   void add(const Verdict& verdict, uint64_t sequence);
   void finish();
@@ -51,6 +56,7 @@ class IncidentWriter {
   // Tells the blackouts that were waiting only for later verdicts. `listed` is a time on the tagger's clock
   // by which every closed block has its verdict. Returns whether the head has changed.
   bool settle_blackouts(Nanos listed);
+  bool settle_blackouts();  // By how far the chain was complete at the arrival, which is a tick's.
 
  private:
   void begin_keeping_times(const Verdict& first);
@@ -80,6 +86,7 @@ class IncidentWriter {
   pb::ChainHead& head_;
   pb::LedgerMeta& meta_;
   raft::Batch& changes_;
+  const std::optional<Arrival> arrival_;
   const bool first_rules_;
   const bool third_rules_;
   bool any_withheld_;

@@ -19,10 +19,7 @@ IncidentType type_of(const pb::Incident& incident) {
 
 double chain_drop_rate(const pb::Incident& incident) { return drop_rate(incident.chain_recent()); }
 
-bool matches(const pb::IncidentFilter& filter, IncidentType type, Nanos first_time, Nanos last_time) {
-  return among(filter.types(), type) && (!filter.has_since() || last_time >= filter.since()) &&
-         (!filter.has_until() || first_time <= filter.until());
-}
+bool matches(const pb::IncidentFilter& filter, IncidentType type) { return among(filter.types(), type); }
 
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {
   const IncidentType type = type_of(incident);
@@ -31,9 +28,7 @@ bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {
       (incident.first_sequence() != filter.first_sequence() || incident.part() != filter.part())) {
     return false;
   }
-  const bool early = incident.first_sequence() < filter.exempt().before_sequence();
-  return matches(filter, type, early ? filter.until() : incident.first_time(),
-                 is_exempt(filter, incident.position()) ? filter.since() : incident.last_time());
+  return matches(filter, type);
 }
 
 pb::LatestIncidents latest_incidents(const pb::ChainHead& head) {

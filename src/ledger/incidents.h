@@ -18,15 +18,9 @@ IncidentType type_of(const pb::Incident& incident);
 // The greatest share of the chain's recent packets that had been dropped, at any of the incident's blocks.
 double chain_drop_rate(const pb::Incident& incident);
 
+// These check all but the period.
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident);
-
-// Whether the incident at that position is not held to `since`.
-inline bool is_exempt(const pb::IncidentFilter& filter, uint64_t position) {
-  return filter.exempt().has_after_incident() && position > filter.exempt().after_incident();
-}
-
-// The same for what has only a type and a time.
-bool matches(const pb::IncidentFilter& filter, IncidentType type, Nanos first_time, Nanos last_time);
+bool matches(const pb::IncidentFilter& filter, IncidentType type);
 
 // Also for a head that was saved before such times were kept.
 pb::LatestIncidents latest_incidents(const pb::ChainHead& head);

@@ -16,8 +16,6 @@ class LossWatch final : public VerdictSink {
   void claim(ChainId chain, uint32_t group, uint64_t assignment, Completeness completeness,
              std::function<void(Result<SavedChain>)> done) override;
   void append(VerdictBatch batch, std::function<void(Status)> done) override;
-  void watch_clock(ChainId chain, const WallOffset& offset) override { sink_.watch_clock(chain, offset); }
-  void watch_boot(ChainId chain, const WallOffset& booted) override { sink_.watch_boot(chain, booted); }
   void release(ChainId chain) override { sink_.release(chain); }
 
   // The chains of which it has found that, and under which assignment.

@@ -3,8 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/command.h"
-#include "ledger/dating.h"
+#include "ledger/incident_writer.h"
 #include "ledger/patch.h"
+#include "ledger/released_ticks.h"
 #include "ledger/restore.h"
 #include "ledger/tenancy.h"
 
@@ -12,9 +13,6 @@ namespace cw::ledger {
 namespace {
 
 constexpr int kFormerOwners = 4;
-
-// With right clocks the ledger's own lags by up to this after an election or two. More widens a period.
-constexpr Nanos kMostLag = 30 * kSecond;
 
 // For so long after a group's upgrade, gateways may still be giving out plain cursors. A new group has had
 // none.
@@ -28,10 +26,16 @@ constexpr int kMostSavedWritesForAChain = 8;
 // Of the marks and checkpoints in one answer. The claims after that take effect, but must be made again.
 constexpr size_t kMostAnswerBytes = 8 << 20;
 
+constexpr uint64_t kLatestClockMs = kForever / 4 / kMillisecond;
+
 void must_know_format(uint32_t format, uint32_t newest) {
   if (format >= 1 && format <= newest) return;
   spdlog::critical("the ledger holds data of format {}, and this program reads format {}", format, newest);
   std::abort();
+}
+
+Age age_at_arrival(const pb::LedgerCommand::Stamp& stamp, int write) {
+  return write < stamp.lags_size() ? stamp.lags(write) * Age{kLagUnit / kMillisecond} : kUnknownAge;
 }
 
 bool well_formed(std::string_view page) {
@@ -59,12 +63,12 @@ pb::LedgerCommand::Append made_relative(pb::LedgerCommand::Append append, const 
   return append;
 }
 
-Status take_append(ChainList& chain, uint64_t serial, const pb::LedgerCommand::Append& append,
+Status take_append(ChainList& chain, uint64_t serial, Age age, const pb::LedgerCommand::Append& append,
                    std::string_view old_checkpoint, Transaction& transaction) {
   std::optional<std::string> checkpoint = apply_patch(old_checkpoint, append.checkpoint());
   if (!apply_patch(chain.head().mark(), append.mark()) || (!checkpoint && !append.checkpoint().empty()))
     return malformed_batch(chain.id());
-  chain.append({serial, append.page(), append.mark()}, transaction);
+  chain.append({serial, append.page(), append.mark(), transaction.arrival(age)}, transaction);
   if (checkpoint) transaction.put_checkpoint(chain.id(), std::move(*checkpoint));
   return {};
 }
@@ -120,6 +124,9 @@ void Machine::reload() {
   if (!rows.status()) meta_.set_format(kRowFormat);
   must_know_format(meta_.format(), kRowFormat);
   meta_.set_format(kRowFormat);
+  pb::Calendar calendar;
+  rows.expect(calendar.ParseFromString(rows.get(RowKey(Table::kCalendar)).value_or("")), "calendar");
+  calendar_ = Calendar(std::move(calendar));
   chains_.clear();
   const RowKey heads(Table::kHead);
   rows.scan(heads, heads.end(), [&](std::string_view key, std::string_view value) {
@@ -140,8 +147,8 @@ void Machine::reload() {
   if (!rows.status()) (void)state_.condemn(rows.status().error().message);
 }
 
-void Machine::set_leading(bool /*leading*/) {
-  leadership_ = {};
+void Machine::set_leading(bool leading) {
+  leadership_ = {.begun = leading};
   connections_ = ConnectionCache();
   polls_ = {};
 }
@@ -157,89 +164,53 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
   return age_of(leadership_.freshness->complete_at(chain.id(), head.owner(), head.epoch()), now);
 }
 
-Nanos Machine::taggers_clock(const ChainList& chain, Nanos now, Nanos wall) const {
-  const Nanos reported = reported_clock(chain, now);
-  if (reported != 0 || !chain.head().has_clock() || wall <= 0) return reported;
-  return wall + present_skew(chain, now, wall).since;
-}
-
-// With no word of the tagger, the saved skews stand in. They are against the clocks of a past leader and
-// verifier, for which this leader's and the asker's stand in. Any of the four may be wrong.
-Skew Machine::present_skew(const ChainList& chain, Nanos now, Nanos wall) const {
-  const Nanos reported = reported_clock(chain, now);
-  if (reported != 0 || !chain.head().has_clock() || wall <= 0)
-    return {skew_of(reported, wall), skew_of(reported, wall)};
-  const pb::TaggersClock& saved = chain.head().clock();
-  const Nanos leaders = leadership_.wall_offset ? now + *leadership_.wall_offset : wall;
-  const Nanos second = saved.has_verifiers_skew() ? saved.verifiers_skew() : saved.skew();
-  const auto reckon = [&](Nanos clock, Nanos skew) {
-    return skew_of(std::max<Nanos>(clock + skew, 1), wall);
-  };
-  return {reckon(std::min(leaders, wall), std::min(saved.skew(), second)),
-          reckon(std::max(leaders, wall), std::max(saved.skew(), second))};
-}
-
-Skew Machine::skew_for(const pb::Durations& durations, Nanos since, Nanos until, const ChainList& chain,
-                       Nanos now, Nanos wall) const {
-  Skew skew = present_skew(chain, now, wall);
-  if (!durations.since() && !durations.until()) return skew;
-  const pb::ChainHead& head = chain.head();
-  const Nanos ledger_now = meta_.clock() + std::min(now - leadership_.ticked_at.value_or(now), kLongestTick);
-  const std::optional<Nanos> reckoned =
-      reckoned_clock(head, meta_, ledger_now, std::ranges::binary_search(durations.retired(), chain.id()));
-  if (reckoned && reported_clock(chain, now) == 0 && wall > 0) {
-    if (*reckoned - wall < skew.since - kMostLag) skew.since = *reckoned - wall;
-    if (*reckoned - wall > skew.until + kLeastStep) skew.until = *reckoned - wall + kMostLag;
+void Machine::keep_time(Nanos now, Nanos wall, uint64_t boot) {
+  Nanos clock = clock_at(now);
+  if (!leadership_.steady) {
+    // Machines that were cloned while running share a name, so the wall clock must bear it out.
+    if (boot != 0 && boot == meta_.steady().boot() && !calendar_.empty()) {
+      const Nanos by_wall = bounded(wall) - calendar_.date_of_present(0);
+      clock = std::max(clock, std::min(now - meta_.steady().origin(), by_wall));
+    }
+    leadership_.steady.emplace().set_boot(boot);
   }
-  const Nanos present = wall + skew.until;
-  const std::optional<pb::TaggersClock> unsaved = unsaved_clock(chain, now);
-  const pb::TaggersClock& clock = unsaved ? *unsaved : head.clock();
-  if (durations.since()) {
-    skew.since = shown_at(clock, since + skew.since).first - since;
-    exempt_from_since(head.dating(), ledger_now - (wall - since), skew.exempt);
-  }
-  if (durations.until()) {
-    skew.until = shown_at(clock, until + skew.until).second - until;
-    exempt_from_until(chain, meta_, present, until, ledger_now - (wall - until), skew.exempt);
-  }
-  return skew;
+  leadership_.steady->set_origin(now - clock);
+  leadership_.offset = bounded(wall) - clock_at(now);
 }
 
-bool Machine::can_compare(const ChainList& chain, Nanos now) const {
-  return reported_clock(chain, now) != 0 && leadership_.wall_offset;
+Nanos Machine::clock_at(Nanos now) const {
+  return std::max(meta_.clock(), leadership_.steady ? now - leadership_.steady->origin() : 0);
 }
 
-bool Machine::sees_clock(const ChainList& chain, Nanos now) const {
-  return can_compare(chain, now) && !is_behind(moment_of(age(chain, now), now), now);
+Nanos Machine::wall_at(Nanos now) const {
+  return leadership_.steady ? clock_at(now) + leadership_.offset : 0;
 }
 
-void Machine::adopt_skew(const ChainList& chain, Nanos now) {
-  if (can_compare(chain, now)) leadership_.own_skews.insert(chain.id());
+Calendar Machine::present_calendar() const {
+  Calendar calendar = calendar_;
+  if (leadership_.steady) calendar.note(meta_.clock(), leadership_.offset);
+  return calendar;
 }
 
-std::optional<pb::TaggersClock> Machine::unsaved_clock(const ChainList& chain, Nanos now) const {
-  if (!can_compare(chain, now)) return std::nullopt;
-  const pb::ChainHead& head = chain.head();
-  const Nanos reported = reported_clock(chain, now);
-  const Nanos wall = now + *leadership_.wall_offset;
-  const Nanos booted = leadership_.freshness->booted(chain.id(), head.owner());
-  Nanos shift = 0;
-  if (!leadership_.own_skews.contains(chain.id())) {
-    // If the tagger's clock has run on, then all of the change is between the leaders' clocks.
-    shift = has_run_on(head.clock(), booted) ? head.clock().skew() - (reported - wall)
-                                             : leadership_.freshness->leader_shift(head.owner());
-  }
-  return clock_news(head, reported, wall, shift, booted,
-                    {meta_.looked_at(), sees_clock(chain, now),
-                     leadership_.freshness->verifiers_skew(chain.id(), head.owner())});
+pb::LedgerCommand::Stamp Machine::stamp(const pb::LedgerCommand& command, Nanos now) const {
+  pb::LedgerCommand::Stamp stamp;
+  stamp.set_clock_ms(clock_at(now) / kMillisecond);
+  if (!calendar_.fits(leadership_.offset)) stamp.set_offset(leadership_.offset);
+  const pb::SteadyClock steady = leadership_.steady.value_or(pb::SteadyClock());
+  if (steady.boot() != meta_.steady().boot() || steady.origin() != meta_.steady().origin())
+    *stamp.mutable_steady() = steady;
+  for (const Write& write : command.writes())
+    stamp.add_lags(lag_of(age(chain_of(write), now) * kMillisecond));
+  return stamp;
 }
 
-// An owner that has yet to hear the tagger reports its own clock.
-Nanos Machine::reported_clock(const ChainList& chain, Nanos now) const {
-  if (!leadership_.freshness) return 0;
-  const pb::ChainHead& head = chain.head();
-  if (head.clock().booted() != 0 && leadership_.freshness->booted(chain.id(), head.owner()) == 0) return 0;
-  return leadership_.freshness->taggers_clock(chain.id(), head.owner(), now);
+void Machine::take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& changes) {
+  if (stamp.has_offset() && meta_.clock() == 0) meta_.set_plain_until(0);
+  if (stamp.has_offset() && calendar_.note(meta_.clock(), bounded(stamp.offset())))
+    changes.put(RowKey(Table::kCalendar), calendar_.saved().SerializeAsString());
+  if (stamp.has_steady()) *meta_.mutable_steady() = stamp.steady();
+  const auto milliseconds = static_cast<Nanos>(std::min<uint64_t>(stamp.clock_ms(), kLatestClockMs));
+  meta_.set_clock(std::max(meta_.clock(), milliseconds * kMillisecond));
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {
@@ -247,17 +218,19 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   if (!parsed) return parsed.error();
   const pb::LedgerCommand& command = *parsed;
   must_know_format(command.format(), kFormat);
-  Transaction transaction{Rows(state_), changes, meta_};
+  take_stamp(command.stamp(), changes);
+  Transaction transaction{Rows(state_), changes, meta_, calendar_};
   pb::LedgerResult result;
   std::map<ChainId, int> writes_for;
   size_t answered = 0;
   for (const Write& write : command.writes()) {
+    const Age age = age_at_arrival(command.stamp(), result.writes_size());
     pb::LedgerResult::Write& answer = *result.add_writes();
     const ChainId id = chain_of(write);
     Status done = ++writes_for[id] > kMostSavedWritesForAChain
                       ? fail(Code::kLimit, "a command has too many writes for chain {}", id)
                   : write.has_claim() ? claim(command, write, transaction)
-                                      : append(write, transaction);
+                                      : append(write, age, transaction);
     if (done && write.has_claim()) done = answer_claim(chain(id), transaction, answered, answer);
     if (!done) answer.set_refusal(done.error().message);
   }
@@ -275,22 +248,16 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
       meta_.set_plain_until(meta_.clock() == 0 ? 0 : meta_.clock() + kTimeToUpgrade);
     meta_.set_plain_through(meta_.incidents());
   }
-  note_sightings(tick, chains_, transaction);
+  if (calendar_.empty()) apply_released_tick(tick, chains_, transaction);
   meta_.set_clock(meta_.clock() + std::clamp<Nanos>(tick.elapsed(), 0, kLongestTick));
-  for (const auto& [id, clock] : tick.clocks()) {
+  // In the order of their ids, since each may take a position.
+  for (const auto& [id, age] : std::map<ChainId, Age>(tick.ages().begin(), tick.ages().end())) {
     const auto chain = chains_.find(id);
     if (chain == chains_.end()) continue;
-    *chain->second.head().mutable_clock() = clock;
-    if (leadership_.ticked_at) leadership_.own_skews.insert(id);
-    chain->second.save(transaction.changes);
+    IncidentWriter incidents(id, chain->second.head(), meta_, transaction.changes, kPageVersion,
+                             transaction.arrival(age));
+    if (incidents.settle_blackouts()) chain->second.save(transaction.changes);
   }
-  for (const ChainId id : tick.unseen()) {
-    const auto chain = chains_.find(id);
-    if (chain == chains_.end()) continue;
-    chain->second.head().mutable_clock()->set_unseen_since(meta_.looked_at());
-    chain->second.save(transaction.changes);
-  }
-  if (tick.wall() != 0) meta_.set_looked_at(tick.wall());
   return tick.retention() > 0 && expire(chains_, tick.retention(), transaction);
 }
 
@@ -320,7 +287,7 @@ Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Tran
   return {};
 }
 
-Status Machine::append(const Write& write, Transaction& transaction) {
+Status Machine::append(const Write& write, Age age, Transaction& transaction) {
   const pb::LedgerCommand::Append& batch = write.append();
   const auto found = chains_.find(batch.chain());
   if (found == chains_.end() || batch.epoch() != found->second.head().epoch()) {
@@ -335,8 +302,8 @@ Status Machine::append(const Write& write, Transaction& transaction) {
   if (!well_formed(batch.page())) return malformed_batch(chain.id());
 
   const std::string checkpoint = batch.checkpoint().empty() ? "" : transaction.checkpoint(chain.id());
-  if (batch.relative()) return take_append(chain, write.serial(), batch, checkpoint, transaction);
-  return take_append(chain, write.serial(), made_relative(batch, chain.head(), checkpoint), checkpoint,
+  if (batch.relative()) return take_append(chain, write.serial(), age, batch, checkpoint, transaction);
+  return take_append(chain, write.serial(), age, made_relative(batch, chain.head(), checkpoint), checkpoint,
                      transaction);
 }
 

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <set>
-
-#include "ledger/clock_watch.h"
+#include "ledger/calendar.h"
 #include "ledger/connection_cache.h"
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
-#include "ledger/period.h"
 #include "ledger/poll.h"
 #include "raft/state_machine.h"
 
@@ -35,30 +32,26 @@ class Machine final : public raft::StateMachine {
 
   // What follows is not replicated, and is forgotten whenever leadership changes.
   struct Leadership {
+    bool begun = false;  // It leads, and has applied all earlier leaders' stamps.
     std::optional<Freshness> freshness;
-    std::optional<Nanos> ticked_at;
-    std::optional<Nanos> wall_offset;  // Fixed at first use, so that its own clock's steps are no tagger's.
-    std::set<ChainId> own_skews;       // The others' saved skews are from an earlier leader's clock.
+    std::optional<pb::SteadyClock> steady;
+    Nanos offset = 0;  // From the ledger's clock to the leader's wall clock.
     bool ticking = false;
   };
   Leadership& leadership() { return leadership_; }
 
   Age age(const ChainList& chain, Nanos now) const;
   Age age(ChainId id, Nanos now) const { return age(chain(id), now); }
-  // The least that it may show, or 0 if unknown. `wall` is what the asker's shows.
-  Nanos taggers_clock(const ChainList& chain, Nanos now, Nanos wall) const;
-  // For a period that begins and ends now.
-  Skew present_skew(const ChainList& chain, Nanos now, Nanos wall) const;
-  template <typename Filter>
-  Skew skew_for(const Filter& filter, const ChainList& chain, Nanos now, Nanos wall) const {
-    return skew_for(filter.durations(), filter.since(), filter.until(), chain, now, wall);
-  }
-  // Whether a step of a moment ago would have been heard of.
-  bool sees_clock(const ChainList& chain, Nanos now) const;
-  // Says that the head needs no news of that clock, so that its skew is good for this leader's too.
-  void adopt_skew(const ChainList& chain, Nanos now);
-  // What the chain's head has yet to be told of that clock.
-  std::optional<pb::TaggersClock> unsaved_clock(const ChainList& chain, Nanos now) const;
+
+  // A leader runs the ledger's clock on from the last stamp, by its own steady clock. So no time is counted
+  // twice, and none between leaders on different machines. `boot` names that clock, or is 0. It calls
+  // keep_time() before any of the next four.
+  void keep_time(Nanos now, Nanos wall, uint64_t boot = 0);
+  Nanos clock_at(Nanos now) const;
+  Nanos wall_at(Nanos now) const;     // 0 if it is unknown.
+  Calendar present_calendar() const;  // With what the next stamp will add.
+  pb::LedgerCommand::Stamp stamp(const pb::LedgerCommand& command, Nanos now) const;
+
   ConnectionCache& connections() const { return connections_; }
   PollSessions& polls() const { return polls_; }
 
@@ -66,17 +59,15 @@ class Machine final : public raft::StateMachine {
   using Write = pb::LedgerCommand::Write;
 
   Status claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction);
-  Status append(const Write& write, Transaction& transaction);
+  Status append(const Write& write, Age age, Transaction& transaction);
   bool tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction);  // Whether more is due to expire.
-  Skew skew_for(const pb::Durations& durations, Nanos since, Nanos until, const ChainList& chain, Nanos now,
-                Nanos wall) const;
-  bool can_compare(const ChainList& chain, Nanos now) const;
-  Nanos reported_clock(const ChainList& chain, Nanos now) const;
+  void take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& changes);
 
   const raft::View& state_;
   const Layout layout_;
   const ChainList unclaimed_;
   pb::LedgerMeta meta_;
+  Calendar calendar_;
   Chains chains_;
   Leadership leadership_;
   mutable ConnectionCache connections_;

@@ -1,113 +1,97 @@
 #pragma once
 
-#include <set>
+#include "ledger/machine.h"
 
-#include "base/restore_stamp.h"
-#include "ledger/protocol.h"
-
-// What the period of a VerdictFilter or an IncidentFilter means for one chain. Its verdicts are dated by its
-// tagger's clock, which may be wrong.
+// What the `since` and `until` of a read stand for.
+//
+// A block happened after its chain was last complete without it, and before its verdict arrived. Both are
+// times on the ledger's own clock. So a period is a range of each list: from the first verdict that arrived
+// in it, to where the list was first complete past its end. No wall clock bears on that.
+//
+// An end that is given as a date is placed by the calendar. Such a period also holds whatever its tagger
+// dated within it, so either clock may be wrong. Verdicts of earlier releases have only those dates.
 namespace cw::ledger {
 
-// A smaller difference may be no more than the time that a query took to arrive.
-inline constexpr Nanos kLeastSkew = kSecond;
+class Period {
+ public:
+  Period() = default;  // All time.
 
-// How far a tagger's clock is ahead of an asker's. Either is 0 if it is unknown.
-inline Nanos skew_of(Nanos clock, Nanos wall) {
-  return clock <= 0 || wall <= 0 || std::abs(clock - wall) < kLeastSkew ? 0 : clock - wall;
-}
+  // `query` is of verdicts or incidents. `now` is on the leader's steady clock.
+  template <typename Query>
+  Period(const Machine& machine, const Query& query, Nanos now) {
+    const auto& filter = query.filter();
+    const pb::Durations& steady = filter.durations();
+    if (filter.has_since()) since_.date = filter.since();
+    if (filter.has_until()) until_.date = filter.until();
+    if (steady.has_since()) since_.ago = bounded(query.now()) - bounded(steady.since());
+    if (steady.has_until()) until_.ago = bounded(query.now()) - bounded(steady.until());
+    if (filter.has_since() || filter.has_until()) place(machine, now);
+  }
 
-// What moves each end of a period from the asker's clock to the tagger's. They differ if that has stepped, or
-// is not known for certain. Then the period is the widest that may have been meant.
-struct Skew {
-  Nanos since = 0;
-  Nanos until = 0;
-  pb::Exempt exempt;
+  bool holds(const pb::Incident& incident, const pb::ChainHead& head) const;
 
-  bool exempts() const { return exempt.has_from_sequence() || exempt.before_sequence() != 0; }
-  bool is_none() const { return since == 0 && until == 0 && !exempts(); }
+  // Whether it may hold that incident, or one of its chain with an earlier position.
+  bool reaches(const pb::Incident& incident, const pb::ChainHead& head) const;
+
+  // Whether it may hold any of the chain's incidents of these types, given as bits or as 0 for all.
+  bool reaches_incidents(const pb::ChainHead& head, uint32_t types) const;
+
+  // Whether retention may have erased verdicts from after its start.
+  bool reaches_expired(const pb::ChainHead& head) const;
+
+  // Whether a restore may have lost some, by the chain's record of that.
+  bool reaches_loss(const pb::ChainHead& head, Age age) const;
+
+  // Whether it is known to begin before the group was last restored.
+  bool reaches_restore(const pb::LedgerMeta& meta) const;
+
+ private:
+  friend class ListPeriod;
+
+  struct End {
+    Nanos date;                // For a duration, by the asker's wall clock.
+    Nanos clock = date;        // On the ledger's.
+    std::optional<Nanos> ago;  // If it is a duration.
+  };
+
+  // What is known of some verdicts.
+  struct Known {
+    bool indexed = false;  // If not, the next two say nothing.
+    bool after_start = false;
+    bool before_end = true;
+    Nanos first_date = kLongAgo;
+    Nanos last_date = kLongAgo;
+  };
+
+  void place(const Machine& machine, Nanos now);
+  bool holds(const Known& known, const pb::ChainHead& head) const;
+
+  // For verdicts of which the last arrived then, if it is indexed, and none is dated after `date`.
+  bool begins_by(std::optional<Nanos> arrived, Nanos date, const pb::ChainHead& head) const;
+
+  End since_{kLongAgo};
+  End until_{kForever};
+  bool precedes_index_ = false;  // It ends before the calendar begins.
+  bool follows_old_ = false;     // It is a duration that begins after the calendar does.
 };
 
-inline Skew skew_of(const pb::VerdictSlice& slice) {
-  return {slice.skew(), slice.skew() + slice.widening(), slice.exempt()};
-}
+// A period's part of one chain's list.
+class ListPeriod {
+ public:
+  ListPeriod(const Period& period, const ChainList& chain, Rows& rows);
 
-inline Skew skew_of(const pb::IncidentList& list, ChainId chain) {
-  const auto in = [&](const auto& map) { return map.contains(chain) ? map.at(chain) : 0; };
-  return {in(list.skews()), in(list.skews()) + in(list.widenings()),
-          list.exempt().contains(chain) ? list.exempt().at(chain) : pb::Exempt()};
-}
+  // Whether it may hold any of the verdicts in [from, end), which are dated from `first` to `last`. It is
+  // exact for one verdict.
+  bool overlaps(uint64_t from, uint64_t end, Nanos first, Nanos last) const;
 
-// What is saved once a stream has read to the end is news, whatever date a stepping clock gave it.
-template <typename Filter>
-Filter for_news(Filter filter) {
-  if (!filter.durations().since()) return filter;
-  filter.clear_since();
-  filter.mutable_durations()->set_since(false);
-  if (!filter.durations().until()) filter.clear_durations();
-  return filter;
-}
+  // Whether it overlaps the very time that a restore has lost.
+  bool overlaps_loss() const;
 
-template <typename Filter>
-void name_retired(const std::set<ChainId>& chains, Filter& filter) {
-  if (filter.has_durations())
-    filter.mutable_durations()->mutable_retired()->Assign(chains.begin(), chains.end());
-}
-
-// The same filter, with its durations counted back on the tagger's clock.
-template <typename Filter>
-Filter on_taggers_clock(Filter filter, const Skew& skew) {
-  if (filter.durations().since()) filter.set_since(filter.since() + skew.since);
-  if (filter.durations().until()) filter.set_until(filter.until() + skew.until);
-  if (skew.exempts()) *filter.mutable_exempt() = skew.exempt;
-  filter.clear_durations();
-  return filter;
-}
-
-// Whether any verdict before that one is exempt from the period's start.
-inline bool exempts_any_before(const pb::Exempt& exempt, uint64_t end) {
-  return exempt.has_from_sequence() && exempt.from_sequence() < end;
-}
-
-// Whether retention may have erased verdicts of the period.
-template <typename Filter>
-bool has_expired(const pb::ChainHead& head, const Filter& filter) {
-  return head.oldest_sequence() > 0 && (!head.has_expired_until() || filter.since() <= head.expired_until() ||
-                                        exempts_any_before(filter.exempt(), head.oldest_sequence()));
-}
-
-// Release 0.3.0 noted a restore only by the numbers that it skipped. The chain's assignment then became the
-// restore's stamp, as did its sequence number and incident position, and has since risen by one with each
-// move.
-inline bool has_unnoted_loss(const pb::ChainHead& head) {
-  return head.skipped() != 0 && head.loss_end() == 0;
-}
-
-// No verdict that a restore has lost had this number or a later one. The list ends at `end`.
-inline uint64_t loss_end_of(const pb::ChainHead& head, uint64_t end) {
-  return has_unnoted_loss(head) ? std::min(head.assignment() + 1, end) : head.loss_end();
-}
-
-// The same for incidents' positions.
-inline uint64_t lost_incident_of(const pb::ChainHead& head) {
-  return has_unnoted_loss(head) ? std::min(head.assignment() + 1, head.last_incident())
-                                : head.lost_incident();
-}
-
-// Whether a restore may have lost some. Until the tagger is heard from, nothing says when the loss ended.
-template <typename Filter>
-bool has_lost(const pb::ChainHead& head, const Filter& filter, Age age) {
-  if (head.loss_open() && is_behind(moment_of(age, 0), 0)) return true;
-  if (exempts_any_before(filter.exempt(), loss_end_of(head, UINT64_MAX))) return true;
-  if (has_unnoted_loss(head))
-    return filter.since() <= time_of_stamp(head.assignment()) + std::max<Nanos>(head.clock().skew(), 0);
-  return std::ranges::any_of(head.lost(), [&](const auto& span) { return filter.since() <= span.last(); });
-}
-
-inline bool overlaps_loss(const pb::ChainHead& head, const pb::VerdictFilter& filter) {
-  return std::ranges::any_of(head.lost(), [&](const auto& span) {
-    return filter.since() <= span.last() && (!filter.has_until() || span.first() <= filter.until());
-  });
-}
+ private:
+  const Period& period_;
+  const pb::ChainHead& head_;
+  uint64_t from_ = 0;
+  uint64_t to_ = UINT64_MAX;
+};
 
 }  // namespace cw::ledger

@@ -23,9 +23,7 @@ bool is_late(Age age) { return age == kUnknownAge || age > kLateAge; }
 
 class AnswerWriter {
  public:
-  AnswerWriter(const Machine& machine, Nanos now, Nanos wall) : machine_(machine), wall_(wall) {
-    answer_.set_now(now);
-  }
+  AnswerWriter(const Machine& machine, Nanos now) : machine_(machine) { answer_.set_now(now); }
 
   Status add(ChainId id, Watch& watch) {
     const ChainList& chain = machine_.chain(id);
@@ -56,21 +54,19 @@ class AnswerWriter {
     read.set_chain(id);
     read.set_from(from);
     read.set_limit(news);
-    read.set_wall(wall_);
     auto slice = read_verdicts(machine_, read, answer_.now());
     if (!slice) return slice.error();
     bytes_ += slice->page().size();
     slice->clear_oldest_sequence();
     slice->clear_next_sequence();
     slice->clear_age();
-    slice->clear_clock();
+    slice->clear_wall();
     if (std::cmp_equal(slice->to() - slice->from(), slice->sequences_size())) slice->clear_sequences();
     *answer_.add_slices() = std::move(*slice);
     return {};
   }
 
   const Machine& machine_;
-  const Nanos wall_;
   pb::PollAnswer answer_;
   ChainId last_id_ = 0;
   uint64_t sent_ = 0;
@@ -102,7 +98,7 @@ Result<pb::PollAnswer> PollSessions::answer(const Machine& machine, const pb::Po
   for (const ChainId id : query.dropped()) chains->erase(id);
   for (int i = 0; i < query.chains_size(); ++i) (*chains)[query.chains(i)] = {query.from(i), kUnsaid};
 
-  AnswerWriter writer(machine, now, query.wall());
+  AnswerWriter writer(machine, now);
   for (auto at = chains->lower_bound(query.first_chain()); at != chains->end(); ++at) {
     if (query.end_chain() != 0 && at->first >= query.end_chain()) break;
     if (Status added = writer.add(at->first, at->second); !added) return added.error();

@@ -10,7 +10,7 @@ namespace cw::ledger {
 
 // The newest version of commands, and of stored rows. Those of earlier formats are also good ones of these.
 inline constexpr uint32_t kFormat = 2;
-inline constexpr uint32_t kRowFormat = 3;
+inline constexpr uint32_t kRowFormat = 4;
 
 // Served by the leader of each verdict group, to a raft::GroupClient.
 inline constexpr Method kWrite = 40;          // LedgerCommand -> LedgerResult
@@ -29,6 +29,13 @@ inline constexpr uint32_t kMaxReadIncidents = 1'000;
 // and the rest is for the word to reach the reader.
 inline constexpr Nanos kBehindAfter = 1970 * kMillisecond;
 
+// A block has no verdict until it has ended, which takes 1.5 s at most. The rest is for its way through the
+// chain.
+inline constexpr Nanos kBlockUnderWay = 2 * kSecond;
+
+// So that a sum of a few cannot overflow.
+inline Nanos bounded(Nanos time) { return std::clamp(time, kLongAgo / 2, kForever / 2); }
+
 inline bool is_behind(Nanos complete_at, Nanos now) { return complete_at < now - kBehindAfter; }
 
 // How long ago a chain's verdicts were complete, in the form that messages hold.
@@ -44,6 +51,10 @@ inline Age age_of(Nanos complete_at, Nanos now) {
 inline Nanos moment_of(Age age, Nanos now) {
   return age == kUnknownAge ? kLongAgo : now - age * kMillisecond;
 }
+
+// An age as it is stored, rounded up. It takes one byte while a chain is on time.
+inline constexpr Nanos kLagUnit = 100 * kMillisecond;
+inline uint32_t lag_of(Nanos age) { return static_cast<uint32_t>((age + kLagUnit - 1) / kLagUnit); }
 
 inline std::string pack(const Connection& connection) {
   std::string bytes;

@@ -5,6 +5,7 @@
 #include "ledger/incidents.h"
 #include "ledger/period.h"
 #include "ledger/reads.h"
+#include "ledger/restore.h"
 #include "ledger/tenancy.h"
 
 namespace cw::ledger {
@@ -48,19 +49,35 @@ uint64_t horizon_of(const Machine& machine, const pb::IncidentQuery& query, Rows
   return horizon;
 }
 
+// An incident must be of both.
+struct Periods {
+  Period asked;
+  Period news;
+};
+
+Periods periods_of(const Machine& machine, const pb::IncidentQuery& query, Nanos now) {
+  pb::IncidentQuery news;
+  *news.mutable_filter() = query.news();
+  news.set_now(query.now());
+  return {{machine, query, now}, {machine, news, now}};
+}
+
 // Visits several chains' incidents in the order of their positions, or the reverse, and reads no row that it
 // can do without.
 class Merge {
  public:
-  Merge(const pb::IncidentQuery& query, Rows& rows, pb::IncidentList& list)
-      : query_(query), rows_(rows), list_(list), unread_(Later{query.newest()}) {}
+  Merge(const Machine& machine, const pb::IncidentQuery& query, const Periods& periods, Rows& rows,
+        pb::IncidentList& list)
+      : machine_(machine),
+        query_(query),
+        periods_(periods),
+        rows_(rows),
+        list_(list),
+        unread_(Later{query.newest()}) {}
 
   void add(ChainId chain, uint64_t first, uint64_t last) {
     if (first <= last) unread_.push({chain, first, last});
   }
-
-  void set_filter(ChainId chain, const pb::IncidentFilter& filter) { skewed_[chain] = filter; }
-  void set_news(ChainId chain, pb::IncidentFilter news) { news_[chain] = std::move(news); }
 
   // Returns the first position that it did not deal with, if it stopped short.
   std::optional<uint64_t> run() {
@@ -99,13 +116,10 @@ class Merge {
   bool take(uint64_t position, std::string_view row) {
     pb::Incident incident;
     rows_.expect(incident.ParseFromArray(row.data(), static_cast<int>(row.size())), "incident");
-    const auto skewed = skewed_.find(incident.chain());
-    const pb::IncidentFilter& filter = skewed == skewed_.end() ? query_.filter() : skewed->second;
-    if (query_.newest() && incident.has_chain_latest() && incident.chain_latest() < filter.since() &&
-        !is_exempt(filter, position))
-      return false;
-    const auto news = news_.find(incident.chain());
-    const bool wanted = matches(filter, incident) && (news == news_.end() || matches(news->second, incident));
+    const pb::ChainHead& head = machine_.chain(incident.chain()).head();
+    if (query_.newest() && !periods_.asked.reaches(incident, head)) return false;
+    const bool wanted = matches(query_.filter(), incident) && periods_.asked.holds(incident, head) &&
+                        periods_.news.holds(incident, head);
     const bool full = list_.incidents_size() >= static_cast<int>(std::min(query_.limit(), kMaxReadIncidents));
     if (bytes_ >= kMaxBytes || (wanted ? full : ++passed_over_ > kMaxRowsPassedOver)) {
       stopped_at_ = position;
@@ -116,39 +130,28 @@ class Merge {
     return !stopped_at_;
   }
 
+  const Machine& machine_;
   const pb::IncidentQuery& query_;
+  const Periods& periods_;
   Rows& rows_;
   pb::IncidentList& list_;
   std::priority_queue<Span, std::vector<Span>, Later> unread_;
-  std::map<ChainId, pb::IncidentFilter> skewed_;  // For the chains whose clock is not the asker's.
-  std::map<ChainId, pb::IncidentFilter> news_;
   size_t passed_over_ = 0;
   size_t bytes_ = 0;
   std::optional<uint64_t> stopped_at_;
 };
 
-bool may_match(const pb::IncidentFilter& filter, const pb::ChainHead& head) {
-  return !head.has_latest() || latest_of(head.latest(), filter.types()) >= filter.since() ||
-         is_exempt(filter, head.last_incident());
-}
-
-pb::IncidentFilter news_of(const ChainList& chain, const Machine& machine, const pb::IncidentQuery& query,
-                           Nanos now) {
-  pb::IncidentFilter news;
-  news.set_since(bounded(query.news_since()));
-  news.mutable_durations()->set_since(true);
-  return on_taggers_clock(news, machine.skew_for(news, chain, now, query.wall()));
-}
-
 }  // namespace
 
-IncidentSearch::IncidentSearch(pb::IncidentQuery query) : query_(std::move(query)) {
+IncidentSearch::IncidentSearch(pb::IncidentQuery query, Nanos asked_at)
+    : query_(std::move(query)), asked_at_(asked_at) {
   if (left() <= kSeeksPerStep) bounds_.assign(left(), no_bound());
 }
 
 // If a read fails here, so does every later one, and so the answer.
 void IncidentSearch::step(const Machine& machine) {
   Rows rows(machine.state());
+  const Period period(machine, query_, asked_at_);
   const uint64_t end = machine.meta().incidents();
   for (int seeks = 0; left() > 0 && seeks < kSeeksPerStep;) {
     const ChainId id = query_.chains(static_cast<int>(bounds_.size()));
@@ -158,7 +161,7 @@ void IncidentSearch::step(const Machine& machine) {
       if (!query_.newest()) bound = end + 1;
       continue;
     }
-    if (!query_.filter().has_durations() && !may_match(query_.filter(), head)) continue;
+    if (!period.reaches_incidents(head, query_.filter().types())) continue;
     if (!query_.newest()) {
       ++seeks;
       bound = find_position(rows, id, query_.after() + 1, end, false).value_or(end + 1);
@@ -178,7 +181,10 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
   if (query.after() > meta.incidents()) return fail(Code::kInvalid, "the cursor is past the last incident");
   pb::IncidentList list;
   Rows rows(machine.state());
-  Merge merge(query, rows, list);
+  const Periods periods = periods_of(machine, query, asked_at_);
+  const Period& period = periods.asked;
+  list.set_reaches_restore(period.reaches_restore(meta));
+  Merge merge(machine, query, periods, rows, list);
   const uint64_t horizon = horizon_of(machine, query, rows);
   uint64_t newest = query.after();
   for (auto bound = bounds_.begin(); const ChainId id : query.chains()) {
@@ -187,23 +193,13 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     const Age age = machine.age(chain, now);
     list.add_ages(age);
     list.add_next_sequences(chain.next_sequence());
-    const Skew skew = machine.skew_for(query.filter(), chain, now, query.wall());
-    std::optional<pb::IncidentFilter> skewed;
-    if (!skew.is_none()) {
-      (*list.mutable_skews())[id] = skew.since;
-      if (skew.until != skew.since) (*list.mutable_widenings())[id] = skew.until - skew.since;
-      if (skew.exempts()) (*list.mutable_exempt())[id] = skew.exempt;
-      merge.set_filter(id, skewed.emplace(on_taggers_clock(query.filter(), skew)));
-    }
-    const pb::IncidentFilter& filter = skewed ? *skewed : query.filter();
-    if (head.expired_incident() > query.after() && has_expired(head, filter)) list.set_expired(true);
-    if (has_lost(head, filter, age) && query.after() < lost_incident_of(head)) list.set_lost(true);
+    if (head.expired_incident() > query.after() && period.reaches_expired(head)) list.set_expired(true);
+    if (period.reaches_loss(head, age) && query.after() < lost_incident_of(head)) list.set_lost(true);
     if (head.last_incident() > horizon) list.set_held_back(true);
     const uint64_t last = std::min(head.last_incident(), horizon);
     newest = std::max(newest, last);
     const uint64_t wanted = query.has_through() ? std::min(last, query.through()) : last;
-    if (wanted > query.after() && may_match(filter, head)) {
-      if (query.has_news_since()) merge.set_news(id, news_of(chain, machine, query, now));
+    if (wanted > query.after() && period.reaches_incidents(head, query.filter().types())) {
       query.newest() ? merge.add(id, query.after() + 1, std::min(wanted, *bound))
                      : merge.add(id, std::max(query.after() + 1, *bound), wanted);
     }
@@ -218,7 +214,7 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
 }
 
 Result<pb::IncidentList> read_incidents(const Machine& machine, const pb::IncidentQuery& query, Nanos now) {
-  IncidentSearch search(query);
+  IncidentSearch search(query, now);
   while (search.left() > 0) search.step(machine);
   return search.answer(machine, now);
 }

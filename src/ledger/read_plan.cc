@@ -15,9 +15,11 @@ constexpr size_t kMaxFlows = 32;
 
 }  // namespace
 
-ReadPlan::ReadPlan(const ChainList& chain, const pb::VerdictQuery& query, Rows& rows)
+ReadPlan::ReadPlan(const ChainList& chain, const pb::VerdictQuery& query, const ListPeriod& period,
+                   Rows& rows)
     : chain_(chain),
       filter_(query.filter()),
+      period_(period),
       backward_(query.backward()),
       rows_(rows),
       from_(std::max(query.from(), chain.head().oldest_sequence())),
@@ -117,7 +119,9 @@ void ReadPlan::find_findings_of(const Connection& connection) {
 }
 
 bool ReadPlan::may_match(const Zone& page) const {
-  if (page.holds == 0 || !may_match_outcome_and_time(filter_, page)) return false;
+  if (page.holds == 0 || !matches_outcome(filter_, page.holds) ||
+      !period_.overlaps(page.first, page.end, page.earliest, page.latest))
+    return false;
   switch (filter_.scope_case()) {
     case pb::VerdictFilter::SCOPE_NOT_SET:
       return true;
@@ -132,7 +136,8 @@ bool ReadPlan::may_match(const Zone& page) const {
 }
 
 bool ReadPlan::selects(const Verdict& verdict, uint64_t sequence) const {
-  if (sequence < from_ || sequence >= to_ || !matches_outcome_and_time(filter_, verdict, sequence))
+  if (sequence < from_ || sequence >= to_ || !matches_outcome(filter_, bit_of(verdict.outcome)) ||
+      !period_.overlaps(sequence, sequence + 1, verdict.first_time, verdict.last_time))
     return false;
   if (filter_.has_findings_of()) return findings_.contains(sequence);
   if (!filter_.has_flows_of()) return in_scope(filter_, verdict);

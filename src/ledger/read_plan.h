@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "ledger/chain_list.h"
+#include "ledger/period.h"
 
 namespace cw::ledger {
 
@@ -10,7 +10,7 @@ namespace cw::ledger {
 // of rows, and narrows the range to the part that those cover.
 class ReadPlan {
  public:
-  ReadPlan(const ChainList& chain, const pb::VerdictQuery& query, Rows& rows);
+  ReadPlan(const ChainList& chain, const pb::VerdictQuery& query, const ListPeriod& period, Rows& rows);
 
   uint64_t from() const { return from_; }
   uint64_t to() const { return to_; }
@@ -35,6 +35,7 @@ class ReadPlan {
 
   const ChainList& chain_;
   const pb::VerdictFilter& filter_;
+  const ListPeriod& period_;
   const bool backward_;
   Rows& rows_;
   uint64_t from_;

@@ -1,9 +1,8 @@
-#include "ledger/clock_watch.h"
-#include "ledger/dating.h"
 #include "ledger/filter.h"
 #include "ledger/period.h"
 #include "ledger/read_plan.h"
 #include "ledger/reads.h"
+#include "ledger/restore.h"
 
 namespace cw::ledger {
 namespace {
@@ -20,12 +19,13 @@ bool lacks_connection(const Verdict& verdict) {
 // Walks the pages that a plan points to, until it has enough matches or has done its share of work.
 class Walk {
  public:
-  Walk(const ChainList& chain, const pb::VerdictQuery& query, Rows& rows, ConnectionCache& connections)
+  Walk(const ChainList& chain, const pb::VerdictQuery& query, const ListPeriod& period, Rows& rows,
+       ConnectionCache& connections)
       : chain_(chain),
         query_(query),
         rows_(rows),
         connections_(connections),
-        plan_(chain, query, rows),
+        plan_(chain, query, period, rows),
         limit_(std::min(query.limit(), kMaxReadVerdicts)) {}
 
   pb::VerdictSlice run() {
@@ -142,68 +142,32 @@ class Walk {
   pb::VerdictSlice slice_;
 };
 
-// Whether a step of the tagger's clock within the period may have dated some of its verdicts outside it,
-// among those that the read passed over before its first match.
-bool skips_misdated(const pb::VerdictQuery& query, const pb::VerdictSlice& slice,
-                    const pb::TaggersClock& clock, const pb::Dating& dating, const pb::LedgerMeta& meta) {
-  const auto& found = slice.sequences();
-  const uint64_t from = query.backward() && !found.empty() ? *found.rbegin() + 1 : slice.from();
-  const uint64_t to = !query.backward() && !found.empty() ? *found.begin() : slice.to();
-  if (from >= to) return false;
-  const Nanos since = query.filter().since();
-  const Nanos until = query.filter().has_until() ? query.filter().until() : kForever;
-  const auto borders_them = [&](const pb::Dating::SetBack& set_back) {
-    return lies_within(set_back, meta, since, until) && set_back.first_sequence() <= to &&
-           from <= set_back.last_sequence();
-  };
-  if (std::ranges::any_of(dating.set_backs(), borders_them)) return true;
-
-  // A step leaves no set-back in a list that is older than where it lands. So no match precedes it.
-  const auto leaves_period = [&](const pb::TaggersClock::Step& step) {
-    const Nanos left = bounded(step.noticed()) - bounded(step.by());
-    return step.by() <= -kLeastStep && bounded(step.noticed()) - kMostLateness < since && since < left &&
-           left <= until && !is_set_back_over(dating, meta, left);
-  };
-  return (!query.backward() || found.empty()) && from == slice.oldest_sequence() &&
-         std::ranges::any_of(clock.steps(), leaves_period);
-}
-
 }  // namespace
 
-Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& asked, Nanos now) {
-  const ChainList& chain = machine.chain(asked.chain());
-  const Skew skew = machine.skew_for(asked.filter(), chain, now, asked.wall());
-  pb::VerdictQuery query = asked;
-  if (query.filter().has_durations()) *query.mutable_filter() = on_taggers_clock(query.filter(), skew);
+Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& query, Nanos now) {
+  const ChainList& chain = machine.chain(query.chain());
   // After a restore, a good cursor is past the end until a verifier has claimed the chain.
   if (query.from() > chain.next_sequence() && machine.age(chain, now) != kUnknownAge) {
     return fail(Code::kInvalid, "the cursor is past the end of the chain's verdicts");
   }
   Rows rows(machine.state());
-  pb::VerdictSlice slice = Walk(chain, query, rows, machine.connections()).run();
+  const Period period(machine, query, now);
+  const ListPeriod part(period, chain, rows);
+  pb::VerdictSlice slice = Walk(chain, query, part, rows, machine.connections()).run();
   if (!rows.status()) return rows.status().error();
   slice.set_chain(query.chain());
   slice.set_oldest_sequence(chain.head().oldest_sequence());
   slice.set_next_sequence(chain.next_sequence());
   slice.set_age(machine.age(chain, now));
-  slice.set_skew(skew.since);
-  slice.set_widening(skew.until - skew.since);
-  if (skew.exempts()) *slice.mutable_exempt() = skew.exempt;
-  slice.set_clock(machine.taggers_clock(chain, now, asked.wall()));
+  slice.set_wall(machine.wall_at(now));
   const pb::ChainHead& head = chain.head();
   slice.set_expired(query.from() < slice.from() && slice.from() == head.oldest_sequence() &&
-                    has_expired(head, query.filter()));
+                    period.reaches_expired(head));
   slice.set_lost(slice.from() < loss_end_of(head, chain.next_sequence()) &&
-                 has_lost(head, query.filter(), slice.age()));
-  const pb::VerdictFilter& period = query.filter();
-  slice.set_lost_within(overlaps_loss(head, period));
-  const pb::TaggersClock seen = machine.unsaved_clock(chain, now).value_or(head.clock());
-  const auto is_unsure = [&](Nanos time) {
-    return is_stepped_over(seen, time) || is_set_back_over(head.dating(), machine.meta(), time);
-  };
-  slice.set_stepped((period.has_since() && is_unsure(period.since())) ||
-                    (period.has_until() && is_unsure(period.until())) ||
-                    skips_misdated(query, slice, seen, head.dating(), machine.meta()));
+                 period.reaches_loss(head, slice.age()));
+  slice.set_lost_within(part.overlaps_loss());
+  slice.set_reaches_restore(period.reaches_restore(machine.meta()));
+  if (query.filter().has_since()) slice.set_first_lead(head.first_lead());
   return slice;
 }
 

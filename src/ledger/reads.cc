@@ -2,7 +2,6 @@
 
 #include "ledger/coverage.h"
 #include "ledger/incidents.h"
-#include "ledger/period.h"
 
 namespace cw::ledger {
 
@@ -17,9 +16,9 @@ Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::Summary
     pb::SummaryList::Summary& summary = *list.add_chains();
     summary.set_verdicts(chain.next_sequence() - chain.head().skipped());
     *summary.mutable_total() = chain.head().total();
-    const Skew skew = machine.present_skew(chain, now, query.wall());
-    if (skew.until - skew.since < kLeastSkew) summary.set_skew(skew.since);
-    *summary.mutable_recent() = recent_coverage(chain.head(), query.wall() + skew.since);
+    if (chain.head().has_indexed_from()) summary.set_idle(machine.clock_at(now) - chain.head().grew_at());
+    const Nanos date = summary.has_idle() ? bounded(chain.head().last_time()) + summary.idle() : query.wall();
+    *summary.mutable_recent() = recent_coverage(chain.head(), date);
     *summary.mutable_latest() = latest_incidents(chain.head());
     summary.set_last_time(chain.head().last_time());
     summary.set_age(machine.age(id, now));

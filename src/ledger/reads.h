@@ -16,7 +16,9 @@ Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::Summary
 // feed.
 class IncidentSearch {
  public:
-  explicit IncidentSearch(pb::IncidentQuery query);
+  IncidentSearch(pb::IncidentQuery query, Nanos asked_at);
+
+  Nanos asked_at() const { return asked_at_; }
 
   // The chains that it has yet to look into. Call step() until there are none.
   int left() const { return query_.chains_size() - static_cast<int>(bounds_.size()); }
@@ -28,6 +30,7 @@ class IncidentSearch {
   uint64_t no_bound() const { return query_.newest() ? UINT64_MAX : 0; }
 
   pb::IncidentQuery query_;
+  Nanos asked_at_;
   std::vector<uint64_t>
       bounds_;  // For each chain: the read meets none of its incidents before this position.
 };

@@ -1,11 +1,25 @@
 #include "ledger/restore.h"
 
 #include "base/restore_stamp.h"
-#include "ledger/clock_watch.h"
 #include "ledger/patch.h"
 
 namespace cw::ledger {
 namespace {
+
+constexpr int kMostLostSpans = 16;
+
+// Keeps the list short by joining its oldest.
+void add_span(const Verdict& record, uint64_t sequence, pb::ChainHead& head) {
+  auto& spans = *head.mutable_lost();
+  pb::DateSpan& added = *spans.Add();
+  added.set_first(record.first_time);
+  added.set_last(record.last_time);
+  added.set_record(sequence);
+  if (spans.size() <= kMostLostSpans) return;
+  spans[1].set_first(std::min(spans[0].first(), spans[1].first()));
+  spans[1].set_last(std::max(spans[0].last(), spans[1].last()));
+  spans.erase(spans.begin());
+}
 
 void leap(pb::LedgerMeta& meta, uint64_t stamp) {
   meta.set_commands(std::max(meta.commands(), stamp));
@@ -34,16 +48,17 @@ void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction) {
                        .open_ended = true};
   PageContext context = unpack_context(head.context());
   const std::string page = encode_page(std::vector{record}, context);
-  chain.append({head.serial(), page, make_patch(head.mark(), head.mark())}, transaction);
+  chain.append({head.serial(), page, make_patch(head.mark(), head.mark()), transaction.arrival(kUnknownAge)},
+               transaction);
 }
 
-void note_lost_span(const Verdict& verdict, pb::ChainHead& head) {
+void note_lost_span(const Verdict& verdict, uint64_t sequence, pb::ChainHead& head) {
   if (verdict.reason == Reason::kVerdictsLost) {
-    add_span(verdict.first_time, verdict.last_time, *head.mutable_lost());
+    add_span(verdict, sequence, head);
     return head.set_loss_open(true);
   }
   if (!head.loss_open()) return;
-  pb::TaggersClock::Span& span = *head.mutable_lost()->rbegin();
+  pb::DateSpan& span = *head.mutable_lost()->rbegin();
   span.set_first(std::min(span.first(), verdict.first_time));
   span.set_last(std::max(span.last(), verdict.last_time));
   head.set_loss_open(!closes_log(verdict) && (verdict.packets == 0 || verdict.flow == kStrayFlow));
@@ -66,6 +81,8 @@ std::string restore_command(uint64_t stamp) {
 void disown_chains(Chains& chains, uint64_t stamp, Transaction& transaction) {
   leap(transaction.meta, stamp);
   transaction.meta.set_restored(stamp);
+  if (!transaction.calendar.empty()) transaction.meta.set_restored_at(transaction.meta.clock());
+  transaction.meta.clear_steady();  // The lost time passes at once.
   for (auto& [id, chain] : chains) {
     chain.head().set_epoch(std::max(chain.head().epoch() + 1, stamp));
     chain.head().clear_owner();

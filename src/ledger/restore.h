@@ -11,9 +11,27 @@ bool follows_restore(const pb::ChainHead& head, uint64_t assignment);
 // Skips the chain's numbers up to `stamp`, and there appends the record of the span whose verdicts are lost.
 void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
 
-// For each verdict of a chain. That record ends by the ledger's clock, but periods are read on the tagger's.
-// So the span reaches on to the first block, or end of a log, that follows it.
-void note_lost_span(const Verdict& verdict, pb::ChainHead& head);
+// For each verdict of a chain. That record is dated by the restore, but the lost verdicts were by the tagger.
+// So their dates reach on to that of the first block, or end of a log, that follows it.
+void note_lost_span(const Verdict& verdict, uint64_t sequence, pb::ChainHead& head);
+
+// Release 0.3.0 noted a restore only by the numbers that it skipped. The chain's assignment then became the
+// restore's stamp, as did its sequence number and incident position, and has since risen by one with each
+// move.
+inline bool has_unnoted_loss(const pb::ChainHead& head) {
+  return head.skipped() != 0 && head.loss_end() == 0;
+}
+
+// No verdict that a restore has lost had this number or a later one. The list ends at `end`.
+inline uint64_t loss_end_of(const pb::ChainHead& head, uint64_t end) {
+  return has_unnoted_loss(head) ? std::min(head.assignment() + 1, end) : head.loss_end();
+}
+
+// The same for incidents' positions.
+inline uint64_t lost_incident_of(const pb::ChainHead& head) {
+  return has_unnoted_loss(head) ? std::min(head.assignment() + 1, head.last_incident())
+                                : head.lost_incident();
+}
 
 // The greatest stamp that this row of a group's state shows, or 0.
 uint64_t stamp_in(std::string_view key, const std::string& value);

@@ -8,6 +8,7 @@ namespace cw::ledger {
 
 enum class Table : char {
   kMeta = 'm',
+  kCalendar = 'd',
   kHead = 'h',
   kStep = 's',
   kCheckpoint = 'k',
@@ -15,6 +16,7 @@ enum class Table : char {
   kPageZones = 'z',
   kWindow = 'w',
   kWindowAge = 'a',
+  kTimes = 't',
   kPresence = 'b',
   kFlow = 'f',
   kConnectionFlow = 'c',

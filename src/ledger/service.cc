@@ -1,6 +1,7 @@
 #include "ledger/service.h"
 
 #include "ledger/command.h"
+#include "ledger/incident_writer.h"
 #include "ledger/reads.h"
 #include "ledger/tenancy.h"
 
@@ -10,31 +11,18 @@ namespace {
 constexpr Nanos kTickEvery = kLongestTick / 2;
 constexpr Nanos kExpiryPause = 10 * kMillisecond;  // Between ticks, while more is due to expire.
 constexpr Nanos kLongestSearch = 5 * kSecond;      // By then its asker has given up.
-constexpr int kClocksPerTick = 2'000;
+constexpr int kAgesPerTick = 2'000;
 
 Error no_verdicts(raft::GroupId group) {
   return fail(Code::kUnavailable, "no verdicts of group {} are here", group);
 }
 
-Nanos fix_wall_offset(Machine::Leadership& leadership, const Runtime& runtime) {
-  if (!leadership.wall_offset) leadership.wall_offset = runtime.wall() - runtime.now();
-  return *leadership.wall_offset;
-}
-
-void add_clocks(Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
+void add_ages(const Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) {
   for (const auto& [id, chain] : machine.chains()) {
-    if (auto news = machine.unsaved_clock(chain, now)) {
-      (*tick.mutable_clocks())[id] = std::move(*news);
-    } else {
-      machine.adopt_skew(chain, now);
-      const pb::ChainHead& head = chain.head();
-      if (machine.meta().looked_at() != 0 && head.has_clock() && head.clock().unseen_since() == 0 &&
-          !machine.sees_clock(chain, now))
-        tick.add_unseen(id);
-    }
-    if (tick.clocks_size() + tick.unseen_size() == kClocksPerTick) return;
+    const Age age = withholds_blackout(chain.head()) ? machine.age(chain, now) : kUnknownAge;
+    if (age != kUnknownAge) (*tick.mutable_ages())[id] = age;
+    if (tick.ages_size() == kAgesPerTick) return;
   }
-  tick.set_wall(now + *machine.leadership().wall_offset);
 }
 
 bool needs_confirming(const google::protobuf::MessageLite& /*query*/) { return true; }
@@ -48,8 +36,7 @@ void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, c
     if (Status allowed = hide_foreign(query, foreign_in(group)); !allowed) return reply(allowed.error());
     const bool confirm = needs_confirming(query);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
-      Machine* found = machine(group);
-      if (found != nullptr) fix_wall_offset(found->leadership(), runtime_);
+      Machine* found = machine_on_time(group);
       reply(found == nullptr ? no_verdicts(group) : read(*found, query, runtime_.now()));
     };
     if (!confirm) return answer();
@@ -76,7 +63,7 @@ void Service::take_a_turn() {
     reads_.pop_front();
   }
   std::erase_if(searches_, [this](const auto& entry) {
-    const bool late = runtime_.now() - entry.second.asked_at > kLongestSearch;
+    const bool late = runtime_.now() - entry.second.state.asked_at() > kLongestSearch;
     if (late) entry.second.reply(fail(Code::kUnavailable, "the ledger is busy with shorter searches"));
     return late;
   });
@@ -84,20 +71,21 @@ void Service::take_a_turn() {
 }
 
 void Service::go_on(Search search) {
-  Machine* found = host_.leads(search.group) ? machine(search.group) : nullptr;
+  Machine* found = host_.leads(search.group) ? machine_on_time(search.group) : nullptr;
   if (found == nullptr) return search.reply(no_verdicts(search.group));
-  fix_wall_offset(found->leadership(), runtime_);
   search.state.step(*found);
   const int left = search.state.left();
   if (left == 0) return search.reply(search.state.answer(*found, runtime_.now()));
   searches_.emplace(left, std::move(search));
 }
 
-Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of)
+Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of,
+                 uint64_t boot)
     : runtime_(runtime),
       host_(host),
       retention_(std::move(retention)),
       tenant_of_(std::move(tenant_of)),
+      boot_(boot),
       admission_(runtime, std::bind_front(&raft::Host::propose, &host)),
       pressure_(runtime) {
   host_.serve(kWrite, [this](raft::GroupId group, std::string command, Runtime::Reply reply) {
@@ -114,7 +102,7 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
   raft::serve<pb::IncidentQuery, pb::IncidentList>(
       host_, kReadIncidents, [this](raft::GroupId group, pb::IncidentQuery query, auto reply) {
         if (Status allowed = hide_foreign(query, foreign_in(group)); !allowed) return reply(allowed.error());
-        Search search{group, IncidentSearch(std::move(query)), runtime_.now(), std::move(reply)};
+        Search search{group, IncidentSearch(std::move(query), runtime_.now()), std::move(reply)};
         host_.read(group, [this, search = std::move(search)](const Status& current) mutable {
           if (!current) return search.reply(current.error());
           queue_read([this, search = std::move(search)]() mutable { go_on(std::move(search)); });
@@ -124,6 +112,12 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
 }
 
 Machine* Service::machine(raft::GroupId group) const { return dynamic_cast<Machine*>(host_.machine(group)); }
+
+Machine* Service::machine_on_time(raft::GroupId group) {
+  Machine* found = machine(group);
+  if (found != nullptr && found->leadership().begun) found->keep_time(runtime_.now(), runtime_.wall(), boot_);
+  return found;
+}
 
 IsForeign Service::foreign_in(raft::GroupId group) const {
   return [this, held = machine(group)](ChainId id) {
@@ -142,18 +136,28 @@ std::optional<Nanos> Service::finding_age(raft::GroupId group, Kind kind) const 
 // Only what every replica can apply may enter the log.
 void Service::write(raft::GroupId group, std::string command, Runtime::Reply reply) {
   if (machine(group) == nullptr) return reply(no_verdicts(group));
+  if (!machine(group)->leadership().begun) {
+    return host_.read(group,
+                      [this, group, command = std::move(command), reply](const Status& current) mutable {
+                        current ? write(group, std::move(command), reply) : reply(current.error());
+                      });
+  }
   const auto parsed = parse_command(command);
   if (!parsed) return reply(parsed.error());
-  if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick() || parsed->restored() != 0) {
+  if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick() || parsed->has_stamp() ||
+      parsed->restored() != 0) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
+  pb::LedgerCommand stamped;  // Protobuf merges messages that are joined.
+  *stamped.mutable_stamp() = machine_on_time(group)->stamp(*parsed, runtime_.now());
+  stamped.AppendToString(&command);
   Admission::Proposal proposal{group, std::move(command), std::move(reply)};
   if (!parsed->bulk() || parsed->writes().empty()) return admission_.add(std::move(proposal));
   admission_.add_bulk(tenant_of_(paying_chain(*parsed)), std::move(proposal));
 }
 
 Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::FreshnessReport& report) {
-  Machine* found = machine(group);
+  Machine* found = machine_on_time(group);
   if (found == nullptr) return no_verdicts(group);
   std::optional<Freshness>& freshness = found->leadership().freshness;
   if (!freshness) freshness.emplace(runtime_.random() | 1);
@@ -161,7 +165,6 @@ Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::F
   const auto epoch_of = [&](ChainId chain) { return found->chain(chain).head().epoch(); };
   for (const ChainId chain : freshness->displaced(report.owner(), epoch_of, runtime_.now()))
     reply.add_displaced(chain);
-  reply.set_wall(reply.now() + fix_wall_offset(found->leadership(), runtime_));
   reply.set_least_gap_ms(pressure_.report_gap() / kMillisecond);
   return reply;
 }
@@ -171,9 +174,8 @@ void Service::keep_ticking() {
   runtime_.after(kTickEvery, [this] { keep_ticking(); });
 }
 
-// A leader counts only time that passed while it led, so no time is counted twice.
 void Service::tick(raft::GroupId group, bool routine) {
-  if (machine(group) == nullptr || !host_.leads(group)) return;
+  if (machine(group) == nullptr || !machine(group)->leadership().begun) return;
   Machine::Leadership& leadership = machine(group)->leadership();
   if (std::exchange(leadership.ticking, true)) return;
   const Nanos now = runtime_.now();
@@ -182,12 +184,10 @@ void Service::tick(raft::GroupId group, bool routine) {
 
   pb::LedgerCommand command;
   command.set_format(kFormat);
-  command.mutable_tick()->set_elapsed(now - leadership.ticked_at.value_or(now));
   command.mutable_tick()->set_retention(retention_());
   command.mutable_tick()->set_seals_cursors(true);
-  fix_wall_offset(leadership, runtime_);
-  if (routine) add_clocks(*machine(group), now, *command.mutable_tick());
-  leadership.ticked_at = now;
+  *command.mutable_stamp() = machine_on_time(group)->stamp(command, now);
+  if (routine) add_ages(*machine(group), now, *command.mutable_tick());
   host_.propose(group, command.SerializeAsString(), [this, group](const Result<std::string>& bytes) {
     if (machine(group) != nullptr) machine(group)->leadership().ticking = false;
     const auto result = bytes ? parse_message<pb::LedgerResult>(*bytes) : bytes.error();

@@ -19,7 +19,9 @@ class Service {
   using TenantOf = std::function<std::string(ChainId)>;  // Empty if the chain is unknown.
 
   // `retention` gives the operator's setting. It must give 0, which expires nothing, when it is unsure.
-  Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of);
+  // `boot` names the runtime's steady clock, or is 0.
+  Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of,
+          uint64_t boot = 0);
 
   // How long ago, on its clock, a group saved its last finding of a kind. Only its leader's word is current.
   std::optional<Nanos> finding_age(raft::GroupId group, Kind kind) const;
@@ -28,7 +30,6 @@ class Service {
   struct Search {
     raft::GroupId group = 0;
     IncidentSearch state;
-    Nanos asked_at = 0;
     std::function<void(Result<pb::IncidentList>)> reply;
   };
 
@@ -36,6 +37,7 @@ class Service {
   void serve_read(Method method, Result<Answer> (*read)(const Machine&, const Query&, Nanos));
 
   Machine* machine(raft::GroupId group) const;
+  Machine* machine_on_time(raft::GroupId group);    // Its clock runs, if this host leads it.
   IsForeign foreign_in(raft::GroupId group) const;  // For use at once.
   void write(raft::GroupId group, std::string command, Runtime::Reply reply);
   void queue_read(Runtime::Task read);
@@ -49,6 +51,7 @@ class Service {
   raft::Host& host_;
   std::function<Nanos()> retention_;
   TenantOf tenant_of_;
+  uint64_t boot_;
   Admission admission_;
   Pressure pressure_;
   std::deque<Runtime::Task> reads_;      // Confirmed, and waiting for their turn on the thread.

@@ -59,16 +59,6 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
           });
 }
 
-void Sink::watch_clock(ChainId chain, const WallOffset& offset) {
-  if (const auto held = chains_.find(chain); held != chains_.end())
-    groups_.at(held->second.group).reporter.watch_clock(chain, offset);
-}
-
-void Sink::watch_boot(ChainId chain, const WallOffset& booted) {
-  if (const auto held = chains_.find(chain); held != chains_.end())
-    groups_.at(held->second.group).reporter.watch_boot(chain, booted);
-}
-
 void Sink::append(VerdictBatch batch, std::function<void(Status)> done) {
   const auto chain = chains_.find(batch.chain);
   if (chain == chains_.end() || chain->second.answer) {
@@ -210,7 +200,7 @@ void Sink::report(uint32_t id) {
   group.report_due = false;
   group.reported_at = runtime_.now();
   group.reporting = !group.reporter.empty();
-  raft::call<pb::FreshnessReply>(client_, id, kReport, group.reporter.report(runtime_.now(), runtime_.wall()),
+  raft::call<pb::FreshnessReply>(client_, id, kReport, group.reporter.report(runtime_.now()),
                                  [this, id, &group](const auto& reply) {
                                    group.report_out = false;
                                    group.report_due |= reply && group.reporter.take(*reply, runtime_.now());

@@ -32,8 +32,6 @@ class Sink final : public VerdictSink {
 
   // A ledger node refuses a batch that is past the limits of write_check.h, some 20,000 clean verdicts.
   void append(VerdictBatch batch, std::function<void(Status)> done) override;
-  void watch_clock(ChainId chain, const WallOffset& offset) override;
-  void watch_boot(ChainId chain, const WallOffset& booted) override;
   void release(ChainId chain) override;
 
   Stats stats() const;

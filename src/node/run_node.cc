@@ -23,6 +23,11 @@
 namespace cw::node {
 namespace {
 
+uint64_t name_of_boot() {
+  const auto id = io::read_file("/proc/sys/kernel/random/boot_id");
+  return id ? std::hash<std::string>()(*id) : 0;
+}
+
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
 // A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
 constexpr int kSideThreadNiceness = 5;
@@ -120,11 +125,13 @@ class Process {
     if (Status serving = serve_renewals(*runtime_, data_, node_.name); !serving) return serving;
     const uint64_t incarnation = runtime_->identity().incarnation();
     if (Status opened = keep(store_, open_store(data_, node_.name, incarnation)); !opened) return opened;
-    service_ =
-        std::make_unique<LedgerNode>(*runtime_, *store_, std::move(membership), [this](const Error& why) {
+    service_ = std::make_unique<LedgerNode>(
+        *runtime_, *store_, std::move(membership),
+        [this](const Error& why) {
           outcome_ = why;
           loop_.stop();
-        });
+        },
+        raft::Limits(), name_of_boot());
     auto& ledger = static_cast<LedgerNode&>(*service_);
     take_write_offs(*runtime_, ledger.host(), data_.write_offs(node_.name));
     take_token_resets(*runtime_, ledger.client(), data_.token_reset(node_.name));

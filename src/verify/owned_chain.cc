@@ -116,11 +116,6 @@ void OwnedChain::claim() {
 }
 
 void OwnedChain::take_saved(const SavedChain& saved) {
-  host_.sink.watch_clock(settings_.id(), [this] { return feeds_.link(0).wall_offset(); });
-  host_.sink.watch_boot(settings_.id(), [this] {
-    const std::optional<Nanos> offset = feeds_.link(0).wall_offset();
-    return offset ? std::optional(*offset + feeds_.link(0).placed_clock().offset) : std::nullopt;
-  });
   const auto refused = [this](const Error& error) {
     spdlog::info("chain {} was taken over: {}", settings_.id(), error.message);
     claim_again_at_ = host_.runtime.now() + kClaimRetry;

@@ -27,14 +27,12 @@ TEST_F(Reports, SayNothingOfChainsThatTheirOwnerHasNotClaimed) {
     report.mutable_roster()->add_epochs(chain + 1);
     report.add_late_chains(chain);
     report.add_late_ages(chain + 2);
-    (*report.mutable_skews())[chain] = kSecond;
   }
   ASSERT_TRUE(send("edge", 5));
   EXPECT_THAT(report.roster().chains(), ElementsAre(kChain));
   EXPECT_THAT(report.roster().epochs(), ElementsAre(kChain + 1));
   EXPECT_THAT(report.late_chains(), ElementsAre(kChain));
   EXPECT_THAT(report.late_ages(), ElementsAre(kChain + 2));
-  EXPECT_EQ(report.skews_size(), 1);
 }
 
 TEST_F(Reports, OfOneServerComeFromFewOwners) {

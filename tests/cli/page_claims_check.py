@@ -325,8 +325,8 @@ class Claims(Browser):
         self.see("#detail dl")
         self.assertRegex(self.texts("#detail .advice")[0], "^Blocked by policy")
 
-    def test_a_period_is_counted_on_the_taggers_clock(self) -> None:
-        self.chains[0] |= {"clock_skew_ms": -7200_000, "latest": {"tampering": ago(7260)}}
+    def test_a_period_holds_what_a_slow_tagger_dated(self) -> None:
+        self.chains[0] |= {"last_time": ago(7201), "idle_ms": 1000, "latest": {"tampering": ago(7260)}}
         self.incidents = [incident(1, first_time=ago(7260), last_time=ago(7260))]
         self.see("#answer h2", "was harmed")
         self.press("#chains a")
@@ -349,7 +349,7 @@ class Claims(Browser):
         self.incidents = []
         self.see("#answer .good h2", "No tampering")
 
-    def test_Open_N1127_an_incident_leaves_the_view_while_answers_are_behind(self) -> None:
+    def test_an_incident_leaves_the_view_while_answers_are_behind(self) -> None:
         self.incidents = [incident(1)]
         self.visit("chain=web")
         self.see("#answer h2", "1 packet altered")
@@ -358,8 +358,7 @@ class Claims(Browser):
         self.chains[0]["last_time"] = ago(-86400)
         self.incidents = []
         time.sleep(15)
-        with self.assertRaises(AssertionError):  # Expected to fail.
-            self.assertNotIn("1 packet altered", self.all_shown())
+        self.assertNotIn("1 packet altered", self.all_shown())
 
     def test_the_overview_ranks_a_chain_by_what_the_gateway_puts_in_the_period(self) -> None:
         self.see("#answer .good h2", "No tampering")

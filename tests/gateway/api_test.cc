@@ -50,7 +50,9 @@ TEST_F(Api, Filters) {
   EXPECT_THAT(sequences("last=2&before=1.4"), ElementsAre(2, 3));
   EXPECT_THAT(sequences("last=0"), ElementsAre());
   EXPECT_THAT(sequences("since=" + format_time(kStart + 3 * kSecond)), ElementsAre(6, 7));
-  EXPECT_THAT(sequences("until=" + format_time(kStart)), ElementsAre(0, 1));
+  EXPECT_THAT(sequences(fmt::format("since={0}&until={0}", format_time(kStart + 2900 * kMillisecond))),
+              ElementsAre(4, 5));
+  EXPECT_THAT(sequences("until=" + format_time(kStart - kSecond)), ElementsAre());
   EXPECT_THAT(sequences("ip=192.0.2.2"), ElementsAre(1, 3, 5, 7));
   EXPECT_THAT(sequences("port=1000"), ElementsAre(4));
   EXPECT_THAT(sequences("dest_ip=192.0.2.2"), ElementsAre());

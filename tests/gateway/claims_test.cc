@@ -34,18 +34,19 @@ class Claims : public testing::Test, public Cluster {
     return verdict;
   }
 
-  void set_taggers_clock(Nanos skew) {
-    const Nanos offset = wall() + skew - verifier().now();
-    sink().watch_clock(kWeb, [offset] { return offset; });
-    world.run_for(kSecond);
-  }
-
-  std::vector<std::string> shortfalls(const std::string& query) {
+  tenant::ExportSummary exported(const std::string& query) {
     const auto answer = send("/v1/chains/web/export?" + query);
     EXPECT_TRUE(world.run_until([&] { return answer->ended; }, 10 * kSecond));
     std::istringstream in(answer->text);
     const auto next = [&](std::string& line) { return static_cast<bool>(std::getline(in, line)); };
-    return tenant::check_export(next, std::nullopt)->shortfalls();
+    return *tenant::check_export(next, std::nullopt);
+  }
+
+  std::vector<std::string> shortfalls(const std::string& query) { return exported(query).shortfalls(); }
+
+  void save_a_minute_ago(const std::vector<Verdict>& verdicts) {
+    save(kWeb, verdicts);
+    world.run_for(60 * kSecond);
   }
 
   void expire_all() {
@@ -68,8 +69,8 @@ TEST_F(Claims, AnExportIsNotWholeWhileABlockOfItsPeriodMayBeOpen) {
   EXPECT_THAT(shortfalls(period), IsEmpty());
 }
 
-TEST_F(Claims, AnExportIsWholeOnlyAsFarAsTheTaggersClockHasGot) {
-  set_taggers_clock(-40 * kSecond);
+TEST_F(Claims, AnExportIsWholeOnlyAsFarAsTheLedgersClockHasGot) {
+  gateway(0).step_wall(40 * kSecond);
   EXPECT_THAT(shortfalls("until=" + format_time(wall() - 10 * kSecond)), SizeIs(1));
   EXPECT_THAT(shortfalls("until=" + format_time(wall() - 50 * kSecond)), IsEmpty());
   EXPECT_THAT(shortfalls("until=10s"), IsEmpty());
@@ -93,14 +94,14 @@ TEST_F(Claims, ExpiryIsToldOfEveryPeriodThatItTouchesAndOfNoOther) {
   EXPECT_EQ(get("/v1/chains/web/flows")->body["expired"], true);
 }
 
-TEST_F(Claims, ADurationCountsBackOnTheTaggersClock) {
+TEST_F(Claims, ADurationCountsBackOnTheLedgersClock) {
   constexpr Nanos kSkew = -300 * kSecond;
-  set_taggers_clock(kSkew);
-  save(kWeb, {at(wall() + kSkew - 90 * kSecond, tampered(2, 0)), at(wall() + kSkew, tampered(3, 0))});
+  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  world.run_for(90 * kSecond);
+  save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
   EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(1));
   EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(1));
   EXPECT_THAT(get("/v1/incidents?until=1m&last=5")->body["incidents"], SizeIs(1));
-  EXPECT_NEAR(get("/v1/chains")->body["chains"][0]["clock_skew_ms"].get<double>(), -300'000, 200);
 
   const auto verdicts = send("/v1/chains/web/verdicts?since=1m&follow=true");
   const auto incidents = send("/v1/incidents?since=1m&follow=true");
@@ -151,7 +152,7 @@ TEST_F(Claims, ReadsFailWhileNoGroupAnswers) {
 }
 
 TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
-  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0)), at(wall() - 50 * kSecond, tampered(3, 0))});
+  save_a_minute_ago({at(wall(), tampered(2, 0)), at(wall(), tampered(3, 0))});
   cut_ledgers_off(true);
   const auto none = send("/v1/incidents?follow=true&last=0");
   const auto one = send("/v1/incidents?follow=true&last=1");
@@ -168,7 +169,7 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
 }
 
 TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
-  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  save_a_minute_ago({at(wall(), tampered(2, 0))});
   cut_ledgers_off(true);
   const auto stream = send("/v1/incidents?follow=true&last=1");
   world.run_for(4 * kSecond);
@@ -176,11 +177,12 @@ TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
   save(kWeb, {at(wall() - 50 * kSecond, tampered(5, 0))});  // An older one that is saved late hides none.
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
-  EXPECT_THAT(column(stream->lines_with("id"), "id"), testing::UnorderedElementsAre("1.1", "1.2", "1.3"));
+  EXPECT_THAT(column(stream->lines_with("id"), "id"),
+              testing::UnorderedElementsAre("1.0", "1.1", "1.2", "1.3"));
 }
 
 TEST_F(Claims, AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
-  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  save_a_minute_ago({at(wall(), tampered(2, 0))});
   world.network().filter = [](const sim::Packet& packet) {
     return packet.from == "gateway:0" ? 1200 * kMillisecond : 0;
   };
@@ -193,7 +195,7 @@ TEST_F(Claims, AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
 }
 
 TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
-  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+  save_a_minute_ago({at(wall(), tampered(2, 0))});
   std::vector<Verdict> news(2'500);
   for (uint64_t i = 0; i < news.size(); ++i) news[i] = at(wall(), tampered(3, 2 * i));
   save(kWeb, news);
@@ -207,49 +209,49 @@ TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
   EXPECT_EQ(get("/v1/incidents?waited=20s")->status, 400);
 }
 
-TEST_F(Claims, ACursorFromAnOutageGivesNewsAndNoHistory) {
-  save(kWeb, {at(wall() - 60 * kSecond, tampered(2, 0))});
+TEST_F(Claims, AReaderFromAnOutageHasNoCursorAndGetsNewsElsewhere) {
+  save_a_minute_ago({at(wall(), tampered(2, 0))});
+  gateway(0).step_wall(600 * kSecond);
   cut_ledgers_off(true);
   const auto first = send("/v1/incidents?follow=true&last=0");
   world.run_for(8 * kSecond);
-  const std::string cursor = first->lines_with("status").back()["status"]["cursor"];
+  EXPECT_FALSE(first->lines_with("status").back()["status"].contains("cursor"));
   first->ended = true;
-  save(kWeb, {at(wall(), tampered(3, 0))});
+  save(kWeb, {tampered(3, 0)});
   world.run_for(8 * kSecond);
-  cut_ledgers_off(false);
-  const auto second = send("/v1/incidents?follow=true&cursor=" + cursor, "acme", 1);
+  const auto second = send("/v1/incidents?follow=true&last=0&waited=16s", "acme", 1);
   world.run_for(3 * kSecond);
-  EXPECT_THAT(column(get("/v1/incidents?cursor=" + cursor)->body["incidents"], "id"), ElementsAre("1.1"));
-  save(kWeb,
-       {at(wall() - 60 * kSecond, tampered(4, 0))});  // Once it has caught up, all that is saved is news.
+  save(kWeb, {tampered(4, 0)});
   world.run_for(3 * kSecond);
   EXPECT_THAT(column(second->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
+  EXPECT_TRUE(second->lines_with("status").back()["status"].contains("cursor"));
 }
 
-TEST_F(Claims, ACursorFromAnOutageGivesNewsThatAnUnseenClockDated) {
+TEST_F(Claims, AnEarlierReleasesCursorFromAnOutageSkipsNothing) {
+  save(kWeb, {tampered(2, 0)});
+  EXPECT_THAT(get("/v1/incidents?cursor=0_1-t1900000000000")->body["incidents"], SizeIs(1));
+}
+
+TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsThatAnUnseenClockDated) {
   save(kWeb, {at(wall(), tampered(2, 0))});
   world.run_for(20 * kSecond);
   cut_ledgers_off(true);
   const auto stream = send("/v1/incidents?follow=true&last=0");
   world.run_for(8 * kSecond);
-  const std::string cursor = stream->lines_with("status").back()["status"]["cursor"];
   save(kWeb, {at(wall() - 3600 * kSecond, tampered(3, 0))});
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.1"));
-  EXPECT_THAT(column(get("/v1/incidents?cursor=" + cursor)->body["incidents"], "id"), ElementsAre("1.1"));
 }
 
 TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsFromBeforeAStepForward) {
   constexpr Nanos kSkew = -3600 * kSecond;
-  set_taggers_clock(kSkew);
   save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
   world.run_for(20 * kSecond);
   cut_ledgers_off(true);
   const auto stream = send("/v1/incidents?follow=true&last=0");
   world.run_for(8 * kSecond);
   save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
-  set_taggers_clock(0);
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.1"));
@@ -257,7 +259,7 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsFromBeforeAStepForward) {
 
 TEST_F(Claims, ARestoresLossIsToldOnAFastTaggersClock) {
   constexpr Nanos kSkew = 300 * kSecond;
-  set_taggers_clock(kSkew);
+  world.run_for(700 * kSecond);
   const Nanos restored = wall() / kSecond * kSecond;
   const auto gap = [](Reason reason, Nanos first, Nanos last) {
     return Verdict{.log = kLog, .first_time = first, .last_time = last, .reason = reason, .open_ended = true};
@@ -314,6 +316,7 @@ TEST_F(Claims, AChangeOfSettingsIsFoundByItsOwnTimeAndId) {
   change.set_time(kStart + 999);
   update.set_revision(change.revision());
   directory.apply(update);
+  world.run_for(6 * kSecond);
   save(kWeb, {tampered(2, 5)});
   for (const std::string& query : {"until=" + format_time(change.time()), std::string("id=1.settings.100")})
     EXPECT_THAT(column(get("/v1/incidents?" + query)->body["incidents"], "id"),
@@ -406,32 +409,10 @@ TEST_F(Claims, ACursorDoesNotCountOtherTenantsIncidents) {
   EXPECT_EQ(get("/v1/incidents?cursor=" + edited)->status, 400);
 }
 
-TEST_F(Claims, AnExportTellsOfAStepOfTheClockOverItsEnd) {
-  set_taggers_clock(0);
-  world.run_for(30 * kSecond);
-  const Nanos start = wall();
-  const auto period = [&](int since, int until) {
-    return fmt::format("since={}&until={}", format_time(start + since * kSecond),
-                       format_time(start + until * kSecond));
-  };
-  set_taggers_clock(86'400 * kSecond);
-  EXPECT_THAT(shortfalls(period(-25, 20)), ElementsAre(HasSubstr("clock stepped")));
-  world.run_for(40 * kSecond);
-  set_taggers_clock(0);
-  world.run_for(40 * kSecond);
-  leader(1)->restart();
-  world.run_for(10 * kSecond);
-  EXPECT_THAT(shortfalls(period(-25, 20)), ElementsAre(HasSubstr("clock stepped")));
-  EXPECT_THAT(shortfalls(period(20, 60)), ElementsAre(HasSubstr("clock stepped")));
-  for (const auto& [since, until] : {std::pair(-25, -20), {-25, 60}, {55, 60}})
-    EXPECT_THAT(shortfalls(period(since, until)), IsEmpty()) << since << " " << until;
-}
-
 class WrongSpell : public Claims, public testing::WithParamInterface<std::tuple<int, bool, bool>> {};
 
-TEST_P(WrongSpell, AnExportAroundItHoldsItsVerdictsOrSaysSo) {
+TEST_P(WrongSpell, AnExportAroundItHoldsItsVerdictsAndIsWhole) {
   const auto [skew, earlier, later] = GetParam();
-  set_taggers_clock(0);
   world.run_for(30 * kSecond);
   const Nanos start = wall();
   const auto around = [&](int seconds) {
@@ -439,23 +420,22 @@ TEST_P(WrongSpell, AnExportAroundItHoldsItsVerdictsOrSaysSo) {
                        format_time(start + seconds * kSecond));
   };
   if (earlier) save(kWeb, {at(wall(), clean(2, 0))});
-  set_taggers_clock(skew * kSecond);
   world.run_for(10 * kSecond);
   save(kWeb, {at(wall() + skew * kSecond, tampered(3, 0, Kind::kModify))});
-  set_taggers_clock(0);
   world.run_for(20 * kSecond);
   if (later) save(kWeb, {at(wall(), clean(4, 0))});
   world.run_for(400 * kSecond);
-  EXPECT_THAT(shortfalls(around(100)), SizeIs(earlier && later ? 0 : 1));
-  EXPECT_THAT(shortfalls(around(400)), IsEmpty());
+  for (const int seconds : {12, 100, 400}) {
+    EXPECT_EQ(exported(around(seconds)).tampered, 1);
+    EXPECT_THAT(shortfalls(around(seconds)), IsEmpty());
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Claims, WrongSpell,
                          testing::Combine(testing::Values(-300, 300), testing::Bool(), testing::Bool()));
 
-TEST_F(Claims, ADurationStaysOnTheTaggersClockOnceTheChainHasNoVerifier) {
+TEST_F(Claims, ADurationFindsMisdatedVerdictsOnceTheChainHasNoVerifier) {
   constexpr Nanos kSkew = -300 * kSecond;
-  set_taggers_clock(kSkew);
   world.run_for(6 * kSecond);
   save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
   sink().release(kWeb);
@@ -482,7 +462,6 @@ TEST_F(Claims, NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier) {
       for (const bool early : {false, true}) {
         SCOPED_TRACE(fmt::format("{} {} {}", who, error, early));
         claim(kWeb);
-        set_taggers_clock(0);
         const Nanos began = wall();
         if (early) step(who, error);
         elect();
@@ -502,10 +481,8 @@ TEST_F(Claims, NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier) {
   }
 }
 
-TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerLeavesItsSkewAsItWas) {
+TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerHidesNothing) {
   constexpr Nanos kSkew = -3600 * kSecond;
-  sink().watch_boot(kWeb, [booted = wall() + kSkew] { return booted; });
-  set_taggers_clock(kSkew);
   world.run_for(70 * kSecond);
   save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
   verifier().restart();
@@ -513,12 +490,10 @@ TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerLeavesItsSkewAsItWas) {
   world.run_for(10 * kSecond);
   EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(1));
   EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(1));
-  EXPECT_NEAR(get("/v1/chains")->body["chains"][0].value("clock_skew_ms", 0.0), -3'600'000, 200);
 }
 
 // No tick sees the wrong clock, as in an outage. Only the dates of the list show it.
 TEST_F(Claims, ADurationFindsWhatAnUnseenClockDated) {
-  set_taggers_clock(0);
   save(kWeb, {at(wall(), tampered(2, 0))});
   save(kWeb, {at(wall() - 3600 * kSecond, tampered(3, 0))});
   save(kWeb, {at(wall(), tampered(4, 0))});
@@ -529,16 +504,13 @@ TEST_F(Claims, ADurationFindsWhatAnUnseenClockDated) {
 
 TEST_F(Claims, APeriodHoldsWhatCameBeforeAStepBack) {
   constexpr Nanos kSkew = 3600 * kSecond;
-  set_taggers_clock(kSkew);
   save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
-  set_taggers_clock(0);
   world.run_for(30 * kSecond);
   ASSERT_THAT(get("/v1/chains/web/verdicts?since=5m")->body["verdicts"], SizeIs(1));
   EXPECT_THAT(get("/v1/chains/web/verdicts?since=5m&until=5s")->body["verdicts"], SizeIs(1));
 }
 
 TEST_F(Claims, TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier) {
-  set_taggers_clock(0);
   save(kWeb, {at(wall(), tampered(2, 0))});
   sink().release(kWeb);
   gateway(0).step_wall(3600 * kSecond);
@@ -551,11 +523,9 @@ TEST_F(Claims, TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier) {
 
 TEST_F(Claims, ADurationReachesBackAcrossAStep) {
   constexpr Nanos kSkew = -600 * kSecond;
-  set_taggers_clock(kSkew);
   save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
   world.run_for(100 * kSecond);
   save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
-  set_taggers_clock(0);
   for (const size_t count : {1, 1, 1, 0}) {
     EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(count));
     EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(count));
@@ -565,39 +535,30 @@ TEST_F(Claims, ADurationReachesBackAcrossAStep) {
 
 // The first block ends before a step forward, and the second after a step back that is not yet reported.
 TEST_F(Claims, AStreamWithADurationSkipsNothingAtAStep) {
-  set_taggers_clock(0);
-  save(kWeb, {at(wall() - 90 * kSecond, tampered(2, 0))});
+  save(kWeb, {at(wall(), tampered(2, 0))});
+  world.run_for(90 * kSecond);
   const auto verdicts = send("/v1/chains/web/verdicts?since=1m&follow=true");
   const auto incidents = send("/v1/incidents?since=1m&follow=true");
   world.run_for(10 * kSecond);
   const Nanos before = wall();
-  set_taggers_clock(600 * kSecond);
   save(kWeb, {at(before, tampered(3, 0)), at(before - 600 * kSecond, tampered(4, 0, Kind::kModify))});
   world.run_for(2 * kSecond);
   EXPECT_THAT(column(verdicts->lines_with("sequence"), "sequence"), ElementsAre(1, 2));
   EXPECT_THAT(incidents->lines_with("id"), SizeIs(2));
 }
 
-// With no word of the tagger, with no leader, and with a leader that hears nothing and is then replaced.
-TEST_F(Claims, AStepInAnOutageMayHaveBeenAtAnyTimeOfIt) {
-  for (const std::string_view outage : {"tagger", "ledgers", "both"}) {
-    SCOPED_TRACE(outage);
-    set_taggers_clock(0);
-    world.run_for(400 * kSecond);
-    const Nanos start = wall();
-    const auto until = [&](int seconds) {
-      return shortfalls("until=" + format_time(start + seconds * kSecond));
-    };
-    if (outage != "ledgers") complete_at[kWeb] = [last = verifier().now()](Nanos) { return last; };
-    if (outage == "both") world.run_for(40 * kSecond);
-    world.network().filter = [&](const sim::Packet&) { return outage == "tagger" ? 0 : kForever; };
-    world.run_for(40 * kSecond);
-    set_taggers_clock(300 * kSecond);
-    complete_at.clear();
-    world.network().filter = [](const sim::Packet&) { return 0; };
+TEST_F(Claims, ADateFindsItsVerdictsIfEitherTheTaggersClockOrTheLedgersWasRight) {
+  uint64_t flow = 2;
+  for (const auto& [tagger, ledgers] : {std::pair(3600, 0), {-3600, 0}, {0, 3600}, {0, -3600}}) {
+    for (int i = 0; i < kReplicas; ++i) replica(i).step_wall(ledgers * kSecond);
     world.run_for(20 * kSecond);
-    EXPECT_THAT(until(5), ElementsAre(HasSubstr("clock stepped")));
-    EXPECT_THAT(until(-20), IsEmpty());
+    const std::string period =
+        fmt::format("since={}&until={}", format_time(wall() - kSecond), format_time(wall() + kSecond));
+    save(kWeb, {at(wall() + tagger * kSecond, tampered(flow++, 0))});
+    world.run_for(20 * kSecond);
+    for (int i = 0; i < kReplicas; ++i) replica(i).step_wall(-ledgers * kSecond);
+    EXPECT_EQ(exported(period).tampered, 1) << tagger << " " << ledgers;
+    EXPECT_THAT(get("/v1/incidents?" + period)->body["incidents"], SizeIs(1));
   }
 }
 
@@ -626,8 +587,10 @@ TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
 // A late stream gives the last one from over 2 s before it was asked, and all since. It gives no older one.
 TEST_F(Claims, ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyOneOldOne) {
   uint64_t flow = 2;
-  for (const Nanos age : {60 * kSecond, 3 * kSecond, 0 * kSecond})
-    save(kVoice, {at(wall() - age, tampered(flow++, 0, Kind::kModify))});
+  for (const Nanos pause : {57 * kSecond, 3 * kSecond, 0 * kSecond}) {
+    save(kVoice, {at(wall(), tampered(flow++, 0, Kind::kModify))});
+    world.run_for(pause);
+  }
   save(kWeb, {tampered(2, 2, Kind::kModify)});
   std::vector<Verdict> verdicts;
   for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(tampered(2, block));

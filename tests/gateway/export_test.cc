@@ -31,7 +31,8 @@ Lines lines_of(const std::string& text) {
   return lines;
 }
 
-// Five verdicts, one a second. The third is tampered, and the fourth is dated long before the rest.
+// Five verdicts, one a second by a fast tagger. The third is tampered, and the fourth is dated long before
+// the rest.
 class Exports : public testing::Test, public Cluster {
  protected:
   Exports() {
@@ -44,7 +45,7 @@ class Exports : public testing::Test, public Cluster {
     save(kWeb, verdicts);
   }
 
-  static Nanos time_of(uint64_t block) { return static_cast<Nanos>(1000 + block) * kSecond; }
+  static Nanos time_of(uint64_t block) { return kStart + static_cast<Nanos>(1000 + block) * kSecond; }
 
   std::shared_ptr<Exchange> ask(const std::string& query = "", const std::string& token = "acme") {
     auto answer = send("/v1/chains/web/export?" + query, token);

@@ -1,9 +1,8 @@
 // Holds reads by a duration to when each block really was, through steps of the tagger's clock and outages.
 
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
+#include "base/text.h"
 #include "tests/gateway/fixture.h"
 
 namespace cw::node::test {
@@ -18,14 +17,10 @@ class History : public Cluster {
  public:
   explicit History(uint64_t seed = 1) : Cluster(seed) {
     claim(kWeb);
-    tell_clock();
     world.run_for(6 * kSecond);
   }
 
-  void step_clock(Nanos error) {
-    error_ = error;
-    if (!down_) tell_clock();
-  }
+  void step_clock(Nanos error) { error_ = error; }
 
   void add_block() {
     Verdict& verdict = backlog_.emplace_back(tampered(kFirstOwnFlow + times_.size(), 0, Kind::kModify));
@@ -40,7 +35,6 @@ class History : public Cluster {
 
   void end_outage() {
     down_ = false;
-    tell_clock();
     // In one append, the incidents of over 32 flows would be joined.
     for (const Verdict& verdict : std::exchange(backlog_, {})) save(kWeb, {verdict});
     complete_at.clear();
@@ -59,9 +53,12 @@ class History : public Cluster {
 
   // The same, by each kind of read.
   std::vector<std::vector<Json>> read(int since, int until) {
+    const auto date = [&](int ago) { return format_time(wall() - ago * kSecond); };
     std::vector<std::vector<Json>> reads;
-    for (const char* page : {"limit", "last"}) {
-      const std::string query = fmt::format("?since={}s&until={}s&{}=1000", since, until, page);
+    for (const std::string& query : {fmt::format("?since={}s&until={}s&limit=1000", since, until),
+                                     fmt::format("?since={}s&until={}s&last=1000", since, until),
+                                     fmt::format("?since={}&until={}&limit=1000", date(since), date(until)),
+                                     fmt::format("?since={}&until={}s&last=1000", date(since), until)}) {
       reads.push_back(column(get("/v1/chains/web/verdicts" + query)->body["verdicts"], "sequence"));
       reads.emplace_back();
       for (const Json& id : column(get("/v1/incidents" + query + "&chain=web")->body["incidents"], "id"))
@@ -86,10 +83,6 @@ class History : public Cluster {
 
  private:
   Nanos wall() { return gateway(0).wall(); }
-
-  void tell_clock() {
-    sink().watch_clock(kWeb, [offset = wall() + error_ - verifier().now()] { return offset; });
-  }
 
   Nanos error_ = 0;
   bool down_ = false;
@@ -117,14 +110,15 @@ TEST_P(Periods, HoldEveryBlockOfTheirTimeWhateverTheClockDid) {
   }
 }
 
-TEST_P(Periods, HoldNoOtherWhileTheClocksAreRight) {
+TEST_P(Periods, HoldNoOtherWhileTheChainIsOnTime) {
   std::mt19937_64 random(GetParam());
   History history(GetParam());
-  for (int round = 0; round < 6; ++round) {
-    history.wander(random, [] {});
+  for (int round = 0; round < 90; ++round) {
+    history.world.run_for(static_cast<Nanos>(500 + random() % 6000) * kMillisecond);
+    history.add_block();
     const int until = static_cast<int>(random() % 30);
     const int since = until + static_cast<int>(random() % 60);
-    const std::vector<Json> allowed = history.between(since + 1, until - 1);
+    const std::vector<Json> allowed = history.between(since + 2, until - 5);
     for (const auto& found : history.read(since, until)) ASSERT_THAT(found, IsSubsetOf(allowed));
   }
 }
@@ -161,17 +155,33 @@ TEST(Period, IsExactAgainOnceTheWrongClockIsOutsideIt) {
   EXPECT_THAT(history.read(45, 15), testing::Each(testing::ElementsAre(7, 8, 9)));
 }
 
-// The date lies within the outage, as that of a block which was saved late would.
-TEST(Period, Open_N850_HoldsALoneBlockThatWasDatedBackByLessThanTheOutage) {
+TEST(Period, HoldsABacklogIfItTouchesTheOutageAndOnlyThen) {
   History history;
+  history.world.run_for(60 * kSecond);
   history.begin_outage();
   history.world.run_for(400 * kSecond);
   history.step_clock(-300 * kSecond);
   history.add_block();
   history.step_clock(0);
   history.end_outage();
-  const size_t found = history.read(60, 0).front().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "found");
+  EXPECT_THAT(history.read(60, 0), testing::Each(SizeIs(1)));
+  EXPECT_THAT(history.read(390, 380), testing::Each(SizeIs(1)));
+  EXPECT_THAT(history.read(450, 410), testing::Each(SizeIs(0)));
+  history.world.run_for(70 * kSecond);
+  EXPECT_THAT(history.read(60, 0), testing::Each(SizeIs(0)));
+}
+
+TEST(Period, ReachesAcrossTheTimeThatTheLedgerWasDown) {
+  History history;
+  history.world.run_for(60 * kSecond);
+  history.add_block();
+  for (int i = 0; i < Cluster::kReplicas; ++i) history.replica(i).kill();
+  history.world.run_for(1000 * kSecond);
+  for (int i = 0; i < Cluster::kReplicas; ++i) history.replica(i).start();
+  history.world.run_for(30 * kSecond);
+  history.add_block();
+  EXPECT_THAT(history.read(1040, 1020), testing::Each(testing::ElementsAre(0)));
+  EXPECT_THAT(history.read(10, 0), testing::Each(testing::ElementsAre(1)));
 }
 
 }  // namespace

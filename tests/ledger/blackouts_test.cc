@@ -12,8 +12,22 @@ using Span = std::pair<Nanos, Nanos>;  // In milliseconds from kStart.
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class Blackouts : public testing::Test, public Ledger {
+// Each runs on this release's commands, and on those that an earlier one logged.
+class Blackouts : public testing::TestWithParam<bool>, public Ledger {
  protected:
+  static bool is_stamped() { return GetParam(); }
+
+  // They arrive as the last one closes.
+  void append(const std::vector<Verdict>& verdicts) {
+    pass_time(verdicts.back().last_time - kStart);
+    Ledger::append(verdicts);
+  }
+
+  void pass_time(Nanos to) {
+    now_ = std::max(now_, to);
+    if (is_stamped()) set_time(now_, kStart + now_);
+  }
+
   Verdict passed(Nanos first, Nanos last, uint64_t flow = 2) {
     Verdict verdict = clean(flow, next_block_[flow]++);
     verdict.first_time = kStart + first * kMillisecond;
@@ -36,8 +50,14 @@ class Blackouts : public testing::Test, public Ledger {
   void look(Nanos at, bool current = true) {
     pb::LedgerCommand command;
     command.set_format(kFormat);
-    command.mutable_tick()->set_wall(kStart + at * kMillisecond);
-    (*command.mutable_tick()->mutable_clocks())[kChain].set_unseen_since(current ? 0 : kStart);
+    pass_time(at * kMillisecond);
+    pb::LedgerCommand::Tick& tick = *command.mutable_tick();
+    if (is_stamped()) {
+      (*tick.mutable_ages())[kChain] = current ? kBehindAfter / kMillisecond : kUnknownAge;
+    } else {
+      tick.set_wall(kStart + now_);
+      (*tick.mutable_clocks())[kChain].set_unseen(!current);
+    }
     apply(command);
   }
 
@@ -56,16 +76,19 @@ class Blackouts : public testing::Test, public Ledger {
   }
 
   std::map<uint64_t, uint64_t> next_block_;
+  Nanos now_ = 0;
 };
 
-TEST_F(Blackouts, APacketThatPassedCountsThoughItIsListedLate) {
+INSTANTIATE_TEST_SUITE_P(Stamped, Blackouts, testing::Bool());
+
+TEST_P(Blackouts, APacketThatPassedCountsThoughItIsListedLate) {
   append({passed(0, 0)});
   block(0, 3300);
   append({passed(1800, 1800)});
   EXPECT_THAT(told(), IsEmpty());
 }
 
-TEST_F(Blackouts, LieBetweenThePacketsThatPassed) {
+TEST_P(Blackouts, LieBetweenThePacketsThatPassed) {
   append({passed(0, 0)});
   block(0, 3600);
   append({passed(2100, 2100)});
@@ -74,7 +97,7 @@ TEST_F(Blackouts, LieBetweenThePacketsThatPassed) {
   EXPECT_THAT(told(), ElementsAre(Span(0, 2100), Span(2100, 6000)));
 }
 
-TEST_F(Blackouts, AShortOneIsToldOnceNoBlockCanSpoilIt) {
+TEST_P(Blackouts, AShortOneIsToldOnceNoBlockCanSpoilIt) {
   append({passed(0, 100)});
   block(100, 2200);
   append({passed(2200, 2300)});
@@ -83,7 +106,7 @@ TEST_F(Blackouts, AShortOneIsToldOnceNoBlockCanSpoilIt) {
   EXPECT_THAT(told(), ElementsAre(Span(100, 2200)));
 }
 
-TEST_F(Blackouts, OneThatNoVerdictFollowsIsToldOnceTheChainIsCurrentPastIt) {
+TEST_P(Blackouts, OneThatNoVerdictFollowsIsToldOnceTheChainIsCurrentPastIt) {
   append({passed(0, 100)});
   block(100, 3100);
   look(5000);
@@ -96,7 +119,7 @@ TEST_F(Blackouts, OneThatNoVerdictFollowsIsToldOnceTheChainIsCurrentPastIt) {
   EXPECT_THAT(told(), ElementsAre(Span(100, 3100)));
 }
 
-TEST_F(Blackouts, SilenceTellsOneThatHasEndedAndLengthensNone) {
+TEST_P(Blackouts, SilenceTellsOneThatHasEndedAndLengthensNone) {
   append({passed(0, 100)});
   block(100, 2200);
   append({passed(2200, 2200)});
@@ -105,7 +128,7 @@ TEST_F(Blackouts, SilenceTellsOneThatHasEndedAndLengthensNone) {
   EXPECT_THAT(told(), ElementsAre(Span(100, 2200)));
 }
 
-TEST_F(Blackouts, ReachIntoTheBlocksAtTheirEnds) {
+TEST_P(Blackouts, ReachIntoTheBlocksAtTheirEnds) {
   const auto partly = [&](Nanos first, uint32_t head, uint32_t tail) {
     Verdict verdict = passed(first, first + 1500);
     verdict.dark_head = {head / 100, head * 1000};
@@ -120,7 +143,7 @@ TEST_F(Blackouts, ReachIntoTheBlocksAtTheirEnds) {
   EXPECT_THAT(told(), ElementsAre(Span(500, 2600)));
 }
 
-TEST_F(Blackouts, OneIsToldHoweverLongTheChainWasQuietAndWhateverWasToldBefore) {
+TEST_P(Blackouts, OneIsToldHoweverLongTheChainWasQuietAndWhateverWasToldBefore) {
   append({passed(0, 100), blocked(40'000, 40'100)});
   block(100'000, 104'000);
   block(200'000, 204'000);
@@ -129,7 +152,7 @@ TEST_F(Blackouts, OneIsToldHoweverLongTheChainWasQuietAndWhateverWasToldBefore) 
   EXPECT_THAT(told(), ElementsAre(Span(100'000, 104'000), Span(200'000, 204'000), Span(400'000, 404'000)));
 }
 
-TEST_F(Blackouts, Open_N892_BurstsAddUpHoweverFarApart) {
+TEST_P(Blackouts, Open_N892_BurstsAddUpHoweverFarApart) {
   append({passed(0, 100)});
   for (Nanos at = 33'000; at <= 132'000; at += 33'000) {
     Verdict burst = blocked(at, at + 1000);
@@ -140,7 +163,7 @@ TEST_F(Blackouts, Open_N892_BurstsAddUpHoweverFarApart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told().size(), 1U), "Which is: 0");
 }
 
-TEST_F(Blackouts, AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain) {
+TEST_P(Blackouts, AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain) {
   append({passed(0, 100), blocked(40'000, 40'100)});
   append({blocked(100'100, 100'200)});
   append({passed(100'300, 100'400)});
@@ -150,7 +173,7 @@ TEST_F(Blackouts, AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain) {
   EXPECT_THAT(told(), IsEmpty());
 }
 
-TEST_F(Blackouts, OnlyABlockOfKnownContentsShowsThatTrafficWasPassing) {
+TEST_P(Blackouts, OnlyABlockOfKnownContentsShowsThatTrafficWasPassing) {
   Verdict blind = passed(0, 100);
   blind.outcome = Outcome::kUnverifiable;
   blind.reason = Reason::kTapBlind;
@@ -164,7 +187,7 @@ TEST_F(Blackouts, OnlyABlockOfKnownContentsShowsThatTrafficWasPassing) {
   EXPECT_THAT(told(), IsEmpty());
 }
 
-TEST_F(Blackouts, ABlockThatMetASilenceMayHoldPacketsThatPassed) {
+TEST_P(Blackouts, ABlockThatMetASilenceMayHoldPacketsThatPassed) {
   const auto silent = [&](Nanos first, uint32_t kept) {
     Verdict verdict = passed(first, first + 1500);
     verdict.outcome = Outcome::kUnverifiable;
@@ -178,13 +201,13 @@ TEST_F(Blackouts, ABlockThatMetASilenceMayHoldPacketsThatPassed) {
   EXPECT_THAT(told(), ElementsAre(Span(6000, 10'500)));
 }
 
-TEST_F(Blackouts, AreFoundAfterTheClockHasGoneBack) {
+TEST_P(Blackouts, AreFoundAfterTheClockHasGoneBack) {
   append({passed(20'000, 20'100), passed(0, 100)});
   block(100, 4000);
   EXPECT_THAT(told(), ElementsAre(Span(100, 4000)));
 }
 
-TEST_F(Blackouts, AreExactlyTheGapsOfTwoSecondsInWhateverOrderBlocksClose) {
+TEST_P(Blackouts, AreExactlyTheGapsOfTwoSecondsInWhateverOrderBlocksClose) {
   std::mt19937 random(1);
   std::multimap<Nanos, Span> by_close;  // A packet that passed has a span of no length.
   std::vector<Span> gaps;

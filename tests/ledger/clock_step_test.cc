@@ -1,4 +1,3 @@
-#include "ledger/clock_watch.h"
 #include "ledger/incidents.h"
 #include "tests/ledger/fixture.h"
 
@@ -26,91 +25,94 @@ TEST(ClockSteps, TheLatestTamperingIsNotInTheFutureOnceTheClockIsBack) {
   }
 }
 
-TEST(ClockSteps, AReplicaThatRestartsKeepsTheSameSetBacks) {
+// The sequence numbers of the verdicts from so many seconds before `now`, and how many incidents.
+std::pair<std::vector<uint64_t>, int> read_back(Ledger& ledger, Nanos now, int since, int until) {
+  const auto fill = [&](auto& query) {
+    query.set_limit(1000);
+    query.mutable_filter()->set_since(kStart + now - since * kSecond);
+    query.mutable_filter()->set_until(kStart + now - until * kSecond);
+    query.mutable_filter()->mutable_durations()->set_since(-since * kSecond);
+    query.mutable_filter()->mutable_durations()->set_until(-until * kSecond);
+  };
+  pb::VerdictQuery verdicts;
+  verdicts.set_chain(kChain);
+  fill(verdicts);
+  pb::IncidentQuery incidents;
+  incidents.add_chains(kChain);
+  fill(incidents);
+  const auto slice = read_verdicts(ledger.machine(), verdicts, now);
+  return {{slice->sequences().begin(), slice->sequences().end()},
+          read_incidents(ledger.machine(), incidents, now)->incidents_size()};
+}
+
+auto are(auto... sequences) {
+  return testing::Pair(testing::ElementsAre(sequences...), sizeof...(sequences));
+}
+
+TEST(TimeIndex, AListThatAnEarlierReleaseBeganIsSearchedWhole) {
+  Ledger ledger;
+  for (uint64_t block = 0; block < 200; block += 10) {
+    const auto now = static_cast<Nanos>(block + 1) * kSecond;
+    if (block >= 100) ledger.set_time(now, kStart + now);
+    ledger.append({tampered(2, block)});
+  }
+  constexpr Nanos kNow = 200 * kSecond;
+  EXPECT_THAT(read_back(ledger, kNow, 175, 155), are(3, 4));
+  EXPECT_THAT(read_back(ledger, kNow, 115, 85), are(9, 10, 11));
+  EXPECT_THAT(read_back(ledger, kNow, 35, 15), are(17, 18));
+}
+
+TEST(TimeIndex, IsTheSameOnAReplicaThatRestartsAndExpiresWithItsVerdicts) {
   Ledger steady{Layout()};
   Ledger restarted{Layout()};
+  const auto index_of = [](Ledger& ledger) {
+    auto rows = rows_of(ledger.store());
+    std::erase_if(rows, [](const auto& row) { return !row.first.starts_with(RowKey(Table::kTimes)); });
+    return std::pair(rows, ledger.machine().chain(kChain).head().times().SerializeAsString());
+  };
   for (uint64_t block = 0; block < 400; ++block) {
-    Verdict verdict = clean(2, block);
-    if (block % 11 == 10) verdict.first_time = verdict.last_time = kStart - 3600 * kSecond;
-    pb::LedgerCommand look;
-    look.set_format(kFormat);
-    look.mutable_tick()->set_elapsed(kSecond);
-    look.mutable_tick()->set_wall(clean(2, block).last_time);
-    if (block == 0) (*look.mutable_tick()->mutable_clocks())[kChain] = {};
     for (Ledger* ledger : {&steady, &restarted}) {
-      ledger->append({verdict});
-      if (block % 5 == 0) ledger->apply(look);
+      ledger->set_time(static_cast<Nanos>(block) * 700 * kMillisecond, kStart);
+      ledger->append({clean(2, block)});
     }
     restarted.machine().reload();
-    ASSERT_EQ(restarted.machine().chain(kChain).head().dating().SerializeAsString(),
-              steady.machine().chain(kChain).head().dating().SerializeAsString());
+    ASSERT_EQ(index_of(restarted), index_of(steady));
   }
-  const auto& set_backs = steady.machine().chain(kChain).head().dating().set_backs();
-  EXPECT_EQ(set_backs.size(), 16);
-  EXPECT_EQ(set_backs[0].first_sequence(), 10);
+  EXPECT_THAT(index_of(steady).first, testing::SizeIs(8));
+  for (int i = 0; i < 5; ++i) steady.tick(kLongestTick, kSecond);
+  EXPECT_THAT(index_of(steady), testing::Pair(testing::IsEmpty(), ""));
 }
 
-// The clock is right, is wrong by `error` from hour 10 to hour 12, and is right again.
-std::vector<int> doubtful_half_hours(Nanos error) {
-  constexpr Nanos kHour = 3600 * kSecond;
-  pb::ChainHead head;
-  for (int hour = 0; hour < 24; ++hour) {
-    const Nanos wall = kStart + hour * kHour;
-    if (auto news = clock_news(head, wall + (hour >= 10 && hour < 12 ? error : 0), wall))
-      *head.mutable_clock() = *news;
-  }
-  std::vector<int> hours;
-  for (int hour = -48; hour < 48; ++hour) {
-    if (is_stepped_over(head.clock(), kStart + hour * kHour + kHour / 2)) hours.push_back(hour);
-  }
-  return hours;
+TEST(LedgersClock, CountsAnOutageOnlyIfTheSameMachineLeadsAgainAndItsWallClockAgrees) {
+  Ledger ledger;
+  const auto elect = [&](int steady, int wall, uint64_t boot) {
+    ledger.machine().set_leading(true);
+    ledger.machine().keep_time(steady * kSecond, kStart + wall * kSecond, boot);
+    return ledger.machine().clock_at(steady * kSecond) / kSecond;
+  };
+  elect(0, 0, 1);
+  ledger.set_time(10 * kSecond, kStart + 10 * kSecond);
+  ledger.tick(0, 0);
+  EXPECT_EQ(elect(70, 70, 1), 70);
+  EXPECT_EQ(elect(70, 70, 2), 10);
+  EXPECT_EQ(elect(70, 3600, 1), 70);
+  EXPECT_EQ(elect(3600, 70, 1), 70);
 }
 
-TEST(ClockSteps, OnlyTimesAtWhichTheClockWasWrongAreInDoubt) {
-  EXPECT_THAT(doubtful_half_hours(30 * 86'400 * kSecond), testing::ElementsAre(10, 11));
-  EXPECT_THAT(doubtful_half_hours(kSecond - kStart), testing::ElementsAre(10, 11));
-  EXPECT_THAT(doubtful_half_hours(2 * kSecond), testing::IsEmpty());
-}
-
-TEST(ClockSteps, APastMomentIsPlacedAcrossMoreStepsThanAreKept) {
-  pb::ChainHead head;
-  for (int step = 0; step <= 40; ++step) {
-    const Nanos wall = kStart + step * 100 * kSecond;
-    *head.mutable_clock() = *clock_news(head, wall + step * 600 * kSecond, wall);
+TEST(Calendar, PlacesEveryDateAfterMoreStepsThanItKeeps) {
+  constexpr Nanos kApart = 100 * kSecond;
+  const auto offset_at = [](Nanos step) {
+    return kStart + step * kSecond - (step == 7 ? 86'400'000 * kSecond : 0);
+  };
+  Calendar calendar;
+  for (Nanos step = 0; step < 3000; ++step) calendar.note(step * kApart, offset_at(step));
+  EXPECT_EQ(calendar.saved().stretches_size(), Calendar::kMostStretches);
+  for (Nanos step = 0; step < 3000; ++step) {
+    const Nanos time = step * kApart + kApart / 2;
+    const auto span =
+        calendar.times_of(time + offset_at(step), time + offset_at(step)).value_or(Calendar::Span());
+    EXPECT_TRUE(span.first <= time && time <= span.last && span.last - span.first < 10 * kSecond) << step;
   }
-  EXPECT_EQ(head.clock().steps_size(), 16);
-  for (int step = 0; step <= 40; ++step) {
-    const Nanos wall = kStart + (step * 100 + 50) * kSecond;
-    const Nanos least = shown_at(head.clock(), wall + head.clock().skew()).first;
-    EXPECT_LE(least, wall + step * 600 * kSecond);
-    EXPECT_TRUE(step < 25 || least == wall + step * 600 * kSecond) << step;
-  }
-}
-
-TEST(ClockSteps, TheHeadFollowsTheDateOfBootAndARebootIsNoStep) {
-  pb::ChainHead head;
-  const Nanos booted = kStart - 900 * kSecond;
-  *head.mutable_clock() = *clock_news(head, kStart, kStart, 0, booted);
-  EXPECT_TRUE(has_run_on(head.clock(), booted + kMillisecond));
-  EXPECT_FALSE(has_run_on(head.clock(), booted - 20 * kSecond));
-  EXPECT_FALSE(clock_news(head, kStart, kStart, 0, booted + kMillisecond));
-  const auto rebooted = clock_news(head, kStart, kStart, 0, kStart);
-  ASSERT_TRUE(rebooted);
-  EXPECT_EQ(rebooted->booted(), kStart);
-  EXPECT_EQ(rebooted->stepped_size(), 0);
-}
-
-TEST(ClockSteps, AStepDuringAnElectionIsToldFromTheNewLeadersOwnError) {
-  pb::ChainHead head;
-  *head.mutable_clock() = *clock_news(head, kStart, kStart);
-  const Nanos shift = -20 * kSecond;
-  const auto steady = clock_news(head, kStart, kStart + shift, shift);
-  ASSERT_TRUE(steady);
-  EXPECT_EQ(steady->skew(), -shift);
-  EXPECT_EQ(steady->stepped_size(), 0);
-  const auto stepped = clock_news(head, kStart + shift, kStart + shift, shift);
-  ASSERT_TRUE(stepped);
-  EXPECT_EQ(stepped->stepped_size(), 1);
 }
 
 }  // namespace

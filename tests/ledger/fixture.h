@@ -85,7 +85,16 @@ class Ledger {
   Machine& machine() { return machine_; }
   CountingStore& store() { return store_; }
 
-  pb::LedgerResult apply(const pb::LedgerCommand& command) {
+  // From now on it stamps commands, as a leader whose clocks show this. Until then they are as an earlier
+  // release logged them.
+  void set_time(Nanos now, Nanos wall) {
+    now_ = now;
+    machine_.keep_time(now, wall);
+  }
+
+  pb::LedgerResult apply(pb::LedgerCommand command) {
+    if (now_) *command.mutable_stamp() = machine_.stamp(command, *now_);
+    for (uint32_t& lag : *command.mutable_stamp()->mutable_lags()) lag = 1;
     raft::Batch changes;
     const auto result = machine_.apply(command.SerializeAsString(), changes);
     EXPECT_TRUE(store_.write(changes));
@@ -137,6 +146,7 @@ class Ledger {
   CountingStore store_;
   Machine machine_;
   uint64_t serial_ = 0;
+  std::optional<Nanos> now_;
 };
 
 }  // namespace cw::ledger::test

@@ -41,23 +41,6 @@ TEST_F(FreshnessTest, IsUnknownUntilTheVerifierHasSeenTheLeadersClock) {
   EXPECT_THAT(age(), about(100));
 }
 
-TEST_F(FreshnessTest, AReplyThatIsReadLateSaysNothingOfTheWallClocks) {
-  constexpr Nanos kWall = 1'800'000'000 * kSecond;
-  const auto ask = [&](Freshness& leader, Nanos ahead, Nanos delay) {
-    pb::FreshnessReply reply = leader.take(reporter_.report(now_, now_ + kWall), 0, now_ + kLeaderAhead);
-    reply.set_wall(now_ + kWall + ahead);
-    reporter_.take(reply, now_ += delay);
-  };
-  ask(leader_, 0, 0);
-  ask(leader_, 0, 8 * kSecond);
-  Freshness next(2);
-  for (const Nanos delay : {0 * kSecond, 8 * kSecond, 0 * kSecond}) ask(next, 20 * kSecond, delay);
-  EXPECT_EQ(next.leader_shift(kOwner), 20 * kSecond);
-  EXPECT_EQ(next.taggers_clock(kChain, kOwner, now_ + kLeaderAhead), 0);
-  ask(next, 20 * kSecond, 0);
-  EXPECT_EQ(next.taggers_clock(kChain, kOwner, now_ + kLeaderAhead), now_ + kWall);
-}
-
 TEST_F(FreshnessTest, AgesWhileNothingIsHeard) {
   settle();
   now_ += 3 * kSecond;

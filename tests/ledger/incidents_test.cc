@@ -61,7 +61,7 @@ class IncidentsOfManyChains : public Incidents {
 
   // Between its steps `meanwhile` runs.
   pb::IncidentList search(const std::function<void()>& meanwhile = [] {}) {
-    IncidentSearch search(query);
+    IncidentSearch search(query, 0);
     while (search.left() > 0) {
       store().seeks = 0;
       search.step(machine());
@@ -149,7 +149,7 @@ TEST_F(Incidents, AStoredPageOfVersionOneMakesTheIncidentsThatItAlwaysDid) {
   pb::ChainHead head;
   pb::LedgerMeta meta;
   raft::Batch changes;
-  IncidentWriter writer(kChain, head, meta, changes, 1);
+  IncidentWriter writer(kChain, head, meta, changes, 1, std::nullopt);
   for (const Verdict& verdict : {tampered(2, 1), tampered(2, 2, Kind::kReroute), gap(100)})
     writer.add(verdict, 0);
   writer.finish();

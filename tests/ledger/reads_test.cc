@@ -109,7 +109,8 @@ bool wanted(const pb::VerdictFilter& filter, const Verdict& verdict) {
       (verdict.findings.empty() || !is(verdict.findings[0].connection, filter.findings_of()))) {
     return false;
   }
-  return matches(filter, verdict, 0);
+  return matches(filter, verdict) && verdict.last_time >= filter.since() &&
+         (!filter.has_until() || verdict.first_time <= filter.until());
 }
 
 // Goes on from slice to slice until the range is used up.

@@ -248,7 +248,7 @@ Status ApiReader::follow(std::string_view path, http::Fields query,
         notice.complete_at(complete);
         // It leaves only at a status, whose cursor is just past all that was handed over.
         const bool is_poor = ledger::is_behind(complete, now) || now - (began + elapsed) > kLateLine;
-        const bool in_touch = complete != kLongAgo || place.value("all_groups_answer", false);
+        const bool in_touch = place.value("all_groups_answer", complete != kLongAgo);
         leaves = patience.runs_out(is_poor, in_touch, place.contains("cursor"), now);
       }
       return on_line(line);

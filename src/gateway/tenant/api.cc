@@ -17,7 +17,6 @@ std::string account_of(const control::Principal& principal) { return "tenant " +
 size_t count_followed(const std::vector<const pb::ChainRecord*>& chains, const FeedCursor& cursor) {
   std::set<Source> others;
   for (const auto& [source, position] : cursor.positions) others.insert(source);
-  for (const auto& [source, time] : cursor.news_since) others.insert(source);
   others.insert(cursor.plain.begin(), cursor.plain.end());
   others.erase(kSettings);
   for (const pb::ChainRecord* record : chains) others.erase(record->group());
@@ -97,7 +96,7 @@ Status TenantApi::handle(const Endpoint& endpoint, const http::Request& request,
   if (!principal) return principal.error();
   work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.target) / 1024 * kWorkPerTargetKiB +
                                       std::ssize(request.body) * kWorkPerBodyByte);
-  Call call{request, responder, *principal, Params(request.query, runtime_.wall())};
+  Call call{request, responder, *principal, Params(request.query, runtime_)};
   call.tenant = call.params.text("tenant").value_or(principal->tenant);
   const bool known = principal->is_operator
                          ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
@@ -229,7 +228,7 @@ Status TenantApi::list_incidents(Call& call) {
       call.share(), query,
       [this, key, share = call.share(), responder = call.responder](const Result<FeedPage>& page) {
         if (!page) return respond(*responder, page.error());
-        if (!page->answered && !page->silent.empty())
+        if ((!page->answered && !page->silent.empty()) || !page->cursor.is_whole())
           return respond(*responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
         Json answer{{"incidents", Json::array()},
                     {"cursor", page->cursor.format(key)},

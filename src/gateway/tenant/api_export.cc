@@ -4,7 +4,6 @@
 #include "gateway/tenant/api.h"
 #include "gateway/tenant/export_format.h"
 #include "gateway/tenant/limits.h"
-#include "ledger/period.h"
 
 namespace cw::node {
 
@@ -31,6 +30,7 @@ class Export : public std::enable_shared_from_this<Export> {
     Share share;
     ChainRef chain;
     pb::VerdictFilter period;
+    Nanos wall_offset = 0;  // From the steady clock, when the period was read.
     Key secret;
     std::function<Status()> allowed;  // Whether the token is still good.
     std::shared_ptr<http::Responder> responder;
@@ -66,20 +66,18 @@ class Export : public std::enable_shared_from_this<Export> {
                   });
   }
 
-  // Every block that began before this time, on the tagger's clock, was in the list when it was read.
+  // Every block that began before this date was in the list when it was read. A duration's dates are this
+  // gateway's. Any other end may be meant by either clock.
   std::optional<Nanos> whole_until(const VerdictRange& range) const {
-    if (range.taggers_time) return *range.taggers_time - kBlockUnderWay;
     if (range.complete_at == kLongAgo) return std::nullopt;
-    // It is retired.
-    return ledger_.runtime().wall() + range.skew.until - (ledger_.runtime().now() - range.complete_at);
+    Nanos date = order_.wall_offset + range.complete_at;
+    if (order_.period.has_until() && !order_.period.durations().has_until())
+      date = std::min(date, range.complete_date.value_or(date));
+    return date - ledger::kBlockUnderWay;
   }
 
   void find_last(const VerdictRange& range) {
-    stepped_ |= range.stepped;
-    if (!query_.has_to()) {
-      complete_until_ = whole_until(range);
-      *query_.mutable_filter() = period_ = ledger::on_taggers_clock(order_.period, range.skew);
-    }
+    if (!query_.has_to()) complete_until_ = whole_until(range);
     if (range.verdicts.empty() && range.more) {
       query_.set_to(range.from);
       return read(&Export::find_last);
@@ -90,7 +88,6 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   void find_first(const VerdictRange& range) {
-    stepped_ |= range.stepped;
     expired_ |= range.expired;
     lost_ |= range.lost_within;
     query_.set_from(range.verdicts.empty() ? range.to : range.verdicts.front().sequence);
@@ -107,7 +104,7 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   Json header() const {
-    const pb::VerdictFilter& period = period_;
+    const pb::VerdictFilter& period = order_.period;
     return {{"format", kExportFormat},
             {"tenant", ledger_.directory().find_chain(order_.chain.id)->chain().tenant()},
             {"chain", order_.chain.name},
@@ -119,8 +116,8 @@ class Export : public std::enable_shared_from_this<Export> {
             {"end_sequence", query_.to()},
             {"expired", expired_},
             {"lost", lost_},
-            {"clock", "tagger"},
-            {"clock_stepped", stepped_},
+            {"clock", "ledger"},
+            {"clock_stepped", false},
             {"made_at", format_time(ledger_.runtime().wall())},
             {"signer", signer_of(order_.secret)}};
   }
@@ -157,11 +154,9 @@ class Export : public std::enable_shared_from_this<Export> {
   ExportWriter writer_;
   pb::VerdictQuery query_;
   std::shared_ptr<int> running_;
-  pb::VerdictFilter period_;  // Both are on the tagger's clock.
   std::optional<Nanos> complete_until_;
   bool expired_ = false;
   bool lost_ = false;
-  bool stepped_ = false;
   bool begun_ = false;
 };
 
@@ -184,8 +179,9 @@ Status TenantApi::export_verdicts(Call& call) {
   const ExportPlaces& places = exports_[call.principal.tenant];
   if (places.asked.use_count() > kExportsAtOnce + kExportsWaiting)
     return fail(Code::kLimit, "a tenant may have {} exports waiting on one gateway", kExportsWaiting);
-  std::make_shared<Export>(ledger_, Export::Order{call.share(true), *chain, period, *secret, allowed,
-                                                  call.responder, places.asked, places.running})
+  std::make_shared<Export>(
+      ledger_, Export::Order{call.share(true), *chain, period, runtime_.wall() - runtime_.now(), *secret,
+                             allowed, call.responder, places.asked, places.running})
       ->start();
   return {};
 }

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "gateway/tenant/json_shape.h"
+#include "ledger/protocol.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -152,7 +153,7 @@ std::optional<Nanos> whole_until(const json& header) {
   const json& said = header.at("complete_until");
   const auto time = parse_time(said.is_null() ? "" : said.get<std::string>());
   if (!time) return std::nullopt;
-  return header.contains("clock") ? *time : *time - kBlockUnderWay;
+  return header.contains("clock") ? *time : *time - ledger::kBlockUnderWay;
 }
 
 }  // namespace
@@ -173,7 +174,7 @@ std::vector<std::string> ExportSummary::shortfalls() const {
   }
   if (header.at("expired"))
     all.emplace_back("earlier verdicts had expired, and some may have been of this period");
-  if (header.value("clock_stepped", false))
+  if (header.value("clock_stepped", false))  // Earlier releases went by that clock.
     all.emplace_back(
         "the tagger's clock stepped over an end of this period, so some of its blocks may be dated outside "
         "it");

@@ -13,10 +13,6 @@ namespace cw::node::tenant {
 
 inline constexpr int kExportFormat = 1;
 
-// A block has no verdict until it has ended, which takes 1.5 s at most. The rest allows for the error of
-// clocks.
-inline constexpr Nanos kBlockUnderWay = 2 * kSecond;
-
 // The public key, in hex, of the Ed25519 pair that `secret` makes.
 std::string signer_of(const Key& secret);
 

@@ -52,7 +52,6 @@ std::string FeedCursor::format(const Key& key) const {
     text += plain.contains(source) ? fmt::format("_{}-{}", source, position)
                                    : fmt::format("_{}-x{}", source, seal(key, source, position));
   }
-  for (const auto& [group, time] : news_since) text += fmt::format("_{}-t{}", group, time / kMillisecond);
   return chain == 0 ? text : fmt::format("{}_c{}", text, chain);
 }
 
@@ -74,11 +73,8 @@ Result<FeedCursor> FeedCursor::parse(const Key& key, Source last_group, std::str
     const std::vector<std::string_view> pair = split(part, '-');
     const auto group = parse_count(pair.front(), 1, last_group);
     if (pair.size() != 2 || !group) return malformed;
-    const std::string_view time = pair.back().starts_with('t') ? pair.back().substr(1) : "";
-    if (const auto milliseconds = parse_count(time, 0, kForever / kMillisecond)) {
-      cursor.news_since[*group] = static_cast<Nanos>(*milliseconds) * kMillisecond;
-      continue;
-    }
+    // Earlier releases gave a time for a silent group. It is read from its start, which skips nothing.
+    if (pair.back().starts_with('t') && parse_count(pair.back().substr(1), 0, INT64_MAX)) continue;
     if (cursor.positions.contains(*group)) return malformed;
     if (const auto position = parse_count(pair.back(), 0, INT64_MAX)) {
       cursor.advance(*group, *position);

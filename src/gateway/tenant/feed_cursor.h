@@ -23,10 +23,11 @@ struct FeedCursor {
   // up, so they get none either.
   std::set<Source> plain;
 
-  // The reader asked for news alone at these times, on the wall clock, and these groups could not say where
-  // their feeds ended. So until one has been read to its end, what it has from before then is passed over.
-  std::map<Source, Nanos> news_since;
+  // The reader asked for news alone, and these groups could not say where their feeds ended. Until each has
+  // been read to its end, the cursor is no place to resume from, and is not given out.
+  std::set<Source> unplaced;
 
+  bool is_whole() const { return unplaced.empty(); }
   uint64_t at(Source source) const;
   uint64_t plain_at(Source source) const { return plain.contains(source) ? at(source) : 0; }
   void advance(Source source, uint64_t position);  // Never back.

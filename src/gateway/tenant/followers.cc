@@ -3,7 +3,6 @@
 #include "gateway/tenant/lost_time.h"
 #include "gateway/tenant/params.h"
 #include "ledger/filter.h"
-#include "ledger/period.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -33,18 +32,15 @@ class News {
 
   void give(VerdictStream& stream, VerdictStream::Place& place) {
     if (place.reading || stream.blocked() || place.next < slice_.from() || place.next >= slice_.to()) return;
-    const pb::VerdictFilter& asked = stream.filter_at(place);
-    if (asked.durations().since()) return;  // A poll does not say where that began.
+    const pb::VerdictFilter& filter = stream.filter_at(place);
+    if (has_period(filter)) return;  // Only the ledger can place one.
     if (verdicts_.empty() && !decode()) return;
     stream.spend(verdicts_.size() * kBytesPerLook);
-    std::optional<pb::VerdictFilter> skewed;
-    if (asked.has_durations()) skewed = ledger::on_taggers_clock(asked, ledger::skew_of(slice_));
-    const pb::VerdictFilter& filter = skewed ? *skewed : asked;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
       const auto& [sequence, verdict] = verdicts_[i];
       if (sequence < place.next) continue;
       place.lost |= verdict.reason == Reason::kVerdictsLost;
-      if (ledger::matches(filter, verdict, sequence)) stream.write(line(i, place.chain));
+      if (ledger::matches(filter, verdict)) stream.write(line(i, place.chain));
     }
     place.advance_to(slice_.to());
   }
@@ -157,14 +153,14 @@ std::string VerdictStream::status(Nanos now) {
           ? ""
           : fmt::format(R"("others_age_ms":{},)", ledger::age_of(least_current(now), now));
   return fmt::format(
-      R"({}{}"behind_chains":[{}],"expired_chains":[{}],"lost_chains":[{}],"replaced_chains":[{}])", cursor,
-      others, fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(lost, ","),
-      fmt::join(replaced, ","));
+      R"({}{}{}"behind_chains":[{}],"expired_chains":[{}],"lost_chains":[{}],"replaced_chains":[{}])", cursor,
+      others, std::ranges::any_of(places, &Place::silent) ? R"("all_groups_answer":false,)" : "",
+      fmt::join(behind, ","), fmt::join(expired, ","), fmt::join(lost, ","), fmt::join(replaced, ","));
 }
 
 void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
   stream->begin();
-  stream->news_filter = ledger::for_news(stream->filter);
+  stream->news_filter = for_news(stream->filter, ledger_.runtime().wall());
   stream->on_written = [this, weak = std::weak_ptr(stream)] { read_lagging(weak.lock()); };
   std::vector<VerdictStream::Place*> places;
   for (VerdictStream::Place& place : stream->places) {
@@ -229,10 +225,6 @@ Followers::Part Followers::next_part(Group& group, ChainId from) {
     part.feeds.emplace_back(id, &feed);
     const pb::ChainRecord* record = group.confirming ? ledger_.directory().find_chain(id) : nullptr;
     feed.list_end = record == nullptr ? 0 : record->list_end();
-    const auto counts_back = [](const Follower& follower) {
-      return follower.stream->news_filter.has_durations();
-    };
-    if (std::ranges::any_of(feed.followers, counts_back)) query.set_wall(ledger_.runtime().wall());
     if (std::exchange(feed.session, group.session) == group.session) continue;
     query.add_chains(id);
     query.add_from(feed.watch.next);
@@ -247,6 +239,7 @@ void Followers::poll(uint32_t id, ChainId from) {
   ledger_.read_now<pb::PollAnswer>(
       id, ledger::kPoll, part->query, [=, this, &group](const auto& answer, Nanos asked_at) {
         const bool in_step = answer && is_whole(*answer);
+        if (!answer || !part->query.unconfirmed()) note_silence(*part, !answer);
         if (in_step) deliver(*part, *answer, asked_at);
         if (in_step) group.previous = answer->now();
         if (!in_step) group.session = 0;
@@ -256,6 +249,12 @@ void Followers::poll(uint32_t id, ChainId from) {
         const Nanos pause = std::max(group.round_began + kPollEvery - runtime.now(), kPollEvery / 2);
         runtime.after(pause, [this, id] { begin_round(id); });
       });
+}
+
+void Followers::note_silence(const Part& part, bool silent) {
+  for (const auto& [id, feed] : part.feeds) {
+    for (const Follower& follower : feed->followers) follower.place->silent = silent;
+  }
 }
 
 void Followers::deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at) {

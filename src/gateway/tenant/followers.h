@@ -15,6 +15,7 @@ class VerdictStream final : public Stream {
     ChainRef chain;
     uint64_t next = 0;  // All before this has been written, or does not match.
     Nanos complete_at = kLongAgo;
+    bool silent = false;     // Its group did not answer the last poll that it had to confirm.
     bool reading = false;    // For itself, or waiting to.
     bool caught_up = false;  // It has been at the end of the list.
     bool expired = false;    // Both since the last status.
@@ -93,6 +94,7 @@ class Followers {
   static void drop_closed(Group& group);
   void poll(uint32_t group, ChainId from);
   Part next_part(Group& group, ChainId from);
+  static void note_silence(const Part& part, bool silent);
   void deliver(const Part& part, const pb::PollAnswer& answer, Nanos asked_at);
   void catch_up(const Follower& follower);
   void read_lagging(const std::shared_ptr<VerdictStream>& stream);

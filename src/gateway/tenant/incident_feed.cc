@@ -2,7 +2,6 @@
 
 #include "gateway/tenant/incident_json.h"
 #include "gateway/tenant/limits.h"
-#include "ledger/period.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -11,7 +10,8 @@ bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
   const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
   return !query.filter.has_first_sequence() &&
          query.revision.value_or(change.revision()) == change.revision() &&
-         matches(query.filter, ledger::IncidentType::kSettingsChanged, shown, shown);
+         matches(query.filter, ledger::IncidentType::kSettingsChanged) && shown >= query.filter.since() &&
+         (!query.filter.has_until() || shown <= query.filter.until());
 }
 
 // What one source has for a read.
@@ -31,7 +31,6 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
         share_(std::move(share)),
         query_(std::move(query)),
         synced_at_(synced_at),
-        began_(ledger.runtime().wall()),
         deadline_(ledger.runtime().now() + kLongestSearch),
         done_(std::move(done)),
         page_{.cursor = query_.cursor, .ends_read_at = ledger.runtime().now(), .complete_at = synced_at} {}
@@ -43,9 +42,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     note_restores(directory);
     std::map<Source, pb::IncidentQuery> groups;
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
-    std::map<Source, std::set<ChainId>> retired;
     for (const pb::ChainRecord* record : chains) {
-      if (record->retired()) retired[record->group()].insert(record->chain().id());
       if (record->group() != 0) groups[record->group()].add_chains(record->chain().id());
       if (record->list_end() != 0) list_ends_[record->chain().id()] = record->list_end();
       if (record->group() == 0 && !record->retired()) unplaced.push_back(record->chain().id());
@@ -60,13 +57,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (query_.before) asked.set_through(query_.before->at(group));
       asked.set_plain(
           std::max(query_.cursor.plain_at(group), query_.before ? query_.before->plain_at(group) : 0));
-      if (const auto news = query_.cursor.news_since.find(group); news != query_.cursor.news_since.end())
-        asked.set_news_since(news->second - ledger::kBehindAfter);
+      if (query_.cursor.unplaced.contains(group)) *asked.mutable_news() = query_.news;
       asked.set_tenant(query_.tenant);
       asked.set_newest(query_.newest);
       asked.set_limit(query_.limit);
       *asked.mutable_filter() = query_.filter;
-      ledger::name_retired(retired[group], *asked.mutable_filter());
       if (query_.revision) asked.mutable_filter()->set_types(bit_of(ledger::IncidentType::kSettingsChanged));
       offers_[group] = {.more = query_.newest, .earlier = query_.before ? asked.through() : INT64_MAX};
       ask(group, std::make_shared<pb::IncidentQuery>(std::move(asked)), true);
@@ -109,7 +104,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   void ask(Source group, const std::shared_ptr<pb::IncidentQuery>& asked, bool first) {
-    asked->set_wall(ledger_.runtime().wall());
+    asked->set_now(ledger_.runtime().now());
     ledger_.read<pb::IncidentList>(share_, group, ledger::kReadIncidents, *asked,
                                    [this, alive = shared_from_this(), group, asked, first](
                                        Result<pb::IncidentList> list, Nanos asked_at) {
@@ -128,7 +123,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     page_.complete_at = kLongAgo;
     page_.silent.insert(group);
     page_.ends_read_at = ledger_.runtime().now();
-    if (query_.newest && query_.limit == 0) page_.cursor.news_since.try_emplace(group, began_);
+    if (query_.newest && query_.limit == 0) page_.cursor.unplaced.insert(group);
     if (error.code != Code::kUnavailable) status_ = error;
     finish_one();
   }
@@ -143,7 +138,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (!list.more()) offer.position = std::max(offer.position, query_.reached.at(group));
     page_.answered = true;
     page_.expired |= list.expired();
-    page_.lost |= list.lost();
+    const auto& restores = ledger_.directory().restores();
+    page_.lost |= list.lost() || (list.reaches_restore() && !restores.empty() &&
+                                  query_.cursor.at(kSettings) < restores.rbegin()->stamp());
     for (int i = 0; i < std::min(asked.chains_size(), list.next_sequences_size()); ++i) {
       const auto end = list_ends_.find(asked.chains(i));
       if (end != list_ends_.end() && end->second > list.next_sequences(i)) page_.cut_short.insert(end->first);
@@ -152,9 +149,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
     for (pb::Incident& incident : *list.mutable_incidents()) {
       if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
-      const ledger::Skew skew = ledger::skew_of(list, incident.chain());
-      FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident),
-                    skew};
+      FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident)};
       offer.items.push_back(std::move(item));
     }
   }
@@ -199,7 +194,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void note_place(Source source, const Offer& offer) {
     const bool left = !offer.items.empty();
     page_.cursor.advance(source, left && !query_.newest ? offer.items.front().position - 1 : offer.position);
-    if (offer.reached_end && (!left || query_.newest)) page_.cursor.news_since.erase(source);
+    if (offer.reached_end && (!left || query_.newest)) page_.cursor.unplaced.erase(source);
     if (!left && !offer.more) return;
     page_.more = !query_.newest;
     if (!query_.newest) return;
@@ -213,7 +208,6 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   const Share share_;
   const FeedQuery query_;
   const Nanos synced_at_;
-  const Nanos began_;  // On the wall clock.
   const Nanos deadline_;
   const IncidentFeed::Done done_;
   std::map<Source, Offer> offers_;
@@ -228,9 +222,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 bool FeedItem::matches(const FeedQuery& query) const {
   const auto* incident = std::get_if<pb::Incident>(&what);
   if (incident == nullptr) return wanted(query, std::get<pb::SettingsChange>(what));
-  if (query.revision) return false;
-  return skew.is_none() ? ledger::matches(query.filter, *incident)
-                        : ledger::matches(ledger::on_taggers_clock(query.filter, skew), *incident);
+  return !query.revision && ledger::matches(query.filter, *incident);
 }
 
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,

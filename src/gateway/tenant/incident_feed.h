@@ -5,7 +5,6 @@
 
 #include "gateway/tenant/answers.h"
 #include "gateway/tenant/incident_query.h"
-#include "ledger/period.h"
 
 namespace cw::node::tenant {
 
@@ -15,9 +14,8 @@ struct FeedItem {
   ChainId chain = 0;
   Nanos last_time = 0;
   std::variant<pb::Incident, pb::SettingsChange> what;
-  ledger::Skew skew;  // Of the clock that dated it.
 
-  bool matches(const FeedQuery& query) const;  // In all but its chain and position.
+  bool matches(const FeedQuery& query) const;  // In all but its chain and position, and an incident's period.
 };
 
 struct FeedPage {

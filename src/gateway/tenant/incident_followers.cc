@@ -26,14 +26,20 @@ void IncidentStream::end_search() {
 }
 
 std::string IncidentStream::status(Nanos /*now*/) {
-  const std::string cursor =
-      query_.newest ? "" : fmt::format(R"("cursor":"{}",)", query_.cursor.format(cursor_key_));
-  const bool tells_reach = all_answered_ && complete_at_ == kLongAgo;  // An age would show it.
-  return fmt::format(R"({}{}{}"expired":{})", cursor, tells_reach ? R"("all_groups_answer":true,)" : "",
+  const std::string cursor = query_.newest || !query_.cursor.is_whole()
+                                 ? ""
+                                 : fmt::format(R"("cursor":"{}",)", query_.cursor.format(cursor_key_));
+  const bool tells_reach = all_answered_ == (complete_at_ == kLongAgo);  // The age would suggest otherwise.
+  return fmt::format(R"({}{}{}"expired":{})", cursor,
+                     tells_reach ? fmt::format(R"("all_groups_answer":{},)", all_answered_) : "",
                      std::exchange(lost_, false) ? R"("lost":true,)" : "", std::exchange(expired_, false));
 }
 
 void IncidentFollowers::add(const std::shared_ptr<IncidentStream>& stream) {
+  const Runtime& runtime = ledger_.runtime();
+  const Nanos news_since = stream->asked_at_ - ledger::kBehindAfter;
+  stream->query_.news.set_since(runtime.wall() - (runtime.now() - news_since));
+  stream->query_.news.mutable_durations()->set_since(news_since);
   const auto [entry, is_new] = polls_.try_emplace(stream->query_.tenant);
   entry->second.streams.push_back(stream);
   catch_up(stream, entry->second.cursor.value_or(FeedCursor()));
@@ -78,8 +84,8 @@ bool IncidentFollowers::concerns(const IncidentStream& stream, Source source) co
 }
 
 bool IncidentFollowers::keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const {
-  if (!stream.started_ || stream.reading_ || !stream.query_.cursor.news_since.empty()) return false;
-  if (stream.query_.filter.durations().since()) return false;  // A poll does not say where that began.
+  if (!stream.started_ || stream.reading_ || !stream.query_.cursor.is_whole()) return false;
+  if (has_period(stream.query_.filter)) return false;  // Only the ledger can place one.
   return std::ranges::all_of(cursor.positions, [&](const auto& place) {
     return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
   });
@@ -130,39 +136,34 @@ void IncidentFollowers::take_last_ones(const std::shared_ptr<IncidentStream>& st
 // The last ones were counted late, and any number may have come since the reader asked. So the stream finds a
 // place before all of those, and before the last ones of that time, and reads forward from there.
 void IncidentFollowers::begin_reaching_back(const std::shared_ptr<IncidentStream>& stream) {
-  const Nanos asked = ledger_.runtime().wall() - (ledger_.runtime().now() - stream->asked_at_);
-  FeedPage& found = *stream->last_ones_;
-  move_before(found.items, found.cursor);
-  for (auto& [group, since] : found.cursor.news_since) since = std::clamp<Nanos>(asked, 0, since);
-
+  const FeedPage& found = *stream->last_ones_;
   FeedQuery older = stream->query_;
   older.before.reset();
   FeedQuery newer = older;
   newer.limit = ledger::kMaxReadIncidents;
-  newer.filter.set_since(asked - ledger::kBehindAfter);
-  newer.filter.mutable_durations()->set_since(true);
-  if (!found.items.empty() && !older.filter.has_until()) {
+  newer.filter.MergeFrom(newer.news);
+  if (!found.items.empty()) {
     older.limit = found.items.size();
-    older.filter.set_until(newer.filter.since());
-    older.filter.mutable_durations()->set_until(true);
     stream->reaches_.push_back({older, true});
   }
   stream->reaches_.push_back({newer, false});
   catch_up(stream, newer.reached);
 }
 
-// A group that the place names in `news_since` is read from its start, so nothing waits for it.
+// An unplaced group is read from its start, so nothing waits for it.
 void IncidentFollowers::reach_back(const std::shared_ptr<IncidentStream>& stream, const FeedPage& page) {
   FeedPage& found = *stream->last_ones_;
-  const auto is_settled = [&](Source source) { return found.cursor.news_since.contains(source); };
+  const auto is_settled = [&](Source source) { return found.cursor.unplaced.contains(source); };
   if (!std::ranges::all_of(page.silent, is_settled)) return;
   move_before(page.items, found.cursor);
   auto& [reach, counts] = stream->reaches_.back();
   reach.before = page.earlier;
   if (counts) reach.limit -= page.items.size();
   if (reach.limit == 0 || !page.earlier ||
-      std::ranges::all_of(page.earlier->positions | std::views::keys, is_settled))
+      std::ranges::all_of(page.earlier->positions | std::views::keys, is_settled)) {
     stream->reaches_.pop_back();
+    if (!stream->reaches_.empty()) stream->reaches_.back().query.before = found.cursor;
+  }
   if (stream->reaches_.empty()) {
     stream->query_.cursor = found.cursor;
     stream->expired_ |= found.expired;
@@ -193,7 +194,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   for (const auto& [source, position] : page.cursor.positions) {
     if (concerns(stream, source)) query.cursor.advance(source, position);
   }
-  query.cursor.news_since = page.cursor.news_since;
+  query.cursor.unplaced = page.cursor.unplaced;
   stream.all_answered_ = page.silent.empty();
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;
@@ -201,7 +202,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
     if (!query.chain || own.contains(id)) stream.lost_ |= stream.cut_short_.insert(id).second;
   }
   if (page.more) return;
-  if (page.silent.empty()) query.filter = ledger::for_news(query.filter);
+  if (page.silent.empty()) query.filter = for_news(query.filter, ledger_.runtime().wall());
   Nanos complete_at = own.empty() ? page.complete_at : kForever;
   for (const ChainId id : own) {
     const auto known = page.chain_complete_at.find(id);

@@ -22,6 +22,7 @@ struct FeedQuery {
   uint32_t limit = 0;
   bool newest = false;  // Take the last matches, not the first.
   pb::IncidentFilter filter;
+  pb::IncidentFilter news;  // The period that is read of the cursor's unplaced groups.
 
   // A place that the feed had reached before this read. Where nothing is left to read, the answer's cursor
   // is no earlier.

@@ -60,7 +60,7 @@ struct Overview {
       if (summary.last_time() != 0) row.json["last_time"] = format_time(summary.last_time());
       row.json["total"] = coverage_json(summary.total());
       row.json["recent"] = coverage_json(summary.recent());
-      if (summary.skew() != 0) row.json["clock_skew_ms"] = summary.skew() / kMillisecond;
+      if (summary.has_idle()) row.json["idle_ms"] = summary.idle() / kMillisecond;
       row.json["latest"] = latest_json(summary.latest());
       row.complete_at = ledger.complete_at(asked.chains(i), summary.age(), asked_at);
     }

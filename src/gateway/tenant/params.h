@@ -14,11 +14,23 @@ Result<uint64_t> parse_cursor(ChainId chain, std::string_view text);
 
 Result<uint64_t> parse_count(std::string_view text, uint64_t least, uint64_t most);
 
+bool has_period(const auto& filter) { return filter.has_since() || filter.has_until(); }
+
+// For a stream that has read to the end: whatever is saved from then on follows a start that is past.
+template <typename Filter>
+Filter for_news(Filter filter, Nanos wall) {
+  if (!filter.durations().has_since() && filter.since() > wall) return filter;
+  filter.clear_since();
+  filter.mutable_durations()->clear_since();
+  return filter;
+}
+
 // Reads a query string. A parameter that is absent or wrong reads as empty, so check status() last.
 class Params {
  public:
-  // `wall` is the time that "since=5m" counts back from.
-  Params(const http::Fields& query, Nanos wall) : query_(query), wall_(wall) {}
+  // "since=5m" counts back from the runtime's present.
+  Params(const http::Fields& query, const Runtime& runtime)
+      : query_(query), now_(runtime.now()), wall_(runtime.wall()) {}
 
   // `parser` takes the text and returns a Result.
   template <typename Parser>
@@ -50,8 +62,8 @@ class Params {
     const auto until = time("until");
     if (since) filter.set_since(since->at);
     if (until) filter.set_until(until->at);
-    if (since && since->is_duration) filter.mutable_durations()->set_since(true);
-    if (until && until->is_duration) filter.mutable_durations()->set_until(true);
+    if (since && since->is_duration) filter.mutable_durations()->set_since(now_ - (wall_ - since->at));
+    if (until && until->is_duration) filter.mutable_durations()->set_until(now_ - (wall_ - until->at));
     if (since && until && since->is_duration == until->is_duration && since->at > until->at)
       reject(fail(Code::kInvalid, "the period ends before it begins"));
   }
@@ -72,6 +84,7 @@ class Params {
   std::optional<Time> time(std::string_view name);
 
   const http::Fields& query_;
+  Nanos now_;
   Nanos wall_;
   std::set<std::string, std::less<>> known_;
   Status status_;

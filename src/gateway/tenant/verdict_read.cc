@@ -5,12 +5,19 @@
 #include "gateway/tenant/limits.h"
 #include "gateway/tenant/lost_time.h"
 #include "ledger/filter.h"
-#include "ledger/period.h"
 
 namespace cw::node::tenant {
 namespace {
 
 constexpr size_t kMaxPageBytes = 256 << 10;  // Some ten times as much in JSON.
+
+// A restore is dated by a gateway. The period may begin earlier than its date says: if it is a duration, by
+// the ledger's clock, and if not, because a fast tagger gave that date to a verdict which is now lost.
+pb::VerdictFilter dates_for_loss(pb::VerdictFilter period, const pb::VerdictSlice& slice) {
+  if (slice.reaches_restore()) period.clear_since();
+  if (!period.durations().has_since()) period.set_since(period.since() - slice.first_lead());
+  return period;
+}
 
 class Search : public std::enable_shared_from_this<Search> {
  public:
@@ -23,11 +30,9 @@ class Search : public std::enable_shared_from_this<Search> {
         deadline_(ledger.runtime().now() + kLongestSearch) {}
 
   void next() {
-    if (const pb::ChainRecord* record = ledger_.directory().find_chain(query_.chain())) {
+    if (const pb::ChainRecord* record = ledger_.directory().find_chain(query_.chain()))
       list_end_ = record->list_end();
-      if (record->retired()) ledger::name_retired({query_.chain()}, *query_.mutable_filter());
-    }
-    query_.set_wall(ledger_.runtime().wall());
+    query_.set_now(ledger_.runtime().now());
     ledger_.read<pb::VerdictSlice>(share_, group_, ledger::kReadVerdicts, query_,
                                    [self = shared_from_this()](const auto& slice, Nanos asked_at) {
                                      slice ? self->take(*slice, asked_at) : self->done_(slice.error());
@@ -44,27 +49,20 @@ class Search : public std::enable_shared_from_this<Search> {
     if (first_ || !query_.backward()) {
       range_.to = slice.to();
       range_.complete_at = ledger_.complete_at(slice.chain(), slice.age(), asked_at);
-      range_.taggers_time.reset();
-      if (slice.clock() != 0 && slice.age() != ledger::kUnknownAge)
-        range_.taggers_time = ledger::moment_of(slice.age(), slice.clock());
+      range_.complete_date.reset();
+      if (slice.wall() != 0 && range_.complete_at != kLongAgo)
+        range_.complete_date = slice.wall() - (ledger_.runtime().now() - range_.complete_at);
     }
-    if (std::exchange(first_, false)) {
-      asked_ = query_.filter();
-      // A date may be one that a fast tagger gave.
-      const Nanos fast = std::max<Nanos>(ledger::skew_of(slice.clock(), query_.wall()), 0);
-      if (asked_.since() > fast && !asked_.durations().since()) asked_.set_since(asked_.since() - fast);
-      range_.skew = ledger::skew_of(slice);
-      *query_.mutable_filter() = ledger::on_taggers_clock(query_.filter(), range_.skew);
-    }
+    first_ = false;
     range_.expired |= slice.expired();
     // No verifier is left to put the record of a loss into a retired chain's list.
     const bool is_short = list_end_ > slice.next_sequence();
     const LostTime untold =
-        untold_loss(ledger_.directory(), query_.chain(), asked_, slice.from(), slice.next_sequence());
+        untold_loss(ledger_.directory(), query_.chain(), dates_for_loss(query_.filter(), slice), slice.from(),
+                    slice.next_sequence());
     range_.cut_short |= is_short || untold.reached;
     range_.lost |= slice.lost() || range_.cut_short;
     range_.lost_within |= slice.lost_within() || is_short || untold.overlapped;
-    range_.stepped |= slice.stepped();
     bytes_ += slice.page().size();
     advance(slice);
     const bool full = query_.limit() == 0 || bytes_ > kMaxPageBytes;
@@ -89,8 +87,7 @@ class Search : public std::enable_shared_from_this<Search> {
   pb::VerdictQuery query_;
   const VerdictsDone done_;
   const Nanos deadline_;
-  uint64_t list_end_ = 0;    // As it was known before the read, which is therefore not too early for it.
-  pb::VerdictFilter asked_;  // Its start is on this gateway's clock.
+  uint64_t list_end_ = 0;  // As it was known before the read, which is therefore not too early for it.
   bool first_ = true;
   size_t bytes_ = 0;
   VerdictRange range_;

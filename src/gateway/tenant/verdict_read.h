@@ -1,7 +1,6 @@
 #pragma once
 
 #include "gateway/tenant/answers.h"
-#include "ledger/period.h"
 
 namespace cw::node::tenant {
 
@@ -15,10 +14,8 @@ struct VerdictRange {
   bool lost = false;     // A restore has lost some of that time.
   bool lost_within = false;
   bool cut_short = false;  // The chain is retired, and its list has lost its end.
-  bool stepped = false;    // As in pb::VerdictSlice.
   Nanos complete_at = kLongAgo;
-  ledger::Skew skew;                  // Of the tagger's clock.
-  std::optional<Nanos> taggers_time;  // What that showed at `complete_at`.
+  std::optional<Nanos> complete_date;  // What the leader's wall clock showed then.
 };
 
 using VerdictsDone = std::function<void(Result<VerdictRange>)>;

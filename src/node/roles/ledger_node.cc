@@ -41,7 +41,7 @@ void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
 }  // namespace
 
 LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership membership,
-                       std::function<void(const Error&)> stopped, const raft::Limits& limits)
+                       std::function<void(const Error&)> stopped, const raft::Limits& limits, uint64_t boot)
     : runtime_(runtime),
       role_(runtime, store,
             {.self = std::move(membership.self),
@@ -59,7 +59,8 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
           [this](ChainId chain) {
             const pb::ChainRecord* record = agent().directory().find_chain(chain);
             return record == nullptr ? std::string() : record->chain().tenant();
-          }),
+          },
+          boot),
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host(), role_.certificate_clock());
   inspect_verdict_writes(gate_, runtime, host(), agent().directory());

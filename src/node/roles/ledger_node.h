@@ -10,9 +10,10 @@ namespace cw::node {
 // The replicas of one process: group 0's, which run the control plane, and those that hold verdicts.
 class LedgerNode final : public Service {
  public:
-  // `stopped` runs if the store fails for good. The process should then exit.
+  // `stopped` runs if the store fails for good. The process should then exit. `boot` is as in
+  // ledger::Service.
   LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership membership,
-             std::function<void(const Error&)> stopped, const raft::Limits& limits = {});
+             std::function<void(const Error&)> stopped, const raft::Limits& limits = {}, uint64_t boot = 0);
 
   const control::Agent& agent() const override { return role_.agent(); }
   Status health() override;

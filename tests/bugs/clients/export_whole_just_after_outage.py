@@ -3,7 +3,7 @@ altered. The ledgers return, and the last hour is exported at once.
 
 Each export must hold the tampered verdict, or be INCOMPLETE. Control: the clock is right. Needs libfaketime.
 """
-# Open: N1125
+# Fixed: N1125
 
 import time
 

@@ -6,7 +6,7 @@ paused while the ledger starts, so that the backlog is saved before the first re
 Needs libfaketime.
 """
 
-# Open: N941
+# Fixed: N941
 
 import json
 import sys

@@ -5,7 +5,7 @@ one. With --backlog nothing stalls, and a busy chain's backlog delays the first 
 Control: no stall. Needs nft.
 """
 
-# Open: N1092
+# Fixed: N1092
 
 import os
 import subprocess

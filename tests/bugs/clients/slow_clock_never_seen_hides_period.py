@@ -3,7 +3,7 @@
 The verifier is down meanwhile. The list's dates only go forward, so `since=5m` leaves out all those blocks, with an
 altered packet, and says "current". Control: the verifier is up. Needs libfaketime.
 """
-# Open: N943
+# Fixed: N943
 
 import time
 

@@ -3,7 +3,7 @@
 The export of a period that ends 30 s after the step lacks nothing, and must be whole. Control: the clock is right.
 Needs libfaketime.
 """
-# Open: N1126
+# Fixed: N1126
 
 import time
 

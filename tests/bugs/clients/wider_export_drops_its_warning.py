@@ -1,8 +1,8 @@
 """On a quiet chain the tagger's clock is two hours slow for 9 s, and a packet is altered then. With --outage the
 verifier is down meanwhile.
 
-The export of those seconds is INCOMPLETE, and the manual says to export a wider period. That one must hold the
-tampered verdict, or be INCOMPLETE too. Control: the clock is right. Needs libfaketime.
+The export of those seconds, and that of a wider period, must each hold the tampered verdict.
+Control: the clock is right. Needs libfaketime.
 """
 # Fixed: N1035
 
@@ -40,8 +40,7 @@ def body(cluster):
     send(lambda n: packet(100, 2000 + n), 100, 24)
     assert len(read_all(token, "/v1/chains/web/verdicts?verdict=tampered")) == 1
     narrow, wide = export("narrow", began, began + 5), export("wide", began - 3600, time.time() - 5)
-    assert CONTROL or "INCOMPLETE" in narrow, narrow
-    return "INCOMPLETE" not in wide and " 0 tampered" in wide, f"the wider export: {wide!r}"
+    return not (" 1 tampered" in narrow and " 1 tampered" in wide), f"the exports: {narrow!r}, {wide!r}"
 
 
 main(body, gateways=1)

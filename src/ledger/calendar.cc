@@ -1,0 +1,67 @@
+#include "ledger/calendar.h"
+
+#include <cassert>
+
+namespace cw::ledger {
+
+bool Calendar::fits(Nanos offset) const {
+  return !empty() && std::abs(offset - saved_.stretches().rbegin()->least_offset()) <= kTolerance;
+}
+
+bool Calendar::note(Nanos clock, Nanos offset) {
+  if (fits(offset)) return false;
+  assert(empty() || clock >= saved_.stretches().rbegin()->from());
+  pb::Calendar::Stretch& added = *saved_.add_stretches();
+  added.set_from(clock);
+  added.set_least_offset(offset);
+  added.set_most_offset(offset);
+  if (saved_.stretches_size() > kMostStretches) join_most_alike();
+  return true;
+}
+
+// The last is left alone, so that it has one offset.
+void Calendar::join_most_alike() {
+  auto& all = *saved_.mutable_stretches();
+  const auto least = [&](int i) { return std::min(all[i].least_offset(), all[i + 1].least_offset()); };
+  const auto most = [&](int i) { return std::max(all[i].most_offset(), all[i + 1].most_offset()); };
+  int best = 0;
+  for (int i = 1; i + 2 < all.size(); ++i) {
+    if (most(i) - least(i) < most(best) - least(best)) best = i;
+  }
+  all[best].set_least_offset(least(best));
+  all[best].set_most_offset(most(best));
+  all.DeleteSubrange(best + 1, 1);
+}
+
+Nanos Calendar::date_of_present(Nanos clock) const {
+  assert(!empty());
+  return clock + saved_.stretches().rbegin()->least_offset();
+}
+
+std::optional<Calendar::Span> Calendar::times_of(Nanos since, Nanos until) const {
+  const auto& all = saved_.stretches();
+  std::optional<Span> dated;
+  std::optional<Span> skipped;
+  for (int i = 0; i < all.size(); ++i) {
+    const Nanos end = i + 1 < all.size() ? all[i + 1].from() : kForever;
+    const Nanos first = bounded(since) - all[i].most_offset() - kTolerance;
+    const Nanos last = bounded(until) - all[i].least_offset() + kTolerance;
+    if (first > end) skipped = {end, end};
+    if (first > end || last < all[i].from()) continue;
+    dated = {dated ? dated->first : std::max(first, all[i].from()), std::min(last, end)};
+  }
+  return dated ? dated : skipped;
+}
+
+std::optional<Nanos> Calendar::latest_time(Nanos present, Nanos ago) const {
+  const auto& all = saved_.stretches();
+  Nanos time = present - ago + kTolerance;
+  for (int i = all.size() - 1; time < all[i].from(); --i) {
+    if (i == 0) return std::nullopt;
+    const Nanos outage = std::max<Nanos>(all[i].most_offset() - all[i - 1].least_offset(), 0);
+    time = std::min(time + outage, all[i].from());
+  }
+  return time;
+}
+
+}  // namespace cw::ledger

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "ledger/protocol.h"
+
+namespace cw::ledger {
+
+// What a group's leaders' wall clocks showed at each time of the ledger's own clock.
+//
+// The ledger's clock never runs ahead of real time, but stands still while the group has no leader. So the
+// two differ by an offset, which changes at each outage and each step. A stretch is a time with one offset.
+class Calendar {
+ public:
+  static constexpr Nanos kTolerance = 250 * kMillisecond;  // A smaller change begins no stretch.
+  static constexpr int kMostStretches = 1024;              // Past it, the two most alike are joined.
+
+  struct Span {
+    Nanos first = 0;
+    Nanos last = 0;
+  };
+
+  explicit Calendar(pb::Calendar saved = {}) : saved_(std::move(saved)) {}
+
+  const pb::Calendar& saved() const { return saved_; }
+  bool empty() const { return saved_.stretches().empty(); }
+
+  // Whether the last stretch has that offset: a wall clock less the ledger's.
+  bool fits(Nanos offset) const;
+
+  // Begins a stretch at `clock`, which is in the last one, unless that fits. Returns whether it did.
+  bool note(Nanos clock, Nanos offset);
+
+  // The rest need a calendar that is not empty.
+
+  Nanos date_of_present(Nanos clock) const;
+
+  // From the first time that was dated in [since, until] to the last. Dates that were skipped, as in an
+  // outage, lie where that happened. Nothing if they are from before the calendar began.
+  std::optional<Span> times_of(Nanos since, Nanos until) const;
+
+  // The latest that the ledger's clock may have shown `ago` before it showed `present`: each step forward
+  // may have been an outage. Nothing if that is before the calendar began.
+  std::optional<Nanos> latest_time(Nanos present, Nanos ago) const;
+
+ private:
+  void join_most_alike();
+
+  pb::Calendar saved_;
+};
+
+}  // namespace cw::ledger

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "ledger/protocol.h"
+#include "ledger/rows.h"
+
+// Where a chain's list had got to at each second of the ledger's clock in which it grew, and how far it was
+// complete then. The newest entries are in the head, and the rest in rows, none of which spans two windows.
+namespace cw::ledger {
+
+// When an append reached the leader, on the ledger's clock.
+struct Arrival {
+  Nanos clock = 0;
+  Age age = kUnknownAge;  // Of its chain, without it.
+
+  // The append holds no block that left the chain before this. kLongAgo if that is unknown.
+  Nanos complete_at() const { return moment_of(age, clock); }
+};
+
+// For an append whose first verdict has that sequence number.
+void index_arrival(ChainId chain, const Arrival& arrival, uint64_t sequence, pb::ChainHead& head,
+                   raft::Batch& changes);
+
+// Moves the head's entries to a row.
+void seal_time_index(ChainId chain, pb::ChainHead& head, raft::Batch& changes);
+
+// Erases the rows of the verdicts that have expired.
+void expire_time_index(ChainId chain, pb::ChainHead& head, Rows& rows, raft::Batch& changes);
+
+// Each gives a sequence number, or UINT64_MAX for a place that the list has yet to reach.
+
+// Every verdict that arrived at `clock` or later has this number or a greater one.
+uint64_t first_arrived_since(ChainId chain, const pb::ChainHead& head, Nanos clock, Rows& rows);
+
+// Every block that left the chain before `clock` has a smaller one.
+uint64_t first_complete_past(ChainId chain, const pb::ChainHead& head, Nanos clock, Rows& rows);
+
+}  // namespace cw::ledger
