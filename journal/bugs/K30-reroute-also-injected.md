@@ -1,6 +1,6 @@
 # K30: once, while taps were paused, a rerouted packet was also told as an `inject` in an older block
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents admitted it.
 
@@ -20,6 +20,7 @@ Three more runs, after `78572f1` and at 30,000 packets/s, had 233 reroutes and n
 
 Six more runs of that command by another reviewer (a model), on four busy cores, told no reroute twice. One had a false name, which is traced in [K19](K19-findings-at-full-rings.md).
 
-**Test.** None: we know no way to make it show.
+**Fix.** The verifier that did this is gone. [Deciding by counts](../deciding-by-counts.md) matches a reroute's two halves, and so counts them once.
+Three more runs of that command, at 30,000 packets/s on an overloaded machine, had 213 reroutes and no wrong verdict.
 
-**Cost.** None.
+**Test.** `PausedTaps.K30_EachRerouteIsToldOnceAndAsNoInjection`.

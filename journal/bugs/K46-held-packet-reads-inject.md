@@ -4,16 +4,15 @@ Status: open
 
 **Found by.** The project's own documents.
 
-**How it showed.** On a machine starved of CPU it read `inject or drop`, or `modify or drop or inject`.
+**How it showed.** On a machine starved of CPU it read `inject or drop`, or `modify or drop or inject`. The `modify` is mended.
 
-**Cause.** The `modify`: a packet that had been given up as lost was taken, when it came, for the altered form of a later missing one. The
-order: after a skip nothing says that the packet was ever sent.
+**Why the order is a limit.** Take a packet that enters a link in a time whose logs are lost, as when a tap's log overruns or the tap restarts.
 
-**Fix.** The `modify` is mended. The order is not, and cannot be known from the logs.
+1. The link holds it for 20 s. That is a drop.
+2. The link delivers it at once, and a copy 20 s later. That is an injection.
 
-A reviewer (a model) played the opposite deed: the link delivers the packet in time, and a copy 20 s later. The two stories differ only in the logs that were skipped, and both read `inject` with `drop` listed.
-So putting `drop` first would only move the wrong order to every replay and injection within 30 s of a skip. Only the skipped logs can tell them apart. Reading those later, where the taps still have them, was not tried.
+The two differ in one sighting, which is in the lost log. All that is left of either is one exit with no entry, so whichever kind comes first is wrong for one of them.
+The product gives the cautious answer: one finding at the right link that lists both kinds, and no block of the lost time is vouched for. `inject` comes first since every forgery of the next 30 s has the same logs too.
+[The manual](../../docs/deciding.md#what-counting-cannot-see) says so.
 
-**Test.** `HeldAcrossASkip.Open_K46_IsLikeliestADrop`, and `ReplayedAcrossASkip` for the opposite deed. `PlayedHops.AFunctionsOwnArpIsAnInjectionHoweverLateItLeaves` failed on the `modify`.
-
-**Cost.** None yet.
+**Test.** `HeldAcrossASkip.IsNoSureInjection` and `ReplayedAcrossASkip.IsLikeliestAnInjectionAndMayBeADrop` play the two. `HeldAcrossASkip.Open_K46_IsLikeliestADrop` asks for the other order, which the second forbids.

@@ -1,6 +1,6 @@
 # K50: Copies of a packet that is late in a flood may get out of step unseen
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents.
 
@@ -15,6 +15,6 @@ block was vouched for. Two had a false `inject`, each after a new key on a link 
 
 **Fix.** Outside floods, see [copies-in-step.md](../copies-in-step.md).
 
-**Test.** None that fails, since it could not be shown. `InAFlood.LateCopiesAreNoDrops` passes.
+**Now.** [Deciding by counts](../deciding-by-counts.md) keeps no copies in step, at any rate: it counts them.
 
-**Cost.** None yet.
+**Test.** `InAFlood.K50_OneDropAmongLateCopiesIsToldAfterANewKey` and `InAFlood.LateCopiesAreNoDrops`.
