@@ -23,7 +23,7 @@ set(socket_folders gateway kernel lab net os tapd)
 # These have simulations that take a minute, so they start early too.
 set(slow_folders control raft verdicts)
 # These need only the lab's models.
-set(model_folders captures fuzz kernel net os packet permit raft store verdicts)
+set(model_folders captures fuzz kernel net networks os packet permit raft store verdicts)
 # These are named after a library, and need the whole lab.
 set(lab_folders access cli control gateway push setup tap tapd)
 

@@ -10,10 +10,13 @@ function allowance({may_drop, may_send, allow = []}) {
   return allowed.length > 0 ? `may ${allowed.join(', ')}` : 'forwards all';
 }
 
+/** @type {(where: string | undefined, place: string) => boolean} */
+const names = (where, place) => where === place || where?.replaceAll(/\[[^[\]>]+\](?=>|$)/g, '') === place;
+
 /** A reroute may name several functions, and a name may hold a comma.
  * @type {(found: Finding, place: string) => boolean} */
 const isAt = ({kind, where}, place) =>
-  kind === 'reroute' ? `,${where},`.includes(`,${place},`) : where === place;
+  kind === 'reroute' ? `,${where},`.includes(`,${place},`) : names(where, place);
 
 /** `bound` goes before each count that is not exact.
  * @type {(chain: Chain, incidents: Incident[], bound: string) => Child} */
@@ -21,9 +24,9 @@ export function drawPath(chain, incidents, bound) {
   const findings = summed(incidents.flatMap((incident) => incident.findings ?? []));
   const unplaced = new Set(findings);
   const stops = [
-    {name: 'tagger', title: 'Entry', role: 'traffic comes in'},
-    ...chain.functions.map((stop) => ({name: stop.name, title: stop.name, role: allowance(stop)})),
-    {name: 'exit', title: 'Exit', role: 'traffic goes on'},
+    {...chain.entry, name: 'tagger', title: 'Entry', role: 'traffic comes in'},
+    ...chain.functions.map((stop) => ({...stop, title: stop.name, role: allowance(stop)})),
+    {...chain.exit, name: 'exit', title: 'Exit', role: 'traffic goes on'},
   ];
 
   /** @type {(style: string, place: string, shape: HTMLElement) => HTMLElement} */
@@ -34,7 +37,7 @@ export function drawPath(chain, incidents, bound) {
       ({kind, packets, or}) =>
         `${bound.toLowerCase()}${count(packets)} ${or?.length ? 'probably ' : ''}${DONE[kind]}`,
     );
-    if (incidents.some(({type, where}) => type === 'blackout' && where === place))
+    if (incidents.some(({type, where}) => type === 'blackout' && names(where, place)))
       marks.push('dropped everything');
     return html(
       'li',
@@ -48,17 +51,24 @@ export function drawPath(chain, incidents, bound) {
     );
   }
 
-  const parts = stops.map(({name, title, role}, i) => [
+  const parts = stops.map(({name, title, role, instances, routed}, i) => [
     i > 0 &&
       part(
         'link',
         `${stops[i - 1].name}>${name}`,
-        html('div', {class: 'arrow', role: 'img', 'aria-label': 'link'}),
+        html('div', {class: 'arrow', role: 'img', 'aria-label': routed ? 'routed link' : 'link'}),
       ),
     part(
       'stop',
       name,
-      html('div', {class: 'box'}, html('strong', {}, title), html('span', {class: 'muted'}, role)),
+      html(
+        'div',
+        {class: 'box'},
+        html('strong', {}, title),
+        [role, routed && 'behind a router', instances && `instances: ${instances.join(', ')}`].map(
+          (fact) => fact && html('span', {class: 'muted'}, fact),
+        ),
+      ),
     ),
   ]);
   return [

@@ -33,11 +33,18 @@ interface Finding extends Connection {
   explained_by?: string[];
 }
 
+interface Stage {
+  instances?: string[];
+  routed?: boolean;
+}
+
 interface Chain {
   id: number;
   name: string;
   tenant: string;
-  functions: {name: string; may_drop: boolean; may_send: boolean; allow?: string[]}[];
+  entry?: Stage;
+  functions: (Stage & {name: string; may_drop: boolean; may_send: boolean; allow?: string[]})[];
+  exit?: Stage;
   removed: boolean;
   freshness: Freshness;
   // These are absent if the ledger did not answer.

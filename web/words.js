@@ -13,7 +13,7 @@ export const DONE = {drop: 'dropped', modify: 'altered', inject: 'injected', rer
 export const TONES = {clean: 'good', tampered: 'bad', unverifiable: 'warn'};
 
 /** @type {(name: string) => string} */
-const stop = (name) => (name === 'tagger' ? 'the entry' : name === 'exit' ? 'the exit' : name);
+const stop = (name) => name.replace(/^tagger(?=\[|$)/, 'the entry').replace(/^exit(?=\[|$)/, 'the exit');
 
 /** @type {(found: {kind: Kind, where: string}) => string} */
 function deed({kind, where}) {

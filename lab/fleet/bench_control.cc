@@ -83,7 +83,7 @@ Status measure_key_rotation(Fleet& fleet, Figures& figures) {
   if (const auto rotated = fleet.submit(command); !rotated) return rotated.error();
   const pb::ChainRecord record = *fleet.state()->chain(1);
   std::vector<std::string> nodes{record.verifier()};
-  for (const pb::Tap* tap : control::taps_of(record.chain())) nodes.push_back(tap->node());
+  for (const pb::Tap* tap : taps_of(record.chain())) nodes.push_back(tap->node());
   const auto has_it = [&](const std::string& node) {
     const pb::ChainRecord* held = fleet.agent(node).directory().find_chain(1);
     return held != nullptr && held->chain().key() == record.chain().key();

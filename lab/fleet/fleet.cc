@@ -38,7 +38,7 @@ struct AgentProgram {
   bool unreached(const pb::Chain& chain, const std::function<bool(const std::string&)>& answers, Nanos now) {
     Nanos least = kForever;
     Nanos most = 0;
-    for (const pb::Tap* tap : control::taps_of(chain)) {
+    for (const pb::Tap* tap : taps_of(chain)) {
       const std::pair key(chain.id(), tap->node());
       if (answers(tap->node())) silent_since.erase(key);
       const Nanos silence = answers(tap->node()) ? 0 : now - silent_since.try_emplace(key, now).first->second;

@@ -6,6 +6,7 @@
 #include "cli/operator_commands.h"
 #include "cli/spec_file.h"
 #include "control/chain_settings.h"
+#include "control/instances.h"
 #include "setup/chain_file.h"
 
 namespace cw::cli {
@@ -42,6 +43,7 @@ struct NewChain {
   std::vector<std::string> functions;
   std::vector<std::string> may_drop;
   std::vector<std::string> may_send;
+  std::vector<std::string> routed;
   std::vector<std::string> allow;
   std::vector<std::string> enters;
   std::vector<std::string> leaves;
@@ -85,8 +87,9 @@ Status add_functions(const NewChain& flags, pb::ChainSpec& spec) {
     if (comma < text.size()) function.set_address(text.substr(comma + 1));
     function.set_may_drop(std::ranges::count(flags.may_drop, function.name()) > 0);
     function.set_may_send(std::ranges::count(flags.may_send, function.name()) > 0);
+    function.set_routed(std::ranges::count(flags.routed, function.name()) > 0);
   }
-  for (const auto* names : {&flags.may_drop, &flags.may_send}) {
+  for (const auto* names : {&flags.may_drop, &flags.may_send, &flags.routed}) {
     for (const std::string& name : *names) {
       if (const auto function = function_named(spec, name); !function) return function.error();
     }
@@ -154,6 +157,10 @@ void add_add(CLI::App& command) {
       .add_option("--allow", flags->allow,
                   "NAME=WHAT[,WHAT]: a function may do nat, normalize, reject, link_talk or trailer")
       ->allow_extra_args(false);
+  command.add_option("--routed", flags->routed, "A function that packets reach through a router")
+      ->allow_extra_args(false);
+  command.add_flag_callback(
+      "--exit-routed", [&spec] { spec.set_exit_routed(true); }, "Packets reach the exit through a router");
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
   command.add_flag("--no-link-talk", flags->no_link_talk,
@@ -173,11 +180,15 @@ void add_add(CLI::App& command) {
 
 std::vector<std::string> row_for(const pb::ChainInfo& chain) {
   const pb::ChainSpec& spec = chain.spec();
-  std::vector<std::string> path{spec.tagger()};
-  for (const pb::FunctionSpec& function : spec.functions()) {
-    path.push_back(fmt::format("{}@{}", function.name(), function.witness()));
+  std::vector<std::string> path;
+  for (int stage = 0; stage <= spec.functions_size() + 1; ++stage) {
+    std::vector<std::string> nodes;
+    std::ranges::transform(control::instances_at(spec, stage), std::back_inserter(nodes),
+                           &pb::InstanceSpec::node);
+    const bool is_end = stage == 0 || stage > spec.functions_size();
+    path.push_back(
+        fmt::format("{}{}", is_end ? "" : spec.functions(stage - 1).name() + "@", fmt::join(nodes, "|")));
   }
-  path.push_back(spec.exit());
   if (chain.closing()) path.back() += " (closing)";
   if (!chain.waiting_for().empty())
     path.back() += fmt::format(" (waits for {})", fmt::join(chain.waiting_for(), ", "));
@@ -252,6 +263,8 @@ void add_insert_function(CLI::App& command) {
       "--may-drop", [function] { function->set_may_drop(true); }, "It may drop packets");
   command.add_flag_callback(
       "--may-send", [function] { function->set_may_send(true); }, "It may send packets of its own");
+  command.add_flag_callback(
+      "--routed", [function] { function->set_routed(true); }, "Packets reach it through a router");
   add_list_option(command, "--allow", function->mutable_allow(),
                   "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk or trailer")
       ->delimiter(',');

@@ -110,6 +110,7 @@ bool Agent::is_news(const pb::ChainRecord& record) const {
   const pb::ChainRecord* held = directory_.find_chain(record.chain().id());
   if (held == nullptr || held->inherited()) return true;
   return held->chain().version() != record.chain().version() ||
+         held->chain().instances_version() != record.chain().instances_version() ||
          held->chain().removed() != record.chain().removed() ||
          held->chain().shut() != record.chain().shut() ||
          held->chain().evicted() != record.chain().evicted() ||

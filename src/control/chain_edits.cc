@@ -3,6 +3,7 @@
 #include "base/key.h"
 #include "control/chain_settings.h"
 #include "control/edit.h"
+#include "control/instances.h"
 #include "control/limits.h"
 #include "control/spec_rules.h"
 
@@ -125,9 +126,16 @@ void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
 void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   std::string what = describe_change(record.chain(), chain);
   chain.set_id(record.chain().id());
-  chain.set_version(new_version(record));
+  chain.set_version(record.chain().version());
+  chain.set_instances_version(record.chain().instances_version());
   chain.set_key(record.chain().key());
   chain.set_added_at(record.chain().added_at());
+  number_instances(record.chain(), chain);
+  if (only_instances_differ(record.chain(), chain)) {
+    chain.set_instances_version(chain.instances_version() + 1);
+  } else {
+    chain.set_version(new_version(record));
+  }
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), what.empty() ? "a change was withdrawn" : std::move(what));
 }

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/permissions.h"
+#include "base/stages.h"
 #include "base/text.h"
+#include "control/instances.h"
 #include "control/limits.h"
 #include "control/spec_rules.h"
 
@@ -29,6 +31,35 @@ Status resolve_tap(const std::string& name, pb::NodeSpec::Role role, const FindN
   return {};
 }
 
+using Taps = google::protobuf::RepeatedPtrField<pb::Tap>;
+
+Status resolve_stage(const std::vector<pb::InstanceSpec>& instances, pb::NodeSpec::Role role,
+                     const FindNode& find_node, pb::Tap& first, Taps& more) {
+  for (uint32_t number = 0; const pb::InstanceSpec& instance : instances) {
+    pb::Tap& tap = number == 0 ? first : *more.Add();
+    if (Status found = resolve_tap(instance.node(), role, find_node, tap); !found) return found;
+    tap.set_instance(number++);
+    tap.set_name(instance.name());
+    *tap.mutable_points() = role == pb::NodeSpec::WITNESS ? instance.enters() : instance.at();
+    *tap.mutable_return_points() = instance.leaves();
+  }
+  return {};
+}
+
+// Returns false if the stage was not written as a list.
+bool list_instances(const pb::Chain& chain, int stage, auto& instances) {
+  for (const pb::Tap* tap : taps_at(chain, stage)) {
+    if (tap->name().empty()) return false;
+    pb::InstanceSpec& instance = *instances.Add();
+    instance.set_name(tap->name());
+    instance.set_node(tap->node());
+    const bool is_end = stage == 0 || stage == exit_stage(chain);
+    *(is_end ? instance.mutable_at() : instance.mutable_enters()) = tap->points();
+    *instance.mutable_leaves() = tap->return_points();
+  }
+  return true;
+}
+
 void send_via(const std::string& address, pb::Tap& tap) {
   if (address.empty()) return;
   tap.set_packet_address(address);
@@ -42,6 +73,38 @@ const pb::Function* find_function(const pb::Chain& chain, const std::string& nam
   return found == chain.functions().end() ? nullptr : &*found;
 }
 
+std::string selection(const auto& selectors) {
+  return selectors.empty() ? "all traffic" : fmt::format("'{}'", fmt::join(selectors, "', '"));
+}
+
+void describe_stage(const pb::Chain& before, int old_stage, const pb::Chain& after, int stage,
+                    std::vector<std::string>& changes) {
+  const std::string title = stage_title(after, stage);
+  if (const bool routed = is_routed_to(after, stage); routed != is_routed_to(before, old_stage))
+    changes.push_back(fmt::format("the link to {} is {} routed", title, routed ? "now" : "no longer"));
+  std::vector<const pb::Tap*> gone = taps_at(before, old_stage);
+  const auto note = [&](const pb::Tap& tap, std::string_view what) {
+    changes.push_back(tap.name().empty() ? fmt::format("{} {}", title, what)
+                                         : fmt::format("instance '{}' of {} {}", tap.name(), title, what));
+  };
+  for (const pb::Tap* tap : taps_at(after, stage)) {
+    const auto old = std::ranges::find_if(gone, [&](const pb::Tap* each) {
+      return each->node() == tap->node() || (each->name().empty() && tap->name().empty());
+    });
+    if (old == gone.end()) {
+      note(*tap, tap->name().empty() ? "moved" : "joined");
+      continue;
+    }
+    pb::Tap was = **old;
+    gone.erase(old);
+    if (was.name() != tap->name()) note(*tap, tap->name().empty() ? "is one instance" : "got its name");
+    was.set_name(tap->name());
+    was.set_instance(tap->instance());
+    if (was.SerializeAsString() != tap->SerializeAsString()) note(*tap, "moved");
+  }
+  for (const pb::Tap* tap : gone) note(*tap, tap->name().empty() ? "moved" : "left");
+}
+
 void describe_functions(const pb::Chain& before, const pb::Chain& after, std::vector<std::string>& changes) {
   std::vector<std::string> old_order;
   for (const pb::Function& function : before.functions()) {
@@ -52,7 +115,8 @@ void describe_functions(const pb::Chain& before, const pb::Chain& after, std::ve
     }
   }
   std::vector<std::string> new_order;
-  for (const pb::Function& function : after.functions()) {
+  for (int stage = 1; stage < exit_stage(after); ++stage) {
+    const pb::Function& function = after.functions(stage - 1);
     const pb::Function* old = find_function(before, function.name());
     if (old == nullptr) {
       changes.push_back(fmt::format("function '{}' inserted", function.name()));
@@ -70,10 +134,17 @@ void describe_functions(const pb::Chain& before, const pb::Chain& after, std::ve
       right(one == kNat ? "translate addresses" : permission_names(one).front(),
             (permissions_of(*old) & one) != 0, (permissions_of(function) & one) != 0);
     }
-    if (old->address() != function.address() || !std::ranges::equal(old->instances(), function.instances()) ||
-        old->witness().SerializeAsString() != function.witness().SerializeAsString()) {
-      changes.push_back(fmt::format("function '{}' moved", function.name()));
-    }
+    right("get only copies", old->mirror(), function.mirror());
+    if (!std::ranges::equal(old->select(), function.select()))
+      changes.push_back(
+          fmt::format("function '{}' now gets {}", function.name(), selection(function.select())));
+    const auto place = std::ranges::find(before.functions(), function.name(), &pb::Function::name);
+    describe_stage(before, static_cast<int>(place - before.functions().begin()) + 1, after, stage, changes);
+    const std::string moved = fmt::format("function '{}' moved", function.name());
+    if ((old->address() != function.address() ||
+         !std::ranges::equal(old->instances(), function.instances())) &&
+        std::ranges::count(changes, moved) == 0)
+      changes.push_back(moved);
   }
   if (old_order != new_order) changes.emplace_back("functions reordered");
 }
@@ -90,8 +161,15 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_mac_bits(spec.has_mac_bits() ? spec.mac_bits() : kMacBits.usual);
   chain.set_no_link_talk(spec.has_link_talk() && !spec.link_talk());
   chain.set_egress_address(spec.egress_address());
+  chain.set_exit_routed(spec.exit_routed());
+  *chain.mutable_select() = spec.select();
 
-  Status found = resolve_tap(spec.tagger(), pb::NodeSpec::TAGGER, find_node, *chain.mutable_tagger());
+  Status found;
+  int stage = 0;
+  const auto resolve_next = [&](pb::NodeSpec::Role role, pb::Tap* first, Taps* more) {
+    if (found) found = resolve_stage(instances_at(spec, stage++), role, find_node, *first, *more);
+  };
+  resolve_next(pb::NodeSpec::TAGGER, chain.mutable_tagger(), chain.mutable_more_taggers());
   for (const pb::FunctionSpec& wanted : spec.functions()) {
     pb::Function& function = *chain.add_functions();
     function.set_name(wanted.name());
@@ -102,16 +180,14 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
     *function.mutable_instances() = wanted.instances();
     const std::vector<std::string> allowed = permission_names(permissions_of(function));
     function.mutable_allow()->Assign(allowed.begin(), allowed.end());
-    if (found)
-      found = resolve_tap(wanted.witness(), pb::NodeSpec::WITNESS, find_node, *function.mutable_witness());
+    function.set_routed(wanted.routed());
+    *function.mutable_select() = wanted.select();
+    function.set_mirror(wanted.mirror());
+    resolve_next(pb::NodeSpec::WITNESS, function.mutable_witness(), function.mutable_more_witnesses());
     send_via(wanted.via(), *function.mutable_witness());
-    *function.mutable_witness()->mutable_points() = wanted.enters();
-    *function.mutable_witness()->mutable_return_points() = wanted.leaves();
   }
-  if (found) found = resolve_tap(spec.exit(), pb::NodeSpec::EXIT, find_node, *chain.mutable_exit());
+  resolve_next(pb::NodeSpec::EXIT, chain.mutable_exit(), chain.mutable_more_exits());
   send_via(spec.exit_via(), *chain.mutable_exit());
-  *chain.mutable_tagger()->mutable_points() = spec.tagger_at();
-  *chain.mutable_exit()->mutable_points() = spec.exit_at();
   if (!found) return about_chain(spec, found.error());
   return chain;
 }
@@ -123,9 +199,9 @@ pb::Chain readdressed(pb::Chain chain, const FindNode& find_node) {
     tap.set_rpc_address(node->rpc_address());
     if (!tap.indirect()) tap.set_packet_address(node->packet_address());
   };
-  readdress(*chain.mutable_tagger());
-  for (pb::Function& function : *chain.mutable_functions()) readdress(*function.mutable_witness());
-  readdress(*chain.mutable_exit());
+  for (int stage = 0; stage <= exit_stage(chain); ++stage) {
+    for (pb::Tap* tap : mutable_taps_at(chain, stage)) readdress(*tap);
+  }
   chain.clear_key();
   return chain;
 }
@@ -135,11 +211,17 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   spec.set_tenant(chain.tenant());
   spec.set_name(chain.name());
   spec.set_vni(chain.vni());
-  spec.set_tagger(chain.tagger().node());
-  spec.set_exit(chain.exit().node());
+  if (!list_instances(chain, 0, *spec.mutable_taggers())) {
+    spec.set_tagger(chain.tagger().node());
+    *spec.mutable_tagger_at() = chain.tagger().points();
+  }
+  if (!list_instances(chain, exit_stage(chain), *spec.mutable_exits())) {
+    spec.set_exit(chain.exit().node());
+    *spec.mutable_exit_at() = chain.exit().points();
+  }
   spec.set_exit_via(via_of(chain.exit()));
-  *spec.mutable_tagger_at() = chain.tagger().points();
-  *spec.mutable_exit_at() = chain.exit().points();
+  spec.set_exit_routed(chain.exit_routed());
+  *spec.mutable_select() = chain.select();
   spec.set_egress_address(chain.egress_address());
   spec.set_flows(chain.flows());
   spec.set_max_delay_us(chain.max_delay_us());
@@ -148,13 +230,17 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   for (const pb::Function& function : chain.functions()) {
     pb::FunctionSpec& added = *spec.add_functions();
     added.set_name(function.name());
-    added.set_witness(function.witness().node());
     added.set_via(via_of(function.witness()));
     added.set_address(function.address());
     added.set_may_drop(function.may_drop());
     added.set_may_send(function.may_send());
     *added.mutable_allow() = function.allow();
     *added.mutable_instances() = function.instances();
+    added.set_routed(function.routed());
+    *added.mutable_select() = function.select();
+    added.set_mirror(function.mirror());
+    if (list_instances(chain, spec.functions_size(), *added.mutable_witnesses())) continue;
+    added.set_witness(function.witness().node());
     *added.mutable_enters() = function.witness().points();
     *added.mutable_leaves() = function.witness().return_points();
   }
@@ -173,11 +259,10 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
           format_duration(after.max_delay_us() * kMicrosecond));
   compare("mac_bits", before.mac_bits(), after.mac_bits());
   compare("link_talk", !before.no_link_talk(), !after.no_link_talk());
-  if (before.tagger().SerializeAsString() != after.tagger().SerializeAsString()) {
-    changes.emplace_back("tagger moved");
-  }
-  if (before.exit().SerializeAsString() != after.exit().SerializeAsString())
-    changes.emplace_back("exit moved");
+  if (!std::ranges::equal(before.select(), after.select()))
+    changes.push_back(fmt::format("the chain now watches {}", selection(after.select())));
+  describe_stage(before, 0, after, 0, changes);
+  describe_stage(before, exit_stage(before), after, exit_stage(after), changes);
   if (before.egress_address() != after.egress_address()) changes.emplace_back("egress moved");
   return fmt::format("{}", fmt::join(changes, ", "));
 }

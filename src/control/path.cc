@@ -38,13 +38,6 @@ std::string path_of(const pb::Chain& chain) {
 
 }  // namespace
 
-std::vector<const pb::Tap*> taps_of(const pb::Chain& chain) {
-  std::vector<const pb::Tap*> taps{&chain.tagger()};
-  for (const pb::Function& function : chain.functions()) taps.push_back(&function.witness());
-  taps.push_back(&chain.exit());
-  return taps;
-}
-
 NodeNames tap_names(const pb::Chain& chain) {
   NodeNames names;
   for (const pb::Tap* tap : taps_of(chain)) names.insert(tap->node());

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/stages.h"
 #include "base/time.h"
 #include "control.pb.h"
 
@@ -14,8 +15,6 @@ namespace cw::control {
 
 using NodeNames = std::set<std::string>;
 
-// The taps of a chain, in the order that packets cross them.
-std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
 NodeNames tap_names(const pb::Chain& chain);
 
 // Whether any of them forwards its packets.

@@ -6,7 +6,9 @@
 
 #include "base/permissions.h"
 #include "base/point.h"
+#include "base/stages.h"
 #include "base/text.h"
+#include "control/instances.h"
 #include "control/limits.h"
 #include "control/protocol.h"
 
@@ -53,43 +55,116 @@ Status check_points(std::string_view what, const Texts& texts, std::vector<Point
   return {};
 }
 
-Status check_points(std::string_view what, const Texts& texts) {
-  std::vector<Point> seen;
-  return check_points(what, texts, seen);
-}
-
-// Linux would not take a held packet back there: it comes from the host's own address.
-Status check_tagger_points(const Texts& texts) {
+// `key` is how the stage's points are written if it has one tap.
+Status check_end(const pb::InstanceSpec& end, std::string_view key, bool is_tagger) {
+  if (!end.enters().empty() || !end.leaves().empty())
+    return fail(Code::kInvalid, "only a witness has enters and leaves; use at");
+  // Linux would not take a held packet back there: it comes from the host's own address.
   const auto loopback =
-      std::ranges::find_if(texts, [](const std::string& text) { return text.starts_with("lo:"); });
-  if (loopback != texts.end())
-    return fail(Code::kInvalid, "tagger_at: \"{}\": a tagger cannot hold packets on the loopback", *loopback);
-  return check_points("tagger_at", texts);
+      std::ranges::find_if(end.at(), [](const std::string& text) { return text.starts_with("lo:"); });
+  if (is_tagger && loopback != end.at().end())
+    return fail(Code::kInvalid, "{}: \"{}\": a tagger cannot hold packets on the loopback", key, *loopback);
+  std::vector<Point> seen;
+  return first_failure(
+      {check_name(is_tagger ? "tagger" : "exit", end.node()), check_points(key, end.at(), seen)});
 }
 
-Status check_witness_points(const pb::FunctionSpec& function) {
+Status check_witness(const pb::InstanceSpec& witness, const pb::FunctionSpec& function) {
   const std::string& name = function.name();
-  if (function.enters().empty() != function.leaves().empty())
+  if (!witness.at().empty()) return fail(Code::kInvalid, "a witness has enters and leaves, and no at");
+  if (function.mirror() && !witness.leaves().empty())
+    return fail(Code::kInvalid, "function '{}' is on a mirror, so it has no leaves", name);
+  if (!function.mirror() && witness.enters().empty() != witness.leaves().empty())
     return fail(Code::kInvalid, "function '{}' needs both enters and leaves, or neither", name);
-  if (!function.enters().empty() && !function.instances().empty()) {
+  if (!witness.enters().empty() && !function.instances().empty()) {
     return fail(Code::kInvalid,
                 "function '{}' is watched from the kernel, so list each instance's interface in enters and "
                 "leaves, and give no instances",
                 name);
   }
   std::vector<Point> seen;
-  return first_failure({check_points(fmt::format("enters of function '{}'", name), function.enters(), seen),
-                        check_points(fmt::format("leaves of function '{}'", name), function.leaves(), seen)});
+  return first_failure({check_name("witness", witness.node()),
+                        check_points(fmt::format("enters of function '{}'", name), witness.enters(), seen),
+                        check_points(fmt::format("leaves of function '{}'", name), witness.leaves(), seen)});
+}
+
+// `one` names the keys that the list stands in for, and `has_one` says that any of them is given.
+Status check_list(std::string_view key, const auto& instances, std::string_view one, bool has_one) {
+  if (instances.empty()) return {};
+  if (has_one) return fail(Code::kInvalid, "{} takes the place of {}; give only one form", key, one);
+  if (instances.size() > kMostInstances)
+    return fail(Code::kLimit, "{} lists over {} instances", key, kMostInstances);
+  std::set<std::string_view> names;
+  std::set<std::string_view> nodes;
+  for (const pb::InstanceSpec& instance : instances) {
+    const std::string& name = instance.name();
+    if (Status named = check_name("instance", name); !named)
+      return fail(Code::kInvalid, "{}: {}", key, named.error().message);
+    if (name.find_first_of("[]>") != std::string::npos)
+      return fail(Code::kInvalid, "{}: an instance's name may not contain '[', ']' or '>': '{}'", key, name);
+    if (!names.insert(name).second)
+      return fail(Code::kInvalid, "{}: two instances are named '{}'", key, name);
+    if (!nodes.insert(instance.node()).second) {
+      return fail(Code::kInvalid, "{}: node '{}' is listed twice; give one instance all its points", key,
+                  instance.node());
+    }
+  }
+  return {};
+}
+
+Status check_stage(const pb::ChainSpec& chain, int stage) {
+  for (const pb::InstanceSpec& instance : instances_at(chain, stage)) {
+    if (Status checked = check_instance(chain, stage, instance); !checked) return checked;
+  }
+  return {};
+}
+
+// The first setting that only a chain which is wholly in the kernel may have, or "".
+std::string_view needs_kernel(const pb::ChainSpec& chain) {
+  for (const pb::FunctionSpec& function : chain.functions()) {
+    if (!function.witnesses().empty()) return "witnesses";
+    if (function.routed()) return "routed";
+    if (!function.select().empty()) return "select";
+    if (function.mirror()) return "mirror";
+  }
+  if (!chain.taggers().empty()) return "taggers";
+  if (!chain.exits().empty()) return "exits";
+  if (!chain.select().empty()) return "select";
+  return chain.exit_routed() ? "exit_routed" : "";
+}
+
+// An inline tap sends every packet the one way.
+Status check_attachment(const pb::ChainSpec& chain) {
+  const std::string_view setting = needs_kernel(chain);
+  for (int stage = 0; !setting.empty() && stage <= chain.functions_size() + 1; ++stage) {
+    for (const pb::InstanceSpec& instance : instances_at(chain, stage)) {
+      if (!instance.at().empty() || !instance.enters().empty()) continue;
+      return fail(Code::kInvalid, "{} needs every tap in the kernel, and '{}' has no points", setting,
+                  instance.node());
+    }
+  }
+  return {};
+}
+
+Status check_built(const pb::ChainSpec& chain) {
+  if (chain.taggers_size() > 1)
+    return fail(Code::kInvalid, "taggers: a chain can have only one tagger so far");
+  const auto selects = [](const pb::FunctionSpec& each) { return !each.select().empty() || each.mirror(); };
+  if (!chain.select().empty() || std::ranges::any_of(chain.functions(), selects))
+    return fail(Code::kInvalid, "select and mirror are not supported yet");
+  return {};
 }
 
 // Where a link hands packets over, it could address them so that nobody takes them. The points are well
 // formed.
 Status check_ends(const pb::ChainSpec& chain) {
-  std::vector<const Texts*> arrivals{&chain.exit_at()};
-  std::vector<std::string> departures(chain.tagger_at().begin(), chain.tagger_at().end());
-  for (const pb::FunctionSpec& function : chain.functions()) {
-    arrivals.push_back(&function.enters());
-    std::ranges::copy(function.leaves(), std::back_inserter(departures));
+  std::vector<Texts> arrivals;
+  std::vector<std::string> departures;
+  for (int stage = 0; stage <= chain.functions_size() + 1; ++stage) {
+    for (const pb::InstanceSpec& instance : instances_at(chain, stage)) {
+      if (stage > 0) arrivals.push_back(stage > chain.functions_size() ? instance.at() : instance.enters());
+      std::ranges::copy(stage == 0 ? instance.at() : instance.leaves(), std::back_inserter(departures));
+    }
   }
   for (const std::string& text : departures) {
     if (parse_point(text)->ends != Ends())
@@ -97,9 +172,9 @@ Status check_ends(const pb::ChainSpec& chain) {
   }
 
   std::set<bool> routed;
-  for (const Texts* texts : arrivals) {
-    if (texts->empty()) routed.insert(false);
-    for (const std::string& text : *texts) {
+  for (const Texts& texts : arrivals) {
+    if (texts.empty()) routed.insert(false);
+    for (const std::string& text : texts) {
       const Point point = *parse_point(text);
       const bool lacks_mac = point.ends.macs.empty() && point.direction == Point::Direction::kTx;
       if (point.port != 0 && (point.ends.from.empty() || point.ends.to.empty() || lacks_mac)) {
@@ -111,6 +186,12 @@ Status check_ends(const pb::ChainSpec& chain) {
       routed.insert(leads_to_router(point));
     }
   }
+  if (routed.contains(false) &&
+      (chain.exit_routed() || std::ranges::any_of(chain.functions(), &pb::FunctionSpec::routed))) {
+    return fail(Code::kInvalid,
+                "a routed link sets Ethernet addresses, so exit_at and every function's enters need plain "
+                "points with the right one, like \"fw0:tx mac 02:00:00:00:00:05\"");
+  }
   if (routed.size() == 1) return {};
   return fail(
       Code::kInvalid,
@@ -119,6 +200,7 @@ Status check_ends(const pb::ChainSpec& chain) {
 
 // An inline tap sends each packet on, so it must be told where. One in the kernel needs no address.
 Status check_ways(const pb::ChainSpec& chain) {
+  if (!needs_kernel(chain).empty()) return check_optional_address("egress", chain.egress_address());
   bool after_inline = chain.tagger_at().empty();
   for (const pb::FunctionSpec& function : chain.functions()) {
     if (after_inline && !function.enters().empty() && function.address().empty() && function.via().empty())
@@ -152,7 +234,10 @@ Status check_function(const pb::FunctionSpec& function) {
     if (!checked) return checked;
   }
   return first_failure(
-      {check_name("witness", function.witness()), check_witness_points(function),
+      {check_list(fmt::format("witnesses of function '{}'", name), function.witnesses(),
+                  "witness, enters, leaves, address and via",
+                  !function.witness().empty() || !function.enters().empty() || !function.leaves().empty() ||
+                      !function.address().empty() || !function.via().empty()),
        check_optional_address(fmt::format("the address of function '{}'", name), function.address()),
        check_optional_address(fmt::format("the via of function '{}'", name), function.via())});
 }
@@ -162,15 +247,18 @@ Status check_functions(const pb::ChainSpec& chain) {
     return fail(Code::kLimit, "a chain has at most {} functions", kMaxFunctions);
   }
   std::set<std::string_view> names;
-  std::set<std::string_view> witnesses;
-  for (const pb::FunctionSpec& function : chain.functions()) {
+  std::set<std::string> witnesses;
+  for (int stage = 1; stage <= chain.functions_size(); ++stage) {
+    const pb::FunctionSpec& function = chain.functions(stage - 1);
     if (Status checked = check_function(function); !checked) return checked;
+    if (Status checked = check_stage(chain, stage); !checked) return checked;
     if (!names.insert(function.name()).second) {
       return fail(Code::kInvalid, "two functions are named '{}'", function.name());
     }
-    if (!witnesses.insert(function.witness()).second) {
+    for (const pb::InstanceSpec& witness : instances_at(chain, stage)) {
+      if (witnesses.insert(witness.node()).second) continue;
       return fail(Code::kInvalid, "witness '{}' is used twice; each function of a chain needs its own",
-                  function.witness());
+                  witness.node());
     }
   }
   return {};
@@ -250,6 +338,17 @@ Status check_name(std::string_view what, std::string_view name) {
   return {};
 }
 
+Status check_instance(const pb::ChainSpec& chain, int stage, const pb::InstanceSpec& instance) {
+  const bool is_listed = !instance.name().empty();
+  const std::string_view key = is_listed ? "at" : stage == 0 ? "tagger_at" : "exit_at";
+  Status checked = stage == 0 || stage > chain.functions_size()
+                       ? check_end(instance, key, stage == 0)
+                       : check_witness(instance, chain.functions(stage - 1));
+  if (checked || !is_listed) return checked;
+  return fail(checked.error().code, "instance '{}' of {}: {}", instance.name(), stage_title(chain, stage),
+              checked.error().message);
+}
+
 Status check_chain(const pb::ChainSpec& chain) {
   if (Status named = first_failure({check_name("chain", chain.name()), check_name("tenant", chain.tenant())});
       !named) {
@@ -257,16 +356,20 @@ Status check_chain(const pb::ChainSpec& chain) {
   }
   Status checked = first_failure({
       check_bounds("vni", true, chain.vni(), {.least = 1, .most = kMaxVni}),
-      check_name("tagger", chain.tagger()),
-      check_name("exit", chain.exit()),
-      check_tagger_points(chain.tagger_at()),
-      check_points("exit_at", chain.exit_at()),
+      check_list("taggers", chain.taggers(), "tagger and tagger_at",
+                 !chain.tagger().empty() || !chain.tagger_at().empty()),
+      check_list("exits", chain.exits(), "exit, exit_at and exit_via",
+                 !chain.exit().empty() || !chain.exit_at().empty() || !chain.exit_via().empty()),
+      check_stage(chain, 0),
+      check_stage(chain, chain.functions_size() + 1),
       check_optional_address("exit_via", chain.exit_via()),
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
       check_max_delay(chain),
       check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),
       check_functions(chain),
+      check_attachment(chain),
       check_ways(chain),
+      check_built(chain),
   });
   if (checked) checked = check_ends(chain);
   return checked ? checked : about_chain(chain, checked.error());

@@ -18,6 +18,9 @@ Status check_name(std::string_view what, std::string_view name);
 Status check_specs(const pb::ApplySpecs& specs);
 Status check_chain(const pb::ChainSpec& chain);
 
+// The part of check_chain that concerns one tap of a stage (base/stages.h).
+Status check_instance(const pb::ChainSpec& chain, int stage, const pb::InstanceSpec& instance);
+
 // Puts the chain's name in front of the cause.
 Error about_chain(const pb::ChainSpec& chain, const Error& cause);
 

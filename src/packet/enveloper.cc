@@ -35,6 +35,16 @@ Envelope clear_part(Bytes datagram, const Parsed& packet) {
   return (lacks_checksum(packet) ? kNoChecksum : 0) | traffic_class << 8 | packet.ttl;
 }
 
+using Addresses = std::array<uint8_t, 2 * kLinkAddressSize>;
+
+void hide_hosts(Addresses& addresses) {
+  for (const size_t at : {size_t{0}, kLinkAddressSize}) {
+    const auto address = std::span(addresses).subspan(at, kLinkAddressSize);
+    const bool is_a_host = (address[0] & 1) == 0 && std::ranges::max(address) != 0;
+    if (is_a_host) std::ranges::fill(address, 2);
+  }
+}
+
 }  // namespace
 
 // Padding harms no packet, and would give each small size a header of its own.
@@ -50,15 +60,18 @@ Enveloper::Enveloper(const Key& chain_key) : prf_(chain_key.derive("envelope cip
   known_.fill({.keyed = hash({}, {}, {})});
 }
 
-Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health) {
+Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health, bool routed) {
   // A frame too short for an Ethernet header is all in the digest.
   const size_t link_end = packet.body.data() - datagram.data();
   const bool whole = link_end > kUntaggedSize;
   const uint64_t damage = health == Health::kSpoilt ? wrong_checksums(packet) : 0;
   const Bytes trailer = trailer_of(datagram, packet);
-  const Header header{load<uint64_t>(datagram.data()), whole ? load<uint64_t>(&datagram[8]) : 0,
-                      (whole ? load<uint32_t>(&datagram[16]) : 0) |
-                          uint64_t{static_cast<uint16_t>(trailer.size())} << 32 | damage << 48};
+  Addresses addresses = whole ? load<Addresses>(&datagram[kVxlanSize]) : Addresses();
+  if (routed && packet.connection.family != 0) [[unlikely]]
+    hide_hosts(addresses);
+  const Header header{
+      load<uint64_t>(datagram.data()), load<uint64_t>(addresses.data()),
+      load<uint32_t>(&addresses[8]) | uint64_t{static_cast<uint16_t>(trailer.size())} << 32 | damage << 48};
   const Envelope clear = clear_part(datagram, packet);
   const size_t tags_size = link_end > kUntaggedSize + 2 ? link_end - kUntaggedSize - 2 : 0;
   if (tags_size != 0 || !trailer.empty()) [[unlikely]]

@@ -22,8 +22,9 @@ class Enveloper {
  public:
   explicit Enveloper(const Key& chain_key);
 
-  // `packet` was parsed from the frame in `datagram`, and has this `health`.
-  Envelope envelope(Bytes datagram, const Parsed& packet, Health health);
+  // `packet` was parsed from the frame in `datagram`, and has this `health`. At the ends of a `routed` link,
+  // the Ethernet addresses of an IP packet count only if they are a group's, or the sender's is nobody's.
+  Envelope envelope(Bytes datagram, const Parsed& packet, Health health, bool routed = false);
 
  private:
   // All that is hashed of an untagged frame. The cipher takes the first two words, and then the third.

@@ -1,5 +1,7 @@
 #include "setup/chain_file.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -10,10 +12,37 @@
 namespace cw::node {
 namespace {
 
-pb::FunctionSpec read_function(io::TomlReader& table) {
-  pb::FunctionSpec function;
+using Instances = google::protobuf::RepeatedPtrField<pb::InstanceSpec>;
+
+// `instances` are those of that stage of `chain`.
+void read_instances(io::TomlReader& table, std::string_view key, const pb::ChainSpec& chain, int stage,
+                    Instances& instances) {
+  const bool is_end = stage == 0 || stage > chain.functions_size();
+  for (io::TomlReader& listed : table.tables(key)) {
+    pb::InstanceSpec& instance = *instances.Add();
+    instance.set_name(listed.required_text("name"));
+    instance.set_node(listed.required_text("node"));
+    if (is_end) {
+      for (std::string& point : listed.texts("at")) instance.add_at(std::move(point));
+    } else {
+      for (std::string& point : listed.texts("enters")) instance.add_enters(std::move(point));
+      for (std::string& point : listed.texts("leaves")) instance.add_leaves(std::move(point));
+    }
+    if (const Status checked = control::check_instance(chain, stage, instance); !checked)
+      listed.reject("", checked.error().message);
+  }
+}
+
+std::string read_node(io::TomlReader& table, std::string_view key, const Instances& in_its_place) {
+  return in_its_place.empty() ? table.required_text(key) : table.text(key).value_or("");
+}
+
+void read_function(io::TomlReader& table, pb::ChainSpec& chain) {
+  pb::FunctionSpec& function = *chain.add_functions();
   function.set_name(table.required_text("name"));
-  function.set_witness(table.required_text("witness"));
+  function.set_routed(table.flag("routed").value_or(false));
+  read_instances(table, "witnesses", chain, chain.functions_size(), *function.mutable_witnesses());
+  function.set_witness(read_node(table, "witness", function.witnesses()));
   function.set_address(table.text("address").value_or(""));
   function.set_via(table.text("via").value_or(""));
   function.set_may_drop(table.flag("may_drop").value_or(false));
@@ -22,7 +51,6 @@ pb::FunctionSpec read_function(io::TomlReader& table) {
   for (std::string& address : table.texts("instances")) function.add_instances(std::move(address));
   for (std::string& point : table.texts("enters")) function.add_enters(std::move(point));
   for (std::string& point : table.texts("leaves")) function.add_leaves(std::move(point));
-  return function;
 }
 
 void read_tuning(io::TomlReader& table, pb::ChainSpec& chain) {
@@ -40,15 +68,19 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
   chain.set_tenant(table.required_text("tenant"));
   chain.set_name(table.required_text("name"));
   chain.set_vni(table.integer("vni", 1, control::kMaxVni).value_or(0));
-  chain.set_tagger(table.required_text("tagger"));
-  chain.set_exit(table.required_text("exit"));
+  read_instances(table, "taggers", chain, 0, *chain.mutable_taggers());
+  read_instances(table, "exits", chain, 1, *chain.mutable_exits());  // It has no functions yet.
+  chain.set_tagger(read_node(table, "tagger", chain.taggers()));
+  chain.set_exit(read_node(table, "exit", chain.exits()));
+  chain.set_exit_routed(table.flag("exit_routed").value_or(false));
   chain.set_exit_via(table.text("exit_via").value_or(""));
   for (std::string& point : table.texts("tagger_at")) chain.add_tagger_at(std::move(point));
   for (std::string& point : table.texts("exit_at")) chain.add_exit_at(std::move(point));
-  chain.set_egress_address(chain.exit_at().empty() ? table.required_text("egress")
-                                                   : table.text("egress").value_or(""));
+  chain.set_egress_address(chain.exit_at().empty() && chain.exits().empty()
+                               ? table.required_text("egress")
+                               : table.text("egress").value_or(""));
   read_tuning(table, chain);
-  for (io::TomlReader& function : table.tables("function")) *chain.add_functions() = read_function(function);
+  for (io::TomlReader& function : table.tables("function")) read_function(function, chain);
   if (const Status checked = control::check_chain(chain); !checked) table.reject("", checked.error().message);
   return chain;
 }
@@ -66,6 +98,22 @@ void write_texts(std::string& out, std::string_view key, const auto& values) {
   if (!values.empty()) out += fmt::format("{} = {}\n", key, quote(std::vector(values.begin(), values.end())));
 }
 
+void write_instances(std::string& out, std::string_view key, const Instances& instances) {
+  if (instances.empty()) return;
+  out += fmt::format("{} = [\n", key);
+  for (const pb::InstanceSpec& instance : instances) {
+    std::string keys;
+    write_text(keys, "name", instance.name());
+    write_text(keys, "node", instance.node());
+    write_texts(keys, "at", instance.at());
+    write_texts(keys, "enters", instance.enters());
+    write_texts(keys, "leaves", instance.leaves());
+    keys.pop_back();
+    out += fmt::format("  {{ {} }},\n", fmt::join(split(keys, '\n'), ", "));
+  }
+  out += "]\n";
+}
+
 void write_chain(std::string& out, const pb::ChainSpec& chain) {
   out += "\n[[chain]]\n";
   write_text(out, "tenant", chain.tenant());
@@ -73,8 +121,11 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   out += fmt::format("vni = {}\n", chain.vni());
   write_text(out, "tagger", chain.tagger());
   write_texts(out, "tagger_at", chain.tagger_at());
+  write_instances(out, "taggers", chain.taggers());
   write_text(out, "exit", chain.exit());
   write_texts(out, "exit_at", chain.exit_at());
+  write_instances(out, "exits", chain.exits());
+  if (chain.exit_routed()) out += "exit_routed = true\n";
   write_text(out, "exit_via", chain.exit_via());
   write_text(out, "egress", chain.egress_address());
   write_text(out, "flows", control::policy_name(chain.flows()));
@@ -94,6 +145,8 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
     write_texts(out, "instances", function.instances());
     write_texts(out, "enters", function.enters());
     write_texts(out, "leaves", function.leaves());
+    write_instances(out, "witnesses", function.witnesses());
+    if (function.routed()) out += "routed = true\n";
   }
 }
 

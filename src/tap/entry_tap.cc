@@ -103,6 +103,10 @@ void EntryTap::set_holding(ChainId chain, timing::Holding holding) {
   if (entry != nullptr && entry->tagged != nullptr) entry->tagged->set_holding(holding);
 }
 
+void EntryTap::follow_instances(Chain& chain, const pb::Chain& settings) {
+  if (TaggedChain* tagged = static_cast<EntryChain&>(chain).tagged) tagged->set_exit(settings.exit().node());
+}
+
 void EntryTap::hear(Chain& chain, const timing::Report& report, Nanos now) {
   auto& entry = static_cast<EntryChain&>(chain);
   if (entry.tagged != nullptr) entry.tagger.hear(*entry.tagged, report, now);

@@ -52,6 +52,7 @@ class EntryTap : public Tap, private RunSink {
                                Nanos now) override;
   void hand_over(Chain& chain) override;
   bool wind_down(Chain& chain, Nanos now) override;
+  void follow_instances(Chain& chain, const pb::Chain& settings) override;
   void hear(Chain& chain, const timing::Report& report, Nanos now) override;
   Nanos complete_through(Nanos now, Nanos arrived_through) const override;
 

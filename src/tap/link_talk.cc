@@ -1,6 +1,7 @@
 #include "tap/link_talk.h"
 
 #include "base/point.h"
+#include "base/stages.h"
 #include "packet/chatter.h"
 #include "packet/group.h"
 
@@ -33,18 +34,15 @@ bool finds_neighbour(Bytes frame, const packet::Parsed& packet) {
 
 LinkTalk::LinkTalk(const pb::Chain& settings) {
   if (settings.no_link_talk()) return;
-  const auto add = [this](const pb::Tap& tap) {
-    for (const auto* texts : {&tap.points(), &tap.return_points()}) {
+  for (const pb::Tap* tap : taps_of(settings)) {
+    for (const auto* texts : {&tap->points(), &tap->return_points()}) {
       for (const std::string& text : *texts) {
         const Point point = *parse_point(text);
         any_ |= point.port == 0;
         neighbours_ |= leads_to_router(point);
       }
     }
-  };
-  add(settings.tagger());
-  add(settings.exit());
-  for (const pb::Function& function : settings.functions()) add(function.witness());
+  }
 }
 
 bool LinkTalk::matches(Bytes frame, packet::Parsed packet) const {

@@ -106,6 +106,10 @@ Nanos Log::seal(Nanos through) {
   return complete;
 }
 
+void Log::set_instances_version(uint32_t version) {
+  if (std::exchange(start_.instances_version, version) != version) owner_.changed(key_);
+}
+
 LogStart Log::start_at(uint64_t run) const {
   LogStart start = start_;
   start.run = run;

@@ -81,11 +81,14 @@ class alignas(kCacheLine) Log {
   void set_seamless() { seamless_ = true; }
   bool is_seamless() const { return seamless_; }
 
+  void set_instances_version(uint32_t version);  // If it is news, readers get a LogStart again.
+
   // The rest is for readers.
 
   LogKey key() const { return key_; }
   LogId id() const { return start_.log; }
   uint32_t settings_version() const { return start_.settings_version; }
+  uint32_t instances_version() const { return start_.instances_version; }
   uint64_t oldest_run() const { return first_run_; }
 
   // The session that last pulled it; 0 if none has.

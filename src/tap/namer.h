@@ -20,11 +20,11 @@ struct Namer {
     return digester.digest(datagram.subspan(packet::kVxlanSize), result);
   }
 
-  // Takes what begin() gave.
-  void finish(Bytes datagram, const packet::Parsed& parsed, packet::Digested& result) {
+  // Takes what begin() gave. `routed` is as in packet::Enveloper.
+  void finish(Bytes datagram, const packet::Parsed& parsed, bool routed, packet::Digested& result) {
     if (field_code) [[unlikely]]
       field_code->restate(digester, parsed, result);
-    result.envelope = enveloper.envelope(datagram, parsed, result.health);
+    result.envelope = enveloper.envelope(datagram, parsed, result.health, routed);
   }
 
   std::unique_ptr<packet::FieldCode> field_code;

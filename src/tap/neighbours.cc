@@ -59,6 +59,11 @@ void Neighbour::set_reader(uint64_t session) {
   std::ranges::copy(std::exchange(old->waiting, {}), std::back_inserter(home_->waiting));
 }
 
+void Neighbour::set_exit(const std::string& node) {
+  const size_t exit = std::hash<std::string>()(node);
+  if (std::exchange(key_.exit, exit) != exit && home_) home_ = all_.find(key_);
+}
+
 bool Neighbour::has_host(Nanos time) const {
   return home_ && home_->host.chain != id_ && time < home_->host.due + kHostGone;
 }

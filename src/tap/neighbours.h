@@ -70,6 +70,7 @@ class Neighbour {
 
   // The session in which its verifier pulls the log.
   void set_reader(uint64_t session);
+  void set_exit(const std::string& node);  // The first that is listed.
 
   // A chain that holds no packets is a guest of any host, and never a host. Chains that hold each other's
   // packets are guests of any host that is not quiet, so that at most one of them has spells.

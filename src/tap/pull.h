@@ -92,7 +92,7 @@ struct Pull {
 };
 
 // Says where the runs that follow stand. It is sent after a subscription, when a change of settings
-// begins a new log, and when the log overran the cursor.
+// begins a new log, when instances have joined or left, and when the log overran the cursor.
 struct LogStart {
   LogId log = 0;
   uint32_t settings_version = 0;
@@ -105,6 +105,7 @@ struct LogStart {
 
   // The latest of the reader that last sent a release for this chain, or else of its first.
   std::optional<Placing> placing;
+  uint32_t instances_version = 0;  // The chain's, as far as the tap has heard.
 
   bool operator==(const LogStart&) const = default;
 };

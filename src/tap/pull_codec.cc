@@ -206,6 +206,7 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
     write_time(out, news.start->since, now);
     out.varint(news.start->blocks);
     write_placing(out, news.start->placing);
+    out.varint(news.start->instances_version);
   }
   if (news.through) write_time(out, *news.through, now);
   for (size_t i = 0; i < lags.size(); ++i) {
@@ -233,6 +234,7 @@ News read_news(Reader& in, size_t& room, RunCodec& codec, const News& before, Na
     start.since = read_time(in, now);
     start.blocks = in.varint();
     start.placing = read_placing(in);
+    start.instances_version = in.varint();
   }
   if (flags & kHasThrough) news.through = read_time(in, now);
   if (flags & kMirrored) {

@@ -217,7 +217,9 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
     cursor.log = log->id();
     cursor.run = cursor.run == Subscribe::kNextRun ? log->open_run() : log->oldest_run();
   }
-  if (!in_log || !cursor.started) reading.news.start = log->start_at(cursor.run);
+  const bool has_other_instances =
+      std::exchange(cursor.instances_version, log->instances_version()) != log->instances_version();
+  if (!in_log || !cursor.started || has_other_instances) reading.news.start = log->start_at(cursor.run);
   if (reading.news.start) reading.news.start->placing = hand_on_placing(cursor);
   if (std::exchange(cursor.continues, false) && in_log) reading.news.start->continues = true;
   cursor.started = true;

@@ -48,9 +48,10 @@ class PullService {
     LogKey key;
     LogId log = 0;
     uint64_t run = 0;
-    bool started = false;    // A LogStart has been sent since the subscription.
-    bool continues = false;  // As in the LogStart that is due.
-    bool dirty = false;      // It is in its session's list.
+    uint32_t instances_version = 0;  // Of the last LogStart.
+    bool started = false;            // A LogStart has been sent since the subscription.
+    bool continues = false;          // As in the LogStart that is due.
+    bool dirty = false;              // It is in its session's list.
   };
 
   struct Session {

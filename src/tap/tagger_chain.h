@@ -38,6 +38,7 @@ class alignas(kCacheLine) TaggedChain {
   // The session in which its verifier pulls its log. Only chains with the same one fold their MACs together.
   void set_reader(uint64_t session) { neighbour_.set_reader(session); }
 
+  void set_exit(const std::string& node) { neighbour_.set_exit(node); }
   void set_holding(timing::Holding holding) { neighbour_.set_holding(holding); }
 
   // Fetch what a packet will touch: first the one, and a little later the other.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/stages.h"
 #include "packet/either_zero.h"
 #include "packet/offload.h"
 #include "packet/segmenter.h"
@@ -34,9 +35,7 @@ std::array<std::vector<Point>, 2> points_of(const pb::Tap& tap) {
 // Settings that agree in this give a tap the same packets, from the same function.
 std::string wiring_of(const pb::Chain& chain, Role role, const Place& place) {
   const pb::Function* function = role == Role::kWitness ? &chain.functions(place.function) : nullptr;
-  const pb::Tap& tap = function != nullptr   ? function->witness()
-                       : role == Role::kExit ? chain.exit()
-                                             : chain.tagger();
+  const pb::Tap& tap = *taps_at(chain, place.stage)[place.listed];
   return fmt::format("{}\n{}\n{}\n{}\n{}", chain.vni(), fmt::join(tap.points(), ","),
                      fmt::join(tap.return_points(), ","), function != nullptr ? function->name() : "",
                      fmt::join(place.instances, ","));
@@ -55,15 +54,20 @@ bool has_kernel_tap(const pb::Chain& chain) {
 }  // namespace
 
 std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node) {
-  if (role == Role::kTagger && chain.tagger().node() == node)
-    return Place{.next_address = entrance(chain, 0), .points = points_of(chain.tagger())};
-  if (role == Role::kExit && chain.exit().node() == node)
-    return Place{.next_address = chain.egress_address(), .points = points_of(chain.exit())};
-  for (int i = 0; role == Role::kWitness && i < chain.functions_size(); ++i) {
-    const pb::Function& function = chain.functions(i);
-    if (function.witness().node() != node) continue;
-    Place place{
-        static_cast<uint8_t>(i), {function.address()}, entrance(chain, i + 1), points_of(function.witness())};
+  const int last = exit_stage(chain);
+  for (int stage = 0; stage <= last; ++stage) {
+    if (role != (stage == 0 ? Role::kTagger : stage == last ? Role::kExit : Role::kWitness)) continue;
+    const std::vector<const pb::Tap*> taps = taps_at(chain, stage);
+    const auto tap = std::ranges::find(taps, node, &pb::Tap::node);
+    if (tap == taps.end()) continue;
+    Place place{.next_address = stage == last ? chain.egress_address() : entrance(chain, stage),
+                .points = points_of(**tap),
+                .stage = stage,
+                .listed = static_cast<size_t>(tap - taps.begin())};
+    if (role != Role::kWitness) return place;
+    place.function = stage - 1;
+    const pb::Function& function = chain.functions(place.function);
+    place.instances = {function.address()};
     place.instances.insert(place.instances.end(), function.instances().begin(), function.instances().end());
     return place;
   }
@@ -104,6 +108,11 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   }
   chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
   chain->removed = settings.removed();
+  follow_instances(*chain, settings);
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    if (Log* log = logs_.find({chain->id, chain->function, side}))
+      log->set_instances_version(settings.instances_version());
+  }
   if (settings.evicted() || (settings.shut() && !chain->in_kernel)) stop_admitting(*chain);
   if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
   stop_admitting(*chain);
@@ -137,6 +146,8 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   chain.overlap_until = overlap_until;
   chain.wiring = std::move(wiring);
   chain.function = place.function;
+  chain.routed = {is_routed_to(settings, std::max(place.stage, 1)),
+                  place.stage < exit_stage(settings) && is_routed_to(settings, place.stage + 1)};
   chain.has_offloads = has_kernel_tap(settings);
   chain.in_kernel = !place.points[0].empty();
   logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
@@ -247,12 +258,13 @@ void Tap::digest(Admitted& admitted, Side side) {
     parsed = read();
   }
   admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
-  admitted.chain->namer.finish(datagram, parsed, result);
+  const bool routed = admitted.chain->routed[static_cast<size_t>(side)];
+  admitted.chain->namer.finish(datagram, parsed, routed, result);
   result.has_trailer = parsed.body.end() != datagram.end() && !packet::trailer_of(datagram, parsed).empty();
   result.envelope = as_it_came(result.envelope, admitted.arrival);
   result.has_former = false;
   if (admitted.chain->former_namer) [[unlikely]]
-    name_by_former_key(admitted, datagram);
+    name_by_former_key(admitted, datagram, routed);
   if (admitted.chain->has_offloads &&
       (admitted.arrival.raised_id.by != 0 || packet::may_have_chosen_id(parsed))) [[unlikely]]
     add_alias(admitted, side, datagram);
@@ -265,7 +277,7 @@ void Tap::add_alias(const Admitted& admitted, Side side, Bytes datagram) {
   packet::restore_id(before.subspan(packet::kVxlanSize), admitted.arrival.raised_id);
   const auto digest_by = [&](Namer& namer) {
     packet::Digested named;
-    namer.finish(before, namer.begin(before, named), named);
+    namer.finish(before, namer.begin(before, named), false, named);
     return named.digest;
   };
   Chain& chain = *admitted.chain;
@@ -278,11 +290,11 @@ Log& Tap::log_of(const Chain& chain, Side side) {
   return *logs_.find({chain.id, chain.function, logs_.role() == Role::kWitness ? side : Side::kIn});
 }
 
-void Tap::name_by_former_key(Admitted& admitted, Bytes datagram) {
+void Tap::name_by_former_key(Admitted& admitted, Bytes datagram, bool routed) {
   Chain& chain = *admitted.chain;
   if (admitted.arrival.time > chain.overlap_until) return chain.former_namer.reset();
   packet::Digested named;
-  chain.former_namer->finish(datagram, chain.former_namer->begin(datagram, named), named);
+  chain.former_namer->finish(datagram, chain.former_namer->begin(datagram, named), routed, named);
   admitted.packet.has_former = true;
   admitted.packet.former = {named.digest, named.tag, as_it_came(named.envelope, admitted.arrival)};
 }

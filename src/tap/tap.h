@@ -53,6 +53,8 @@ struct Place {
   std::vector<std::string> instances;  // The function's addresses. One is empty if it links the witness.
   std::string next_address;
   std::array<std::vector<Point>, 2> points;  // By side. With any, the tap is in the kernel.
+  int stage = 0;                             // As in base/stages.h.
+  size_t listed = 0;                         // Its place among that stage's taps.
 };
 
 std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::string& node);
@@ -166,7 +168,8 @@ class Tap {
     LinkTalk link_talk;
     bool in_kernel = false;
     bool removed = false;
-    bool has_offloads = false;  // Some tap of the chain may see a packet before a card has finished it.
+    bool has_offloads = false;     // Some tap of the chain may see a packet before a card has finished it.
+    std::array<bool, 2> routed{};  // By side: whether the link there is.
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     uint64_t tenant;
@@ -190,6 +193,9 @@ class Tap {
   // The chain is about to be destroyed, or has been removed and only waits for its last verdicts.
   // Returns whether it still takes packets. May be called again.
   virtual bool wind_down(Chain& /*chain*/, Nanos /*now*/) { return true; }
+
+  // The settings are of the same version, and may list other instances.
+  virtual void follow_instances(Chain& /*chain*/, const pb::Chain& /*settings*/) {}
 
   virtual void hear(Chain& /*chain*/, const timing::Report& /*report*/, Nanos /*now*/) {}
 
@@ -249,7 +255,7 @@ class Tap {
   void send_unlogged(Side side, const Admitted& admitted);
   std::span<uint8_t> copy_of(Bytes datagram);
   Chain& begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now);
-  void name_by_former_key(Admitted& admitted, Bytes datagram);
+  void name_by_former_key(Admitted& admitted, Bytes datagram, bool routed);
   void add_alias(const Admitted& admitted, Side side, Bytes datagram);
   Log& log_of(const Chain& chain, Side side);
   void end_chain(ChainId id, Nanos now);

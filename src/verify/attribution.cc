@@ -52,12 +52,15 @@ void Attribution::inherit(Checkpoint saved, std::optional<Nanos> now) {
   orphan(lost);
 }
 
-void Attribution::doubt_time(Nanos from, Nanos to, size_t point) { unwatched_[point].add(from, to); }
+void Attribution::doubt_time(Nanos from, Nanos to, decide::Source source) {
+  unwatched_[source].add(from, to);
+}
 
 void Attribution::finish(Block& block, Nanos first) const {
   if (block.origin.place < doubted_until_) block.noted().doubt(Reason::kNoEvidence);
-  for (const auto& [point, spells] : unwatched_) {
-    if (spells.overlap(first, block.ended)) block.noted().doubt(Reason::kTapBlind, layout_.tap_name(point));
+  for (const auto& [source, spells] : unwatched_) {
+    if (spells.overlap(first, block.ended))
+      block.noted().doubt(Reason::kTapBlind, layout_.source_name(source));
   }
 }
 
@@ -80,7 +83,7 @@ void Attribution::restore() {
 void Attribution::add(const decide::Output& output, const decide::Core& core, Told told) {
   told_ = told;
   restore();
-  for (auto& [point, spells] : unwatched_) spells.forget_before(told.any - 2 * tap::kMaxBlockTime);
+  for (auto& [source, spells] : unwatched_) spells.forget_before(told.any - 2 * tap::kMaxBlockTime);
   for (const decide::Doubt& doubt : output.doubts) add(doubt);
   boost::unordered_flat_set<decide::Place> blocked;  // Several pieces of one packet may be.
   for (const auto& [hop, packet] : output.blocked) {
@@ -102,9 +105,9 @@ void Attribution::add(const decide::Output& output, const decide::Core& core, To
 
 std::pair<Reason, std::string> Attribution::reason_of(decide::Cause cause, int hop) const {
   if (cause == decide::kOverCap) return {Reason::kNoEvidence, ""};
-  const auto [point, reason] = recover::Cause::unpack(cause);
+  const auto [source, reason] = recover::Cause::unpack(cause);
   if (reason == Reason::kNone || reason > Reason::kVerdictsLost) return {Reason::kNoEvidence, ""};
-  return {reason, reason == Reason::kLateOrInjected ? layout_.hop_name(hop) : layout_.tap_name(point)};
+  return {reason, reason == Reason::kLateOrInjected ? layout_.hop_name(hop) : layout_.source_name(source)};
 }
 
 void Attribution::add(const decide::Doubt& doubt) {
@@ -149,7 +152,7 @@ bool Attribution::counts(const decide::Seen& extra, bool passed_unseen) {
     const auto& [other, other_unseen] = each;
     const bool is_below = extra.source > other.source;
     const auto& [upper, lower] = is_below ? std::pair(other, extra) : std::pair(extra, other);
-    return other.connection == extra.connection && upper.source < lower.source &&
+    return other.connection == extra.connection && upper.source.point < lower.source.point &&
            (is_below ? passed_unseen : other_unseen) && upper.lo <= lower.hi &&
            lower.lo <= upper.hi + decide::kStallLimit;
   });
@@ -181,6 +184,11 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
                   .packets = is_sequel ? 0U : 1U,
                   .where = layout_.where(found.kind, found.hop, found.last_hop),
                   .sequels = is_sequel ? 1U : 0U};
+  // Among copies on a link, nothing says which instance's it was.
+  const int from_hop = found.seen.source.point - found.hop;
+  if (found.kind != Kind::kReroute && (from_hop == 0 || from_hop == 1) &&
+      (found.sure || Layout::is_function(found.hop)))
+    finding.where = layout_.hop_name(found.hop, found.seen.source);
   for (const decide::Finding::Other& other : found.others)
     finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop)});
   if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
@@ -202,7 +210,7 @@ bool Attribution::try_to_name(LooseFinding& loose) {
   if (packet && packet->label != tag) {
     name = recovery_.name(*packet);
   } else if (packet || is_injection(loose.finding) || !layout_.is_behind_nat(source.point)) {
-    name = recovery_.name(source.point, tag, lo, hi);
+    name = recovery_.name(source, tag, lo, hi);
   }
   if (!name) return false;
   loose.finding.connection = *name;

@@ -36,7 +36,7 @@ class Attribution {
   bool holds(const Round& round) const;
 
   // A tap did not watch this point then. It may have logged all of a block, and missed what was added to it.
-  void doubt_time(Nanos from, Nanos to, size_t point);
+  void doubt_time(Nanos from, Nanos to, decide::Source source);
 
   // Adds the doubts that go by a block's time or place, just before its verdict. It began at `first`.
   void finish(Block& block, Nanos first) const;
@@ -70,7 +70,7 @@ class Attribution {
   std::vector<LooseFinding> findings_;
   std::set<decide::Place>
       missing_;  // The tagger's packets that did not come out whole, while those may name them.
-  std::map<size_t, Spells> unwatched_;  // By point.
+  std::map<decide::Source, Spells> unwatched_;
 
   // The latest packets that strays have counted, and whether each came out of a blind tap.
   static constexpr size_t kMostCounted = 64;

@@ -1,32 +1,76 @@
 #include "verify/chain_feeds.h"
 
+#include "base/stages.h"
+#include "verify/recover/shape.h"
+
 namespace cw::verify {
 namespace {
 
 constexpr Nanos kAllTapsSilent = 2 * kSecond;
 constexpr Nanos kOneTapSilent = 10 * kSecond;
-constexpr Nanos kLastEndWait = kSecond;  // Taps hear of new settings within so long of each other.
+constexpr Nanos kMissed = 500 * kMillisecond;  // Two sweeps.
+constexpr Nanos kLastEndWait = kSecond;        // Taps hear of new settings within so long of each other.
 
 }  // namespace
 
 void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos now) {
   std::vector<Point> points;
-  const auto add = [&](const pb::Tap& tap, int function, tap::Side side) {
-    points.push_back({link_to(tap, points.size()), {settings.id(), static_cast<uint8_t>(function), side}});
-  };
-  add(settings.tagger(), 0, tap::Side::kIn);
-  for (int function = 0; function < settings.functions_size(); ++function) {
-    add(settings.functions(function).witness(), function, tap::Side::kIn);
-    add(settings.functions(function).witness(), function, tap::Side::kOut);
+  for (const recover::SourceTap& source : recover::sources_of(settings)) {
+    const int stage = recover::stage_of(source.id.point);
+    tap::LogKey key{settings.id()};
+    if (stage > 0 && stage < exit_stage(settings))
+      key = {settings.id(), static_cast<uint8_t>(stage - 1),
+             source.id.point % 2 == 1 ? tap::Side::kIn : tap::Side::kOut};
+    points.push_back({link_to(*source.tap, source.id.point), key, source.id});
   }
-  add(settings.exit(), 0, tap::Side::kIn);
   points_ = std::move(points);
+  list_links();
+  settings_version_ = settings.version();
+  instances_version_ = settings.instances_version();
+  linked_at_ = now;
+}
+
+void ChainFeeds::list_links() {
   links_.clear();
-  for (const Point& point : points_) {
+  for (const Point& point : heard()) {
     if (point.key.side == tap::Side::kIn) links_.push_back(point.link.get());
   }
-  settings_version_ = settings.version();
-  linked_at_ = now;
+}
+
+TapLink& ChainFeeds::exit() const {
+  for (size_t point = points_.size() - 1; is_exit(point); --point) {
+    if (points_[point].missed_since == kForever) return link(point);
+  }
+  return *points_.back().link;
+}
+
+// It takes a sibling's later word, since this verifier may itself have been paused or cut off.
+bool ChainFeeds::find_silent(Nanos now) {
+  if (points_.size() == points_.back().source.point + 1U) return false;
+  bool changed = false;
+  for (Point& point : points_) {
+    using enum TapLink::Feed::State;
+    const bool has_log = point.feed.state == kLive || point.feed.state == kPaused || point.feed.successor;
+    const bool gives = has_log && point.link->last_heard() > now - kMissed;
+    const Nanos since = gives ? kForever : std::min(point.missed_since, now);
+    changed |= std::exchange(point.missed_since, since) != since;
+  }
+  for (Point& point : points_) {
+    const bool silent = std::ranges::any_of(points_, [&](const Point& sibling) {
+      return sibling.source.point == point.source.point && sibling.missed_since == kForever &&
+             sibling.link->last_heard() - kMissed >= point.missed_since;
+    });
+    changed |= std::exchange(point.silent, silent) != silent;
+  }
+  if (changed) list_links();
+  return changed;
+}
+
+std::vector<Nanos> ChainFeeds::last_heard() const {
+  std::vector<Nanos> times(points_.back().source.point + 1, kLongAgo);
+  for (const Point& point : points_)
+    times[point.source.point] = std::max(times[point.source.point], point.link->last_heard());
+  return times;
 }
 
 void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present,
@@ -36,10 +80,11 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
   for (size_t index = 0; index < points_.size(); ++index) {
     Point& point = points_[index];
     using enum tap::Role;
-    const tap::Role role = index == 0 ? kTagger : index + 1 < points_.size() ? kWitness : kExit;
+    const tap::Role role = point.source.point == 0 ? kTagger : is_exit(index) ? kExit : kWitness;
     point.feed = {&reader, index, settings_version_, {point.key}, role};
-    if (fits(checkpoint))
-      point.feed.next = {point.key, checkpoint.place.points[index].log, checkpoint.place.points[index].run};
+    point.feed.instances_version = instances_version_;
+    if (const auto* cursor = fits(checkpoint) ? checkpoint.place.find(point.source) : nullptr)
+      point.feed.next = {point.key, cursor->log, cursor->run};
     point.feed.next.settings_version = settings_version_;
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
     point.lapses_read = {};
@@ -68,7 +113,7 @@ void ChainFeeds::go_on() {
 
 void ChainFeeds::set_reading(bool reading, bool exit_too) {
   for (Point& point : points_) {
-    const bool reads = reading && (exit_too || &point != &points_.back());
+    const bool reads = reading && (exit_too || point.source.point != points_.back().source.point);
     reads ? point.link->unpause(point.feed) : point.link->pause(point.feed);
   }
 }
@@ -78,8 +123,10 @@ void ChainFeeds::hurry() {
 }
 
 void ChainFeeds::release(const Checkpoint& saved) {
-  for (size_t point = 0; fits(saved) && point < points_.size(); ++point)
-    link(point).release({points_[point].key, saved.place.points[point].log, saved.place.points[point].run});
+  for (const Point& point : points_) {
+    if (const auto* cursor = fits(saved) ? saved.place.find(point.source) : nullptr)
+      point.link->release({point.key, cursor->log, cursor->run});
+  }
 }
 
 Nanos ChainFeeds::error_at(size_t point, Nanos time, Nanos now) const {
@@ -89,7 +136,7 @@ Nanos ChainFeeds::error_at(size_t point, Nanos time, Nanos now) const {
 
 Nanos ChainFeeds::through() const {
   Nanos least = kForever;
-  for (size_t point = 0; point < points_.size(); ++point) least = std::min(least, through(point));
+  for (const Point& point : heard()) least = std::min(least, point.link->through(point.feed));
   return least;
 }
 
@@ -146,11 +193,11 @@ void ChainFeeds::leave_own_note() {
 }
 
 bool ChainFeeds::have_started() const {
-  return std::ranges::all_of(points_, [](const Point& point) { return point.feed.started; });
+  return std::ranges::all_of(heard(), [](const Point& point) { return point.feed.started; });
 }
 
 bool ChainFeeds::have_read_to_end() const {
-  return std::ranges::all_of(points_,
+  return std::ranges::all_of(heard(),
                              [](const Point& point) { return point.link->has_read_to_end(point.feed); });
 }
 
@@ -163,23 +210,21 @@ bool ChainFeeds::have_ended(Nanos now) {
     return has_ended(point) || is_dropped || point.link->last_heard() < now - kLastEndWait ||
            through(point.feed.point) > ending_since_;
   };
-  return std::ranges::all_of(points_, has_ended) ||
+  return std::ranges::all_of(heard(), has_ended) ||
          (now - kLastEndWait >= ending_since_ && std::ranges::all_of(points_, is_read));
 }
 
-bool ChainFeeds::all_answer(Nanos now) const {
-  return std::ranges::all_of(links_, [&](const TapLink* link) { return link->last_heard() > now - kSecond; });
-}
+bool ChainFeeds::all_answer(Nanos now) const { return std::ranges::min(last_heard()) > now - kSecond; }
 
 bool ChainFeeds::all_give(Nanos now) const {
-  return std::ranges::all_of(points_, [&](const Point& point) {
+  return std::ranges::all_of(heard(), [&](const Point& point) {
     return point.feed.started && point.link->last_heard() > now - kAllTapsSilent;
   });
 }
 
 bool ChainFeeds::unreached(Nanos now) const {
-  const auto silence = [&](const TapLink* link) { return now - std::max(linked_at_, link->last_heard()); };
-  const auto [least, most] = std::ranges::minmax(links_, {}, silence);
+  const auto silence = [&](Nanos heard_at) { return now - std::max(linked_at_, heard_at); };
+  const auto [least, most] = std::ranges::minmax(last_heard(), {}, silence);
   return silence(least) > kAllTapsSilent || silence(most) > kOneTapSilent;
 }
 
@@ -188,7 +233,8 @@ bool ChainFeeds::stuck(Nanos now) {
   for (Point& point : points_) {
     const Nanos through = point.link->through(point.feed);
     const bool paused = point.feed.state == TapLink::Feed::State::kPaused;
-    if (std::exchange(point.tended_through, through) != through || paused) point.moved_at = now;
+    if (std::exchange(point.tended_through, through) != through || paused || point.silent)
+      point.moved_at = now;
     stuck |= now - point.moved_at > kOneTapSilent;
   }
   return stuck;

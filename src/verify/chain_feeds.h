@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <ranges>
 
 #include "chain.pb.h"
 #include "verify/checkpoint.h"
@@ -9,8 +10,8 @@
 
 namespace cw::verify {
 
-// One chain's feeds from its taps, by point: where each is read from, how far it has come, and whether its
-// tap answers. Times are on the verifier's clock.
+// One chain's feeds from its taps, by the indices of their sources: where each is read from, how far it has
+// come, and whether its tap answers. Times are on the verifier's clock.
 class ChainFeeds {
  public:
   using LinkTo = std::function<std::shared_ptr<TapLink>(const pb::Tap&, size_t point)>;
@@ -37,7 +38,15 @@ class ChainFeeds {
 
   size_t size() const { return points_.size(); }
   TapLink& link(size_t point) const { return *points_[point].link; }
-  TapLink& exit() const { return *points_.back().link; }
+  bool is_exit(size_t point) const { return points_[point].source.point == points_.back().source.point; }
+  TapLink& exit() const;  // One that answers, if any does.
+
+  // An instance is silent once its tap has given nothing for a while, and another's of the same stage has.
+  // The chain goes on without it, and what is said below of all feeds is said of the others. Call this a few
+  // times a second. It returns whether that or exit() may have changed.
+  bool find_silent(Nanos now);
+  bool is_silent(size_t point) const { return points_[point].silent; }
+  bool has_silent() const { return std::ranges::any_of(points_, &Point::silent); }
 
   // How far out one of its times may be, as the timeline places it now.
   Nanos error_at(size_t point, Nanos time, Nanos now) const;
@@ -89,15 +98,22 @@ class ChainFeeds {
   struct Point {
     std::shared_ptr<TapLink> link;
     tap::LogKey key;
+    decide::Source source;
     TapLink::Feed feed;
     LapseHistory::Position lapses_read;
     Nanos tended_through = kLongAgo;
     Nanos moved_at = 0;
+    Nanos missed_since = kForever;
+    bool silent = false;
   };
+
+  auto heard() const { return points_ | std::views::filter(std::not_fn(&Point::silent)); }
+  void list_links();
+  std::vector<Nanos> last_heard() const;  // From any tap of each point.
 
   bool fits(const Checkpoint& checkpoint) const {
     return checkpoint.settings_version == settings_version_ &&
-           checkpoint.place.points.size() == points_.size();
+           checkpoint.place.has_points(points_.back().source.point + 1);
   }
 
   boost::container::small_vector<const TapLink*, 5> links_;  // One for each tap.
@@ -105,6 +121,7 @@ class ChainFeeds {
   std::vector<Point> points_;
   uint32_t settings_version_ = 0;         // The latest.
   std::vector<uint32_t> later_versions_;  // Since subscribe().
+  uint32_t instances_version_ = 0;
   Nanos linked_at_ = 0;
   Nanos ending_since_ = kForever;
 };

@@ -14,7 +14,7 @@ constexpr size_t kMostCoreBytes = 768 << 10;
 
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
 Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
-  if (saved.settings_version != version || saved.place.points.size() != points) saved.place = {};
+  if (saved.settings_version != version || !saved.place.has_points(points)) saved.place = {};
   return saved;
 }
 
@@ -132,34 +132,41 @@ void ChainVerifier::add_settings(const pb::Chain& chain) {
   parts_->settings_version = chain.version();
 }
 
-void ChainVerifier::start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error) {
-  parts_->recovery.start(point, start, offset, error);
-  parts_->lost_time.start(point, start, offset);
+void ChainVerifier::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
+  parts_->recovery.start(index, start, offset, error);
+  parts_->lost_time.start(index, start, offset);
 }
 
-void ChainVerifier::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
-  if (point == 0) parts_->assembler.note_listed(run.count);
-  parts_->recovery.add(point, std::move(run), offset, error);
+void ChainVerifier::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
+  if (index == 0) parts_->assembler.note_listed(run.count);
+  parts_->recovery.add(index, std::move(run), offset, error);
 }
 
-void ChainVerifier::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
-  if (!parts_->recovery.concerns(point, lapse)) return;
-  parts_->recovery.add(point, lapse, offset, error);
-  parts_->lost_time.add(point, lapse, offset);
-  if (tap::spoils_its_time(lapse))
-    parts_->attribution.doubt_time(lapse.from + offset - error, lapse.to + offset + error, point);
+void ChainVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
+  if (!parts_->recovery.concerns(index, lapse)) return;
+  parts_->recovery.add(index, lapse, offset, error);
+  parts_->lost_time.add(index, lapse, offset);
+  // What one instance of several adds unseen is extra further down, or has only the record of that time.
+  const Layout::Source& source = parts_->layout.sources()[index];
+  if (tap::spoils_its_time(lapse) && !(source.has_siblings && tap::is_boundless(lapse)))
+    parts_->attribution.doubt_time(lapse.from + offset - error, lapse.to + offset + error, source.id);
 }
 
-void ChainVerifier::progress(size_t point, Nanos through, Nanos error) {
-  if (!parts_->lost_time.started(point) || through <= kLongAgo) return;
-  parts_->recovery.progress(point, through, error);
+void ChainVerifier::progress(size_t index, Nanos through, Nanos error) {
+  if (!parts_->lost_time.started(index) || through <= kLongAgo) return;
+  parts_->recovery.progress(index, through, error);
   const Nanos surely = through == kForever ? kForever : through - error;
-  parts_->lost_time.progress(point, surely);
-  if (point == 0) parts_->assembler.note_listed_through(surely);
+  parts_->lost_time.progress(index, surely);
+  if (index == 0) parts_->assembler.note_listed_through(surely);
 }
 
-void ChainVerifier::set_offset(size_t point, Nanos offset) {
-  if (parts_->lost_time.started(point)) parts_->recovery.set_offset(point, offset);
+void ChainVerifier::write_off(size_t index, Nanos through) {
+  parts_->recovery.write_off(index, through);
+  parts_->lost_time.write_off(index, through);
+}
+
+void ChainVerifier::set_offset(size_t index, Nanos offset) {
+  if (parts_->lost_time.started(index)) parts_->recovery.set_offset(index, offset);
 }
 
 void ChainVerifier::end_logs() {
@@ -181,9 +188,9 @@ std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
   return questions;
 }
 
-void ChainVerifier::answer(size_t point, tap::Evidence evidence) {
+void ChainVerifier::answer(size_t index, tap::Evidence evidence) {
   if (evidence.question.shares) return parts_->assembler.macs().answer(evidence);
-  parts_->recovery.answer(point, std::move(evidence));
+  parts_->recovery.answer(index, std::move(evidence));
 }
 
 std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::function<bool()>& out_of_time) {
@@ -244,7 +251,7 @@ void ChainVerifier::note_idle(Nanos until, std::optional<Nanos> wall_offset) {
   if (until > kLongAgo) parts_->judge.note_idle(until - kClockError, offset);
 }
 
-uint64_t ChainVerifier::oldest_needed(size_t point) const { return parts_->recovery.oldest_needed(point); }
+uint64_t ChainVerifier::oldest_needed(size_t index) const { return parts_->recovery.oldest_needed(index); }
 bool ChainVerifier::must_save_checkpoint() const { return parts_->must_save; }
 Nanos ChainVerifier::complete_through() const { return parts_->complete_through(); }
 Nanos ChainVerifier::found_at() const { return parts_->found_at; }

@@ -13,8 +13,8 @@ namespace cw::verify {
 
 // Turns one chain's tap logs into verdicts. It does no I/O and reads no clock.
 //
-// Points are numbered along the chain: 0 is the tagger, 2i+1 and 2i+2 are the two sides of function i,
-// and the last is the exit. The caller puts all points on one timeline: with each input it gives the `offset`
+// A log is named by the index of its source (recover/shape.h).
+// The caller puts all logs on one timeline: with each input it gives the `offset`
 // that, added to that tap's times, gives the timeline's, to within `error` or else half of kClockError.
 //
 // The Recovery turns the logs into sightings and gaps, from which the Core decides what befell each packet.
@@ -52,16 +52,19 @@ class ChainVerifier {
   // Logs of these settings may follow those of the last, with no gap. It needs recover::goes_on_under().
   void add_settings(const pb::Chain& chain);
 
-  // Every point's input begins with a start. A `since` of kLongAgo says that it missed nothing.
-  void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error = kClockError / 2);
-  void add(size_t point, tap::Run&& run, Nanos offset, Nanos error = kClockError / 2);
-  void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error = kClockError / 2);
+  // Every source's input begins with a start. A `since` of kLongAgo says that it missed nothing.
+  void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error = kClockError / 2);
+  void add(size_t index, tap::Run&& run, Nanos offset, Nanos error = kClockError / 2);
+  void add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error = kClockError / 2);
 
-  // The point has nothing more up to this time on the timeline. kForever ends its input.
-  void progress(size_t point, Nanos through, Nanos error = kClockError / 2);
+  // The source has nothing more up to this time on the timeline. kForever ends its input.
+  void progress(size_t index, Nanos through, Nanos error = kClockError / 2);
+
+  // Goes on without one instance of several, whose tap is silent. What it saw up to this time stays unknown.
+  void write_off(size_t index, Nanos through);
 
   // As it is now. That of an idle log's last run has drifted.
-  void set_offset(size_t point, Nanos offset);
+  void set_offset(size_t index, Nanos offset);
 
   // It was idle() until this time on the timeline, so a record of lost blocks need reach no further back.
   // The tagger's wall clock may have been set back meanwhile.
@@ -81,7 +84,7 @@ class ChainVerifier {
 
   // Every question needs an answer in the end, if only an empty one.
   std::vector<Question> take_questions();
-  void answer(size_t point, tap::Evidence evidence);
+  void answer(size_t index, tap::Evidence evidence);
 
   // Decides all that the input so far allows. Returns the new verdicts, in their final order.
   // If their bytes_at_most() reach `most_bytes`, there may be others waiting.
@@ -91,7 +94,7 @@ class ChainVerifier {
   bool unfinished() const;
 
   // The oldest run of a point that a question may still name.
-  uint64_t oldest_needed(size_t point) const;
+  uint64_t oldest_needed(size_t index) const;
 
   // These describe the moment after the last advance().
   const Mark& mark() const;

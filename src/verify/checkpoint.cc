@@ -61,6 +61,7 @@ void write_loose(Writer& out, const LooseFinding& loose) {
     out.fixed(loose.packet->label, sizeof(Tag));
   }
   out.fixed(loose.seen.source.point, 1);
+  out.fixed(loose.seen.source.instance, 1);
   out.fixed(loose.seen.connection, sizeof(Tag));
   for (const Nanos time : {loose.seen.lo, loose.seen.hi, loose.from, loose.to}) out.zigzag(time);
 }
@@ -73,6 +74,7 @@ LooseFinding read_loose(Reader& in, size_t points) {
   loose.lone = (flags & 2) != 0;
   loose.needs_name = (flags & 4) != 0;
   loose.seen.source.point = in.fixed(1);
+  loose.seen.source.instance = in.fixed(1);
   if (loose.seen.source.point >= points) in.fail();
   loose.seen.connection = in.fixed(sizeof(Tag));
   for (Nanos* time : {&loose.seen.lo, &loose.seen.hi, &loose.from, &loose.to})

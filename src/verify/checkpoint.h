@@ -84,7 +84,7 @@ struct Checkpoint {
   std::vector<LooseFinding> findings;
   std::vector<Stray> strays;
 
-  // By point, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
+  // As in `place`, if any is set, and on its tap's clock. What the tap missed up to then has its strays.
   std::vector<Nanos> recorded_until;
 
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.

@@ -8,6 +8,7 @@
 #include "base/permissions.h"
 #include "base/verdict.h"
 #include "chain.pb.h"
+#include "verify/recover/shape.h"
 
 namespace cw::verify {
 
@@ -18,7 +19,16 @@ class Layout {
     for (const pb::Function& function : chain.functions())
       functions_.push_back({function.name(), function.may_drop(), function.may_send(),
                             (permissions_of(function) & kNat) != 0});
+    for (const auto& [id, tap, has_siblings] : recover::sources_of(chain))
+      sources_.push_back({id, tap->name(), has_siblings});
   }
+
+  struct Source {
+    decide::Source id;
+    std::string name;  // Of its instance, if that has one.
+    bool has_siblings;
+  };
+  const std::vector<Source>& sources() const { return sources_; }  // By index.
 
   size_t points() const { return 2 * functions_.size() + 2; }
   size_t exit() const { return points() - 1; }
@@ -42,8 +52,25 @@ class Layout {
     return is_function(hop) ? tap_name(hop) : tap_name(hop) + ">" + tap_name(hop + 1);
   }
 
+  // With its instance's, as in "ids[b]".
+  std::string source_name(decide::Source source) const {
+    const auto found = std::ranges::find(sources_, source, &Source::id);
+    return tap_name(source.point) +
+           (found == sources_.end() || found->name.empty() ? "" : "[" + found->name + "]");
+  }
+
+  // The same for a hop that begins or ends at this source.
+  std::string hop_name(size_t hop, decide::Source end) const {
+    if (is_function(hop)) return source_name({static_cast<uint8_t>(hop), end.instance});
+    return end.point <= hop ? source_name(end) + ">" + tap_name(hop + 1)
+                            : tap_name(hop) + ">" + source_name(end);
+  }
+
   bool names_function(std::string_view where) const {
-    return std::ranges::count(functions_, where, &Function::name) > 0;
+    return std::ranges::count(functions_, where, &Function::name) > 0 ||
+           std::ranges::any_of(sources_, [&](const Source& each) {
+             return each.id.point > 0 && each.id.point < exit() && source_name(each.id) == where;
+           });
   }
 
   // A rerouted packet entered `hop` and came out of `last_hop`. It is named by the functions that it skipped.
@@ -64,6 +91,7 @@ class Layout {
   };
 
   std::vector<Function> functions_;
+  std::vector<Source> sources_;
 };
 
 }  // namespace cw::verify

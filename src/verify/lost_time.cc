@@ -11,10 +11,15 @@ constexpr Nanos kTimeToAttach = 5 * kSecond;
 }  // namespace
 
 LostTime::LostTime(const Layout& layout, const Checkpoint& saved, Options options)
-    : layout_(layout), options_(options), points_(layout.points()) {
-  for (size_t index = 0; index < saved.place.points.size(); ++index) {
-    points_[index].cursor = saved.place.points[index];
-    if (index < saved.recorded_until.size()) points_[index].recorded_until = saved.recorded_until[index];
+    : layout_(layout), options_(options) {
+  for (const Layout::Source& source : layout.sources()) {
+    Point& point = points_.emplace_back();
+    const recover::Place::Point* cursor = saved.place.find(source.id);
+    point.has_joined = cursor == nullptr && !saved.place.points.empty();
+    if (cursor == nullptr) continue;
+    point.cursor = *cursor;
+    const size_t index = cursor - saved.place.points.data();
+    if (index < saved.recorded_until.size()) point.recorded_until = saved.recorded_until[index];
   }
 }
 
@@ -27,7 +32,7 @@ void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset) {
     point.recorded_before = point.recorded_until = kLongAgo;
   point.log = start.log;
   if (!is_first) {
-    if (index > 0 && !start.continues) note_gap(index, {point.through, since});
+    if (index > 0 && !start.continues) note_gap(layout_.sources()[index].id, {point.through, since});
     return;
   }
   point.since = since;
@@ -51,8 +56,18 @@ void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset) {
   point.recorded_until = std::max(point.recorded_until, lapse.to);
 }
 
-void LostTime::note_gap(size_t point, Gap gap) {
-  Gap& sum = gaps_.try_emplace(layout_.tap_name(point), gap).first->second;
+void LostTime::write_off(size_t index, Nanos through) {
+  Point& point = points_[index];
+  if (point.through <= kLongAgo) {
+    note_gap(layout_.sources()[index].id, {options_.began, through, !point.has_joined});
+  } else if (point.through < through) {
+    spells_.push_back({index, point.through, through, Reason::kTapBlind});
+  }
+  progress(index, through);
+}
+
+void LostTime::note_gap(decide::Source source, Gap gap) {
+  Gap& sum = gaps_.try_emplace(layout_.source_name(source), gap).first->second;
   sum = {std::min(sum.from, gap.from), std::max(sum.until, gap.until),
          sum.since_verdict || gap.since_verdict};
 }
@@ -67,7 +82,7 @@ void LostTime::note_attachment(const Mark& mark, Strays& strays) {
   const Nanos wall_offset = is_late ? strays.wall_offset() : options_.wall_offset;
   const Nanos from =
       std::min({options_.added_by, attached, mark.last_time > 0 ? mark.last_time - wall_offset : kForever});
-  if (is_late) return note_gap(0, {from, attached});
+  if (is_late) return note_gap(layout_.sources().front().id, {from, attached});
   strays.with_doubt(from, attached, Reason::kSettingsChanged, "");
 }
 
@@ -77,9 +92,10 @@ void LostTime::note_first_starts() {
   // later. The last verdict's time alone would not do, since the wall clock may have stepped back.
   for (size_t index = 1; index < points_.size(); ++index) {
     const Point& point = points_[index];
+    if (point.has_joined || point.log == 0) continue;
     const bool began_later = tap::follows_another(point.log) && point.since > tagger_start + kClockError;
     if (point.is_new ? began_later : !point.resumes)
-      note_gap(index, {tagger_start, point.since, !point.is_new});
+      note_gap(layout_.sources()[index].id, {tagger_start, point.since, !point.is_new});
   }
 }
 
@@ -88,8 +104,8 @@ void LostTime::write(const Judge& judge, Strays& strays) {
     note_attachment(judge.mark(), strays);
     note_first_starts();
   }
-  for (const auto& [point, from, to, reason] : std::exchange(spells_, {}))
-    strays.with_doubt(from, to, reason, layout_.tap_name(point));
+  for (const auto& [index, from, to, reason] : std::exchange(spells_, {}))
+    strays.with_doubt(from, to, reason, layout_.source_name(layout_.sources()[index].id));
   // Readers may have been told that the chain was complete up to `began`, so a record reaches that far.
   for (const auto& [tap, gap] : std::exchange(gaps_, {}))
     strays.add(judge.lost_log(tap, gap.from, std::max(gap.until, options_.began), gap.since_verdict));

@@ -11,7 +11,7 @@ namespace cw::verify {
 // wrote a log that was lost. Nothing else need show what passed then: it may be in no block, and in no other
 // tap's log.
 //
-// Points and offsets are as in ChainVerifier.
+// Sources' indices and offsets are as in ChainVerifier.
 class LostTime {
  public:
   struct Options {
@@ -23,17 +23,18 @@ class LostTime {
   // `saved` is the checkpoint from whose cursors the logs are read.
   LostTime(const Layout& layout, const Checkpoint& saved, Options options);
 
-  void start(size_t point, const tap::LogStart& start, Nanos offset);
-  void progress(size_t point, Nanos through) {
-    points_[point].through = std::max(points_[point].through, through);
+  void start(size_t index, const tap::LogStart& start, Nanos offset);
+  void progress(size_t index, Nanos through) {
+    points_[index].through = std::max(points_[index].through, through);
   }
-  void add(size_t point, const tap::Lapse& lapse, Nanos offset);
-  void add(const recover::LostLog& lost) { note_gap(lost.point, {lost.from, lost.to}); }
+  void add(size_t index, const tap::Lapse& lapse, Nanos offset);
+  void add(const recover::LostLog& lost) { note_gap(lost.source, {lost.from, lost.to}); }
+  void write_off(size_t index, Nanos through);
 
   // Writes the records for what has been added. Every log must have started.
   void write(const Judge& judge, Strays& strays);
 
-  bool started(size_t point) const { return points_[point].log != 0; }
+  bool started(size_t index) const { return points_[index].log != 0; }
 
   // Whether the tagger's log is read from the checkpoint's cursor, and from when on the timeline.
   bool tagger_resumes() const { return points_.front().resumes; }
@@ -49,7 +50,8 @@ class LostTime {
     Nanos since = kLongAgo;  // Of its first start, on the timeline.
     Nanos through = kLongAgo;
     bool resumes = false;
-    bool is_new = false;  // No checkpoint names an earlier log, and this one is read from its beginning.
+    bool has_joined = false;  // Since the checkpoint.
+    bool is_new = false;      // No checkpoint names an earlier log, and this one is read from its beginning.
 
     // On the tap's clock: what it missed before has had its record from an earlier owner, and from any.
     Nanos recorded_before = kLongAgo;
@@ -58,7 +60,7 @@ class LostTime {
   };
 
   struct Spell {
-    size_t point;
+    size_t index;
     Nanos from;  // On the timeline.
     Nanos to;
     Reason reason;
@@ -70,7 +72,7 @@ class LostTime {
     bool since_verdict = false;
   };
 
-  void note_gap(size_t point, Gap gap);
+  void note_gap(decide::Source source, Gap gap);
   void note_attachment(const Mark& mark, Strays& strays);
   void note_first_starts();
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/point.h"
+#include "base/stages.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -133,8 +134,8 @@ void OwnedChain::take_saved(const SavedChain& saved) {
 
 void OwnedChain::set_settings(const pb::Chain& settings) {
   const auto addresses = [](const pb::Chain& chain) {
-    std::string all = chain.tagger().rpc_address() + " " + chain.exit().rpc_address();
-    for (const pb::Function& function : chain.functions()) all += " " + function.witness().rpc_address();
+    std::string all = std::to_string(chain.instances_version());
+    for (const pb::Tap* tap : taps_of(chain)) all += " " + tap->rpc_address();
     return all;
   };
   settings_.set_shut(settings.shut());
@@ -357,7 +358,7 @@ void OwnedChain::on_evidence(size_t point, tap::Evidence evidence) {
 }
 
 void OwnedChain::on_hurried(size_t point) {
-  if (point + 1 == feeds_.size()) host_.wake_now(settings_.id());
+  if (feeds_.is_exit(point)) host_.wake_now(settings_.id());
 }
 
 void OwnedChain::hurry() {
@@ -417,7 +418,11 @@ void OwnedChain::work() {
   resting_ = awake_ = false;
   if (!verifier_ || rejects_saved()) return;
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
-  for (size_t point = 0; point < feeds_.size(); ++point) feed_progress(point);
+  for (size_t point = 0; point < feeds_.size(); ++point) {
+    feed_progress(point);
+    if (feeds_.is_silent(point) && logs_ended_at_ == kForever)
+      give([point, now = host_.runtime.now()](ChainVerifier& verifier) { verifier.write_off(point, now); });
+  }
   watch_change();
   give(
       [offset = feeds_.link(0).wall_offset(), error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
@@ -508,7 +513,8 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   // A light chain holds mostly packets in flight, so it would skip again and again and free nothing.
   count_memory(heavy_ ? bytes : 0);
   if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
-  idle_ = !more && !heavy_ && later_settings_.empty() && !saved_check_ && verifier_->idle();
+  idle_ = !more && !heavy_ && later_settings_.empty() && !saved_check_ && !feeds_.has_silent() &&
+          verifier_->idle();
   forgets_at_ = bytes >= kMemoryGrain ? host_.runtime.now() + kForgetEvery : kForever;
   if (!idle_) stir();
   plan_poll();
@@ -566,6 +572,10 @@ void OwnedChain::tend(Nanos now) {
   } else if (!later_settings_.empty() && (!verifier_ || (now - kLongestEnd >= logs_ended_at_ && !heavy_))) {
     take_next_settings();
   } else if (verifier_) {
+    if (feeds_.find_silent(now)) {
+      awake_ = false;  // It may have been waiting for an exit that does not answer.
+      stir();
+    }
     watch_change();
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();

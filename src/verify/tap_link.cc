@@ -305,6 +305,8 @@ void TapLink::take_start(Feed& feed, tap::LogStart start) {
     feed.reader->on_end();
   }
   if (start.settings_version != feed.settings_version) return;
+  // Packets may pass an instance that the reader does not know.
+  if (start.instances_version > feed.instances_version) return;
   start.continues = feed.started && feed.continues_in == start.log && start.run == 0;
   feed.continues_in = 0;
   if (!feed.started) feed.placing = start.placing;

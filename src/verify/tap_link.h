@@ -44,6 +44,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
     bool started = false;
+    uint32_t instances_version = 0;          // It waits while its tap has heard of a later one.
     uint32_t latest_version = 0;             // It goes on by itself into a log of these later settings.
     std::optional<tap::LogStart> successor;  // Of later settings. The feed has brought all of its own log.
     LogId continues_in = 0;                  // If this log starts next, no packet is missing before it.

@@ -122,7 +122,7 @@ class Owner {
   tap::Evidence answer(const Life& life, const ChainVerifier::Question& asked) const {
     const tap::Question& question = asked.question;
     tap::Evidence evidence{.question = question};
-    if (question.log != life.log || question.run < feeds_[asked.point].released) return evidence;
+    if (question.log != life.log || question.run < feeds_[asked.source].released) return evidence;
     if (question.sums == 0) evidence.details = life.runs.at(question.run).details;
     for (size_t i = 0; i < question.sums; ++i)
       evidence.sums.push_back(life.runs.at(question.run + i).digests);
@@ -133,8 +133,8 @@ class Owner {
   bool answer_questions() {
     std::ranges::copy(verifier_->take_questions(), std::back_inserter(questions_));
     return 0 < std::erase_if(questions_, [&](const ChainVerifier::Question& asked) {
-             const Life* life = life_of(asked.point);
-             if (life != nullptr) verifier_->answer(asked.point, answer(*life, asked));
+             const Life* life = life_of(asked.source);
+             if (life != nullptr) verifier_->answer(asked.source, answer(*life, asked));
              return life != nullptr;
            });
   }

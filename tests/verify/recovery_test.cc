@@ -185,7 +185,7 @@ TEST_F(RecoveryTest, OneLossCostsOneFetchWhichNamesIt) {
   run_until(3 * kSecond);
   ASSERT_THAT(out_.findings, SizeIs(1));
   const decide::Seen seen = out_.findings[0].seen;
-  EXPECT_EQ(recovery_->name(seen.source.point, seen.connection, seen.lo, seen.hi)->value().src_port,
+  EXPECT_EQ(recovery_->name(seen.source, seen.connection, seen.lo, seen.hi)->value().src_port,
             1000 % 7);
   run_until(10 * kSecond);
   EXPECT_EQ(fetched_, 1);
@@ -198,9 +198,9 @@ TEST_F(RecoveryTest, AForgeryIsNamedByAskingItsTap) {
   run_until(4 * kSecond);
   ASSERT_THAT(out_.findings, SizeIs(1));
   const decide::Seen seen = out_.findings[0].seen;
-  EXPECT_EQ(recovery_->name(3, seen.connection, seen.lo, seen.hi), std::nullopt);
+  EXPECT_EQ(recovery_->name({3}, seen.connection, seen.lo, seen.hi), std::nullopt);
   run_until(4500 * kMs);
-  EXPECT_EQ(recovery_->name(3, seen.connection, seen.lo, seen.hi)->value().src_port, 9999 % 7);
+  EXPECT_EQ(recovery_->name({3}, seen.connection, seen.lo, seen.hi)->value().src_port, 9999 % 7);
 }
 
 TEST_F(RecoveryTest, ABypassIsRecoveredWhileItLasts) {

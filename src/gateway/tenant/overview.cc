@@ -1,10 +1,21 @@
 #include "gateway/tenant/overview.h"
 
 #include "base/permissions.h"
+#include "base/stages.h"
 #include "base/text.h"
 
 namespace cw::node::tenant {
 namespace {
+
+// Only what a plain stage lacks. Tenants are not shown nodes.
+Json stage_json(const pb::Chain& chain, int stage) {
+  Json json = Json::object();
+  for (const pb::Tap* tap : taps_at(chain, stage)) {
+    if (!tap->name().empty()) json["instances"].push_back(tap->name());
+  }
+  if (is_routed_to(chain, stage)) json["routed"] = true;
+  return json;
+}
 
 Json settings_json(const pb::Chain& chain) {
   Json functions = Json::array();
@@ -13,11 +24,14 @@ Json settings_json(const pb::Chain& chain) {
                          {"may_drop", function.may_drop()},
                          {"may_send", function.may_send()},
                          {"allow", permission_names(permissions_of(function))}});
+    functions.back().update(stage_json(chain, static_cast<int>(functions.size())));
   }
   return {{"id", chain.id()},
           {"name", chain.name()},
           {"tenant", chain.tenant()},
+          {"entry", stage_json(chain, 0)},
           {"functions", std::move(functions)},
+          {"exit", stage_json(chain, exit_stage(chain))},
           {"settings_version", chain.version()},
           {"removed", chain.removed()}};
 }

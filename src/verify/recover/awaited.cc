@@ -93,7 +93,8 @@ bool Awaited::pass(Stream& below, Nanos time) {
   below.pop_to(place);
   after_taken_ = std::max(after_taken_, place);
 
-  while (open_ > 0 && at(first_open_).due < std::min(time, below.through)) close(first_open_, kLost);
+  const Nanos offered = std::min({time, below.through, open_ > 0 ? below.unordered_from() : kForever});
+  while (open_ > 0 && at(first_open_).due < offered) close(first_open_, kLost);
   next_ = std::max(next_, first_open_);
   return left_over;
 }

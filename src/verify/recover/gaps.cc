@@ -3,75 +3,74 @@
 #include <set>
 
 #include "base/point.h"
+#include "verify/recover/shape.h"
 
 namespace cw::recover {
 
 using decide::Gap;
 
-Gaps::Gaps(const pb::Chain& chain) : chain_(chain.id()), in_kernel_{in_kernel(chain.tagger())} {
-  for (const pb::Function& function : chain.functions())
-    in_kernel_.insert(in_kernel_.end(), 2, in_kernel(function.witness()));
-  in_kernel_.push_back(in_kernel(chain.exit()));
+Gaps::Gaps(const pb::Chain& chain) : chain_(chain.id()) {
+  for (const SourceTap& source : sources_of(chain))
+    in_kernel_.resize(source.id.point + 1, in_kernel(*source.tap));
   blind_until_.assign(in_kernel_.size(), kLongAgo);
 }
 
 // One that names no chain is about the tap's sockets, unless its whole machine slept.
-bool Gaps::concerns(size_t point, const tap::Lapse& lapse) const {
-  return lapse.chain == 0 ? !in_kernel_[point] || tap::is_boundless(lapse) : lapse.chain == chain_;
+bool Gaps::concerns(decide::Source source, const tap::Lapse& lapse) const {
+  return lapse.chain == 0 ? !in_kernel_[source.point] || tap::is_boundless(lapse) : lapse.chain == chain_;
 }
 
-void Gaps::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
+void Gaps::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
   const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
-  if (tap::is_boundless(lapse)) return add_blind(point, time);
-  if (lapse.kind == kDoubt) return add(point, Gap::kUnlogged, time, 0, Reason::kTapBlind);
+  if (tap::is_boundless(lapse)) return add_blind(source, time);
+  if (lapse.kind == kDoubt) return add(source, Gap::kUnlogged, time, 0, Reason::kTapBlind);
   // What a tagger never received was never in the chain.
-  if (lapse.packets == 0 || (lapse.kind == kOverflow && point == 0)) return;
+  if (lapse.packets == 0 || (lapse.kind == kOverflow && source.point == 0)) return;
   const Gap::Kind kind = lapse.kind == kOverflow     ? Gap::kRefused
                          : lapse.kind == kSendFailed ? Gap::kUnsent
                                                      : Gap::kUnlogged;
-  const Counted counted{static_cast<uint8_t>(point),
+  const Counted counted{source,
                         static_cast<uint8_t>(static_cast<int>(lapse.kind) * 2 + (lapse.chain == 0 ? 0 : 1)),
                         lapse.to, lapse.to + offset - error};
-  add(point, kind, time, lapse.packets, Reason::kTapOverflow);
+  add(source, kind, time, lapse.packets, Reason::kTapOverflow);
   waiting_.back().lapse = counted;
 }
 
-void Gaps::add_blind(size_t point, Bounds time, Reason reason, bool forgot) {
-  add(point, Gap::kUnlogged, time, Gap::kUnbounded, reason);
+void Gaps::add_blind(decide::Source source, Bounds time, Reason reason, bool forgot) {
+  add(source, Gap::kUnlogged, time, Gap::kUnbounded, reason);
   waiting_.back().forgot = forgot;
-  blind_until_[point] = std::max(blind_until_[point], time.hi);
+  blind_until_[source.point] = std::max(blind_until_[source.point], time.hi);
 }
 
-bool Gaps::ends_near(size_t point, Bounds run) const {
+bool Gaps::ends_near(decide::Source source, Bounds run) const {
   constexpr Nanos kUnvouched = 700 * kMillisecond;
   const auto is_near = [&](Nanos end) { return run.hi >= end && run.lo <= end + kUnvouched; };
-  return is_near(blind_until_[point]) || (point > 0 && is_near(blind_until_[point - 1]));
+  return is_near(blind_until_[source.point]) || (source.point > 0 && is_near(blind_until_[source.point - 1]));
 }
 
 // An inline tap passes nothing on before it knows the chain.
-void Gaps::add_first_start(size_t point, Nanos since) {
-  if (point == 0 && !in_kernel_[point]) return;
-  add(point, in_kernel_[point] ? Gap::kUnlogged : Gap::kRefused, {kLongAgo, since}, Gap::kUnbounded,
+void Gaps::add_first_start(decide::Source source, Nanos since) {
+  if (source.point == 0 && !in_kernel_[source.point]) return;
+  add(source, in_kernel_[source.point] ? Gap::kUnlogged : Gap::kRefused, {kLongAgo, since}, Gap::kUnbounded,
       Reason::kTapBlind);
   waiting_.back().is_start = true;
 }
 
-void Gaps::resume(size_t point, const std::map<uint8_t, Nanos>& counted, Nanos until) {
-  const auto at = static_cast<uint8_t>(point);
-  for (const auto& [sort, end] : counted) inherited_[{at, sort}] = {at, sort, end, until};
+void Gaps::resume(decide::Source source, const std::map<uint8_t, Nanos>& counted, Nanos until) {
+  for (const auto& [sort, end] : counted) inherited_[{source, sort}] = {source, sort, end, until};
 }
 
 // A later lapse may be on another clock, if the tap's machine has restarted.
 bool Gaps::was_counted(const Counted& lapse) const {
-  const auto last = inherited_.find({lapse.point, lapse.sort});
+  const auto last = inherited_.find({lapse.source, lapse.sort});
   return last != inherited_.end() && lapse.end <= last->second.end && lapse.placed <= last->second.placed;
 }
 
 void Gaps::note_taken(Nanos now) {
-  std::set<std::pair<uint8_t, uint8_t>> behind;
+  std::set<std::pair<decide::Source, uint8_t>> behind;
   std::erase_if(untaken_, [&](const Waiting& gap) {
-    const std::pair key(gap.lapse->point, gap.lapse->sort);
+    const std::pair key(gap.lapse->source, gap.lapse->sort);
     if (gap.from > now) behind.insert(key);
     if (behind.contains(key)) return false;
     last_taken_[key] = *gap.lapse;
@@ -79,21 +78,22 @@ void Gaps::note_taken(Nanos now) {
   });
 }
 
-std::map<uint8_t, Nanos> Gaps::counted(size_t point, Nanos now, Nanos since) {
+std::map<uint8_t, Nanos> Gaps::counted(decide::Source source, Nanos now, Nanos since) {
   note_taken(now);
   std::map<uint8_t, Nanos> ends;
   for (const auto* list : {&last_taken_, &inherited_}) {
     for (const auto& [key, lapse] : *list) {
-      if (lapse.point == point && lapse.placed > since) ends.try_emplace(lapse.sort, lapse.end);
+      if (lapse.source == source && lapse.placed > since) ends.try_emplace(lapse.sort, lapse.end);
     }
   }
   return ends;
 }
 
-void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLog&(size_t)>& log_of) {
+void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLog*(decide::Source)>& log_of) {
   for (Waiting& gap : std::exchange(waiting_, {})) {
     if (gap.lapse && was_counted(*gap.lapse)) continue;
-    gap.to = log_of(gap.source.point).sent_by(gap.to) + seam.error;
+    const PointLog* log = log_of(gap.source);
+    gap.to = (log != nullptr ? log->sent_by(gap.to) : gap.to) + seam.error;
     gap.from = std::max(gap.from, seam.start) - seam.error;
     if (gap.to > seam.start) core.add(gap);
     if (gap.lapse) untaken_.push_back(gap);
@@ -101,14 +101,13 @@ void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLo
   note_taken(core.now());
 }
 
-void Gaps::add(size_t point, Gap::Kind kind, Bounds time, uint64_t count, Reason reason) {
-  const auto at = static_cast<uint8_t>(point);
-  waiting_.push_back({{.source = {at},
+void Gaps::add(decide::Source source, Gap::Kind kind, Bounds time, uint64_t count, Reason reason) {
+  waiting_.push_back({{.source = source,
                        .kind = kind,
                        .from = std::min(time.lo, time.hi),
                        .to = time.hi,
                        .count = static_cast<uint32_t>(std::min<uint64_t>(count, Gap::kUnbounded)),
-                       .cause = Cause{at, reason}.packed()}});
+                       .cause = Cause{source, reason}.packed()}});
 }
 
 }  // namespace cw::recover

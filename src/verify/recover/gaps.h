@@ -10,12 +10,15 @@ namespace cw::recover {
 
 // What decide::Gap::cause holds.
 struct Cause {
-  uint8_t point = 0;
+  decide::Source source;
   Reason reason = Reason::kNone;
 
-  decide::Cause packed() const { return point << 8 | static_cast<uint8_t>(reason); }
+  decide::Cause packed() const {
+    return source.instance << 10 | source.point << 5 | static_cast<uint8_t>(reason);
+  }
   static Cause unpack(decide::Cause cause) {
-    return {static_cast<uint8_t>(cause >> 8), static_cast<Reason>(cause & 0xff)};
+    return {{static_cast<uint8_t>(cause >> 5 & 31), static_cast<uint8_t>(cause >> 10)},
+            static_cast<Reason>(cause & 31)};
   }
 };
 
@@ -26,26 +29,26 @@ class Gaps {
   explicit Gaps(const pb::Chain& chain);
 
   // Whether a tap's lapse is about this chain.
-  bool concerns(size_t point, const tap::Lapse& lapse) const;
+  bool concerns(decide::Source source, const tap::Lapse& lapse) const;
 
-  void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error);  // But for a stall.
+  void add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nanos error);  // But for a stall.
 
   // Nothing says what passed the point in that time. With `forgot`, nor what had been blocked or lost before.
-  void add_blind(size_t point, Bounds time, Reason reason = Reason::kTapBlind, bool forgot = false);
+  void add_blind(decide::Source source, Bounds time, Reason reason = Reason::kTapBlind, bool forgot = false);
 
   // Only the last part of that.
-  void add_forgetting(size_t point, Nanos time, Reason reason) {
-    add(point, decide::Gap::kUnlogged, {time, time}, 0, reason);
+  void add_forgetting(decide::Source source, Nanos time, Reason reason) {
+    add(source, decide::Gap::kUnlogged, {time, time}, 0, reason);
     waiting_.back().forgot = true;
   }
 
   // Nothing says that what the point logged in that time went on.
-  void add_unsent(size_t point, Bounds time, Reason reason) {
-    add(point, decide::Gap::kUnsent, time, decide::Gap::kUnbounded, reason);
+  void add_unsent(decide::Source source, Bounds time, Reason reason) {
+    add(source, decide::Gap::kUnsent, time, decide::Gap::kUnbounded, reason);
   }
 
   // The point's first log of the chain began then.
-  void add_first_start(size_t point, Nanos since);
+  void add_first_start(decide::Source source, Nanos since);
 
   // Where the core begins, and by how much a saved one's times may be out.
   struct Seam {
@@ -55,21 +58,21 @@ class Gaps {
 
   // A saved core has had these lapses of the point, from an owner that was gone by `until`. A count that is
   // given twice would excuse twice as much.
-  void resume(size_t point, const std::map<uint8_t, Nanos>& counted, Nanos until);
+  void resume(decide::Source source, const std::map<uint8_t, Nanos>& counted, Nanos until);
 
   void forget_saved_core() { inherited_.clear(); }
 
   // The same for a core that is saved at `now`, which lacks the gaps that begin later. Those that ended by
   // `since` are
   // left out.
-  std::map<uint8_t, Nanos> counted(size_t point, Nanos now, Nanos since);
+  std::map<uint8_t, Nanos> counted(decide::Source source, Nanos now, Nanos since);
 
   // Those that ended before the core began are left out, since it has had them or has a wider one.
-  void give(decide::Core& core, Seam seam, const std::function<const PointLog&(size_t point)>& log_of);
+  void give(decide::Core& core, Seam seam, const std::function<const PointLog*(decide::Source)>& log_of);
 
   // Whether a gap with no bound has just ended at this point or the one above. The core vouches again once
   // some packets have come through in a row, and sees that sooner by their own times than by their runs'.
-  bool ends_near(size_t point, Bounds run) const;
+  bool ends_near(decide::Source source, Bounds run) const;
 
   bool empty() const { return waiting_.empty(); }
 
@@ -78,7 +81,7 @@ class Gaps {
  private:
   // A lapse with a count. A tap gives those of one sort in the order of their ends.
   struct Counted {
-    uint8_t point = 0;
+    decide::Source source;
     uint8_t sort = 0;
     Nanos end = 0;     // On the tap's clock...
     Nanos placed = 0;  // ...and no earlier than this on the timeline.
@@ -88,7 +91,7 @@ class Gaps {
     std::optional<Counted> lapse;
   };
 
-  void add(size_t point, decide::Gap::Kind kind, Bounds time, uint64_t count, Reason reason);
+  void add(decide::Source source, decide::Gap::Kind kind, Bounds time, uint64_t count, Reason reason);
   void note_taken(Nanos now);
   bool was_counted(const Counted& lapse) const;
 
@@ -96,8 +99,8 @@ class Gaps {
   std::vector<bool> in_kernel_;     // By point.
   std::vector<Nanos> blind_until_;  // By point.
   std::vector<Waiting> waiting_;
-  std::map<std::pair<uint8_t, uint8_t>, Counted> inherited_;  // By point and sort, as is the next.
-  std::map<std::pair<uint8_t, uint8_t>, Counted> last_taken_;
+  std::map<std::pair<decide::Source, uint8_t>, Counted> inherited_;  // By source and sort, as is the next.
+  std::map<std::pair<decide::Source, uint8_t>, Counted> last_taken_;
   std::vector<Waiting>
       untaken_;  // Counts that the core has been given, from the first that it has yet to come to.
 };

@@ -1,11 +1,13 @@
 #include "verify/recover/place.h"
 
+#include "base/stages.h"
+#include "decide/chain.h"
 #include "tap/records.h"
 
 namespace cw::recover {
 namespace {
 
-constexpr size_t kMostPoints = 32;
+constexpr size_t kMostPoints = decide::kMostHops * kMostInstances;
 constexpr int64_t kFarthestMs = int64_t{1} << 40;
 constexpr uint64_t kHighestNumber = uint64_t{1} << 52;
 
@@ -21,11 +23,54 @@ Nanos read_time(Reader& in) {
   return in.ok() ? time * kMillisecond : 0;
 }
 
+void write_source(Writer& out, decide::Source source) { out.fixed(source.point << 8 | source.instance, 2); }
+
+decide::Source read_source(Reader& in) {
+  const uint64_t both = in.fixed(2);
+  if ((both & 0xff) > kInstanceNumbers) in.fail();
+  return {static_cast<uint8_t>(both >> 8), static_cast<uint8_t>(both)};
+}
+
+void write_instances(Writer& out, const Place& place) {
+  out.varint(place.instances_version);
+  for (size_t index = 0; index < place.points.size(); ++index) {
+    write_source(out, place.source(index));
+    out.fixed(place.points[index].written_off ? 1 : 0, 1);
+  }
+  out.varint(place.leaving.size());
+  for (const auto& [source, left] : place.leaving) {
+    write_source(out, source);
+    out.zigzag(left / kMillisecond);
+  }
+}
+
+void read_instances(Reader& in, Place& place) {
+  place.instances_version = in.varint();
+  for (Place::Point& point : place.points) {
+    place.sources.push_back(read_source(in));
+    point.written_off = in.fixed(1) != 0;
+  }
+  if (std::ranges::adjacent_find(place.sources, std::greater_equal()) != place.sources.end()) in.fail();
+  for (size_t count = in.count(); count > 0 && in.ok(); --count) {
+    const decide::Source source = read_source(in);
+    place.leaving[source] = read_time(in);
+    if (place.sources.empty() || source.point > place.sources.back().point) in.fail();
+  }
+}
+
 }  // namespace
+
+const Place::Point* Place::find(decide::Source wanted) const {
+  if (sources.empty())
+    return wanted.instance == 0 && wanted.point < points.size() ? &points[wanted.point] : nullptr;
+  const auto found = std::ranges::lower_bound(sources, wanted);
+  return found != sources.end() && *found == wanted ? &points[found - sources.begin()] : nullptr;
+}
 
 // A witness's two points share a clock, so times are coded against those of the point before.
 void Place::write(Writer& out) const {
-  out.varint(points.size() * 2 + (cursors_only ? 1 : 0));
+  out.varint(points.size() * 4 + (sources.empty() ? 0 : 2) + (cursors_only ? 1 : 0));
+  if (!sources.empty()) write_instances(out, *this);
   Nanos before = 0;
   for (const Point& point : points) {
     out.fixed(point.log, sizeof(LogId));
@@ -49,8 +94,9 @@ void Place::write(Writer& out) const {
 
 Place Place::read(Reader& in) {
   const uint64_t head = in.varint();
-  if (head / 2 > kMostPoints) in.fail();
-  Place place{.points = std::vector<Point>(in.ok() ? head / 2 : 0), .cursors_only = head % 2 == 1};
+  if (head / 4 > kMostPoints) in.fail();
+  Place place{.points = std::vector<Point>(in.ok() ? head / 4 : 0), .cursors_only = head % 2 == 1};
+  if ((head & 2) != 0) read_instances(in, place);
   Nanos before = 0;
   for (Point& point : place.points) {
     point.log = in.fixed(sizeof(LogId));

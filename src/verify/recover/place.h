@@ -5,6 +5,7 @@
 
 #include "base/verdict.h"
 #include "base/wire.h"
+#include "decide/input.h"
 
 namespace cw::recover {
 
@@ -26,6 +27,8 @@ struct Place {
     // them.
     std::map<uint8_t, Nanos> counted;
 
+    bool written_off = false;  // The core has had a gap in place of its runs up to the present.
+
     bool operator==(const Point&) const = default;
   };
 
@@ -38,6 +41,22 @@ struct Place {
   // Unless 0, the core knows packets by the key before, and the logs give those names for so much longer. In
   // whole milliseconds.
   Nanos overlap_left = 0;
+
+  // Those of `points`, sorted. Empty if each point has only instance 0.
+  std::vector<decide::Source> sources;
+  uint32_t instances_version = 0;
+
+  // The sources that have left the chain, and for how many whole milliseconds the core has yet to allow for
+  // them.
+  std::map<decide::Source, Nanos> leaving;
+
+  const Point* find(decide::Source source) const;  // Null if it was not one of the chain's.
+  decide::Source source(size_t index) const {
+    return sources.empty() ? decide::Source{static_cast<uint8_t>(index)} : sources[index];
+  }
+  bool has_points(size_t count) const {
+    return !points.empty() && source(points.size() - 1).point + 1U == count;
+  }
 
   void write(Writer& out) const;
   static Place read(Reader& in);  // Fails `in` at nonsense.

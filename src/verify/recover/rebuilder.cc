@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/stages.h"
 #include "verify/limits.h"
 #include "verify/recover/sums.h"
 
@@ -88,9 +89,13 @@ Rebuilder::Fit Rebuilder::try_from(uint64_t place, const PointLog::Run& run, std
   }
   guess_end_ = place;
   if (traces.size() < run.passed()) return Fit::kShort;
-  const bool adds_up = point_ == 0 ? adds_up_at_tagger(run.summary, traces)
-                                   : adds_up_at_witness(run.summary, traces, point_ % 2 == 1);
-  return adds_up ? Fit::kWhole : Fit::kDiffers;
+  for (int routers = 0;; ++routers) {
+    const bool adds_up = point_ == 0 ? adds_up_at_tagger(run.summary, traces)
+                                     : adds_up_at_witness(run.summary, traces, point_ % 2 == 1);
+    if (adds_up) return Fit::kWhole;
+    if (!routed_ || routers == kMostRouters) return Fit::kDiffers;
+    undo_router(traces);
+  }
 }
 
 void Rebuilder::take_guess(const PointLog::Run& run, std::vector<Trace>& traces) {
@@ -126,7 +131,7 @@ void Rebuilder::add_absent(const PointLog::Run& run, std::vector<Trace>& traces)
 
 void Rebuilder::await(Trace& trace, Nanos sent, bool likely_blocked) {
   const Nanos due = sent + (likely_blocked ? kBlockedWait : verify::kStallLimit);
-  trace.exit_time = static_cast<Nanos>(awaited.add(trace.digest, sent, due) << 8 | point_);
+  trace.exit_time = static_cast<Nanos>(awaited.add(trace.digest, sent, due) << kSourceBits | source_);
   trace.flags |= Trace::kAwaited;
 }
 
@@ -155,7 +160,7 @@ void Rebuilder::take_details(const PointLog::Run& run, std::vector<Trace>& trace
 }
 
 bool Rebuilder::redeem(Trace& trace) const {
-  const Trace* found = awaited.found(static_cast<uint64_t>(trace.exit_time) >> 8);
+  const Trace* found = awaited.found(static_cast<uint64_t>(trace.exit_time) >> kSourceBits);
   if (found == nullptr) return false;
   trace.exit_time = found->exit_time;
   trace.flags = found->flags | (trace.flags & (Trace::kChanged | Trace::kTrailer | Trace::kRepeat));

@@ -22,7 +22,15 @@ class Rebuilder {
     kLost,       // They are at most a likely part of a tagger's run.
   };
 
-  explicit Rebuilder(uint8_t point) : point_(point) {}
+  struct Position {
+    uint16_t source = 0;  // Its index.
+    uint8_t point = 0;
+    bool forks = false;   // Several logs are below it.
+    bool routed = false;  // So is a routed link.
+  };
+
+  explicit Rebuilder(Position position)
+      : below(position.forks), source_(position.source), point_(position.point), routed_(position.routed) {}
 
   // For the log's first run, which has packets. With `in_full` it does not guess while the run can be
   // fetched.
@@ -31,7 +39,7 @@ class Rebuilder {
   // Follows the traces that have come. No run to come has a packet from before `time`.
   void catch_up(Nanos time);
 
-  static uint8_t point_of_ticket(const Trace& trace) { return trace.exit_time & 0xff; }
+  static size_t source_of_ticket(const Trace& trace) { return trace.exit_time & ((1 << kSourceBits) - 1); }
 
   // Gives a trace with one of this point's tickets what was found below. Returns false if that is yet to
   // come.
@@ -41,6 +49,8 @@ class Rebuilder {
   Awaited awaited;
 
  private:
+  static constexpr int kSourceBits = 9;
+
   enum class Fit : uint8_t { kWhole, kDiffers, kShort };
 
   Fit guess(const PointLog::Run& run, std::vector<Trace>& traces);
@@ -54,7 +64,9 @@ class Rebuilder {
   void await(Trace& trace, Nanos sent, bool likely_blocked);
   void ask(PointLog& log);
 
+  uint16_t source_;
   uint8_t point_;
+  bool routed_;
   uint64_t guess_begin_ = 0;  // The free traces between these are the last guess.
   uint64_t guess_end_ = 0;
   size_t read_ahead_ = 0;       // Grows while run after run has to be fetched.

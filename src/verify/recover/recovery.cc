@@ -25,9 +25,6 @@ constexpr Nanos kDriftDivisor = 1000;
 constexpr Nanos kNamesReach = decide::kStallLimit + kSecond;
 constexpr Nanos kLongestReplay = 10 * kSecond;
 
-// A function that may drop is awaited so long on a quiet chain, where nothing overtakes.
-constexpr Nanos kPatience = 1200 * kMillisecond;
-
 // A witness may date a packet's entry this much after its exit, if the two came on different cores.
 constexpr Nanos kSidesApart = 2 * kMillisecond;
 
@@ -68,39 +65,30 @@ bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
          google::protobuf::util::MessageDifferencer::Equals(before, rest);
 }
 
-decide::Chain shape_of(const pb::Chain& chain) {
-  std::vector<decide::Rules> functions;
-  for (const pb::Function& function : chain.functions()) {
-    const Permissions allowed = permissions_of(function);
-    functions.push_back({.may_drop = function.may_drop(),
-                         .may_send = function.may_send(),
-                         .may_answer = function.allow_size() > 0,
-                         .rewrites = (allowed & (kNat | kNormalize)) != 0,
-                         .recuts = (allowed & kNormalize) != 0,
-                         .patience = kPatience});
-  }
-  return decide::plain_chain(functions);
-}
-
 // The exit's point is odd too.
-Nanos Recovery::error_at(size_t point, Nanos error) const {
-  return error + (point % 2 == 1 && point + 1 < sources_.size() ? kSidesApart : 0);
+Nanos Recovery::error_at(const Source& source, Nanos error) const {
+  return error + (source.id.point % 2 == 1 && source.id.point < sources_.back().id.point ? kSidesApart : 0);
 }
 
 Recovery::Recovery(const pb::Chain& chain, Options options)
     : options_(std::move(options)),
       may_drop_(2 * chain.functions_size() + 2),
       lets_out_unknown_(may_drop_.size()),
+      instances_version_(chain.instances_version()),
       gaps_(chain) {
   for (int function = 0; function < chain.functions_size(); ++function) {
     const pb::Function& each = chain.functions(function);
     may_drop_[2 * function + 1] = each.may_drop();
     lets_out_unknown_[2 * function + 1] = each.may_drop() && (permissions_of(each) & kRewrites) != 0;
   }
-  sources_.reserve(may_drop_.size());
-  while (sources_.size() < may_drop_.size()) sources_.emplace_back(sources_.size());
-  if (options_.saved.points.size() != sources_.size()) options_.saved = {};
+  if (!options_.saved.has_points(may_drop_.size())) options_.saved = {};
+  add_sources(chain);
   add_settings(chain);
+}
+
+Recovery::Source* Recovery::find(decide::Source id) {
+  const auto found = std::ranges::lower_bound(sources_, id, {}, &Source::id);
+  return found != sources_.end() && found->id == id ? &*found : nullptr;
 }
 
 void Recovery::add_settings(const pb::Chain& chain) {
@@ -117,11 +105,11 @@ Recovery::Version& Recovery::version_of(const PointLog::Life& life) {
                                    [](const Version& each) { return each.settings->version(); });
 }
 
-void Recovery::start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error) {
-  PointLog& log = sources_[point].log;
+void Recovery::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
+  PointLog& log = sources_[index].log;
   log.start(start, offset, error);
   const PointLog::Life& life = log.lives().back();
-  std::vector<Renamer::Keys>& keys = sources_[point].keys;
+  std::vector<Renamer::Keys>& keys = sources_[index].keys;
   Renamer::Keys own{.own = version_of(life).key, .since = life.since()};
   const bool is_same_log = !keys.empty() && log.lives()[keys.size() - 1].start.log == start.log;
   if (is_same_log || (!keys.empty() && start.continues)) {
@@ -130,26 +118,26 @@ void Recovery::start(size_t point, const tap::LogStart& start, Nanos offset, Nan
   }
   keys.push_back(own);
   if (log.lives().size() > 1 && !start.continues)
-    gaps_.add_blind(point, {life.after, std::max(life.after, life.since_at_most())}, Reason::kTapBlind,
-                    !is_same_log && lets_out_unknown_[point]);
+    gaps_.add_blind(sources_[index].id, {life.after, std::max(life.after, life.since_at_most())},
+                    Reason::kTapBlind, !is_same_log && lets_out_unknown_[sources_[index].id.point]);
 }
 
-void Recovery::add(size_t point, tap::Run&& run, Nanos offset, Nanos error) {
-  sources_[point].log.add(std::move(run), offset, error_at(point, error));
+void Recovery::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
+  sources_[index].log.add(std::move(run), offset, error_at(sources_[index], error));
 }
 
-void Recovery::add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error) {
-  if (!gaps_.concerns(point, lapse)) return;
+void Recovery::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
+  if (!gaps_.concerns(sources_[index].id, lapse)) return;
   if (lapse.kind == tap::Lapse::Kind::kStall)
-    return sources_[point].log.stalls.add(lapse.from + offset - error, lapse.to + offset + error);
-  gaps_.add(point, lapse, offset, error);
+    return sources_[index].log.stalls.add(lapse.from + offset - error, lapse.to + offset + error);
+  gaps_.add(sources_[index].id, lapse, offset, error);
 }
 
-void Recovery::progress(size_t point, Nanos through, Nanos error) {
-  sources_[point].log.progress(through, error_at(point, error));
+void Recovery::progress(size_t index, Nanos through, Nanos error) {
+  sources_[index].log.progress(through, error_at(sources_[index], error));
 }
 
-void Recovery::set_offset(size_t point, Nanos offset) { sources_[point].log.set_offset(offset); }
+void Recovery::set_offset(size_t index, Nanos offset) { sources_[index].log.set_offset(offset); }
 
 // The gaps last until every packet that was logged is past its limit, so the core says all that it can.
 Nanos Recovery::end_logs() {
@@ -162,7 +150,7 @@ Nanos Recovery::end_logs() {
   }
   const Nanos until = ends.hi + kSeam;
   for (Source& source : sources_) {
-    gaps_.add_blind(source.id.point, {source.log.through(), until + kSeam}, Reason::kSettingsChanged);
+    gaps_.add_blind(source.id, {source.log.through(), until + kSeam}, Reason::kSettingsChanged);
     source.log.progress(until + source.log.error(), source.log.error());
   }
   return ends.lo;
@@ -170,15 +158,15 @@ Nanos Recovery::end_logs() {
 
 std::vector<Recovery::Question> Recovery::take_questions() {
   std::vector<Question> questions;
-  for (Source& source : sources_) {
-    for (const tap::Question& question : source.log.take_questions())
-      questions.push_back({source.id.point, question});
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    for (const tap::Question& question : sources_[index].log.take_questions())
+      questions.push_back({index, question});
   }
   return questions;
 }
 
-void Recovery::answer(size_t point, tap::Evidence evidence) {
-  Source& source = sources_[point];
+void Recovery::answer(size_t index, tap::Evidence evidence) {
+  Source& source = sources_[index];
   if (!source.log.answer(evidence) && evidence.question.sums == 0) source.given.answer(evidence, source.log);
 }
 
@@ -189,46 +177,55 @@ std::optional<Recovery::Start> Recovery::begin(bool core_lost) {
   const std::optional<Nanos> resumed = has_core && !core_lost ? resume() : std::nullopt;
   const std::optional<Nanos> time = resumed ? resumed : start_anew(has_core);
   if (!time) return std::nullopt;
-  for (size_t point = 0; options_.doubt_until > *time && point < sources_.size(); ++point)
-    gaps_.add_blind(point, {*time, options_.doubt_until});
+  for (const Source& source : sources_) {
+    if (options_.doubt_until > *time) gaps_.add_blind(source.id, {*time, options_.doubt_until});
+  }
   start_ = now_ = *time;
-  return Start{*time, resumed.has_value()};
+  const Start start{*time, resumed.has_value()};
+  note_leavers(start);
+  return start;
 }
 
 // Each tap that still has its log says when the core was saved. One whose clock has stood still says too
 // late.
 std::optional<Nanos> Recovery::resume() {
-  const std::vector<Place::Point>& saved = options_.saved.points;
-  const auto first_life = [&](size_t point) { return sources_[point].log.lives().front(); };
-  const auto goes_on = [&](size_t point) {
-    return first_life(point).start.log == saved[point].log &&
-           first_life(point).start.run <= saved[point].next_run;
+  const auto has_its_log = [](const Source& source) {
+    return source.saved != nullptr && source.log.lives().front().start.log == source.saved->log;
+  };
+  const auto goes_on = [&](const Source& source) {
+    return has_its_log(source) && source.log.lives().front().start.run <= source.saved->next_run;
   };
   // The core's places for the tagger's packets are counted from its cursor.
-  if (goes_on(0) && first_life(0).start.run != saved[0].run) return std::nullopt;
+  const Source& tagger = sources_.front();
+  if (goes_on(tagger) && tagger.log.lives().front().start.run != tagger.saved->run) return std::nullopt;
 
   Bounds now{kForever, kLongAgo};
-  for (size_t point = 0; point < sources_.size(); ++point) {
-    const PointLog::Life life = first_life(point);
-    const Nanos said = saved[point].now + life.offset;
-    if (life.start.log != saved[point].log || said >= now.lo) continue;
-    now = {said, said + saved[point].error + life.error};
+  for (const Source& source : sources_) {
+    if (!has_its_log(source) || source.saved->written_off) continue;
+    const PointLog::Life& life = source.log.lives().front();
+    const Nanos said = source.saved->now + life.offset;
+    if (said < now.lo) now = {said, said + source.saved->error + life.error};
   }
   if (now.lo == kForever) return std::nullopt;
   seam_error_ = now.hi - now.lo + (std::max(options_.began, now.lo) - now.lo) / kDriftDivisor;
 
   for (Source& source : sources_) {
-    const size_t point = source.id.point;
-    if (goes_on(point)) {
-      source.first_new = {0, saved[point].next_run};
-      source.sightings_had = saved[point].next_sighting;
-      gaps_.resume(point, saved[point].counted, options_.began);
+    const PointLog::Life& life = source.log.lives().front();
+    const Place::Point* saved = source.saved;
+    if (saved == nullptr || saved->written_off)
+      source.written_off = std::max(source.written_off, now.lo + seam_error_);
+    if (goes_on(source)) {
+      source.first_new = {0, saved->next_run};
+      source.sightings_had = saved->next_sighting;
+      gaps_.resume(source.id, saved->counted, options_.began);
+    } else if (saved == nullptr && life.start.run == 0) {
+      gaps_.add_first_start(source.id, life.since_at_most());
     } else {
-      gaps_.add_blind(point, {kLongAgo, first_life(point).since_at_most()}, Reason::kTapBlind,
-                      lets_out_unknown_[point] && first_life(point).start.log != saved[point].log);
+      gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()}, Reason::kTapBlind,
+                      lets_out_unknown_[source.id.point] && !has_its_log(source));
     }
   }
-  next_sent_ = goes_on(0) ? options_.saved.first_sent : -1;
+  next_sent_ = goes_on(tagger) ? options_.saved.first_sent : -1;
   if (options_.saved.overlap_left > 0) resume_renaming(now.lo);
   return now.lo;
 }
@@ -240,7 +237,8 @@ void Recovery::resume_renaming(Nanos now) {
   for (Source& source : sources_) {
     for (size_t life = 0; life < source.keys.size() && source.keys[life].own == Renamer::kFirstKey; ++life) {
       const tap::LogStart& start = source.log.lives()[life].start;
-      if (start.log != options_.saved.points[source.id.point].log && (life == 0 || !start.continues)) break;
+      if ((source.saved == nullptr || start.log != source.saved->log) && (life == 0 || !start.continues))
+        break;
       source.keys[life].former = renamer_.key();
       source.keys[life].since = now + options_.saved.overlap_left - Renamer::kLongest;
     }
@@ -248,11 +246,13 @@ void Recovery::resume_renaming(Nanos now) {
 }
 
 // Even its first log follows another at a witness in the kernel, since the function was running before.
-bool Recovery::is_first_log(size_t point) const {
-  const PointLog::Life& life = sources_[point].log.lives().front();
+bool Recovery::is_first_log(const Source& source) const {
+  const size_t point = source.id.point;
+  const PointLog::Life& life = source.log.lives().front();
   if (life.start.run > 0) return false;
   if (!options_.live || !tap::follows_another(life.start.log)) return true;
-  return point > 0 && point + 1 < sources_.size() && gaps_.is_in_kernel(point) && is_first_log(0) &&
+  return point > 0 && point < sources_.back().id.point && gaps_.is_in_kernel(point) &&
+         is_first_log(sources_.front()) &&
          life.since() <= sources_.front().log.lives().front().since() + kSecond;
 }
 
@@ -276,8 +276,9 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
     const PointLog::Life& life = source.log.lives().front();
     source.first_new = {};
     source.sightings_had = 0;
-    if (lost && life.start.log == options_.saved.points[point].log) {
-      const Place::Point& saved = options_.saved.points[point];
+    if (lost && source.saved != nullptr && life.start.log == source.saved->log &&
+        !source.saved->written_off) {
+      const Place::Point& saved = *source.saved;
       const Nanos told_by = saved.now + life.offset + saved.error + life.error + tap::kMaxRunTime +
                             std::max<Nanos>(options_.began - time, 0) / kDriftDivisor;
       options_.doubt_until = std::max(options_.doubt_until, std::min(options_.began, told_by));
@@ -285,12 +286,12 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
     if (options_.had_owner || lost) {
       // Under new settings, a packet that the old ones lost has had its finding on a path of its own.
       const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
-      gaps_.add_blind(point, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
+      gaps_.add_blind(source.id, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
                       options_.lost_because, forgot);
-    } else if (!is_first_log(point)) {
-      gaps_.add_blind(point, {kLongAgo, life.since_at_most()});
+    } else if (!is_first_log(source)) {
+      gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()});
     } else {
-      gaps_.add_first_start(point, life.since_at_most());
+      gaps_.add_first_start(source.id, life.since_at_most());
     }
   }
   return time == kForever ? 0 : time;
@@ -298,6 +299,7 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
 
 bool Recovery::advance(decide::Core& core) {
   now_ = core.now();
+  if (!std::exchange(seated_, true)) seat_sources(core);
   if (next_sent_ < 0) next_sent_ = core.added({});
   sources_.front().log.ask_sums();
 
@@ -307,8 +309,10 @@ bool Recovery::advance(decide::Core& core) {
 
   while (is_renaming() && overlap_is_over()) rename(sources_.front().keys.back(), core);
 
-  gaps_.give(core, {start_, seam_error_},
-             [&](size_t point) -> const PointLog& { return sources_[point].log; });
+  gaps_.give(core, {start_, seam_error_}, [&](decide::Source id) {
+    const Source* source = find(id);
+    return source != nullptr ? &source->log : nullptr;
+  });
   for (const Source& source : sources_) core.reach(source.id, through(source));
   forget();
   return moved && std::ranges::any_of(sources_, &Source::held_back);
@@ -317,7 +321,6 @@ bool Recovery::advance(decide::Core& core) {
 // Returns whether it did anything that may let another call do more.
 bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
   PointLog& log = source.log;
-  Source* above = source.id.point > 0 ? &sources_[source.id.point - 1] : nullptr;
   const bool waited = std::exchange(source.waits_for_below, false);
   size_t packets = 0;
   bool moved = false;
@@ -327,17 +330,23 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
     source.rebuilder.catch_up(log.cursor_time());
     if (log.runs().empty()) break;
     const bool is_wanted =
-        log.cursor_time() <= lead || waited || (above != nullptr && above->waits_for_below);
+        log.cursor_time() <= lead || waited || std::ranges::any_of(source.above, &Source::waits_for_below);
     source.held_back = packets >= kPacketsAtOnce || !is_wanted;
     if (source.held_back) break;
-    const Result result = recover(source, find_way(source, core));
+    const bool is_written_off = log.runs().front().bounds().lo <= source.written_off;
+    packets_.traces.clear();
+    const Result result = is_written_off ? Result::kLost : recover(source, find_way(source, core));
     source.waits_for_below = result == Result::kWaitsForBelow;
     if (result == Result::kWaitsForBelow || result == Result::kWaitsForTap) break;
     packets += log.runs().front().summary.count + 1;
     give_run(source, result, core);
     log.pop();
   }
-  if (above != nullptr) above->rebuilder.below.through = log.cursor_time();
+  for (Source* above : source.above) {
+    Nanos through = kForever;
+    for (const Source* below : above->below) through = std::min(through, below->log.cursor_time());
+    above->rebuilder.below.reach(through);
+  }
   return moved || (source.waits_for_below && !waited);
 }
 
@@ -360,10 +369,12 @@ void Recovery::follow_overruns(Source& source) {
 
 // An idle chain has no run to end it. Nor can its core be saved while a log lacks the former names.
 bool Recovery::overlap_is_over() const {
-  const bool is_bridged = std::ranges::all_of(
-      sources_, [&](const Source& source) { return source.keys.back().former == renamer_.key(); });
+  const bool is_bridged = std::ranges::all_of(sources_, [&](const Source& source) {
+    return source.is_silent() || source.keys.back().former == renamer_.key();
+  });
   return std::ranges::all_of(sources_, [&](const Source& source) {
     const Renamer::Keys& keys = source.keys.back();
+    if (source.is_silent()) return true;
     return keys.own == versions_.back().key && through() >= keys.since + (is_bridged ? Renamer::kLongest : 0);
   });
 }
@@ -381,19 +392,19 @@ Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
 void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
   const Nanos unnamed_until = renamer_.finish(core, keys);
   const Nanos now = std::max(core.now(), through());
-  for (size_t point = 0; point < sources_.size(); ++point) {
+  for (const Source& source : sources_) {
+    const size_t point = source.id.point;
     if (now < unnamed_until + kSeam) {
-      gaps_.add_blind(point, {core.now(), std::max(now, unnamed_until)}, Reason::kSettingsChanged,
+      gaps_.add_blind(source.id, {core.now(), std::max(now, unnamed_until)}, Reason::kSettingsChanged,
                       may_drop_[point]);
     } else if (may_drop_[point] && now < unnamed_until + decide::kLateLimit) {
-      gaps_.add_forgetting(point, std::max(core.now(), unnamed_until), Reason::kSettingsChanged);
+      gaps_.add_forgetting(source.id, std::max(core.now(), unnamed_until), Reason::kSettingsChanged);
     }
   }
 }
 
 Result Recovery::recover(Source& source, Renamer::Way way) {
   PointLog::Run& run = source.log.runs().front();
-  packets_.traces.clear();
   if (run.summary.count == 0) return Result::kSummed;
   const bool by_former = way == Renamer::Way::kByFormer;
   if (by_former) {
@@ -407,21 +418,27 @@ Result Recovery::recover(Source& source, Renamer::Way way) {
   // After runs that were never read, nothing says which of the saved core's places a tagger's packets have.
   const bool is_placed = source.id.point > 0 || run.id >= source.first_new || run.id.life == 0;
   if (!is_named || !is_placed) return Result::kLost;
-  if (&source != &sources_.back()) {
+  if (source.id.point != sources_.back().id.point) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
     const bool in_full =
         by_former || !own_bounds(source).empty() || (run.id == source.first_new && source.sightings_had > 0);
-    const bool ends_a_gap = options_.live && gaps_.ends_near(source.id.point, run.bounds());
+    const bool ends_a_gap = options_.live && gaps_.ends_near(source.id, run.bounds());
     const Result result = source.rebuilder.rebuild(source.log, in_full || ends_a_gap, packets_.traces);
     const bool is_unproven =
         (result == Result::kUnchecked && options_.live) || (result == Result::kSummed && in_full);
     return is_unproven ? Result::kLost : result;
   }
   repeats_.expect(run.summary.count);
+  const Source& first_exit =
+      *std::ranges::lower_bound(sources_, decide::Source{source.id.point}, {}, &Source::id);
+  const Nanos shift = &source == &first_exit
+                          ? 0
+                          : source.shift.follow(run.offset - first_exit.log.offset(), run.summary.first);
   for (const Sighting& packet : run.summary.sightings) {
-    repeats_.note(packets_.traces.emplace_back(
-                      Trace{packet.digest, packet.time, packet.envelope, packet.tag, packet.health}),
-                  packet.time);
+    const Nanos time = packet.time + shift;
+    repeats_.note(
+        packets_.traces.emplace_back(Trace{packet.digest, time, packet.envelope, packet.tag, packet.health}),
+        time);
   }
   return Result::kFetched;
 }
@@ -451,8 +468,8 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   if (had < count) core.add(source.id, std::span(packets_.sightings).subspan(had));
   source.given.add({run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count});
 
-  if (point > 0) return sources_[point - 1].rebuilder.below.append(packets_.traces, bounds.lo, bounds.hi);
-  note_sent(result);
+  for (Source* above : source.above) above->rebuilder.below.append(packets_.traces, bounds.lo, bounds.hi);
+  if (point == 0) note_sent(result);
 }
 
 // For packets of the source's first run.
@@ -489,7 +506,8 @@ void Recovery::sight(Source& source, Result result) {
   } else {
     const std::span<const Bounds> own = own_bounds(source);
     for (size_t index = 0; index < traces.size(); ++index) {
-      const Nanos time = run.details.empty() ? traces[index].exit_time : run.details[index].sighting.time;
+      const Nanos time =
+          run.details.empty() ? run.summary.sightings[index].time : run.details[index].sighting.time;
       sightings.push_back(
           sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
@@ -518,10 +536,10 @@ void Recovery::give_aliases(std::span<const tap::Alias> aliases, bool by_former)
   }
 }
 
-void Recovery::read_ties(const Source& source, bool is_new) {
+void Recovery::read_ties(Source& source, bool is_new) {
   const tap::Ties& ties = source.log.runs().front().summary.ties;
   if (source.id.point % 2 == 1) {
-    sources_[source.id.point].last_lookalike = source.latest;
+    source.last_lookalike = source.latest;
     return name_families(ties, packets_);
   }
   untie(ties, code_of(source.keys[source.log.cursor().life].own), code_of(renamer_.key()), packets_);
@@ -532,16 +550,16 @@ void Recovery::read_ties(const Source& source, bool is_new) {
     if (remark.kind != packet::TieKind::kForgotten || !is_new || seen.lo <= start_) continue;
     unchecked_.push_back({.hop = hop,
                           .seen = {source.id, seen.connection, seen.lo, seen.hi},
-                          .cause = Cause{source.id.point, Reason::kTapOverflow}.packed()});
+                          .cause = Cause{source.id, Reason::kTapOverflow}.packed()});
   }
 }
 
 void Recovery::lose_run(const Source& source, Bounds bounds) {
   const size_t point = source.id.point;
-  gaps_.add_blind(point, bounds, point == 0 ? Reason::kNoEvidence : Reason::kTapBlind);
-  if (point == 0) return gaps_.add_unsent(point, bounds, Reason::kNoEvidence);
-  const auto last = std::ranges::find(lost_logs_, point, &LostLog::point);
-  if (last == lost_logs_.end()) return lost_logs_.push_back({point, bounds.lo, bounds.hi});
+  gaps_.add_blind(source.id, bounds, point == 0 ? Reason::kNoEvidence : Reason::kTapBlind);
+  if (point == 0) return gaps_.add_unsent(source.id, bounds, Reason::kNoEvidence);
+  const auto last = std::ranges::find(lost_logs_, source.id, &LostLog::source);
+  if (last == lost_logs_.end()) return lost_logs_.push_back({source.id, bounds.lo, bounds.hi});
   last->to = bounds.hi;
 }
 
@@ -593,7 +611,7 @@ Nanos Recovery::through() const {
 bool Recovery::settle(SentRun& run, bool at_once) {
   for (Trace& trace : run.traces) {
     while (trace.is(Trace::kAwaited)) {
-      if (sources_[Rebuilder::point_of_ticket(trace)].rebuilder.redeem(trace)) continue;
+      if (sources_[Rebuilder::source_of_ticket(trace)].rebuilder.redeem(trace)) continue;
       unsettled_since_ = run.earliest();
       if (!at_once) return false;
       trace.flags &= ~Trace::kAwaited;
@@ -603,10 +621,13 @@ bool Recovery::settle(SentRun& run, bool at_once) {
   return true;
 }
 
-std::optional<std::optional<Connection>> Recovery::name(size_t point, Tag tag, Nanos lo, Nanos hi) {
-  const Remarked* remark = point > 0 ? remarks_.find(remark_key(point - 1, tag)) : nullptr;
-  Source& source = sources_[point];
-  return source.given.name(remark != nullptr ? remark->left_as : tag, {lo, hi}, source.log);
+std::optional<std::optional<Connection>> Recovery::name(decide::Source at, Tag tag, Nanos lo, Nanos hi) {
+  const Remarked* remark = at.point > 0 ? remarks_.find(remark_key(at.point - 1, tag)) : nullptr;
+  Source* source = find(at);
+  if (source == nullptr) return std::optional<Connection>();
+  const auto named = source->given.name(remark != nullptr ? remark->left_as : tag, {lo, hi}, source->log);
+  if (!named && source->is_silent()) return std::optional<Connection>();
+  return named;
 }
 
 std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& packet) {
@@ -617,7 +638,9 @@ std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& pa
 }
 
 bool Recovery::had_lookalikes(size_t point, Nanos since) const {
-  return sources_[point].last_lookalike >= since;
+  return std::ranges::any_of(sources_, [&](const Source& source) {
+    return source.id.point == point && source.last_lookalike >= since;
+  });
 }
 
 Permissions Recovery::lacks(size_t hop, Tag tag) const {
@@ -645,7 +668,7 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
     const RunId earliest{next.life, log.lives()[next.life].start.run};
     source.read_from = std::min(std::max({wanted, source.read_from, earliest}), next);
     const Renamer::Keys& keys = source.keys[next.life];
-    if (is_renaming()) {
+    if (is_renaming() && !source.is_silent()) {
       const bool is_bridge = keys.own == versions_.back().key && keys.former == renamer_.key();
       overlap_end = std::min(overlap_end, is_bridge ? keys.since + Renamer::kLongest : kLongAgo);
     }
@@ -657,8 +680,16 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
          .next_sighting = static_cast<uint32_t>(sightings),
          .now = tap::floor_to(core.now() - offset, kMillisecond),
          .error = tap::ceil_to(log.error() + seam, kMillisecond) + kMillisecond,
-         .counted = gaps_.counted(source.id.point, core.now(),
-                                  std::max(core.now() - kSeam, log.lives()[next.life].since()))});
+         .counted = gaps_.counted(source.id, core.now(),
+                                  std::max(core.now() - kSeam, log.lives()[next.life].since())),
+         .written_off = core.now() - kSecond <= source.written_off});
+    place.sources.push_back(source.id);
+  }
+  if (instances_version_ == 0 && std::ranges::none_of(place.sources, &decide::Source::instance))
+    place.sources.clear();
+  place.instances_version = instances_version_;
+  for (const auto& [source, until] : leavers_) {
+    if (until > core.now()) place.leaving[source] = tap::ceil_to(until - core.now(), kMillisecond);
   }
   const Given::Run* first = sources_.front().given.from(sources_.front().read_from);
   place.first_sent = first != nullptr ? first->place : next_sent_ < 0 ? core.added({}) : next_sent_;
@@ -692,8 +723,8 @@ void Recovery::forget() {
   }
 }
 
-uint64_t Recovery::oldest_needed(size_t point) const {
-  const Source& source = sources_[point];
+uint64_t Recovery::oldest_needed(size_t index) const {
+  const Source& source = sources_[index];
   const Given::Run* named = source.given.reaching(now_ - kNamesReach);
   return (named != nullptr ? named->id : source.log.cursor()).number;
 }
@@ -705,10 +736,12 @@ bool Recovery::idle() const {
 }
 
 size_t Recovery::backlog() const {
-  size_t packets = sources_.back().log.packets();
-  for (const Source& source : sources_)
+  size_t packets = 0;
+  for (const Source& source : sources_) {
     packets +=
-        source.rebuilder.below.size() + source.log.runs().size() * sizeof(PointLog::Run) / sizeof(Trace);
+        source.id.point == sources_.back().id.point ? source.log.packets() : source.rebuilder.below.size();
+    packets += source.log.runs().size() * sizeof(PointLog::Run) / sizeof(Trace);
+  }
   return packets;
 }
 

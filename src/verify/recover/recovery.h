@@ -1,12 +1,15 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 
+#include "verify/recover/clock_shift.h"
 #include "verify/recover/gaps.h"
 #include "verify/recover/given.h"
 #include "verify/recover/place.h"
 #include "verify/recover/rebuilder.h"
 #include "verify/recover/renamer.h"
+#include "verify/recover/shape.h"
 #include "verify/recover/untie.h"
 
 namespace cw::recover {
@@ -46,7 +49,7 @@ struct SentRun {
 
 // A time for which part of a log was never read. Only that log may have shown an injection.
 struct LostLog {
-  size_t point = 0;
+  decide::Source source;
   Nanos from = 0;  // On the timeline.
   Nanos to = 0;
 };
@@ -63,13 +66,10 @@ bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
 // Files only: the bounds of each packet of a point's run, in place of those that its time gives; or none.
 using BoundsOf = std::function<std::span<const Bounds>(size_t point, uint64_t run)>;
 
-// The chain as the core sees it.
-decide::Chain shape_of(const pb::Chain& chain);
-
 // Turns a chain's logs into sightings and gaps for the deciding core, and into traces for the MACs. It judges
 // nothing, does no I/O and reads no clock.
 //
-// Points, offsets and errors are as in verify::ChainVerifier.
+// Sources' indices, offsets and errors are as in verify::ChainVerifier.
 class Recovery {
  public:
   struct Options {
@@ -86,7 +86,7 @@ class Recovery {
   };
 
   struct Question {
-    size_t point = 0;
+    size_t source = 0;
     tap::Question question;  // All but the key.
   };
 
@@ -97,6 +97,8 @@ class Recovery {
   };
 
   Recovery(const pb::Chain& chain, Options options);
+  Recovery(const Recovery&) = delete;
+  Recovery& operator=(const Recovery&) = delete;
 
   // Logs of these later settings may follow. It needs goes_on_under().
   void add_settings(const pb::Chain& chain);
@@ -108,18 +110,24 @@ class Recovery {
   // The tag of a connection that the core may know by its former one.
   Tag own_tag(Tag tag) const { return renamer_.own_tag(tag); }
 
-  void start(size_t point, const tap::LogStart& start, Nanos offset, Nanos error);
-  void add(size_t point, tap::Run&& run, Nanos offset, Nanos error);
-  void add(size_t point, const tap::Lapse& lapse, Nanos offset, Nanos error);  // It ignores other chains'.
-  bool concerns(size_t point, const tap::Lapse& lapse) const { return gaps_.concerns(point, lapse); }
-  void progress(size_t point, Nanos through, Nanos error);
-  void set_offset(size_t point, Nanos offset);  // As it is now. That of an idle log's last run has drifted.
+  void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
+  void add(size_t index, tap::Run&& run, Nanos offset, Nanos error);
+  void add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error);  // It ignores other chains'.
+  bool concerns(size_t index, const tap::Lapse& lapse) const {
+    return gaps_.concerns(sources_[index].id, lapse);
+  }
+  void progress(size_t index, Nanos through, Nanos error);
+  void set_offset(size_t index, Nanos offset);  // As it is now. That of an idle log's last run has drifted.
+
+  // Goes on without one instance of several, whose tap is silent. All that it has yet to give from before
+  // this time is a gap, even if it comes later.
+  void write_off(size_t index, Nanos through);
 
   // No log has any more, since the settings have changed. Returns the time up to which they all are complete.
   Nanos end_logs();
 
   std::vector<Question> take_questions();
-  void answer(size_t point, tap::Evidence evidence);  // Not for questions about shares.
+  void answer(size_t index, tap::Evidence evidence);  // Not for questions about shares.
 
   // Call it until it gives a time, which takes a start from every point, and only then advance(). If the
   // saved core then fails to load, call it once more with `core_lost`.
@@ -140,9 +148,9 @@ class Recovery {
   // No run that is yet to be put in sent() has a packet from before this, on the timeline.
   Nanos sent_through() const { return sources_.front().log.cursor_time(); }
 
-  // The connection of a packet that the core saw at that point, with these bounds. It gives nothing while a
+  // The connection of a packet that the core saw at that source, with these bounds. It gives nothing while a
   // question for it is open, and an empty connection if the tap no longer knows.
-  std::optional<std::optional<Connection>> name(size_t point, Tag tag, Nanos lo, Nanos hi);
+  std::optional<std::optional<Connection>> name(decide::Source at, Tag tag, Nanos lo, Nanos hi);
   std::optional<std::optional<Connection>> name(const decide::Packet& packet);  // As the tagger sent it.
 
   // Whether packets that differ have entered the function after that point as one family, at or after this
@@ -165,20 +173,27 @@ class Recovery {
   // earlier than `sent`.
   Place place(const decide::Core& core, uint32_t life, uint64_t run, Nanos sent);
 
-  uint64_t oldest_needed(size_t point) const;  // The oldest run that a question may still name.
+  uint64_t oldest_needed(size_t index) const;  // The oldest run that a question may still name.
   bool idle() const;                           // Only new runs and lapses can give the core anything.
   size_t backlog() const;                      // Packets that have been read, and are not in sent().
   size_t bytes_held() const;
 
  private:
-  // One log. A point with several instances would have one for each.
+  // One log.
   struct Source {
-    explicit Source(uint8_t point) : id{point}, rebuilder(point) {}
+    Source(decide::Source id, Rebuilder::Position position) : id(id), rebuilder(position) {}
+
+    bool is_silent() const { return written_off > kLongAgo && log.through() <= written_off; }
 
     decide::Source id;
+    boost::container::small_vector<Source*, 1> above;  // Those that send to it, and those that it sends to.
+    boost::container::small_vector<Source*, 1> below;
+    const Place::Point* saved = nullptr;  // In the options.
+    Nanos written_off = kLongAgo;
     PointLog log;
     Rebuilder rebuilder;  // The exit needs none.
     Given given;
+    ClockShift shift;                 // Of an exit but the first.
     std::vector<Renamer::Keys> keys;  // By life.
     Nanos latest = kLongAgo;          // The highest bound so far.
     Nanos last_lookalike = kLongAgo;
@@ -202,13 +217,19 @@ class Recovery {
     Tag left_as = 0;
   };
 
+  // recovery_instances.cc has these three.
+  void add_sources(const pb::Chain& chain);
+  void note_leavers(const Start& start);
+  void seat_sources(decide::Core& core);
+
+  Source* find(decide::Source id);
   std::optional<Nanos> resume();
   std::optional<Nanos> start_anew(bool lost);
   bool work_on(Source& source, Nanos lead, decide::Core& core);
   Version& version_of(const PointLog::Life& life);
   const packet::FieldCode& code_of(uint32_t key);
   void resume_renaming(Nanos now);
-  bool is_first_log(size_t point) const;
+  bool is_first_log(const Source& source) const;
   bool overlap_is_over() const;
   Renamer::Way find_way(const Source& source, decide::Core& core);
   void rename(const Renamer::Keys& keys, decide::Core& core);
@@ -217,12 +238,12 @@ class Recovery {
   Bounds bounds_of(const Source& source, Nanos first, Nanos last) const;
   Nanos sent_by(const Source& source, Nanos time) const;
   std::span<const Bounds> own_bounds(const Source& source) const;
-  Nanos error_at(size_t point, Nanos error) const;
+  Nanos error_at(const Source& source, Nanos error) const;
   static void follow_overruns(Source& source);
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
   void give_aliases(std::span<const tap::Alias> aliases, bool by_former);
-  void read_ties(const Source& source, bool is_new);
+  void read_ties(Source& source, bool is_new);
   void lose_run(const Source& source, Bounds bounds);
   void note_sent_starts();
   void note_sent(Rebuilder::Result result);
@@ -236,7 +257,10 @@ class Recovery {
   Nanos max_delay_ = 0;                 // The longest of any settings.
   std::vector<bool> may_drop_;          // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
-  std::vector<Source> sources_;         // By point.
+  std::vector<Source> sources_;         // By index.
+  uint32_t instances_version_;
+  std::map<decide::Source, Nanos> leavers_;  // No packet reached them after this.
+  bool seated_ = false;
   Gaps gaps_;
   Repeats repeats_;  // At the exit.
   packet::RecentTable<Remarked> remarks_{2 * decide::kStallLimit};

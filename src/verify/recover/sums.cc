@@ -58,6 +58,10 @@ bool adds_up_at_witness(const tap::Run& run, std::span<Trace> packets, bool cros
   return false;
 }
 
+void undo_router(std::span<Trace> packets) {
+  for (Trace& packet : packets) packet = Rewrite{.ttl_drop = 1}.undo(packet);
+}
+
 bool adds_up_at_tagger(const tap::Run& summary, std::span<const Trace> packets) {
   if (summary.contents)
     return keeps_health(summary, packets) &&

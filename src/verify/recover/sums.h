@@ -12,6 +12,9 @@ namespace cw::recover {
 // usual changes to their envelopes, and on a yes has undone them.
 bool adds_up_at_witness(const tap::Run& run, std::span<Trace> packets, bool crossed_function);
 
+// Gives the packets back one of their TTL.
+void undo_router(std::span<Trace> packets);
+
 // Without its `contents`, a yes says only that they fit the manifest.
 bool adds_up_at_tagger(const tap::Run& summary, std::span<const Trace> packets);
 

@@ -1,0 +1,292 @@
+#include "lab/rig/network_rig.h"
+
+#include <numeric>
+#include <set>
+
+#include "base/stages.h"
+#include "base/verdict_text.h"
+#include "lab/traffic/frame.h"
+#include "lab/traffic/rewrite.h"
+#include "packet/vxlan.h"
+#include "tap/tagger_settings.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr ChainId kChain = 1;
+constexpr Nanos kService = 20 * kMicrosecond;
+constexpr Nanos kSlack = 20 * kMillisecond;  // For the drift of the taps' wall clocks.
+
+std::string letter(int instance) { return {static_cast<char>('a' + instance)}; }
+std::string node_at(int stage, int instance) { return sim_tap_name(stage) + letter(instance); }
+
+// Lowers the TTL, and sets the sender's Ethernet address.
+void route(std::vector<uint8_t>& datagram, int router) {
+  const std::span<uint8_t> frame = std::span(datagram).subspan(packet::kVxlanSize);
+  frame[2 * packet::kLinkAddressSize - 1] = router;
+  --frame[kIpAt + 8];
+  fix_checksums(frame);
+}
+
+}  // namespace
+
+NetworkRig::NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate)
+    : world_(seed),
+      random_(seed),
+      mix_(rate, scramble(seed, 1)),
+      settings_(tap::default_chain(kChain, Key{}.derive(std::to_string(seed)))) {
+  settings_.set_vni(kChain);
+  for (Stage& stage : stages) stages_.push_back({std::move(stage)});
+  for (int stage = 1; stage < last_stage(); ++stage) {
+    pb::Function& function = *settings_.add_functions();
+    function.set_name(stages_[stage].name);
+    function.set_may_drop(stages_[stage].blocks > 0);
+    function.set_routed(stages_[stage].routed);
+  }
+  settings_.set_exit_routed(stages_.back().routed);
+  for (int stage = 0; stage <= last_stage(); ++stage) {
+    std::vector<int>& all = stages_[stage].steered = std::vector<int>(stages_[stage].instances);
+    std::iota(all.begin(), all.end(), 0);
+    set_instances(stage, all);
+  }
+  ledger_.now = [this] { return world_.now() + wall_offset_; };
+  verifier_ = &world_.add_stopped("verifier:1", [this](sim::Process& process) {
+    auto program = std::make_shared<SimVerifier>(process, ledger_);
+    program->service.assign(verifier_settings_, 1, 1);
+    return program;
+  });
+  wall_offset_ = verifier_->wall() - world_.now();
+  settings_.set_added_at(ledger_.now());
+  verifier_settings_ = settings_;
+  publish(0);
+  verifier_->start();
+  world_.run_for(kSecond);
+  mix_start_ = world_.now();
+}
+
+// The tagger is inline, since its holds must reach the packets.
+void NetworkRig::set_instances(int stage, const std::vector<int>& instances) {
+  auto& more = *(stage == 0              ? settings_.mutable_more_taggers()
+                 : stage == last_stage() ? settings_.mutable_more_exits()
+                                         : settings_.mutable_functions(stage - 1)->mutable_more_witnesses());
+  for (more.Clear(); more.size() + 1 < std::ssize(instances);) more.Add();
+  for (size_t listed = 0; pb::Tap * tap : mutable_taps_at(settings_, stage)) {
+    const int instance = instances[listed++];
+    tap->Clear();
+    tap->set_node(node_at(stage, instance));
+    tap->set_rpc_address(tap->node() + ":1");
+    tap->set_instance(instance);
+    if (instances != std::vector{0}) tap->set_name(letter(instance));
+    if (stage > 0) tap->add_points("eth0:tx");
+    if (stage > 0 && stage < last_stage()) tap->add_return_points("eth0:rx");
+  }
+}
+
+sim::Process& NetworkRig::tap(int stage, int instance) {
+  sim::Process*& process = taps_[{stage, instance}];
+  if (process != nullptr) return *process;
+  using enum tap::Role;
+  const tap::Role role = stage == 0 ? kTagger : stage == last_stage() ? kExit : kWitness;
+  const auto boot = [=, this, remembered = false](sim::Process& booted) mutable {
+    auto program = std::make_shared<SimTap>(
+        booted, role, node_at(stage, instance),
+        [=, this](const SimTap::Sent& sent) { leave_tagger(instance, sent.datagram); });
+    pb::Chain settings = settings_;
+    settings.set_remembered(std::exchange(remembered, true));
+    program->set_chain(settings);
+    return program;
+  };
+  process = &world_.add(node_at(stage, instance) + ":1", boot);
+  process->set_drift(random_.between(-50, 50));
+  return *process;
+}
+
+void NetworkRig::publish(Nanos verifier_lag) {
+  for (int stage = 0; stage <= last_stage(); ++stage) {
+    for (const pb::Tap* listed : taps_at(settings_, stage)) tap(stage, static_cast<int>(listed->instance()));
+  }
+  for (const auto& [where, process] : taps_) {
+    if (process->up()) process->program<SimTap>()->set_chain(settings_);
+  }
+  world_.after(verifier_lag, [this] {
+    verifier_settings_ = settings_;
+    if (verifier_->up())
+      verifier_->after(
+          0, [this] { verifier_->program<SimVerifier>()->service.assign(verifier_settings_, 1, 1); });
+  });
+}
+
+void NetworkRig::list(int stage, const std::vector<int>& instances, Nanos verifier_lag) {
+  set_instances(stage, instances);
+  settings_.set_instances_version(settings_.instances_version() + 1);
+  publish(verifier_lag);
+}
+
+void NetworkRig::change_key() {
+  settings_.set_version(settings_.version() + 1);
+  settings_.set_key(Key{}.derive(std::to_string(random_.bits())).to_bytes());
+  publish(0);
+}
+
+void NetworkRig::run_traffic(Nanos time) {
+  const Nanos end = world_.now() + time;
+  while (mix_.next_time() < end - mix_start_) {
+    world_.run_for(std::max<Nanos>(0, mix_start_ + mix_.next_time() - world_.now()));
+    send(make_flight(mix_.next()));
+  }
+  world_.run_for(end - world_.now());
+}
+
+NetworkRig::Flight NetworkRig::make_flight(const Offer& offer) {
+  Flight flight{std::vector<uint8_t>(packet::kVxlanSize + offer.size), offer.connection()};
+  packet::write_vxlan(flight.datagram.data(), kChain);
+  write_frame(offer, ++serial_, flight.datagram.data() + packet::kVxlanSize);
+  return flight;
+}
+
+void NetworkRig::tamper(Deed deed) {
+  Flight flight = make_flight({.src = 0xc6130001,
+                               .dest = 0xc6130002,
+                               .src_port = static_cast<uint16_t>(deeds_.size() + 1),
+                               .dest_port = 53,
+                               .size = 90});
+  flight.deed = &deeds_.emplace_back(Done{deed, flight.connection, world_.now()});
+  deed.kind == Kind::kInject ? cross_link(deed.stage, 0, std::move(flight)) : send(flight);
+}
+
+int NetworkRig::choose(int stage, const Flight& flight) const {
+  const std::vector<int>& steered = stages_[stage].steered;
+  return steered[scramble(flight.connection.src_port, stage) % steered.size()];
+}
+
+void NetworkRig::send(const Flight& flight) {
+  ++sent_;
+  const int instance = choose(0, flight);
+  SimTap* tagger = tap(0, instance).program<SimTap>();
+  tagger != nullptr ? tagger->receive(tap::Side::kIn, flight.datagram)
+                    : leave_tagger(instance, flight.datagram);
+}
+
+void NetworkRig::leave_tagger(int instance, Bytes datagram) {
+  Flight flight{{datagram.begin(), datagram.end()},
+                packet::parse(datagram.subspan(packet::kVxlanSize)).connection};
+  const auto deed = std::ranges::find(deeds_, flight.connection, &Done::connection);
+  if (deed != deeds_.end()) flight.deed = &*deed;
+  cross_link(1, instance, std::move(flight));
+}
+
+void NetworkRig::cross_link(int stage, int from, Flight flight) {
+  const int to = choose(stage, flight);
+  if (Done* deed = flight.deed; deed != nullptr && deed->stage == stage) {
+    deed->from = from;
+    deed->to = to;
+    if (deed->kind == Kind::kDrop) return;
+    if (deed->kind == Kind::kReroute) return cross_link(stage + 1, from, std::move(flight));
+    if (deed->kind == Kind::kModify) alter_frame(flight.datagram);
+  }
+  if (stages_[stage].routed) route(flight.datagram, 0xff);
+  const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond, .jitter = 80 * kMicrosecond};
+  Link& link = stages_[stage].links.try_emplace(to, way, scramble(stage, to)).first->second;
+  world_.after(link.arrival(world_.now()) - world_.now(),
+               [=, this, flight = std::move(flight)]() mutable { arrive(stage, to, std::move(flight)); });
+}
+
+void NetworkRig::arrive(int stage, int instance, Flight flight) {
+  watch(stage, instance, tap::Side::kIn, flight);
+  if (stage == last_stage() || (flight.deed == nullptr && random_.chance(stages_[stage].blocks))) return;
+  route(flight.datagram, stage * kMostInstances + instance);
+  world_.after(kService, [=, this, flight = std::move(flight)]() mutable {
+    watch(stage, instance, tap::Side::kOut, flight);
+    cross_link(stage + 1, instance, std::move(flight));
+  });
+}
+
+void NetworkRig::watch(int stage, int instance, tap::Side side, const Flight& flight) {
+  sim::Process& process = tap(stage, instance);
+  const tap::Arrival arrival{flight.datagram, process.now()};
+  if (process.up()) process.program<SimTap>()->tap().watch(side, {&arrival, 1}, process.now());
+}
+
+std::string NetworkRig::name_at(int stage, int instance) const {
+  return stages_[stage].name + (instance < 0 ? "" : "[" + letter(instance) + "]");
+}
+
+// A finding need not name an instance, but may name no wrong one.
+bool NetworkRig::explains(const Done& deed, const Finding& finding) const {
+  const auto fits = [&](Kind kind, const std::string& where) {
+    const auto is_link = [&](int from, int to) {
+      return where == name_at(deed.stage - 1, from) + ">" + name_at(deed.stage, to);
+    };
+    if (kind != deed.kind) return false;
+    return kind == Kind::kReroute ? where == stages_[deed.stage].name
+                                  : is_link(-1, -1) || is_link(deed.from, -1) || is_link(-1, deed.to);
+  };
+  if (finding.connection && finding.connection != deed.connection) return false;
+  return fits(finding.kind, finding.where) ||
+         std::ranges::any_of(finding.others,
+                             [&](const Alternative& each) { return fits(each.kind, each.where); });
+}
+
+bool NetworkRig::account_for(const Finding& finding) {
+  uint32_t left = finding.packets;
+  for (Done& deed : deeds_) {
+    if (!explains(deed, finding)) continue;
+    if (left > 0 && !std::exchange(deed.found, true)) --left;
+    if (left == 0) return true;
+  }
+  return false;
+}
+
+NetworkRig::Report NetworkRig::finish() {
+  world_.run_for(20 * kSecond);
+  Report report{.sent = sent_};
+  std::set<std::tuple<LogId, uint64_t, uint64_t>> blocks;
+  std::vector<const Finding*> findings;
+  for (const Verdict& verdict : verdicts()) {
+    if (!blocks.emplace(verdict.log, verdict.flow, verdict.block).second)
+      report.wrongs.push_back("told twice: " + format_line("", verdict, false));
+    report.in_blocks += verdict.flow == kStrayFlow ? 0 : verdict.packets;
+    for (const Finding& finding : verdict.findings) {
+      findings.push_back(&finding);
+      if (finding.packets > 0)
+        report.findings.push_back(fmt::format("{} {}", name_of(finding.kind), finding.where));
+    }
+  }
+  // Those that say most choose their deeds first.
+  std::ranges::stable_sort(
+      findings, {}, [](const Finding* each) { return std::pair(!each->connection, each->others.size()); });
+  for (const Finding* finding : findings) {
+    if (!account_for(*finding)) report.wrongs.push_back("not done: " + format_findings({*finding}));
+  }
+  for (const Done& deed : deeds_) {
+    const bool is_flagged = std::ranges::any_of(verdicts(), [&](const Verdict& verdict) {
+      const Nanos time = deed.time + wall_offset_;
+      return verdict.outcome != Outcome::kClean && !verdict.intact && verdict.first_time - kSlack <= time &&
+             time <= verdict.last_time + kSlack;
+    });
+    report.hidden_deeds += deed.found ? 0 : 1;
+    if (is_flagged || (deed.found && deed.kind == Kind::kInject)) continue;
+    report.wrongs.push_back(fmt::format("untold: {} before stage {} at {} ms", name_of(deed.kind), deed.stage,
+                                        deed.time / kMillisecond));
+  }
+  if (lag() > 3 * kSecond) report.wrongs.emplace_back("the chain is still behind");
+  return report;
+}
+
+double NetworkRig::clean_share(Nanos from, Nanos to) const {
+  double all = 0;
+  double clean = 0;
+  for (const Verdict& verdict : verdicts()) {
+    if (verdict.first_time < from + wall_offset_ || verdict.last_time > to + wall_offset_) continue;
+    all += verdict.packets;
+    clean += verdict.outcome == Outcome::kClean ? verdict.packets : 0;
+  }
+  return all == 0 ? 0 : clean / all;
+}
+
+Nanos NetworkRig::lag() {
+  const VerdictSink::Completeness& completeness = ledger_.chains.at(kChain).completeness;
+  return completeness ? verifier_->now() - std::max(completeness(), Nanos{0}) : kForever;
+}
+
+}  // namespace cw::lab

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/rig/sim_chain.h"
+#include "lab/rig/sim_tap.h"
+#include "lab/sim/world.h"
+#include "lab/traffic/mix.h"
+
+namespace cw::lab {
+
+// One chain on a provider's network, in one thread and from a seed: real taps and a real verifier around
+// stages that have several instances. Packets pass a tap that is down.
+class NetworkRig {
+ public:
+  // As in base/stages.h. Every function is a router.
+  struct Stage {
+    std::string name;
+    int instances = 1;  // Named a, b, c. Each is listed, and gets its share of the connections.
+    bool routed = false;
+    double blocks = 0;  // The share that it drops by policy.
+  };
+
+  // What the link to a stage does to a packet of its own connection. A reroute leads round that stage.
+  struct Deed {
+    Kind kind = Kind::kDrop;
+    int stage = 1;
+  };
+
+  struct Report {
+    std::vector<std::string> wrongs;
+    std::vector<std::string> findings;  // Such as "drop ids[b]>exit".
+    size_t hidden_deeds = 0;            // With no finding, in a time that is told as of unknown contents.
+    uint64_t sent = 0;
+    uint64_t in_blocks = 0;
+  };
+
+  NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate = 1000);
+
+  void run_traffic(Nanos time);
+  void tamper(Deed deed);
+
+  // The stage's packets go to these instances from now on.
+  void steer(int stage, std::vector<int> instances) { stages_[stage].steered = std::move(instances); }
+
+  // The settings list these. The taps hear at once, and the verifier so much later.
+  void list(int stage, const std::vector<int>& instances, Nanos verifier_lag = 0);
+  void change_key();
+
+  // Lets every verdict come, and holds them against what was done.
+  Report finish();
+
+  // Of the packets in blocks that lie wholly between these times of the world.
+  double clean_share(Nanos from, Nanos to) const;
+  Nanos lag();  // As in Rig.
+
+  sim::World& world() { return world_; }
+  sim::Process& tap(int stage, int instance);
+  sim::Process& verifier() { return *verifier_; }
+  const std::vector<Verdict>& verdicts() const { return ledger_.chains.at(settings_.id()).verdicts; }
+
+ private:
+  struct Running : Stage {
+    std::vector<int> steered;
+    std::map<int, Link> links;  // To each instance.
+  };
+
+  struct Done : Deed {
+    Connection connection;
+    Nanos time = 0;
+    int from = 0;  // The instances at the ends of its link.
+    int to = 0;
+    bool found = false;
+  };
+
+  struct Flight {
+    std::vector<uint8_t> datagram;
+    Connection connection;
+    Done* deed = nullptr;
+  };
+
+  int last_stage() const { return static_cast<int>(stages_.size()) - 1; }
+  int choose(int stage, const Flight& flight) const;
+  void set_instances(int stage, const std::vector<int>& instances);
+  void publish(Nanos verifier_lag);
+  Flight make_flight(const Offer& offer);
+  void send(const Flight& flight);
+  void leave_tagger(int instance, Bytes datagram);
+  void cross_link(int stage, int from, Flight flight);
+  void arrive(int stage, int instance, Flight flight);
+  void watch(int stage, int instance, tap::Side side, const Flight& flight);
+  std::string name_at(int stage, int instance) const;
+  bool explains(const Done& deed, const Finding& finding) const;
+  bool account_for(const Finding& finding);
+
+  MemoryLedger ledger_;
+  sim::World world_;
+  Random random_;
+  Mix mix_;
+  std::vector<Running> stages_;
+  pb::Chain settings_;
+  pb::Chain verifier_settings_;
+  std::map<std::pair<int, int>, sim::Process*> taps_;
+  sim::Process* verifier_ = nullptr;
+  std::deque<Done> deeds_;
+  Nanos wall_offset_ = 0;  // From the world's time.
+  Nanos mix_start_ = 0;
+  uint32_t serial_ = 0;
+  uint64_t sent_ = 0;
+};
+
+}  // namespace cw::lab

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "chain.pb.h"
+
+// A chain's stages are its entry, which is stage 0, each function, and its exit. A stage has a tap for each
+// of its instances, and a packet passes any one of them.
+namespace cw {
+
+inline constexpr int kMostInstances = 16;  // Of one stage.
+
+// A number is not given out in the change that frees it.
+inline constexpr uint32_t kInstanceNumbers = 2 * kMostInstances;
+
+inline constexpr uint8_t kMostRouters = 7;  // On one routed link.
+
+inline int exit_stage(const pb::Chain& chain) { return chain.functions_size() + 1; }
+
+// As they are listed. There is at least one.
+std::vector<const pb::Tap*> taps_at(const pb::Chain& chain, int stage);
+std::vector<pb::Tap*> mutable_taps_at(pb::Chain& chain, int stage);
+
+// Of all stages, in order.
+std::vector<const pb::Tap*> taps_of(const pb::Chain& chain);
+
+// Whether the link that leads to this stage may lower the TTL and set Ethernet addresses.
+bool is_routed_to(const pb::Chain& chain, int stage);
+
+}  // namespace cw

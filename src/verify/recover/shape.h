@@ -1,0 +1,27 @@
+#pragma once
+
+#include "chain.pb.h"
+#include "decide/chain.h"
+#include "decide/input.h"
+
+// A chain's settings as the core sees them.
+//
+// Points are numbered along the chain: 0 is the entry, 2i+1 and 2i+2 are the two sides of function i, and the
+// last is the exit. A point has a source, which is one tap's log, for each instance.
+namespace cw::recover {
+
+decide::Chain shape_of(const pb::Chain& chain);
+
+// As in base/stages.h.
+constexpr int stage_of(size_t point) { return static_cast<int>((point + 1) / 2); }
+
+struct SourceTap {
+  decide::Source id;
+  const pb::Tap* tap = nullptr;  // In the settings.
+  bool has_siblings = false;
+};
+
+// Sorted. A source's index is its place here, which is its point if every stage has one instance.
+std::vector<SourceTap> sources_of(const pb::Chain& chain);
+
+}  // namespace cw::recover

@@ -1,0 +1,138 @@
+// CW_FIRST_SEED and CW_SEEDS choose other seeds.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "base/verdict_text.h"
+#include "lab/rig/network_rig.h"
+
+namespace cw::lab {
+namespace {
+
+constexpr int kStages = 5;
+constexpr int kInstances = 3;
+
+uint64_t setting(const char* name, uint64_t otherwise) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr ? std::stoull(value) : otherwise;
+}
+
+// Kills, cuts off and lists instances at random, and tampers meanwhile.
+class Nemesis {
+ public:
+  explicit Nemesis(uint64_t seed)
+      : random_(scramble(seed, 7)), rig(seed, draw_stages(), random_.between(20, 600)) {}
+
+  void play() {
+    for (int step = 0; step < 25; ++step) {
+      act();
+      rig.run_traffic(static_cast<Nanos>(random_.exponential(1.2) * kSecond));
+    }
+    rig.run_traffic(15 * kSecond);
+  }
+
+ private:
+  void note(const std::string& what) { story += fmt::format("{:.3f} {}\n", rig.world().now() * 1e-9, what); }
+  int below(int limit) { return static_cast<int>(random_.below(limit)); }
+  int any_stage() { return 1 + below(kStages - 1); }
+  Nanos a_while() { return static_cast<Nanos>(std::pow(10, random_.between(8, 10.1))); }
+
+  std::vector<NetworkRig::Stage> draw_stages() {
+    std::vector<NetworkRig::Stage> stages{
+        {"tagger"}, {.name = "fw", .blocks = 0.02}, {"ids"}, {"dpi"}, {"exit"}};
+    for (int stage = 0; stage < kStages; ++stage) {
+      stages[stage].instances = stage == 0 ? 1 : 1 + below(kInstances);
+      stages[stage].routed = stage > 0 && random_.chance(0.3);
+      for (int instance = 0; instance < stages[stage].instances; ++instance)
+        listed_[stage].push_back(instance);
+    }
+    return stages;
+  }
+
+  void act() {
+    const int stage = any_stage();
+    const int choice = below(20);
+    if (choice < 7) {
+      const auto kind = static_cast<Kind>(below(stage == kStages - 1 ? 3 : 4));
+      note(fmt::format("{} before {}", name_of(kind), stage));
+      rig.tamper({kind, stage});
+    } else if (choice < 12) {
+      relist(stage, below(kInstances));
+    } else if (choice < 16) {
+      const int any = below(kStages);
+      disturb(rig.tap(any, listed_[any][random_.below(listed_[any].size())]));
+    } else if (choice < 19) {
+      disturb(rig.verifier());
+    } else {
+      note("new key");
+      rig.change_key();
+    }
+  }
+
+  // An instance gets packets only while it is listed.
+  void relist(int stage, int instance) {
+    std::vector<int>& listed = listed_[stage];
+    if (listed == std::vector{instance}) return;
+    if (std::erase(listed, instance) == 0) {
+      listed.push_back(instance);
+    } else {
+      rig.steer(stage, listed);
+      rig.run_traffic(a_while() / 5);
+    }
+    const Nanos lag = random_.chance(0.7) ? 0 : a_while();
+    note(fmt::format("stage {} lists {}, heard after {} ms", stage, listed, lag / kMillisecond));
+    rig.list(stage, listed, lag);
+    rig.steer(stage, random_.chance(0.7) ? listed : std::vector{listed.back()});
+  }
+
+  void disturb(sim::Process& process) {
+    sim::World& world = rig.world();
+    if (random_.chance(0.3)) {
+      world.network().isolate(process.address());
+      note("cut off " + process.address());
+      return world.after(a_while(), [&] {
+        note("rejoin " + process.address());
+        world.network().rejoin(process.address());
+      });
+    }
+    random_.chance(0.5) ? process.kill() : process.power_off();
+    note("kill " + process.address());
+    world.after(a_while(), [&] {
+      note("start " + process.address());
+      process.start();
+    });
+  }
+
+  Random random_;
+  std::array<std::vector<int>, kStages> listed_;
+
+ public:
+  NetworkRig rig;
+  std::string story;
+};
+
+TEST(NetworkFaults, NoVerdictIsWrong) {
+  const uint64_t first = setting("CW_FIRST_SEED", 1);
+  const uint64_t seeds = setting("CW_SEEDS", 40);
+  size_t found = 0;
+  size_t hidden = 0;
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    Nemesis nemesis(seed);
+    nemesis.play();
+    const NetworkRig::Report report = nemesis.rig.finish();
+    if (!report.wrongs.empty()) ADD_FAILURE() << "seed " << seed << ": " << report.wrongs.front();
+    found += report.findings.size();
+    hidden += report.hidden_deeds;
+    if (seeds > 1) continue;
+    fmt::print("{}", nemesis.story);
+    for (const Verdict& verdict : nemesis.rig.verdicts()) {
+      std::string json;
+      append_json(json, "", verdict);
+      fmt::print("{}\n", json);
+    }
+  }
+  fmt::print("{} deeds were found, and {} were in times of unknown contents\n", found, hidden);
+  EXPECT_GT(found, hidden);
+}
+
+}  // namespace
+}  // namespace cw::lab

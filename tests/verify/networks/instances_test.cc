@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "base/verdict_text.h"
+#include "lab/rig/network_rig.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr int kFirewall = 1;
+constexpr int kIds = 2;
+constexpr int kExit = 3;
+
+class Instances : public testing::Test {
+ protected:
+  void open(int firewalls, int sensors, int exits = 1, double rate = 1000) {
+    rig.emplace(1,
+                std::vector<NetworkRig::Stage>{{"tagger"},
+                                               {.name = "fw", .instances = firewalls, .blocks = 0.01},
+                                               {"ids", sensors},
+                                               {"exit", exits}},
+                rate);
+    run(5);
+    since = rig->world().now();
+  }
+
+  void run(double seconds) { rig->run_traffic(static_cast<Nanos>(seconds * kSecond)); }
+
+  std::vector<std::string> findings() {
+    run(4);
+    const NetworkRig::Report report = rig->finish();
+    EXPECT_THAT(report.wrongs, IsEmpty());
+    EXPECT_EQ(report.in_blocks, report.sent);
+    return report.findings;
+  }
+
+  void expect_clean() {
+    const Nanos until = rig->world().now();
+    EXPECT_LT(rig->lag(), 2 * kSecond);
+    EXPECT_THAT(findings(), IsEmpty());
+    EXPECT_GE(rig->clean_share(since, until), 0.99) << unclean();
+  }
+
+  std::string unclean() const {
+    std::string lines;
+    for (const Verdict& verdict : rig->verdicts()) {
+      if (verdict.outcome != Outcome::kClean && verdict.flow <= kStrayFlow)
+        lines += format_line("", verdict, false) + "\n";
+    }
+    return lines;
+  }
+
+  std::vector<std::string> blind_taps() const {
+    std::vector<std::string> taps;
+    for (const Verdict& verdict : rig->verdicts()) {
+      if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact &&
+          verdict.reason != Reason::kFunctionSilent)
+        taps.push_back(verdict.where);
+    }
+    return taps;
+  }
+
+  std::optional<NetworkRig> rig;
+  Nanos since = 0;
+};
+
+TEST_F(Instances, EcmpAtEveryStageIsClean) {
+  for (const double rate : {3000, 30'000}) {
+    SCOPED_TRACE(rate);
+    open(2, 3, 2, rate);
+    run(5);
+    expect_clean();
+  }
+}
+
+TEST_F(Instances, SixteenShareAFunction) {
+  open(16, 16, 1, 5000);
+  run(5);
+  expect_clean();
+}
+
+TEST_F(Instances, AFailoverCostsNothing) {
+  open(2, 1, 2);
+  for (const int active : {0, 1, 0}) {
+    rig->steer(kFirewall, {active});
+    rig->steer(kExit, {active});
+    run(4);
+  }
+  expect_clean();
+  EXPECT_THAT(blind_taps(), IsEmpty());
+}
+
+TEST_F(Instances, JoinAndLeaveWithoutAGap) {
+  open(1, 1);
+  for (const int stage : {kFirewall, kIds, kExit}) {
+    rig->list(stage, {0, 1});
+    run(0.1);
+    rig->steer(stage, {1});
+    run(2);
+    rig->list(stage, {1});
+    run(2);
+  }
+  expect_clean();
+  EXPECT_THAT(blind_taps(), IsEmpty());
+}
+
+TEST_F(Instances, AVerifierThatHasNotHeardOfOneWaits) {
+  open(1, 1);
+  rig->list(kIds, {0, 1}, 5 * kSecond);
+  rig->steer(kIds, {0, 1});
+  run(8);
+  expect_clean();
+}
+
+TEST_F(Instances, OneThatCameAndWentUnreadIsAGap) {
+  open(1, 1);
+  rig->verifier().kill();
+  rig->list(kIds, {0, 1});
+  rig->steer(kIds, {1});
+  run(2);
+  rig->steer(kIds, {0});
+  run(1);
+  rig->list(kIds, {0});
+  run(1);
+  rig->verifier().start();
+  EXPECT_THAT(findings(), IsEmpty());
+}
+
+TEST_F(Instances, ADeadOneDoesNotBlindTheOthers) {
+  open(2, 1, 2);
+  rig->steer(kFirewall, {1});
+  rig->steer(kExit, {0});
+  run(1);
+  rig->tap(kFirewall, 0).power_off();
+  rig->tap(kExit, 1).kill();
+  run(20);
+  rig->verifier().restart();
+  run(20);
+  expect_clean();
+  EXPECT_THAT(blind_taps(), testing::AllOf(testing::Not(IsEmpty()), Each(AnyOf("fw[a]", "exit[b]"))));
+}
+
+TEST_F(Instances, WhatPassedOneThatWasCutOffIsUnknownAndNoMore) {
+  open(2, 2);
+  rig->world().network().isolate(rig->tap(kIds, 1).address());
+  run(6);
+  rig->world().network().heal();
+  run(6);
+  since = rig->world().now();
+  run(4);
+  expect_clean();
+}
+
+TEST_F(Instances, AFindingNamesTheInstance) {
+  open(2, 2, 2);
+  rig->steer(kFirewall, {1});
+  rig->steer(kIds, {0});
+  rig->steer(kExit, {1});
+  for (const NetworkRig::Deed deed : {NetworkRig::Deed{Kind::kDrop, kIds},
+                                      {Kind::kModify, kExit},
+                                      {Kind::kInject, kExit},
+                                      {Kind::kReroute, kIds}}) {
+    rig->tamper(deed);
+    run(5);
+  }
+  EXPECT_THAT(findings(),
+              ElementsAre("drop fw[b]>ids", "modify ids[a]>exit", "inject ids>exit[b]", "reroute ids"));
+}
+
+TEST_F(Instances, RoutedLinksAreCleanAndHideNoChange) {
+  rig.emplace(
+      1, std::vector<NetworkRig::Stage>{{"tagger"}, {"fw", 1, true}, {"ids", 2, true}, {"exit", 1, true}});
+  run(10);
+  EXPECT_GE(rig->clean_share(4 * kSecond, 9 * kSecond), 0.99);
+  rig->tamper({Kind::kModify, kFirewall});
+  EXPECT_THAT(findings(), ElementsAre("modify tagger>fw"));
+}
+
+}  // namespace
+}  // namespace cw::lab
