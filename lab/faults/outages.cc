@@ -27,41 +27,6 @@ void Outages::killed(const std::string& node, Nanos time) {
   const std::scoped_lock lock(mutex_);
   Spell& spell = spell_of(node, time);
   spell.dead_from = std::min(spell.dead_from, time);
-
-  // What it had not yet reported has died with it.
-  Reports& reports = reports_[node];
-  reports.excuses.add(reports.asked - kLongestTrip, time, UINT64_MAX);
-  reports.asked = time;
-  reports.lost = 0;
-}
-
-void Outages::reported(const std::string& tagger, uint64_t lost, Nanos asked) {
-  const std::scoped_lock lock(mutex_);
-  Reports& reports = reports_[tagger];
-  if (asked < reports.asked) return;  // The process that answered has been killed.
-  if (lost > reports.lost)
-    reports.excuses.add(reports.asked - kLongestStall, asked + kLongestStall, lost - reports.lost);
-  reports.asked = asked;
-  reports.lost = lost;
-}
-
-bool Outages::excuse_loss(const std::string& tagger, Nanos sent) {
-  Reports& reports = reports_[tagger];
-  const bool still_to_report = sent > reports.asked - kLongestTrip;
-  return reports.excuses.spend(sent, reports.spent) || still_to_report;
-}
-
-// A stall that the lab's own signal cut short need not have lasted.
-bool Outages::stood_still(const Chain& chain, Nanos sent) {
-  const auto explains = [&](const Standstill& still) {
-    const auto ends_it = [&](const Spell& spell) {
-      return spell.from >= sent && spell.from <= still.to + kStillHolding;
-    };
-    return sent >= still.from && sent <= still.to &&
-           (still.to - still.from >= kLeastStall ||
-            std::ranges::any_of(spells_[chain.taps.front()], ends_it));
-  };
-  return sent >= chain.last_sent || std::ranges::any_of(chain.standstills, explains);
 }
 
 void Outages::back(const std::string& node, Nanos time) {
@@ -72,13 +37,8 @@ void Outages::back(const std::string& node, Nanos time) {
 void Outages::see(uint32_t vni, const Truth& truth) {
   if (!chains_.contains(vni)) return;
   const std::scoped_lock lock(mutex_);
-  Chain& chain = chains_.at(vni);
-  for (const PacketTruth& packet : truth.packets) {
-    if (packet.departed - chain.last_sent >= kStillHolding / 2)
-      chain.standstills.push_back({chain.last_sent, packet.departed});
-    chain.last_sent = std::max(chain.last_sent, packet.sent);
-    check(chain, packet);
-  }
+  const Chain& chain = chains_.at(vni);
+  for (const PacketTruth& packet : truth.packets) check(chain, packet);
   for (const PacketTruth& packet : truth.unseen) check(chain, packet);
 }
 
@@ -92,22 +52,15 @@ void Outages::check(const Chain& chain, const PacketTruth& packet) {
                           [&](const auto& tap) { return std::ranges::any_of(spells_[tap], during); }))
     ++tally_.checked["packets_past_stopped_taps"];
 
-  const bool lost = packet.fate == Fate::kLostByTap;
-  if (lost && packet.departed != 0) return violation("traffic_lost", "vanished past the tagger");
-  for (const Spell& spell : spells_[chain.taps.front()]) {
-    if (packet.sent < spell.from - kStillHolding || packet.sent >= spell.to) continue;
-    if (!lost && (packet.sent > spell.to - kLongestTrip || packet.departed < spell.to)) return;
-    if (packet.sent < spell.from + kStillHolding) return void(++tally_.checked["held_at_a_stop"]);
-    return lost ? violation("traffic_lost", "vanished in a tagger that had stopped before")
-                : violation("traffic_stopped", "waited for its tagger to come back");
-  }
-
-  if (!lost) return;
-  if (!stood_still(chain, packet.sent))
-    return violation("traffic_lost", "vanished in a tagger that had not stalled");
-  if (!excuse_loss(chain.taps.front(), packet.sent))
-    return violation("traffic_lost", "vanished in a running tagger, which reported no such loss");
-  ++tally_.checked["lost_in_running_taggers"];
+  if (packet.fate == Fate::kLostByTap)
+    return violation("traffic_lost",
+                     packet.departed != 0 ? "vanished past the tagger" : "vanished in the tagger");
+  const auto waited_for = [&](const Spell& spell) {
+    return packet.sent > spell.from - kLongestTrip && packet.sent <= spell.to - kLongestTrip &&
+           packet.departed >= spell.to;
+  };
+  if (std::ranges::any_of(spells_[chain.taps.front()], waited_for))
+    violation("traffic_stopped", "waited for its tagger to come back");
 }
 
 // A packet that a function blocked did not reach the taps behind it, so its block shows nothing.

@@ -15,7 +15,6 @@ constexpr Nanos kLeadOut = 2 * kSecond;
 constexpr Nanos kBriefEvery = 100 * kMillisecond;
 constexpr Nanos kAskEvery = 400 * kMillisecond;
 
-constexpr const char* kSendFailures = R"(chainwitness_tap_lost_total{cause="send_failed"})";
 constexpr const char* kOverflows = R"(chainwitness_tap_lost_total{cause="overflow"})";
 constexpr const char* kUnlogged = "chainwitness_tap_unlogged_total";
 constexpr uint64_t kLongestTrain = 128;  // Linux counts a train that a socket drops as one.
@@ -143,9 +142,8 @@ void Trial::ask_tap(const std::string& tap, const std::stop_token& stop) {
   for (Nanos last = lab_now(); !stop.stop_requested(); sleep_until(lab_now() + kAskEvery)) {
     const Nanos asked = lab_now();
     const std::map<std::string, double> metrics = read_metrics(node);
-    if (!metrics.contains(kSendFailures)) continue;
+    if (!metrics.contains(kOverflows)) continue;
     const auto count = [&](const char* name) { return static_cast<uint64_t>(metrics.at(name)); };
-    cluster_.outages().reported(tap, count(kSendFailures), asked);
 
     const uint64_t missed = kLongestTrain * count(kOverflows) + count(kUnlogged);
     const uint64_t more = missed < known ? missed : missed - known;  // It may have restarted.

@@ -62,52 +62,16 @@ TEST_F(OutagesTest, AllowNoLossPastTheTagger) {
   EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
 }
 
-TEST_F(OutagesTest, LetATaggerLoseOnlyWhatItMayHaveHeld) {
+TEST_F(OutagesTest, AllowNoLossInATaggerThatRunsOrStopsOrIsDead) {
   stop("tagger", true);
-  lose_in_tagger(kStopped - kMillisecond);
-  EXPECT_EQ(outages_.tally().checked, (Counts{{"held_at_a_stop", 1}}));
-  EXPECT_EQ(violations(), Counts());
-  lose_in_tagger(kMeanwhile);
-  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
+  for (const Nanos time : {kSecond, kStopped - kMillisecond, kMeanwhile}) lose_in_tagger(time);
+  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 3}}));
 }
 
-TEST_F(OutagesTest, LetARunningTaggerLoseOnlyWhatItReports) {
-  outages_.reported("tagger", 0, 10 * kSecond);
-  outages_.reported("tagger", 1, 11 * kSecond);
-  outages_.reported("tagger", 1, 30 * kSecond);
-  lose_in_tagger(20 * kSecond);
-  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
-  lose_in_tagger(10 * kSecond);
-  lose_in_tagger(10 * kSecond);
-  EXPECT_EQ(outages_.tally().checked, (Counts{{"lost_in_running_taggers", 1}}));
-  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 2}}));
-}
-
-TEST_F(OutagesTest, LetATaggerThatNeverStalledLoseNothing) {
-  outages_.reported("tagger", 0, 10 * kSecond);
-  outages_.reported("tagger", 2, 11 * kSecond);
-  outages_.reported("tagger", 2, 30 * kSecond);
-  for (const Nanos time : {10'000, 10'500, 11'500}) pass(time * kMillisecond, time * kMillisecond);
-  lose_in_tagger(10'600 * kMillisecond);
-  EXPECT_EQ(violations(), Counts());
-  lose_in_tagger(10'100 * kMillisecond);
-  EXPECT_EQ(violations(), (Counts{{"traffic_lost", 1}}));
-}
-
-TEST_F(OutagesTest, LetAPauseEndAStallEarly) {
-  outages_.reported("tagger", 1, kBack);
+TEST_F(OutagesTest, LetNoPacketWaitForAPausedTagger) {
   stop("tagger", false);
-  for (const Nanos time : {kStopped - 400 * kMillisecond, kStopped}) pass(time, time);
-  lose_in_tagger(kStopped - 300 * kMillisecond);
-  EXPECT_EQ(violations(), Counts());
-}
-
-TEST_F(OutagesTest, LetOnlyHeldPacketsWaitForAPausedTagger) {
-  stop("tagger", false);
-  pass(kStopped - kMillisecond, kBack + 1);
-  EXPECT_EQ(violations(), Counts());
-  pass(kMeanwhile, kBack + 1);
-  EXPECT_EQ(violations(), (Counts{{"traffic_stopped", 1}}));
+  for (const Nanos time : {kStopped - kMillisecond, kMeanwhile}) pass(time, kBack + 1);
+  EXPECT_EQ(violations(), (Counts{{"traffic_stopped", 2}}));
 }
 
 TEST_F(OutagesTest, AllowNothingCleanThatADeadTapLetPass) {
