@@ -8,15 +8,17 @@ Status: open
 
 **Cause.** `qdisc_graft` stops a device that is up for any new qdisc, `clsact` too, and a stopped device discards what it is given.
 
-**Fix.** None. Linux 6.1 has no other way to attach a tc program. tcx, from 6.6, stops nothing, but would be a second way of attaching, with its own order and
-clean-up, that the oldest supported kernel could not use. Adding `clsact` everywhere at the start only moves the loss. The guide says to add it when the
-interface is made, which avoids the loss.
+**Fix,** from Linux 6.6. A tap [attaches by tcx](../attaching-by-tcx.md) and never adds the qdisc.
 
-**Tried** by a developer (a model), on Linux 7.3, with an empty program and a veth that was sending without a pause. Adding `clsact` lost packets in 44 of 60 tries, and attaching by tcx in none. So tcx would mend this
-from 6.6. But Linux sent no netlink message when the tcx program was taken off, and that message is how a tap learns that it is blind. It would miss packets silently, which is worse. A tcx link cannot be replaced
-by others, but can be detached, so a tap would have to poll and hold its log back meanwhile. tcx also runs before every tc filter, so all taps on a host would have to change at once. That was not built.
+**Before 6.6, Linux offers no way.** Read in Debian's 6.1.197.
 
-**Test.** `WatcherTest.Open_F80_TheFirstAttachmentLosesNoPacket`. Two earlier forms saw nothing: Linux 7.3 keeps what is already queued, and a send to a stopped
-device reports success.
+- A program can hold a frame, or have a copy of it cut, only as a tc filter. `sch_handle_ingress` and `sch_handle_egress` (net/core/dev.c) run filters only from
+  `dev->miniq_ingress` and `miniq_egress`, which only the `ingress` and `clsact` qdiscs set (net/sched/sch_ingress.c).
+- Those, and any root qdisc that could take filters, are installed only by `qdisc_graft` (net/sched/sch_api.c). At line 1109 it calls `dev_deactivate` for every device that is up, for an ingress qdisc too.
+  That gives each send queue `noop_qdisc`, which drops what it is given, until `dev_activate`.
+- XDP sees nothing that is sent. Netfilter has no BPF hook before 6.4. A packet socket cannot hold a frame, and its filter may not call the helpers that tell how one will be cut.
 
-**Cost.** None.
+So whoever adds the qdisc to a running interface loses those packets, and to refuse the point would only leave the same step to the operator. The packets are really lost, so `drop` is the right verdict.
+The guide says to add `clsact` as the interface is made, which loses nothing.
+
+**Test.** `WatcherTest.Fixed_F80_TheFirstAttachmentLosesNoPacket`: 100 first attachments to a veth that sends without a pause. Adding `clsact` lost packets in 44 of 60.

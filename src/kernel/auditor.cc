@@ -29,11 +29,12 @@ std::vector<HookCounts> one_for_each_cpu() { return std::vector<HookCounts>(libb
 Auditor::Auditor(Program program)
     : program_(std::move(program)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void Auditor::begin(int interface, Direction direction, std::set<int> shapers) {
+void Auditor::begin(int interface, Direction direction, std::set<int> shapers, bool by_tcx) {
   const uint32_t key = key_of(interface, direction);
   bpf_map_update_elem(program_.map("hook_counts"), &key, one_for_each_cpu().data(), BPF_NOEXIST);
   const std::lock_guard lock(mutex_);
   hooks_[key] = std::make_shared<Hook>(Hook{interface, direction, std::move(shapers), io::monotonic_now()});
+  if (by_tcx) hooks_[key]->tcx.emplace();
   if (hooks_.size() == 1) changed_.notify_one();
 }
 
@@ -46,7 +47,7 @@ void Auditor::end(int interface, Direction direction) {
 
 Auditor::News Auditor::take_news() {
   const std::lock_guard lock(mutex_);
-  News news{std::exchange(bypasses_, {})};
+  News news = std::exchange(news_, {});
   for (const auto& [key, hook] : hooks_) news.through = std::min(news.through, hook->through);
   return news;
 }
@@ -119,11 +120,18 @@ void Auditor::audit(Hook& hook) {
   const Nanos through = delivered ? hook.balance->through() : now;
   if (!delivered || through < now) hook.described_at = kLongAgo;
 
+  const std::optional<Tcx::List> tcx_before = hook.tcx;
+  if (hook.tcx) hook.tcx = Tcx{hook.interface, hook.direction}.list();
+
   const std::lock_guard lock(mutex_);
+  if (hook.tcx != tcx_before) {
+    news_.reordered.insert(hook.interface);
+    news_.reordered_since = std::min(news_.reordered_since, hook.through);
+  }
   hook.through = through;
   const auto current = hooks_.find(key_of(hook.interface, hook.direction));
   if (since && current != hooks_.end() && current->second.get() == &hook)
-    bypasses_.push_back({hook.interface, hook.direction, *since});
+    news_.bypasses.push_back({hook.interface, hook.direction, *since});
 }
 
 }  // namespace cw::kernel

@@ -10,6 +10,7 @@
 #include "kernel/link_counter.h"
 #include "kernel/program.h"
 #include "kernel/programs/layout.h"
+#include "kernel/tcx.h"
 
 namespace cw::kernel {
 
@@ -28,13 +29,15 @@ class Auditor {
 
   struct News {
     std::vector<Bypass> bypasses;
-    Nanos through = kForever;  // Every bypass that began by then has now been told.
+    std::set<int> reordered;           // The interfaces whose tcx programs may have changed,
+    Nanos reordered_since = kForever;  // and how early.
+    Nanos through = kForever;          // All that began by then has now been told.
   };
 
   explicit Auditor(Program program);
 
   // Audits the hook from now on, with nothing owed. `shapers` may keep or cut its frames.
-  void begin(int interface, Point::Direction direction, std::set<int> shapers);
+  void begin(int interface, Point::Direction direction, std::set<int> shapers, bool by_tcx);
   void end(int interface, Point::Direction direction);
 
   News take_news();
@@ -46,6 +49,7 @@ class Auditor {
     Point::Direction direction = Point::Direction::kRx;
     std::set<int> shapers;
     Nanos through = 0;
+    std::optional<Tcx::List> tcx;  // As last seen, if its program is there.
     std::optional<LinkCounter> counter;
     std::optional<Balance> balance;
     Nanos described_at = kLongAgo;
@@ -64,7 +68,7 @@ class Auditor {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::map<uint32_t, std::shared_ptr<Hook>> hooks_;
-  std::vector<Bypass> bypasses_;
+  News news_;
   std::jthread thread_;
 };
 

@@ -65,10 +65,12 @@ std::string_view describe(Obstacle obstacle) {
       return "another program runs before the tagger's, and would see a held frame twice";
     case Obstacle::kSaturated:
       return "the CPU that receives its frames is saturated, and a hold would make it drop some";
+    case Obstacle::kFollowed:
+      return "another program runs after the tagger's last, and would miss a held frame";
     case Obstacle::kNone:
       break;
   }
-  return "another tc filter takes its frames, or has the last priority";
+  return "another tc filter or tcx program takes its frames, or has the last priority";
 }
 
 }  // namespace
@@ -95,9 +97,11 @@ Status Gates::make_queues() {
   Result<std::unique_ptr<HoldQueues>> made = HoldQueues::make(program_, owner_);
   if (!made) return made.error();
   devices_ = std::move(*made);
-  std::erase_if(rx_hooks_,
-                [&](int interface) { return owner_.filter(interface, Direction::kRx).program() == 0; });
-  for (const int interface : rx_hooks_) devices_->attach_last(interface);
+  std::erase_if(rx_hooks_, [&](int interface) {
+    return owner_.filter(interface, Direction::kRx).program() == 0 &&
+           !Tcx{interface, Direction::kRx}.has(program_.id("on_rx"));
+  });
+  for (const int interface : rx_hooks_) serve_rx(interface);
   return {};
 }
 
@@ -146,20 +150,34 @@ void Gates::remove_chain(ChainId chain) {
 void Gates::serve_hook(int interface, Direction direction) {
   serves_[static_cast<size_t>(direction)] = true;
   mend(false);
-  if (direction == Direction::kTx) return note_earlier_filter(interface);
+  if (direction == Direction::kTx) return note_place(interface, direction);
   rx_hooks_.insert(interface);
-  if (devices_) devices_->attach_last(interface);
+  if (devices_) serve_rx(interface);
 }
 
-// Only one of the same priority can be earlier.
-void Gates::note_earlier_filter(int interface) const {
-  constexpr uint8_t kYes = 1;
-  const TcFilter own = owner_.filter(interface, Direction::kTx);
-  const std::vector<uint32_t> filters = own.handles_at_priority();
-  if (!filters.empty() && filters.front() != own.handle) {
-    bpf_map_update_elem(program_.map("preceded"), &interface, &kYes, BPF_ANY);
+void Gates::serve_rx(int interface) {
+  devices_->attach_last(interface);
+  note_place(interface, Direction::kRx);
+}
+
+// Only a filter of the same priority can be earlier than the tagger's.
+void Gates::note_place(int interface, Direction direction) const {
+  const bool sent = direction == Direction::kTx;
+  const uint32_t holder = program_.id(sent ? "on_tx" : "hold_received");
+  const auto [programs, revision] = Tcx{interface, direction}.list();
+  std::optional<uint64_t> place;
+  if (std::ranges::count(programs, holder) > 0) {
+    place = (sent ? programs.front() : programs.back()) == holder ? revision : kOutOfPlace;
+  } else if (sent) {
+    const TcFilter own = owner_.filter(interface, direction);
+    const std::vector<uint32_t> filters = own.handles_at_priority();
+    if (!filters.empty() && filters.front() != own.handle) place = kOutOfPlace;
+  }
+  const uint32_t key = hook_key(interface, sent);
+  if (place) {
+    bpf_map_update_elem(program_.map("revisions"), &key, &*place, BPF_ANY);
   } else {
-    bpf_map_delete_elem(program_.map("preceded"), &interface);
+    bpf_map_delete_elem(program_.map("revisions"), &key);
   }
 }
 

@@ -73,7 +73,8 @@ class Gates {
   Status make_queues();
   Status add_queues(Point::Direction direction, size_t wanted);
   void remove_queues();
-  void note_earlier_filter(int interface) const;
+  void serve_rx(int interface);
+  void note_place(int interface, Point::Direction direction) const;
   void await_queues(const std::function<bool(const Queue&)>& matters) const;
   void look_at_gates(News& news);
 

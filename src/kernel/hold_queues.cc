@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <sstream>
 #include <system_error>
 #include <thread>
 
@@ -125,16 +126,20 @@ bool is_up(int device) {
 void HoldQueues::remove_left_by(const Hooks::Owner& owner, Nanos lease) {
   const uint32_t group = group_of(owner);
   std::vector<int> left;
+  std::stringstream programs;
   std::ignore = Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", [&](Bytes link) {
     const Bytes its_group = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_GROUP);
-    if (!its_group.empty() && load<uint32_t>(its_group.data()) == group)
-      left.push_back(load<ifinfomsg>(link.data()).ifi_index);
+    if (its_group.empty() || load<uint32_t>(its_group.data()) != group) return;
+    left.push_back(load<ifinfomsg>(link.data()).ifi_index);
+    const Bytes alias = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_IFALIAS);
+    programs << std::string(alias.begin(), std::ranges::find(alias, 0)) << ' ';
   });
   if (left.empty()) return;
   const Nanos limit = io::monotonic_now() + lease + 10 * kSecond;
   std::this_thread::sleep_for(std::chrono::nanoseconds(lease));
   while (std::ranges::any_of(left, has_queue) && io::monotonic_now() < limit)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  for (uint32_t program = 0; programs >> program;) Hooks::remove_from_tcx(program);
   remove_group(group);
 }
 
@@ -157,12 +162,20 @@ Status HoldQueues::make_hub() {
   const Result<int> made = make_device("cwhub", owner_, "bridge");
   if (!made) return made.error();
   hub_ = *made;
+  // Nothing else would tell a later process which tcx programs were this one's.
+  const std::string programs =
+      fmt::format("{} {} {}", program_.id("on_rx"), program_.id("on_tx"), program_.id("hold_received"));
+  const Status noted = Netlink(RTM_SETLINK, 0, ifinfomsg{.ifi_index = hub_})
+                           .add(IFLA_IFALIAS, programs)
+                           .send("give the tagger's hub an alias");
+  if (!noted) return noted;
   if (const Status attached = attach(hub_, Direction::kTx, "at_hub"); !attached) return attached;
   return serve(hub_, kHubDevice);
 }
 
 Status HoldQueues::attach(int device, Direction direction, const char* function) const {
-  if (TcFilter{device, direction, 1, kSortingPriority}.attach(program_.function(function))) return {};
+  const TcFilter filter{device, direction, 1, kSortingPriority};
+  if (filter.add_clsact() && filter.attach(program_.function(function))) return {};
   return fail(Code::kIo, "cannot attach to the tagger's hold device: {}",
               std::system_category().message(errno));
 }
@@ -230,8 +243,14 @@ void HoldQueues::attach_last(int interface) {
   const bool is_last = !there.empty() && there.back() == last.handle;
   if (is_last ? attached_.contains(interface) : !there.empty()) return;
   const bool attached = needs_mirred_ ? !!last.attach_redirecting(program_.function("must_wait"), hub_)
-                                      : last.attach(program_.function("hold_received")).has_value();
-  if (attached) attached_.insert(interface);
+                                      : last.attach(program_.function("hold_received"));
+  const Tcx tcx{interface, Direction::kRx};
+  if (attached) {
+    attached_.insert(interface);
+    tcx.detach(program_.id("hold_received"));
+  } else {
+    tcx.attach(program_.function("hold_received"), [](uint32_t /*other*/) { return true; });
+  }
 }
 
 bool HoldQueues::work() const {

@@ -12,8 +12,8 @@ namespace cw::kernel {
 // on. They outlive a process that is killed, and let go of what they hold all the same.
 class HoldQueues {
  public:
-  // Waits until those of an earlier process are empty, and removes them. It must have stopped renewing its
-  // lease, which lasts for `lease`.
+  // Waits until those of an earlier process are empty, and removes them and its tcx programs. It must have
+  // stopped renewing its lease, which lasts for `lease`.
   static void remove_left_by(const Hooks::Owner& owner, Nanos lease);
 
   // `program` is programs/gate.bpf.cc. There is a hub at first, and one queue for each direction.
@@ -23,7 +23,8 @@ class HoldQueues {
   Status add(Point::Direction direction);  // There may be kMaxQueues for each.
   size_t count(Point::Direction direction) const { return queues_[static_cast<size_t>(direction)].size(); }
 
-  // Makes the tagger's filter the last of the interface's rx hook, unless another has that place.
+  // Makes the tagger's second program the last of the interface's rx hook, unless another has that place. It
+  // is a filter if the interface has clsact, and otherwise in tcx.
   void attach_last(int interface);
 
   // False if somebody has removed one of the devices or their filters, or set one down.

@@ -25,6 +25,8 @@ constexpr Nanos kLongestQueue = 10 * kSecond;
 // For the last frame to get from its queue back to the interface.
 constexpr Nanos kWayBack = 100 * kMillisecond;
 
+const char* function_for(Direction direction) { return direction == Direction::kRx ? "on_rx" : "on_tx"; }
+
 std::string cause(int error) { return std::system_category().message(error); }
 
 std::vector<int> all_interfaces() {
@@ -57,6 +59,13 @@ void Hooks::remove_left_by(const Owner& owner) {
   }
 }
 
+void Hooks::remove_from_tcx(uint32_t program) {
+  for (const int interface : all_interfaces()) {
+    for (const Direction direction : {Direction::kRx, Direction::kTx})
+      Tcx{interface, direction}.detach(program);
+  }
+}
+
 Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, Owner owner, OnHook on_hook) {
   io::Descriptor changes(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   const sockaddr_nl groups{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
@@ -73,7 +82,10 @@ Hooks::Hooks(Program program, Owner owner, OnHook on_hook, io::Descriptor change
     : program_(std::move(program)),
       owner_(std::move(owner)),
       on_hook_(std::move(on_hook)),
-      changes_(std::move(changes)) {}
+      changes_(std::move(changes)) {
+  for (const Direction direction : {Direction::kRx, Direction::kTx})
+    announcements_.push_back(announce_priority(program_.id(function_for(direction)), owner_.priority));
+}
 
 Hooks::~Hooks() {
   for (auto& [hook, state] : hooks_) detach(hook, state);
@@ -114,14 +126,30 @@ Hooks::News Hooks::read_news() const {
   return news;
 }
 
+Auditor::News Hooks::take_audit() {
+  Auditor::News news = auditor_->take_news();
+  reordered_.insert(news.reordered.begin(), news.reordered.end());
+  for (const Auditor::Bypass& bypass : news.bypasses) {
+    reordered_.insert(bypass.interface);
+    bypassed_.insert(hook_key(bypass.interface, bypass.direction == Direction::kTx));
+  }
+  return news;
+}
+
 // Each attachment is news too, so it asks the kernel only about the hooks that the news concerns. All are
 // detached before any is attached, since two interfaces may have swapped their names.
 std::vector<Hooks::Hook> Hooks::mend() {
   std::vector<Hook> off;
-  const News news = read_news();
+  News news = read_news();
+  news.interfaces.merge(std::exchange(reordered_, {}));
+  const std::set<uint32_t> bypassed = std::exchange(bypassed_, {});
   for (auto& [hook, state] : hooks_) {
     const bool concerned = news.concerns(state.named) || (state.named == 0 && news.names);
     if (!concerned) continue;
+    // To move to the front costs a moment's sight, so it waits until that is lost anyway.
+    if (bypassed.contains(hook_key(state.index, hook.direction == Direction::kTx)) &&
+        is_behind_stranger(hook, state))
+      detach(hook, state);
     if (is_attached(hook, state)) {
       if (on_hook_) on_hook_(state.index, hook.direction);
       continue;
@@ -139,7 +167,7 @@ std::vector<Hooks::Hook> Hooks::mend() {
         std::ranges::any_of(state.shapers, [&](int shaper) { return news.concerns(shaper); });
     if ((concerned && set_shapers(state, find_shapers(state))) || !state.leaving.empty()) {
       off.push_back(hook);
-      auditor_->begin(state.index, hook.direction, state.shapers);
+      auditor_->begin(state.index, hook.direction, state.shapers, state.by_tcx);
     }
     forget_empty_shapers(state);
     awaits_shaper_ |= !state.leaving.empty();
@@ -169,15 +197,11 @@ void Hooks::attach(const Hook& hook, State& state) const {
   state.interface = find_interface(hook.interface);
   state.named = state.interface ? *state.interface : 0;
   if (!state.interface) return;
-  const std::optional<uint32_t> program =
-      owner_.filter(*state.interface, hook.direction)
-          .attach(program_.function(hook.direction == Direction::kRx ? "on_rx" : "on_tx"));
-  if (!program) {
+  if (!attach_program(hook.direction, state)) {
     state.interface = fail(Code::kIo, "cannot attach to {}: {}", hook.interface, cause(errno));
     return;
   }
   state.index = *state.interface;
-  state.program = *program;
   if (hook.direction == Direction::kTx) set_shapers(state, find_shapers(state));
   if (on_hook_) on_hook_(state.index, hook.direction);
 
@@ -185,19 +209,52 @@ void Hooks::attach(const Hook& hook, State& state) const {
   // news, and so cause another try.
   TcFilter at_rx = owner_.filter(state.index, Direction::kTx);
   at_rx.direction = Direction::kRx;
-  if (hook.direction == Direction::kTx && at_rx.program() == state.program) {
+  if (hook.direction == Direction::kTx && !state.by_tcx && at_rx.program() == program_.id("on_tx")) {
     state.interface =
         fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact", hook.interface);
   }
-  if (state.interface) auditor_->begin(state.index, hook.direction, state.shapers);
+  if (state.interface) auditor_->begin(state.index, hook.direction, state.shapers, state.by_tcx);
+}
+
+// Where both would do, a filter is quicker to add, and Linux tells of its removal.
+bool Hooks::attach_program(Direction direction, State& state) const {
+  const int function = program_.function(function_for(direction));
+  const TcFilter filter = owner_.filter(*state.interface, direction);
+  const Tcx tcx{*state.interface, direction};
+  state.by_tcx = false;
+  state.link = io::Descriptor(-1);
+  tcx.detach(program_.id(function_for(direction)));  // An interface keeps it while in another namespace.
+  const Tcx::List list = tcx.list();
+  if (list.programs.empty() && filter.attach(function)) return true;
+  if (list.revision == 0) return filter.add_clsact() && filter.attach(function);
+
+  const auto runs_earlier = [this](uint32_t other) { return has_priority_below(other, owner_.priority); };
+  state.by_tcx = true;
+  if (owner_.holds) return tcx.attach(function, runs_earlier);
+  state.link = tcx.link(function, runs_earlier);
+  return state.link.get() >= 0;
+}
+
+bool Hooks::is_behind_stranger(const Hook& hook, const State& state) const {
+  constexpr uint16_t kAboveAllTaps = 4;
+  const std::vector<uint32_t> programs = Tcx{state.index, hook.direction}.list().programs;
+  return !std::all_of(programs.begin(),
+                      std::ranges::find(programs, program_.id(function_for(hook.direction))),
+                      [](uint32_t other) { return has_priority_below(other, kAboveAllTaps); });
 }
 
 void Hooks::detach(const Hook& hook, State& state) const {
   auditor_->end(state.index, hook.direction);
+  const Tcx tcx{state.index, hook.direction};
   owner_.filter(state.index, hook.direction).detach();
+  state.link = io::Descriptor(-1);
+  tcx.detach(program_.id(function_for(hook.direction)));
   set_shapers(state, {});
   state.leaving.clear();
-  if (hook.direction == Direction::kRx) owner_.last_filter(state.index).detach();
+  if (hook.direction == Direction::kRx && owner_.holds) {
+    owner_.last_filter(state.index).detach();
+    tcx.detach(program_.id("hold_received"));
+  }
   state.index = 0;
 }
 
@@ -250,8 +307,10 @@ bool Hooks::set_shapers(State& state, const std::set<int>& shapers) const {
 
 bool Hooks::is_attached(const Hook& hook, const State& state) const {
   const Result<int> interface = find_interface(hook.interface);
-  return interface && *interface == state.index &&
-         owner_.filter(state.index, hook.direction).program() == state.program;
+  if (!interface || *interface != state.index) return false;
+  const uint32_t program = program_.id(function_for(hook.direction));
+  return state.by_tcx ? Tcx{state.index, hook.direction}.has(program)
+                      : owner_.filter(state.index, hook.direction).program() == program;
 }
 
 }  // namespace cw::kernel

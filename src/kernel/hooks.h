@@ -14,7 +14,9 @@
 namespace cw::kernel {
 
 // Keeps a program's on_rx and on_tx attached to the interfaces of given names, as those come and go. Each is
-// a tc filter under clsact, which outlives the process unless this is destroyed.
+// a tc filter if the interface has clsact and no tcx program. Otherwise it goes first in tcx, or if the
+// kernel lacks that, under a new clsact. A filter outlives the process unless this is destroyed, and so does
+// a tagger's tcx program.
 class Hooks {
  public:
   struct Hook {
@@ -24,10 +26,11 @@ class Hooks {
     auto operator<=>(const Hook&) const = default;
   };
 
-  // Filters run by rising priority.
+  // Taps run by rising priority.
   struct Owner {
     std::string name;
     uint16_t priority = 0;
+    bool holds = false;  // Then later frames must follow those that are held, even once the process has died.
 
     TcFilter filter(int interface, Point::Direction direction) const;
     TcFilter last_filter(int interface) const;  // A tagger's second, at rx. It is detached with the first.
@@ -36,8 +39,9 @@ class Hooks {
   // Hears when the program has been attached to a hook, and when that hook's filters may have changed.
   using OnHook = std::function<void(int interface, Point::Direction)>;
 
-  // Takes off every interface the filters of an earlier process that was killed.
+  // These take off every interface what an earlier process left when it was killed.
   static void remove_left_by(const Owner& owner);
+  static void remove_from_tcx(uint32_t program);
 
   static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner, OnHook on_hook = {});
   ~Hooks();
@@ -55,17 +59,18 @@ class Hooks {
   // Reads that news, and attaches what it can. Returns the hooks that have been off, or have not known whose
   // frames a shaper gives back, at any time since the last call.
   std::vector<Hook> mend();
-  bool awaits_shaper() const { return awaits_shaper_; }  // Then mend() has work even without news.
+  bool has_work() const { return awaits_shaper_ || !reordered_.empty(); }  // For mend(), even without news.
 
   // Of the hooks that are attached. One that mend() returns starts with a clean account.
-  Auditor::News take_audit() { return auditor_->take_news(); }
+  Auditor::News take_audit();
 
  private:
   struct State {
     size_t users = 0;
-    int named = 0;         // The index of the interface that had its name when it was last attached, if any.
-    int index = 0;         // Of the interface that has the filter, if any.
-    uint32_t program = 0;  // The kernel's id for it.
+    int named = 0;  // The index of the interface that had its name when it was last attached, if any.
+    int index = 0;  // Of the interface that has the program, if any.
+    bool by_tcx = false;
+    io::Descriptor link{-1};
     std::set<int> shapers;
     bool has_former = false;  // No filter of its own leads to one of those.
     std::map<int, Nanos>
@@ -87,6 +92,8 @@ class Hooks {
   News read_news() const;
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
+  bool attach_program(Point::Direction direction, State& state) const;
+  bool is_behind_stranger(const Hook& hook, const State& state) const;
   void detach(const Hook& hook, State& state) const;
   std::set<int> find_shapers(State& state) const;
   void forget_empty_shapers(State& state) const;
@@ -99,6 +106,9 @@ class Hooks {
   io::Descriptor changes_;
   std::unique_ptr<Auditor> auditor_ = std::make_unique<Auditor>(program_);
   std::map<Hook, State> hooks_;
+  std::vector<io::Descriptor> announcements_;
+  std::set<int> reordered_;      // Interfaces of which the audit has news for mend().
+  std::set<uint32_t> bypassed_;  // Likewise, by hook_key().
   ShapedBit shaped_bit_ = 0;
   bool awaits_shaper_ = false;
 };

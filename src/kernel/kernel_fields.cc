@@ -81,7 +81,12 @@ Result<KernelFields> find_kernel_fields() {
       .device_type = needed(device, "rtnl_link_ops"),
       .type_name = needed(structure("rtnl_link_ops"), "kind"),
       .device_private = (device->size + kDeviceAlignment - 1) / kDeviceAlignment * kDeviceAlignment,
-      .device_tcx = optional(device, "tcx_egress"),
+      .device_tcx_rx = optional(device, "tcx_ingress"),
+      .device_tcx_tx = optional(device, "tcx_egress"),
+      .tcx_bundle = optional(structure("bpf_mprog_entry"), "parent"),
+      .bundle_revision = optional(structure("bpf_mprog_bundle"), "revision"),
+      .bundle_filters =
+          optional(structure("tcx_entry"), "bundle") - optional(structure("tcx_entry"), "miniq"),
       .device_flags = needed(device, "flags")};
   if (missing != nullptr) return fail(Code::kIo, "this kernel has no field {}", missing);
   return fields;

@@ -1,5 +1,6 @@
 #include "kernel/program.h"
 
+#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -45,6 +46,13 @@ Result<Program> Program::load(std::string_view name, size_t ring_bytes) {
 
 int Program::function(const char* name) const {
   return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
+}
+
+uint32_t Program::id(const char* name) const {
+  bpf_prog_info about{};
+  uint32_t size = offsetof(bpf_prog_info, tag);
+  bpf_obj_get_info_by_fd(function(name), &about, &size);
+  return about.id;
 }
 
 int Program::map(const char* name) const { return bpf_object__find_map_fd_by_name(object_.get(), name); }

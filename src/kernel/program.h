@@ -20,6 +20,8 @@ class Program {
   int function(const char* name) const;
   int map(const char* name) const;
 
+  uint32_t id(const char* name) const;  // By which the kernel lists that function.
+
  private:
   std::shared_ptr<bpf_object> object_;
 };

@@ -39,15 +39,17 @@ struct Options : bpf_tc_opts {
 
 }  // namespace
 
-std::optional<uint32_t> TcFilter::attach(int function) const {
+bool TcFilter::add_clsact() const {
   bpf_tc_hook hook = hook_of(*this);
+  return bpf_tc_hook_create(&hook) == 0 || errno == EEXIST;
+}
+
+bool TcFilter::attach(int function) const {
+  const bpf_tc_hook hook = hook_of(*this);
   Options options(*this);
   options.prog_fd = function;
   options.flags = BPF_TC_F_REPLACE;
-  int error = bpf_tc_hook_create(&hook);
-  if (error == 0 || error == -EEXIST) error = bpf_tc_attach(&hook, &options);
-  errno = -error;
-  return error == 0 ? std::optional(options.prog_id) : std::nullopt;
+  return bpf_tc_attach(&hook, &options) == 0;
 }
 
 Status TcFilter::attach_redirecting(int function, int device, uint16_t class_id) const {

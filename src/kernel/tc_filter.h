@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/point.h"
@@ -15,18 +14,20 @@ struct TcFilter {
   uint32_t handle = 0;
   uint16_t priority = 0;
 
-  // Adds the clsact qdisc if need be, and replaces what was in this place. Returns the kernel's id for the
-  // program, or sets errno.
-  std::optional<uint32_t> attach(int function) const;
+  // True if it was there already. Otherwise an interface that is up loses what it is sending at that moment.
+  bool add_clsact() const;
 
-  // The same under a clsact qdisc that is there, for a program that only says whether a frame matches. A
+  // Needs that qdisc. Replaces what was in this place, or sets errno.
+  bool attach(int function) const;
+
+  // The same for a program that only says whether a frame matches. A
   // mirred action sends those that do to `device`. The program is given `class_id` as the frame's tc_classid.
   Status attach_redirecting(int function, int device, uint16_t class_id = 0) const;
 
   // Of all the filters that have this priority, in the order in which they run.
   std::vector<uint32_t> handles_at_priority() const;
 
-  uint32_t program() const;  // That id, or 0 if nothing is there.
+  uint32_t program() const;  // The kernel's id for it, or 0 if nothing is there.
   void detach() const;
 };
 

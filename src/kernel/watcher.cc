@@ -29,7 +29,7 @@ Hooks::Owner owner_of(const WatcherOptions& options) {
   const uint16_t priority = options.role == tap::Role::kTagger    ? 1
                             : options.role == tap::Role::kWitness ? 2
                                                                   : 3;
-  return {options.node, priority};
+  return {options.node, priority, options.role == tap::Role::kTagger};
 }
 
 // What one missed packet can explain. A rejected one comes out as up to two resets. The verifier knows
@@ -254,8 +254,8 @@ void Watcher::note_unwatched(SideId id, Nanos since, const Error& why) {
 }
 
 // All the old keys go first, since an interface may have taken the name of another.
-void Watcher::hear_changes() {
-  const Nanos since = std::exchange(heard_at_, io::monotonic_now()) - kNewsLag;
+void Watcher::hear_changes(Nanos reordered_since) {
+  const Nanos since = std::min(reordered_since, std::exchange(heard_at_, io::monotonic_now())) - kNewsLag;
   std::array<epoll_event, 2> events{};
   epoll_wait(fd(), events.data(), events.size(), 0);
   const auto is_news = [this](const epoll_event& event) {
@@ -264,7 +264,7 @@ void Watcher::hear_changes() {
   const bool changed = std::ranges::any_of(events, is_news);
   if (gates() != nullptr) gates()->mend(changed);
   loaded_->sampler->mend(changed);
-  if (!changed && !loaded_->hooks->awaits_shaper()) return;
+  if (!changed && !loaded_->hooks->has_work()) return;
 
   std::vector<Spot> spots;
   for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
@@ -285,8 +285,7 @@ void Watcher::hear_changes() {
   }
 }
 
-void Watcher::hear_audit() {
-  const Auditor::News news = loaded_->hooks->take_audit();
+void Watcher::hear_audit(const Auditor::News& news) {
   const Nanos now = io::monotonic_now();
   audited_through_ = news.through;
   std::erase_if(bypassed_, [now](const auto& each) { return each.second.first < now; });
@@ -322,8 +321,9 @@ bool Watcher::drain(Sink& sink) {
     for (const auto& [id, settings] : std::exchange(awaiting_load_, {})) set_chain(settings);
   }
   if (loaded_) {
-    hear_changes();
-    hear_audit();
+    const Auditor::News news = loaded_->hooks->take_audit();
+    hear_audit(news);
+    hear_changes(news.reordered_since);
   } else if (!sides_.empty()) {
     heard_at_ = io::monotonic_now();
   }

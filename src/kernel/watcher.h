@@ -110,8 +110,8 @@ class Watcher {
   Result<SideId> choose_holder(const Spot& spot) const;
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
-  void hear_changes();
-  void hear_audit();
+  void hear_changes(Nanos reordered_since);
+  void hear_audit(const Auditor::News& news);
   void tell_unwatched(Sink& sink);
 
   WatcherOptions options_;

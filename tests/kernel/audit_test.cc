@@ -61,6 +61,7 @@ TEST_F(AuditTest, AFrameThatSkipsTheQdiscIsNoticedAmongMergedOnes) {
 }
 
 TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
+  add_clsact();
   expect_blind(Side::kOut, [&] {
     add_first_filter("b", Point::Direction::kRx,
                      {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
@@ -68,9 +69,33 @@ TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
   });
 }
 
-TEST_F(AuditTest, AFrameThatATcxProgramAcceptsIsNoticed) {
-  if (!add_tcx_at_tx("a", TC_ACT_OK)) GTEST_SKIP() << "it needs Linux 6.6";
-  expect_blind(Side::kIn, [&] { send(numbered_frame(1)); });
+TEST_F(AuditTest, AFrameThatAnEarlierTcxProgramAcceptsIsNoticedAndTheTapMovesAhead) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  io::OwnNetwork::run("tc qdisc add dev a clsact");
+  for (const Side side : {Side::kIn, Side::kOut}) {
+    start();
+    expect_blind(side, [&] {
+      ASSERT_TRUE(side == Side::kIn ? add_tcx("a", Point::Direction::kTx, TC_ACT_OK)
+                                    : add_tcx("b", Point::Direction::kRx, TC_ACT_OK));
+      send(numbered_frame(1));
+    });
+    sink = {};
+    send(numbered_frame(2));
+    expect_on_both_sides({in_vxlan(numbered_frame(2), 1)});
+  }
+}
+
+// As Cilium's do.
+TEST_F(AuditTest, TcxProgramsThatEndTheHookHideNothing) {
+  if (!add_tcx("a", Point::Direction::kTx, TC_ACT_OK)) GTEST_SKIP() << "it needs Linux 6.6";
+  add_clsact();
+  io::OwnNetwork::run("tc qdisc delete dev b clsact");
+  watch();
+  ASSERT_TRUE(add_tcx("b", Point::Direction::kRx, TC_ACT_OK, /*last=*/true));
+  send(numbered_frame(1));
+  expect_on_both_sides({in_vxlan(numbered_frame(1), 1)});
+  await_audit();
+  EXPECT_THAT(sink.lapses, testing::IsEmpty());
 }
 
 // The peer must be in another namespace.
@@ -121,7 +146,8 @@ INSTANTIATE_TEST_SUITE_P(
         "tc qdisc add dev a root tbf rate 500kbit burst 2k limit 60k",
         "ip link add name slow up type ifb && tc qdisc add dev slow root tbf rate 500kbit burst 2k limit 60k "
         "&& "
-        "tc filter add dev a egress priority 10 u32 match u32 0 0 action mirred egress redirect dev slow"));
+        "tc qdisc replace dev a clsact && tc filter add dev a egress priority 10 u32 match u32 0 0 action "
+        "mirred egress redirect dev slow"));
 
 // The link changes while it is watched.
 TEST_P(HonestAuditTest, NoTimeIsUnwatched) {

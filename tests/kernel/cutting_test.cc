@@ -298,6 +298,7 @@ TEST_F(CuttingTest, BehindTwoVlanTagsAGuestsPayloadIsNoOtherChainsAndATrainHides
 }
 
 TEST_F(CuttingTest, WithoutItsDevicesATapIsBlindToWhatNeedsThemAndUnhealthy) {
+  add_clsact();  // To list tcx programs takes the privilege too.
   watcher->set_chain(chain(1, {"a:tx"}, {"a:rx"}));
   for (const char* device : {"cwcut0", "cwcut1"}) {
     const bool cuts = device == std::string_view("cwcut0");

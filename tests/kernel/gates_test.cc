@@ -168,6 +168,7 @@ TEST_P(GatesTest, AKillLosesNothingAndTheNextProcessWaitsForWhatIsHeld) {
   EXPECT_GT(stats().held, 0);
   watcher.reset();
   OwnNetwork::run("! ip link | grep cwh && ! tc filter show dev b ingress | grep bpf");
+  EXPECT_THAT((Tcx{index_of(point().interface.c_str()), point().direction}.list().programs), IsEmpty());
 }
 
 TEST_P(GatesTest, AllPassesAfterAKillThoughNoProcessFollows) {
@@ -356,6 +357,7 @@ TEST_P(HarmedGatesTest, AllPassesWhileAHoldDeviceIsBrokenAndItIsReplaced) {
 }
 
 TEST_P(HarmedGatesTest, AHoldDeviceThatCannotBeReplacedIsTrouble) {
+  add_clsact();  // To list tcx programs takes the privilege too.
   start({{1, kShut}});
   OwnNetwork::run("ip link delete dev cwhold0");
   without_privilege([&] { watcher->drain(sink); });

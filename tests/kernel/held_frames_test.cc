@@ -223,6 +223,7 @@ void add_overwriting_filter(const Point& point) {
 }
 
 TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
+  add_clsact();
   start({{1, kShut}});
   add_overwriting_filter(point());
   send_slowly(100);
@@ -234,6 +235,7 @@ TEST_P(GatesTest, AnEarlierFilterMayOverwriteAllThatItCan) {
 
 // Each of these fields can be set without a program, as by `flowid` or `skbedit`.
 TEST_P(GatesTest, NoMarksOfASendersLetAFramePassUnlogged) {
+  add_clsact();
   start({{1, kShut}});
   add_first_filter("a", Point::Direction::kTx,
                    {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, 0xc302},
@@ -433,15 +435,17 @@ TEST_P(GatesTest, ACaptureSeesAHeldFrameOnce) {
   EXPECT_GT(stats().held, 0);
 }
 
-// It mirrors each frame to `d`.
+// It mirrors each frame to `d`. The process hears of it only after some have passed.
 TEST_P(GatesTest, AFilterOfTheHostsSeesAHeldFrameOnce) {
   OwnNetwork::run("ip link add name c up type veth peer name d && ip link set dev d up");
   start({{1, kShut}});
   OwnNetwork::run(
-      fmt::format("tc filter add dev {} u32 match u32 0 0 "
+      fmt::format("tc qdisc replace dev {0} clsact && tc filter add dev {0} {1} u32 match u32 0 0 "
                   "action mirred egress mirror dev c continue",
-                  point().direction == Point::Direction::kRx ? "b ingress" : "a egress"));
+                  point().interface, point().direction == Point::Direction::kRx ? "ingress" : "egress"));
   Wire mirror("d");
+  send_slowly(10);
+  watcher->drain(sink);
   send_slowly(50);
   expect_all_in_order();
   uint32_t seen = 0;
@@ -475,6 +479,7 @@ TEST_P(SentGatesTest, AHeldFrameIsStillItsSockets) {
 }
 
 TEST_P(SentGatesTest, NothingIsHeldBehindAnEarlierFilter) {
+  add_clsact();
   start({{1, kShut}});
   add_overwriting_filter(point());
   watcher->drain(sink);
@@ -482,9 +487,54 @@ TEST_P(SentGatesTest, NothingIsHeldBehindAnEarlierFilter) {
 }
 
 TEST_P(SentGatesTest, NothingIsHeldBehindATcxProgram) {
-  if (!add_tcx_at_tx("a", TC_ACT_UNSPEC)) GTEST_SKIP() << "it needs Linux 6.6";
   start({{1, kShut}});
+  if (!add_tcx("a", Point::Direction::kTx, TC_ACT_UNSPEC)) GTEST_SKIP() << "it needs Linux 6.6";
   expect_unheld("runs before");
+}
+
+TEST_P(SentGatesTest, FramesAreHeldAheadOfATcxProgramThatEndsTheHook) {
+  if (!add_tcx("a", Point::Direction::kTx, TC_ACT_OK)) GTEST_SKIP() << "it needs Linux 6.6";
+  start({{1, kShut}});
+  send_slowly(50);
+  expect_all_in_order();
+  EXPECT_GT(stats().held, 0);
+}
+
+TEST_P(SentGatesTest, AnExitAtTheSameHookSeesAHeldFrameOnceWhicheverCameFirst) {
+  for (const bool tagger_first : {true, false}) {
+    watcher.reset();
+    if (tagger_first) start({{1, kShut}});
+    pb::Chain settings;
+    settings.set_id(2);
+    settings.mutable_exit()->set_node("e");
+    settings.mutable_exit()->add_points(GetParam());
+    const std::unique_ptr<Watcher> exit = std::move(*Watcher::open({tap::Role::kExit, "e", 1 << 20}));
+    exit->set_chain(settings);
+    if (!tagger_first) start({{1, kShut}});
+    const Nanos attached = io::monotonic_now();
+    wait_until([&] { return watcher->drain(sink) && watcher->audited_through() > attached; });
+    send_slowly(50);
+    expect_all_in_order();
+    RecordingSink exits;
+    wait_until([&] { return exit->drain(exits); });
+    EXPECT_EQ(exits.times.size(), 50);
+    EXPECT_GT(stats().held, 0);
+  }
+}
+
+TEST_P(SentGatesTest, ItIsBlindForAsLongAsItsTcxProgramWasOff) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  start({{1, {}}});
+  const Tcx tcx{index_of("a"), Point::Direction::kTx};
+  const Nanos before = io::monotonic_now();
+  wait_until([&] { return watcher->drain(sink) && watcher->audited_through() > before; });
+  tcx.detach(tcx.list().programs.at(0));
+  const Nanos missed = io::monotonic_now();
+  wait_until([&] { return watcher->drain(sink) && watcher->audited_through() > missed; });
+  ASSERT_EQ(sink.story, "L");
+  EXPECT_TRUE(sink.lapses[0].from < missed && missed < sink.lapses[0].to);
+  send();
+  wait_until([&] { return watcher->drain(sink) && sink.story == "Li"; });
 }
 
 class KindsGatesTest : public GatesTest {};
@@ -524,6 +574,7 @@ class ObstructedGatesTest : public GatesTest {};
 INSTANTIATE_TEST_SUITE_P(Points, ObstructedGatesTest, testing::Values("b:rx"));
 
 TEST_P(ObstructedGatesTest, NothingIsHeldWhileAFilterEndsTheHook) {
+  add_clsact();
   start({{1, kShut}});
   OwnNetwork::run("tc filter add dev b ingress priority 10 u32 match u32 0 0 flowid 1:1");
   expect_unheld("another tc filter");
@@ -534,6 +585,15 @@ TEST_P(ObstructedGatesTest, NothingIsHeldWhileAFilterEndsTheHook) {
     return stats().unheld == 0 && stats().held > 0;
   });
   expect_all_in_order();
+}
+
+TEST_P(ObstructedGatesTest, NoFramePassesALaterTcxProgramThatDropsAll) {
+  start({{1, kShut}});
+  if (!add_tcx("b", Point::Direction::kRx, TC_ACT_SHOT, /*last=*/true)) GTEST_SKIP() << "it needs Linux 6.6";
+  expect_unheld("runs after");
+  watcher.reset();
+  receive();
+  EXPECT_THAT(read_at, IsEmpty());
 }
 
 TEST_P(ObstructedGatesTest, NothingIsHeldIfAnotherFilterHasTheLastPriority) {

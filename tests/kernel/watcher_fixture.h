@@ -148,7 +148,8 @@ class WatcherTest : public InOwnNetwork {
     return poll(&events, 1, wait_ms) > 0;
   }
 
-  static void expect_filters(int count) {
+  static void expect_programs(int count) {
+    count -= std::ssize(Tcx{index_of("a"), Point::Direction::kTx}.list().programs);
     io::OwnNetwork::run(fmt::format("test $(tc filter show dev a egress | grep -c on_tx) = {}", count));
   }
 

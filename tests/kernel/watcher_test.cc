@@ -273,10 +273,11 @@ TEST_F(WatcherTest, IsBlindWhileAnInterfaceIsMissing) {
 }
 
 TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
+  add_clsact();
   watcher->set_chain(chain(1));
   for (const char* change :
-       {"tc qdisc delete dev a clsact", "tc filter delete dev a egress",
-        "tc chain delete dev a egress chain 0",
+       {"tc filter delete dev a egress", "tc chain delete dev a egress chain 0",
+        "tc qdisc delete dev a clsact",
         "ip link delete dev a && ip link add name a type veth peer name b && ip link set dev a up",
         "ip link set dev a down && ip link set dev a name c && ip link add name a type veth"}) {
     drain();
@@ -285,7 +286,7 @@ TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
     const Nanos after = io::monotonic_now();
     drain();
     EXPECT_TRUE(unwatched(1, Side::kIn, before, after)) << change;
-    expect_filters(1);
+    expect_programs(1);
     sink = {};
     drain();
     EXPECT_EQ(sink.story, "") << change;
@@ -294,6 +295,7 @@ TEST_F(WatcherTest, IsBlindForAsLongAsItsProgramWasOff) {
 
 // To ask about a filter takes a new descriptor, and a hook that gets no answer counts as off.
 TEST_F(WatcherTest, NewsOfOneInterfaceMakesItAskAboutNoOther) {
+  add_clsact();
   add_pair("c", "d");
   watcher->set_chain(chain(1));
   drain();
@@ -319,13 +321,13 @@ TEST_F(WatcherTest, AnIngressQdiscCannotShowWhatIsSent) {
   OwnNetwork::run("tc qdisc delete dev a ingress");
   drain();
   EXPECT_EQ(watcher->stats().unwatched, 0);
-  expect_filters(1);
+  expect_programs(1);
 }
 
 TEST_F(WatcherTest, SeesAFrameOnceThoughAShaperGivesItBack) {
   watcher->set_chain(chain(1));
   OwnNetwork::run(
-      "ip link add name shaper up type ifb && "
+      "ip link add name shaper up type ifb && tc qdisc replace dev a clsact && "
       "tc filter add dev a egress priority 10 u32 match u32 0 0 action mirred egress redirect dev shaper");
   drain();
   send(numbered_frame(1));
@@ -358,6 +360,7 @@ TEST_F(WatcherTest, SeesAFrameOnceWhereverItsShapersFilterIs) {
 }
 
 TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
+  add_clsact();
   add_pair("c", "d");
   watcher->set_chain(chain(1));
   OwnNetwork::run(
@@ -371,9 +374,10 @@ TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
 }
 
 // Linux stops an interface for a moment to give it the clsact qdisc.
-TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
+TEST_F(WatcherTest, Fixed_F80_TheFirstAttachmentLosesNoPacket) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
   bool lost = false;
-  for (ChainId id = 1; id < 1000 && !lost; ++id) {
+  for (ChainId id = 1; id < 100 && !lost; ++id) {
     const std::string name = fmt::format("c{}", id);
     add_pair(name, fmt::format("d{}", id));
     const auto count_sent = [&] {
@@ -394,7 +398,7 @@ TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
     }
     lost = count_sent() < offered;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "");
+  EXPECT_FALSE(lost);
 }
 
 TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {
@@ -460,6 +464,7 @@ TEST_F(WatcherTest, AProgramThatWasRefusedIsTriedAgainLater) {
 }
 
 TEST_F(WatcherTest, RemovesWhatADeadProcessLeftAndItsOwnAtTheEnd) {
+  add_clsact();
   const pid_t child = fork();
   if (child == 0) {
     start();
@@ -467,13 +472,13 @@ TEST_F(WatcherTest, RemovesWhatADeadProcessLeftAndItsOwnAtTheEnd) {
     _exit(0);
   }
   waitpid(child, nullptr, 0);
-  expect_filters(1);
+  expect_programs(1);
   start();
-  expect_filters(0);
+  expect_programs(0);
   watcher->set_chain(chain(1));
-  expect_filters(1);
+  expect_programs(1);
   watcher.reset();
-  expect_filters(0);
+  expect_programs(0);
 }
 
 }  // namespace

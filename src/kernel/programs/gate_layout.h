@@ -52,8 +52,11 @@ enum class Obstacle : __u32 {
   kTracked,     // It would lose its connection's entry.
   kUserSwitch,  // Only a packet socket takes it, and that has had it already.
   kPreceded,    // It would pass an earlier program again.
+  kFollowed,    // It would skip a later one.
   kSaturated,   // Its CPU could not make up the time.
 };
+
+inline constexpr __u64 kOutOfPlace = ~__u64{0};  // No list of tcx programs has this revision.
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
 struct SlotGate {
@@ -107,7 +110,11 @@ struct KernelFields {
   __u32 device_type = 0;
   __u32 type_name = 0;
   __u32 device_private = 0;
-  __u32 device_tcx = 0;
+  __u32 device_tcx_rx = 0;
+  __u32 device_tcx_tx = 0;
+  __u32 tcx_bundle = 0;
+  __u32 bundle_revision = 0;
+  __u32 bundle_filters = 0;  // How far they lie before it.
   __u32 device_flags = 0;
 };
 

@@ -8,16 +8,18 @@
 // helper tells what an interface has, and its process would learn too late, so this reads the kernel's
 // memory.
 
-// The indexes of the interfaces at whose tx hook another tc filter runs before the tagger's.
-struct PrecededMap {
+// The program that holds must be the first of a tx hook, or the last of an rx hook. By hook_key(), this has
+// the revision of the hook's tcx programs at which it is so, or kOutOfPlace. A filter that is in place has no
+// entry.
+struct RevisionsMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
   CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
   CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
   CW_MAP_NUMBER(key_size, sizeof(__u32));
-  CW_MAP_NUMBER(value_size, 1);
+  CW_MAP_NUMBER(value_size, sizeof(__u64));
 };
 
-PrecededMap preceded CW_SECTION(".maps");
+RevisionsMap revisions CW_SECTION(".maps");
 
 namespace cw::kernel {
 
@@ -35,15 +37,27 @@ struct Survey {
   __u32 receive_queue = 0;  // The `queue_mapping` with which to come back.
 };
 
-// A sent frame comes back to the start of its hook, where a list of tcx programs begins with the first. From
+CW_INLINE bool is_first(__sk_buff* frame, const KernelFields& at, __u64 device) {
+  const __u64 programs = field(device, at.device_tcx_tx);
+  const auto* revision = look_up<__u64>(&revisions, hook_key(frame->ifindex, true));
+  if (revision == nullptr) return read<__u64>(programs) == 0;
+  return field(field(programs, at.tcx_bundle), at.bundle_revision) == *revision;
+}
+
+CW_INLINE bool is_last(__sk_buff* frame, const KernelFields& at, __u64 device) {
+  const auto* revision = look_up<__u64>(&revisions, hook_key(frame->ifindex, false));
+  if (revision == nullptr) return true;
+  const __u64 bundle = field(field(device, at.device_tcx_rx), at.tcx_bundle);
+  return field(bundle, at.bundle_revision) == *revision && read<__u64>(bundle - at.bundle_filters) == 0;
+}
+
+// A sent frame comes back to the start of its hook. From
 // Linux 6.4 it counts as redirected, and so skips the next generic XDP program. A veth's private data begins
 // with its peer. `address` is the frame's.
 CW_INLINE Obstacle survey_sent(__sk_buff* frame, const KernelFields& at, __u64 address) {
-  const __u32 interface = frame->ifindex;
   constexpr __u64 kVeth = 0x68746576;  // With its terminating 0, these are five bytes.
   const __u64 device = field(address, at.frame_device);
-  if (read<__u64>(field(device, at.device_tcx)) != 0 || look_up<__u8>(&preceded, interface) != nullptr)
-    return Obstacle::kPreceded;
+  if (!is_first(frame, at, device)) return Obstacle::kPreceded;
   const __u64 kind = field(field(device, at.device_type), at.type_name);
   if ((read<__u64>(kind) & 0xffffffffff) != kVeth) return Obstacle::kNone;
   return field(field(device, at.device_private), at.device_xdp) != 0 ? Obstacle::kXdp : Obstacle::kNone;
@@ -69,6 +83,7 @@ extern "C" __attribute__((noinline)) int survey_received(__sk_buff* frame, __u64
                     : steered && count > 1                     ? Obstacle::kSteering
                     : field(address, at.frame_connection) != 0 ? Obstacle::kTracked
                     : captured && unwanted                     ? Obstacle::kUserSwitch
+                    : !is_last(frame, at, device)              ? Obstacle::kFollowed
                                                                : Obstacle::kNone;
   return 0;
 }

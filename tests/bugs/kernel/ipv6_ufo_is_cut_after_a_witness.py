@@ -47,6 +47,7 @@ def test():
     fcntl.ioctl(guest, 0x400454CA, struct.pack("16sH", b"guest", 0x5002))  # A tap device, with virtio's headers.
     sh(f"ip link set dev guest master {'link2' if '--function' in sys.argv else 'link1'} up")
     sh(f"bridge fdb replace {SERVER_MAC} dev fw-in master static; bridge link set dev guest learning off flood off")
+    sh("tc qdisc add dev guest clsact")
     if "--function" in sys.argv:
         cluster = Cluster(chain(leaves=["fw-out:rx", "guest:rx"], function="may_send = true"))
     else:

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/point.h"
+#include "os/udp.h"
+
+namespace cw::kernel {
+
+// The programs that an interface runs before its tc filters, from Linux 6.6. They need no qdisc. No netlink
+// message tells of a change to them, and each change waits some milliseconds for the kernel's readers.
+struct Tcx {
+  struct List {
+    std::vector<uint32_t> programs;  // The kernel's ids, in the order in which they run.
+    uint64_t revision = 0;
+
+    bool operator==(const List&) const = default;
+  };
+
+  // A new program goes behind the last of which this is true, or first.
+  using RunsEarlier = std::function<bool(uint32_t program)>;
+
+  int interface = 0;
+  Point::Direction direction = Point::Direction::kRx;
+
+  List list() const;  // Empty if the kernel has no tcx, or the interface has gone.
+  bool has(uint32_t program) const;
+
+  // These set errno if they fail. The first outlives the process, and the second lasts as long as its
+  // descriptor.
+  bool attach(int function, const RunsEarlier& runs_earlier) const;
+  io::Descriptor link(int function, const RunsEarlier& runs_earlier) const;
+
+  // Undoes attach(), in any process. It does nothing if the program is not there.
+  void detach(uint32_t program) const;
+};
+
+// Only an administrator may ask the kernel whose a program is. So a tap tells the others of its network
+// namespace the priority of each of its own, by the name of a socket, for as long as it keeps that open.
+io::Descriptor announce_priority(uint32_t program, uint16_t priority);
+bool has_priority_below(uint32_t program, uint16_t priority);
+
+}  // namespace cw::kernel
