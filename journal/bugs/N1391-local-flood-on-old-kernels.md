@@ -1,4 +1,4 @@
-# N1391: before Linux 6.5, a local flood on a starved machine loses packets, and a hold may be the cause
+# N1391: before Linux 6.5, a local flood whose CPU keeps `ksoftirqd` waiting loses packets after a hold
 
 Status: open
 Class: LOSS
@@ -9,6 +9,32 @@ Class: LOSS
 
 **Cause.** That kernel leaves all receiving to `ksoftirqd` once it has been woken, and a long release is one way to wake it.
 
-**What was tried.** Nothing. First run the same flood there with no holds. If it loses as many, this is no bug.
+**What was tried** by a developer (a model), on 6.1.197 under QEMU with the default backlog of 1,000. One thread sent 10,000 datagrams over a veth, with no pacing.
+With the sender at the usual priority nothing was lost in 24 runs in which nearly every packet was held, half of them while the emulator was stopped for 0.3 s twice a second.
+With the sender at nice -20, so that `ksoftirqd` waits:
 
-**Test.** None fails in CI, which lacks that kernel. Take the pacing out of `GatesTest::flood`, and run `make test-kernel` on a loaded machine.
+| On the veth | Lost, by run |
+|---|---|
+| Nothing | 0, 0, 0, 0 |
+| A tagger that holds nothing | 0, 0, 0, 0 |
+| A tagger that holds nearly all | 8,766; 6,631; 5,213; 7,984; 7,621 |
+| The same, and the process looks for saturated CPUs | 7,320; 8,896; 7,557; 6,932; 7,887 |
+| A tagger with spells of 3 ms | 7,751; 1,709; 0; 0; 7,998 |
+| No ChainWitness; `tbf` on the sender's side | 0, 0, 0 |
+| No ChainWitness; an ordinary ingress shaper (`ifb` and `tbf`) | 6,402; 7,678; 0; 0; 6,996 |
+| A tagger that holds nearly all, and `ksoftirqd` is a real-time thread | 0, 0, 0, 0, 0 |
+
+So **the hold is the cause**, as any other queue can be that a timer empties in a burst. We had guessed that the flood alone would do it.
+
+**Why Linux 6.1 offers no way.**
+
+1. The MAC is in the timing, so some frames must wait and then go on. Their sender has returned by then, so they go on in a softirq. From a process they would be lost when it dies, as they were.
+2. `__do_softirq` wakes `ksoftirqd` if work is still pending after 2 ms, or as soon as any task wants the CPU (kernel/softirq.c). A frame that is let go to a veth always leaves such work, so no size of spell is safe.
+3. From then on `do_softirq` does nothing while that thread is runnable (`ksoftirqd_running`, which 6.5 deleted). The scheduler alone says how long that lasts.
+4. Meanwhile `enqueue_to_backlog` (net/core/dev.c) drops whatever passes `netdev_max_backlog`, and the sender is not held back. That is before every hook of an `rx` point, so no program of ours runs at all.
+5. A spell cannot foresee it. Take two histories that are the same until a spell has begun; in one, the sender then floods and outranks `ksoftirqd`, or the hypervisor stalls that thread and it is charged for the time.
+   To be safe in that one, a tagger on 6.1 could hold nothing in either, and no block would ever be clean.
+
+The tagger does what it can: a spell lets go of 512 packets at most, and none begins on a CPU whose backlog is long. The cure is the host's scheduling, which a tap has no privilege to change; the manual gives the command.
+
+**Test.** None fails in CI, which lacks that kernel. Take the pacing out of `GatesTest::flood`, call `nice(-20)` there, and run `make test-kernel`.
