@@ -31,6 +31,7 @@ Of 200,000 small histories the reference still objects to two, which it should n
 
 - Letting every half wait for a better twin paired a late arrival with another link's drop. An arrival is taken at once.
 - Charging every expected packet to the gap is unsafe at a function that may answer or cut it, since one packet is then several. Those stay free.
+- Striking any recalled packet off as it came out in a shadow accused an honest hop in 4 of the oracle's 80,000 logs. Only one that the link above has announced is struck off.
 - We weighed holding a finding back until all later packets are decided. On a busy chain some blocked packet is always undecided, so it would have cost each such verdict up to a second.
 - A flag for "something unhealthy has entered lately" excused too much after any gap. The names are kept instead.
 

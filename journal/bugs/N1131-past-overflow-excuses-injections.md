@@ -1,6 +1,6 @@
 # N1131: after a tap's overflow, injections can go without a finding for 25 s
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -9,8 +9,8 @@ Killing the verifiers alone hid none. The pause alone did in one of two runs. `f
 
 **Cause.** From reading: one real drop in the lapse makes `count_as_told` stop excusing the thousands that the tap only missed. They fill the checkpoint, and each drop that it then forgets excuses one injection for the next owner.
 
-**Fix.** None was tried. It was found too late for a change to be tested.
+**At first.** No fix was tried. It was found too late for a change to be tested.
 
-**Test.** None. The tester used an adapted `live_check`, with seed 910441.
+**Now.** [Deciding by counts](../deciding-by-counts.md) excuses no extra packet for a missing one that it has forgotten. If there were real drops among those, the injection is shown as a sequel, since it may be one of them.
 
-**Cost.** None.
+**Test.** `Shedding.N1131_LaterInjectionsAreToldByTheNextVerifiers`, and `N1131_ForgeriesFollowALongOverflow` in `decide_tests`.

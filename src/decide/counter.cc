@@ -74,10 +74,11 @@ void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
 void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
   if (tick.room <= 0) {
     tick.fates.worsen(id, ending(Fate::kGap, kOverCap));
-    extend(opaque_until_, entry.hi + 2 * kStallLimit);
+    const Nanos sent_by = std::max(entry.hi, entry.sent_by);
+    extend(opaque_until_, sent_by + 2 * kStallLimit);
     return add_entry_gap({.source = source_of(id),
                           .from = entry.lo,
-                          .to = entry.hi,
+                          .to = sent_by,
                           .cause = kOverCap,
                           .forgot = rules_.may_drop},
                          tick);
@@ -123,7 +124,10 @@ uint64_t Counter::entered_as(const Sighting& exit) const {
 }
 
 void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
-  last_exit_ = exit.hi;
+  // A function that has stood still since before the chain began now lets out what it got then.
+  const bool wakes = std::exchange(last_exit_, exit.hi) == kLongAgo && rules_.may_drop && recall_.size() > 0;
+  if (wakes && has_only_started() && exit.lo <= entry_gap_end() + kLateLimit)
+    extend(forgot_until_, exit.hi + kStallLimit);
   if (exit.role == Sighting::kOwn) {
     return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
   }
@@ -163,9 +167,12 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   }
 
   // The most held: an exit that may be of a packet that is not on the list takes none that is.
-  const bool unlisted = shadow.holds || (rules_.may_drop && exit.lo <= forgot_until_);
-  const bool is_copy = was_recalled && recall_.find(name) > (is_one_to_one() && expected_.take(name));
-  if (was_recalled && (!unlisted || (is_one_to_one() && exit.lo > std::max(forgot_until_, opaque_until_))))
+  const bool unlisted =
+      shadow.holds || (rules_.may_drop ? exit.lo <= forgot_until_
+                                       : exit.lo <= shed_until_ && recall_.size() < tick.most_recalled / 2);
+  const bool was_expected = was_recalled && is_one_to_one() && expected_.take(name);
+  const bool is_copy = was_recalled && recall_.find(name) > (was_expected ? 1 : 0);
+  if (was_recalled && (!unlisted || (was_expected && exit.lo > std::max(forgot_until_, opaque_until_))))
     recall_.take(name);
   if (copies != nullptr && (unlisted || was_recalled) && copies->left < copies->entered) {
     take_none(found, exit, id, was_recalled, tick);
@@ -364,8 +371,7 @@ void Counter::expect(const Copies& copies, Nanos by, bool is_watched, Nanos now)
 void Counter::expect_any(Nanos until) {
   extend(opaque_until_, until + kStallLimit);
   // What a function blocked before its chain was watched earns it no half minute of doubt.
-  const bool is_start = hiding_until_ < entry_gap_end();
-  if (!rules_.may_drop || is_start || until + kLateLimit <= forgot_until_) return;
+  if (!rules_.may_drop || has_only_started() || until + kLateLimit <= forgot_until_) return;
   forgot_until_ = until + kLateLimit;
   forgot_cause_ = lanes_.front().shadow.cause();
 }

@@ -15,6 +15,7 @@ struct Tick {
   Output& out;
   std::vector<Stranger>& strangers;  // This tick's.
   int64_t room = 0;                  // For how many more packets inside.
+  size_t most_recalled = 0;          // At a hop without `may_drop`.
   // Whether that packet can be one that this source let pass unlogged, and whether a link may be held to
   // that.
   std::function<bool(Source, const Sighting&)> may_have_passed;
@@ -67,6 +68,7 @@ class Counter {
   // Whether several sources send into it, or it sends to several.
   void set_branched(bool is_branched) { is_branched_ = is_branched; }
 
+  bool may_drop() const { return rules_.may_drop; }
   Nanos shadow_until() const;
   Nanos entry_gap_end() const { return lanes_.empty() ? kLongAgo : lanes_.front().shadow.gap_end(); }
   bool idle() const { return classes_.empty(); }
@@ -100,6 +102,7 @@ class Counter {
   uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
   // It may drop, and a packet that enters it unlogged can only come out once, by the name that it had above.
   bool is_one_to_one() const { return rules_.may_drop && !rules_.may_answer && !rules_.recuts; }
+  bool has_only_started() const { return hiding_until_ < entry_gap_end(); }  // It has had no other gap.
   uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
   Lane& lane_of(Source source);
   Half half_of(const Names& names, uint8_t ttl, Seen seen) const;

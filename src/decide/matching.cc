@@ -8,6 +8,7 @@ namespace {
 
 constexpr int64_t kWorkPerHalf = 32;
 constexpr int64_t kMostWork = 200'000;
+constexpr size_t kMostExcused = 4096;
 constexpr int64_t kGlance = 64;  // What a look for a free mate may always spend.
 
 // No half comes later than this after one that it fits, unless it is of a stream that did not drain.
@@ -218,18 +219,22 @@ Matching::Number Matching::find_wanting(const Half& missing) const {
   return find(missing, kWantsClue, work, [](Number) { return true; });
 }
 
+void Matching::forget(Number number) {
+  const Node& node = nodes_.at(number);
+  const auto note = [&](Nanos& forgotten_to) { forgotten_to = std::max(forgotten_to, node.half.to); };
+  note(forgotten_to_[node.half.extra]);
+  if (node.is_free()) note(forgotten_free_to_[node.half.extra]);
+  list(number, node, false);
+  nodes_.erase(number);
+  excused_.erase(number);
+}
+
 void Matching::forget(Nanos now, size_t most, Number keep) {
   budgets_.forget(now - kKept);
-  while (!nodes_.empty() && nodes_.begin()->first < keep) {
-    const auto& [number, node] = *nodes_.begin();
-    if (nodes_.size() <= most && node.half.to + kKept > now) break;
-    const auto note = [](Nanos& forgotten_to, Nanos to) { forgotten_to = std::max(forgotten_to, to); };
-    note(forgotten_to_[node.half.extra], node.half.to);
-    if (node.is_free()) note(forgotten_free_to_[node.half.extra], node.half.to);
-
-    list(number, node, false);
-    nodes_.erase(nodes_.begin());
-  }
+  while (excused_.size() > std::min(kMostExcused, most / 2)) forget(*excused_.begin());
+  while (!nodes_.empty() && nodes_.begin()->first < keep &&
+         (nodes_.size() > most || nodes_.begin()->second.half.to + kKept <= now))
+    forget(nodes_.begin()->first);
 }
 
 size_t Matching::bytes() const {
@@ -246,7 +251,7 @@ void Matching::rename(const std::function<void(Names&)>& rename) {
   }
 }
 
-// The halves are numbered without a hole, up to `last_`. Their entries are the teller's to transfer.
+// The halves' entries are the teller's to transfer.
 void Matching::transfer(Archive& archive) {
   size_t count = nodes_.size();
   int64_t spent = kMostWork - work_;
@@ -259,13 +264,20 @@ void Matching::transfer(Archive& archive) {
   for (Nanos& to : forgotten_free_to_) archive.time(to);
   budgets_.transfer(archive);
   const int last_hop = static_cast<int>(shapes_.size()) - 1;
-  for (Number number = last_ - count + 1; number <= last_ && archive.ok(); ++number) {
+  for (Number number = kNone; count > 0 && archive.ok(); --count) {
+    const Number before = number;
+    if (!archive.reading()) number = nodes_.upper_bound(before)->first;
+    archive.near(number, before);
+    archive.require(number > before && number <= last_);
+    bool is_excused = excused_.contains(number);
     Node& node = nodes_[number];
     Half& half = node.half;
     bool is_gap = half.budget > 0;
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
-                  half.may_be_late, half.paired, half.is_foreign, half.is_arrival, node.is_unproven);
+                  half.may_be_late, half.paired, half.is_foreign, half.is_arrival, node.is_unproven,
+                  is_excused);
+    if (is_excused) excuse(number);
     archive.number(half.hop, last_hop);
     archive.time(half.from);
     archive.time(half.to);

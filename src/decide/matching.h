@@ -53,6 +53,9 @@ class Matching {
   // One on that list which fits `missing`.
   Number find_wanting(const Half& missing) const;
 
+  // A gap has excused it. Only the last few thousand of those are kept.
+  void excuse(Number number) { excused_.insert(number); }
+  bool was_excused(Number number) const { return excused_.contains(number); }
   // Forgets the oldest halves, short of `keep`, while they can fit no new one or there are more than `most`.
   void forget(Nanos now, size_t most, Number keep);
 
@@ -105,11 +108,13 @@ class Matching {
   void list(Number number, const Node& node, bool listed);
   void set_mates(Number number, Number mate, int change);
   void pair(Number a, Number b, int change);
+  void forget(Number number);
   News search(Number start);
 
   std::vector<Shape> shapes_;
   std::map<Number, Node> nodes_;
   std::set<Listing> index_;
+  std::set<Number> excused_;
   Budgets budgets_;
   Number last_ = kNone;
   std::array<size_t, 2> free_{};                                // By `extra`.

@@ -111,7 +111,7 @@ void Core::State::advance(Output& out) {
 
 void Core::State::step(Output& out) {
   now += kTick;
-  Tick tick{now, fates, teller_, out, strangers_, static_cast<int64_t>(caps_.inside)};
+  Tick tick{now, fates, teller_, out, strangers_, static_cast<int64_t>(caps_.inside), caps_.inside};
   // What passed one blind instance of several was seen on its way there, so the link below need not excuse
   // more.
   tick.may_have_passed = [this](Source source, const Sighting& packet) {
@@ -143,7 +143,9 @@ void Core::State::step(Output& out) {
 
   fates.trim();
   for (auto& [source, log] : logs) log.trim();
-  shed(caps_.recalled, caps_.halves);
+  // What any other hop recalls may still be inside it.
+  for (auto& [where, counter] : counters_) counter.shed(counter.may_drop() ? caps_.recalled : caps_.inside);
+  teller_.forget(now, caps_.halves);
 }
 
 void Core::State::admit(const Gap& gap, Tick& tick) {

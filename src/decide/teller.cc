@@ -183,9 +183,11 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     (counts ? sitting.out.findings : sitting.out.sequels).push_back(*std::move(finding));
   }
   sitting.spare += proven;
-  for (const Half* each : {&half, both_untold ? other : nullptr}) {
-    if (is_excused && each != nullptr && each->extra)
-      sitting.out.excused.push_back({each->hop, each->seen, each->cause});
+  for (const Number number : {first, second}) {
+    if (!is_excused || !untold_.contains(number)) continue;
+    const Half& each = matching_[number];
+    if (each.extra) sitting.out.excused.push_back({each.hop, each.seen, each.cause});
+    matching_.excuse(number);
   }
   half.paired = other != nullptr ? !is_excused : half.clue != Half::kNoClue;
   if (other != nullptr) other->paired = !is_excused;
@@ -297,7 +299,8 @@ void Teller::transfer(Archive& archive, Fates& fates, Nanos now) {
   Number before = 0;
   archive.list(untold, [&](auto& each) {
     archive.near(each.first, before);
-    archive.require(each.first > before && matching_.contains(each.first));
+    archive.require(each.first > before && matching_.contains(each.first) &&
+                    !matching_.was_excused(each.first));
     if (!archive.ok()) return;
     before = each.first;
     Half& half = matching_[each.first];

@@ -170,6 +170,18 @@ TEST_F(Firewall, TellsASteepFallOfTheTtlOnlyIfThePacketDies) {
   EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::packet, Packet{{0}, 1})));
 }
 
+TEST_F(Firewall, OneThatStoodStillAsTheChainBeganMayLetOutOlderPacketsAsItWakes) {
+  for (uint8_t point = 0; point < kPoints; ++point) core.add({.source = {point}, .is_start = true});
+  send(1, kSecond, 2);
+  for (const uint64_t second : {10, 14}) {
+    const Nanos at = second * kSecond;
+    for (const uint8_t point : {2, 3}) add({point}, {{second, second}, at, at});
+  }
+  reach(kForever);
+  EXPECT_EQ(out.excused.size(), 1);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::to, 14 * kSecond)));
+}
+
 TEST_F(Firewall, SavesLittleWhenIdle) {
   for (int i = 1; i <= 100; ++i) send(i, i * kTick, i == 30 ? 2 : kPoints);
   reach(100 * kSecond);

@@ -18,20 +18,30 @@ using std::ranges::none_of;
 
 class Case {
  public:
-  Case(uint64_t seed, bool branched, Tally& tally)
-      : tally_(tally), r_(mix(seed, branched)), story_(random_story(branched, r_)), truth_(play(story_, r_)) {
+  Case(uint64_t seed, bool branched, Tally& tally, bool is_odd = false)
+      : tally_(tally), r_(mix(seed, branched + 2 * is_odd)), story_(random_story(branched, r_)) {
+    if (is_odd) add_oddities(story_, r_);
+    truth_ = play(story_, r_);
     know_ = {r_.odds(0.4) ? 100 * ms : r_.spread(1000, 100 * ms), r_.in(80 * ms, 250 * ms),
-             Knowledge::Fetch(r_.pick(0, 3)), r_.spread(1000, 250 * ms)};
+             Knowledge::Fetch(r_.pick(0, 3)), r_.spread(1000, 250 * ms), is_odd};
     slack_ = 2 * (know_.run + know_.error + kTick);
     logs_ = logs_of(truth_, know_, r_);
     is_capped_ = r_.odds(0.1);
     if (is_capped_) plan_.caps.halves = r_.pick(0, 4);
     if (is_capped_ && r_.odds(0.5)) plan_.caps.inside = r_.spread(1, 100);
     if (r_.odds(0.12)) plan_.cold_at = r_.spread(2 * sec, 16 * sec);
+    is_short_of_room_ = is_odd && r_.odds(0.2);
+    if (is_short_of_room_ && r_.odds(0.5)) {
+      plan_.caps.recalled = r_.pick(0, 10);
+    } else if (is_short_of_room_) {
+      plan_.most_saved = r_.spread(20, 500);
+      plan_.handoff_odds = 0.02;
+    }
+    is_capped_ |= is_short_of_room_;
     got_ = decide(logs_, plan_, r_);
     shown_ = got_.shown();
-    is_troubled_ =
-        plan_.cold_at != kForever || !story_.troubles.empty() || plan_.caps.inside != Caps().inside;
+    is_troubled_ = is_short_of_room_ || story_.watched_from > 0 || plan_.cold_at != kForever ||
+                   !story_.troubles.empty() || plan_.caps.inside != Caps().inside;
     for (const Frame& frame : truth_.at[0]) ++copies_[frame.family];
   }
 
@@ -52,7 +62,7 @@ class Case {
     check_accusations();
     for (const Deed& deed : truth_.deeds) check_told(deed);
     check_counts();
-    if (plan_.cold_at == kForever && r_.odds(0.4)) check_replay();
+    if (plan_.cold_at == kForever && plan_.handoff_odds == 0 && r_.odds(0.4)) check_replay();
   }
 
   void print() const {
@@ -63,6 +73,8 @@ class Case {
     }
     fmt::print("error {} run {} fetch {} cold {} halves {} inside {}\n", know_.error / ms, know_.run / ms,
                int{know_.fetch}, plan_.cold_at / ms, plan_.caps.halves, plan_.caps.inside);
+    fmt::print("start {} recalled {} saved {}\n", story_.watched_from / ms, plan_.caps.recalled,
+               plan_.most_saved);
     for (const Gap& gap : logs_.gaps) {
       fmt::print("gap kind {} at {}.{} {}-{} count {}\n", int{gap.kind}, gap.source.point,
                  gap.source.instance, gap.from / ms, gap.to / ms, gap.count);
@@ -149,6 +161,10 @@ class Case {
         })) {
       return tally_.count("vouched, as a twin that passed another instance unlogged took its place");
     }
+    if (any_of(truth_.at[0], [&](const Frame& twin) {
+          return twin.family == frame.family && twin.at <= story_.watched_from;
+        }))
+      return tally_.count("vouched, as a twin from before the chain began took its place");
     fail("FALSE VOUCH with no spare copy", frame);
   }
 
@@ -179,6 +195,8 @@ class Case {
     const Nanos at = deed.frame.at;
     const Nanos sent_at = deed.frame.sent < 0 ? at : truth_.at[0][deed.frame.sent].at;
     if (plan_.cold_at != kForever && at > plan_.cold_at - 30 * sec && sent_at < plan_.cold_at + 45 * sec)
+      return true;
+    if (story_.watched_from > 0 && sent_at < story_.watched_from + (rules(deed.hop).may_drop ? 36 : 4) * sec)
       return true;
     return is_capped_ || any_of(story_.troubles, [&](const Trouble& trouble) {
              const bool forgets = trouble.what == Trouble::kNewKey || rules(deed.hop).may_drop;
@@ -288,16 +306,17 @@ class Case {
   Answers got_;
   std::vector<Finding> shown_;
   bool is_capped_ = false;
+  bool is_short_of_room_ = false;
   bool is_troubled_ = false;
   std::map<uint64_t, int> copies_;  // By family, of what was sent.
 };
 
-void play_histories(bool branched) {
+void play_histories(bool branched, bool is_odd = false) {
   Tally tally;
   const auto all = seeds(10'000);
   for (const uint64_t seed : all) {
     tally.start(seed);
-    Case each(seed, branched, tally);
+    Case each(seed, branched || (is_odd && seed % 2 == 0), tally, is_odd);
     if (std::ranges::size(all) == 1) each.print();
     each.check();
   }
@@ -313,8 +332,14 @@ TEST(Histories, N1200_AHeldCopyThatHidesInItsStreamIsCountedOnce) {
   Case(30'022'369, false, tally).check();
 }
 
+TEST(Histories, N1403_CapsAccuseNobody) {
+  Tally tally;
+  for (const uint64_t seed : {41'011'954, 41'070'992}) Case(seed, true, tally, true).check();
+}
+
 TEST(Histories, OfPlainChains) { play_histories(false); }
 TEST(Histories, WithInstancesSelectorsMirrorsAndRoutedLinks) { play_histories(true); }
+TEST(Histories, WithShortFramesPiecesALateStartAndLittleRoom) { play_histories(false, true); }
 
 }  // namespace
 }  // namespace cw::decide::test

@@ -183,4 +183,10 @@ Story random_story(bool branched, Random& r) {
   return story;
 }
 
+void add_oddities(Story& story, Random& random) {
+  for (Frame& frame : story.sent) frame.unpadded = frame.family % 3 == 0 ? 42 : 0;
+  for (Rules& rules : story.rules) rules.recuts = rules.rewrites && random.odds(0.5);
+  if (random.odds(0.4)) story.watched_from = kStart + random.spread(ms, 5 * sec);
+}
+
 }  // namespace cw::decide::test

@@ -9,4 +9,7 @@ namespace cw::decide::test {
 // `random`.
 Story random_story(bool branched, Random& random);
 
+// Adds short frames, functions that cut packets up, and traffic from before the chain began.
+void add_oddities(Story& story, Random& random);
+
 }  // namespace cw::decide::test

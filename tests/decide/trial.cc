@@ -36,6 +36,9 @@ void write_log(const std::vector<Frame>& frames, bool is_exit, Nanos rekeyed, co
                         frame.role,
                         frame.again,
                         frame.was == 0 ? 0 : mix(frame.was, key)};
+      sighting.unpadded = frame.unpadded;
+      if (know.knows_arrivals)
+        sighting.sent_by = std::exchange(sighting.hi, frames[is_fetched ? i : end - 1].at + off + half);
       if (!log.sightings.empty()) {
         sighting.lo = std::max(sighting.lo, log.sightings.back().lo);
         sighting.hi = std::max(sighting.hi, log.sightings.back().hi);
@@ -100,6 +103,7 @@ class Owners {
         Sighting& sighting = batch_.emplace_back(log.sightings[feed.next]);
         sighting.lo += shift_;
         sighting.hi += shift_;
+        if (sighting.sent_by != kLongAgo) sighting.sent_by += shift_;
         sighting.label = sighting.connection;
         if (!is_rekeyed_) continue;
         for (uint64_t* name : {&sighting.digest, &sighting.family, &sighting.was}) *name = new_name(*name);
@@ -203,7 +207,9 @@ class Owners {
   void hand_over() {
     const Nanos at = now();
     const Nanos shift = random_.in(-1000 * sec, 1000 * sec);
-    Result<Core> next = Core::load(logs_.chain, at + shift, core_.save(plan_.most_saved), plan_.caps);
+    const std::string saved = core_.save(plan_.most_saved);
+    if (saved.empty()) return;
+    Result<Core> next = Core::load(logs_.chain, at + shift, saved, plan_.caps);
     check(static_cast<bool>(next), "what is saved can be loaded");
     if (!next) return;
     core_ = std::move(*next);
@@ -220,7 +226,8 @@ class Owners {
     for (auto& [source, feed] : feeds_) {
       feed.first = feed.next;
       if (source.point == 0) feed.decided = feed.next;
-      if (feed.next > 0) gap.to = std::max(gap.to, logs_.at.at(source).sightings[feed.next - 1].hi);
+      for (const Sighting& each : std::span(logs_.at.at(source).sightings).first(feed.next))
+        gap.to = std::max({gap.to, each.hi, each.sent_by});
     }
     core_ = Core(logs_.chain, gap.from, plan_.caps);
     shift_ = 0;

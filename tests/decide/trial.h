@@ -10,10 +10,11 @@ namespace cw::decide::test {
 struct Knowledge {
   enum Fetch { kNever, kRepeats, kSome, kAlways };
 
-  Nanos error = 2 * ms;    // Between any two taps.
-  Nanos run = 240 * ms;    // A run that is not fetched gives its own bounds to all of its packets.
-  Fetch fetch = kRepeats;  // The exit's always are.
-  Nanos skew = 2 * ms;     // Between the ends of different taps' runs.
+  Nanos error = 2 * ms;         // Between any two taps.
+  Nanos run = 240 * ms;         // A run that is not fetched gives its own bounds to all of its packets.
+  Fetch fetch = kRepeats;       // The exit's always are.
+  Nanos skew = 2 * ms;          // Between the ends of different taps' runs.
+  bool knows_arrivals = false;  // A stalled tap still knows when each packet came.
 };
 
 struct Logs {

@@ -89,6 +89,11 @@ class Stage {
           suffer(source, trouble, lost);
       }
     }
+    for (const auto& [source, first] : out_.first_sent_to) {
+      if (source.point != point || story_.watched_from == 0) continue;
+      suffer(source, {Trouble::kBlind, source, sec, story_.watched_from}, lost);
+      out_.gaps.back().is_start = true;
+    }
     return lost;
   }
 
@@ -135,12 +140,14 @@ class Stage {
     const bool is_function = out_.chain[hop].kind == Hop::kFunction;
     frame.envelope = is_function ? some : (frame.envelope & rules.envelope) | (some & ~rules.envelope);
     frame.ttl -= some % (is_function ? 2 : rules.ttl_fall + 1);
+    if (some % 4 == 0) frame.unpadded = 0;
     return frame;
   }
 
   void tweak(int hop, Frame& frame, const Frame& entry) {
     const Hop& shape = out_.chain[hop];
     const int how = shape.kind == Hop::kFunction ? 0 : random_.pick(entry.health == Health::kSpoilt, 3);
+    if (how > 0 && entry.unpadded != 0) return void(frame.unpadded = entry.unpadded - 1);
     if (how == 0) frame.health = Health::kSpoilt;
     if (how == 1) frame.envelope ^= (random_.bits() & shape.rules.envelope) | uint64_t{1} << 63;
     if (how == 2) frame.ttl = entry.ttl + 1;
@@ -161,6 +168,8 @@ class Stage {
       const uint8_t to = bound_for(hop, entry);
       Act act = story_.act(hop, to, entry);
       if (act.what == Act::kTweak && hop % 2 == 1 && entry.health == Health::kSpoilt) act.what = Act::kPass;
+      if (act.what == Act::kReturn && entry.at <= story_.watched_from)
+        act.what = Act::kBlock;  // A stated limit.
       Frame exit = passed(hop, entry);
       // A tap's own stall is no part of a hold.
       exit.at = act.what == Act::kHold ? std::max(entry.at, entry.stalled_until) + act.delay
@@ -174,6 +183,9 @@ class Stage {
       switch (act.what) {
         case Act::kPass:
           arrive(hop + 1, to, exit);
+          // No witness can tie the pieces of what it did not see.
+          while (out_.chain[hop].rules.recuts && !entry.logged && random_.odds(0.6))
+            arrive(hop + 1, to, {exit.at, random_.bits(), random_.bits(), exit.connection, exit.flow});
           break;
         case Act::kBlock:
           break;

@@ -26,6 +26,7 @@ struct Frame {
   uint64_t envelope = 0;
   uint8_t ttl = 64;
   Health health = Health::kHealthy;
+  uint8_t unpadded = 0;
 
   int sent = -1;  // Which of the taggers' packets this really is, while it is still its block's.
   Source source;
@@ -83,6 +84,7 @@ struct Story {
   std::set<int> selective;   // The functions, by hop, that only some flows cross.
   int mirrored = -1;         // The point whose packets a last hop gets copies of.
   bool merges = false;       // A function that rewrites makes a connection's lookalikes identical.
+  Nanos watched_from = 0;    // Traffic flows before the chain begins.
 
   std::vector<Frame> sent;
   std::vector<Trouble> troubles;

@@ -91,6 +91,22 @@ TEST_F(Shedding, ALapseExcusesNoMoreThanItLost) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 3000)));
 }
 
+TEST_F(Shedding, N1131_LaterInjectionsAreToldByTheNextVerifiers) {
+  tamper = [](uint32_t nth, const Datagram&) { return is_chosen(nth); };
+  flood(chain, numbered);
+  for (const size_t hop : {size_t{0}, PlayedChain::kFirewall, kLink, kLink + 1}) {
+    chain.verifier->restart();
+    chain.world.run_for(2 * kSecond);
+    chain.deliver(hop, PlayedChain::packet(90'000'000 + hop, 7));
+  }
+  std::set<std::string> told;
+  // Each may be one of the nine, whose names are lost among those that were shed, and is then a sequel.
+  for (const auto& [what, packets] : chain.findings())
+    told.insert(what.substr(what.starts_with("sequel ") ? 7 : 0));
+  EXPECT_THAT(told, ElementsAre("drop firewall>ids", "inject firewall", "inject firewall>ids", "inject ids",
+                                "inject tagger>firewall"));
+}
+
 TEST_F(Shedding, AReplayFindsTheSame) {
   tamper = [](uint32_t nth, const Datagram&) { return nth >= 50'000 && nth < 53'000; };
   for (const Nanos time : {1100 * kMillisecond, 2500 * kMillisecond})
