@@ -1,6 +1,6 @@
 # K46: A packet that a link holds across a skip of the logs is told as an injection first and a drop second
 
-Status: open
+Status: limit
 
 **Found by.** The project's own documents.
 
@@ -13,6 +13,6 @@ Status: open
 
 The two differ in one sighting, which is in the lost log. All that is left of either is one exit with no entry, so whichever kind comes first is wrong for one of them.
 The product gives the cautious answer: one finding at the right link that lists both kinds, and no block of the lost time is vouched for. `inject` comes first since every forgery of the next 30 s has the same logs too.
-[The manual](../../docs/deciding.md#what-counting-cannot-see) says so.
+[The manual](../../docs/deciding.md#what-counting-cannot-see) says so. A reviewer (a model) who wrote none of this checked the two histories.
 
-**Test.** `HeldAcrossASkip.IsNoSureInjection` and `ReplayedAcrossASkip.IsLikeliestAnInjectionAndMayBeADrop` play the two. `HeldAcrossASkip.Open_K46_IsLikeliestADrop` asks for the other order, which the second forbids.
+**Test.** `HeldAcrossASkip.IsNoSureInjection` and `ReplayedAcrossASkip.IsLikeliestAnInjectionAndMayBeADrop` play the two.

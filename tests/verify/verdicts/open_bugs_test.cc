@@ -149,11 +149,6 @@ TEST_F(HeldAcrossASkip, IsNoSureInjection) {
   EXPECT_TRUE(allows(only_finding(), Kind::kDrop, "firewall>ids"));
 }
 
-TEST_F(HeldAcrossASkip, Open_K46_IsLikeliestADrop) {
-  const Finding finding = only_finding();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding.kind, Kind::kDrop), "");
-}
-
 // What the verifier reads is the same as for the held packet, so one order of readings must serve both.
 class ReplayedAcrossASkip : public HeldAcrossASkip {
  protected:
