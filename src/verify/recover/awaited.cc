@@ -60,7 +60,8 @@ bool Awaited::offer(Stream& below, uint64_t place) {
   close(*ticket, below[place]);
   below[place].flags |= Trace::kTaken;
   after_taken_ = std::max(after_taken_, place + 1);
-  if (*ticket > next_) overtake_before(*ticket, below.segment_of(place).hi);
+  // An extra copy may be taken for a packet that is yet to be sent. Those before that are not overdue.
+  if (*ticket > next_) overtake_before(*ticket, std::max(below.segment_of(place).hi, at(*ticket).sent));
   next_ = std::max(next_, *ticket + 1);
   return true;
 }
