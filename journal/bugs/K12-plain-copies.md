@@ -24,6 +24,6 @@ exclude: they allow only a minority of disks to be rolled back.
 rolled back at once." Both cases that are left need most of a group's disks rolled back together, so no promise covers them. The way to put such copies back is `restore --in-place`, which records the loss. I agree too that the first
 case cannot be told from a power cut. The expected-to-fail test, which rolled back every disk of the verdict groups and emptied every other witness, asked for what no rule can give, and is removed.
 
-**Test.** `Restores.AVerifierNoticesPlainCopiesOfItsGroupAlone`.
+**Test.** `Restores.AVerifierNoticesPlainCopiesOfItsGroupAlone`. The removed case is back as `Restores.K12_*`, which asks what can be had: all that the copies hold is kept, and each block whose verdict was lost is judged again or has a record.
 
 **Cost.** A verifier keeps a number for each chain that it has had.

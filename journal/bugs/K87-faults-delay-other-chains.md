@@ -15,6 +15,9 @@ touched; only a flood is so bound, by promise 9 (K85). Promise 6 then asks that 
 flood,witness_pause,tagger_pause,exit_pause,verifier_pause,move,leader_pause,verifier_kill`, on `71929b2` and three cores, gave `others_delay_ms` of up to 2,416,
 with `untold_ms` never over 1,965. So it still happens, and every reader was told in time.
 
+**Retest,** on deciding by counts. The same command, once, on ten cores of a machine with a load of 40: 22 faults, no violation, and `untold_ms` at most 1,967. `others_delay_ms` was 1,312 to 1,647 for pauses, kills and floods, so on time.
+For `move` it was 2,854, but `move_chains` in the lab marks no chain as touched, so that figure includes the chains that moved. The run with `--overlap`, in which a chain was once behind for 57 s, was not repeated.
+
 **Test.** `Planted.AStaleReadShownAsCurrentIsCaught` shows that `faults` fails a run in which a reader is not told.
 
 **Cost.** None.

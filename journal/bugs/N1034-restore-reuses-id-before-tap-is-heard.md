@@ -2,7 +2,7 @@
 
 Status: fixed
 
-A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_reuses_id_before_tap_is_heard.py` and `Incarnations.GiveNoIdOrVersionTwiceFromOneBackupWhateverTheClockSays` passes. What follows is about the design before that.
+A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_reuses_id_before_tap_is_heard.py` and `Incarnations.GiveNoIdOrVersionTwiceFromOneBackupWhateverTheClockSays` pass. What follows is about the design before that.
 
 **Found by.** A tester (a model), on the real programs.
 

@@ -16,5 +16,7 @@ An earlier try kept only the header. With that, each lost fragment would have ma
 **Test.** `Errors.AFirstFragmentMayBeAnsweredOnceWhenTheRestNeverCame` and `Errors.ALateErrorAboutAFragmentHasItsLimits`.
 `tests/bugs/kernel/lost_fragment_accuses_firewall.py` passes with and without `--six`. It waits for Linux's timers, so CI does not run it.
 
-**Cost.** A table of up to 131,072 first fragments for a function with `reject`. A function that waits over 90 s, or drops over 65,536 other first
-fragments meanwhile, may still be accused.
+**Cost.** A table of up to 131,072 first fragments for a function with `reject`.
+
+**Since.** This entry admitted two more accusations. The one after a flood of other fragments was mended as [N406](N406-late-error-after-fragment-flood.md). The other was of a function that waits over 90 s, and RFC 1122 recommends up to 120 s.
+The witness now waits 260 s, which also covers a timer that is set from the TTL. The first test has waits of 120 and 255 s. `reject` permits no later answer, as the manual says.

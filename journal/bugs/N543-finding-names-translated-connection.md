@@ -13,6 +13,8 @@ Two restarts of the witness gave some too. With neither, none of 560 had it. The
 **Fix.** A finding about a lost or altered packet names no connection if the packet was first seen below a NAT within 3 s of a time in which that NAT's witness was blind, and no tie renames it.
 A replay of such a packet is part of [F113](F113-late-replay-behind-nat.md).
 
-**Test.** `tests/bugs/verdicts/finding_names_translated_connection.py --key`. Without the flag it shows the restart.
+**Test.** `tests/bugs/verdicts/finding_names_translated_connection.py`, for the restart, and with `--key`. CI used to run only the second.
 
-**Cost.** Those findings have no name, and so match every address in a search.
+**Cost.** Those findings have no name, and so match every address in a search. That hides nothing.
+
+**Since.** Deciding by counts has replaced that code, and F113 is fixed. In one run of each, none of 560 and 549 drops had the NAT's name, and 4 and 10 findings had no name.

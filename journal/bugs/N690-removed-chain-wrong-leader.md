@@ -14,7 +14,6 @@ leader's. Each is added to the present leader's clock and to the gateway's. The 
 
 Not built: going by the gateway's clock alone only moves the fault there. The ledger's own clock never runs ahead, but it loses time at each election, so right clocks would read wrongly.
 
-**Test.** `Claims.NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier`.
+**Since.** Two wrong clocks at once could still hide a finding. Now a duration is counted on [the ledger's own clock](../periods-by-order.md), and the skews are gone.
 
-**Cost.** While those clocks disagree, such a chain's periods are wider by the difference, and it has no `clock_skew_ms`. One more field in a head, and in two answers.
-Wrong clocks on both the past leader and the past verifier, or on both the present leader and the gateway, can still hide a finding.
+**Test.** `Claims.NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier`, which now also has the ledgers' clocks wrong together with the verifier's, and with the gateway's.

@@ -9,9 +9,8 @@ block.
 
 **Cause.** `complete_until` was on the gateway's clock, and the period on the tagger's.
 
-**Fix.** It is on the tagger's clock, which verifiers now report: [the-taggers-clock.md](../the-taggers-clock.md).
+**Fix.** At first it was put on the tagger's clock, where a step could still hide open blocks. Now a period is [a range of the ledger's own order](../periods-by-order.md), and no step of the tagger's clock takes a block out of it.
 
-**Test.** `Claims.AnExportIsWholeOnlyAsFarAsTheTaggersClockHasGot`.
+**Test.** `Claims.N72_*`, `AnExportIsWholeOnlyAsFarAsTheLedgersClockHasGot` and `WrongSpell.*`.
 
-**Cost.** See that entry. A clock that is later set back can still date a new block inside an exported period, and one that has
-just been set forward can hide open blocks. The manual says so.
+**Cost.** A later export of the same dates also has the blocks that a clock which was set back has dated in them. They did not happen then, so the first export was whole.

@@ -14,7 +14,7 @@ namespace cw::packet {
 class Forgotten {
  public:
   static constexpr Nanos kMemory = 30 * kSecond;
-  static constexpr Nanos kJoinLimit = 90 * kSecond;  // Linux waits about 60 s for an IPv6 datagram's rest.
+  static constexpr Nanos kJoinLimit = 260 * kSecond;  // A reassembly timer may be set from the TTL.
   static constexpr size_t kMostTraces = 1 << 17;
   static constexpr size_t kMostDataBytes = 16 << 20;
   static constexpr size_t kMostUnjoinedMarks = 1 << 20;

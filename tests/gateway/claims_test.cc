@@ -69,6 +69,22 @@ TEST_F(Claims, AnExportIsNotWholeWhileABlockOfItsPeriodMayBeOpen) {
   EXPECT_THAT(shortfalls(period), IsEmpty());
 }
 
+TEST_F(Claims, N72_NoStepOfTheTaggersClockMakesAnExportWholeThatLacksABlockOfItsPeriod) {
+  uint64_t block = 0;
+  for (const Nanos step : {3600 * kSecond, -40 * kSecond}) {
+    world.run_for(100 * kSecond);
+    const Nanos happened = wall();
+    const std::string period =
+        fmt::format("since={}&until={}", format_time(happened - kSecond), format_time(happened + kSecond));
+    save(kWeb, {at(happened + step, clean(2, block++))});
+    EXPECT_THAT(shortfalls(period), SizeIs(1));
+    save(kWeb, {at(happened + step, tampered(2, block++))});
+    world.run_for(10 * kSecond);
+    EXPECT_THAT(shortfalls(period), IsEmpty());
+    EXPECT_EQ(exported(period).tampered, 1);
+  }
+}
+
 TEST_F(Claims, AnExportIsWholeOnlyAsFarAsTheLedgersClockHasGot) {
   gateway(0).step_wall(40 * kSecond);
   EXPECT_THAT(shortfalls("until=" + format_time(wall() - 10 * kSecond)), SizeIs(1));
@@ -448,16 +464,17 @@ TEST_F(Claims, ADurationFindsMisdatedVerdictsOnceTheChainHasNoVerifier) {
 // One clock is wrong, by each amount, while the chain has its verifier or afterwards.
 TEST_F(Claims, NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier) {
   const auto step = [&](std::string_view who, Nanos by) {
-    if (who == "verifier") verifier().step_wall(by);
-    if (who == "gateway") gateway(0).step_wall(by);
-    for (int i = 0; who == "ledgers" && i < kReplicas; ++i) replica(i).step_wall(by);
+    if (who.ends_with("verifier")) verifier().step_wall(by);
+    if (who.ends_with("gateway")) gateway(0).step_wall(by);
+    for (int i = 0; who.starts_with("ledgers") && i < kReplicas; ++i) replica(i).step_wall(by);
   };
   const auto elect = [&] {
     leader(1)->restart();
     world.run_for(10 * kSecond);
   };
   uint64_t block = 0;
-  for (const std::string_view who : {"ledgers", "verifier", "gateway"}) {
+  for (const std::string_view who :
+       {"ledgers", "verifier", "gateway", "ledgers and verifier", "ledgers and gateway"}) {
     for (const Nanos error : {3600 * kSecond, -3600 * kSecond}) {
       for (const bool early : {false, true}) {
         SCOPED_TRACE(fmt::format("{} {} {}", who, error, early));

@@ -45,7 +45,8 @@ Frame with_padding_header(const Frame& frame) {
 }
 
 TEST(Errors, AFirstFragmentMayBeAnsweredOnceWhenTheRestNeverCame) {
-  for (const auto& [ends, wait] : {std::pair(udp(kInner), 29), {udp(kInner), 32}, {kSix, 64}}) {
+  for (const auto& [ends, wait] :
+       {std::pair(udp(kInner), 29), {udp(kInner), 32}, {kSix, 64}, {udp(kInner), 120}, {udp(kInner), 255}}) {
     Function function(kReject);
     const Frame first = fragments(ends, 1480)[0];
     function.enter(first);

@@ -4,6 +4,7 @@ as that entered the chain. Where that is not known it must name none, and never 
 With --key the key is rotated instead. With --control neither happens.
 """
 
+# Fixed: N543
 # Fixed: N543 --key
 
 import os

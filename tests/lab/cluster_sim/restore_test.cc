@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/restore_stamp.h"
 #include "control/groups.h"
 #include "control/protocol.h"
@@ -126,6 +128,30 @@ class Restores : public testing::TestWithParam<int> {
       node->process->kill();
       node->cache.clear();
     }
+  }
+
+  // Every disk of the first chain's group goes back 5 s. Returns its list as it was shown.
+  List go_back_to_plain_copies(const std::function<void()>& meanwhile) {
+    std::map<Node*, std::unique_ptr<raft::View>> copies;
+    for (Node* node : ledgers_) copies[node] = node->process->disk().snapshot();
+    world_.run_for(5 * kSecond);
+    List shown = list_of(1);
+    const raft::GroupId group = state().chain(1)->group();
+    for (const auto& [node, copy] : copies) {
+      node->process->kill();
+      raft::Batch rows = raft::layout::erase_group(group);
+      EXPECT_TRUE(copy->scan("", "", [&](std::string_view key, std::string_view value) {
+        if (raft::read_ordered(key.substr(1, sizeof group)) == group) rows.put(key, std::string(value));
+        return true;
+      }));
+      EXPECT_TRUE(node->process->disk().write(rows) && node->process->disk().sync());
+    }
+    meanwhile();
+    for (Node& node : cluster_.nodes()) {
+      if (!node.process->up()) node.process->start();
+    }
+    world_.run_for(10 * kSecond);
+    return shown;
   }
 
   static int losses_in(const List& list) {
@@ -256,27 +282,37 @@ TEST_P(Restores, ReopenAListThatWasClosedDuringTheBackup) {
 TEST_P(Restores, AVerifierNoticesPlainCopiesOfItsGroupAlone) {
   world_.run_for(15 * kSecond);  // For the replicas to spread over any spare nodes.
   const List saved = list_of(1);
-  std::map<Node*, std::unique_ptr<raft::View>> copies;
-  for (Node* node : ledgers_) copies[node] = node->process->disk().snapshot();
-  world_.run_for(5 * kSecond);
-  const List shown = list_of(1);
-  const raft::GroupId group = state().chain(1)->group();
-  for (const auto& [node, copy] : copies) {
-    node->process->kill();
-    raft::Batch rows = raft::layout::erase_group(group);
-    ASSERT_TRUE(copy->scan("", "", [&](std::string_view key, std::string_view value) {
-      if (raft::read_ordered(key.substr(1, sizeof group)) == group) rows.put(key, std::string(value));
-      return true;
-    }));
-    ASSERT_TRUE(node->process->disk().write(rows) && node->process->disk().sync());
-  }
-  for (Node* node : ledgers_) node->process->start();
-  world_.run_for(10 * kSecond);
+  const List shown = go_back_to_plain_copies([] {});
   const List now = list_of(1);
   EXPECT_EQ(losses_in(now), 1);
   EXPECT_GT(now.size(), saved.size() + 2);
   for (const auto& [sequence, verdict] : now)
     EXPECT_TRUE(!shown.contains(sequence) || shown.at(sequence) == verdict);
+}
+
+// The ledgers and all who heard from them are as after a power cut, so nothing can tell of a loss.
+TEST_P(Restores, K12_AfterPlainCopiesThatNoNodeRemembersEachLostBlockIsJudgedAgainOrRecorded) {
+  world_.run_for(15 * kSecond);
+  const List saved = list_of(1);
+  const List shown = go_back_to_plain_copies([&] {
+    for (const Role::Role role : {Role::GATEWAY, Role::VERIFIER}) forget(role);
+  });
+  ASSERT_GT(shown.size(), saved.size());
+  const List now = list_of(1);
+  EXPECT_EQ(losses_in(now), 0);
+  for (const auto& [sequence, verdict] : saved) EXPECT_TRUE(now.at(sequence) == verdict) << sequence;
+  for (const auto& [sequence, lost] : shown) {
+    const auto stands_for_it = [&](const Verdict& told) {
+      if (told.log != lost.log) return false;
+      if (told.open_ended)
+        return told.flow == kPoolFlow || (told.flow == lost.flow && told.block <= lost.block);
+      const bool is_vouched_for = told.outcome == Outcome::kClean || told.intact;
+      return told.flow == lost.flow && told.block == lost.block &&
+             !(is_vouched_for && lost.outcome == Outcome::kTampered);
+    };
+    EXPECT_TRUE(lost.packets == 0 || std::ranges::any_of(now | std::views::values, stands_for_it))
+        << sequence;
+  }
 }
 
 TEST_P(Restores, AnExpelledLedgerNodeNeverSeesTheNewKeys) {
