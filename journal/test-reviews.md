@@ -440,3 +440,14 @@ These are weaker, and within the requirements.
 
 G4's script once counted 3,999 datagrams of 4,000, though the exit had logged them all. Its sink and its sender started together, and now the sender waits for the sink, in four scripts.
 A reviewer (a model) agrees that they are as strict. With 3 ms planted before the sink's `bind`, the old form lost the first three datagrams and the new one none. The failed run did not say which it lacked, so that cause is likely and not proven.
+
+## Limits of capture files
+
+A developer (a model) who wrote none of these proofs ran their scripts, with and without the trigger.
+
+| Bug | Judgement |
+|---|---|
+| N580 | Agreed. The script now builds the honest queue's file too, and the two are equal. Unknown is no answer here, since any stream of copies whose delay moves by a period has this evidence. The manual now says that the two deeds may be any distance apart. |
+| N772 | Not agreed as it stood. The files are the same, but the product vouched where it could doubt: 96 to 4 is no ordinary spread, and it already doubted 95 to 5. Nor did N683's capture need that much, since it was spread evenly by pairs of hosts. That is mended. Agreed for even spreads. |
+| N778 | Agreed. The answer is the cautious one. The manual did not state this side, and now does. |
+| K10 | Agreed for what a link does to all its traffic, which is named in the result. The rest was no limit, and is mended. |

@@ -1,6 +1,6 @@
 # N772: in capture files, four connections that a link sends to a strange receiver read clean
 
-Status: open
+Status: limit
 
 **Found by.** A tester (a model). The last release has it too.
 
@@ -8,13 +8,13 @@ Status: open
 
 **Cause.** Four hosts that are split over two receivers count as a link that spreads connections, and any choice that it makes twice is then usual.
 
-**Fix.** None. With that rule taken out, the four are unknown. But a router that spreads connections 96 to 4 writes the same files, and N683 needed the rule for a public capture.
-So this bug and N778 ask for opposite answers to the same evidence. Only a list of the link's true next hops could part them.
+**Fix.** The first proof of a limit [did not hold](../test-reviews.md#limits-of-capture-files): there was a cautious answer, and the product did not give it. A path must now have a quarter of an even share of the connections, or of
+the pairs of hosts if it has those pairs whole. On a link that is seen to split hosts it may also fall short by chance, up to four standard deviations. The four connections are unknown.
 
-**Test.** Expected to fail: `tests/bugs/captures/few_diverted_connections_clean.py`.
+**Test.** `tests/bugs/captures/few_diverted_connections_clean.py`. `uneven_paths_not_clean.py` has the router that spreads by pairs, for which [N683](N683-odd-receiver-for-a-connection.md) had made the old rule.
 
-**Cost.** None.
+**Cost.** An honest router that spreads 96 to 4 is not clean either: [N778](N778-uneven-paths-not-clean.md). One more table, of at most 32 MiB.
 
-**Proof of a limit, not yet reviewed.** A router that spreads connections over two next hops by a hash, 96 to 4, and a link that sends the same four connections to a stranger, write the same files: the receiver's link address is all that differs from
-the entry, and nothing in a capture says whose that is. So no rule can doubt one and not the other, and any threshold only moves the pair. The bytes were compared and are whole, and the packets did reach the next capture.
-`verify` now names the habit (`not judged: ... packets have another receiver on the link`), and the manual states the threshold.
+**What is left is a limit,** and there the proof holds. A router that spreads connections over two next hops by a hash, and a link that sends the same connections to a stranger, write the same files: the receiver's link address is all that differs from
+the entry, and nothing in a capture says whose that is. To doubt an even spread is to doubt every ordinary multipath router. The bytes were compared and are whole, and the packets did reach the next capture.
+`verify` names the habit (`not judged: ... packets have another receiver on the link`), and the manual states the threshold.

@@ -1,6 +1,6 @@
 # N778: in capture files, an honest router that spreads one host's connections 95 to 5 does not read clean
 
-Status: open
+Status: limit
 
 **Found by.** A tester (a model), as a lead.
 
@@ -10,8 +10,8 @@ Status: open
 
 **Fix.** None. A link that diverts one connection in 20 writes the same files, so to accept this is to widen N772.
 
-**Test.** Expected to fail: `tests/bugs/captures/uneven_paths_not_clean.py`.
+**Test.** `tests/bugs/captures/uneven_paths_not_clean.py` wants those blocks unknown with no finding, and even spreads clean.
 
 **Cost.** None.
 
-**Proof of a limit, not yet reviewed.** It is [N772](N772-few-diverted-connections.md)'s, from the other side of the threshold, where the answer is the cautious one.
+**Proof of a limit,** [reviewed](../test-reviews.md#limits-of-capture-files). It is [N772](N772-few-diverted-connections.md)'s, from the other side of the threshold, where the answer is the cautious one.

@@ -161,18 +161,10 @@ packet::CaptureGaps CaptureReader::gaps() const {
 }
 
 Result<CaptureFile> CaptureFile::open(const std::string& path) {
+  Result<InputFile> input = InputFile::open(path);
+  if (!input) return input.error();
   CaptureFile file;
-  file.name_ = file.path_ = path;
-  std::error_code ignored;
-  if (!std::filesystem::is_fifo(path, ignored)) return file;
-  const Result<DraftFile> kept = DraftFile::temporary();
-  if (!kept) return kept.error();
-  file.path_ = file.copy_.emplace(*kept).path();
-  std::ifstream pipe(path, std::ios::binary);
-  std::ofstream copy(file.path_, std::ios::binary);
-  const auto end = std::copy(std::istreambuf_iterator(pipe), {}, std::ostreambuf_iterator(copy));
-  if (!pipe.is_open() || end.failed() || !copy.flush())
-    return fail(Code::kIo, "cannot keep {} in {}: {}", path, kept->name(), std::strerror(errno));
+  file.input_ = std::move(*input);
   return file;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "captures/input_file.h"
 #include "captures/pcapng.h"
 #include "os/draft_file.h"
 
@@ -56,20 +57,18 @@ class CaptureReader : public packet::FrameReader {
   uint64_t frames_read_ = 0;
 };
 
-// A capture that can be read many times. One that comes through a pipe is kept in a temporary file.
+// A capture that can be read many times.
 class CaptureFile {
  public:
   static Result<CaptureFile> open(const std::string& path);
 
-  Result<CaptureReader> read() const { return CaptureReader::open(path_, name_); }
+  Result<CaptureReader> read() const { return CaptureReader::open(input_.path, input_.name); }
 
   // Of all its frames.
   Result<CaptureFormat> format() const;
 
  private:
-  std::string name_;
-  std::string path_;
-  std::optional<DraftFile> copy_;
+  InputFile input_;
 };
 
 // Writes nanosecond pcap, or pcapng if the format needs it.

@@ -100,6 +100,7 @@ Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
         packet.doubtful =
             frame.snapped || (!has_entry_ && frame.tail != 0 && (frame.partial || !survey.has_trailers()));
         packet.killed = !has_entry_ && survey.offloads.is_killed(frame);
+        if (!has_entry_) packet.envelope = std::make_shared<Uncovered>(Uncovered::of(frame, true));
         return std::optional(packet);
       });
 }
@@ -197,6 +198,7 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   const Survey& reference = surveys_.at(first.name);
   // No clock steps back time after time.
   if (!entry && reference.falls >= kHabit) first = sorted(first, reference);
+  first_ = first;
 
   const bool needs_habits = a_link_may_change(first, captures);
   LinkHabits habits;
@@ -206,12 +208,34 @@ Status CaptureSet::open(const std::optional<CaptureInput>& entry, std::vector<Ca
   return opened;
 }
 
+void CaptureSet::check_envelopes(Stream<ManifestRun> manifest, Recording& recording) {
+  Recording trial{.chain = recording.chain,
+                  .log = recording.log,
+                  .manifest = std::move(manifest),
+                  .captures = {recording.captures.front()}};
+  trial.chain.clear_functions();
+  // An error only ends the count: the reading that asked for it meets that error too.
+  recording.envelopes = &envelopes_.emplace([this, trial]() mutable {
+    EnvelopeCheck counter;
+    if (Result<Packets> packets = as_they_are(first_)) {
+      trial.captures.front().packets = std::move(*packets);
+      trial.envelopes = &counter;
+      std::ignore = verify_recording(trial, [](const Verdict&) {});
+    }
+    return counter.take_habits();
+  });
+}
+
 std::vector<std::string> CaptureSet::excuses() const {
   std::vector<std::string> sentences = originals_->excuses.describe(names_);
-  if (!has_entry_)
+  if (envelopes_) {
+    const std::vector<std::string> first = envelopes_->excuses().describe({"the tagger", names_.front()});
+    sentences.insert(sentences.begin(), first.begin(), first.end());
+  } else if (!has_entry_) {
     sentences.insert(sentences.begin(), fmt::format("from the tagger to {}, link headers, TTLs, marks and "
                                                     "trailers were not compared, for lack of --entry",
                                                     names_.front()));
+  }
   return sentences;
 }
 

@@ -23,6 +23,10 @@ class CaptureSet {
   Status open(const std::optional<CaptureInput>& entry, std::vector<CaptureInput> captures,
               Recording& recording);
 
+  // Has the first link compared with the manifest's lists of envelopes. Call it after open() with no entry.
+  // `manifest` is a second reading of the recording's.
+  void check_envelopes(Stream<ManifestRun> manifest, Recording& recording);
+
   // What the captures lack, in words for the user.
   const std::vector<std::string>& warnings() const { return warnings_; }
 
@@ -49,6 +53,8 @@ class CaptureSet {
   std::map<std::string, CaptureInput> inputs_;  // The same, as their surveys left them.
   std::vector<std::string> names_;              // By point, as Originals numbers them.
   std::optional<Originals> originals_;
+  CaptureInput first_;  // The entry, or else the first capture.
+  std::optional<EnvelopeCheck> envelopes_;
   std::deque<Reconciler> reconcilers_;
   bool has_entry_ = false;
   Permissions allowed_ = 0;  // To any function.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -23,7 +24,10 @@ struct LinkChange {
   uint64_t exactly = 0;             // Where `how` leaves a choice, the one that was made.
   uint64_t given = 0;               // What the field held, on which that choice may depend.
   std::array<uint32_t, 2> hosts{};  // It may depend on one of these too.
+  uint64_t pair = 0;                // Or on both the source and the destination.
 };
+
+struct Uncovered;
 
 struct CapturedPacket {
   packet::Digested digested;
@@ -38,7 +42,8 @@ struct CapturedPacket {
   // all.
   uint64_t fixed_contents = 0;
 
-  std::vector<LinkChange> changes;  // Only until the Reconciler has judged them.
+  std::vector<LinkChange> changes;            // Only until the Reconciler has judged them.
+  std::shared_ptr<const Uncovered> envelope;  // Set only where `killed` may be.
 
   Digest part_of = 0;       // If it is a part of a packet that never came whole. The doubt is about that one.
   bool only_doubt = false;  // It is not to be logged.

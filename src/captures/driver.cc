@@ -28,6 +28,7 @@ class Driver {
  private:
   template <typename T>
   std::optional<T> read(const Stream<T>& stream);
+  std::optional<tap::Run> read_run(const Recording& recording);
   PacketSource steady(const Stream<CapturedPacket>& stream);
   Stage::Context context_of(size_t point);
   Stage& slowest(size_t points) const;
@@ -51,9 +52,15 @@ class Driver {
 Driver::Driver(const Recording& recording)
     : verifier_(recording.chain,
                 {.bounds_of = [this](size_t point, uint64_t run) { return stages_[point]->bounds_of(run); },
+                 .on_sent =
+                     [this, &recording](const recover::SentRun& run) {
+                       if (status_ && recording.envelopes && !recording.envelopes->recovered(run, doubts_))
+                         status_ = fail(Code::kInvalid,
+                                        "the manifest is damaged: a round has other envelopes than packets");
+                     },
                  .mark = {.log = recording.log, .settings_version = Stage::kSettingsVersion}}) {
   tagger_ = std::make_unique<TaggerStage>(
-      context_of(0), first_link_, recording.log, [this, &recording] { return read(recording.manifest); },
+      context_of(0), first_link_, recording.log, [this, &recording] { return read_run(recording); },
       recording.entry ? steady(recording.entry) : nullptr);
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {
@@ -72,6 +79,8 @@ Driver::Driver(const Recording& recording)
 
 void Driver::add_watches(const Recording& recording) {
   if (!recording.entry) captures_.front()->watch(std::bind_front(&FirstLinkWatch::arrived, &first_link_));
+  if (recording.envelopes)
+    captures_.front()->watch(std::bind_front(&EnvelopeCheck::arrived, recording.envelopes));
   size_t in = 0;
   for (const pb::Function& function : recording.chain.functions()) {
     if (function.may_drop()) {
@@ -90,6 +99,14 @@ std::optional<T> Driver::read(const Stream<T>& stream) {
   if (record) return std::move(*record);
   status_ = record.error();
   return std::nullopt;
+}
+
+std::optional<tap::Run> Driver::read_run(const Recording& recording) {
+  std::optional<ManifestRun> next = read(recording.manifest);
+  if (!next) return std::nullopt;
+  if (recording.envelopes && ends_round(next->run.manifest))
+    recording.envelopes->listed(std::move(next->envelopes));
+  return std::move(next->run);
 }
 
 PacketSource Driver::steady(const Stream<CapturedPacket>& stream) {
@@ -127,6 +144,7 @@ void Driver::decide(const std::function<void(const Verdict&)>& emit) {
   std::vector<ChainVerifier::Question> questions;
   do {
     for (Verdict& verdict : verifier_.advance()) {
+      if (!status_) return;
       // Other gaps stand for packets that the captures could not tie.
       if (verdict.reason == Reason::kTapOverflow && !missed_some_) verdict.reason = Reason::kNotCaptured;
       doubts_.apply(verdict);

@@ -6,6 +6,7 @@
 
 #include "captures/aligner.h"
 #include "captures/captured_frame.h"
+#include "captures/envelope_check.h"
 #include "chain.pb.h"
 #include "tap/records.h"
 
@@ -25,12 +26,18 @@ struct Capture {
   bool has_tagged_count = false;  // The manifest says that as many frames were tagged.
 };
 
+struct ManifestRun {
+  tap::Run run;
+  std::string envelopes;  // See EnvelopeCodec.
+};
+
 struct Recording {
   pb::Chain chain;
   LogId log = 0;  // The tagger's.
-  Stream<tap::Run> manifest;
-  Stream<CapturedPacket> entry;   // May be empty.
-  std::vector<Capture> captures;  // Both sides of each of the chain's functions, and then the exit.
+  Stream<ManifestRun> manifest;
+  Stream<CapturedPacket> entry;        // May be empty.
+  std::vector<Capture> captures;       // Both sides of each of the chain's functions, and then the exit.
+  EnvelopeCheck* envelopes = nullptr;  // Set if there is no entry, and the manifest lists them.
 };
 
 // Reads all the inputs side by side, and passes each verdict on as soon as it is final. An error stops

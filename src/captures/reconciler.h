@@ -95,6 +95,7 @@ class Reconciler {
   bool is_gone(Original& given) const;
   void enter(const std::shared_ptr<Original>& original);
   void enter_until(Nanos time);
+  Nanos sent_time_of(const Dissected& frame);
   void enter_all_for(const Dissected& frame);
   std::span<Reconciler* const> link_to_nat() const;
   bool never_came(Original& given) const;
@@ -153,6 +154,9 @@ class Reconciler {
   bool other_forms_ = false;          // Than some earlier capture.
 
   packet::Interior interior_;  // Of the function before this point, if there is one.
+  std::optional<packet::Interior>
+      outside_;  // What has been read and has yet to enter it. See sent_time_of().
+  uint64_t next_outside_ = 0;
   Twins twins_;
   GuessedEnds guessed_ends_;
   uint64_t entered_ = 0;         // The serial of the next Original to enter it.

@@ -80,20 +80,49 @@ void Reconciler::enter_until(Nanos time) {
   enter_frames_until(time);
 }
 
+// Of the latest packet outside the function that the frame holds or answers; kLongAgo if there is none.
+// Nothing can be taken out of an Interior again, so this asks a second one. That allows cuts, which a link
+// may have made.
+Nanos Reconciler::sent_time_of(const Dissected& frame) {
+  if (!outside_) {
+    outside_.emplace(digester_,
+                     Interior::Settings{.allowed = static_cast<Permissions>(place_.allowed | kNormalize),
+                                        .is_gone = [this](const Interior::Packet& packet) {
+                                          return !original_of(packet).awaited_at(place_.point);
+                                        }});
+    next_outside_ = 0;
+  }
+  for (const std::shared_ptr<Original>& original : originals_.since(next_outside_)) {
+    const Dissected& packet = original->packet;
+    if (original->awaited_at(place_.point))
+      outside_->enter({std::make_shared<Given>(Given{original, original}), packet.inner, packet.digest,
+                       packet.identity, original->time});
+    next_outside_ = original->serial + 1;
+  }
+  const Interior::Tie tied = outside_->leave(frame.inner, frame.digest, std::max<Nanos>(reached_, 0));
+  Nanos latest = tied.rejected != nullptr ? tied.rejected->time : kLongAgo;
+  for (const auto& packets : {tied.entered, tied.unfinished}) {
+    for (const Interior::Packet* packet : packets) latest = std::max(latest, packet->time);
+  }
+  if (latest != kLongAgo) outside_.reset();  // What it has learned from that would go out of date.
+  return latest;
+}
+
 // Whatever the clock says. But a segment that is inside before its time would be taken for a piece of one
-// that it sends again, so TCP data goes in only as far as the frame's own sequence number.
+// that it sends again, so TCP data goes in only as far as the frame needs.
 void Reconciler::enter_all_for(const Dissected& frame) {
   const packet::Shape left(frame.inner);
   const bool may_be_shifted = (place_.allowed & kNormalize) != 0 && has_tcp_data(frame);
   const bool may_answer =
       (place_.allowed & kReject) != 0 && (left.quoted || (left.flags & packet::kTcpRst) != 0);
-  if (may_be_shifted || may_answer || (left.fragment && left.ends.proto == packet::kTcp))
-    return enter_until(kForever);
+  const bool lacks_number =
+      may_be_shifted || may_answer || (left.fragment && left.ends.proto == packet::kTcp);
+  if (lacks_number) enter_until(sent_time_of(frame));
   for (const std::shared_ptr<Original>& original : originals_.since(std::max(entered_, others_entered_))) {
     if (!has_tcp_data(original->packet)) enter(original);
     others_entered_ = original->serial + 1;
   }
-  if (!has_tcp_data(frame)) return;
+  if (lacks_number || !has_tcp_data(frame)) return;
   for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
     if (!has_tcp_data(original->packet)) continue;
     const packet::Shape given(original->packet.inner);

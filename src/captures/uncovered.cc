@@ -1,5 +1,9 @@
 #include "captures/uncovered.h"
 
+#include <zlib.h>
+
+#include <cmath>
+
 #include "packet/bytes.h"
 
 namespace cw::verify {
@@ -26,14 +30,21 @@ constexpr std::array<std::string_view, kTrailer + 1> kChanges = {"another TTL",
                                                                  "another trailer"};
 
 // What is counted of the choices that a link makes. A split is one more choice for a host that had one.
-enum Tally : uint8_t { kChoices, kConnections, kSplits };
+enum Tally : uint8_t { kChoices, kConnections, kPairs, kSplits };
 
 constexpr uint64_t kSeveral = 4;
 
 // Spreading connections over paths by a hash gives each path at least this part of an even share.
 constexpr uint64_t kLeastShare = 4;
 
-uint32_t hash_bytes(Bytes bytes) { return boost::hash_range(bytes.begin(), bytes.end()); }
+// With few to spread, chance may give it less: up to so many standard deviations under an even share.
+constexpr double kMostDeviations = 4;
+
+// Manifests hold these hashes, so they may never change.
+uint32_t hash_bytes(Bytes bytes) { return crc32_z(0, bytes.data(), bytes.size()); }
+uint32_t hash_more(uint32_t hash, uint32_t word) {
+  return crc32_z(hash, reinterpret_cast<const Bytef*>(&word), sizeof word);
+}
 
 // A capture before the card has no padding, and one after it has zeros.
 uint32_t hash_but_zeros(Bytes bytes) {
@@ -47,19 +58,19 @@ uint32_t traffic_class(const packet::Parsed& packet) {
 
 // Of an Ethernet header: its VLAN tags with their priorities, its MPLS labels and its PPPoE session.
 uint32_t hash_labels(Bytes header) {
-  size_t hash = 0;
+  uint32_t hash = 0;
   for (size_t at = 2 * packet::kLinkAddressSize; at + 4 <= header.size(); at += 4) {
     const uint16_t type = packet::load_be16(&header[at]);
     if (type == 0x8847 || type == 0x8848) {
       for (at += 2; at + 4 <= header.size(); at += 4) {
-        boost::hash_combine(hash, packet::load_be32(&header[at]) >> 8);
+        hash = hash_more(hash, packet::load_be32(&header[at]) >> 8);
         if ((header[at + 2] & 1) != 0) break;
       }
     } else if (type == 0x8864 && at + 6 <= header.size()) {
-      boost::hash_combine(hash, packet::load_be16(&header[at + 4]));
+      hash = hash_more(hash, packet::load_be16(&header[at + 4]));
     }
     if (type != 0x8100 && type != 0x88a8 && type != 0x9100) break;
-    boost::hash_combine(hash, packet::load_be32(&header[at]));
+    hash = hash_more(hash, packet::load_be32(&header[at]));
   }
   return hash;
 }
@@ -103,13 +114,14 @@ Uncovered Uncovered::of(const Dissected& frame, bool whole) {
     values[kTunnelTtl] = frame.outer.ttl;
     values[kTunnelClass] = traffic_class(frame.outer);
   }
-  values[kVlans] = hash_of(inner.connection.vlans, frame.outer.connection.vlans);
+  values[kVlans] = hash_more(hash_more(0, std::bit_cast<uint32_t>(inner.connection.vlans)),
+                             std::bit_cast<uint32_t>(frame.outer.connection.vlans));
   const Bytes bytes = frame.bytes;
   constexpr size_t kAddress = packet::kLinkAddressSize;
   const bool has_receiver = bytes.size() > kAddress && frame.outer.link_source == &bytes[kAddress];
-  parts.sender = frame.sender;
+  if (inner.link_source != nullptr) parts.sender = hash_bytes({inner.link_source, kAddress});
   parts.receiver = hash_bytes(bytes.first(has_receiver ? kAddress : 0));
-  values[kSender] = values[kReceiver] = hash_of(parts.sender, parts.receiver);
+  values[kSender] = values[kReceiver] = hash_more(hash_more(0, parts.sender), parts.receiver);
   parts.source = hash_of(frame.outer.connection.src);
   parts.destination = hash_of(frame.outer.connection.dest);
 
@@ -160,7 +172,8 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                             hash_of(how, choice),
                             hash_of(how, given, 0),
                             {field == kReceiver ? after.destination : after.source,
-                             field == kSender ? after.source : after.destination}};
+                             field == kSender ? after.source : after.destination},
+                            hash_of(after.source, after.destination)};
     changes.push_back(change);
     count(how);
     count(change.exactly);
@@ -187,6 +200,12 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
   note_field(kTrailer, from.trailer, to.trailer, from.trailer_size, to.trailer_size);
 }
 
+void LinkHabits::learn(LinkHabits whole) {
+  for (const auto& [key, count] : in_connections_) whole.in_connections_[key] += count;
+  *this = std::move(whole);
+  links_counted_ = true;
+}
+
 // Returns the new count, or 0 if it is not counted.
 uint64_t LinkHabits::count_on_link(Counts& counts, uint64_t key) const {
   uint64_t* count = links_counted_ ? nullptr : slot(counts, key, kMaxLinkKeys);
@@ -205,10 +224,15 @@ void LinkHabits::count_choice(const LinkChange& change) {
     if (count_on_link(of_hosts_, hash_of(chosen, end, change.hosts[end])) == 1 && all > 1)
       count_on_link(choices_, hash_of(change.given, kSplits, end));
   }
+  count_on_link(of_pairs_, hash_of(change.given, change.pair));
+  if (count_on_link(of_pairs_, hash_of(chosen, change.pair)) == 1) {
+    count_on_link(choices_, hash_of(change.given, kPairs));
+    count_on_link(choices_, hash_of(chosen, kPairs));
+  }
 }
 
-// A link chooses by host, or spreads connections over its paths. A choice that it makes only once shows
-// neither, unless it makes several. Nor does one that found no room in the tables.
+// A link chooses by host, or spreads connections or pairs of hosts evenly over its paths. A choice that it
+// makes only once shows neither, unless it makes several. Nor does one that found no room in the tables.
 bool LinkHabits::is_usual_choice(const LinkChange& change) const {
   const uint64_t chosen = hash_of(change.given, change.exactly);
   const uint64_t choices = value_of(choices_, hash_of(change.given, kChoices));
@@ -221,10 +245,16 @@ bool LinkHabits::is_usual_choice(const LinkChange& change) const {
       return true;
     spreads &= value_of(choices_, hash_of(change.given, kSplits, end)) >= kSeveral;
   }
-  const uint64_t connections = value_of(choices_, hash_of(change.given, kConnections));
-  return (spreads && !only_once) ||
-         (connections != 0 &&
-          value_of(choices_, hash_of(chosen, kConnections)) * choices * kLeastShare >= connections);
+  const bool is_seen_to_spread = spreads && !only_once;
+  const auto has_its_share = [&](Tally of) {
+    const uint64_t all = value_of(choices_, hash_of(change.given, of));
+    const uint64_t scaled = value_of(choices_, hash_of(chosen, of)) * choices;
+    const auto by_chance = static_cast<uint64_t>(kMostDeviations * std::sqrt(all * choices));
+    return all != 0 && (scaled * kLeastShare >= all || (is_seen_to_spread && scaled + by_chance >= all));
+  };
+  return has_its_share(kConnections) || (is_seen_to_spread && has_its_share(kPairs) &&
+                                         nearly_all(value_of(of_pairs_, hash_of(chosen, change.pair)),
+                                                    value_of(of_pairs_, hash_of(change.given, change.pair))));
 }
 
 bool LinkHabits::is_habit(const LinkChange& change) const {

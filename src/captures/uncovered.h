@@ -65,6 +65,9 @@ class LinkHabits {
     in_connections_.clear();
   }
 
+  // The same in the middle of a reading, with the counts of another that has been through the whole captures.
+  void learn(LinkHabits whole);
+
   // Whether it befell nearly all like packets of its connection, and many and a tenth of the link's; or else
   // every packet leaves the link with that value.
   bool is_habit(const LinkChange& change) const;
@@ -87,6 +90,7 @@ class LinkHabits {
   Counts on_links_;
   Counts choices_;
   Counts of_hosts_;
+  Counts of_pairs_;        // Of hosts.
   Counts in_connections_;  // It begins anew when it is full.
 };
 

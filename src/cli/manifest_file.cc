@@ -9,10 +9,14 @@ namespace cw::cli {
 namespace {
 
 constexpr std::string_view kMagic = "CWMANIF";
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
 constexpr uint8_t kFirstVersion = 1;
 constexpr uint8_t kLastLegacyVersion = 3;
+constexpr uint8_t kLastWithoutEnvelopes = 4;
 constexpr size_t kKeyCheckSize = 8;
+
+// Names the digests and tags of packet::Digester. Files that list no envelopes name none, and have these.
+constexpr std::string_view kDigest = "aes-1";
 
 // A record is its length, a CRC-32 of its bytes, and the bytes. An empty one ends the file.
 constexpr size_t kFieldSize = 4;
@@ -54,6 +58,7 @@ Result<ManifestWriter> ManifestWriter::create(const io::DraftFile& file, const M
   out.fixed(header.log, sizeof header.log);
   out.text(settings.SerializeAsString());
   out.fixed(static_cast<uint8_t>(header.identity), 1);
+  out.text(kDigest);
   if (header.seal) {
     out.varint(header.seal->frames);
     out.fixed(header.seal->sum, sizeof header.seal->sum);
@@ -70,11 +75,11 @@ void ManifestWriter::write_record(std::string_view record) {
   file_ << head << record;
 }
 
-void ManifestWriter::write(const tap::Run& run) {
+void ManifestWriter::write(const tap::Run& run, std::string_view envelopes) {
   std::string record;
   Writer out(record);
   codec_.write(out, run);
-  write_record(record);
+  write_record(record.append(envelopes));
 }
 
 Status ManifestWriter::finish() {
@@ -84,11 +89,11 @@ Status ManifestWriter::finish() {
   return {};
 }
 
-Result<ManifestReader> ManifestReader::open(const std::string& path, const Key& key) {
+Result<ManifestReader> ManifestReader::open(const io::InputFile& file, const Key& key) {
   ManifestReader reader;
-  reader.path_ = path;
-  reader.file_.open(path, std::ios::binary);
-  if (!reader.file_) return fail(Code::kIo, "cannot open {}: {}", path, std::strerror(errno));
+  reader.path_ = file.name;
+  reader.file_.open(file.path, std::ios::binary);
+  if (!reader.file_) return fail(Code::kIo, "cannot open {}: {}", file.name, std::strerror(errno));
   if (const Status read = reader.read_header(key); !read) return read.error();
   return reader;
 }
@@ -113,8 +118,11 @@ Status ManifestReader::read_header(const Key& key) {
   header_.log = in.fixed(sizeof header_.log);
   if (!header_.chain.ParseFromString(std::string(in.text())) || !in.ok()) return damaged();
   header_.identity = in.done() ? verify::Identity::kOutermost : static_cast<verify::Identity>(in.fixed(1));
+  const std::string_view digest = lists_envelopes() ? in.text() : kDigest;
   if (!in.done()) header_.seal = {.frames = in.varint(), .sum = in.fixed(sizeof header_.seal->sum)};
   if (!in.ok() || header_.identity > verify::Identity::kWrapped) return damaged();
+  if (digest != kDigest)
+    return fail(Code::kInvalid, "{} was made with a digest that this program does not have", path_);
   if (check != key_check(key)) return fail(Code::kDenied, "{} was made with another key", path_);
 
   // The file is not authenticated, so it must not be able to lower the bar for a clean block.
@@ -122,6 +130,8 @@ Status ManifestReader::read_header(const Key& key) {
   header_.chain.set_key(key.to_bytes());
   return {};
 }
+
+bool ManifestReader::lists_envelopes() const { return version_ > kLastWithoutEnvelopes; }
 
 Error ManifestReader::damaged() const { return fail(Code::kInvalid, "the manifest {} is damaged", path_); }
 
@@ -138,17 +148,17 @@ Result<std::string> ManifestReader::read_record() {
   return record;
 }
 
-Result<std::optional<tap::Run>> ManifestReader::next() {
-  if (ended_) return std::optional<tap::Run>();
+Result<std::optional<verify::ManifestRun>> ManifestReader::next() {
+  if (ended_) return std::optional<verify::ManifestRun>();
   const Result<std::string> record = read_record();
   if (!record) return record.error();
   ended_ = record->empty();
-  if (ended_) return std::optional<tap::Run>();
+  if (ended_) return std::optional<verify::ManifestRun>();
   Reader in(*record);
   tap::Run run = codec_.read(in);
-  if (!in.ok() || !in.done()) return damaged();
+  if (!in.ok() || !(in.done() || (lists_envelopes() && verify::ends_round(run.manifest)))) return damaged();
   note_version(run.manifest, version_);
-  return std::optional(std::move(run));
+  return std::optional(verify::ManifestRun{std::move(run), std::string(in.take(in.left()))});
 }
 
 }  // namespace cw::cli

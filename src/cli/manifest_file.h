@@ -5,7 +5,9 @@
 #include <string>
 
 #include "base/key.h"
+#include "captures/driver.h"
 #include "captures/entry_seal.h"
+#include "captures/input_file.h"
 #include "chain.pb.h"
 #include "os/draft_file.h"
 #include "tap/run_codec.h"
@@ -27,7 +29,7 @@ class ManifestWriter {
   static Result<ManifestWriter> create(const io::DraftFile& file, const ManifestHeader& header,
                                        const Key& key);
 
-  void write(const tap::Run& run);
+  void write(const tap::Run& run, std::string_view envelopes = {});
 
   // Marks the file complete, and reports any write that failed. Call it last.
   Status finish();
@@ -44,13 +46,15 @@ class ManifestWriter {
 class ManifestReader {
  public:
   // kDenied if the file was made with another key.
-  static Result<ManifestReader> open(const std::string& path, const Key& key);
+  static Result<ManifestReader> open(const io::InputFile& file, const Key& key);
 
   // Its chain has the key filled in.
   const ManifestHeader& header() const { return header_; }
 
+  bool lists_envelopes() const;
+
   // The runs from 0 on, then nothing. A file that is damaged or cut short is an error.
-  Result<std::optional<tap::Run>> next();
+  Result<std::optional<verify::ManifestRun>> next();
 
  private:
   ManifestReader() = default;

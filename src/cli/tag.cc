@@ -27,6 +27,7 @@ struct Frame {
   std::vector<uint8_t> bytes;
   uint32_t wire_size = 0;
   int link_type = 0;
+  std::shared_ptr<const verify::Uncovered> envelope;
 };
 
 // The files that a run of `tag` writes.
@@ -40,14 +41,16 @@ class Outputs : public tap::RunSink {
     return status;
   }
 
-  void write(const Frame& frame, Nanos time) {
+  void write(const Frame& frame, Tag tag, Nanos time) {
+    unlisted_.push_back({tag, frame.envelope});
     capture_->write(
         {.time = time, .bytes = frame.bytes, .wire_size = frame.wire_size, .link_type = frame.link_type});
   }
 
   void append(ChainId /*chain*/, tap::Run run, const tap::PackedPackets& packets) override {
     run.sum = 0;  // It serves only the freshness of a live chain.
-    manifest_->write(run);
+    logged_ += run.count;
+    manifest_->write(run, verify::ends_round(run.manifest) ? list_envelopes() : "");
     if (index_) index_->write(run.manifest, packets.details());
   }
 
@@ -62,6 +65,14 @@ class Outputs : public tap::RunSink {
   }
 
  private:
+  std::string list_envelopes() {
+    const std::span round = std::span(unlisted_).first(std::exchange(logged_, 0));
+    sort_as_listed(round);
+    std::string list = envelopes_.write(round);
+    unlisted_.erase(unlisted_.begin(), unlisted_.begin() + std::ssize(round));
+    return list;
+  }
+
   template <typename Writer>
   Status begin(std::optional<Writer>& writer, const std::string& name, const auto&... settings) {
     const Result<io::DraftFile> draft = io::DraftFile::create(name);
@@ -76,6 +87,9 @@ class Outputs : public tap::RunSink {
   std::optional<io::CaptureWriter> capture_;
   std::optional<ManifestWriter> manifest_;
   std::optional<IndexWriter> index_;
+  verify::EnvelopeCodec envelopes_;
+  std::vector<verify::Enveloped> unlisted_;
+  size_t logged_ = 0;  // How many of those are in runs.
 };
 
 Result<uint32_t> parse_microseconds(std::string_view option, const std::string& text, Nanos least,
@@ -140,8 +154,8 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
   tap::Tagger tagger(outputs, {.tick = 0, .noise_us = tap::noise_with_functions(jitter_us)});
   tap::TaggedChain& chain = tagger.open(header.chain, header.log);
   Nanos offset = 0;  // What the clock has left out of huge gaps. Backward steps stay out.
-  tap::TaggerReplay<Frame> replay(tagger, [&](Frame& frame, const packet::Digested&, Nanos time) {
-    outputs.write(frame, time + offset);
+  tap::TaggerReplay<Frame> replay(tagger, [&](Frame& frame, const packet::Digested& packet, Nanos time) {
+    outputs.write(frame, packet.tag, time + offset);
   });
 
   const packet::Digester digester(key);
@@ -157,8 +171,10 @@ Status tag_frames(io::CaptureReader& input, const ManifestHeader& header, const 
     replay.run_until(now);
     offset = std::max(offset, frame.time - now);
     tagger.set_wall_offset(offset - offset % kMicrosecond);
+    const auto envelope = std::make_shared<verify::Uncovered>(verify::Uncovered::of({frame, digester}, true));
     replay.arrive(chain, identify(frame),
-                  {{frame.bytes.begin(), frame.bytes.end()}, wire_size_of(frame), frame.link_type}, now);
+                  {{frame.bytes.begin(), frame.bytes.end()}, wire_size_of(frame), frame.link_type, envelope},
+                  now);
   }
   tagger.close(chain, std::max(now, replay.drain()));
   return outputs.finish();

@@ -139,7 +139,9 @@ Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHa
                                    const Warn& warn) {
   const Result<Key> key = io::read_key_file(options.key);
   if (!key) return key.error();
-  Result<ManifestReader> manifest = ManifestReader::open(options.manifest, *key);
+  const Result<io::InputFile> file = io::InputFile::open(options.manifest);
+  if (!file) return file.error();
+  Result<ManifestReader> manifest = ManifestReader::open(*file, *key);
   if (!manifest) return manifest.error();
 
   verify::CaptureSet set(*key, manifest->header().identity, manifest->header().seal);
@@ -148,6 +150,10 @@ Result<VerifySummary> verify_files(const VerifyOptions& options, const VerdictHa
                               .manifest = [&] { return manifest->next(); }};
   if (const Status opened = open_captures(options, set, recording); !opened) return opened.error();
   for (const std::string& warning : set.warnings()) warn(warning);
+  Result<ManifestReader> again = ManifestReader::open(*file, *key);
+  if (!again) return again.error();
+  if (options.entry.empty() && manifest->lists_envelopes())
+    set.check_envelopes([&] { return again->next(); }, recording);
 
   VerifySummary summary;
   const Status verified = verify::verify_recording(recording, [&](const Verdict& verdict) {

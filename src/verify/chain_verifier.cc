@@ -40,6 +40,7 @@ recover::Recovery::Options recovery_options(const pb::Chain& chain, const ChainV
 struct ChainVerifier::Parts {
   Parts(const pb::Chain& chain, const Options& options)
       : settings_version(chain.version()),
+        on_sent(options.on_sent),
         layout(chain),
         shape(recover::shape_of(chain)),
         saved(for_settings(options.checkpoint, settings_version, layout.points())),
@@ -73,8 +74,10 @@ struct ChainVerifier::Parts {
   // Takes some more of the logs through the core and into the notes. Returns whether there is more.
   bool step() {
     const bool more = recovery.advance(*core);
-    for (Fifo<recover::SentRun>& sent = recovery.sent(); !sent.empty(); sent.pop())
+    for (Fifo<recover::SentRun>& sent = recovery.sent(); !sent.empty(); sent.pop()) {
+      if (on_sent) on_sent(sent.front());
       assembler.deal(std::move(sent.front()));
+    }
     if (const std::optional<Nanos> offset = assembler.take_wall_offset()) strays.set_wall_offset(*offset);
 
     decide::Output output;
@@ -105,6 +108,7 @@ struct ChainVerifier::Parts {
   }
 
   uint32_t settings_version;
+  std::function<void(const recover::SentRun&)> on_sent;
   Layout layout;
   decide::Chain shape;
   Checkpoint saved;  // Until the core has begun.

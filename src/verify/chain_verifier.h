@@ -39,6 +39,9 @@ class ChainVerifier {
 
     recover::BoundsOf bounds_of;
 
+    // Optional. It hears of each of the tagger's runs, with the packets taken for it, before their verdicts.
+    std::function<void(const recover::SentRun&)> on_sent;
+
     // What an earlier owner saved. The caller reads each log from its cursor.
     Mark mark;
     Checkpoint checkpoint;

@@ -434,14 +434,65 @@ TEST_F(Accounting, WhatALinkDoesToAllTrafficIsNamed) {
   EXPECT_THAT(verify(wrapped(lab::Wrapping::kVxlan)(sent)).excuses,
               testing::Contains(EndsWith(all + "gained, lost or changed a tunnel")));
   verify_options_.entry.clear();
-  EXPECT_THAT(verify(sent).excuses, testing::ElementsAre(EndsWith("for lack of --entry")));
+  EXPECT_THAT(verify(sent).excuses, testing::IsEmpty());
+  EXPECT_THAT(verify(each(routed)(sent)).excuses, testing::Contains(EndsWith(all + "another TTL")));
 }
 
-TEST_F(Accounting, Open_K10_WithoutAnEntryOnePacketsDscpOnTheFirstLinkIsNotVouchedFor) {
+TEST_F(Accounting, K10_WithoutAnEntryOnePacketsUncoveredChangeIsNotVouchedFor) {
   const Trace sent = tag_and_cross();
   verify_options_.entry.clear();
-  const std::string verdict = of_victim(sent, with_one(sent, uncovered_changes().front()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "unknown"), "");
+  const std::set<std::string> clean = verify(sent).blocks(Outcome::kClean);
+  ASSERT_TRUE(clean.contains(sent[kVictim].block));
+  for (size_t index = 0; const Change& change : uncovered_changes()) {
+    SCOPED_TRACE(index++);
+    for (const Trace& honest : {sent, each(routed)(sent)}) {
+      const Trace odd = with_one(honest, change);
+      EXPECT_EQ(of_victim(sent, odd), "unknown");
+      EXPECT_GT(verify(odd).clean_share(sent), 0.7);
+      EXPECT_EQ(of_victim(sent, odd, {{"ids", odd, odd}}), "unknown");
+      EXPECT_EQ(verify(odd, {{"ids", honest, odd}}).blocks(Outcome::kClean), clean);
+      EXPECT_EQ(verify(change(honest)).blocks(Outcome::kClean), clean);
+    }
+  }
+}
+
+TEST_F(Accounting, Open_N1500_WithoutAnEntryReorderingWithinABlockLeavesItClean) {
+  tag_options_.flows = "chain";
+  Trace input;
+  for (int i = 0; i < 20'000; ++i) input.push_back(made_up(kStart + i * 300 * kMicrosecond, i));
+  const Trace sent = tag(input);
+  Trace exit = sent;
+  for (size_t i = 1; i < exit.size(); i += 4) {
+    if (exit[i].block == exit[i - 1].block) std::swap(exit[i].bytes, exit[i - 1].bytes);
+  }
+  EXPECT_GT(verify(exit).clean_share(sent), 0.9);
+  verify_options_.entry.clear();
+  const Verified verified = verify(exit);
+  EXPECT_THAT(verified.findings(), testing::IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(verified.clean_share(sent), 0.9), "");
+}
+
+TEST_F(Accounting, K10_WithoutAnEntryTwoPacketsCannotTradeTheirTtls) {
+  const Trace sent = tag_and_cross(with_one(with_ttl(60)(tcp()), with_ttl(20)));
+  verify_options_.entry.clear();
+  EXPECT_EQ(of_victim(sent, sent), "clean");
+  EXPECT_EQ(of_victim(sent, with_one(with_ttl(60)(sent), with_ttl(20), kVictim + 1)), "unknown");
+}
+
+TEST_F(Accounting, K10_WithoutAnEntryAChangedCopyAtTheEdgeOfItsBlockIsNotVouchedFor) {
+  Trace input;
+  for (int i = 0; i < 1500; ++i) input.push_back(made_up(kStart + i * 5 * kMillisecond, 0));
+  const Trace sent = tag(input);
+  verify_options_.entry.clear();
+  EXPECT_GT(verify(sent).clean_share(sent), 0.7);
+  for (size_t next = 1; next < sent.size(); ++next) {
+    if (sent[next].block == sent[next - 1].block) continue;
+    for (const size_t victim : {next - 1, next}) {
+      const Trace odd = with_one(sent, with_ttl(20), victim);
+      EXPECT_EQ(verify(odd).of(sent[victim].block), "unknown") << victim;
+      EXPECT_EQ(verify(with_one(odd, nothing, 1)).of(sent[victim].block), "unknown") << victim;
+    }
+  }
 }
 
 }  // namespace

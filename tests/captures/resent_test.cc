@@ -1,7 +1,5 @@
 // TCP offers the same bytes twice, and each capture may hold them in other frames.
 
-#include <gtest/gtest-spi.h>
-
 #include "lab/traffic/random.h"
 #include "lab/traffic/rewrite.h"
 #include "tests/captures/changes.h"
@@ -213,7 +211,7 @@ TEST_F(BeforeANat, N461_ManyFramesAreSentAgainThroughANormalizer) {
     EXPECT_THAT(through_nat(tag_many_resent(seed), split(kMss)).findings(), IsEmpty()) << seed;
 }
 
-TEST_F(BeforeANat, Open_N461_ManyFramesAreSentAgainAfterANormalizersOwnSegment) {
+TEST_F(BeforeANat, N461_ManyFramesAreSentAgainAfterANormalizersOwnSegment) {
   verify_options_.allow = {"nat=nat,normalize"};
   verify_options_.may_send = {"nat"};
   const Change with_its_own = [](Trace tcp) {
@@ -224,10 +222,32 @@ TEST_F(BeforeANat, Open_N461_ManyFramesAreSentAgainAfterANormalizersOwnSegment) 
     tcp.push_back(own);
     return tcp;
   };
-  size_t accused = 0;
-  for (uint64_t seed = 1; seed <= 6; ++seed)
-    accused += through_nat(tag_many_resent(seed), then(split(kMss), with_its_own)).exit_code == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "");
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_THAT(through_nat(tag_many_resent(seed), then(split(kMss), with_its_own)).findings(), IsEmpty())
+        << seed;
+}
+
+TEST_F(BeforeANat, N461_ManyFramesAreSentAgainAfterAResetThatAnswersNothing) {
+  verify_options_.allow = {"nat=nat,reject"};
+  verify_options_.may_send = {"nat"};
+  const Change with_reset = [](Trace tcp) {
+    tcp.push_back({tcp[3].time, lab::build_frame({.connection = v4(kTcp), .tcp_flags = packet::kTcpRst})});
+    return tcp;
+  };
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_THAT(through_nat(tag_many_resent(seed), then(split(kMss), with_reset)).findings(), IsEmpty())
+        << seed;
+}
+
+TEST_F(BeforeANat, ANormalizersSegmentsAreFoundAfterItsClockStepsBack) {
+  verify_options_.allow = {"nat=nat,normalize"};
+  Trace input = bulk(v4(kTcp), 2 * kMss)();
+  shift(input, 300, 5 * kSecond);
+  const Change step_back = [](Trace tcp) {
+    shift(tcp, 300, -5 * kSecond);
+    return tcp;
+  };
+  EXPECT_THAT(through_nat(tag(input), then(step_back, split(kMss))).findings(), IsEmpty());
 }
 
 TEST_F(BeforeANat, N461_ManyFramesAreSentAgainAfterAPacketOfItsOwn) {

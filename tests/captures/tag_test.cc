@@ -1,6 +1,9 @@
+#include <zlib.h>
+
 #include <fstream>
 
 #include "os/files.h"
+#include "packet/bytes.h"
 #include "tests/captures/fixture.h"
 
 namespace cw::test {
@@ -109,6 +112,16 @@ TEST_F(Tag, AnyLinkTypeAndAnyLengthOfFrameCanBeVerified) {
   input[7].bytes.resize(300'000);
   tag_file(write_pcapng("input", input, {147}));
   EXPECT_EQ(verify_file(tag_options_.out).exit_code, 0);
+}
+
+TEST_F(Tag, AManifestOfAnotherDigestIsRefused) {
+  const Trace tagged = tag_file(tag_options_.input);
+  std::string manifest = *io::read_file(tag_options_.manifest);
+  manifest.replace(manifest.find("aes-1"), 5, "other");
+  auto* record = reinterpret_cast<uint8_t*>(&manifest[8]);
+  packet::store<uint32_t>(record + 4, crc32(1, record + 8, packet::load<uint32_t>(record)));
+  std::ofstream(tag_options_.manifest, std::ios::binary) << manifest;
+  EXPECT_THAT(verify(tagged).error, HasSubstr("a digest that this program does not have"));
 }
 
 TEST_F(Tag, ADamagedManifestIsAnError) {

@@ -53,8 +53,9 @@ struct Tagged : tap::RunSink {
   Tagged() {
     tap::Tagger tagger(*this, {.tick = 0});
     tap::TaggedChain& tagged = tagger.open(chain, 1);
-    tap::TaggerReplay<int> replay(
-        tagger, [&](int, const packet::Digested& sent, Nanos time) { packets.push_back({sent, time}); });
+    tap::TaggerReplay<int> replay(tagger, [&](int, const packet::Digested& sent, Nanos time) {
+      packets.push_back({.digested = sent, .clock = time, .envelope = envelope});
+    });
     for (uint16_t i = 0; i < 300; ++i) {
       Connection connection = v4(packet::kUdp);
       if (i % 2 == 0) connection.src_port = i;
@@ -71,6 +72,7 @@ struct Tagged : tap::RunSink {
   }
 
   pb::Chain chain = tap::default_chain(1, Key());
+  std::shared_ptr<const verify::Uncovered> envelope = std::make_shared<verify::Uncovered>();
   std::vector<tap::Run> runs;
   std::vector<verify::CapturedPacket> packets;
 };
@@ -86,23 +88,30 @@ const std::string& scratch_file() {
 }
 
 bool verify_scratch_manifest(bool with_entry) {
-  Result<cli::ManifestReader> reader = cli::ManifestReader::open(scratch_file(), Key());
+  Result<cli::ManifestReader> reader = cli::ManifestReader::open({"manifest", scratch_file()}, Key());
   if (!reader) return false;
   const verify::Stream<verify::CapturedPacket> packets = [next = tagged().packets.begin()]() mutable {
     return next == tagged().packets.end() ? std::nullopt : std::optional(*next++);
   };
+  verify::EnvelopeCheck envelopes([] { return verify::LinkHabits(); });
   const verify::Recording recording{.chain = reader->header().chain,
                                     .log = reader->header().log,
                                     .manifest = [&] { return reader->next(); },
                                     .entry = with_entry ? packets : nullptr,
-                                    .captures = {{"exit", packets}}};
+                                    .captures = {{"exit", packets}},
+                                    .envelopes = with_entry ? nullptr : &envelopes};
   return static_cast<bool>(verify::verify_recording(recording, [](const Verdict&) {}));
 }
 
 void write_scratch_manifest(const std::vector<tap::Run>& runs) {
   Result<cli::ManifestWriter> writer =
       cli::ManifestWriter::create(scratch_file(), {tagged().chain, 1}, Key());
-  for (const tap::Run& run : runs) writer->write(run);
+  verify::EnvelopeCodec codec;
+  std::vector<verify::Enveloped> round;
+  for (const tap::Run& run : runs) {
+    round.insert(round.end(), std::min(run.count, tap::kMaxRunPackets), {0, tagged().envelope});
+    writer->write(run, verify::ends_round(run.manifest) ? codec.write(std::exchange(round, {})) : "");
+  }
   require(static_cast<bool>(writer->finish()), "the manifest is written");
 }
 

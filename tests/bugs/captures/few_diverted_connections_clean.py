@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A router has one next hop for 100 connections to 10 hosts, but sends 4 of them to a stranger.
 
-Their blocks read clean. Control: it does so with 3, and they are unknown.
+Their blocks may be neither clean nor intact. Control: it does so with 3.
 """
-# Open: N772
+# Fixed: N772
 from files import CONTROL, MS, main, paced, read_pcap, tag, text, udp, verify, write_pcap
 
 

@@ -1,0 +1,15 @@
+# N1500: without `--entry`, slight reordering of fast traffic leaves most blocks unknown
+
+Status: open
+Class: CAUTIOUS
+
+**Found by.** A developer (a model), while measuring what K10's fix costs. It came with deciding by counts, and manifests of version 4 have it too.
+
+**How it showed.** At 3,300 packets a second, with 50 us of jitter that does not keep order, 3,400 to 8,300 of 160,000 packets are clean. 207f277 had 41,000. Nothing is accused. At 200 packets a second there is no difference.
+
+**Cause.** If a run's last packet has changed places, `Rebuilder::without_details` calls the run lost. The core gets a gap, and the round is `no_evidence`.
+
+**Fix.** None. Taking the run as found whenever a later run's count fits gave 58,000 to 66,000 clean packets, but accused 21 of 300 links in `random_holds.py` and vouched for one harmed block in `random_copies.py`, so it was undone.
+We think that the aligner ends the run at its marker and the verifier by its count, so that a packet seems to leave before it was sent. Both would have to move the marker.
+
+**Test.** Expected to fail: `Accounting.Open_N1500_WithoutAnEntryReorderingWithinABlockLeavesItClean`.
