@@ -6,40 +6,28 @@
 
 namespace cw::decide {
 
-bool Budgets::add(const Half& half, News news) {
-  if (half.budget > 0) {
-    left_[{half.hop, half.extra, half.to}] += half.budget;
-    return false;
-  }
-  const bool is_charged = half.near_gap ? news != News::kNewDeed : news == News::kUnproven;
-  if (is_charged && half.near_gap) {
-    const auto account = left_.lower_bound({half.hop, !half.extra, half.seen.lo});
-    if (account != left_.end() && account->first.hop == half.hop && account->first.extra != half.extra) {
-      if (--account->second == 0) left_.erase(account);
-      return false;
-    }
-    if (half.seen.lo <= forgotten_to_) return false;
-  }
-  if (Unpaid& others = unpaid_[!half.extra]; is_charged && others.count > 0) {
-    --others.count;
-    return false;
-  }
-  Unpaid& own = unpaid_[half.extra];
-  own = {own.count + 1, std::max(own.to, half.to)};
-  return is_charged && half.from > unpaid_[!half.extra].forgotten_to + (half.extra ? kLateLimit : 0);
+GapCounts::Accounts::const_iterator GapCounts::find(const Half& half) const {
+  const auto account = left_.lower_bound({half.hop, !half.extra, half.seen.lo});
+  const bool fits =
+      account != left_.end() && account->first.hop == half.hop && account->first.extra != half.extra;
+  return fits ? account : left_.end();
 }
 
-void Budgets::forget(Nanos time) {
+bool GapCounts::pay(const Half& half) {
+  const auto account = find(half);
+  if (account == left_.end()) return can_pay(half);
+  if (--left_[account->first] == 0) left_.erase(account);
+  return true;
+}
+
+void GapCounts::forget(Nanos time) {
   std::erase_if(left_, [&](const auto& account) {
     if (account.first.to < time) forgotten_to_ = std::max(forgotten_to_, account.first.to);
     return account.first.to < time;
   });
-  for (Unpaid& unpaid : unpaid_) {
-    if (unpaid.to < time) unpaid = {0, unpaid.to, unpaid.to};
-  }
 }
 
-void Budgets::transfer(Archive& archive) {
+void GapCounts::transfer(Archive& archive) {
   std::vector<std::pair<Account, uint64_t>> accounts(left_.begin(), left_.end());
   archive.list(accounts, [&](auto& each) {
     auto& [account, left] = each;
@@ -51,6 +39,33 @@ void Budgets::transfer(Archive& archive) {
   });
   left_.insert(accounts.begin(), accounts.end());
   archive.time(forgotten_to_);
+}
+
+bool Budgets::add(const Half& half, News news) {
+  if (half.budget > 0) {
+    counts_.add(half);
+    return false;
+  }
+  const bool is_charged = half.near_gap ? news != News::kNewDeed : news == News::kUnproven;
+  if (is_charged && half.near_gap && counts_.pay(half)) return false;
+  if (Unpaid& others = unpaid_[!half.extra]; is_charged && others.count > 0) {
+    --others.count;
+    return false;
+  }
+  Unpaid& own = unpaid_[half.extra];
+  own = {own.count + 1, std::max(own.to, half.to)};
+  return is_charged && half.from > unpaid_[!half.extra].forgotten_to + (half.extra ? kLateLimit : 0);
+}
+
+void Budgets::forget(Nanos time) {
+  counts_.forget(time);
+  for (Unpaid& unpaid : unpaid_) {
+    if (unpaid.to < time) unpaid = {0, unpaid.to, unpaid.to};
+  }
+}
+
+void Budgets::transfer(Archive& archive) {
+  counts_.transfer(archive);
   for (Unpaid& unpaid : unpaid_) {
     archive.number(unpaid.count);
     archive.time(unpaid.to);

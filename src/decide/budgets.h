@@ -7,16 +7,17 @@
 
 namespace cw::decide {
 
-// Charges halves to the gaps' counts, in constant space for each half. In a flood it proves what the
-// matching, which has to forget, cannot: that the gaps do not explain them all.
+// What is left of the gaps' counts.
 //
 // Halves come after all gaps that can pay for them. So taking the count that ends first leaves the most for
 // later.
-class Budgets {
+class GapCounts {
  public:
-  // Takes a half that the matching has not proven to be a new deed, or else only notes it.
-  // Returns whether neither a count nor a half of the other kind is left for it.
-  bool add(const Half& half, News news);
+  void add(const Half& gap) { left_[{gap.hop, gap.extra, gap.to}] += gap.budget; }
+  // Both return false if it is proven that none is left for the half.
+  bool can_pay(const Half& half) const { return find(half) != left_.end() || half.seen.lo <= forgotten_to_; }
+  bool pay(const Half& half);
+
   // Forgets what ended before `time`.
   void forget(Nanos time);
   void transfer(Archive& archive);
@@ -29,6 +30,26 @@ class Budgets {
 
     auto operator<=>(const Account&) const = default;
   };
+  using Accounts = std::map<Account, uint64_t>;
+
+  Accounts::const_iterator find(const Half& half) const;
+
+  Accounts left_;
+  Nanos forgotten_to_ = kLongAgo;
+};
+
+// Charges halves to the gaps' counts, in constant space for each half. In a flood it proves what the
+// matching, which has to forget, cannot: that the gaps do not explain them all.
+class Budgets {
+ public:
+  // Takes a half that the matching has not proven to be a new deed, or else only notes it.
+  // Returns whether neither a count nor a half of the other kind is left for it.
+  bool add(const Half& half, News news);
+  // Forgets what ended before `time`.
+  void forget(Nanos time);
+  void transfer(Archive& archive);
+
+ private:
   // The halves of one kind that no count has paid for. Each may be of one deed with a half that took a count.
   struct Unpaid {
     uint64_t count = 0;
@@ -36,9 +57,8 @@ class Budgets {
     Nanos forgotten_to = kLongAgo;
   };
 
-  std::map<Account, uint64_t> left_;
+  GapCounts counts_;
   std::array<Unpaid, 2> unpaid_;  // By `extra`.
-  Nanos forgotten_to_ = kLongAgo;
 };
 
 }  // namespace cw::decide

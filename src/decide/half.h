@@ -33,6 +33,7 @@ struct Half {
   bool is_arrival = false;   // An extra one whose bytes are missing, here or above.
   bool paired = false;       // It has been told together with another half, or with a clue.
   bool may_be_late = false;  // It is extra, and may be a lost packet that a gap has made its hop forget.
+  bool is_replay = false;    // It is extra, and came out just after an identical packet that is not.
   bool was_lost = false;     // It is extra, and a copy that its hop lost may have hidden in a stream since.
   bool is_foreign = false;   // It is extra beside a gap, and the function above never had it.
   Cause cause = 0;

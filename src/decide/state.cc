@@ -225,6 +225,7 @@ void Core::State::count(Where where, Counter& counter, Tick& tick) {
   };
   order(entering_, &Sighting::lo);
   order(leaving_, &Sighting::hi);
+  const size_t strangers = strangers_.size();
   auto entry = entering_.begin();
   for (const Event& exit : leaving_) {
     for (; entry != entering_.end() && entry->sighting->lo <= exit.sighting->hi; ++entry)
@@ -232,6 +233,19 @@ void Core::State::count(Where where, Counter& counter, Tick& tick) {
     counter.leave(*exit.sighting, exit.id, tick);
   }
   for (; entry != entering_.end(); ++entry) counter.enter(*entry->sighting, entry->id, tick);
+  if (strangers_.size() > strangers) mark_replays(std::span(strangers_).subspan(strangers));
+}
+
+// A hop forgets a class at its cut, so only the tick's own exits show that.
+void Core::State::mark_replays(std::span<Stranger> strangers) const {
+  boost::unordered_flat_map<uint64_t, int> passed;
+  for (const Stranger& stranger : strangers) --passed[stranger.names.digest];
+  for (const Event& exit : leaving_) {
+    if (const auto found = passed.find(exit.sighting->digest); found != passed.end() && !exit.sighting->again)
+      ++found->second;
+  }
+  for (Stranger& stranger : strangers)
+    stranger.is_replay = !stranger.harmed && passed[stranger.names.digest] > 0;
 }
 
 // What enters a function unlogged is known from the link above, unless that has a gap at its top too.

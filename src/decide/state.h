@@ -59,6 +59,7 @@ class Core::State {
   void admit(const Gap& gap, Tick& tick);
   void gather();
   void count(Where where, Counter& counter, Tick& tick);
+  void mark_replays(std::span<Stranger> strangers) const;
   void warn_function_below(int link, Counter& counter);
   void trace_strangers(Output& out);
   void sweep(Tick& tick);

@@ -31,6 +31,7 @@ void Teller::add(Half half, Fates& fates) {
   const Id entry = std::exchange(half.entry, Id::kNone);
   News news{};
   const Number number = matching_.add(half, news);
+  if (half.budget > 0) excuses_.add(half);
   if (half.budget > 0 || half.paired) return;
   matching_[number].may_be_late |= half.was_lost && !matching_[number].is_arrival;
   untold_[number] = news == News::kNewDeed && !matching_[number].may_be_late;
@@ -139,8 +140,10 @@ bool Teller::is_paid(Number number) const {
   return mate != Matching::kNone && matching_[mate].budget > 0;
 }
 
+// The matching may have had a gap pay for a half that is told, and another that is not. So this counts anew.
 bool Teller::is_excused(Number number) const {
-  return matching_[number].near_gap && !untold_.at(number) && !matching_.exceeds_gaps(number);
+  return matching_[number].near_gap && !untold_.at(number) && !matching_.exceeds_gaps(number) &&
+         excuses_.can_pay(matching_[number]);
 }
 
 // A half that proved a deed may since have been paid for by a gap, in place of a pair. Then that is the deed.
@@ -188,6 +191,7 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     const Half& each = matching_[number];
     if (each.extra) sitting.out.excused.push_back({each.hop, each.seen, each.cause});
     matching_.excuse(number);
+    excuses_.pay(each);
   }
   half.paired = other != nullptr ? !is_excused : half.clue != Half::kNoClue;
   if (other != nullptr) other->paired = !is_excused;
@@ -205,7 +209,7 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
   std::map<std::pair<int, uint32_t>, std::multimap<Nanos, Number>> extras;
   for (const Number number : numbers) {
     const Half& half = matching_[number];
-    if (half.extra && half.clue == Half::kNoClue && !half.is_arrival)
+    if (half.extra && half.clue == Half::kNoClue && !half.is_arrival && !half.is_replay)
       extras[key_of(half)].emplace(half.seen.hi, number);
   }
   boost::unordered_flat_set<Number> awaited;
@@ -275,6 +279,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
 }
 
 void Teller::forget(Nanos now, size_t most) {
+  excuses_.forget(now - kLateLimit);
   matching_.forget(now, most, untold_.empty() ? ~Number{0} : untold_.begin()->first);
 }
 
@@ -289,6 +294,7 @@ Nanos Teller::told_through() const {
 
 void Teller::transfer(Archive& archive, Fates& fates, Nanos now) {
   matching_.transfer(archive);
+  excuses_.transfer(archive);
   const int last_hop = static_cast<int>(chain_.size()) - 1;
   const auto transfer_entry = [&](Id& entry) {
     bool has_entry = entry != Id::kNone;
@@ -305,7 +311,7 @@ void Teller::transfer(Archive& archive, Fates& fates, Nanos now) {
     before = each.first;
     Half& half = matching_[each.first];
     bool wants_clue = matching_.wants_clue(each.first);
-    archive.flags(each.second, wants_clue);
+    archive.flags(each.second, wants_clue, half.is_replay);
     archive.number(half.clue, Half::kAltered);
     archive.number(half.clue_hop, last_hop);
     archive.number(half.cause);

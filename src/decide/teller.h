@@ -66,6 +66,7 @@ class Teller {
 
   Chain chain_;
   Matching matching_;
+  GapCounts excuses_;
   std::map<Number, bool> untold_;  // Whether each has proven one more deed.
   std::vector<Kept> blocked_;
 };

@@ -74,6 +74,25 @@ TEST_F(Firewall, RaisesBoundsThatFallBack) {
   EXPECT_EQ(out, Output());
 }
 
+TEST_F(Firewall, N1241_ExcusesNoMoreThanAGapsCount) {
+  for (const uint64_t name : {1, 2, 3}) send(name, kSecond, 3);
+  add({3}, {{3, 3, /*envelope=*/1, kConnection}, kSecond, kSecond});
+  core.add({{2}, Gap::kUnsent, kSecond, kSecond, 1});
+  reach(kForever);
+  EXPECT_EQ(out.findings.size() + out.sequels.size(), 2);
+}
+
+TEST_F(Firewall, DoesNotTakeAReplayForALostPacketsAlteredForm) {
+  send(1, kSecond, 3);
+  send(2, kSecond + kTick);
+  add({3}, {{2, 2, 0, kConnection}, kSecond + kTick, kSecond + kTick});
+  reach(kForever);
+  ASSERT_EQ(out.findings.size(), 1);
+  ASSERT_EQ(out.sequels.size(), 1);
+  EXPECT_THAT((std::array{out.findings[0].kind, out.sequels[0].kind}),
+              testing::UnorderedElementsAre(Kind::kDrop, Kind::kInject));
+}
+
 TEST_F(Firewall, DoesNotVouchForWhatTheExitFailedToSend) {
   send(1, kSecond);
   send(2, 2 * kSecond);

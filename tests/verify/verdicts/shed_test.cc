@@ -141,7 +141,9 @@ TEST_F(Shedding, AModificationIsFound) {
     return true;
   };
   flood(chain, numbered);
-  EXPECT_THAT(chain.findings(), ElementsAre(Pair(testing::EndsWith(" firewall>ids"), 9)));
+  // Nine more are missing than were shed, but that shows only once the counts have run out.
+  EXPECT_THAT(chain.findings(),
+              ElementsAre(Pair("inject firewall>ids", 9), Pair("sequel drop firewall>ids", 9)));
   for (const Verdict& verdict : chain.saved().verdicts) {
     for (const Finding& finding : verdict.findings)
       EXPECT_TRUE(allows(finding, Kind::kModify, "firewall>ids"));
