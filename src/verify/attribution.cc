@@ -23,14 +23,6 @@ Nanos earliest_sent(const LooseFinding& loose) {
   return loose.from - loose.seen.source.point * decide::kStallLimit;
 }
 
-// Or else it was held too long behind a gap, and has no other name either.
-bool is_injection(const Finding& finding) {
-  const auto injects = [](const Alternative& other) {
-    return other.kind == Kind::kInject || other.kind == Kind::kDrop;
-  };
-  return finding.kind == Kind::kInject && std::ranges::all_of(finding.others, injects);
-}
-
 }  // namespace
 
 void Attribution::inherit(Checkpoint saved, std::optional<Nanos> now) {
@@ -200,17 +192,17 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   findings_.back().needs_name = false;
 }
 
-// A packet that was surely injected is named as it appeared. Any other is named as the tagger sent it, or not
-// at all.
+// An injected packet is named as it appeared. Any other is named as the tagger sent it, or not at all.
 bool Attribution::try_to_name(LooseFinding& loose) {
   const auto& [source, tag, lo, hi] = loose.seen;
   const std::optional<decide::Packet>& packet = loose.packet;
-  if (packet && packet->place >= assembler_.dealt()) return false;
+  if (recovery_.is_replaying()) return false;
   std::optional<std::optional<Connection>> name(std::in_place);
   if (packet && packet->label != tag) {
     name = recovery_.name(*packet);
-  } else if (packet || is_injection(loose.finding) || !layout_.is_behind_nat(source.point)) {
-    name = recovery_.name(source, tag, lo, hi);
+  } else if (packet || loose.finding.kind == Kind::kInject || !layout_.is_behind_nat(source.point)) {
+    const bool is_made = loose.finding.kind != Kind::kReroute && layout_.names_function(loose.finding.where);
+    name = recovery_.name(source, is_made ? recovery_.left_as(source.point - 1, tag) : tag, lo, hi);
   }
   if (!name) return false;
   loose.finding.connection = *name;

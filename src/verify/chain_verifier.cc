@@ -90,7 +90,7 @@ struct ChainVerifier::Parts {
 
     // A packet that is decided gets no exit time later. But a saved core decided what a replay has yet to
     // read.
-    const decide::Place decided = recovery.through() > began_at ? core->decided({}) : 0;
+    const decide::Place decided = recovery.is_replaying() ? 0 : core->decided({});
     assembler.read_timing(
         [&](recover::SentRun& run) { return recovery.settle(run, run.place + run.count <= decided); },
         recovery.sent_through());

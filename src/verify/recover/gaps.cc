@@ -93,7 +93,9 @@ void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLo
   for (Waiting& gap : std::exchange(waiting_, {})) {
     if (gap.lapse && was_counted(*gap.lapse)) continue;
     const PointLog* log = log_of(gap.source);
-    gap.to = (log != nullptr ? log->sent_by(gap.to) : gap.to) + seam.error;
+    // Only a packet that the tap passed on can have waited in its stall.
+    if (log != nullptr && gap.kind == Gap::kUnlogged) gap.to = log->sent_by(gap.to);
+    gap.to += seam.error;
     gap.from = std::max(gap.from, seam.start) - seam.error;
     if (gap.to > seam.start) core.add(gap);
     if (gap.lapse) untaken_.push_back(gap);

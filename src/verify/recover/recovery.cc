@@ -395,7 +395,7 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
   for (const Source& source : sources_) {
     const size_t point = source.id.point;
     if (now < unnamed_until + kSeam) {
-      gaps_.add_blind(source.id, {core.now(), std::max(now, unnamed_until)}, Reason::kSettingsChanged,
+      gaps_.add_blind(source.id, {core.now(), std::max(core.now(), unnamed_until)}, Reason::kSettingsChanged,
                       may_drop_[point]);
     } else if (may_drop_[point] && now < unnamed_until + decide::kLateLimit) {
       gaps_.add_forgetting(source.id, std::max(core.now(), unnamed_until), Reason::kSettingsChanged);
@@ -622,10 +622,9 @@ bool Recovery::settle(SentRun& run, bool at_once) {
 }
 
 std::optional<std::optional<Connection>> Recovery::name(decide::Source at, Tag tag, Nanos lo, Nanos hi) {
-  const Remarked* remark = at.point > 0 ? remarks_.find(remark_key(at.point - 1, tag)) : nullptr;
   Source* source = find(at);
   if (source == nullptr) return std::optional<Connection>();
-  const auto named = source->given.name(remark != nullptr ? remark->left_as : tag, {lo, hi}, source->log);
+  const auto named = source->given.name(tag, {lo, hi}, source->log);
   if (!named && source->is_silent()) return std::optional<Connection>();
   return named;
 }
@@ -641,6 +640,11 @@ bool Recovery::had_lookalikes(size_t point, Nanos since) const {
   return std::ranges::any_of(sources_, [&](const Source& source) {
     return source.id.point == point && source.last_lookalike >= since;
   });
+}
+
+Tag Recovery::left_as(size_t hop, Tag tag) const {
+  const Remarked* remark = remarks_.find(remark_key(hop, tag));
+  return remark != nullptr ? remark->left_as : tag;
 }
 
 Permissions Recovery::lacks(size_t hop, Tag tag) const {
@@ -664,7 +668,9 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
     const PointLog& log = source.log;
     const auto [next, sightings] = first_not_taken(source, core);
     const Given::Run* reaching = source.given.reaching(std::min(sent, core.now() - kNamesReach));
-    const RunId wanted = source.id.point == 0 ? RunId{life, run} : reaching != nullptr ? reaching->id : next;
+    const RunId wanted = source.id.point == 0  ? RunId{life, run}
+                         : reaching != nullptr ? reaching->id
+                                               : log.cursor();
     const RunId earliest{next.life, log.lives()[next.life].start.run};
     source.read_from = std::min(std::max({wanted, source.read_from, earliest}), next);
     const Renamer::Keys& keys = source.keys[next.life];

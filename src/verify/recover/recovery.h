@@ -138,6 +138,8 @@ class Recovery {
 
   Nanos through() const;  // The core has had all sightings and gaps that begin by then.
   Nanos doubt_until() const { return options_.doubt_until; }
+  // It has yet to read all that a saved core has had.
+  bool is_replaying() const { return through() <= start_; }
 
   // The tagger's log in order. A run is here no later than the core has it. The caller pops.
   verify::Fifo<SentRun>& sent() { return sent_; }
@@ -160,6 +162,9 @@ class Recovery {
   // What would have allowed the function of that hop to do what it has lately done to this connection, if
   // anything.
   Permissions lacks(size_t hop, Tag tag) const;
+  // The true tag of an extra packet of that function's, which the core knows by the connection that it seems
+  // to be of.
+  Tag left_as(size_t hop, Tag tag) const;
 
   std::vector<LinkTalk> take_link_talk() { return std::exchange(link_talk_, {}); }
 
