@@ -37,9 +37,7 @@ class Auditor {
         blocks_(history, verdicts_, audit_.wrong),
         copies_(history),
         allowances_(history.allowances) {
-    // A copy is excused without a bound, so it leaves its lapse's count to another packet.
-    for (History::Allowance& each : allowances_)
-      each.packets += each.unsent != History::kNoPacket && copies_.of(each.unsent).packets > 1;
+    for (History::Allowance& each : allowances_) each.packets += leaves_its_count(each) ? 1 : 0;
     for (size_t block = 0; block < verdicts_.size(); ++block) {
       const Verdict& verdict = verdicts_[block];
       int64_t unnamed = verdict.flow == kStrayFlow ? verdict.packets : 0;
@@ -84,6 +82,17 @@ class Auditor {
     std::iota(order.begin(), order.end(), 0);
     std::ranges::stable_sort(order, std::greater(), [&](size_t act) { return need[act]; });
     return order;
+  }
+
+  // Whether a failed send's count may go to another packet. A copy is excused without a bound, and a packet
+  // beside an extra one of its connection looks altered.
+  bool leaves_its_count(const History::Allowance& lapse) const {
+    if (lapse.unsent == History::kNoPacket) return false;
+    return copies_.of(lapse.unsent).packets > 1 || std::ranges::any_of(history_.acts, [&](const Act& act) {
+             return act.kind == Kind::kInject && act.from == lapse.place &&
+                    act.connection == history_.packets[lapse.unsent].connection &&
+                    act.time > lapse.from - kVerifierSlack && act.time < lapse.to + kLongestWait;
+           });
   }
 
   bool may_cancel(const Act& act) const {
@@ -165,7 +174,7 @@ class Auditor {
     const bool only_extra = injected || (act.kind != Kind::kDrop && copies_.of(act.packet).packets > 1);
     const bool blind =
         (only_extra && may_be_from_blindness(act)) || (!injected && may_have_been_blind(began));
-    if ((blind && blindness_is_told(act)) || (only_extra && may_be_a_held_copy(act))) return true;
+    if ((blind && blindness_is_told(act)) || stream_met_trouble(act, only_extra)) return true;
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);
@@ -178,24 +187,37 @@ class Auditor {
     });
   }
 
-  // A copy that entered a hop unlogged may leave in the next one's place, and so on, until the stream pauses
-  // or three other packets overtake it. The last then looks like a replay. Its block must be unknown.
-  bool may_be_a_held_copy(Act act) const {
+  // A copy may leave a hop in the next one's place, and so on, until the stream pauses or three other packets
+  // overtake it. So an extra copy may be one that entered unlogged far earlier, and a missing one may be held
+  // until a later lapse. Its block must be unknown.
+  bool stream_met_trouble(Act act, bool as_extra) {
     if (act.packet == History::kNoPacket || copies_.of(act.packet).packets == 1) return false;
     const size_t block = blocks_.block_of(act.packet);
     if (block != BlockMap::kNoBlock && vouches(verdicts_[block])) return false;
-    std::set<const CopyGroup*> overtakers;
-    for (size_t index = act.packet + 1; index-- > 0 && overtakers.size() < 3;) {
-      const History::Packet& packet = history_.packets[index];
-      if (&copies_.of(index) == &copies_.of(act.packet)) {
-        act.time = std::min(act.time, packet.last_seen);
-        if ((may_be_from_blindness(act) && blindness_is_told(act)) || packet.unlogged) return true;
-        overtakers.clear();
-      } else if (packet.last_place >= act.to && packet.last_seen + kLongestOvertaken < act.time) {
-        overtakers.insert(&copies_.of(index));
-      }
+    size_t copy = act.packet;
+    for (size_t index = copy; index < history_.packets.size(); as_extra ? --index : ++index) {
+      if (&copies_.of(index) != &copies_.of(copy)) continue;
+      if (is_overtaken(std::min(copy, index), std::max(copy, index), act.to)) break;
+      const History::Packet& packet = history_.packets[copy = index];
+      act.time = packet.last_seen;
+      if (as_extra ? packet.unlogged || (may_be_from_blindness(act) && blindness_is_told(act))
+                   : spend_allowance(act))
+        return true;
     }
     return false;
+  }
+
+  // Whether the logs must show that it cannot have reached that place as late as its next copy did.
+  bool is_overtaken(size_t copy, size_t next, size_t place) const {
+    const std::vector<History::Packet>& packets = history_.packets;
+    std::set<const CopyGroup*> overtakers;
+    for (size_t index = copy + 1; index < next; ++index) {
+      const Nanos time = packets[index].last_seen;
+      if (packets[index].last_place >= place && time > packets[copy].last_seen + kVerifierSlack &&
+          time + kLongestOvertaken < packets[next].last_seen)
+        overtakers.insert(&copies_.of(index));
+    }
+    return overtakers.size() >= 3;
   }
 
   // Only a packet that was not logged can seem to come from nowhere. No count bounds the copies that a lapse
@@ -211,7 +233,8 @@ class Auditor {
     auto fitting = allowances_ | std::views::filter(fits);
     const auto nearest = std::ranges::min_element(fitting, {}, [&](const History::Allowance& allowance) {
       // A missing packet is the lower tap's to excuse, and must leave the upper one's to the link above.
-      return std::pair(allowance.place != (act.kind == Kind::kInject ? act.from : act.to),
+      return std::pair(allowance.unsent == History::kNoPacket &&
+                           allowance.place != (act.kind == Kind::kInject ? act.from : act.to),
                        std::abs(act.time - std::clamp(act.time, allowance.from, allowance.to)));
     });
     if (nearest != fitting.end() && !unbounded) --nearest->packets;
@@ -304,6 +327,15 @@ class Auditor {
            });
   }
 
+  // Behind a NAT that renumbers them, nothing says which of the lookalikes that were inside together was
+  // harmed.
+  bool may_be_a_harmed_lookalike(const History::Packet& packet) const {
+    return packet.renumbered && std::ranges::any_of(history_.acts, [&](const Act& act) {
+             return act.kind != Kind::kInject && act.from > 0 && history_.packets[act.packet].renumbered &&
+                    std::abs(history_.packets[act.packet].departed - packet.departed) < kVerifierSlack;
+           });
+  }
+
   bool justified(size_t block) const {
     const Reason reason = verdicts_[block].reason;
     // A tampered block's doubt is told in the next verdict.
@@ -316,6 +348,7 @@ class Auditor {
       return reason == Reason::kIdenticalCopies && harmed_copy_near(block);
     return any_packet(block, [&](const History::Packet& packet, const CopyGroup& group) {
       if (reason == Reason::kFunctionSilent) return group.blocked;
+      if (reason == Reason::kIdenticalCopies && may_be_a_harmed_lookalike(packet)) return true;
       const bool has_copies = group.packets > 1 || group.extra > 0;
       return reason == Reason::kIdenticalCopies && has_copies &&
              (group.harmed || group.stream || met_trouble(group, packet) ||
@@ -391,7 +424,17 @@ void print_if_asked(std::vector<std::string> lines, const std::vector<Verdict>& 
 }
 
 Audit audit(const History& history, const MemoryLedger::Chain& chain) {
-  return Auditor(history, chain).run();
+  if (history.sent_as.empty()) return Auditor(history, chain).run();
+  // Only an injection is named as it appeared.
+  MemoryLedger::Chain renamed = chain;
+  for (Verdict& verdict : renamed.verdicts) {
+    for (Finding& finding : verdict.findings) {
+      if (finding.kind == Kind::kInject && finding.connection &&
+          history.sent_as.contains(*finding.connection))
+        finding.connection = history.sent_as.at(*finding.connection);
+    }
+  }
+  return Auditor(history, renamed).run();
 }
 
 }  // namespace cw::lab

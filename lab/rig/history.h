@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -58,6 +59,7 @@ struct History {
   std::vector<Packet> packets;
   std::vector<Act> acts;
   std::vector<Allowance> allowances;
+  std::map<Connection, Connection> sent_as;  // By their names behind a NAT. Acts have the tagger's names.
   uint64_t policy_sends = 0;
 
   // No tap was blind after this. Nothing bounds how far back it was, since a verifier may have to read again.

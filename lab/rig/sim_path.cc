@@ -11,15 +11,17 @@ namespace cw::lab {
 namespace {
 
 // No two connections become one.
-void translate(Translation translation, std::vector<uint8_t>& datagram) {
+void translate(Translation translation, std::vector<uint8_t>& datagram, History& history) {
   if (translation == Translation::kNone) return;
   const std::span<uint8_t> frame = std::span(datagram).subspan(packet::kVxlanSize);
-  Connection ends = packet::parse(frame).connection;
+  const Connection sent = packet::parse(frame).connection;
+  Connection ends = sent;
   if (translation == Translation::kEverything) {
     ends.src_port ^= scramble(packet::load_be32(ends.src.data()), ends.dest_port);
     packet::store_be16(&frame[kIpAt + 4], fingerprint(datagram));
   }
   ends.src[0] += 5;
+  history.sent_as.try_emplace(ends, sent);
   set_ends(&frame[kIpAt], ends);
   fix_checksums(frame);
 }
@@ -169,7 +171,7 @@ void SimPath::enter_function(size_t function, Flight flight) {
     flight = make_flight(reset, ++serial_);
     flight.honest = false;
   }
-  translate(layout_.functions[function].translation, flight.datagram);
+  translate(layout_.functions[function].translation, flight.datagram, history_);
   deliver(at, function + 1, tap::Side::kOut, std::move(flight));
 }
 
@@ -191,9 +193,6 @@ void SimPath::note_reappearance(Flight& flight) {
 void SimPath::record_injection(Leg leg, Flight& flight) {
   flight.injection = history_.acts.size();
   record(Kind::kInject, leg, flight);
-  // It is named as it appeared, and a replay behind a NAT has been translated.
-  history_.acts.back().connection =
-      packet::parse(Bytes(flight.datagram).subspan(packet::kVxlanSize)).connection;
   flight.packet = Flight::kForeign;
 }
 

@@ -55,13 +55,17 @@ bool any_shows(std::string_view words, std::initializer_list<uint64_t> seeds) {
 }
 
 TEST_F(Simulations, N1240_NameEveryDeedAmongCopiesRightly) {
-  EXPECT_FALSE(any_shows("false finding", {242769297000938, 242769297001245, 242769297002140, 355176027001844}));
+  EXPECT_FALSE(
+      any_shows("false finding", {242769297000938, 242769297001245, 242769297002140, 355176027001844}));
 }
 
-TEST_F(Simulations, Open_N1241_TellEveryDeedThatNothingExcuses) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_FALSE(any_shows("missed with no excuse", {242769297001034, 242769297002081, 242769297003177})),
-      "");
+TEST_F(Simulations, N1241_TellEveryDeedThatNothingExcuses) {
+  EXPECT_FALSE(any_shows("missed with no excuse",
+                         {242769297001034, 242769297002081, 242769297003177, 9001004161, 9002002695}));
+}
+
+TEST_F(Simulations, N1401_NameNoUntouchedConnection) {
+  EXPECT_FALSE(any_shows("false finding", {3664325871008613}));
 }
 
 TEST_F(Simulations, N1242_LeaveNoBlockUnknownWithoutCause) {

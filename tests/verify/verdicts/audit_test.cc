@@ -117,6 +117,21 @@ TEST_F(DroppedTwin, IsExcusedByAFailedSendOnlyOnItsLinkAndIfEitherHasCopies) {
   EXPECT_THAT(wrong(), IsEmpty());
   ++history_.packets[1].serial;
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+
+  // Or if an injection there can pass for the unsent packet, altered.
+  history_.acts.push_back({Kind::kInject, kLink, kCall.connection(), kLater, History::kNoPacket, 0, 1, 2});
+  EXPECT_THAT(wrong(), IsEmpty());
+  ++history_.acts.back().connection.src_port;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(DroppedTwin, IfNoTwinPutsOnlyALookalikeInDoubt) {
+  ++history_.packets[1].serial;
+  history_.acts[0].packet = 1;
+  history_.packets[0].renumbered = true;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("no copy was harmed")));
+  history_.packets[1].renumbered = true;
+  EXPECT_THAT(wrong(), IsEmpty());
 }
 
 // A keepalive every 2 s from the end of a tap's blindness on, of which the fourth is replayed.
@@ -135,7 +150,7 @@ TEST(ReplayedKeepalive, IsExcusedOnlyIfItsBlockIsUnknownAndNothingHasOvertakenIt
     for (const Nanos second : {100, 102, 104, 106}) {
       send(second * kSecond, 0);
       for (uint32_t nth = 1; second == 102 && nth <= overtakers; ++nth)
-        send(second * kSecond + nth * kMillisecond, nth);
+        send(second * kSecond + (700 + nth) * kMillisecond, nth);
     }
     history.acts = {{Kind::kInject, "firewall>ids", kCall.connection(), 106 * kSecond, verdicts.size() - 1, 0,
                      1, 2, true}};

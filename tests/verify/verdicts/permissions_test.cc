@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/verdict_text.h"
 #include "tests/verify/verdicts/expect.h"
 #include "tests/verify/verdicts/played_chain.h"
@@ -14,19 +12,21 @@ uint64_t total(Rig& rig, uint32_t Verdict::* count) {
   return sum;
 }
 
+// A lookalike's name is known only if no other was in the NAT in its run, so those are left out.
 std::map<std::string, uint32_t> findings(Rig& rig) {
+  const History history = rig.history();
+  std::set<std::optional<Connection>> lookalikes;
+  for (const History::Act& act : history.acts) {
+    if (act.kind != Kind::kInject && history.packets[act.packet].renumbered)
+      lookalikes.insert(act.connection);
+  }
   std::map<std::string, uint32_t> all;
   for (const Verdict& verdict : rig.verdicts()) {
     for (const Finding& found : verdict.findings) {
-      all[format_findings({{found.kind, 0, found.where, found.connection}})] += found.packets;
+      const auto name = lookalikes.contains(found.connection) ? std::nullopt : found.connection;
+      all[format_findings({{found.kind, 0, found.where, name}})] += found.packets;
     }
   }
-  return all;
-}
-
-std::map<std::string, uint32_t> without_connections(const std::map<std::string, uint32_t>& findings) {
-  std::map<std::string, uint32_t> all;
-  for (const auto& [text, packets] : findings) all[text.substr(0, text.find(" ("))] += packets;
   return all;
 }
 
@@ -37,8 +37,6 @@ class Translating : public testing::TestWithParam<std::tuple<Translation, double
     // Which packet a link loses would depend on the tagger's timing, and that on the verifier's reports.
     return {.rate = rate, .path = {.loss = 0, .reorder = 0.01, .translation = translation}, .tamper = tamper};
   }
-
-  static bool is_busy() { return std::get<double>(GetParam()) > 1000; }
 
   // The watchers from that place on miss one packet in 100.
   static Audit run_with_misses(uint64_t seed, size_t from, double tampered) {
@@ -73,14 +71,7 @@ TEST_P(Translating, TamperingIsFoundExactlyWithOrWithoutTheVerifiersCrashes) {
       if (crashes) rig.verifier().start();
     }
     const Audit audit = rig.finish();
-    if (is_busy()) {  // Open: N1223
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(audit.all_acts().exact, audit.all_acts().done), "");
-      EXPECT_GE(audit.all_acts().exact + 2, audit.all_acts().done);
-      EXPECT_THAT(audit.wrong, testing::ElementsAre(testing::HasSubstr("missed with no excuse")));
-      EXPECT_THAT(audit.unknown, testing::IsEmpty());
-    } else {
-      expect_all_exact(audit);
-    }
+    expect_all_exact(audit);
     EXPECT_GT(audit.all_acts().done, 5);
     // The order of the forged packets decides the others' bytes, and so which of them the firewall blocks.
     return std::tuple(findings(rig),
@@ -88,18 +79,8 @@ TEST_P(Translating, TamperingIsFoundExactlyWithOrWithoutTheVerifiersCrashes) {
   };
   const auto [found, counted] = run(true);
   const auto [steadily_found, steadily_counted] = run(false);
-  if (is_busy()) {  // Open: N1223
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(steadily_counted, counted), "");
-    EXPECT_NEAR(share(counted, steadily_counted), 1, 0.002);
-  } else {
-    EXPECT_EQ(steadily_counted, counted);
-  }
-  EXPECT_THAT(without_connections(steadily_found), testing::ContainerEq(without_connections(found)));
-  if (GetParam() == std::tuple(Translation::kAddress, 300.0)) {
-    EXPECT_THAT(steadily_found, testing::ContainerEq(found));
-  } else {  // Open: N1223
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(steadily_found == found), "");
-  }
+  EXPECT_EQ(steadily_counted, counted);
+  EXPECT_THAT(steadily_found, testing::ContainerEq(found));
 }
 
 TEST_P(Translating, AWitnessThatLosesItsTiesAccusesNobody) {
@@ -137,18 +118,11 @@ TEST_P(Translating, ALaterWatchersMissesMisplaceNoFinding) {
 // A packet that the NAT's witness missed is known by no name further on, so a deed may take its excuse.
 TEST_P(Translating, TheNatsOwnMissesAccuseNobodyAndHideFewDeeds) {
   EXPECT_THAT(run_with_misses(1, 1, 0).wrong, testing::IsEmpty());
-  bool most_are_told = true;
   for (const uint64_t seed : {1, 5, 13, 27}) {
     const Audit audit = run_with_misses(seed, 1, 0.002);
     EXPECT_FALSE(audit.kinds_of_wrong.contains(Audit::kFalseClean)) << seed;
     EXPECT_FALSE(audit.kinds_of_wrong.contains(Audit::kUntouchedAccused)) << seed;
-    EXPECT_GT(audit.all_acts().tampered, audit.all_acts().done * 2 / 5) << seed;
-    most_are_told &= audit.all_acts().tampered > audit.all_acts().done / 2;
-  }
-  if (is_busy()) {  // Open: N1222
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(most_are_told), "");
-  } else {
-    EXPECT_TRUE(most_are_told);
+    EXPECT_GT(audit.all_acts().tampered, audit.all_acts().done / 2) << seed;
   }
 }
 

@@ -1,0 +1,42 @@
+# Sweeping the simulator after the switch to counts
+
+**The problem.** The verifier that [decides by counts](deciding-by-counts.md) failed 210 of 16,000 fresh seeds when it was first swept (not our run), where the one before it failed 3 of 3,000.
+Our own first sweep, of 8,000 seeds at e23b5823, had 15 with a deed untold, 12 with a needless unknown and 30 with a wrong finding. Those last are in [naming deeds](naming-deeds.md).
+We (a model) traced seeds by printing each gap, sighting and output of the core beside the truth. Guessing from the verdicts had been wrong in three entries of four.
+
+## Faults of the product
+
+| Entry | Cause | Rule |
+|---|---|---|
+| N1243, a false `intact` | Two new keys renamed a packet's tag past its block's | The tag by which a packet was dealt is a label that is never renamed |
+| N1420, an injection with no record | The mark passed a new log while the core waited for a tap | The mark never passes the core |
+| N1421, a packet with no verdict | A log's start was dated with no error | It has the clocks' error |
+| N1241, N1222, deeds untold beside lapses | See below | Whatever is excused is charged to a gap's count |
+| N1242, `no_evidence` | One of several copies got the fate of a lone missing packet | A class of several gives `identical_copies` |
+| N1223, names and counts lost in a replay | A checkpoint early in a replay skipped what was yet to be read, and names were looked up too soon | Both wait for the replay's own cursor |
+| N1401, another connection's name | A function's remark on its extra packet was applied to a loss on the next link | It serves only findings at that function |
+
+**Excuses.** The matching finds the fewest deeds that fit. The teller took "not a new deed, and near a gap" to mean "a gap paid for it". But the matching also pairs a missing packet with an extra one,
+which frees a count for a true drop. With lapses all the time, as in N1222, that told no drop at all: 27 findings for 58 deeds, none of them a `drop`.
+Telling a half whose mate is no gap mended 6 of the 14 seeds that were left, and N1222's seed went from 27 to 28. It cannot mend more, since the matching may have a gap pay for a half that is then told with its twin.
+So the teller now keeps its own account, and charges it only when it excuses. With R true halves, H of the tap's, a count of at least H, and S told for other reasons, it shows at most the larger of S and R.
+What it shows beyond the proven deeds is a sequel. N1222's guess, the doubled count at a normalizer, was wrong.
+
+**A replay beside a drop** of the same connection read as one `modify`. One deed could leave those logs, so only one is counted. But a replay is far likelier, and the old verifier said so.
+Remembering every class after its cut would cost every packet. Looking through the tick's own exits costs only ticks that have a stranger, and finds a replay that follows its original closely, so we do that.
+
+**An injection behind a NAT** had no name if it also listed `modify`, which was 33 of 158 findings in one run. It is now named as it appeared, as the manual says.
+
+## Faults of the checker
+
+Each is two histories with the same logs, in one of which the promises ask for no finding. Planted errors for each are in `audit_test.cc`.
+
+| What happened | What has the same logs | The checker now |
+|---|---|---|
+| A tap fails to send a packet, and its link drops one that has copies | The tap lost the copy, and the link another packet of that stream. Copies may be excused without a bound. | Knows of failed sends, for the link below only |
+| A tap fails to send a copy, and its link drops a lone packet | The tap lost the lone one, and the link the copy | Leaves that lapse's count to another packet |
+| A tap fails to send Y. Its link drops X, and injects into Y's connection. | The tap lost X, and the link altered Y. That is what is told. | The same |
+| A keepalive that began in a gap is replayed later | One copy entered unlogged, and each left in the next one's place | Excuses it if its block is unknown, and no three packets overtook the stream. Likewise a drop before a later lapse. |
+| A lookalike is harmed behind a NAT that renumbers | Another lookalike left the NAT in its place | Allows `identical_copies` for lookalikes within 0.6 s |
+
+A failed send could be held to the packets logged in its own time, which would tell the second and third where the times differ. We did not build that: it needs a list of gaps for each hop where the core has one time, and the excuse is already bounded.
