@@ -1,7 +1,6 @@
 """Incidents reach a webhook and rsyslog from a real cluster, through gateways' deaths and the receivers' outage."""
 
 import itertools
-import json
 import pathlib
 import sys
 import time

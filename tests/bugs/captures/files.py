@@ -11,8 +11,9 @@ import struct
 import subprocess
 import sys
 import tempfile
-import traceback
 from typing import NamedTuple
+
+from testbed.script import outcome_of
 
 PROGRAM = os.path.abspath(os.environ.get("CHAINWITNESS", "build/chainwitness"))
 CONTROL = "--control" in sys.argv
@@ -154,14 +155,11 @@ def verify(*options, entry="tagged"):
 
 def main(check):
     """`check` returns whether the fault stands, and what it saw."""
-    try:
-        with tempfile.TemporaryDirectory() as folder:
-            os.chdir(folder)
-            assert run("keygen", "key").code == 0
-            stands, seen = check()
-    except Exception:
-        traceback.print_exc()
-        print("the script itself failed")
-        sys.exit(2)
-    print("FAULT:" if stands else "ok:", seen)
-    sys.exit(1 if stands else 0)
+
+    def job():
+        assert run("keygen", "key").code == 0
+        return check()
+
+    with tempfile.TemporaryDirectory() as folder:
+        os.chdir(folder)
+        sys.exit(outcome_of(job))

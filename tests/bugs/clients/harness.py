@@ -5,7 +5,6 @@ while its fault stands, 0 once it is mended, and 2 if the harness failed. `--con
 """
 
 import datetime
-import http.client
 import json
 import multiprocessing
 import os
@@ -14,34 +13,32 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
 import tempfile
-import threading
 import time
-import traceback
 
-if os.environ.get("REPRO_NAMESPACE") != "1":
-    os.environ["REPRO_NAMESPACE"] = "1"
-    os.execvp("unshare", ["unshare", "-n", sys.executable, "-B", "-u", *sys.argv])
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+from testbed.nodes import Nodes
+from testbed.reading import request, seconds  # noqa: F401
+from testbed.script import CONTROL, PROGRAM, isolate, outcome_of, paced, thread, wait_for  # noqa: F401
+from testbed.traffic import datagram, listen
+
+isolate()
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
-PROGRAM = os.environ["CHAINWITNESS"]
-CONTROL = "--control" in sys.argv
 TAGGER, WITNESS_RETURN, FUNCTION, API = 7100, 7201, 9000, [7602, 7605]
 DROP, MODIFY = 1, 2  # What a packet asks the function to do with it.
 fork = multiprocessing.get_context("fork")
 
 
-class Cluster:
+class Cluster(Nodes):
     def __init__(self, ledgers=3, gateways=2, verifiers=1, groups=1, replicas=3, verifier_keys=""):
+        super().__init__()
         self.counts = dict(tagger=1, witness=1, exit=1, verifier=verifiers, ledger=ledgers, gateway=gateways)
         self.head = f"groups = {groups}\nreplicas = {replicas}\n"
-        self.keys, self.nodes, self.others = {"verifier": verifier_keys}, {}, []
+        self.keys, self.nodes, self.others = {"verifier": verifier_keys}, self.processes, []
 
     def __enter__(self):
         self.folder = tempfile.TemporaryDirectory()
-        self.data = self.path("d")
+        self.root, self.data = self.folder.name, self.path("d")
         os.mkdir(self.data, 0o700)
         with open(self.data + "/chainwitness.toml", "w") as file:
             file.write('data_dir = "."\n' + self.head)
@@ -49,7 +46,7 @@ class Cluster:
                 f'[[node]]\nrole = "{role}"\ncount = {n}\n{self.keys.get(role, "")}\n'
                 for role, n in self.counts.items()
             )
-        subprocess.run([PROGRAM, "init", file.name], check=True, capture_output=True)
+        self.execute("init", file.name)
         for role, count in self.counts.items():
             for n in range(count):
                 self.start(f"{role}-{n + 1}")
@@ -67,21 +64,8 @@ class Cluster:
     def path(self, name):
         return os.path.join(self.folder.name, name)
 
-    def start(self, node):
-        command = [PROGRAM, "run", node, "--data-dir", self.data, "--parent", str(os.getpid())]
-        self.nodes[node] = subprocess.Popen(
-            command, stdout=subprocess.DEVNULL, stderr=open(self.path(node + ".log"), "a")
-        )
-
-    def kill(self, node):
-        self.nodes[node].kill()
-        self.nodes[node].wait()
-
-    def pause(self, node):
-        self.nodes[node].send_signal(signal.SIGSTOP)
-
-    def resume(self, node):
-        self.nodes[node].send_signal(signal.SIGCONT)
+    def command(self, node):
+        return [PROGRAM, "run", node, "--data-dir", self.data, "--parent", os.getpid()]
 
     def megabytes(self, node):
         return int(open(f"/proc/{self.nodes[node].pid}/statm").read().split()[1]) * 4096 / 1e6
@@ -92,9 +76,7 @@ class Cluster:
 
     def run(self, *words):
         """An operator's command."""
-        done = subprocess.run([PROGRAM, *map(str, words), "--data-dir", self.data], capture_output=True, text=True)
-        assert done.returncode == 0, (words, done.stdout, done.stderr)
-        return done.stdout
+        return self.execute(*words, "--data-dir", self.data, timeout=None).stdout
 
     def add_tenant(self, name):
         return max(self.run("tenant", "add", name).split(), key=len)
@@ -135,31 +117,11 @@ class Cluster:
         return self.others[-1]
 
 
-def wait_for(condition, seconds, what):
-    end = time.monotonic() + seconds
-    while not (result := condition()):
-        assert time.monotonic() < end, f"waited in vain for {what}"
-        time.sleep(0.1)
-    return result
-
-
-def thread(job, *arguments):
-    started = threading.Thread(target=job, args=arguments, daemon=True)
-    started.start()
-    return started
-
-
 def lines_of(pipe):
     """A list that grows by (time, line)."""
     lines = []
     thread(lambda: [lines.append((time.time(), line.rstrip("\n"))) for line in pipe])
     return lines
-
-
-def request(token, path, port=API[0], body=None, timeout=60):
-    line = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
-    line.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {token}"})
-    return line.getresponse()
 
 
 def get(token, path, port=API[0]):
@@ -179,37 +141,23 @@ def read_all(token, path, member="verdicts", port=API[0]):
             return items
 
 
-def seconds(text):
-    return datetime.datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
-
-
 def stamp(moment):
     return datetime.datetime.fromtimestamp(moment, datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def packet(vni, serial, port=1024, act=0, host=1):
-    """100 bytes of VXLAN around a UDP packet from 198.18.x.y:port to 198.19.0.1:53."""
-    ip = struct.pack("!BBHIBBH2BH4B", 0x45, 0, 78, 0, 64, 17, 0, 198, 18, host, 198, 19, 0, 1)
-    ip = ip[:10] + struct.pack("!H", ~(sum(struct.unpack("!10H", ip)) % 0xFFFF) & 0xFFFF) + ip[12:]
-    udp = struct.pack("!4H", port, 53, 58, 0) + struct.pack("<BQd", act, serial, time.time())
-    return (struct.pack("!II", 8 << 24, vni << 8) + bytes.fromhex("020000000001 020000000002 0800") + ip + udp).ljust(
-        100, b"\0"
-    )
+    return datagram(vni, struct.pack("<BQd", act, serial, time.time()), port, host)
 
 
 def send(make, rate, duration):
     """Sends make(0), make(1) and so on to the tagger, evenly."""
-    out, start = socket.socket(type=socket.SOCK_DGRAM), time.monotonic()
-    for serial in range(int(rate * duration)):
-        if (wait := start + serial / rate - time.monotonic()) > 0:
-            time.sleep(wait)
+    out = socket.socket(type=socket.SOCK_DGRAM)
+    for serial in paced(rate, duration):
         out.sendto(make(serial), ("127.0.0.1", TAGGER))
 
 
 def function():
-    line = socket.socket(type=socket.SOCK_DGRAM)
-    line.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
-    line.bind(("127.0.0.1", FUNCTION))
+    line = listen(("127.0.0.1", FUNCTION))
     while True:
         data = line.recv(65536)
         if data[50] != DROP:
@@ -218,14 +166,14 @@ def function():
 
 def main(body, **shape):
     """`body(cluster)` returns whether the fault stands, and what it saw."""
-    signal.signal(signal.SIGALRM, lambda *_: sys.exit("out of time"))
-    signal.alarm(int(os.environ.get("REPRO_SECONDS", 175)))
-    try:
+
+    def give_up(*_):
+        raise RuntimeError("out of time")
+
+    def job():
         with Cluster(**shape) as cluster:
-            faulty, seen = body(cluster)
-    except BaseException:
-        traceback.print_exc()
-        print("the harness failed")
-        os._exit(2)
-    print(("FAULT: " if faulty else "ok: ") + seen)
-    os._exit(int(bool(faulty)))
+            return body(cluster)
+
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(int(os.environ.get("REPRO_SECONDS", 175)))
+    os._exit(outcome_of(job))

@@ -3,53 +3,36 @@
 The script plays the links and the functions. Needs root, for `unshare -n`. $CHAINWITNESS is the path of the program.
 """
 
-import http.client
 import json
-import os
-import signal
 import socket
 import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-import traceback
-from datetime import datetime
 
-CONTROL = "--control" in sys.argv
-PROGRAM = os.environ.get("CHAINWITNESS", "")
+from testbed.nodes import Nodes
+from testbed.reading import request, seconds  # noqa: F401
+from testbed.script import CONTROL, PROGRAM, isolate, outcome_of, paced, thread  # noqa: F401
+from testbed.traffic import checksum, listen, vxlan
+
 ACK, RST, SYN = 0x10, 0x04, 0x02
-VXLAN = struct.pack("!2I", 8 << 24, 100 << 8)
+RAW = dict(family=socket.AF_PACKET, kind=socket.SOCK_RAW)
+VXLAN = vxlan(100)
 API, TAGGER, WITNESS, FUNCTION, EGRESS = 7602, 7100, 7200, 9000, 9100
 
 
 def main(job):
     """`job` returns whether the fault stands, and what it saw."""
-    if os.environ.get("RECORD_NAMESPACE") != "1":
-        os.execvpe(
-            "unshare", ["unshare", "-n", sys.executable, "-B", "-u", *sys.argv], os.environ | {"RECORD_NAMESPACE": "1"}
-        )
-    try:
-        shell("sysctl", "-w", "net.ipv6.conf.default.disable_ipv6=1")
-        shell("ip", "link", "set", "lo", "up")
-        stands, story = job()
-    except Exception as error:
-        traceback.print_exc()
-        print(f"the harness failed: {error!r}")
-        sys.exit(2)
-    print(("FAULT: " if stands else "ok: ") + story)
-    sys.exit(int(stands))
+    isolate()
+    shell("sysctl", "-w", "net.ipv6.conf.default.disable_ipv6=1")
+    sys.exit(outcome_of(job))
 
 
 def shell(*words):
     done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     return done.stdout
-
-
-def checksum(data):
-    return (0xFFFF - (int.from_bytes(data + bytes(len(data) % 2), "big") % 0xFFFF or 0xFFFF)).to_bytes(2, "big")
 
 
 def ip(source, proto, body, checksum_at):
@@ -72,19 +55,16 @@ def port_of(frame):
     return int.from_bytes(frame[34:36], "big")
 
 
-def seconds(stamp):
-    return datetime.fromisoformat(stamp).timestamp()
-
-
-class Cluster:
+class Cluster(Nodes):
     """`functions` maps each name to its settings. In the kernel, every point is a veth device."""
 
     wait_for = ["status", "--check"]
 
     def __init__(self, functions, kernel, prefix=lambda node: []):
+        super().__init__()
         self.functions, self.kernel, self.prefix = functions, kernel, prefix
         self.act = lambda place, frame: [frame]  # What a link (`tagger>firewall`) or a function makes of a frame.
-        self.delivered, self.processes, self.sockets = [], {}, {}
+        self.delivered, self.sockets = [], {}
         names = ["tagger", *functions, "exit"]
         self.links = [f"{a}>{b}" for a, b in zip(names, names[1:])]
         self.nodes = [
@@ -128,7 +108,8 @@ class Cluster:
 
     def __enter__(self):
         self.folder = tempfile.TemporaryDirectory()
-        self.file, self.data = f"{self.folder.name}/cluster.toml", f"{self.folder.name}/data"
+        self.root = self.folder.name
+        self.file, self.data = f"{self.root}/cluster.toml", f"{self.root}/data"
         try:
             with open(self.file, "w") as file:
                 file.write(self.settings())
@@ -150,15 +131,6 @@ class Cluster:
         self.folder.cleanup()
 
     def lay_wires(self):
-        def serve(job, *arguments):
-            threading.Thread(target=job, args=arguments, daemon=True).start()
-
-        def bound(family, kind, address):
-            line = socket.socket(family, kind)
-            line.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
-            line.bind(address)
-            return line
-
         def after_tagger(line):
             while True:
                 self.carry(line.recv(65536), 0)
@@ -193,14 +165,14 @@ class Cluster:
                     9000,
                 )
                 shell("ip", "link", "set", f"{point}.x", "up")
-                self.sockets[point] = bound(socket.AF_PACKET, socket.SOCK_RAW, (f"{point}.x", 0))
-            serve(after_tagger, bound(socket.AF_PACKET, socket.SOCK_RAW, ("entry", 0x0800)))
+                self.sockets[point] = listen((f"{point}.x", 0), **RAW)
+            thread(after_tagger, listen(("entry", 0x0800), **RAW))
         else:
-            self.sockets["entry"] = bound(socket.AF_INET, socket.SOCK_DGRAM, ("127.0.0.1", 0))
-            serve(egress, bound(socket.AF_INET, socket.SOCK_DGRAM, ("127.0.0.1", EGRESS)))
+            self.sockets["entry"] = listen(("127.0.0.1", 0))
+            thread(egress, listen(("127.0.0.1", EGRESS)))
             for n, name in enumerate(self.functions):
-                self.sockets[name] = bound(socket.AF_INET, socket.SOCK_DGRAM, ("127.0.0.1", FUNCTION + n))
-                serve(function, self.sockets[name], name)
+                self.sockets[name] = listen(("127.0.0.1", FUNCTION + n))
+                thread(function, self.sockets[name], name)
 
     def carry(self, frame, hop):
         """In the kernel: takes a frame over a link or a function, past the next point, and on to the end."""
@@ -222,34 +194,15 @@ class Cluster:
         line = self.sockets["entry"]
         line.send(frame) if self.kernel else line.sendto(VXLAN + frame, ("127.0.0.1", TAGGER))
 
-    def start(self, *nodes):
-        for node in nodes:
-            with open(f"{self.folder.name}/{node}.log", "ab") as log:
-                self.processes[node] = subprocess.Popen(
-                    [*self.prefix(node), PROGRAM, "run", node, "--settings", self.file], stdout=log, stderr=log
-                )
-
-    def kill(self, *nodes):
-        for node in nodes:
-            self.processes[node].kill()
-            self.processes[node].wait()
-
-    def pause(self, *nodes):
-        for node in nodes:
-            self.processes[node].send_signal(signal.SIGSTOP)
-
-    def resume(self, *nodes):
-        for node in nodes:
-            self.processes[node].send_signal(signal.SIGCONT)
+    def command(self, node):
+        return [*self.prefix(node), PROGRAM, "run", node, "--settings", self.file]
 
     def run(self, *words):
-        return shell(PROGRAM, *words, "--data-dir", self.data)
+        return self.execute(*words, "--data-dir", self.data).stdout
 
     def get(self, path):
-        connection = http.client.HTTPConnection("127.0.0.1", API, timeout=20)
         with open(f"{self.data}/tenants/acme.token") as token:
-            connection.request("GET", path, headers={"Authorization": f"Bearer {token.read().strip()}"})
-        answer = connection.getresponse()
+            answer = request(token.read().strip(), path, API, timeout=20)
         assert answer.status == 200, answer.read()
         return json.load(answer)
 
@@ -262,11 +215,3 @@ class Cluster:
                 return page["verdicts"]
             time.sleep(0.3)
         raise TimeoutError("the chain stayed behind")
-
-
-def paced(rate, seconds_long):
-    """Yields 0, 1, 2 and so on, evenly."""
-    start = time.monotonic()
-    for serial in range(int(rate * seconds_long)):
-        time.sleep(max(0, start + serial / rate - time.monotonic()))
-        yield serial

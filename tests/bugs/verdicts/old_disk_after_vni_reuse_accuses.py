@@ -27,7 +27,7 @@ class MarkedRig(Rig):
 
     def start(self, node):
         with open(Path(self.folder, node + ".log"), "a") as log:
-            words = [harness.PRODUCT, "run", node, "--settings", "c.toml"]
+            words = [harness.PROGRAM, "run", node, "--settings", "c.toml"]
             group = GROUP if node == "witness-1" else None
             self.nodes[node] = subprocess.Popen(words, cwd=self.folder, stdout=log, stderr=log, group=group)
 

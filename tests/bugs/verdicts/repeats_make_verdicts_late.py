@@ -82,7 +82,7 @@ def job():
     with tempfile.TemporaryDirectory() as folder:
 
         def start(*words, stdout=subprocess.DEVNULL):
-            nodes.append(subprocess.Popen([rig.PRODUCT, *words], cwd=folder, stdout=stdout, stderr=subprocess.DEVNULL))
+            nodes.append(subprocess.Popen([rig.PROGRAM, *words], cwd=folder, stdout=stdout, stderr=subprocess.DEVNULL))
             return nodes[-1]
 
         def read(lines):

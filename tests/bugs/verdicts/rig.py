@@ -12,31 +12,22 @@ import itertools
 import json
 import os
 import select
-import signal
 import socket
 import struct
 import subprocess
 import sys
 import tempfile
 import time
-import traceback
-from datetime import datetime
 from pathlib import Path
 
+from testbed.nodes import Nodes
+from testbed.reading import findings, seconds  # noqa: F401
+from testbed.script import CONTROL, PROGRAM, isolate, outcome_of  # noqa: F401
+from testbed.traffic import SO_RCVBUFFORCE, checksum, fold, listen, vxlan  # noqa: F401
+
 HOST, TAGGER, WITNESS, EXIT, LINK, FUNCTION, EGRESS = "127.0.0.1", 7100, 7200, 7300, 9000, 9100, 9200
-SO_RCVBUFFORCE = 33
-CONTROL = "--control" in sys.argv
 A, B = bytes([192, 0, 2, 1]), bytes([198, 51, 100, 2])
 FIN, SYN, RST, PSH, ACK = 1, 2, 4, 8, 16
-
-
-def fold(data):
-    """The ones' complement sum of 16-bit words."""
-    return int.from_bytes(data + b"\0" * (len(data) % 2), "big") % 0xFFFF or 0xFFFF
-
-
-def checksum(data):
-    return (0xFFFF - fold(data)).to_bytes(2, "big")
 
 
 def ip(proto, body, src=A, dst=B, ident=0, ttl=64, tos=0, fragment=0):
@@ -107,9 +98,11 @@ class Chain:
         return text
 
 
-class Rig:
+class Rig(Nodes):
     def __init__(self, *chains):
-        self.chains, self.due, self.order, self.nodes, self.lateness = chains, [], itertools.count(), {}, 0.0
+        super().__init__()
+        self.chains, self.due, self.order, self.lateness = chains, [], itertools.count(), 0.0
+        self.nodes = self.processes
         for vni, chain in enumerate(chains):
             chain.vni = 100 + vni
         self.witnesses = max(2, *(len(chain.functions) for chain in chains))
@@ -125,7 +118,7 @@ class Rig:
 
     def __enter__(self):
         self.temporary = tempfile.TemporaryDirectory()
-        self.folder = self.temporary.name
+        self.root = self.folder = self.temporary.name
         roles = {
             "ledger": "",
             "gateway": "",
@@ -142,10 +135,7 @@ class Rig:
         )
         self.ports = {}
         for port in (*range(LINK, LINK + 10), *range(FUNCTION, FUNCTION + 8), EGRESS):
-            line = socket.socket(type=socket.SOCK_DGRAM)
-            line.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
-            line.bind((HOST, port))
-            self.ports[line] = port
+            self.ports[listen((HOST, port))] = port
         self.sender = socket.socket(type=socket.SOCK_DGRAM)
         try:
             self.cli("init", "c.toml")
@@ -153,7 +143,7 @@ class Rig:
                 self.start(node)
             for _ in range(100):
                 time.sleep(0.3)
-                if subprocess.run([PRODUCT, "status", "--check"], cwd=self.folder, capture_output=True).returncode == 0:
+                if subprocess.run([PROGRAM, "status", "--check"], cwd=self.folder, capture_output=True).returncode == 0:
                     time.sleep(3.5)  # Taps excuse extra packets for 3 s after their logs begin.
                     self.began = time.time()
                     return self
@@ -163,32 +153,25 @@ class Rig:
             raise
 
     def __exit__(self, *error):
-        for process in self.nodes.values():
-            process.kill()
-            process.wait()
+        self.kill(*self.processes)
         for line in self.ports:
             line.close()
         self.temporary.cleanup()
 
     def cli(self, *words):
-        return subprocess.run([PRODUCT, *words], cwd=self.folder, check=True, capture_output=True, text=True).stdout
+        done = self.execute(*words, check=False, timeout=None)
+        done.check_returncode()
+        return done.stdout
 
     def cli_aside(self, *words):
         """Does not wait, so that packets keep flowing."""
-        self.nodes[next(self.order)] = subprocess.Popen([PRODUCT, *words], cwd=self.folder, stdout=subprocess.DEVNULL)
+        self.nodes[next(self.order)] = subprocess.Popen([PROGRAM, *words], cwd=self.folder, stdout=subprocess.DEVNULL)
 
-    def start(self, node):
-        with open(Path(self.folder, node + ".log"), "a") as log:
-            self.nodes[node] = subprocess.Popen(
-                [PRODUCT, "run", node, "--settings", "c.toml"], cwd=self.folder, stdout=log, stderr=log
-            )
-
-    def kill(self, node):
-        self.nodes[node].kill()
-        self.nodes[node].wait()
+    def command(self, node):
+        return [PROGRAM, "run", node, "--settings", "c.toml"]
 
     def pause(self, node, paused=True):
-        self.nodes[node].send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
+        super().pause(node) if paused else self.resume(node)
 
     @contextlib.contextmanager
     def stopped(self, node):
@@ -207,7 +190,7 @@ class Rig:
     def send(self, chain, frame, link=None):
         """To the tagger, or to the far end of a link."""
         self.sender.sendto(
-            struct.pack("!2I", 8 << 24, chain.vni << 8) + frame,
+            vxlan(chain.vni) + frame,
             (HOST, TAGGER if link is None else self.end_of(chain, link)),
         )
 
@@ -263,17 +246,8 @@ class Rig:
         """Each has `first` and `last` too, in seconds since the run began."""
         rows = [json.loads(line) for line in self.cli("observe", chain.name, "--all", "--json").splitlines()]
         for row in rows:
-            row["first"], row["last"] = (
-                datetime.fromisoformat(row[key]).timestamp() - self.began for key in ("first_time", "last_time")
-            )
+            row["first"], row["last"] = (seconds(row[key]) - self.began for key in ("first_time", "last_time"))
         return rows
-
-
-def findings(rows):
-    found = collections.Counter()
-    for finding in (finding for row in rows for finding in row["findings"]):
-        found[f"{finding['kind']} at {finding['where']}"] += finding["packets"]
-    return dict(found)
 
 
 def outcomes(rows):
@@ -287,19 +261,5 @@ def need(condition, text):
 
 def main(job):
     """`job` returns whether the fault stands."""
-    global PRODUCT
-    try:
-        PRODUCT = str(Path(os.environ["CHAINWITNESS"]).resolve(strict=True))
-        if "RIG_IN_NAMESPACE" not in os.environ:
-            os.execvpe(
-                "unshare",
-                ["unshare", "--net", sys.executable, "-B", "-u", *sys.argv],
-                os.environ | {"RIG_IN_NAMESPACE": "1"},
-            )
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        code = int(bool(job()))
-    except Exception:
-        traceback.print_exc()
-        print("the harness failed")
-        code = 2
-    sys.exit(code)
+    isolate()
+    sys.exit(outcome_of(lambda: bool(job())))

@@ -9,14 +9,15 @@ replicas, which they cannot have, and `status` fails altogether. --control: hone
 
 import sys
 
-from rig import CONTROL, LEDGERS, Link, SYNC, main, message, spec
+from fleet import CONTROL, main
+from two_servers import LEDGERS, SYNC, Link, boot, message, spec
 
 LARGE = "--large" in sys.argv
 
 
 def scene(rig):
-    rig.boot()
-    host = LEDGERS[rig.leader(0)]
+    boot(rig)
+    host = LEDGERS[rig.group(0)["leader"]]
     rig.kill("tagger-b", "exit-b")
     link = Link(rig, host)
     more = {} if CONTROL else dict(f4=message(f3=message(f7=b"x" * 17_000_000))) if LARGE else dict(f3=1 << 50)
