@@ -20,7 +20,7 @@ def scene(f):
     f.head = "groups = 1\n"
     for number in range(6, 11) if WHOLE else ():
         f.nodes |= ledger(number)
-    f.nodes["second"] = f.nodes["verifier"]
+    f.nodes["second"] = f.nodes["verifier"] | {"port": 7403}
     group_ids = {node: 7000 + n for n, node in enumerate(f.nodes)}  # By which the filter knows their packets.
     launch = f.launch
     f.launch = lambda label, words: launch(label, words, group=group_ids[label])
