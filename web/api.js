@@ -46,8 +46,8 @@ let unansweredSince = -Infinity;
 // The time on the gateway's clock. The browser's may be wrong.
 export const now = () => Date.now() + clockOffset;
 
-/** @type {(path: string, query: Query, signal: AbortSignal) => Promise<Response>} */
-async function request(path, query, signal) {
+/** @type {(path: string, query: Query, signal: AbortSignal, change?: RequestInit) => Promise<Response>} */
+async function request(path, query, signal, change) {
   const {token} = session;
   const given = Object.entries(query).flatMap(([name, value]) =>
     value === undefined ? [] : [`${name}=${encodeURIComponent(value)}`],
@@ -55,6 +55,7 @@ async function request(path, query, signal) {
   const response = await fetch(`v1/${path}?${given.join('&')}`, {
     headers: {Authorization: `Bearer ${token}`},
     cache: 'no-store',
+    ...change,
     signal,
   }).catch(() => Promise.reject(new Error('the gateway does not answer')));
   if (response.ok && token === session.token) sessionStorage.setItem('accepted', '');
@@ -74,6 +75,13 @@ async function get(path, query, signal) {
   const answer = await response.json();
   signal.throwIfAborted();
   return answer;
+}
+
+/** @type {(id: string, note: string, signal: AbortSignal) => Promise<Incident>} */
+export async function acknowledge(id, note, signal) {
+  const limited = AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)]);
+  const path = `incidents/${encodeURIComponent(id)}/acknowledgement`;
+  return (await request(path, {}, limited, {method: 'PUT', body: JSON.stringify({note})})).json();
 }
 
 /** @type {(query: Query, signal: AbortSignal) => Promise<ChainsAnswer>} */

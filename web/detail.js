@@ -1,5 +1,6 @@
 // The panel that shows one incident or one block in full.
 
+import {acknowledgementForm} from './acknowledgement.js';
 import {causeOf, getIncidents, getTiming, getVerdicts, now} from './api.js';
 import {byId, html, note, pill, show} from './dom.js';
 import {connection, count, counted, flowName, isOpenEnded, moment, stretch} from './format.js';
@@ -87,7 +88,9 @@ async function describeBlock(chain, cursor, stop) {
 function isPartOf({type, reason, where, findings = []}, verdict) {
   if (type === 'coverage_lost') return verdict.reason === reason && verdict.where === where;
   if (type === 'blackout') return verdict.packets > 0;
-  return verdict.findings.some(({kind}) => findings.some((found) => found.kind === kind));
+  return verdict.findings.some((its) =>
+    findings.some((found) => found.kind === its.kind && [its.where, 'other places'].includes(found.where)),
+  );
 }
 
 /** @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Incident>} */
@@ -118,12 +121,14 @@ async function describeIncident(chain, id, stop) {
       'dl',
       {},
       fact('Kind', [pill(advice.tone, TYPES[type]), incident.reason && html('code', {}, incident.reason)]),
+      fact('Severity', incident.severity),
       fact('When', stretch(incident.first_time, incident.last_time)),
       incident.open_ended
         ? fact('Extent', 'every block of that time with no verdict of its own')
         : fact('Extent', `${counted(blocks, 'block')} of ${counted(packets, 'packet')} in all`),
       findings.map(findingFact),
     ),
+    acknowledgementForm(incident, stop),
     html('h3', {}, 'Its blocks, oldest first'),
     verdictList(
       {

@@ -45,6 +45,7 @@ export function incidentRow(incident) {
     [
       !onChain && html('strong', {}, `${chain}${incident.tenant ? ` of ${incident.tenant}` : ''}: `),
       findings ? someOf(summed(findings).map(finding), '; ') : title,
+      incident.acknowledged && [' ', pill('plain', 'Acknowledged')],
     ],
     findings ? someOf(findings.map(victim), ', ') : packets ? counted(packets, 'packet') : '',
   );

@@ -82,6 +82,8 @@ interface Verdict extends Connection {
 interface Incident {
   id: string;
   type: 'tampering' | 'drop' | 'blackout' | 'coverage_lost' | 'settings_changed';
+  severity: 'info' | 'warning' | 'critical';
+  acknowledged?: {time: string; by: string; note: string};
   tenant?: string;
   chain: string;
   chain_id: number;

@@ -33,6 +33,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {ledger::kPoll,           "follow verdicts",       kGateway,            kLedger},
     {ledger::kReadSummaries,  "read summaries",        kGateway,            kLedger},
     {ledger::kReadIncidents,  "read incidents",        kGateway,            kLedger},
+    {ledger::kAcknowledge,    "acknowledge incidents", kGateway,            kLedger},
     {control::kSync,          "sync",                  kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
     {control::kCommand,       "change the cluster",    kGateway | kLedger,  kLedger, Rule::kInspected},
     {control::kStatus,        "read the status",       kGateway,            kLedger},

@@ -16,6 +16,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::cli::add_chains(app);
   cw::cli::add_observe(app);
   cw::cli::add_incidents(app);
+  cw::cli::add_acknowledge(app);
   cw::cli::add_flows(app);
   cw::cli::add_export_commands(app);
   cw::cli::add_push_commands(app);

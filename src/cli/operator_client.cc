@@ -12,7 +12,9 @@ namespace {
 
 constexpr int kAttemptsToRead = 3;
 
-Error refusal(const http::Response& response) {
+}  // namespace
+
+Error refusal_of(const http::Response& response) {
   const auto body = nlohmann::json::parse(response.body, nullptr, false);
   const Code code = response.status == 503 ? Code::kUnavailable : Code::kInvalid;
   if (body.is_object() && body.contains("error") && body["error"].is_string()) return {code, body["error"]};
@@ -20,8 +22,6 @@ Error refusal(const http::Response& response) {
   return fail(response.status >= 500 ? Code::kUnavailable : code, "the gateway answered with status {}",
               response.status);
 }
-
-}  // namespace
 
 Status OperatorClient::exchange(std::string_view method, const std::string& path,
                                 const google::protobuf::Message* body, google::protobuf::Message& answer) {
@@ -37,7 +37,7 @@ Status OperatorClient::exchange(std::string_view method, const std::string& path
     const auto response = http_->request(method, path.starts_with('/') ? path : "/v1/operator/" + path,
                                          body == nullptr ? "" : node::to_json(*body));
     if (response && response->status == 200) return node::from_json(response->body, answer);
-    const Error error = response ? refusal(*response) : response.error();
+    const Error error = response ? refusal_of(*response) : response.error();
     if (error.code != Code::kUnavailable || --attempts == 0) return error;
   }
 }

@@ -49,6 +49,9 @@ class OperatorClient {
 // Gives `command` the gateway's options and --json, and runs `action` when it is chosen.
 void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action);
 
+// The cause of an answer that is not a success.
+Error refusal_of(const http::Response& response);
+
 // For every option that goes into a body: a message cannot hold text that is not UTF-8.
 CLI::Validator utf8();
 

@@ -126,8 +126,40 @@ void IncidentWriter::note_packets(const Verdict& verdict) {
   }
 }
 
-// Each kind of finding has its own incident, so that a bypass cannot hide in a long run of losses.
-void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
+void IncidentWriter::add_by_cause(const Verdict& verdict, uint64_t sequence) {
+  for (const Finding& finding : verdict.findings) {
+    pb::Incident& incident = incident_of_cause(finding, verdict, sequence);
+    if (incident.blocks() == 0 || incident.last_sequence() != sequence) grow(incident, verdict, sequence);
+    if (!concerns(incident, verdict)) incident.set_type(pb::Incident::MANY_FLOWS_TAMPERED);
+    add_finding(finding, incident);
+    note_heavy_drop(incident, recent_coverage(head_, head_.last_time()), *head_.mutable_latest());
+  }
+}
+
+// A cause is one kind of deed at one place, whatever the flows. So a bypass cannot hide in a long run of
+// losses, nor losses at one hop in those at another. Ordinary loss does not prolong an incident of heavy
+// loss.
+pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Verdict& verdict,
+                                                uint64_t sequence) {
+  const bool ordinary =
+      finding.kind == Kind::kDrop && drop_rate(recent_coverage(head_, head_.last_time())) < kHeavyDropRate;
+  auto& open = *head_.mutable_open_incidents();
+  for (pb::Incident& incident : open) {
+    if (incident.has_kind() && static_cast<Kind>(incident.kind()) == finding.kind &&
+        incident.where() == finding.where && is_near(incident, verdict.last_time) &&
+        !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
+      return incident;
+  }
+  if (open.size() >= 2 * kMaxOpenFlowIncidents) close(0);
+
+  pb::Incident& incident = *open.Add();
+  begin(incident, pb::Incident::FLOW_TAMPERED, verdict, sequence);
+  incident.set_kind(static_cast<uint32_t>(finding.kind));
+  incident.set_where(finding.where);
+  return incident;
+}
+
+void IncidentWriter::add_by_flow(const Verdict& verdict, uint64_t sequence) {
   const auto kind_of = [&](const Finding& finding) {
     return first_rules_ ? std::nullopt : std::optional(finding.kind);
   };
@@ -143,6 +175,11 @@ void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
     if (third_rules_)
       note_heavy_drop(incident, recent_coverage(head_, head_.last_time()), *head_.mutable_latest());
   }
+}
+
+void IncidentWriter::add_tampered(const Verdict& verdict, uint64_t sequence) {
+  arrival_&& third_rules_ && !verdict.findings.empty() ? add_by_cause(verdict, sequence)
+                                                       : add_by_flow(verdict, sequence);
   for (const Finding& finding : verdict.findings) {
     const auto kind = static_cast<int>(finding.kind);
     while (meta_.found_at_size() <= kind) meta_.add_found_at(-1);

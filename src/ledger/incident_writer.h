@@ -44,7 +44,7 @@ bool withholds_blackout(const pb::ChainHead& head);
 // A stored append must give the same positions whenever it is applied again. So verdicts from a page of
 // version 1 make incidents as they did then: one for all kinds of finding, and one for every restart. Those
 // of version 2 keep the rules of their day for rates, blackouts and idle chains. So do appends with no
-// `arrival` for blackouts.
+// `arrival` for blackouts, and they make an incident for each flow.
 class IncidentWriter {
  public:
   IncidentWriter(ChainId chain, pb::ChainHead& head, pb::LedgerMeta& meta, raft::Batch& changes,
@@ -62,6 +62,8 @@ class IncidentWriter {
   void begin_keeping_times(const Verdict& first);
   void note_packets(const Verdict& verdict);
   void add_tampered(const Verdict& verdict, uint64_t sequence);
+  void add_by_cause(const Verdict& verdict, uint64_t sequence);
+  void add_by_flow(const Verdict& verdict, uint64_t sequence);
   void add_unverifiable(const Verdict& verdict, uint64_t sequence);
   void release_lost_ends(const Verdict& verdict, pb::Incident& incident);
 
@@ -74,6 +76,7 @@ class IncidentWriter {
   void close_ended_blackout();
   void watch_in_list_order(const Verdict& verdict, uint64_t sequence);
 
+  pb::Incident& incident_of_cause(const Finding& finding, const Verdict& verdict, uint64_t sequence);
   pb::Incident& incident_for(const Verdict& verdict, uint64_t sequence, std::optional<Kind> kind);
   pb::Incident* find_open(pb::Incident::Type type, const Verdict& verdict, std::optional<Kind> kind);
   void begin(pb::Incident& incident, pb::Incident::Type type, const Verdict& verdict, uint64_t sequence);

@@ -1,6 +1,8 @@
 #include "ledger/incidents.h"
 
+#include "ledger/acknowledgement.h"
 #include "ledger/coverage.h"
+#include "ledger/severity.h"
 
 namespace cw::ledger {
 namespace {
@@ -24,6 +26,8 @@ bool matches(const pb::IncidentFilter& filter, IncidentType type) { return among
 bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {
   const IncidentType type = type_of(incident);
   if (type == IncidentType::kDrop && chain_drop_rate(incident) < filter.min_drop_rate()) return false;
+  if (static_cast<uint32_t>(severity_of(incident)) < filter.least_severity()) return false;
+  if (filter.unacknowledged() && is_acknowledged(incident)) return false;
   if (filter.has_first_sequence() &&
       (incident.first_sequence() != filter.first_sequence() || incident.part() != filter.part())) {
     return false;

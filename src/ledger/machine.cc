@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/acknowledgement.h"
 #include "ledger/command.h"
 #include "ledger/incident_writer.h"
 #include "ledger/patch.h"
@@ -233,6 +234,11 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
                                       : append(write, age, transaction);
     if (done && write.has_claim()) done = answer_claim(chain(id), transaction, answered, answer);
     if (!done) answer.set_refusal(done.error().message);
+  }
+  if (command.has_acknowledge() && chains_.contains(command.acknowledge().chain())) {
+    const Status done =
+        acknowledge(command.acknowledge(), chains_.at(command.acknowledge().chain()), transaction);
+    if (!done) result.add_writes()->set_refusal(done.error().message);
   }
   if (command.restored() != 0) disown_chains(chains_, command.restored(), transaction);
   if (command.has_tick()) result.set_more_to_expire(tick(command.tick(), transaction));

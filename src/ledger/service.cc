@@ -1,5 +1,6 @@
 #include "ledger/service.h"
 
+#include "ledger/acknowledgement.h"
 #include "ledger/command.h"
 #include "ledger/incident_writer.h"
 #include "ledger/reads.h"
@@ -95,6 +96,14 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
       host_, kReport, [this](raft::GroupId group, const auto& report, const auto& reply) {
         reply(take_report(group, report));
       });
+  host_.serve(kAcknowledge, [this](raft::GroupId group, const std::string& asked, Runtime::Reply reply) {
+    pb::LedgerCommand command;
+    command.set_format(kFormat);
+    if (machine(group) == nullptr) return reply(no_verdicts(group));
+    if (asked.size() > 2 * kMaxNoteBytes || !command.mutable_acknowledge()->ParseFromString(asked))
+      return reply(fail(Code::kInvalid, "the acknowledgement is malformed"));
+    host_.propose(group, command.SerializeAsString(), std::move(reply));
+  });
   serve_read(kReadVerdicts, read_verdicts);
   serve_read(kReadFlows, read_flows);
   serve_read(kPoll, read_news);
@@ -145,7 +154,7 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   const auto parsed = parse_command(command);
   if (!parsed) return reply(parsed.error());
   if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick() || parsed->has_stamp() ||
-      parsed->restored() != 0) {
+      parsed->restored() != 0 || parsed->has_acknowledge()) {
     return reply(fail(Code::kInvalid, "the ledger takes only claims and appends, up to format {}", kFormat));
   }
   pb::LedgerCommand stamped;  // Protobuf merges messages that are joined.

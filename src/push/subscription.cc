@@ -45,6 +45,11 @@ void Subscription::send(News news) {
     news.incidents.insert(news.incidents.begin(),
                           notice_of_expiry(tenant_, destination_.progress().cursor()));
   unsaved_ |= !news.incidents.empty() && failures_ == 0;
+  for (const Json& incident : news.incidents) {
+    if (const auto told = told_.find(id_of(incident));
+        told != told_.end() && incident.contains("acknowledged"))
+      told->second.at = world_.runtime.now();
+  }
   std::erase_if(news.incidents, [&](const Json& incident) { return !is_due(incident); });
   if (news.incidents.empty()) return take(news, {});
 

@@ -23,7 +23,7 @@ using ReadNews = std::function<void(const std::string& tenant, const std::string
 // only once the receiver has taken it.
 //
 // An incident is sent when it is new, when its type or severity changes, and every kRemindAfter while it
-// grows.
+// grows unacknowledged.
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
   static constexpr Nanos kRemindAfter = 300 * kSecond;

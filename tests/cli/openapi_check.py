@@ -97,6 +97,8 @@ class OpenApi(unittest.TestCase):
         self.assertIn("5a" * 16, self.call("get", "/v1/standing/{nonce}", nonce="5a" * 16)["proof"])
         self.call("post", "/v1/follow", {"chains": [{"name": "calls"}, {"name": "dns", "cursor": None}]})
         self.call("get", "/v1/incidents", follow="true")
+        (found,) = self.call("get", "/v1/incidents", severity="critical", unacknowledged="true", last=1)["incidents"]
+        self.call("put", "/v1/incidents/{id}/acknowledgement", {"note": "seen"}, id=found["id"])
 
     def change_chains(self) -> None:
         spec = self.call("get", OPERATOR + "/chains", tenant=TENANT)["chains"][0]["spec"]

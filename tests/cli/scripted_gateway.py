@@ -40,6 +40,7 @@ def incident(number: int, kind: str = "modify", where: str = "fw>ids", **members
         "chain_id": 1,
         "first_time": ago(60),
         "last_time": ago(60),
+        "severity": "critical",
         "summary": f"number {number}",
         "findings": [{"kind": kind, "packets": 1, "where": where}],
     } | members

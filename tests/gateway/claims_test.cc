@@ -168,7 +168,7 @@ TEST_F(Claims, ReadsFailWhileNoGroupAnswers) {
 }
 
 TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
-  save_a_minute_ago({at(wall(), tampered(2, 0)), at(wall(), tampered(3, 0))});
+  save_a_minute_ago({at(wall(), own_incident(2, 0)), at(wall(), own_incident(3, 0))});
   cut_ledgers_off(true);
   const auto none = send("/v1/incidents?follow=true&last=0");
   const auto one = send("/v1/incidents?follow=true&last=1");
@@ -176,7 +176,7 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
   world.run_for(kSecond);
   EXPECT_THAT(none->lines_with("status"), testing::Not(IsEmpty()));
   world.run_for(3 * kSecond);
-  save(kWeb, {at(wall(), tampered(4, 0))});
+  save(kWeb, {at(wall(), own_incident(4, 0))});
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(none->lines_with("id"), "id"), ElementsAre("1.2"));
@@ -185,12 +185,12 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsAndNoHistory) {
 }
 
 TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
-  save_a_minute_ago({at(wall(), tampered(2, 0))});
+  save_a_minute_ago({at(wall(), own_incident(2, 0))});
   cut_ledgers_off(true);
   const auto stream = send("/v1/incidents?follow=true&last=1");
   world.run_for(4 * kSecond);
-  save(kWeb, {at(wall(), tampered(3, 0)), at(wall(), tampered(4, 0))});
-  save(kWeb, {at(wall() - 50 * kSecond, tampered(5, 0))});  // An older one that is saved late hides none.
+  save(kWeb, {at(wall(), own_incident(3, 0)), at(wall(), own_incident(4, 0))});
+  save(kWeb, {at(wall() - 50 * kSecond, own_incident(5, 0))});  // An older one that is saved late hides none.
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"),
@@ -198,24 +198,24 @@ TEST_F(Claims, AStreamThatFindsItsLastOnesLateGivesAllSinceItWasAsked) {
 }
 
 TEST_F(Claims, AStreamWhoseFirstReadIsSlowGivesAllSinceItWasAsked) {
-  save_a_minute_ago({at(wall(), tampered(2, 0))});
+  save_a_minute_ago({at(wall(), own_incident(2, 0))});
   world.network().filter = [](const sim::Packet& packet) {
     return packet.from == "gateway:0" ? 1200 * kMillisecond : 0;
   };
   const auto stream = send("/v1/incidents?follow=true&last=1");
   world.run_for(700 * kMillisecond);
   cut_ledgers_off(false);
-  save(kWeb, {at(wall(), tampered(3, 0)), at(wall(), tampered(4, 0))});
+  save(kWeb, {at(wall(), own_incident(3, 0)), at(wall(), own_incident(4, 0))});
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.0", "1.1", "1.2"));
 }
 
 TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
-  save_a_minute_ago({at(wall(), tampered(2, 0))});
+  save_a_minute_ago({at(wall(), own_incident(2, 0))});
   std::vector<Verdict> news(2'500);
-  for (uint64_t i = 0; i < news.size(); ++i) news[i] = at(wall(), tampered(3, 2 * i));
+  for (uint64_t i = 0; i < news.size(); ++i) news[i] = at(wall(), own_incident(3, 2 * i));
   save(kWeb, news);
-  save(kVoice, {at(wall(), tampered(2, 0))});
+  save(kVoice, {at(wall(), own_incident(2, 0))});
   world.run_for(10 * kSecond);
   for (const std::string last : {"0", "2"}) {
     const auto stream = send("/v1/incidents?follow=true&waited=20s&last=" + last);
@@ -226,35 +226,35 @@ TEST_F(Claims, AReaderThatHasWaitedGetsAllSinceItFirstTried) {
 }
 
 TEST_F(Claims, AReaderFromAnOutageHasNoCursorAndGetsNewsElsewhere) {
-  save_a_minute_ago({at(wall(), tampered(2, 0))});
+  save_a_minute_ago({at(wall(), own_incident(2, 0))});
   gateway(0).step_wall(600 * kSecond);
   cut_ledgers_off(true);
   const auto first = send("/v1/incidents?follow=true&last=0");
   world.run_for(8 * kSecond);
   EXPECT_FALSE(first->lines_with("status").back()["status"].contains("cursor"));
   first->ended = true;
-  save(kWeb, {tampered(3, 0)});
+  save(kWeb, {own_incident(3, 0)});
   world.run_for(8 * kSecond);
   const auto second = send("/v1/incidents?follow=true&last=0&waited=16s", "acme", 1);
   world.run_for(3 * kSecond);
-  save(kWeb, {tampered(4, 0)});
+  save(kWeb, {own_incident(4, 0)});
   world.run_for(3 * kSecond);
   EXPECT_THAT(column(second->lines_with("id"), "id"), ElementsAre("1.1", "1.2"));
   EXPECT_TRUE(second->lines_with("status").back()["status"].contains("cursor"));
 }
 
 TEST_F(Claims, AnEarlierReleasesCursorFromAnOutageSkipsNothing) {
-  save(kWeb, {tampered(2, 0)});
+  save(kWeb, {own_incident(2, 0)});
   EXPECT_THAT(get("/v1/incidents?cursor=0_1-t1900000000000")->body["incidents"], SizeIs(1));
 }
 
 TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsThatAnUnseenClockDated) {
-  save(kWeb, {at(wall(), tampered(2, 0))});
+  save(kWeb, {at(wall(), own_incident(2, 0))});
   world.run_for(20 * kSecond);
   cut_ledgers_off(true);
   const auto stream = send("/v1/incidents?follow=true&last=0");
   world.run_for(8 * kSecond);
-  save(kWeb, {at(wall() - 3600 * kSecond, tampered(3, 0))});
+  save(kWeb, {at(wall() - 3600 * kSecond, own_incident(3, 0))});
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.1"));
@@ -262,12 +262,12 @@ TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsThatAnUnseenClockDated) {
 
 TEST_F(Claims, AStreamOpenedInAnOutageGivesNewsFromBeforeAStepForward) {
   constexpr Nanos kSkew = -3600 * kSecond;
-  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(2, 0))});
   world.run_for(20 * kSecond);
   cut_ledgers_off(true);
   const auto stream = send("/v1/incidents?follow=true&last=0");
   world.run_for(8 * kSecond);
-  save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(3, 0))});
   cut_ledgers_off(false);
   world.run_for(10 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.1"));
@@ -295,9 +295,9 @@ TEST_F(Claims, ARestoresLossIsToldOnAFastTaggersClock) {
 }
 
 TEST_F(Claims, AStreamFindsItsLastIncidentsHoweverFarBack) {
-  save(kWeb, {tampered(2, 0, Kind::kModify)});
+  save(kWeb, {own_incident(2, 0, Kind::kModify)});
   std::vector<Verdict> verdicts;
-  for (uint64_t block = 1; block < 12'000; ++block) verdicts.push_back(tampered(2, 2 * block));
+  for (uint64_t block = 1; block < 12'000; ++block) verdicts.push_back(own_incident(2, 2 * block));
   save(kWeb, verdicts);
   get("/v1/incidents?last=0");  // The gateway finds the leaders.
   world.network().filter = [](const sim::Packet& packet) {
@@ -312,11 +312,11 @@ TEST_F(Claims, AStreamFindsItsLastIncidentsHoweverFarBack) {
 TEST_F(Claims, AReaderOfIncidentsByNameStaysWithTheName) {
   const std::string cursor = get("/v1/incidents?chain=web&last=0")->body["cursor"];
   const auto stream = send("/v1/incidents?chain=web&follow=true");
-  save(kWeb, {tampered(2, 0)});
+  save(kWeb, {own_incident(2, 0)});
   constexpr ChainId kHeir = 9;
   directory.add_chain(kHeir, "acme", "web", group_of(kHeir));
-  save(kHeir, {tampered(2, 1)});
-  save(kVoice, {tampered(2, 2)});
+  save(kHeir, {own_incident(2, 1)});
+  save(kVoice, {own_incident(2, 2)});
   world.run_for(2 * kSecond);
   EXPECT_THAT(column(stream->lines_with("id"), "id"), ElementsAre("1.0", "9.0"));
   EXPECT_THAT(column(get("/v1/incidents?chain=web&cursor=" + cursor)->body["incidents"], "id"),
@@ -333,7 +333,7 @@ TEST_F(Claims, AChangeOfSettingsIsFoundByItsOwnTimeAndId) {
   update.set_revision(change.revision());
   directory.apply(update);
   world.run_for(6 * kSecond);
-  save(kWeb, {tampered(2, 5)});
+  save(kWeb, {own_incident(2, 5)});
   for (const std::string& query : {"until=" + format_time(change.time()), std::string("id=1.settings.100")})
     EXPECT_THAT(column(get("/v1/incidents?" + query)->body["incidents"], "id"),
                 ElementsAre("1.settings.100"));
@@ -378,7 +378,7 @@ TEST_F(Claims, ABodyThatIsNoListOfChainsIsNotParsed) {
 
 TEST_F(Claims, TheLedgerRemembersWhenItSavedTampering) {
   const auto age = [&](Kind kind) { return leader(1)->program<Replica>()->service.finding_age(1, kind); };
-  save(kWeb, {tampered(2, 0, Kind::kInject)});
+  save(kWeb, {own_incident(2, 0, Kind::kInject)});
   for (int i = 0; i < kReplicas; ++i) replica(i).kill();
   world.run_for(100 * kSecond);
   for (int i = 0; i < kReplicas; ++i) replica(i).start();
@@ -408,11 +408,11 @@ TEST_F(Claims, Open_K94_APausedGatewaysReaderIsToldThatItIsBehind) {
 }
 
 TEST_F(Claims, ACursorDoesNotCountOtherTenantsIncidents) {
-  for (uint64_t block = 0; block < 1234; block += 2) save(kSecret, {tampered(2, block)});
-  save(kWeb, {tampered(2, 0)});
+  for (uint64_t block = 0; block < 1234; block += 2) save(kSecret, {own_incident(2, block)});
+  save(kWeb, {own_incident(2, 0)});
   const std::string cursor = get("/v1/incidents")->body["cursor"];
   EXPECT_THAT(cursor, testing::Not(HasSubstr("1-618")));
-  save(kWeb, {tampered(3, 0)});
+  save(kWeb, {own_incident(3, 0)});
   EXPECT_THAT(get("/v1/incidents?cursor=" + cursor)->body["incidents"], SizeIs(1));
 
   world.run_for(6 * kSecond);
@@ -437,7 +437,7 @@ TEST_P(WrongSpell, AnExportAroundItHoldsItsVerdictsAndIsWhole) {
   };
   if (earlier) save(kWeb, {at(wall(), clean(2, 0))});
   world.run_for(10 * kSecond);
-  save(kWeb, {at(wall() + skew * kSecond, tampered(3, 0, Kind::kModify))});
+  save(kWeb, {at(wall() + skew * kSecond, own_incident(3, 0, Kind::kModify))});
   world.run_for(20 * kSecond);
   if (later) save(kWeb, {at(wall(), clean(4, 0))});
   world.run_for(400 * kSecond);
@@ -453,7 +453,7 @@ INSTANTIATE_TEST_SUITE_P(Claims, WrongSpell,
 TEST_F(Claims, ADurationFindsMisdatedVerdictsOnceTheChainHasNoVerifier) {
   constexpr Nanos kSkew = -300 * kSecond;
   world.run_for(6 * kSecond);
-  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(2, 0))});
   sink().release(kWeb);
   leader(1)->restart();
   world.run_for(10 * kSecond);
@@ -482,7 +482,7 @@ TEST_F(Claims, NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier) {
         const Nanos began = wall();
         if (early) step(who, error);
         elect();
-        save(kWeb, {at(began, tampered(2, block += 2))});
+        save(kWeb, {at(began, own_incident(2, block += 2))});
         sink().release(kWeb);
         step(who, early ? -error : error);
         elect();
@@ -501,7 +501,7 @@ TEST_F(Claims, NoWrongClockHidesTheRecentFindingOfAChainWithNoVerifier) {
 TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerHidesNothing) {
   constexpr Nanos kSkew = -3600 * kSecond;
   world.run_for(70 * kSecond);
-  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(2, 0))});
   verifier().restart();
   claim(kWeb);
   world.run_for(10 * kSecond);
@@ -511,9 +511,9 @@ TEST_F(Claims, AVerifierThatHasNotHeardTheTaggerHidesNothing) {
 
 // No tick sees the wrong clock, as in an outage. Only the dates of the list show it.
 TEST_F(Claims, ADurationFindsWhatAnUnseenClockDated) {
-  save(kWeb, {at(wall(), tampered(2, 0))});
-  save(kWeb, {at(wall() - 3600 * kSecond, tampered(3, 0))});
-  save(kWeb, {at(wall(), tampered(4, 0))});
+  save(kWeb, {at(wall(), own_incident(2, 0))});
+  save(kWeb, {at(wall() - 3600 * kSecond, own_incident(3, 0))});
+  save(kWeb, {at(wall(), own_incident(4, 0))});
   world.run_for(20 * kSecond);
   ASSERT_THAT(get("/v1/chains/web/verdicts")->body["verdicts"], SizeIs(3));
   EXPECT_THAT(get("/v1/chains/web/verdicts?since=5m")->body["verdicts"], SizeIs(3));
@@ -521,14 +521,14 @@ TEST_F(Claims, ADurationFindsWhatAnUnseenClockDated) {
 
 TEST_F(Claims, APeriodHoldsWhatCameBeforeAStepBack) {
   constexpr Nanos kSkew = 3600 * kSecond;
-  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(2, 0))});
   world.run_for(30 * kSecond);
   ASSERT_THAT(get("/v1/chains/web/verdicts?since=5m")->body["verdicts"], SizeIs(1));
   EXPECT_THAT(get("/v1/chains/web/verdicts?since=5m&until=5s")->body["verdicts"], SizeIs(1));
 }
 
 TEST_F(Claims, TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier) {
-  save(kWeb, {at(wall(), tampered(2, 0))});
+  save(kWeb, {at(wall(), own_incident(2, 0))});
   sink().release(kWeb);
   gateway(0).step_wall(3600 * kSecond);
   for (int i = 0; i < kReplicas; ++i) replica(i).step_wall(3600 * kSecond);
@@ -540,9 +540,9 @@ TEST_F(Claims, TwoWrongClocksDoNotHideTheFindingOfAChainWithNoVerifier) {
 
 TEST_F(Claims, ADurationReachesBackAcrossAStep) {
   constexpr Nanos kSkew = -600 * kSecond;
-  save(kWeb, {at(wall() + kSkew, tampered(2, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(2, 0))});
   world.run_for(100 * kSecond);
-  save(kWeb, {at(wall() + kSkew, tampered(3, 0))});
+  save(kWeb, {at(wall() + kSkew, own_incident(3, 0))});
   for (const size_t count : {1, 1, 1, 0}) {
     EXPECT_THAT(get("/v1/chains/web/verdicts?since=1m")->body["verdicts"], SizeIs(count));
     EXPECT_THAT(get("/v1/incidents?since=1m")->body["incidents"], SizeIs(count));
@@ -552,13 +552,13 @@ TEST_F(Claims, ADurationReachesBackAcrossAStep) {
 
 // The first block ends before a step forward, and the second after a step back that is not yet reported.
 TEST_F(Claims, AStreamWithADurationSkipsNothingAtAStep) {
-  save(kWeb, {at(wall(), tampered(2, 0))});
+  save(kWeb, {at(wall(), own_incident(2, 0))});
   world.run_for(90 * kSecond);
   const auto verdicts = send("/v1/chains/web/verdicts?since=1m&follow=true");
   const auto incidents = send("/v1/incidents?since=1m&follow=true");
   world.run_for(10 * kSecond);
   const Nanos before = wall();
-  save(kWeb, {at(before, tampered(3, 0)), at(before - 600 * kSecond, tampered(4, 0, Kind::kModify))});
+  save(kWeb, {at(before, own_incident(3, 0)), at(before - 600 * kSecond, own_incident(4, 0, Kind::kModify))});
   world.run_for(2 * kSecond);
   EXPECT_THAT(column(verdicts->lines_with("sequence"), "sequence"), ElementsAre(1, 2));
   EXPECT_THAT(incidents->lines_with("id"), SizeIs(2));
@@ -571,7 +571,7 @@ TEST_F(Claims, ADateFindsItsVerdictsIfEitherTheTaggersClockOrTheLedgersWasRight)
     world.run_for(20 * kSecond);
     const std::string period =
         fmt::format("since={}&until={}", format_time(wall() - kSecond), format_time(wall() + kSecond));
-    save(kWeb, {at(wall() + tagger * kSecond, tampered(flow++, 0))});
+    save(kWeb, {at(wall() + tagger * kSecond, own_incident(flow++, 0))});
     world.run_for(20 * kSecond);
     for (int i = 0; i < kReplicas; ++i) replica(i).step_wall(-ledgers * kSecond);
     EXPECT_EQ(exported(period).tampered, 1) << tagger << " " << ledgers;
@@ -581,10 +581,10 @@ TEST_F(Claims, ADateFindsItsVerdictsIfEitherTheTaggersClockOrTheLedgersWasRight)
 
 // The newest match lies behind more rows than one group can search in the time that an answer has.
 TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
-  save(kVoice, {tampered(2, 0, Kind::kModify)});
-  save(kWeb, {tampered(2, 2, Kind::kModify)});
+  save(kVoice, {own_incident(2, 0, Kind::kModify)});
+  save(kWeb, {own_incident(2, 2, Kind::kModify)});
   std::vector<Verdict> verdicts;
-  for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(tampered(2, block));
+  for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(own_incident(2, block));
   save(kWeb, verdicts);
   world.run_for(5 * kSecond);  // Both matches are now history, and not news, to a reader.
   world.network().filter = [](const sim::Packet& packet) {
@@ -605,12 +605,12 @@ TEST_F(Claims, TheLastIncidentIsNotTakenFromAFastGroupWhileASlowOneSearches) {
 TEST_F(Claims, ALateStreamGivesTheSlowGroupsFreshIncidentAndOnlyOneOldOne) {
   uint64_t flow = 2;
   for (const Nanos pause : {57 * kSecond, 3 * kSecond, 0 * kSecond}) {
-    save(kVoice, {at(wall(), tampered(flow++, 0, Kind::kModify))});
+    save(kVoice, {at(wall(), own_incident(flow++, 0, Kind::kModify))});
     world.run_for(pause);
   }
-  save(kWeb, {tampered(2, 2, Kind::kModify)});
+  save(kWeb, {own_incident(2, 2, Kind::kModify)});
   std::vector<Verdict> verdicts;
-  for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(tampered(2, block));
+  for (uint64_t block = 4; block < 18'000; block += 2) verdicts.push_back(own_incident(2, block));
   save(kWeb, verdicts);
   world.network().filter = [](const sim::Packet& packet) {
     return packet.to == "gateway:0" ? 350 * kMillisecond : 0;

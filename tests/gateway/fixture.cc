@@ -140,11 +140,11 @@ void Cluster::save(ChainId chain, const std::vector<Verdict>& verdicts) {
 }
 
 std::shared_ptr<Exchange> Cluster::send(const std::string& target, const std::string& token, uint64_t through,
-                                        const std::string& body) {
+                                        const std::string& body, const char* method) {
   sim::Process& process = gateway(through);
   const auto exchange = std::make_shared<Exchange>(process);
   const http::Request request{
-      body.empty() ? "GET" : "POST", target, {{"authorization", "Bearer " + token}}, body};
+      body.empty() ? "GET" : method, target, {{"authorization", "Bearer " + token}}, body};
   process.after(
       0, [&process, request, exchange] { process.program<Gateway>()->router.dispatch(request, exchange); });
   return exchange;

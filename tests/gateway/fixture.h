@@ -72,9 +72,10 @@ class Cluster {
   void save(ChainId chain, const std::vector<Verdict>& verdicts);
   std::shared_ptr<Exchange> get(const std::string& target, const std::string& token = "acme");
 
-  // Returns at once. With a body it is a POST.
+  // Returns at once. With no body it is a GET.
   std::shared_ptr<Exchange> send(const std::string& target, const std::string& token = "acme",
-                                 uint64_t through = 0, const std::string& body = "");
+                                 uint64_t through = 0, const std::string& body = "",
+                                 const char* method = "POST");
 
   lab::DirectoryBuilder directory;
   std::map<ChainId, std::string> tenant_at_ledger;

@@ -13,8 +13,8 @@ class Feed : public testing::Test, public Cluster {
  protected:
   Feed() {
     for (uint64_t second = 0; second < 30; second += 3) {
-      save(kWeb, {tampered(2, second)});
-      save(kVoice, {tampered(2, second + 1, Kind::kModify)});
+      save(kWeb, {own_incident(2, second)});
+      save(kVoice, {own_incident(2, second + 1, Kind::kModify)});
       pb::SyncUpdate update;
       pb::SettingsChange& change =
           *(*update.add_chains() = *directory.directory().find_chain(kWeb)).add_history();
@@ -62,9 +62,9 @@ TEST_F(Feed, FindsByTimeAndById) {
 
 TEST_F(Feed, TheListOfChainsSaysWhenEachWasLastHarmed) {
   const Json chains = get("/v1/chains")->body["chains"];
-  const std::string time = format_time(tampered(2, 27).last_time);
+  const std::string time = format_time(own_incident(2, 27).last_time);
   EXPECT_EQ(chains[0]["latest"], Json({{"drop", time}, {"heavy_drop", time}}));
-  EXPECT_EQ(chains[1]["latest"], Json({{"tampering", format_time(tampered(2, 28).last_time)}}));
+  EXPECT_EQ(chains[1]["latest"], Json({{"tampering", format_time(own_incident(2, 28).last_time)}}));
 }
 
 TEST_F(Feed, StreamsShareOnePollWhateverTheirFilters) {
@@ -80,8 +80,8 @@ TEST_F(Feed, StreamsShareOnePollWhateverTheirFilters) {
     calls += packet.from == "gateway:0" ? 1 : 0;
     return Nanos{0};
   };
-  save(kWeb, {tampered(2, 40)});
-  save(kVoice, {tampered(2, 40, Kind::kInject)});
+  save(kWeb, {own_incident(2, 40)});
+  save(kVoice, {own_incident(2, 40, Kind::kInject)});
   world.run_for(3 * kSecond);
   EXPECT_LT(calls, 50);
   for (const auto& [stream, wanted] : streams) {

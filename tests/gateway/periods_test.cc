@@ -23,7 +23,7 @@ class History : public Cluster {
   void step_clock(Nanos error) { error_ = error; }
 
   void add_block() {
-    Verdict& verdict = backlog_.emplace_back(tampered(kFirstOwnFlow + times_.size(), 0, Kind::kModify));
+    Verdict& verdict = backlog_.emplace_back(own_incident(kFirstOwnFlow + times_.size(), 0, Kind::kModify));
     times_.push_back(wall());
     verdict.first_time = verdict.last_time = (wall() + error_) / kMicrosecond * kMicrosecond;
     if (!down_) save(kWeb, std::exchange(backlog_, {}));

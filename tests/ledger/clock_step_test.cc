@@ -54,7 +54,7 @@ TEST(TimeIndex, AListThatAnEarlierReleaseBeganIsSearchedWhole) {
   for (uint64_t block = 0; block < 200; block += 10) {
     const auto now = static_cast<Nanos>(block + 1) * kSecond;
     if (block >= 100) ledger.set_time(now, kStart + now);
-    ledger.append({tampered(2, block)});
+    ledger.append({own_incident(2, block)});
   }
   constexpr Nanos kNow = 200 * kSecond;
   EXPECT_THAT(read_back(ledger, kNow, 175, 155), are(3, 4));

@@ -43,6 +43,13 @@ inline Verdict tampered(uint64_t flow, uint64_t block, Kind kind = Kind::kDrop) 
   return verdict;
 }
 
+// Its finding has a place of its own, and so no other verdict shares its incident.
+inline Verdict own_incident(uint64_t flow, uint64_t block, Kind kind = Kind::kDrop) {
+  Verdict verdict = tampered(flow, block, kind);
+  verdict.findings.front().where = fmt::format("f{}>f{}", flow, block);
+  return verdict;
+}
+
 inline Verdict unverifiable(uint64_t flow, uint64_t block, Reason reason = Reason::kTooFewCarriers) {
   Verdict verdict = clean(flow, block);
   verdict.outcome = Outcome::kUnverifiable;

@@ -117,6 +117,16 @@ TEST_F(Subscriptions, SendAGrowingIncidentWhenItWorsensAndEveryFiveMinutes) {
   }
 }
 
+TEST_F(Subscriptions, DoNotRemindOfAnAcknowledgedIncident) {
+  subscribe();
+  for (int n = 0; n < 100; ++n) {
+    raise("a");
+    feed.back()["acknowledged"] = Json::object();
+    world.run_for(10 * kSecond);
+  }
+  EXPECT_THAT(received, ElementsAre("a"));
+}
+
 TEST_F(Subscriptions, TellOfIncidentsThatExpiredFirst) {
   raise("a");
   expired_before = 1;

@@ -8,6 +8,7 @@ namespace cw::cli {
 void add_chains(CLI::App& app);
 void add_observe(CLI::App& app);
 void add_incidents(CLI::App& app);
+void add_acknowledge(CLI::App& app);
 void add_flows(CLI::App& app);
 void add_export_commands(CLI::App& app);  // export, signer and check-export.
 

@@ -33,6 +33,7 @@ struct Options {
   QueryFlags flags;
   std::string cursor_file;
   bool all = false;
+  bool unacknowledged = false;
   bool follow = false;
   bool json = false;
 };
@@ -41,7 +42,7 @@ std::string text_at(const Json& object, const char* name) { return object.at(nam
 
 // What an incident says happened and where, without how much.
 std::set<Json> gist_of(const Json& incident) {
-  std::set<Json> gist{incident.at("type"), incident.value("where", Json()),
+  std::set<Json> gist{incident.at("type"), incident.at("severity"), incident.value("where", Json()),
                       incident.value("contents", Json())};
   for (const Json& finding : incident.value("findings", Json::array()))
     gist.insert(Json::array({finding.at("kind"), finding.at("where"), finding.value("or", Json())}));
@@ -109,8 +110,12 @@ class IncidentPrinter {
     seen.gist = gist_of(incident);
     seen.shown_at = now_;
     const std::string owner = incident.contains("tenant") ? text_at(incident, "tenant") + "/" : "";
-    fmt::print("{} {}{} {}: {}\n", text_at(incident, "last_time"), owner, text_at(incident, "chain"),
-               text_at(incident, "type"), text_at(incident, "summary"));
+    const std::string note = incident.contains("acknowledged")
+                                 ? ", acknowledged: " + incident["acknowledged"].at("note").dump()
+                                 : "";
+    fmt::print("{} {}{} {}: {} [{}, id {}{}]\n", text_at(incident, "last_time"), owner,
+               text_at(incident, "chain"), text_at(incident, "type"), text_at(incident, "summary"),
+               text_at(incident, "severity"), text_at(incident, "id"), note);
   }
 
   bool json_;
@@ -309,6 +314,7 @@ Result<int> list_incidents(const Options& options) {
   auto api = ApiReader::open(options.gateway);
   if (!api) return api.error();
   http::Fields query = options.flags.fields();
+  if (options.unacknowledged) query["unacknowledged"] = "true";
   CursorFile place(options.cursor_file, options.follow);
   if (Status resumed = place.resume(query); !resumed) return resumed.error();
   if (!options.all && !query.contains("since") && !query.contains("cursor"))
@@ -346,6 +352,8 @@ void add_incidents(CLI::App& app) {
       .add(command, "--min-drop-rate",
            "Leave out drops while a chain loses less than this share, such as 0.001")
       ->type_name("RATE");
+  options->flags.add(command, "--severity", "Only those of at least this: info, warning or critical");
+  command.add_flag("--unacknowledged", options->unacknowledged, "Leave out those that are acknowledged");
   command.add_flag("--json", options->json, "Print each incident as one line of JSON");
   options->flags.add_chain_id(command);
   options->flags.add_tenant(command);

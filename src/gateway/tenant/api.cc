@@ -55,6 +55,7 @@ void TenantApi::add_routes(http::Router& router) {
   add("GET", "/v1/signer", &TenantApi::show_signer);
   add("POST", "/v1/follow", &TenantApi::follow_chains);
   add("GET", "/v1/incidents", &TenantApi::list_incidents);
+  add("PUT", "/v1/incidents/{id}/acknowledgement", &TenantApi::acknowledge);
   add_web_page(router);
   router.name_accounts([this](std::string_view token) {
     const auto principal = directory_.authenticate(token);

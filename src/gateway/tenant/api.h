@@ -61,6 +61,7 @@ class TenantApi {
   Status show_signer(Call& call);
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
+  Status acknowledge(Call& call);
 
   Status admit(const Endpoint& endpoint, http::Request request,
                const std::shared_ptr<http::Responder>& responder);
@@ -77,6 +78,8 @@ class TenantApi {
   Result<tenant::ChainRef> placed_chain(Call& call) const;
   Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
   void follow_from_last(const std::shared_ptr<tenant::VerdictStream>& stream, pb::VerdictQuery query);
+  void find_and_acknowledge(const tenant::Share& share, tenant::FeedQuery query, const std::string& note,
+                            const std::shared_ptr<http::Responder>& responder);
 
   Runtime& runtime_;
   const control::Directory& directory_;

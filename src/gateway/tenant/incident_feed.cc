@@ -8,7 +8,7 @@ namespace {
 
 bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
   const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
-  return !query.filter.has_first_sequence() &&
+  return !query.filter.has_first_sequence() && query.filter.least_severity() == 0 &&
          query.revision.value_or(change.revision()) == change.revision() &&
          matches(query.filter, ledger::IncidentType::kSettingsChanged) && shown >= query.filter.since() &&
          (!query.filter.has_until() || shown <= query.filter.until());

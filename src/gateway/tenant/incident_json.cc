@@ -1,8 +1,11 @@
 #include "gateway/tenant/incident_json.h"
 
+#include <fmt/ranges.h>
+
 #include "base/text.h"
 #include "base/verdict_text.h"
 #include "gateway/tenant/incident_query.h"
+#include "ledger/acknowledgement.h"
 #include "ledger/coverage.h"
 #include "ledger/severity.h"
 
@@ -16,22 +19,36 @@ bool is_drop(const pb::Incident::Finding& finding) {
   return static_cast<Kind>(finding.kind()) == Kind::kDrop;
 }
 
+// "altered between ids and the exit"
+std::string deed_of(const pb::Incident::Finding& finding) {
+  const auto kind = static_cast<Kind>(finding.kind());
+  if (kind == Kind::kReroute)
+    return fmt::format("sent around {}", fmt::join(split(finding.where(), ','), " and "));
+  const char* done = kind == Kind::kDrop ? "dropped" : kind == Kind::kModify ? "altered" : "injected";
+  std::vector<std::string_view> ends = split(finding.where(), '>');
+  if (ends.size() != 2) return fmt::format("{} inside {}", done, finding.where());
+  return fmt::format("{} between {} and {}", done, ends[0] == "tagger" ? "the entry" : ends[0],
+                     ends[1] == "exit" ? "the exit" : ends[1]);
+}
+
+// The likeliest reading comes first.
 std::string summarize_tampering(const pb::Incident& incident) {
-  std::vector<Finding> findings;
+  std::map<std::string, uint64_t> deeds;
+  std::set<std::string> connections;
+  std::set<std::string> others;
   for (const pb::Incident::Finding& finding : incident.findings()) {
-    const auto packets = static_cast<uint32_t>(std::min<uint64_t>(finding.packets(), UINT32_MAX));
-    findings.push_back({static_cast<Kind>(finding.kind()), packets, finding.where()});
-    if (!finding.connection().empty())
-      findings.back().connection = ledger::unpack_connection(finding.connection());
-    for (const pb::Incident::Finding& other : finding.others())
-      findings.back().others.push_back({static_cast<Kind>(other.kind()), other.where()});
+    deeds[deed_of(finding)] += finding.packets();
+    connections.insert(finding.connection());
+    for (const pb::Incident::Finding& other : finding.others()) others.insert(deed_of(other));
   }
-  const std::string flow = format_flow({incident.log(), incident.flow()});
-  std::string blocks = fmt::format("blocks {}-{} of {}", incident.first_block(), incident.last_block(), flow);
-  if (incident.blocks() == 1) blocks = fmt::format("block {} of {}", incident.first_block(), flow);
-  if (incident.type() != pb::Incident::FLOW_TAMPERED)
-    blocks = fmt::format("{} blocks of many flows", incident.blocks());
-  std::string text = fmt::format("{}, in {}", format_findings(findings), blocks);
+  std::string text;
+  for (const auto& [deed, packets] : deeds)
+    text += fmt::format("{}{} packet{} {}", text.empty() ? "" : ", ", packets, packets == 1 ? "" : "s", deed);
+  const bool one = connections.size() == 1 && !connections.begin()->empty();
+  text += fmt::format(" ({})", one ? format_connection(ledger::unpack_connection(*connections.begin()))
+                               : connections.size() > 1 ? "several connections"
+                                                        : "connection unknown");
+  if (!others.empty()) text += fmt::format("; or perhaps {}", fmt::join(others, ", or "));
   if (std::ranges::none_of(incident.findings(), is_drop)) return text;
   return fmt::format("{}; the chain lately lost {:.3g}% of its packets", text,
                      100 * chain_drop_rate(incident));
@@ -105,6 +122,10 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
     add_blackout(json, incident);
   } else {
     add_tampering(json, incident);
+  }
+  if (ledger::is_acknowledged(incident)) {
+    const pb::Incident::Acknowledgement& seen = incident.acknowledgement();
+    json["acknowledged"] = {{"time", format_time(seen.time())}, {"by", seen.by()}, {"note", seen.note()}};
   }
   return json;
 }

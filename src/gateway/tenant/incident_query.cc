@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "gateway/tenant/limits.h"
+#include "ledger/severity.h"
 
 namespace cw::node::tenant {
 namespace {
@@ -53,6 +54,16 @@ std::string incident_id(const pb::Incident& incident) {
   return incident.part() == 0 ? first : fmt::format("{}.{}", first, incident.part());
 }
 
+Status FeedQuery::name_incident(std::string_view id) {
+  const auto named = parse_id(id);
+  if (!named) return named.error();
+  chain = named->chain;
+  revision = named->revision;
+  if (!named->revision) filter.set_first_sequence(named->sequence);
+  filter.set_part(named->part);
+  return {};
+}
+
 FeedQuery FeedQuery::from(Params& params, const Key& cursor_key, Source last_group) {
   const auto parse_cursor = std::bind_front(FeedCursor::parse, cursor_key, last_group);
   FeedQuery query;
@@ -68,11 +79,11 @@ FeedQuery FeedQuery::from(Params& params, const Key& cursor_key, Source last_gro
   filter.set_types(params.get("type", parse_types).value_or(0));
   params.period(filter);
   filter.set_min_drop_rate(params.get("min_drop_rate", parse_rate).value_or(0));
-  if (const auto named = params.get("id", parse_id)) {
-    query.chain = named->chain;
-    query.revision = named->revision;
-    if (!named->revision) filter.set_first_sequence(named->sequence);
-    filter.set_part(named->part);
+  filter.set_least_severity(static_cast<uint32_t>(
+      params.get("severity", ledger::parse_severity).value_or(ledger::Severity::kInfo)));
+  filter.set_unacknowledged(params.flag("unacknowledged"));
+  if (const auto id = params.text("id")) {
+    if (const Status named = query.name_incident(*id); !named) params.reject(named.error());
   }
   return query;
 }

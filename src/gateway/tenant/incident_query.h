@@ -28,6 +28,8 @@ struct FeedQuery {
   // is no earlier.
   FeedCursor reached;
 
+  Status name_incident(std::string_view id);
+
   // Reads all but `tenant`, and `chain` unless an incident's id gives it.
   static FeedQuery from(Params& params, const Key& cursor_key, Source last_group);
 };

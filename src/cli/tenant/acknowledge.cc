@@ -1,0 +1,43 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operator_client.h"
+#include "cli/tenant/commands.h"
+
+namespace cw::cli {
+namespace {
+
+struct Options {
+  GatewayOptions gateway;
+  std::string id;
+  std::string note;
+};
+
+// A repeat does no harm, so each gateway gets a try.
+Result<int> acknowledge(const Options& options) {
+  const auto client = options.gateway.connect();
+  if (!client) return client.error();
+  const std::string target = fmt::format("/v1/incidents/{}/acknowledgement", http::escape(options.id));
+  for (size_t tries = (*client)->servers();; --tries) {
+    const auto response = (*client)->request("PUT", target, nlohmann::json{{"note", options.note}}.dump());
+    if (response && response->status == 200) break;
+    const Error error = response ? refusal_of(*response) : response.error();
+    if (error.code != Code::kUnavailable || tries == 0) return error;
+  }
+  fmt::print("acknowledged incident {}\n", options.id);
+  return 0;
+}
+
+}  // namespace
+
+void add_acknowledge(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("acknowledge", "Mark an incident as seen, until it grows more severe");
+  command.add_option("ID", options->id, "The incident's id, as `incidents` shows it")->required();
+  command.add_option("NOTE", options->note, "What was found or done")->check(utf8());
+  options->gateway.add_to(command);
+  on_run(command, [options] { return acknowledge(*options); });
+}
+
+}  // namespace cw::cli
