@@ -7,7 +7,7 @@ import {moment} from './format.js';
 /** @type {(incident: Incident, stop: AbortSignal) => HTMLElement} */
 export function acknowledgementForm({id, acknowledged}, stop) {
   const text = /** @type {HTMLInputElement} */ (
-    html('input', {'aria-label': 'Note', placeholder: 'A note: what was found or done'})
+    html('input', {id: 'incident-note', 'aria-label': 'Note', placeholder: 'A note: what was found or done'})
   );
   const trouble = html('div', {role: 'alert'});
   const box = html(

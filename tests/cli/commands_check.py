@@ -56,7 +56,11 @@ class Commands(unittest.TestCase):
 
     def test_incidents_and_flows(self) -> None:
         tampered("calls", "drop")
-        self.assertRegex(run("incidents", "--type", "drop").stdout, "calls drop: drop 1 at firewall>ids")
+        line = run("incidents", "--type", "drop", "--chain", "calls").stdout
+        self.assertRegex(line, "calls drop: 1 packet dropped between firewall and ids")
+        run("acknowledge", line.split()[-1].rstrip("]"), "a\nnote")
+        self.assertIn('acknowledged: "a\\nnote"]', run("incidents", "--type", "drop").stdout)
+        self.assertEqual(run("incidents", "--type", "drop", "--chain", "calls", "--unacknowledged").stdout, "")
         self.assertIn("pool", [flow["type"] for flow in objects(run("flows", "calls", "--json").stdout)])
         self.assertEqual(run("flows", ODD_NAME).returncode, 0)
 

@@ -282,7 +282,7 @@ class Claims(unittest.TestCase):
     def test_a_new_place_in_an_incident_is_shown_at_once(self) -> None:
         lines = [incident(1), incident(1, summary="more"), incident(1, where="ids", summary="moved"), incident(2)]
         follower = self.start(lambda *_: lines, "incidents", "--follow")
-        self.assertEqual([follower.stdout.readline().split()[-1] for _ in range(2)], ["1", "moved"])
+        self.assertEqual([follower.stdout.readline().split()[-4] for _ in range(2)], ["1", "moved"])
 
     def test_a_gateway_that_says_nothing_is_passed_over(self) -> None:
         paused = self.enterContext(socket.create_server(("127.0.0.1", 0)))

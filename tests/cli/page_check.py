@@ -160,6 +160,11 @@ class Page(Browser):
         self.assertTrue(0 <= place["top"] < 400 and 0 <= place["left"] < place["right"] <= 390)
         self.picture("phone-incident")
         self.resize(1440, 1330)
+        self.enter("incident-note", ODD_NAME)
+        self.see("#acknowledgement p", ODD_NAME)
+        self.assertEqual(self.texts("#detail img"), [])
+        self.see("#incidents a", "Acknowledged")
+        self.picture("acknowledged")
 
     def check_names_stay_text(self) -> None:
         self.visit("")

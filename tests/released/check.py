@@ -53,6 +53,8 @@ class Released(unittest.TestCase):
                 then = [item for item in then if item["type"] != "coverage_lost"]  # Those may grow.
                 now = [by_key.get(item[key]) for item in then]
             for new, old in zip(now, then):
+                if "findings" in old:
+                    old.pop("summary", None)  # It is not stored, but worded from them.
                 self.assertEqual(as_then(new, old), old, words)
 
     def expect_new_verdicts(self, cluster: Deployment) -> None:

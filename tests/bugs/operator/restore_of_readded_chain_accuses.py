@@ -9,11 +9,11 @@ restored.
 import collections
 import json
 import queue
-import socket
 import threading
 import time
 
 from fleet import CONTROL, chain, main, wait
+from testbed.traffic import listen
 
 FUNCTION = '[[chain.function]]\nname = "f{0}"\nwitness = "w{0}"\naddress = "127.0.0.1:910{0}"\n'
 
@@ -24,8 +24,7 @@ def path(*numbers):
 
 def add_function(f, number, delay, seen):
     f.nodes[f"w{number}"] = dict(role="witness", host=f"127.0.4.{number}")
-    line, inside = socket.socket(type=socket.SOCK_DGRAM), queue.Queue()
-    line.bind(("127.0.0.1", 9100 + number))
+    line, inside = listen(("127.0.0.1", 9100 + number)), queue.Queue()
 
     def take():
         while True:
