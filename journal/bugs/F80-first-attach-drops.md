@@ -1,6 +1,6 @@
 # F80: a tap's first attachment to an interface without `clsact` drops what it is sending, and other chains read `drop`
 
-Status: open
+Status: limit
 
 **Found by.** A tester (a model), in the first check of `9bb1a7a`.
 
@@ -22,3 +22,5 @@ So whoever adds the qdisc to a running interface loses those packets, and to ref
 The guide says to add `clsact` as the interface is made, which loses nothing.
 
 **Test.** `WatcherTest.Fixed_F80_TheFirstAttachmentLosesNoPacket`: 100 first attachments to a veth that sends without a pause. Adding `clsact` lost packets in 44 of 60.
+
+**Review.** A model that wrote none of it read `qdisc_graft` in that source, and agrees that this is a limit before Linux 6.6.

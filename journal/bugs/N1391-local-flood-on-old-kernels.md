@@ -1,6 +1,6 @@
 # N1391: before Linux 6.5, a local flood whose CPU keeps `ksoftirqd` waiting loses packets after a hold
 
-Status: open
+Status: limit
 Class: LOSS
 
 **Found by.** A developer (a model), on Linux 6.1 under emulation. A reviewer (a model) filed it, and ran nothing there.
@@ -38,3 +38,6 @@ So **the hold is the cause**, as any other queue can be that a timer empties in 
 The tagger does what it can: a spell lets go of 512 packets at most, and none begins on a CPU whose backlog is long. The cure is the host's scheduling, which a tap has no privilege to change; the manual gives the command.
 
 **Test.** None fails in CI, which lacks that kernel. Take the pacing out of `GatesTest::flood`, call `nice(-20)` there, and run `make test-kernel`.
+
+**Review.** A model that wrote none of it found step 3 in that source, did not repeat the runs, and agrees that this is a limit before Linux 6.5. It is a close call, since the package could make `ksoftirqd` real-time.
+But then any flood would starve every task of that CPU, tenants' machines too. That trades one loss for another, so it must stay the operator's choice.
