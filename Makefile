@@ -11,7 +11,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 2 )))
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: all demo test test-programs check test-unskipped sanitize fuzz lint format package test-package test-kernel drill configure promtool clean
+.PHONY: all demo test test-programs check test-unskipped sanitize fuzz lint format package test-package test-kernel pilot drill configure promtool clean
 .NOTPARALLEL:
 
 all: configure
@@ -88,6 +88,11 @@ test-kernel: configure
 	@tools/install-packages machine
 	cmake --build build -j $(JOBS) --target kernel_tests
 	tests/kernel/on_debian_kernel.sh build-machine/bare build/kernel_tests
+
+# Needs root. Runs the scenarios of providers' networks.
+pilot: all
+	@tools/install-packages test
+	@tests/pilot/run.sh build/chainwitness
 
 # Shows every alert rule firing, and clearing, in a real Prometheus.
 drill: all promtool

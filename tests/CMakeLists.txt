@@ -95,6 +95,12 @@ cluster_script(LedgersAreRestored
 cluster_script(IncidentsArePushed env CHAINWITNESS=$<TARGET_FILE:chainwitness>
                ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh Fixed ${CMAKE_CURRENT_SOURCE_DIR}/push/push_check.py)
 
+file(GLOB scenarios CONFIGURE_DEPENDS pilot/scenarios/*.sh)
+foreach(script ${scenarios})
+  cmake_path(GET script STEM stem)
+  cluster_script(Pilot_${stem} ${script} $<TARGET_FILE:chainwitness>)
+endforeach()
+
 # See bugs/README.md.
 file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${bug_scripts})

@@ -5,7 +5,8 @@ import {count} from './format.js';
 import {DONE, finding, summed} from './words.js';
 
 /** @type {(stop: Chain['functions'][number]) => string} */
-function allowance({may_drop, may_send, allow = []}) {
+function allowance({may_drop, may_send, allow = [], mirror}) {
+  if (mirror) return 'gets copies';
   const allowed = [may_drop && 'drop', may_send && 'send', ...allow].filter(Boolean);
   return allowed.length > 0 ? `may ${allowed.join(', ')}` : 'forwards all';
 }
@@ -51,7 +52,7 @@ export function drawPath(chain, incidents, bound) {
     );
   }
 
-  const parts = stops.map(({name, title, role, instances, routed}, i) => [
+  const parts = stops.map(({name, title, role, instances, routed, select}, i) => [
     i > 0 &&
       part(
         'link',
@@ -65,9 +66,12 @@ export function drawPath(chain, incidents, bound) {
         'div',
         {class: 'box'},
         html('strong', {}, title),
-        [role, routed && 'behind a router', instances && `instances: ${instances.join(', ')}`].map(
-          (fact) => fact && html('span', {class: 'muted'}, fact),
-        ),
+        [
+          role,
+          select && `only: ${select.join(', ')}`,
+          routed && 'behind a router',
+          instances && `instances: ${instances.join(', ')}`,
+        ].map((fact) => fact && html('span', {class: 'muted'}, fact)),
       ),
     ),
   ]);

@@ -36,6 +36,8 @@ interface Finding extends Connection {
 interface Stage {
   instances?: string[];
   routed?: boolean;
+  select?: string[];
+  mirror?: boolean;
 }
 
 interface Chain {

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
-# What the scripts beside it share. It makes a folder to work in, and cleans up at the end.
+# What the scripts beside it and those of tests/pilot share. It makes a folder to work in, and cleans up at the end.
 
-here=$(dirname "$(realpath "$0")")
+here=$(dirname "$(realpath "${BASH_SOURCE[0]}")")
 chainwitness=$(realpath "${1:-$here/../../build/chainwitness}")
 prefix=cw$$
 client=192.0.2.2

@@ -42,6 +42,8 @@ NetworkRig::NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate)
     function.set_name(stages_[stage].name);
     function.set_may_drop(stages_[stage].blocks > 0);
     function.set_routed(stages_[stage].routed);
+    function.set_mirror(stages_[stage].mirror);
+    function.mutable_select()->Add(stages_[stage].select.begin(), stages_[stage].select.end());
   }
   settings_.set_exit_routed(stages_.back().routed);
   for (int stage = 0; stage <= last_stage(); ++stage) {
@@ -176,12 +178,19 @@ void NetworkRig::leave_tagger(int instance, Bytes datagram) {
 }
 
 void NetworkRig::cross_link(int stage, int from, Flight flight) {
+  if (!stages_[stage].selection.has(flight.connection)) return cross_link(stage + 1, from, std::move(flight));
+  const bool is_forged_here =
+      flight.deed != nullptr && flight.deed->kind == Kind::kInject && flight.deed->stage == stage;
+  if (stages_[stage].mirror && !is_forged_here) cross_link(stage + 1, from, flight);
   const int to = choose(stage, flight);
   if (Done* deed = flight.deed; deed != nullptr && deed->stage == stage) {
     deed->from = from;
     deed->to = to;
     if (deed->kind == Kind::kDrop) return;
-    if (deed->kind == Kind::kReroute) return cross_link(stage + 1, from, std::move(flight));
+    if (deed->kind == Kind::kReroute) {
+      while (stages_[stage + 1].mirror || !stages_[stage + 1].selection.has(flight.connection)) ++stage;
+      return cross_link(stage + 1, from, std::move(flight));
+    }
     if (deed->kind == Kind::kModify) alter_frame(flight.datagram);
   }
   if (stages_[stage].routed) route(flight.datagram, 0xff);
@@ -193,7 +202,9 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
 
 void NetworkRig::arrive(int stage, int instance, Flight flight) {
   watch(stage, instance, tap::Side::kIn, flight);
-  if (stage == last_stage() || (flight.deed == nullptr && random_.chance(stages_[stage].blocks))) return;
+  if (stage == last_stage() || stages_[stage].mirror ||
+      (flight.deed == nullptr && random_.chance(stages_[stage].blocks)))
+    return;
   route(flight.datagram, stage * kMostInstances + instance);
   world_.after(kService, [=, this, flight = std::move(flight)]() mutable {
     watch(stage, instance, tap::Side::kOut, flight);
@@ -213,12 +224,17 @@ std::string NetworkRig::name_at(int stage, int instance) const {
 
 // A finding need not name an instance, but may name no wrong one.
 bool NetworkRig::explains(const Done& deed, const Finding& finding) const {
+  int nearest = deed.stage - 1;
+  while (stages_[nearest].mirror) --nearest;
+  int sender = nearest;
+  while (stages_[sender].mirror || !stages_[sender].selection.has(deed.connection)) --sender;
   const auto fits = [&](Kind kind, const std::string& where) {
     const auto is_link = [&](int from, int to) {
-      return where == name_at(deed.stage - 1, from) + ">" + name_at(deed.stage, to);
+      return where == name_at(sender, from) + ">" + name_at(deed.stage, to) ||
+             where == name_at(nearest, -1) + ">" + name_at(deed.stage, to);
     };
     if (kind != deed.kind) return false;
-    return kind == Kind::kReroute ? where == stages_[deed.stage].name
+    return kind == Kind::kReroute ? where.starts_with(stages_[deed.stage].name)
                                   : is_link(-1, -1) || is_link(deed.from, -1) || is_link(-1, deed.to);
   };
   if (finding.connection && finding.connection != deed.connection) return false;

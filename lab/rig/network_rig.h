@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/selector.h"
 #include "lab/rig/sim_chain.h"
 #include "lab/rig/sim_tap.h"
 #include "lab/sim/world.h"
@@ -19,6 +20,8 @@ class NetworkRig {
     int instances = 1;  // Named a, b, c. Each is listed, and gets its share of the connections.
     bool routed = false;
     double blocks = 0;  // The share that it drops by policy.
+    std::vector<std::string> select;
+    bool mirror = false;
   };
 
   // What the link to a stage does to a packet of its own connection. A reroute leads round that stage.
@@ -61,6 +64,7 @@ class NetworkRig {
 
  private:
   struct Running : Stage {
+    Selection selection{select};
     std::vector<int> steered;
     std::map<int, Link> links;  // To each instance.
   };

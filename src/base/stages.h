@@ -15,6 +15,9 @@ inline constexpr uint32_t kInstanceNumbers = 2 * kMostInstances;
 
 inline constexpr uint8_t kMostRouters = 7;  // On one routed link.
 
+// Functions with selectors, in one chain. Each takes one of an envelope's keyed bits.
+inline constexpr int kMostSelective = 4;
+
 inline int exit_stage(const pb::Chain& chain) { return chain.functions_size() + 1; }
 
 // As they are listed. There is at least one.

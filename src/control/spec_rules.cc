@@ -6,6 +6,7 @@
 
 #include "base/permissions.h"
 #include "base/point.h"
+#include "base/selector.h"
 #include "base/stages.h"
 #include "base/text.h"
 #include "control/instances.h"
@@ -146,23 +147,60 @@ Status check_attachment(const pb::ChainSpec& chain) {
   return {};
 }
 
+Status check_selectors(std::string_view what, const Texts& texts) {
+  if (texts.size() > kMaxSelectors)
+    return fail(Code::kLimit, "{} has over {} selectors", what, kMaxSelectors);
+  for (const std::string& text : texts) {
+    if (const Result<Selector> selector = parse_selector(text); !selector)
+      return fail(Code::kInvalid, "{}: {}", what, selector.error().message);
+  }
+  return {};
+}
+
+// Each tap decides by itself whether a packet is the chain's, so no function may change what they go by.
+Status check_selections(const pb::ChainSpec& chain) {
+  if (Status checked = check_selectors("select", chain.select()); !checked) return checked;
+  int selective = 0;
+  for (const pb::FunctionSpec& function : chain.functions()) {
+    const std::string& name = function.name();
+    Status checked = check_selectors(fmt::format("select of function '{}'", name), function.select());
+    if (!checked) return checked;
+    if (!function.select().empty() && ++selective > kMostSelective)
+      return fail(Code::kLimit, "at most {} functions of a chain may have select", kMostSelective);
+    if (function.mirror() &&
+        (function.may_drop() || function.may_send() || !function.allow().empty() || function.routed()))
+      return fail(Code::kInvalid,
+                  "function '{}' is on a mirror, so it takes no may_drop, may_send, allow or routed", name);
+    for (const std::string& text : chain.select()) {
+      const Selector selector = *parse_selector(text);
+      const auto may = [&](const char* permission) {
+        return std::ranges::count(function.allow(), permission) > 0;
+      };
+      if ((may("nat") && !selector.nets.empty()) ||
+          ((may("nat") || may("normalize")) && !selector.ports.empty()))
+        return fail(Code::kInvalid, "select: function '{}' may change whether a packet fits \"{}\"", name,
+                    text);
+    }
+  }
+  return {};
+}
+
 Status check_built(const pb::ChainSpec& chain) {
   if (chain.taggers_size() > 1)
     return fail(Code::kInvalid, "taggers: a chain can have only one tagger so far");
-  const auto selects = [](const pb::FunctionSpec& each) { return !each.select().empty() || each.mirror(); };
-  if (!chain.select().empty() || std::ranges::any_of(chain.functions(), selects))
-    return fail(Code::kInvalid, "select and mirror are not supported yet");
   return {};
 }
 
 // Where a link hands packets over, it could address them so that nobody takes them. The points are well
 // formed.
 Status check_ends(const pb::ChainSpec& chain) {
-  std::vector<Texts> arrivals;
+  std::vector<std::pair<Texts, bool>> arrivals;  // And whether they are a mirror's.
   std::vector<std::string> departures;
   for (int stage = 0; stage <= chain.functions_size() + 1; ++stage) {
     for (const pb::InstanceSpec& instance : instances_at(chain, stage)) {
-      if (stage > 0) arrivals.push_back(stage > chain.functions_size() ? instance.at() : instance.enters());
+      if (stage > chain.functions_size()) arrivals.emplace_back(instance.at(), false);
+      if (stage > 0 && stage <= chain.functions_size())
+        arrivals.emplace_back(instance.enters(), chain.functions(stage - 1).mirror());
       std::ranges::copy(stage == 0 ? instance.at() : instance.leaves(), std::back_inserter(departures));
     }
   }
@@ -172,7 +210,7 @@ Status check_ends(const pb::ChainSpec& chain) {
   }
 
   std::set<bool> routed;
-  for (const Texts& texts : arrivals) {
+  for (const auto& [texts, is_mirror] : arrivals) {
     if (texts.empty()) routed.insert(false);
     for (const std::string& text : texts) {
       const Point point = *parse_point(text);
@@ -183,7 +221,10 @@ Status check_ends(const pb::ChainSpec& chain) {
                     "10.0.0.5\", and with tx also \"mac 02:00:00:00:00:05\"",
                     text);
       }
-      routed.insert(leads_to_router(point));
+      if (is_mirror && leads_to_router(point))
+        return fail(Code::kInvalid, "\"{}\": a mirror's frames are addressed to others, so it takes no mac",
+                    text);
+      if (!is_mirror) routed.insert(leads_to_router(point));
     }
   }
   if (routed.contains(false) &&
@@ -369,6 +410,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_functions(chain),
       check_attachment(chain),
       check_ways(chain),
+      check_selections(chain),
       check_built(chain),
   });
   if (checked) checked = check_ends(chain);

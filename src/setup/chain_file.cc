@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/selector.h"
 #include "base/text.h"
 #include "control/chain_settings.h"
 #include "control/limits.h"
@@ -33,6 +34,14 @@ void read_instances(io::TomlReader& table, std::string_view key, const pb::Chain
   }
 }
 
+void read_selectors(io::TomlReader& table, google::protobuf::RepeatedPtrField<std::string>& selectors) {
+  for (std::string& text : table.texts("select")) {
+    if (const Result<Selector> selector = parse_selector(text); !selector)
+      table.reject("select", selector.error().message);
+    selectors.Add(std::move(text));
+  }
+}
+
 std::string read_node(io::TomlReader& table, std::string_view key, const Instances& in_its_place) {
   return in_its_place.empty() ? table.required_text(key) : table.text(key).value_or("");
 }
@@ -41,6 +50,8 @@ void read_function(io::TomlReader& table, pb::ChainSpec& chain) {
   pb::FunctionSpec& function = *chain.add_functions();
   function.set_name(table.required_text("name"));
   function.set_routed(table.flag("routed").value_or(false));
+  function.set_mirror(table.flag("mirror").value_or(false));
+  read_selectors(table, *function.mutable_select());
   read_instances(table, "witnesses", chain, chain.functions_size(), *function.mutable_witnesses());
   function.set_witness(read_node(table, "witness", function.witnesses()));
   function.set_address(table.text("address").value_or(""));
@@ -79,6 +90,7 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
   chain.set_egress_address(chain.exit_at().empty() && chain.exits().empty()
                                ? table.required_text("egress")
                                : table.text("egress").value_or(""));
+  read_selectors(table, *chain.mutable_select());
   read_tuning(table, chain);
   for (io::TomlReader& function : table.tables("function")) read_function(function, chain);
   if (const Status checked = control::check_chain(chain); !checked) table.reject("", checked.error().message);
@@ -128,6 +140,7 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   if (chain.exit_routed()) out += "exit_routed = true\n";
   write_text(out, "exit_via", chain.exit_via());
   write_text(out, "egress", chain.egress_address());
+  write_texts(out, "select", chain.select());
   write_text(out, "flows", control::policy_name(chain.flows()));
   if (chain.has_max_delay_us())
     write_text(out, "max_delay", format_duration(chain.max_delay_us() * kMicrosecond));
@@ -146,6 +159,8 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
     write_texts(out, "enters", function.enters());
     write_texts(out, "leaves", function.leaves());
     write_instances(out, "witnesses", function.witnesses());
+    write_texts(out, "select", function.select());
+    if (function.mirror()) out += "mirror = true\n";
     if (function.routed()) out += "routed = true\n";
   }
 }

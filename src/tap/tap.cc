@@ -146,8 +146,7 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   chain.overlap_until = overlap_until;
   chain.wiring = std::move(wiring);
   chain.function = place.function;
-  chain.routed = {is_routed_to(settings, std::max(place.stage, 1)),
-                  place.stage < exit_stage(settings) && is_routed_to(settings, place.stage + 1)};
+  chain.stage = place.stage;
   chain.has_offloads = has_kernel_tap(settings);
   chain.in_kernel = !place.points[0].empty();
   logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
@@ -258,16 +257,30 @@ void Tap::digest(Admitted& admitted, Side side) {
     parsed = read();
   }
   admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
-  const bool routed = admitted.chain->routed[static_cast<size_t>(side)];
-  admitted.chain->namer.finish(datagram, parsed, routed, result);
+  admitted.unselected = admitted.chain->steering && !admitted.chain->steering->is_watched(parsed.connection);
+  admitted.skipped |= admitted.unselected;
+  finish_naming(admitted.chain->namer, admitted, side, datagram, parsed, result);
   result.has_trailer = parsed.body.end() != datagram.end() && !packet::trailer_of(datagram, parsed).empty();
-  result.envelope = as_it_came(result.envelope, admitted.arrival);
   result.has_former = false;
   if (admitted.chain->former_namer) [[unlikely]]
-    name_by_former_key(admitted, datagram, routed);
+    name_by_former_key(admitted, side, datagram);
   if (admitted.chain->has_offloads &&
       (admitted.arrival.raised_id.by != 0 || packet::may_have_chosen_id(parsed))) [[unlikely]]
     add_alias(admitted, side, datagram);
+}
+
+void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
+                        const packet::Parsed& parsed, packet::Digested& named) const {
+  const Steering* steering = admitted.chain->steering.get();
+  if (steering == nullptr) [[likely]] {
+    namer.finish(datagram, parsed, false, named);
+  } else {
+    const bool leaves = logs_.role() == Role::kWitness ? side == Side::kOut : logs_.role() == Role::kTagger;
+    const Envelope marks = steering->marked(0, parsed.connection);
+    namer.finish(datagram, parsed, steering->is_routed(admitted.chain->stage, leaves, marks), named);
+    named.envelope = steering->marked(named.envelope, parsed.connection);
+  }
+  named.envelope = as_it_came(named.envelope, admitted.arrival);
 }
 
 // No tap is above a tagger.
@@ -290,19 +303,20 @@ Log& Tap::log_of(const Chain& chain, Side side) {
   return *logs_.find({chain.id, chain.function, logs_.role() == Role::kWitness ? side : Side::kIn});
 }
 
-void Tap::name_by_former_key(Admitted& admitted, Bytes datagram, bool routed) {
+void Tap::name_by_former_key(Admitted& admitted, Side side, Bytes datagram) {
   Chain& chain = *admitted.chain;
   if (admitted.arrival.time > chain.overlap_until) return chain.former_namer.reset();
   packet::Digested named;
-  chain.former_namer->finish(datagram, chain.former_namer->begin(datagram, named), routed, named);
+  finish_naming(*chain.former_namer, admitted, side, datagram, chain.former_namer->begin(datagram, named),
+                named);
   admitted.packet.has_former = true;
-  admitted.packet.former = {named.digest, named.tag, as_it_came(named.envelope, admitted.arrival)};
+  admitted.packet.former = {named.digest, named.tag, named.envelope};
 }
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {
   const Chain& chain = *admitted.chain;
-  log_of(chain, side).add_link_talk();
-  ++stats_.link_talk;
+  if (!admitted.unselected) log_of(chain, side).add_link_talk();
+  ++(admitted.unselected ? stats_.unselected : stats_.link_talk);
   --stats_.packets;
   stats_.bytes -= admitted.arrival.datagram.size();
   const bool to_function = side == Side::kIn && !chain.instances.empty();

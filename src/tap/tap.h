@@ -11,6 +11,7 @@
 #include "tap/link_talk.h"
 #include "tap/namer.h"
 #include "tap/pull_service.h"
+#include "tap/steering.h"
 #include "timing/holding.h"
 
 namespace cw::tap {
@@ -78,9 +79,10 @@ struct TapStats {
   uint64_t bytes = 0;
   uint64_t unknown_vni = 0;  // Dropped, as are the malformed.
   uint64_t malformed = 0;
-  uint64_t link_talk = 0;  // Passed unlogged, as their chains allow.
-  uint64_t delayed = 0;    // Tagger only: carriers, and the packets that waited behind one.
-  uint64_t blocks = 0;     // Tagger only.
+  uint64_t link_talk = 0;   // Passed unlogged, as their chains allow.
+  uint64_t unselected = 0;  // Passed unlogged, since their chains do not select them.
+  uint64_t delayed = 0;     // Tagger only: carriers, and the packets that waited behind one.
+  uint64_t blocks = 0;      // Tagger only.
   uint64_t chains = 0;
   uint64_t log_bytes = 0;
   uint64_t evictions = 0;
@@ -157,6 +159,7 @@ class Tap {
           vni(settings.vni()),
           version(settings.version()),
           link_talk(settings),
+          steering(Steering::of(settings)),
           tenant(std::hash<std::string>()(settings.tenant())),
           namer(key, rewrites_fields(settings)),
           key(key) {}
@@ -168,8 +171,9 @@ class Tap {
     LinkTalk link_talk;
     bool in_kernel = false;
     bool removed = false;
-    bool has_offloads = false;     // Some tap of the chain may see a packet before a card has finished it.
-    std::array<bool, 2> routed{};  // By side: whether the link there is.
+    bool has_offloads = false;  // Some tap of the chain may see a packet before a card has finished it.
+    uint8_t stage = 0;
+    std::unique_ptr<const Steering> steering;
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     uint64_t tenant;
@@ -247,6 +251,7 @@ class Tap {
     Arrival arrival;
     packet::Digested packet;
     bool skipped = false;
+    bool unselected = false;  // That is why.
   };
 
   // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
@@ -255,7 +260,9 @@ class Tap {
   void send_unlogged(Side side, const Admitted& admitted);
   std::span<uint8_t> copy_of(Bytes datagram);
   Chain& begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now);
-  void name_by_former_key(Admitted& admitted, Bytes datagram, bool routed);
+  void name_by_former_key(Admitted& admitted, Side side, Bytes datagram);
+  void finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
+                     const packet::Parsed& parsed, packet::Digested& named) const;
   void add_alias(const Admitted& admitted, Side side, Bytes datagram);
   Log& log_of(const Chain& chain, Side side);
   void end_chain(ChainId id, Nanos now);

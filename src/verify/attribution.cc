@@ -177,9 +177,9 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
                   .where = layout_.where(found.kind, found.hop, found.last_hop),
                   .sequels = is_sequel ? 1U : 0U};
   // Among copies on a link, nothing says which instance's it was.
-  const int from_hop = found.seen.source.point - found.hop;
-  if (found.kind != Kind::kReroute && (from_hop == 0 || from_hop == 1) &&
-      (found.sure || Layout::is_function(found.hop)))
+  const bool has_instance =
+      found.seen.source.point <= found.hop + 1 && (found.sure || Layout::is_function(found.hop));
+  if (found.kind != Kind::kReroute && has_instance)
     finding.where = layout_.hop_name(found.hop, found.seen.source);
   for (const decide::Finding::Other& other : found.others)
     finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop)});

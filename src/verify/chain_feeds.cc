@@ -85,7 +85,9 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint
     point.feed.instances_version = instances_version_;
     if (const auto* cursor = fits(checkpoint) ? checkpoint.place.find(point.source) : nullptr)
       point.feed.next = {point.key, cursor->log, cursor->run};
-    point.feed.next.settings_version = settings_version_;
+    // A tap that has joined again may still have its log from before it left.
+    if (!fits(checkpoint) || checkpoint.place.find(point.source) != nullptr)
+      point.feed.next.settings_version = settings_version_;
     if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
     point.lapses_read = {};
     point.moved_at = now;

@@ -18,7 +18,7 @@ class Layout {
   explicit Layout(const pb::Chain& chain) {
     for (const pb::Function& function : chain.functions())
       functions_.push_back({function.name(), function.may_drop(), function.may_send(),
-                            (permissions_of(function) & kNat) != 0});
+                            (permissions_of(function) & kNat) != 0, function.mirror()});
     for (const auto& [id, tap, has_siblings] : recover::sources_of(chain))
       sources_.push_back({id, tap->name(), has_siblings});
   }
@@ -49,7 +49,7 @@ class Layout {
   }
 
   std::string hop_name(size_t hop) const {
-    return is_function(hop) ? tap_name(hop) : tap_name(hop) + ">" + tap_name(hop + 1);
+    return is_function(hop) ? tap_name(hop) : sender_name(hop) + ">" + tap_name(hop + 1);
   }
 
   // With its instance's, as in "ids[b]".
@@ -63,7 +63,7 @@ class Layout {
   std::string hop_name(size_t hop, decide::Source end) const {
     if (is_function(hop)) return source_name({static_cast<uint8_t>(hop), end.instance});
     return end.point <= hop ? source_name(end) + ">" + tap_name(hop + 1)
-                            : tap_name(hop) + ">" + source_name(end);
+                            : sender_name(hop) + ">" + source_name(end);
   }
 
   bool names_function(std::string_view where) const {
@@ -77,17 +77,24 @@ class Layout {
   std::string where(Kind kind, size_t hop, size_t last_hop) const {
     if (kind != Kind::kReroute) return hop_name(hop);
     std::string skipped;
-    for (size_t function = hop | 1; function <= last_hop; function += 2)
-      skipped += (skipped.empty() ? "" : ",") + tap_name(function);
+    for (size_t function = hop | 1; function <= last_hop; function += 2) {
+      if (!functions_[function / 2].mirror) skipped += (skipped.empty() ? "" : ",") + tap_name(function);
+    }
     return skipped;
   }
 
  private:
+  std::string sender_name(size_t link) const {
+    while (link > 0 && functions_[link / 2 - 1].mirror) link -= 2;
+    return tap_name(link);
+  }
+
   struct Function {
     std::string name;
     bool may_drop;
     bool may_send;
     bool translates;
+    bool mirror;
   };
 
   std::vector<Function> functions_;

@@ -14,6 +14,10 @@ Json stage_json(const pb::Chain& chain, int stage) {
     if (!tap->name().empty()) json["instances"].push_back(tap->name());
   }
   if (is_routed_to(chain, stage)) json["routed"] = true;
+  if (stage == exit_stage(chain)) return json;
+  for (const std::string& selector : stage == 0 ? chain.select() : chain.functions(stage - 1).select())
+    json["select"].push_back(selector);
+  if (stage > 0 && chain.functions(stage - 1).mirror()) json["mirror"] = true;
   return json;
 }
 

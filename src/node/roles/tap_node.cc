@@ -92,6 +92,7 @@ void TapNode::report(io::Metrics& metrics) {
                   stats.tap.link_talk);
   for (const auto& [cause, count] : {std::pair{"unknown_vni", stats.tap.unknown_vni},
                                      {"malformed", stats.tap.malformed},
+                                     {"unselected", stats.tap.unselected},
                                      {"bad_checksum", stats.pump.discarded + kernel.ring.damaged},
                                      {"not_from_function", stats.pump.strangers}}) {
     metrics.counter("chainwitness_tap_ignored_total", "Datagrams that belong to none of its chains.", count,

@@ -75,6 +75,7 @@ Recovery::Recovery(const pb::Chain& chain, Options options)
       may_drop_(2 * chain.functions_size() + 2),
       lets_out_unknown_(may_drop_.size()),
       instances_version_(chain.instances_version()),
+      steering_(tap::Steering::of(chain)),
       gaps_(chain) {
   for (int function = 0; function < chain.functions_size(); ++function) {
     const pb::Function& each = chain.functions(function);
@@ -513,6 +514,9 @@ void Recovery::sight(Source& source, Result result) {
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
   }
+  if (!steering_ || source.id.point % 2 == 1 || result == Result::kLost) return;
+  for (size_t index = 0; index < traces.size(); ++index)
+    sightings[index].route = route_of(*steering_, source.id.point, traces[index].envelope);
 }
 
 void Recovery::name_for_core(const Source& source, Bounds bounds) {

@@ -264,6 +264,7 @@ class Recovery {
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
   std::vector<Source> sources_;         // By index.
   uint32_t instances_version_;
+  std::unique_ptr<const tap::Steering> steering_;
   std::map<decide::Source, Nanos> leavers_;  // No packet reached them after this.
   bool seated_ = false;
   Gaps gaps_;

@@ -16,12 +16,15 @@ constexpr LogId kUnknownLog = 1;
 void Recovery::add_sources(const pb::Chain& chain) {
   const decide::Chain shape = shape_of(chain);
   const std::vector<SourceTap> all = sources_of(chain);
+  // A mirror's runs are guessed from the same packets as those of the point that it copies.
   const auto feeds = [&](decide::Source upper, decide::Source lower) {
-    if (lower.point == 0) return false;
+    if (lower.point <= upper.point) return false;
     const decide::Hop& hop = shape[lower.point - 1];
-    return hop.from.empty()
-               ? upper.point + 1 == lower.point
-               : hop.kind != decide::Hop::kMirror && std::ranges::count(hop.from, upper.point) > 0;
+    if (hop.kind == decide::Hop::kFunction)
+      return upper.point + 1 == lower.point && upper.instance == lower.instance;
+    const bool is_mirror = upper.point > 0 && shape[upper.point - 1].kind == decide::Hop::kMirror;
+    const int sender = is_mirror ? shape[upper.point - 1].from.back() : upper.point;
+    return hop.kind == decide::Hop::kLink && std::ranges::count(hop.from, sender) > 0;
   };
   sources_.reserve(all.size());
   for (const SourceTap& upper : all) {

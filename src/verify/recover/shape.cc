@@ -23,10 +23,37 @@ decide::Chain shape_of(const pb::Chain& chain) {
                          .patience = kPatience});
   }
   decide::Chain shape = decide::plain_chain(functions);
+  std::vector<int> senders{0};
+  std::vector<int> mirrors;  // Those that copy what the senders send.
   for (int stage = 1; stage <= exit_stage(chain); ++stage) {
-    if (is_routed_to(chain, stage)) shape[2 * stage - 2].rules.ttl_fall = kMostRouters;
+    const int link = 2 * stage - 2;
+    shape[link].from = senders;
+    if (is_routed_to(chain, stage)) {
+      shape[link].rules.ttl_fall = kMostRouters;
+      for (const int mirror : mirrors) shape[mirror].rules.ttl_fall = kMostRouters;
+    }
+    if (stage == exit_stage(chain)) break;
+    const pb::Function& function = chain.functions(stage - 1);
+    if (function.mirror()) {
+      // It keeps the numbers of its two hops, and no packet is routed into the second.
+      shape[link].kind = decide::Hop::kMirror;
+      shape[link + 1] = shape[link];
+      mirrors.push_back(link);
+      continue;
+    }
+    if (function.select().empty()) senders = mirrors = {};
+    senders.push_back(2 * stage);
   }
   return shape;
+}
+
+uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet) {
+  const int stage = stage_of(point);
+  const int next = steering.next_stage(stage, packet);
+  uint32_t route = 0;
+  for (int later = stage + 1; later <= next; ++later)
+    route |= steering.gets(later, packet) ? 1U << 2 * (later - stage - 1) : 0;
+  return route;
 }
 
 std::vector<SourceTap> sources_of(const pb::Chain& chain) {

@@ -3,6 +3,7 @@
 #include "chain.pb.h"
 #include "decide/chain.h"
 #include "decide/input.h"
+#include "tap/steering.h"
 
 // A chain's settings as the core sees them.
 //
@@ -11,6 +12,9 @@
 namespace cw::recover {
 
 decide::Chain shape_of(const pb::Chain& chain);
+
+// The decide::Sighting::route of a packet that leaves the tagger or a function at this point.
+uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet);
 
 // As in base/stages.h.
 constexpr int stage_of(size_t point) { return static_cast<int>((point + 1) / 2); }

@@ -41,18 +41,23 @@ class Nemesis {
         {"tagger"}, {.name = "fw", .blocks = 0.02}, {"ids"}, {"dpi"}, {"exit"}};
     for (int stage = 0; stage < kStages; ++stage) {
       stages[stage].instances = stage == 0 ? 1 : 1 + below(kInstances);
-      stages[stage].routed = stage > 0 && random_.chance(0.3);
+      const bool is_function = stage > 0 && stage < kStages - 1;
+      stages[stage].mirror = is_function && stages[stage].blocks == 0 && random_.chance(0.2);
+      stages[stage].routed = stage > 0 && !stages[stage].mirror && random_.chance(0.3);
+      if (is_function && random_.chance(0.3))
+        stages[stage].select = {random_.chance(0.5) ? "tcp" : "udp dst port 53"};
       for (int instance = 0; instance < stages[stage].instances; ++instance)
         listed_[stage].push_back(instance);
     }
-    return stages;
+    return stages_ = stages;
   }
 
   void act() {
     const int stage = any_stage();
     const int choice = below(20);
     if (choice < 7) {
-      const auto kind = static_cast<Kind>(below(stage == kStages - 1 ? 3 : 4));
+      const auto kind = static_cast<Kind>(below(stage == kStages - 1 || stages_[stage].mirror ? 3 : 4));
+      if (stages_[stage].select == std::vector<std::string>{"tcp"}) return;  // A deed is done to DNS.
       note(fmt::format("{} before {}", name_of(kind), stage));
       rig.tamper({kind, stage});
     } else if (choice < 12) {
@@ -103,6 +108,7 @@ class Nemesis {
   }
 
   Random random_;
+  std::vector<NetworkRig::Stage> stages_;
   std::array<std::vector<int>, kStages> listed_;
 
  public:

@@ -97,12 +97,14 @@ TEST_F(Instances, AFailoverCostsNothing) {
 TEST_F(Instances, JoinAndLeaveWithoutAGap) {
   open(1, 1);
   for (const int stage : {kFirewall, kIds, kExit}) {
-    rig->list(stage, {0, 1});
-    run(0.1);
-    rig->steer(stage, {1});
-    run(2);
-    rig->list(stage, {1});
-    run(2);
+    for (const int next : {1, 0}) {
+      rig->list(stage, {0, 1});
+      run(0.1);
+      rig->steer(stage, {next});
+      run(2);
+      rig->list(stage, {next});
+      run(4);
+    }
   }
   expect_clean();
   EXPECT_THAT(blind_taps(), IsEmpty());

@@ -1,0 +1,80 @@
+# Fitting the networks that providers run
+
+A pilot of 207f277 (not our run) read 99.9% clean on one fixed path, and `tampered` on nearly everything else: a failover, ECMP, a routed hop, steering by protocol.
+The counting core already knew instances, routes and mirrors. This is how the product came to use them. [docs/networks.md](../docs/networks.md) is the manual.
+
+## The chain file
+
+Two rules keep it small. Today's keys keep their meaning, and each new key sits on the thing that it is about.
+
+| Need | Key | State |
+|---|---|---|
+| Instances | The plural of the tap's key, a list of `{ name, node, points }`: `witnesses`, `exits`, `taggers` | Built, but for several `taggers` |
+| A routed link | `routed` on the function that it leads to; `exit_routed` | Built |
+| The chain's traffic; what must cross a function | `select` on the chain; on the function | Built |
+| A sensor | `mirror = true`, and no `leaves` | Built |
+| Where a permission holds | `permit = ["tcp port 443"]` on the function, for all its permissions | Not built |
+| Both directions | A table `back` beside any tap's keys, with the same keys: `[chain.back]` has the other tagger and exit, and `back = { enters, leaves }` a witness's other arms | Not built |
+| A declared queue | `queues = ["eth0"]` beside a tap's points, for the link that leaves it | Not built |
+| Geneve | A word in a point: `"eth0:rx:6081 geneve from ..."` | Not built |
+
+A key that is not built is refused as unknown.
+
+We also weighed a `[[chain.link]]` table with `from` and `to`. It names each stage twice, and must be rewritten when a function is inserted. `instances` was taken, by inline functions' addresses.
+An instance needs a `name` since verdicts show it, and a node's name would show tenants the provider's servers.
+
+## Joining and leaving without a gap
+
+Every change used to raise the chain's version, which begins a new log at every tap.
+
+| Option | Cost |
+|---|---|
+| A new version, with a gap | About 1 s of unknown contents for each step of an autoscaler, and 33 s of doubt at a function that may drop |
+| A new version that the running verifier goes on under, as with a new key | Feeds, sources and names all change under a live verifier. A next owner must do the same from a checkpoint, so there are two paths. |
+| **Keep the version, and replay from the checkpoint with the new list** | One path, that of a crash. It reads a few seconds again. |
+
+The third lost one thing that versions gave for free. A verifier that is cut off from the controller, and not from its taps, would call all traffic through a new instance a `reroute`. So the chain has an
+`instances_version`, taps repeat a log's start when it rises, and a feed waits while its tap knows a later one.
+
+A source that the checkpoint lacks gets a new chain's gap. One that the list lacks is a gap from the checkpoint until the verifier heard, and is not read again: it may be dead, and it is no longer
+the verifier's to call. If the list has changed more than once since the checkpoint, an instance may have come and gone, so every point gets such a gap for an unknown one. These gaps excuse, and keep no other instance's packet from being clean.
+
+What the simulator and the pilot found:
+
+- A tap that never answered got a stand-in log with a fixed id. The next owner made the same id, took it for the same log, and left out the gap: false `reroute` or `drop` in 8 of 600 seeds.
+- A tap that joined again within a minute still had its retired log of the same version, and the reader was given that first: 4.8% of a phase was `tap_blind`.
+
+## A silent instance
+
+The core waits for every source. After about 1.5 s of silence, while a sibling answers, an instance is *written off*: it gets a gap up to the present at each step, and runs from that time are thrown away if they come after all.
+Reading them late would date them after their true time, and they would be extra. The sibling's word is needed since a verifier that was itself paused hears nobody.
+
+The price is that a tap which is merely cut off for 2 s costs coverage, where a single tap's silence costs only time. Waiting longer would break the 2 s for every packet of the other instances.
+
+A blind single tap keeps all blocks of its time from being clean. One of several does not, or a standby whose port is not there yet would blind the chain. What it lets in unseen is extra further down, and has its stray record.
+
+## Guessing across a fork
+
+A run is guessed to be the next packets of the point below. With several logs below, each upper source gets all their runs, in the order in which they began. The guess still holds for active and standby, and fails under ECMP,
+where the run is fetched. Exit times are found as before: we counted 1% without one, which were the firewall's drops.
+
+Simulator, a firewall and one more function, three seeds of 30 s; each way has its own 80 us of jitter. Clean packets, and bytes beside each packet:
+
+| Instances (firewall, function, exit) | 100 packets/s | 300 | 1,000 |
+|---|---|---|---|
+| 1, 1, 1 | 100%, 40 | 100%, 24 | 100%, 17 |
+| 1, 1, 2 | 93%, 63 | 99%, 48 | 100%, 38 |
+| 2, 1, 1 | 64%, 111 | 97%, 88 | 99%, 73 |
+| 2, 3, 2 | 70%, 159 | 98%, 127 | 100%, 97 |
+
+We first took the loss at 100 packets/s for lost exit times. It is `timing_noise`, and we suppose the cause is that the path model expects one queue; telling it each packet's way is untried. So is a guess by the connection's last instance, which should save most of the fetches.
+
+## Routed links and selectors
+
+The envelope hashes the Ethernet addresses together with VLAN tags and trailers, so the core's mask could only have let a router change all of them. Instead both taps of a routed link hash single hosts' addresses as one value.
+The point's own `mac` still shows a packet that is addressed to nobody. The guess tries up to 7 more of TTL, so it needs no fetch.
+
+A verifier sees no headers, so taps must tell it each packet's route. A new field would have had to be in every sum, detail and absent list. Bits of the tag would break the field code under `nat`.
+Bits of the envelope are in all of those already. Four of its 38 keyed bits leave 34, above the promised 32; hence the limit of four functions.
+
+A chain's own `select` works in the tap's process. So the kernel still copies the other frames, the tagger's gate may hold them, and two chains cannot yet share a plain point by selector.

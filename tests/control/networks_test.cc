@@ -1,0 +1,134 @@
+#include "control/chain_settings.h"
+#include "control/instances.h"
+#include "setup/chain_file.h"
+#include "tests/control/fixture.h"
+
+namespace cw::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::string kFile = R"([[chain]]
+tenant = "acme"
+name = "web"
+vni = 100
+tagger = "tagger-1"
+tagger_at = ["edge:rx"]
+exits = [{ name = "a", node = "exit-1", at = ["edge:tx mac 02:00:00:00:00:01"] }]
+exit_routed = true
+select = ["not vrrp"]
+[[chain.function]]
+name = "fw"
+select = ["tcp"]
+witnesses = [
+  { name = "a", node = "witness-1", enters = ["fw:tx mac 02:00:00:00:00:02"], leaves = ["fw:rx"] },
+  { name = "b", node = "witness-2", enters = ["fw2:tx mac 02:00:00:00:00:03"], leaves = ["fw2:rx"] },
+]
+[[chain.function]]
+name = "ids"
+witness = "witness-3"
+enters = ["sensor:tx"]
+mirror = true
+)";
+
+Result<pb::ApplySpecs> read(std::string text, std::string_view from = "", std::string_view to = "") {
+  auto file = io::TomlReader::parse(text.replace(text.find(from), from.size(), to), "f");
+  if (!file) return file.error();
+  pb::ApplySpecs specs = node::read_specs(*file);
+  if (const Status whole = file->finish(); !whole) return whole.error();
+  return specs;
+}
+
+pb::Chain resolved(const pb::ChainSpec& spec) {
+  pb::NodeSpec node;
+  return *resolve(spec, [&](const std::string& name) {
+    node.set_role(name[0] == 't'   ? pb::NodeSpec::TAGGER
+                  : name[0] == 'w' ? pb::NodeSpec::WITNESS
+                                   : pb::NodeSpec::EXIT);
+    return &node;
+  });
+}
+
+TEST(Networks, AListedChainReadsBackAsItWas) {
+  const pb::Chain chain = resolved(read(kFile)->chains(0));
+  pb::ApplySpecs listed;
+  *listed.add_chains() = spec_of(chain);
+  EXPECT_EQ(resolved(read(node::write_specs(listed))->chains(0)).DebugString(), chain.DebugString());
+}
+
+TEST(Networks, AMistakeIsRefusedWithItsLine) {
+  for (const auto& [from, to, line, cause] : {
+           std::array{"fw2:rx", "fw2:up", "f:15:", "instance 'b' of function 'fw': leaves"},
+           {R"(name = "b", )", "", "f:15:", "name: is missing"},
+           {R"(, leaves = ["fw2:rx"])", "", "f:15:", "both enters and leaves"},
+           {R"(name = "b")", R"(name = "a")", "f:1:", "two instances are named 'a'"},
+           {R"(name = "b")", R"(name = "b]")", "f:1:", "may not contain"},
+           {"witness-2", "witness-1", "f:1:", "listed twice"},
+           {"witness-2", "witness-3", "f:1:", "used twice"},
+           {"exit_routed = true", R"(exit = "exit-2")", "f:1:", "give only one form"},
+           {R"(tagger_at = ["edge:rx"])", "", "f:1:", "needs every tap in the kernel"},
+           {R"(["tcp"])", R"(["tcp or udp"])", "f:12:", "is none of"},
+           {"not vrrp", "not port 0", "f:9:", "from 1 to 65535"},
+           {"mirror = true", "mirror = true\nmay_drop = true", "f:1:", "is on a mirror"},
+           {"sensor:tx", "sensor:tx mac 02:00:00:00:00:09", "f:1:", "takes no mac"},
+           {"not vrrp\"]\n[[chain.function]]", "port 80\"]\n[[chain.function]]\nallow = [\"nat\"]",
+            "f:1:", "may change whether"},
+       }) {
+    const auto specs = read(kFile, from, to);
+    ASSERT_FALSE(specs) << to;
+    EXPECT_THAT(specs.error().message, testing::AllOf(testing::StartsWith(line), HasSubstr(cause)));
+  }
+}
+
+TEST(Networks, EveryChangeIsDescribedAndOnlyThoseOfInstancesKeepTheLogs) {
+  const pb::Chain before = resolved(read(kFile)->chains(0));
+  for (const auto& [from, to, description, keeps_logs] : {
+           std::tuple{R"("b", node = "witness-2)", R"("c", node = "witness-4)",
+                      "instance 'c' of function 'fw' joined, instance 'b' of function 'fw' left", true},
+           {R"("b", node)", R"("c", node)", "instance 'c' of function 'fw' got its name", true},
+           {"fw2:rx", "fw3:rx", "instance 'b' of function 'fw' moved", false},
+           {"witness-3", "witness-4", "function 'ids' moved", false},
+           {"exit_routed = true", "", "the link to exit is no longer routed", false},
+           {R"(select = ["tcp"])", "", "function 'fw' now gets all traffic", false},
+           {"not vrrp", "vlan 7", "the chain now watches 'vlan 7'", false},
+       }) {
+    pb::Chain after = resolved(read(kFile, from, to)->chains(0));
+    EXPECT_EQ(describe_change(before, after), description);
+    number_instances(before, after);
+    EXPECT_EQ(only_instances_differ(before, after), keeps_logs) << description;
+  }
+}
+
+TEST(Networks, InstancesKeepTheirNumbersAndTheChainItsVersion) {
+  fleet::Started fleet({.servers = 6}, 0);
+  pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));
+  ASSERT_TRUE(fleet.apply(spec));
+  const std::string point = spec.exit_at(0);
+  spec.clear_exit();
+  spec.clear_exit_at();
+  const auto list = [&](const std::vector<int>& servers) {
+    spec.clear_exits();
+    for (const int server : servers) {
+      pb::InstanceSpec& exit = *spec.add_exits();
+      exit.set_name(std::to_string(server));
+      exit.set_node(fleet::chain_spec(0, server).exit());
+      exit.add_at(point);
+    }
+    EXPECT_TRUE(fleet.apply(spec));
+    fleet.world().run_for(5 * kSecond);
+    const pb::Chain& held = *fleet.held_by(spec.exits(0).node());
+    EXPECT_EQ(held.version(), 1);
+    std::vector<uint32_t> numbers;
+    for (const pb::Tap* tap : taps_at(held, exit_stage(held))) numbers.push_back(tap->instance());
+    return numbers;
+  };
+  EXPECT_THAT(list({1, 0}), ElementsAre(1, 0));
+  EXPECT_THAT(list({2, 1}), ElementsAre(2, 1));
+  EXPECT_THAT(list({3, 2}), ElementsAre(0, 2));
+  EXPECT_EQ(fleet.held_by(spec.tagger())->instances_version(), 3);
+  EXPECT_EQ(fleet.held_by(fleet::chain_spec(0, 0).exit()), nullptr);
+}
+
+}  // namespace
+}  // namespace cw::control
