@@ -140,6 +140,7 @@ class Aligner {
   std::optional<Anchor> anchor_;
   size_t unknown_from_ = 0;       // As in Anchor, after a search that found none.
   std::optional<Nanos> offset_;   // Added to the clock, gave the timeline at the last anchor.
+  Nanos sure_offset_ = 0;         // The same at the last that was not unsure, or else at the first.
   Nanos noise_ = 0;               // How far that has lately moved from one anchor to the next.
   std::deque<InOrder> in_order_;  // Those of the last kOvertakenLimit, and a few more.
   Nanos last_anchor_clock_ = 0;

@@ -28,7 +28,8 @@ Nanos Aligner::time_by_clock(Nanos clock) const {
 }
 
 // Without an entry, a packet is an injection if it came when nothing was sent. The clock may have stepped on
-// either side of it, so that takes a known packet on both sides, and both must say so.
+// either side of it, so that takes a known packet on both sides, and both must say so. An unsure one may be
+// another copy, so the last sure one must say so too.
 Nanos Aligner::time_among_runs(Nanos clock) const {
   const Nanos likeliest = time_by_clock(clock);
   const std::optional<Landmark>& next = anchor_->landmark;
@@ -40,8 +41,8 @@ Nanos Aligner::time_among_runs(Nanos clock) const {
     return time >= run->run_first - kTolerance && time <= run->time + kTolerance ? time : run->run_first;
   };
   if (!offset_ || !next) return in_a_run(likeliest);
-  for (const Nanos time :
-       {likeliest, clock + *offset_, clock + next->time - waiting_[anchor_->index].clock}) {
+  for (const Nanos time : {likeliest, clock + *offset_, clock + sure_offset_,
+                           clock + next->time - waiting_[anchor_->index].clock}) {
     if (in_a_run(time) == time) return std::min(time, next->time);
   }
   return likeliest;
@@ -104,6 +105,7 @@ void Aligner::place_anchor(Placed& placed) {
     note_in_order(clock, landmark.time);
     const Nanos moved = offset_ ? std::abs(clock + *offset_ - landmark.time) : 0;
     noise_ = std::max(noise_ - noise_ / kNoiseFades, std::min(moved, kOvertakenLimit));
+    if (!offset_ || !anchor_->unsure) sure_offset_ = landmark.time - clock;
     offset_ = landmark.time - clock;
     last_anchor_clock_ = clock;
   }

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Random chains that carry identical packets, with jitter, stalls, clock steps, blocked copies and at most one deed.
 
-No honest chain may be accused, and a harmed packet's block may be neither clean nor intact.
+No honest chain may be accused, and a harmed packet's block may be neither clean nor intact. No deed may be told as many.
 `--seeds FIRST LAST` chooses the chains. Control: each packet has its own IP id.
 """
 # Fixed: N370
 # Fixed: N1371 --seeds 5076 5076
+# Fixed: N1501 --seeds 129 129
 import collections
 import csv
 import random
@@ -118,7 +119,8 @@ def check():
             print(f"seed {seed}: {story}: {done}")
         elif sum(done.findings.values()) > 2:
             counts["overstated"] += 1
-    return counts["vouched for"] + counts["accused"] > 0, dict(counts)
+            print(f"seed {seed}: {story}: {done}")
+    return counts["vouched for"] + counts["accused"] + counts["overstated"] > 0, dict(counts)
 
 
 main(check)
