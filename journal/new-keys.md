@@ -37,7 +37,8 @@ The witness then keeps its old translations for 110 s, and a connection that bre
 ## The cost
 
 - The old log's last round has no MAC, so about half a second is `intact` and not clean. Flows get new names.
-- A second key within 36 s, a handoff in that time, or over a million names ends the overlap early. The extra packets of a function that may drop are then in doubt for 33 s. Within 3.5 s it is a gap.
+- A second key within 36 s, a handoff in that time, or over a million names ends the overlap early. The extra packets of a function that may drop are then in doubt for 33 s. At first it was also a gap within 3.5 s of the key before,
+  and five keys 2 s apart left 18% clean. Now the core is asked whether any hop still holds a packet that has only the old name. In the simulator those five keys leave nothing unknown, and 72 to 73% clean. The rest are the logs' last rounds.
 - A restarted witness cannot tie a translated packet that was blocked before (N387). Its function's extra packets are in doubt for 33 s too; the evidence is the same for a forgery.
 - A new verifier has only the latest settings. If it takes over before the old logs were read, they get an open-ended record as before.
 

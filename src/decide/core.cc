@@ -75,6 +75,8 @@ bool Core::is_decided(Source tagger, Place place) const {
   return place < taken(tagger) && state_->fates.ending(id_of(tagger, place)).has_value();
 }
 
+bool Core::has_drained(Nanos time) const { return state_->has_drained(time); }
+
 Nanos Core::told_through() const { return state_->told_through(); }
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }

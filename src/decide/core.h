@@ -60,6 +60,9 @@ class Core {
   bool is_decided(Source tagger, Place place) const;
   // Nothing more will be put out about an extra packet whose `hi` is before this time.
   Nanos told_through() const;
+  // Whether each packet that a hop may still hold, unless it is blocked, has had a copy enter after this
+  // time.
+  bool has_drained(Nanos time) const;
   // Nothing more will be put out at all, unless more is added.
   bool idle() const;
   // About how much memory it holds.

@@ -59,7 +59,10 @@ void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
 void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, false, gap.to + kStallLimit, tick);
   lane_of(gap.source).shadow.add(gap);
-  if (!gap.forgot) return;
+  if (gap.forgot) forget(gap);
+}
+
+void Counter::forget(const Gap& gap) {
   extend(forgot_until_, gap.to + kStallLimit + kLateLimit);
   forgot_cause_ = gap.cause;
 }

@@ -37,6 +37,7 @@ class Counter {
   // Packets may have entered from the gap's source unlogged, or have left unlogged.
   void add_entry_gap(const Gap& gap, Tick& tick);
   void add_exit_gap(const Gap& gap, Tick& tick);
+  void forget(const Gap& gap);
 
   // These come in the order of the entry's `lo` and the exit's `hi`. A joined packet has the id of its first
   // tie.
@@ -76,6 +77,7 @@ class Counter {
   bool is_blank(Nanos bound) const;
   // When its oldest class was born.
   Nanos oldest() const;
+  bool has_drained(Nanos time) const;  // As in Core.
   size_t inside() const { return inside_; }
   size_t recalled() const {
     return std::max({recall_.size(), expected_.size(), lost_.size(), unwell_.size()});

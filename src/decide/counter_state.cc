@@ -18,6 +18,12 @@ Nanos Counter::oldest() const {
   return oldest;
 }
 
+bool Counter::has_drained(Nanos time) const {
+  const auto is_later = [&](const auto& each) { return each.second.entries.back().lo > time; };
+  return std::ranges::all_of(classes_, is_later) && expected_.size() == 0 &&
+         (rules_.may_drop || recall_.size() == 0);
+}
+
 size_t Counter::bytes() const {
   return classes_.bucket_count() * sizeof(Classes::value_type) + inside_ * sizeof(Copies::Entry) +
          claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + lost_.bytes() +

@@ -81,6 +81,7 @@ struct Gap {
     kUnlogged,  // They passed and are not in the log: the tap was blind, shed them, or lost its log.
     kRefused,   // They came, and were neither logged nor passed on: it overflowed, or is inline and was dead.
     kUnsent,    // They were logged and not passed on.
+    kForgot,    // None is missing, but what was blocked or lost below, before it, is no longer known.
   };
 
   Source source;

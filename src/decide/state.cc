@@ -150,6 +150,7 @@ void Core::State::step(Output& out) {
 
 void Core::State::admit(const Gap& gap, Tick& tick) {
   const auto [point, instance] = gap.source;
+  if (gap.kind == Gap::kForgot) return counter(point, instance).forget(gap);
   if (gap.kind != Gap::kUnsent && point > 0) counter(point - 1, instance).add_exit_gap(gap, tick);
   for (uint32_t below = hops_below_[point]; below != 0; below &= below - 1) {
     const int index = point + std::countr_zero(below);
@@ -336,6 +337,12 @@ Core::State::Sizes Core::State::sizes() const {
 
 Nanos Core::State::told_through() const { return std::min(now + 1, teller_.told_through()); }
 
+bool Core::State::has_drained(Nanos time) const {
+  return std::ranges::all_of(counters_, [&](const auto& each) {
+    return unread_from(each.first) > time && each.second.has_drained(time);
+  });
+}
+
 bool Core::State::idle() const {
   return teller_.idle() && std::ranges::all_of(counters_ | std::views::values, &Counter::idle) &&
          std::ranges::all_of(logs | std::views::values,
@@ -386,7 +393,7 @@ void Core::State::transfer(Archive& archive) {
   for (auto at = gaps_.begin(); at != gaps_.end() && at->first <= now; ++at) begun.push_back(at->second);
   archive.list(begun, [&](Gap& gap) {
     transfer_source(gap.source);
-    archive.number(gap.kind, Gap::kUnsent);
+    archive.number(gap.kind, gap.source.point < chain_.size() ? Gap::kForgot : Gap::kUnsent);
     archive.time(gap.from);
     archive.time(gap.to);
     archive.number(gap.count);

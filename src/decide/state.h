@@ -20,6 +20,7 @@ class Core::State {
   void advance(Output& out);
 
   Nanos told_through() const;
+  bool has_drained(Nanos time) const;
   bool idle() const;
   size_t bytes() const;
   void rename(const std::function<void(Names&)>& rename);

@@ -198,7 +198,7 @@ bool Attribution::try_to_name(LooseFinding& loose) {
   const std::optional<decide::Packet>& packet = loose.packet;
   if (recovery_.is_replaying()) return false;
   std::optional<std::optional<Connection>> name(std::in_place);
-  if (packet && packet->label != tag) {
+  if (packet && (packet->label != tag || layout_.is_behind_nat(source.point))) {
     name = recovery_.name(*packet);
   } else if (packet || loose.finding.kind == Kind::kInject || !layout_.is_behind_nat(source.point)) {
     const bool is_made = loose.finding.kind != Kind::kReroute && layout_.names_function(loose.finding.where);

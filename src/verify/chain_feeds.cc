@@ -131,9 +131,9 @@ void ChainFeeds::release(const Checkpoint& saved) {
   }
 }
 
-Nanos ChainFeeds::error_at(size_t point, Nanos time, Nanos now) const {
+Nanos ChainFeeds::error_since(size_t point, Nanos time, Nanos now) const {
   const Nanos drift = time > kLongAgo ? std::max<Nanos>(now - time, 0) / TapClock::kDriftDivisor : 0;
-  return link(point).placing_error() + link(point).sleep_error(time) + drift;
+  return link(point).sleep_error(time) + drift;
 }
 
 Nanos ChainFeeds::through() const {

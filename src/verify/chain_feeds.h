@@ -49,14 +49,17 @@ class ChainFeeds {
   bool has_silent() const { return std::ranges::any_of(points_, &Point::silent); }
 
   // How far out one of its times may be, as the timeline places it now.
-  Nanos error_at(size_t point, Nanos time, Nanos now) const;
+  Nanos error_at(size_t point, Nanos time, Nanos now) const {
+    return link(point).placing_error() + error_since(point, time, now);
+  }
 
-  // Visits the point's lapses that are new since subscribe() or the last call, and their offsets.
-  void read_lapses(size_t point, const auto& visit) {
+  // Visits the point's lapses that are new since subscribe() or the last call, with their offsets and errors.
+  void read_lapses(size_t point, Nanos now, const auto& visit) {
     link(point).lapses().read(
-        points_[point].key.chain, points_[point].lapses_read, [&](const tap::Lapse& lapse, Nanos offset) {
+        points_[point].key.chain, points_[point].lapses_read,
+        [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
           if (lapse.side == points_[point].key.side || lapse.kind == tap::Lapse::Kind::kStall)
-            visit(lapse, offset);
+            visit(lapse, offset, error + error_since(point, lapse.from + offset, now));
         });
   }
 
@@ -110,6 +113,7 @@ class ChainFeeds {
   auto heard() const { return points_ | std::views::filter(std::not_fn(&Point::silent)); }
   void list_links();
   std::vector<Nanos> last_heard() const;  // From any tap of each point.
+  Nanos error_since(size_t point, Nanos time, Nanos now) const;  // By drift, slips and sleeps.
 
   bool fits(const Checkpoint& checkpoint) const {
     return checkpoint.settings_version == settings_version_ &&

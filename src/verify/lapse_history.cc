@@ -11,15 +11,15 @@ constexpr size_t kMostMerged = 32;  // Of one cause.
 
 }  // namespace
 
-void LapseHistory::add(const tap::Lapse& lapse, Nanos offset) {
+void LapseHistory::add(const tap::Lapse& lapse, Nanos offset, Nanos error) {
   const Cause cause{lapse.kind, lapse.side, lapse.chain};
   if (const auto known = known_through_.find(cause);
       known != known_through_.end() && lapse.to <= known->second)
     return;
   Nanos& heard = heard_through_.try_emplace(cause, lapse.to).first->second;
   heard = std::max(heard, lapse.to);
-  lapse.chain == 0 ? shared_.add(lapse, offset, kMostShared)
-                   : by_chain_[lapse.chain].add(lapse, offset, kMostForAChain);
+  lapse.chain == 0 ? shared_.add(lapse, offset, error, kMostShared)
+                   : by_chain_[lapse.chain].add(lapse, offset, error, kMostForAChain);
 }
 
 void LapseHistory::Placed::merge(const Placed& later) {
@@ -27,12 +27,13 @@ void LapseHistory::Placed::merge(const Placed& later) {
   lapse.from = std::min(lapse.from + shift, later.lapse.from);
   lapse.to = std::max(lapse.to + shift, later.lapse.to);
   lapse.packets += later.lapse.packets;
+  error = std::max(error, later.error);
   number = later.number;
 }
 
 // Those that follow on from one another merge first, since that excuses no more time.
-void LapseHistory::List::add(const tap::Lapse& lapse, Nanos offset, size_t most) {
-  recent.push({lapse, offset, first + recent.size()});
+void LapseHistory::List::add(const tap::Lapse& lapse, Nanos offset, Nanos error, size_t most) {
+  recent.push({lapse, offset, error, first + recent.size()});
   if (recent.size() <= most) return;
   const Placed& old = recent.front();
   std::deque<Placed>& spans = merged[{old.lapse.kind, old.lapse.side, old.lapse.chain}];

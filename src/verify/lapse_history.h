@@ -23,9 +23,10 @@ class LapseHistory {
   void begin_session() { known_through_ = heard_through_; }
   void begin_boot() { known_through_ = heard_through_ = {}; }
 
-  void add(const tap::Lapse& lapse, Nanos offset);
+  void add(const tap::Lapse& lapse, Nanos offset, Nanos error);
 
-  // Visits those from `position` on, each with its offset to the timeline, and moves it to the end.
+  // Visits those from `position` on, each with its offset to the timeline and the error of that, and moves it
+  // to the end.
   void read(ChainId chain, Position& position, const auto& visit) const {
     shared_.read(position.shared, visit);
     if (const auto own = by_chain_.find(chain); own != by_chain_.end()) own->second.read(position.own, visit);
@@ -37,6 +38,7 @@ class LapseHistory {
   struct Placed {
     tap::Lapse lapse;
     Nanos offset;
+    Nanos error;
     uint64_t number;  // Of the last that it stands for.
 
     void merge(const Placed& later);
@@ -47,16 +49,18 @@ class LapseHistory {
     uint64_t first = 0;
     std::map<Cause, std::deque<Placed>> merged;
 
-    void add(const tap::Lapse& lapse, Nanos offset, size_t most);
+    void add(const tap::Lapse& lapse, Nanos offset, Nanos error, size_t most);
 
     void read(uint64_t& position, const auto& visit) const {
       for (auto cause = merged.begin(); position < first && cause != merged.end(); ++cause) {
         for (const Placed& each : cause->second) {
-          if (each.number >= position) visit(each.lapse, each.offset);
+          if (each.number >= position) visit(each.lapse, each.offset, each.error);
         }
       }
-      for (position = std::max(position, first); position < first + recent.size(); ++position)
-        visit(recent[position - first].lapse, recent[position - first].offset);
+      for (position = std::max(position, first); position < first + recent.size(); ++position) {
+        const Placed& each = recent[position - first];
+        visit(each.lapse, each.offset, each.error);
+      }
     }
   };
 

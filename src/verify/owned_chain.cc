@@ -403,9 +403,8 @@ void OwnedChain::stir() {
 }
 
 void OwnedChain::feed_progress(size_t point) {
-  feeds_.read_lapses(point, [&](const tap::Lapse& lapse, Nanos offset) {
-    give([=, error = feeds_.error_at(point, lapse.from + offset, host_.runtime.now())](
-             ChainVerifier& verifier) { verifier.add(point, lapse, offset, error); });
+  feeds_.read_lapses(point, host_.runtime.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
+    give([=](ChainVerifier& verifier) { verifier.add(point, lapse, offset, error); });
   });
   give([point, through = feeds_.through(point), error = feeds_.link(point).clock_error(),
         offset = feeds_.link(point).placed_clock().offset](ChainVerifier& verifier) {

@@ -222,7 +222,7 @@ PlacedClock TapLink::placed_clock() const {
 
 void TapLink::take_lapse(const tap::Lapse& lapse) {
   constexpr uint8_t kMostFunctions = decide::kMostHops / 2;
-  lapses_.add(lapse, clock_.offset());
+  lapses_.add(lapse, clock_.offset(), clock_.error());
   for (uint8_t function = 0; lapse.chain != 0 && function < kMostFunctions; ++function) {
     if (const Feed* feed = find({lapse.chain, function, lapse.side})) feed->reader->on_lapse();
   }

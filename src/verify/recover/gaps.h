@@ -38,8 +38,7 @@ class Gaps {
 
   // Only the last part of that.
   void add_forgetting(decide::Source source, Nanos time, Reason reason) {
-    add(source, decide::Gap::kUnlogged, {time, time}, 0, reason);
-    waiting_.back().forgot = true;
+    add(source, decide::Gap::kForgot, {time, time}, 0, reason);
   }
 
   // Nothing says that what the point logged in that time went on.

@@ -393,9 +393,10 @@ Renamer::Way Recovery::find_way(const Source& source, decide::Core& core) {
 void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
   const Nanos unnamed_until = renamer_.finish(core, keys);
   const Nanos now = std::max(core.now(), through());
+  const bool may_be_inside = now < unnamed_until + kSeam && !core.has_drained(unnamed_until);
   for (const Source& source : sources_) {
     const size_t point = source.id.point;
-    if (now < unnamed_until + kSeam) {
+    if (may_be_inside) {
       gaps_.add_blind(source.id, {core.now(), std::max(core.now(), unnamed_until)}, Reason::kSettingsChanged,
                       may_drop_[point]);
     } else if (may_drop_[point] && now < unnamed_until + decide::kLateLimit) {

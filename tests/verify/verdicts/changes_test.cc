@@ -64,6 +64,18 @@ TEST_P(Changes, KeysInQuickSuccessionAccuseNobodyAndLoseNoBlock) {
   EXPECT_GT(clean(), 12 * kSecond / kGap);
 }
 
+TEST_P(Changes, FiveKeysTwoSecondsApartOpenNoGap) {
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    const uint32_t serial = PlayedChain::serial(datagram);
+    return (hop == PlayedChain::kFirewall && serial % 100 == 1) || (hop == kMiddleLink && serial == 3003);
+  };
+  for (Nanos time = 2 * kSecond; time <= 10 * kSecond; time += 2 * kSecond) rotate_at(time);
+  send_for(12 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
+  EXPECT_EQ(unknown(), 0);
+  EXPECT_GT(clean(), sent * 2 / 3);  // Each log's last round has no MAC.
+}
+
 TEST_P(Changes, EveryDropAroundANewKeyIsTold) {
   chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
     const uint32_t serial = PlayedChain::serial(datagram);

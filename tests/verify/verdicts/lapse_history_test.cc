@@ -14,7 +14,7 @@ class Lapses : public testing::Test {
   static constexpr ChainId kChain = 1;
 
   void add(ChainId chain, Nanos from, Nanos to) {
-    history_.add({tap::Lapse::Kind::kUnwatched, tap::Side::kIn, from, to, 0, chain}, 0);
+    history_.add({tap::Lapse::Kind::kUnwatched, tap::Side::kIn, from, to, 0, chain}, 0, 0);
   }
   void add_many(ChainId chain, Nanos from) {
     for (Nanos time = from; time < from + 1000 * kSecond; time += kSecond / 5)
@@ -24,7 +24,7 @@ class Lapses : public testing::Test {
   // In whole seconds.
   std::vector<std::pair<Nanos, Nanos>> read() {
     std::vector<std::pair<Nanos, Nanos>> spans;
-    history_.read(kChain, position_, [&](const tap::Lapse& lapse, Nanos /*offset*/) {
+    history_.read(kChain, position_, [&](const tap::Lapse& lapse, Nanos /*offset*/, Nanos /*error*/) {
       spans.emplace_back(lapse.from / kSecond, lapse.to / kSecond);
     });
     return spans;
@@ -40,6 +40,19 @@ TEST_F(Lapses, OfAnotherChainMergeNoneOfAChainsOwn) {
   add(kChain, 13 * kSecond, 14 * kSecond);
   add_many(kChain + 1, 0);
   EXPECT_THAT(read(), ElementsAre(Pair(1, 2), Pair(13, 14)));
+}
+
+TEST(LapseHistory, N1402_KeepsTheErrorOfEachOffsetThroughAMerge) {
+  LapseHistory history;
+  for (Nanos time = 0; time < 1000 * kSecond; time += kSecond)
+    history.add({tap::Lapse::Kind::kUnwatched, tap::Side::kIn, time, time + kSecond, 0, 1}, 0,
+                time == 0 ? 40 : 1);
+  std::vector<Nanos> errors;
+  LapseHistory::Position position;
+  history.read(1, position,
+               [&](const tap::Lapse&, Nanos /*offset*/, Nanos error) { errors.push_back(error); });
+  EXPECT_EQ(errors.front(), 40);
+  EXPECT_EQ(errors.back(), 1);
 }
 
 TEST_F(Lapses, ThatHaveBeenReadAreNotReadAgain) {
