@@ -20,3 +20,6 @@ no connection shows how a third host's address should be translated in that host
 `Errors.AStatelessNatQuotesWhatItHasTranslated`.
 
 **Cost.** One more index of held packets, made when an error first needs it. A NAT may now leave a quote untranslated, so that its receiver ignores the error.
+
+**A race in its script.** On a loaded machine it had 8 or 9 `modify` findings. The server closed its port after 7 s, while the slowed client was still sending. Those datagrams go to the server's own address, and the NAT gave their errors the public one,
+so the findings were true. Closing the port after 3 s gave 10 on demand. It now stays open.

@@ -4,7 +4,7 @@ import os
 import socket
 import time
 
-from net import Cluster, Job, chain, findings, namespaces, sh, tally, wire
+from net import Cluster, Job, chain, findings, namespaces, sh, start_sink, tally, wire
 
 C4, S4, C6, S6 = "192.0.2.2", "198.51.100.2", "fd01::2", "fd02::2"
 MASQUERADE = "table inet nat { chain post { type nat hook postrouting priority 100; oifname eb masquerade; }; }"
@@ -38,11 +38,6 @@ def firewall(rules):
 def background(seconds):
     """Starts honest datagrams from the client, which the server takes."""
 
-    def take():
-        with socket.socket(type=socket.SOCK_DGRAM) as line:
-            line.bind(("", 5000))
-            time.sleep(seconds + 2)
-
     def send():
         time.sleep(0.5)
         line = socket.socket(type=socket.SOCK_DGRAM)
@@ -50,7 +45,9 @@ def background(seconds):
             line.sendto(os.urandom(20), (S4, 5000))
             time.sleep(0.005)
 
-    Job("server", take)
+    # The port stays open however slow the sender is, or the server would answer with errors.
+    if not sh("ss -Hlun sport = :5000", "server"):
+        start_sink(silence=None)
     return Job("client", send)
 
 

@@ -5,6 +5,7 @@ With --control there is no junk.
 """
 
 # Fixed: N6
+# Needs: cores
 
 import signal
 import socket
