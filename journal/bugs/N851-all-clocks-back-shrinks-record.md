@@ -1,6 +1,6 @@
 # N851: if the verifiers' clocks go back with the tagger's in a power cut, the record of the lost log covers none of its blocks
 
-Status: open
+Status: fixed
 
 **Found by.** A developer (a model), on the real programs. It is the remainder that [N594](N594-reboot-with-step-back-shrinks-record.md) names.
 
@@ -11,9 +11,7 @@ Ten other mixes of steps, forward and back, by 3 s to an hour, of the tagger, th
 
 **Cause.** With no tap left, the step is measured by the verifier's wall clock, which went back too.
 
-**Fix.** None was built. The mark's own date shows that the clock went back, when it is later than the new log's start, but not how long the old log ran on. A record that reached the mark would still
-miss the time after it.
+**Fix.** The ledger's answer to a claim says how long ago, on [its own clock](../periods-by-order.md), the mark was saved. The old clock has run on for at least that long, which shows the step.
+If the ledger was down too, the record's dates may still be short, but they are only labels: the record is in every period since the chain was last complete.
 
-**Test.** `tests/bugs/verdicts/reboot_with_step_back_shrinks_record.py --verifiers-too`, expected to fail.
-
-**Cost.** None yet.
+**Test.** `tests/bugs/verdicts/reboot_with_step_back_shrinks_record.py --verifiers-too`.

@@ -1,6 +1,6 @@
 # N892: a blackout of traffic that comes in bursts over 30 s apart is never told
 
-Status: open
+Status: fixed
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -17,6 +17,7 @@ A tester (a model) then showed three wrong answers that it caused: a blackout na
 3,200 packets that passed ([N1031](N1031-blackout-spans-lost-time.md)), and slow probes used up the one blackout that a real outage should have had. Those are worse than a
 missing incident, whose blocks still count the blocked packets rightly. Left to try: join bursts only if one function blocked both, and nothing was lost between them.
 
-**Test.** `Blackouts.Open_N892_BurstsAddUpHoweverFarApart`. `tests/bugs/clients/blackout_of_bursts_untold.py` takes over a minute, so CI does not run it.
+**Second fix.** That was built. A short burst is set aside at a pause, and forgotten at any pass or gap. A later burst of the same function is joined to it only once it is over and too short by itself, so a real
+outage is still told with its own times, and a pass that is listed late has had its say.
 
-**Cost.** None.
+**Test.** `NewBlackouts.*`. `tests/bugs/clients/blackout_of_bursts_untold.py` takes over a minute, so CI does not run it.

@@ -73,6 +73,14 @@ struct DarkEnd {
   bool operator==(const DarkEnd&) const = default;
 };
 
+// For how many microseconds a block's first and last packets had waited when a stalled tagger logged them.
+struct Waits {
+  uint64_t first = 0;
+  uint64_t last = 0;
+
+  bool operator==(const Waits&) const = default;
+};
+
 struct Verdict {
   LogId log = 0;  // The tagger's log. With `flow` it makes the flow's public name.
   uint64_t flow = 0;
@@ -80,6 +88,7 @@ struct Verdict {
   uint32_t packets = 0;
   Nanos first_time = 0;  // The tagger's wall clock, in whole microseconds since 1970.
   Nanos last_time = 0;
+  Waits waits;  // Users are shown those times less these.
   uint32_t settings_version = 0;
   uint32_t policy_drops = 0;
   uint32_t policy_sends = 0;
@@ -87,6 +96,7 @@ struct Verdict {
   uint32_t trailers = 0;        // Packets to which a function gave a trailer, as it is allowed to.
   uint32_t link_talk = 0;       // The links' own frames that passed unchecked, counted at each point.
   bool mixed = false;  // Its flow is a connection's, but it has another's packets too, and so shows neither.
+  uint16_t service = 0;   // Of its first packet, or 0 if untold. Not shown; it tells a blackout from a scan.
   uint32_t silenced = 0;  // Packets that a silent function kept. Not shown; the ledger finds blackouts by it.
   DarkEnd dark_head;      // These serve the same end, if some packet passed.
   DarkEnd dark_tail;

@@ -18,6 +18,7 @@ struct SavedChain {
   std::string mark;         // What has been decided. Replaced by every batch.
   std::string checkpoint;   // Where to replay the taps' logs from. Replaced by batches that have one.
   bool after_loss = false;  // Verdicts that followed the mark may have been shown, and lost in a restore.
+  Nanos mark_age = 0;       // The mark was saved at least this long ago.
 };
 
 struct VerdictBatch {

@@ -158,14 +158,21 @@ void read_range(const json& range, Verdict& verdict) {
   verdict.blocks_after = last - verdict.block;
 }
 
+// It wraps, since a ledger may hold any numbers.
+Nanos moved(Nanos time, uint64_t microseconds) {
+  return static_cast<Nanos>(time + microseconds * kMicrosecond);
+}
+
 Verdict read_verdict(const json& object) {
+  const auto waits = object.value("waited_us", std::array<uint64_t, 2>{});
   const FlowName name = or_throw(parse_flow(text_at(object, "flow")));
   Verdict verdict{.log = name.log,
                   .flow = name.flow,
                   .block = object.at("block"),
                   .packets = object.at("packets"),
-                  .first_time = or_throw(parse_time(text_at(object, "first_time"))),
-                  .last_time = or_throw(parse_time(text_at(object, "last_time"))),
+                  .first_time = moved(or_throw(parse_time(text_at(object, "first_time"))), waits[0]),
+                  .last_time = moved(or_throw(parse_time(text_at(object, "last_time"))), waits[1]),
+                  .waits = {waits[0], waits[1]},
                   .settings_version = object.at("settings_version"),
                   .policy_drops = object.at("policy_drops"),
                   .policy_sends = object.at("policy_sends"),
@@ -264,12 +271,15 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
   append_outcome(out, verdict);
   if (verdict.carried_by_neighbour) out += R"(,"carried_by_neighbour":true)";
   if (verdict.connection) append_json_members(out, *verdict.connection);
-  append(out, R"(,"first_time":")", Time{verdict.first_time}, R"(","last_time":")", Time{verdict.last_time},
-         R"(","policy_drops":)", verdict.policy_drops);
+  append(out, R"(,"first_time":")", Time{moved(verdict.first_time, -verdict.waits.first)},
+         R"(","last_time":")", Time{moved(verdict.last_time, -verdict.waits.last)}, R"(","policy_drops":)",
+         verdict.policy_drops);
   if (!verdict.dropped_by.empty()) append(out, R"(,"dropped_by":)", Quoted{verdict.dropped_by});
   if (verdict.policy_changes != 0) append(out, R"(,"policy_changes":)", verdict.policy_changes);
   if (verdict.trailers != 0) append(out, R"(,"trailers":)", verdict.trailers);
   if (verdict.link_talk != 0) append(out, R"(,"link_talk":)", verdict.link_talk);
+  if (verdict.waits != Waits())
+    append(out, R"(,"waited_us":[)", verdict.waits.first, ",", verdict.waits.last, "]");
   append(out, R"(,"policy_sends":)", verdict.policy_sends, R"(,"settings_version":)",
          verdict.settings_version, extra, "}");
 }
@@ -314,10 +324,10 @@ std::string format_line(std::string_view chain, const Verdict& verdict, bool col
   const std::string blocks = earlier == 0
                                  ? fmt::format("block {}", verdict.block)
                                  : fmt::format("blocks {}-{}", verdict.block - earlier, verdict.block);
-  return fmt::format("{} {} {} {}{}, {} packet{}: {}{}", format_time(verdict.last_time), chain,
-                     format_flow({verdict.log, verdict.flow}), blocks, verdict.open_ended ? " on" : "",
-                     verdict.packets, verdict.packets == 1 ? "" : "s",
-                     fmt::styled(name_of(verdict.outcome), style), describe(verdict));
+  return fmt::format(
+      "{} {} {} {}{}, {} packet{}: {}{}", format_time(moved(verdict.last_time, -verdict.waits.last)), chain,
+      format_flow({verdict.log, verdict.flow}), blocks, verdict.open_ended ? " on" : "", verdict.packets,
+      verdict.packets == 1 ? "" : "s", fmt::styled(name_of(verdict.outcome), style), describe(verdict));
 }
 
 }  // namespace cw

@@ -1,5 +1,8 @@
 // A blackout is a time in which packets were blocked and none passed, on a chain that has passed some
-// before. A pause in the blocked packets ends it, and those that follow may make another.
+// before. A pause in the blocked packets ends it, and those that follow may make another. Bursts that are
+// each too short add up, if one function blocked them and nothing may have passed between them.
+//
+// A scan of an idle chain is no blackout. So one is told only once it has blocked a service that was passing.
 //
 // Blocks are listed as they close, and those of different flows overlap. So a packet that passed is heard of
 // up to a block's length later than blocked ones of the same moment. A blackout is therefore held between
@@ -53,8 +56,31 @@ bool has_dark_ends(const Verdict& verdict) {
 }
 
 bool is_long_enough(const pb::Incident& blackout) {
-  return blackout.packets() >= kLeastBlackoutPackets &&
+  return !blackout.only_probes() && blackout.packets() >= kLeastBlackoutPackets &&
          is_gap(blackout.first_time(), blackout.last_time(), kShortestBlackout - 1);
+}
+
+void note_service(uint16_t service, pb::ChainHead& head) {
+  constexpr int kMostServices = 32;
+  auto& all = *head.mutable_services();
+  const auto known = std::ranges::find(all, service);
+  if (known != all.end() || all.size() == kMostServices) all.erase(known != all.end() ? known : all.begin());
+  all.Add(service);
+}
+
+bool is_probe(const Verdict& blocked, const pb::ChainHead& head) {
+  return blocked.service != 0 && !head.services().empty() &&
+         std::ranges::count(head.services(), blocked.service) == 0;
+}
+
+// The burst with the earlier ones, if they are of its function.
+pb::Incident joined(const pb::Incident& burst, pb::Incident earlier) {
+  if (earlier.blocks() == 0 || earlier.where() != burst.where()) return burst;
+  earlier.set_last_sequence(burst.last_sequence());
+  earlier.set_last_time(burst.last_time());
+  earlier.set_blocks(earlier.blocks() + burst.blocks());
+  earlier.set_packets(earlier.packets() + burst.packets());
+  return earlier;
 }
 
 // Every block that had closed by `listed` has its verdict.
@@ -70,7 +96,8 @@ bool withholds_blackout(const pb::ChainHead& head) {
   const auto waits = [](const pb::Incident& blackout) {
     return blackout.withheld() && is_long_enough(blackout);
   };
-  return waits(head.blackout()) || waits(head.ended_blackout());
+  return waits(head.ended_blackout()) ||
+         (head.has_blackout() && waits(joined(head.blackout(), head.earlier_bursts())));
 }
 
 void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
@@ -79,9 +106,13 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
   const bool clock_went_back =
       is_gap(verdict.last_time, std::max(head_.dark_from(), head_.last_blocked_time()), 2 * kLongestBlock);
-  if (head_.has_blackout() && (clock_went_back || !is_near(head_.blackout(), verdict.last_time)))
-    end_blackout(head_.blackout().last_time());
+  if (head_.has_blackout() && !clock_went_back && !is_near(head_.blackout(), verdict.last_time))
+    note_pause(verdict, passage == Passage::kBlocked);
+  if (clock_went_back || passage != Passage::kBlocked) head_.clear_earlier_bursts();
+  if (passage == Passage::kProven && verdict.service != 0 && verdict.dark_head.packets == 0)
+    note_service(verdict.service, head_);
   if (clock_went_back) {
+    if (head_.has_blackout()) end_blackout(head_.blackout().last_time());
     close_ended_blackout();
     head_.clear_dark_from();
     head_.clear_last_passed_time();
@@ -107,7 +138,38 @@ void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequenc
   if (is_gap(head_.blackout_ended_by(), verdict.last_time, kLongestBlock)) close_ended_blackout();
 }
 
+void IncidentWriter::note_pause(const Verdict& next, bool blocked) {
+  const pb::Incident& blackout = head_.blackout();
+  if (blackout.of_bursts() && blocked && blocker_of(next) == blackout.where()) return;
+  if (arrival_ && !blackout.only_probes()) {
+    *head_.mutable_earlier_bursts() =
+        is_long_enough(blackout) ? pb::Incident() : joined(blackout, head_.earlier_bursts());
+  }
+  end_blackout(blackout.last_time());
+}
+
+// For a record of a time in which anything may have passed.
+void IncidentWriter::forget_bursts() {
+  if (!arrival_) return;
+  head_.clear_earlier_bursts();
+  if (head_.has_blackout() && (head_.blackout().of_bursts() || !is_long_enough(head_.blackout())))
+    end_blackout(head_.blackout().last_time());
+}
+
+// Only once the burst is over, so that one which is long enough by itself is told with its own times.
+void IncidentWriter::join_bursts(Nanos listed) {
+  pb::Incident& burst = *head_.mutable_blackout();
+  if (is_long_enough(burst) || burst.only_probes() || !is_gap(burst.last_time(), listed, kLongestBlock))
+    return;
+  pb::Incident all = joined(burst, head_.earlier_bursts());
+  if (!is_long_enough(all)) return;
+  burst = std::move(all);
+  burst.set_of_bursts(true);
+  head_.clear_earlier_bursts();
+}
+
 bool IncidentWriter::settle_blackouts(Nanos listed) {
+  if (head_.has_blackout()) join_bursts(listed);
   const uint64_t told = meta_.incidents();
   const auto settle = [&](pb::Incident& blackout) {
     tell_if_proven(blackout, listed);
@@ -138,7 +200,7 @@ void IncidentWriter::note_parts(const Verdict& verdict, uint64_t sequence) {
     note_blocked(cut(verdict.first_time, passing_from, packets), sequence);
   note_passage(cut(passing_from, passing_until, 0), /*proven=*/true);
   if (const uint32_t packets = verdict.dark_tail.packets; packets > 0)
-    note_blocked(cut(passing_until, verdict.last_time, packets), sequence);
+    note_blocked(cut(passing_until, verdict.last_time, packets), sequence, /*shows_service=*/false);
 }
 
 void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {
@@ -159,12 +221,14 @@ void IncidentWriter::note_passage(const Verdict& verdict, bool proven) {
 }
 
 // A block that reaches outside a blackout is counted whole.
-void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence) {
+void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence, bool shows_service) {
+  const bool is_known_service = shows_service && !is_probe(verdict, head_);
   if (head_.has_ended_blackout() && verdict.first_time < head_.blackout_ended_by()) {
     pb::Incident& ended = *head_.mutable_ended_blackout();
     const Nanos began = ended.first_time();
     grow(ended, verdict, sequence);
     ended.set_first_time(began);
+    if (is_known_service) ended.set_only_probes(false);
   }
   const bool was_dark =
       head_.last_blocked_time() > head_.dark_from() && !is_gap(head_.last_blocked_time(), verdict.first_time);
@@ -177,6 +241,7 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence) {
   if (begins) {
     begin(blackout, pb::Incident::BLACKOUT, verdict, sequence);
     blackout.set_withheld(true);
+    blackout.set_only_probes(verdict.service != 0);
     if (was_dark) blackout.set_first_time(head_.dark_from());  // Those blocks were listed before the pass.
   }
   if (const Sureness sureness = sureness_of(verdict, head_.last_passed_flow());
@@ -184,6 +249,7 @@ void IncidentWriter::note_blocked(const Verdict& verdict, uint64_t sequence) {
     blackout.set_where(blocker_of(verdict));
     head_.set_blackout_sureness(sureness);
   }
+  if (is_known_service) blackout.set_only_probes(false);
   grow(blackout, verdict, sequence);
   blackout.set_first_time(std::max(blackout.first_time(), head_.dark_from()));
 }

@@ -146,6 +146,7 @@ Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& chang
   if (block_end != 0 && reader.version() >= 3) follow_clock_back(block_end, *head_.mutable_latest());
   head_.set_context(pack(reader.context()));
   head_.set_mark(apply_patch(head_.mark(), step.mark).value_or(""));
+  if (step.arrival) head_.set_marked_at(step.arrival->clock);
   head_.set_serial(step.serial);
   head_.set_appends(head_.appends() + 1);
   return block_end;

@@ -6,6 +6,7 @@ namespace {
 constexpr Nanos kMinute = 60 * kSecond;
 
 void count(const Verdict& verdict, pb::Coverage& coverage) {
+  if (verdict.open_ended) coverage.set_gaps(coverage.gaps() + 1);
   switch (verdict.outcome) {
     case Outcome::kClean:
       return coverage.set_clean(coverage.clean() + verdict.packets);
@@ -31,11 +32,12 @@ void turn_minute(Nanos time, pb::ChainHead& head) {
 }  // namespace
 
 void count_coverage(const Verdict& verdict, pb::ChainHead& head) {
-  if (verdict.open_ended) return;
-  turn_minute(verdict.last_time, head);
+  if (!verdict.open_ended) {
+    turn_minute(verdict.last_time, head);
+    head.set_last_time(verdict.last_time);
+  }
   count(verdict, *head.mutable_total());
   count(verdict, *head.mutable_this_minute());
-  head.set_last_time(verdict.last_time);
 }
 
 pb::Coverage recent_coverage(const pb::ChainHead& head, Nanos time) {
@@ -47,6 +49,7 @@ pb::Coverage recent_coverage(const pb::ChainHead& head, Nanos time) {
   sum.set_tampered(sum.tampered() + before.tampered());
   sum.set_unverifiable(sum.unverifiable() + before.unverifiable());
   sum.set_dropped(sum.dropped() + before.dropped());
+  sum.set_gaps(sum.gaps() + before.gaps());
   return sum;
 }
 

@@ -105,6 +105,7 @@ void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
   parts_ = 0;
   if (verdict.outcome == Outcome::kTampered) add_tampered(verdict, sequence);
   if (verdict.outcome == Outcome::kUnverifiable) add_unverifiable(verdict, sequence);
+  if (verdict.packets == 0 && verdict.outcome == Outcome::kUnverifiable && !verdict.intact) forget_bursts();
   if (verdict.packets == 0 || first_rules_) return;
   third_rules_ ? watch_for_blackout(verdict, sequence) : watch_in_list_order(verdict, sequence);
 }

@@ -69,9 +69,12 @@ class IncidentWriter {
 
   // In blackouts.cc.
   void watch_for_blackout(const Verdict& verdict, uint64_t sequence);
+  void note_pause(const Verdict& next, bool blocked);
+  void forget_bursts();
+  void join_bursts(Nanos listed);
   void note_parts(const Verdict& verdict, uint64_t sequence);
   void note_passage(const Verdict& verdict, bool proven);
-  void note_blocked(const Verdict& verdict, uint64_t sequence);
+  void note_blocked(const Verdict& verdict, uint64_t sequence, bool shows_service = true);
   void end_blackout(Nanos by);
   void close_ended_blackout();
   void watch_in_list_order(const Verdict& verdict, uint64_t sequence);

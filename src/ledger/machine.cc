@@ -82,6 +82,7 @@ Status answer_claim(const ChainList& chain, Transaction& transaction, size_t& an
   answer.set_next_sequence(chain.next_sequence());
   answer.set_after_loss(chain.next_sequence() != 0 && chain.next_sequence() == chain.head().loss_end());
   answer.set_mark(chain.head().mark());
+  if (chain.head().has_marked_at()) answer.set_mark_age(transaction.meta.clock() - chain.head().marked_at());
   answer.set_checkpoint(transaction.checkpoint(chain.id()));
   answered += answer.mark().size() + answer.checkpoint().size();
   return {};

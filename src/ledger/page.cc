@@ -29,7 +29,9 @@ constexpr uint8_t kHasTrailers = 0x01;
 constexpr uint8_t kHasLinkTalk = 0x02;
 constexpr uint8_t kMixed = 0x04;            // Nothing follows for it.
 constexpr uint8_t kHasExplanations = 0x08;  // Each finding ends with a byte that has all its `explained_by`.
-constexpr uint8_t kAllRarerParts = 0x0f;
+constexpr uint8_t kHasService = 0x10;
+constexpr uint8_t kHasWaits = 0x20;
+constexpr uint8_t kAllRarerParts = 0x3f;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -52,7 +54,8 @@ int64_t difference(uint64_t value, uint64_t base) { return static_cast<int64_t>(
 uint8_t rarer_parts_of(const Verdict& verdict) {
   const auto needs_room = [](const Finding& finding) { return finding.explained_by > kPacketPermissions; };
   return (verdict.trailers != 0 ? kHasTrailers : 0) | (verdict.link_talk != 0 ? kHasLinkTalk : 0) |
-         (verdict.mixed ? kMixed : 0) |
+         (verdict.mixed ? kMixed : 0) | (verdict.service != 0 ? kHasService : 0) |
+         (verdict.waits != Waits() ? kHasWaits : 0) |
          (std::ranges::any_of(verdict.findings, needs_room) ? kHasExplanations : 0);
 }
 
@@ -91,6 +94,11 @@ void write_rare_parts(Writer& out, const Verdict& verdict, PageContext& context)
   if (rarer != 0) out.fixed(rarer, 1);
   if ((rarer & kHasTrailers) != 0) out.varint(verdict.trailers);
   if ((rarer & kHasLinkTalk) != 0) out.varint(verdict.link_talk);
+  if ((rarer & kHasService) != 0) out.fixed(verdict.service, sizeof verdict.service);
+  if ((rarer & kHasWaits) != 0) {
+    out.varint(verdict.waits.first);
+    out.varint(verdict.waits.last);
+  }
 }
 
 uint8_t flags_of(const Verdict& verdict, const PageContext& context) {
@@ -257,6 +265,8 @@ uint8_t PageReader::read_rare_parts(Verdict& verdict) {
   if (rarer > kAllRarerParts) in_.fail();
   if ((rarer & kHasTrailers) != 0) verdict.trailers = in_.varint();
   if ((rarer & kHasLinkTalk) != 0) verdict.link_talk = in_.varint();
+  if ((rarer & kHasService) != 0) verdict.service = in_.fixed(sizeof verdict.service);
+  if ((rarer & kHasWaits) != 0) verdict.waits = {in_.varint(), in_.varint()};
   verdict.mixed = (rarer & kMixed) != 0;
   return rarer;
 }
@@ -282,7 +292,8 @@ bool PageReader::next(Verdict& verdict) {
   verdict.last_time = to_nanos(context_.first_time_us + in_.zigzag());
   verdict.blocks_before = verdict.blocks_after = verdict.policy_changes = verdict.silenced = 0;
   verdict.dark_head = verdict.dark_tail = {};
-  verdict.trailers = verdict.link_talk = 0;
+  verdict.trailers = verdict.link_talk = verdict.service = 0;
+  verdict.waits = {};
   verdict.carried_by_neighbour = verdict.mixed = false;
   const uint8_t rarer = (flags & kHasRareParts) != 0 ? read_rare_parts(verdict) : 0;
   verdict.policy_drops = (flags & kHasPolicy) != 0 ? in_.varint() : 0;

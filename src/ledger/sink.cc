@@ -55,7 +55,7 @@ void Sink::claim(ChainId chain, uint32_t group, uint64_t assignment, Completenes
             its.reporting = true;
             its.report_alarm.ring_within(0);
             done(SavedChain{saved->epoch(), saved->next_sequence(), saved->mark(), saved->checkpoint(),
-                            saved->after_loss()});
+                            saved->after_loss(), saved->mark_age()});
           });
 }
 

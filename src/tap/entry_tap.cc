@@ -7,8 +7,8 @@
 namespace cw::tap {
 namespace {
 
-// A packet that has waited this much longer than any hold is dated as if it had not. Its true time could
-// carry no MAC, and would make the first link look slow.
+// A packet that has waited this much longer than any hold is logged as if it had not. Its true time could
+// carry no MAC, and would make the first link look slow. Its block says how long it waited.
 constexpr Nanos kLongestWait = kMillisecond;
 
 // So is one that a stall of the tagger has kept for this much longer still.
@@ -178,12 +178,13 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arr
   const Ticket ticket = free_tickets_.back();
   const bool was_holding = chain.tagged->holds_packets();
   const auto [held, pinned] = tagger_.admit(*chain.tagged, ticket, came, now);
-  if (!held) return add_to_batch(chain, packet, arrival.datagram, came, pinned);
+  if (!held) return add_to_batch(chain, packet, arrival.datagram, came, arrival.time, pinned);
   if (!was_holding) chain.log.touch();  // So that a pull waits for it.
   free_tickets_.pop_back();
   held_[ticket].chain = &chain;
   held_[ticket].packet = packet;
   held_[ticket].came = came;
+  held_[ticket].arrived = arrival.time;
   held_[ticket].pinned = pinned;
   held_[ticket].datagram.assign(arrival.datagram.begin(), arrival.datagram.end());
 }
@@ -191,8 +192,8 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arr
 // Which packets share a batch depends on the holds. So one whose time is read is pinned to its place in its
 // chain, or that place would show them.
 void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
-                            bool pinned) {
-  batch_.emplace_back(chain.tagged, chain.next, datagram, packet, came);
+                            Nanos arrived, bool pinned) {
+  batch_.emplace_back(chain.tagged, chain.next, datagram, packet, came, arrived);
   if (!regroups_) return;
 
   // One that may wrap another has two pairs of addresses, and its tunnel's fragments show only the outer.
@@ -208,7 +209,7 @@ void EntryTap::add_due(Nanos now) {
     prefetch<2 * kCacheLine>(held.datagram.data());
     const Nanos oldest = now - held.chain->oldest_age;
     const Nanos came = held.came < oldest - kStall ? oldest : held.came;
-    add_to_batch(*held.chain, held.packet, held.datagram, came, held.pinned);
+    add_to_batch(*held.chain, held.packet, held.datagram, came, held.arrived, held.pinned);
   }
   spent_tickets_.insert(spent_tickets_.end(), due_.begin(), due_.end());
   due_.clear();
@@ -221,6 +222,8 @@ void EntryTap::send_batch(Nanos now) {
     if (place + kPrefetchLead < batch_.size()) at(place + kPrefetchLead).chain->prefetch_end();
     const Leaving& leaving = at(place);
     tagger_.depart(*leaving.chain, leaving.packet, leaving.came, now);
+    if (leaving.arrived < leaving.came - kStall) [[unlikely]]
+      leaving.chain->note_wait(leaving.came - leaving.arrived);
     outlet().send_dated(leaving.route, leaving.datagram, leaving.chain->last_logged());
   }
   batch_.clear();

@@ -36,6 +36,7 @@ class EntryTap : public Tap, private RunSink {
     EntryChain* chain = nullptr;
     packet::Digested packet;
     Nanos came = 0;
+    Nanos arrived = 0;  // Earlier, if the tagger has stalled.
     bool pinned = false;
     std::vector<uint8_t> datagram;
   };
@@ -46,6 +47,7 @@ class EntryTap : public Tap, private RunSink {
     Bytes datagram;
     packet::Digested packet;
     Nanos came = 0;
+    Nanos arrived = 0;  // Earlier, if the tagger has stalled.
   };
 
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
@@ -62,7 +64,7 @@ class EntryTap : public Tap, private RunSink {
   void log_watched(Side side, std::span<const Arrival> arrivals, Nanos now);
   void take(EntryChain& chain, const packet::Digested& packet, const Arrival& arrival, Nanos now);
   void add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
-                    bool pinned);
+                    Nanos arrived, bool pinned);
   void add_due(Nanos now);
   void send_batch(Nanos now);
 

@@ -76,6 +76,7 @@ struct Closed {
   Nanos first = 0;
   Nanos last = 0;
   bool mixed = false;  // Some are not of the connection that it was opened for, but have the same tag.
+  Waits waits;
 
   bool operator==(const Closed&) const = default;
 };
@@ -92,6 +93,7 @@ struct Round {
   uint64_t first_number = 0;   // The log numbers its blocks from 0, in the order that they close.
   uint64_t pool_block = 0;     // The number of `pool` in its flow; of the next one if there is none.
   std::optional<Closed> pool;  // Set whenever the pool has had a packet since the last round.
+  uint16_t pool_service = 0;   // The service_print() of the first packet of `pool`. Older manifests have 0.
   std::vector<Closed> blocks;
   Nanos wall_offset = 0;  // Added to a time, gives the wall clock.
   bool unfinished = false;

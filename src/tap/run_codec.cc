@@ -31,10 +31,33 @@ enum RunFlag : uint32_t {
   kHasLinkTalk = 1 << 17,
   kHasMixed = 1 << 18,
   kHasAliases = 1 << 19,
+  kHasService = 1 << 20,
+  kHasWaits = 1 << 21,
 };
 
 constexpr size_t kMarkerBytes = 3;
 constexpr size_t kTagBytes = sizeof(Tag);
+
+bool has_waits(const Round& round) {
+  const auto waited = [](const Closed& block) { return block.waits != Waits(); };
+  return (round.pool && waited(*round.pool)) || std::ranges::any_of(round.blocks, waited);
+}
+
+void for_each_block(auto& round, const auto& visit) {
+  if (round.pool) visit(*round.pool);
+  std::ranges::for_each(round.blocks, visit);
+}
+
+void write_waits(Writer& out, const Round& round) {
+  for_each_block(round, [&](const Closed& block) {
+    out.varint(block.waits.first);
+    out.varint(block.waits.last);
+  });
+}
+
+void read_waits(Reader& in, Round& round) {
+  for_each_block(round, [&](Closed& block) { block.waits = {in.varint(), in.varint()}; });
+}
 
 uint32_t flags_of(const Run& run) {
   const auto flag = [](bool set, RunFlag bit) { return set ? bit : 0U; };
@@ -48,6 +71,8 @@ uint32_t flags_of(const Run& run) {
          flag(run.manifest.round && run.manifest.round->unfinished, kUnfinished) |
          flag(run.manifest.round && run.manifest.round->seat, kHasSeat) |
          flag(run.manifest.round && !run.manifest.round->guests.empty(), kHasGuests) |
+         flag(run.manifest.round && run.manifest.round->pool_service != 0, kHasService) |
+         flag(run.manifest.round && has_waits(*run.manifest.round), kHasWaits) |
          flag(run.link_talk != 0, kHasLinkTalk) | flag(!run.aliases.empty(), kHasAliases) |
          flag(run.manifest.round && std::ranges::any_of(run.manifest.round->blocks, &Closed::mixed),
               kHasMixed);
@@ -337,6 +362,8 @@ void RunCodec::write(Writer& out, const Run& run) {
   if (flags & kHasSeat) out.fixed(*run.manifest.round->seat, sizeof(Seat));
   if (flags & kHasGuests) write_guests(out, run.manifest.round->guests);
   if (flags & kHasMixed) write_mixed(out, run.manifest.round->blocks);
+  if (flags & kHasService) out.fixed(run.manifest.round->pool_service, sizeof(uint16_t));
+  if (flags & kHasWaits) write_waits(out, *run.manifest.round);
   if (flags & kHasLinkTalk) out.varint(run.link_talk);
   if (flags & kHasAliases) write_aliases(out, run.aliases);
   if (flags & kHasSightings) write_sightings(out, run);
@@ -374,6 +401,8 @@ Run RunCodec::read(Reader& in) {
     if (flags & kHasSeat) run.manifest.round->seat = in.fixed(sizeof(Seat));
     if (flags & kHasGuests) run.manifest.round->guests = read_guests(in);
     if (flags & kHasMixed) read_mixed(in, run.manifest.round->blocks);
+    if (flags & kHasService) run.manifest.round->pool_service = in.fixed(sizeof(uint16_t));
+    if (flags & kHasWaits) read_waits(in, *run.manifest.round);
   }
   if (flags & kHasLinkTalk) run.link_talk = in.varint();
   if (flags & kHasAliases) run.aliases = read_aliases(in, run.count);

@@ -31,6 +31,9 @@ class alignas(kCacheLine) TaggedChain {
   // The time that the log has for its last packet.
   Nanos last_logged() const { return last_; }
 
+  // The packet that has just departed came that long before its logged time.
+  void note_wait(Nanos waited) { flows_.note_wait(last_logged(), waited); }
+
   // What the chain's gate must follow. Any call to the Tagger about the chain, or tick(), may change it.
   const timing::Schedule& schedule() const { return sender_.schedule(); }
   void publish_schedules_to(timing::Sender::Publish publish) { sender_.publish_to(std::move(publish)); }

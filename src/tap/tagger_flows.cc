@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tap/service_print.h"
+
 namespace cw::tap {
 namespace {
 
@@ -84,6 +86,7 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
 [[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run) {
   std::vector<Opened> opened;
   if (policy_ == pb::FLOWS_CHAIN) {
+    if (pool_.packets == 0 && run.size() > 0) pool_service_ = service_print(run.connection(0));
     for (size_t i = 0; i < run.size(); ++i) pool_.add(run.sighting(i));
     return opened;
   }
@@ -109,6 +112,7 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
       flow->block.mixed |= connection != flow->connection;
       continue;
     }
+    if (pool_.packets == 0) pool_service_ = service_print(run.connection(i));
     pool_.add(sighting);
     if (on_probation && probation_.sustained(sighting.tag, sighting.time)) sustained.push_back(sighting);
   }
@@ -120,8 +124,26 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
   return opened;
 }
 
+void Flows::note_wait(Nanos time, Nanos waited) {
+  const auto microseconds = static_cast<uint64_t>(waited / kMicrosecond);
+  if (waits_.empty() || waits_.back().first < time) waits_.emplace_back(time, Waits{0, microseconds});
+  Waits& waits = waits_.back().second;
+  waits = {std::max(waits.first, microseconds), std::min(waits.last, microseconds)};
+}
+
+Waits Flows::waits_at(Nanos time) const {
+  const auto found = std::ranges::lower_bound(waits_, time, {}, &std::pair<Nanos, Waits>::first);
+  return found != waits_.end() && found->first == time ? found->second : Waits();
+}
+
 void Flows::close_block(uint64_t flow, Block& block, Tag tag, Closed& record) {
   record = {tag, block.packets, block.first, block.last, block.mixed};
+  if (!waits_.empty()) {
+    // Packets of different connections may leave out of order, but no block ends before it begins.
+    const uint64_t first = waits_at(block.first).first;
+    record.waits = {first,
+                    std::min(waits_at(block.last).last, first + (block.last - block.first) / kMicrosecond)};
+  }
   sweep_->mac.add(timing::block_mac(keys_, log_, flow, block.number, block.packets, block.sum));
   const bool thin = block.packets < kThinPackets;
   block = {.last = block.last,
@@ -156,6 +178,7 @@ std::optional<Flows::Closing> Flows::close_part(Nanos now) {
   if (!round.unfinished) {
     round.pool_block = pool_.number;
     if (pool_.packets > 0) close_block(kPoolFlow, pool_, 0, round.pool.emplace());
+    round.pool_service = std::exchange(pool_service_, 0);
   }
 
   const size_t closed = round.blocks.size() + round.pool.has_value();
@@ -165,6 +188,7 @@ std::optional<Flows::Closing> Flows::close_part(Nanos now) {
 
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
   oldest_kept_ = sweep.oldest_kept;
+  std::erase_if(waits_, [&](const auto& entry) { return entry.first < oldest_kept_; });
   if (next_number_ == sweep.first_number) return std::nullopt;
   closing.mac = sweep.mac.finish(keys_);
   return closing;

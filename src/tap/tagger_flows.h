@@ -44,6 +44,9 @@ class Flows {
   // Adds a run's packets to their blocks. Returns the blocks that open in it.
   std::vector<Opened> account(const PackedPackets& run);
 
+  // A packet that is logged at `time` came that much earlier. Times do not go back.
+  void note_wait(Nanos time, Nanos waited);
+
   // Begins to close a round: the pool's block, and every other that has stopped or began before `keep_from`.
   void begin_round(Nanos keep_from);
 
@@ -99,12 +102,15 @@ class Flows {
   void admit_repeaters(const PackedPackets& run, std::span<Flow* const> known);
   Opened open_block(Flow& flow, const PackedPackets& run, size_t index);
   void close_block(uint64_t flow, Block& block, Tag tag, Closed& record);
+  Waits waits_at(Nanos time) const;
   void visit(size_t place, Nanos now, Round& round);
 
   TaggerShared& shared_;
   pb::FlowPolicy policy_;
   LogId log_;
   Block pool_;
+  uint16_t pool_service_ = 0;
+  std::vector<std::pair<Nanos, Waits>> waits_;  // Of the packets that were logged at each time.
   TagTable<Flow> flows_;
   Probation probation_;
   Repeats repeats_;

@@ -160,6 +160,7 @@ Round* Assembler::end_round(const SentRun& run) {
   round.ended = end_of(run);
   round.end = place_;
   round.offset = run.offset;
+  round.pool_service = part.pool_service;
   round.wall_offset = part.wall_offset;
   wall_offset_ = part.wall_offset - run.offset;
   const bool all_known = round.last + round.offset > unknown_until_;

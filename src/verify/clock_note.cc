@@ -29,7 +29,8 @@ ClockNote ClockNote::take(std::span<const PlacedClock> clocks, Now now, Nanos wa
 }
 
 // Each clock says when the note was taken. One that has stood still puts that later than the others do.
-ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, Now now) const {
+ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, Now now,
+                                          Nanos least_offset) const {
   if (taps.empty()) return {};
   std::optional<int64_t> no_later;
   int64_t no_earlier = INT64_MIN;
@@ -46,7 +47,10 @@ ClockNote::Recollection ClockNote::recall(std::span<const PlacedClock> clocks, N
     }
     no_earlier = std::max(no_earlier, moment - doubt);
   }
-  if (!no_later) return {.wall_offset = nanos(milliseconds(now.wall - now.steady) + taker_behind)};
+  if (!no_later) {
+    const int64_t by_wall = milliseconds(now.wall - now.steady) + taker_behind;
+    return {.wall_offset = std::max(nanos(by_wall), least_offset)};
+  }
   return {no_earlier > *no_later, nanos(wall - earliest),
           trusted_for < 0 ? kLongAgo : std::min(now.steady, nanos(*no_later - trusted_for))};
 }

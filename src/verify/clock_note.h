@@ -45,8 +45,9 @@ struct ClockNote {
                         Nanos doubt_until = kLongAgo);
 
   // It can tell nothing by the taps that have restarted. If all have, it takes the reader's wall clock for
-  // the taker's, which gives only `wall_offset`, and that as well as the two agree.
-  Recollection recall(std::span<const PlacedClock> clocks, Now now) const;
+  // the taker's, which gives only `wall_offset`, and that as well as the two agree. It is then at least
+  // `least_offset`, in case the reader's has gone back too.
+  Recollection recall(std::span<const PlacedClock> clocks, Now now, Nanos least_offset = kLongAgo) const;
 
   int64_t wall = 0;  // On the clock by which the mark is dated.
   int64_t error = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tap/service_print.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -22,6 +23,17 @@ void put_in_order(Round& round) {
 
 bool confirms(const Round& round, const Block& block) {
   return round.carry->confirms(block.flow, block.closed.last + timing::kCarryLimit);
+}
+
+// It takes four bytes in the ledger, so a busy flow that passes tells it only now and then.
+uint16_t service_to_tell(const Round& round, const Block& block, const Verdict& verdict) {
+  constexpr uint64_t kEvery = 16;
+  const bool is_due = verdict.block % kEvery == 0 ||
+                      (block.is_pool && std::min<uint64_t>(verdict.block, verdict.packets) < kEvery);
+  if (verdict.policy_drops + verdict.silenced == 0 && !is_due) return 0;
+  return block.is_pool        ? round.pool_service
+         : verdict.connection ? tap::service_print(*verdict.connection)
+                              : 0;
 }
 
 }  // namespace
@@ -136,7 +148,10 @@ void Judge::pass_over(const Round& round, Block& block) {
 
 void Judge::change_log(Round& lost, Sitting& sitting) {
   lost.wall_offset = parts_.strays.wall_offset();
-  for (const std::unique_ptr<Block>& block : lost.blocks) pass_over(lost, *block);
+  for (const std::unique_ptr<Block>& block : lost.blocks) {
+    pass_over(lost, *block);
+    lost_packets_ += block->packets;
+  }
   tell_strays(sitting);
   settings_version_ = lost.settings_version;
   if (mark_.log != lost.log) close_log(lost, sitting);
@@ -173,6 +188,7 @@ void Judge::tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting)
       .log = mark_.log,
       .flow = kPoolFlow,
       .block = mark_.next_pool_block++,
+      .packets = std::exchange(lost_packets_, 0),
       .first_time = mark_.last_time == 0 ? until : std::min(mark_.last_time, whole(from, kMicrosecond)),
       .last_time = until,
       .settings_version = mark_.settings_version,
@@ -249,6 +265,7 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
                   .packets = block.closed.packets,
                   .first_time = whole(block.closed.first + round.wall_offset, kMicrosecond),
                   .last_time = whole(block.closed.last + round.wall_offset, kMicrosecond),
+                  .waits = block.closed.waits,
                   .settings_version = settings_version_,
                   .policy_changes = block.policy_changes,
                   .trailers = block.trailers,
@@ -260,6 +277,7 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
   const bool is_known = !block.guessed && !block.miscounted();
   const Notes* notes = block.notes.get();
   if (notes != nullptr) notes->tell_policy(verdict);
+  verdict.service = service_to_tell(round, block, verdict);
   if (is_known) block.dark.tell(block.closed, verdict);
   const bool is_confirmed = confirms(round, block);
   if (is_known && notes != nullptr && notes->has_findings()) {

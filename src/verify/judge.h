@@ -91,6 +91,7 @@ class Judge {
   Mark mark_;
   Parts parts_;
   Told told_;
+  uint32_t lost_packets_ = 0;  // In blocks that were open when their log was lost. Its record counts them.
   bool has_news_ = false;
   uint64_t verdicts_given_ = 0;
   std::vector<Explanation> explanations_;

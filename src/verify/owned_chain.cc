@@ -127,6 +127,8 @@ void OwnedChain::take_saved(const SavedChain& saved) {
       {.saved = [this](const Checkpoint& stored) { feeds_.release(stored); }, .refused = refused});
   clocks_recalled_ = false;
   mark_wall_offset_.reset();
+  least_mark_offset_ =
+      std::clamp<Nanos>(list_->mark().last_time, 0, kForever / 2) + saved.mark_age - host_.runtime.now();
   catch_up_ = CatchUp(list_->mark().wasted_seconds * kSecond);
   patient_since_ = host_.runtime.now();
   resume();
@@ -261,7 +263,7 @@ void OwnedChain::recall_clocks() {
   const Nanos now = host_.runtime.now();
   const auto clocks = feeds_.clocks();
   const ClockNote::Recollection past =
-      list_->clocks().recall({clocks.data(), clocks.size()}, {now, host_.runtime.wall()});
+      list_->clocks().recall({clocks.data(), clocks.size()}, {now, host_.runtime.wall()}, least_mark_offset_);
   give([offset = mark_wall_offset_ = past.wall_offset](ChainVerifier& verifier) {
     verifier.set_mark_wall_offset(offset);
   });

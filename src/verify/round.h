@@ -72,6 +72,7 @@ struct Round {
   Nanos ended = kLongAgo;     // On the timeline.
   decide::Place end = 0;      // Its packets are before this place.
 
+  uint16_t pool_service = 0;    // As in tap::Round.
   Nanos offset = 0;             // From the times of its blocks to the timeline.
   Nanos wall_offset = 0;        // From the same to the wall clock.
   Nanos last = kLongAgo;        // Of its last packet; for a new log, when it began.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "ledger/incidents.h"
@@ -30,6 +28,7 @@ class Blackouts : public testing::TestWithParam<bool>, public Ledger {
 
   Verdict passed(Nanos first, Nanos last, uint64_t flow = 2) {
     Verdict verdict = clean(flow, next_block_[flow]++);
+    verdict.service = service_;
     verdict.first_time = kStart + first * kMillisecond;
     verdict.last_time = kStart + last * kMillisecond;
     return verdict;
@@ -77,6 +76,7 @@ class Blackouts : public testing::TestWithParam<bool>, public Ledger {
 
   std::map<uint64_t, uint64_t> next_block_;
   Nanos now_ = 0;
+  uint16_t service_ = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Stamped, Blackouts, testing::Bool());
@@ -152,15 +152,47 @@ TEST_P(Blackouts, OneIsToldHoweverLongTheChainWasQuietAndWhateverWasToldBefore) 
   EXPECT_THAT(told(), ElementsAre(Span(100'000, 104'000), Span(200'000, 204'000), Span(400'000, 404'000)));
 }
 
-TEST_P(Blackouts, Open_N892_BurstsAddUpHoweverFarApart) {
-  append({passed(0, 100)});
-  for (Nanos at = 33'000; at <= 132'000; at += 33'000) {
-    Verdict burst = blocked(at, at + 1000);
-    burst.packets = burst.policy_drops = 100;
-    append({burst});
+class NewBlackouts : public Blackouts {
+ protected:
+  void burst(Nanos at, const char* by = "firewall") {
+    Verdict verdict = blocked(at, at + 1000);
+    verdict.dropped_by = by;
+    append({verdict});
     look(at + 10'000);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told().size(), 1U), "Which is: 0");
+};
+
+INSTANTIATE_TEST_SUITE_P(Stamped, NewBlackouts, testing::Values(true));
+
+TEST_P(NewBlackouts, BurstsAddUpHoweverFarApart) {
+  append({passed(0, 100)});
+  for (Nanos at = 33'000; at <= 132'000; at += 33'000) burst(at);
+  EXPECT_THAT(told(), ElementsAre(Span(33'000, 133'000)));
+}
+
+TEST_P(NewBlackouts, BurstsDoNotAddUpAcrossAPassAGapOrAnotherFunction) {
+  append({passed(0, 100)});
+  burst(40'000);
+  append({passed(60'000, 60'100)});
+  burst(80'000);
+  burst(120'000, "ips");
+  append(
+      {{.first_time = kStart, .last_time = kStart, .reason = Reason::kTaggerRestarted, .open_ended = true}});
+  burst(160'000, "ips");
+  EXPECT_THAT(told(), IsEmpty());
+}
+
+TEST_P(NewBlackouts, AScanIsNoneUntilAServiceThatPassedIsBlocked) {
+  service_ = 53;
+  append({passed(0, 100)});
+  service_ = 2001;
+  block(100, 8000);
+  for (const Nanos at : {50'000, 100'000}) burst(at);
+  EXPECT_THAT(told(), IsEmpty());
+  machine().reload();
+  service_ = 53;
+  block(200'000, 204'000);
+  EXPECT_THAT(told(), ElementsAre(Span(200'000, 204'000)));
 }
 
 TEST_P(Blackouts, AScanIsNotJoinedToWhatIsBlockedOnceTrafficPassesAgain) {

@@ -99,7 +99,11 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
     for name, query, got in asked["filters"]:
         if name == chain.name:
             tally.counts["filtered_reads"] += 1
-            if got != (wanted := [block.row["sequence"] for block in blocks if matches(block, query)]):
+            wanted = [block.row["sequence"] for block in blocks if matches(block, query)]
+            if "since" in query and (more := set(got) - set(wanted)):  # api.md: and one stretch of the list.
+                stretch = {row["sequence"] for row in rows if min(more) <= row["sequence"] <= max(more)}
+                wanted = sorted(stretch.union(wanted))
+            if got != wanted:
                 tally.broke(
                     "filter_wrong",
                     f"{name} {query}: {sorted(set(got) - set(wanted))[:5]} extra, "

@@ -81,7 +81,9 @@ class Maker {
       return opened;
     });
     if (coin()) return manifest;
-    manifest.round = Round{number(), number(), {}, list([&] { return closed(word()); }), Nanos(random_())};
+    manifest.round = Round{
+        number(),        number(), {}, static_cast<uint16_t>(random_()), list([&] { return closed(word()); }),
+        Nanos(random_())};
     if (coin()) manifest.round->pool = closed(0);
     manifest.round->unfinished = coin();
     if (coin()) manifest.round->seat = word();

@@ -118,6 +118,7 @@ Json coverage_json(const pb::Coverage& coverage) {
           {"tampered", coverage.tampered()},
           {"unverifiable", coverage.unverifiable()},
           {"dropped", coverage.dropped()},
+          {"gaps", coverage.gaps()},
           {"coverage", packets == 0 ? Json() : Json(covered / static_cast<double>(packets))}};
 }
 

@@ -3,7 +3,7 @@
 With `--control` the tagger is not paused.
 """
 
-# Open: N917
+# Fixed: N917
 
 from rig import CONTROL, Chain, Rig, main, need, udp
 

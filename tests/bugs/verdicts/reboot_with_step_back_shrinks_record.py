@@ -3,7 +3,7 @@ after a power cut. The record of the lost log must cover the packets before the 
 the new. `--control` leaves the clock alone. With `--verifiers-too` the verifiers' clocks go back as well.
 """
 # Fixed: N594
-# Open: N851 --verifiers-too
+# Fixed: N851 --verifiers-too
 
 import os
 import sys

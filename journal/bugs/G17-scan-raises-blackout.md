@@ -1,0 +1,24 @@
+# G17: a scan of an idle tenant raises a blackout
+
+Status: fixed
+
+Class: WRONG
+
+**Found by.** A tester (a model), with a real firewall.
+
+**How it showed.** The firewall blocked 40 probes of closed ports in 4 s, while nothing else came. That raised a `blackout`.
+
+**Cause.** The ledger knew only that packets were blocked and none passed. By counts and times, a dead firewall after a quiet time (N481) looks the same.
+
+**Fix.** A verdict has a 16-bit print of its first packet's service. The ledger keeps the last 32 that passed, and tells a blackout only once one of those is blocked.
+
+| Other option | Why not |
+|---|---|
+| Traffic must pass right up to the blackout | It undoes N481, and a scan that never stops meets every end of a burst. |
+| A blocked packet's connection must have passed | Each DNS query is a new connection. |
+| The verifier asks the tagger for names | It needs those of packets that passed long before, and forgets them at a failover. |
+
+**Cost.** 2 bytes a round in the tagger's feed, and 4 in a stored verdict that has the print: one with policy drops, a thin pool's, and every 16th other. One packet a block is a sample, so a short blackout of a
+pooled chain whose every connection goes to another server may go untold. Its blocks still count the drops.
+
+**Test.** `tests/bugs/clients/scan_raises_blackout.py`, and `NewBlackouts.AScanIsNoneUntilAServiceThatPassedIsBlocked`.
