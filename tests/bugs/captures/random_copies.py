@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Random chains that carry identical packets, with jitter, stalls, clock steps, blocked copies and at most one deed.
 
-No honest chain may be accused, and a harmed packet's block may be neither clean nor intact. No deed may be told as many.
+No honest chain may be accused, and a harmed packet's block may be neither clean nor intact.
+No deed may be told as many.
 `--seeds FIRST LAST` chooses the chains. Control: each packet has its own IP id.
 """
 # Fixed: N370

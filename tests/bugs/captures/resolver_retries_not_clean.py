@@ -54,7 +54,7 @@ def play(seed):
     last = {block for block, (time, _) in zip(blocks, sent) if time > sent[-1][0] - 2 * SECOND}
     wanted = set(blocks) - last
     for when, harmed in (sent[n] for n in victims):
-        wanted -= {block for block, (time, frame) in zip(blocks, sent) if frame == harmed and abs(time - when) < 410 * MS}
+        wanted -= {block for block, (t, frame) in zip(blocks, sent) if frame == harmed and abs(t - when) < 410 * MS}
     # A replay is of no block, and may be told in the next.
     wanted -= {(v["flow"], v["block"]) for v in done.verdicts if [f["kind"] for f in v["findings"]] == ["inject"]}
     untouched = [v for v in done.verdicts if (v["flow"], v["block"]) in wanted]
