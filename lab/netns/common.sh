@@ -108,12 +108,16 @@ start_servers() {
   for port in 53 5060 5201; do await "the server's port $port" listening "$port"; done
 }
 
-# start_ips_and_servers [--merged]
-# shellcheck disable=SC2120
-start_ips_and_servers() {
+# start_ips [--merged]
+start_ips() {
   cc -O2 -o queue "$here/queue.c" -lnetfilter_queue -lnfnetlink
   start ips ./queue "$@"
   inside ips iptables -A FORWARD -j NFQUEUE --queue-num 0
+}
+
+# shellcheck disable=SC2120
+start_ips_and_servers() {
+  start_ips "$@"
   head -c 100000 /dev/urandom >page
   start server python3 -c 'import http.server as h, socketserver as s
 s.ThreadingTCPServer(("", 80), h.SimpleHTTPRequestHandler).serve_forever()'
