@@ -1,6 +1,6 @@
 # K19: when tampering meets full rings, findings may name untouched packets, or have the wrong kind, count or block
 
-Status: open
+Status: fixed
 
 **Found by.** The closing fault check of `9bb1a7a`: 13 such findings in four runs (not our runs).
 
@@ -22,7 +22,14 @@ The four-core command above still gave 11 `finding_missed`, the eight shown all 
 The first try looked only at the lapses of the missing packet's own time. Of 1,800 played stories, 672 named an untouched connection before it, and 318 with it. Excuses can be handed along a row of lapses, so it now
 looks at all that a `drop` would, and none does. Nor does any of 5,400 with an injection, or a later drop, as the deed. 2,000 fresh seeds of the simulator pass before and after, and name as many deeds. It was not tried on the real programs.
 
-Since the verifier decides by counts, that drop reads `drop` first. Still open: the missed injections and skipped blocks above were never traced, and those commands have not been run on the new verifier.
+Since the verifier decides by counts, that drop reads `drop` first. The verifier and the checker that gave the other violations have both been replaced: see [deciding-by-counts.md](../deciding-by-counts.md) and
+[true-fates.md](../true-fates.md), which traces such skipped blocks to the lab's early stamps. We then ran each command above once, on a machine with a load of about 100:
+
+| Command | Deeds | Told | Excused by a tap's trouble | Violations |
+|---|---|---|---|---|
+| Four cores, seed 77208 | 3,400 | 2,743 | 657 | 0 |
+| Four cores, seed 77209 | 3,473 | 2,923 | 550 | 0 |
+| The first report's, on eight cores | 7,402 | 5,839 | 1,563 | 0 |
 
 **Test.** `FullRings.ADropBesideTwoLapsesNamesNoUntouchedConnection`, and `AChangeBesideTwoLapsesThatExcusedNoOtherConnectionIsNamed` for the opposite deed. `K19_ADropBesideTwoLapsesIsLikeliestADrop` shows the kind.
 

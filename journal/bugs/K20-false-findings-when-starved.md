@@ -1,6 +1,6 @@
 # K20: on a machine so short of CPU that links run seconds late, a run could report one or two false findings
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents admitted it.
 
@@ -44,6 +44,6 @@ The reaches were not widened, since that would loosen every run. No finding was 
 The lab now follows a packet for as long as it may still have it, up to 30 s at each stage, and a second drop may bear the time at which its own hold ended.
 
 **Test.** `Station.BlamesNoTapForAPacketThatCameJustAfterItsSinkStoppedReading` and `CheckerTest.TakesADropOfTheLabsOwnPacketOnlyWhereTheLabHeldIt`. Also `Station.FollowsAPacketForAsLongAsItMayStillHaveIt`.
-The only fault of the product's that these runs have shown is K46, whose test is expected to fail.
+The only fault of the product's that these runs have shown is K46. With [the new checker](../true-fates.md) and [verifier](../deciding-by-counts.md), one run of the first command on three cores had no violation, though the lab lost 166,040 packets itself.
 
 **Cost.** None.

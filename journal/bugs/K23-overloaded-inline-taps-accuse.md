@@ -1,6 +1,6 @@
 # K23: overloaded inline taps once gave a false `tampered`, and told real losses in a later block
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own documents admitted it.
 
@@ -38,7 +38,8 @@ left for the injection. That also let such a loss excuse a false `drop` in anoth
 **Fix,** of the checker. A loss on the first link explains a drop only in its own connection, and no loss takes a finding that only lists a drop until the deeds have had theirs. The lab also follows its own injections,
 so one that it lost explains one drop, at the hop where it was lost (seed 25). Of eight more runs, in which the lab lost 5,000 to 440,000 packets, one had a `false_clean` of the same kind, where a packet lost further on
 had taken the finding. That is mended too. Of three runs after that, at 250,000 packets/s, one (seed 10) had a `false_tampered` and a `wrong_finding`, each a `drop` at the DPI. It kept no record.
-Those, seed 213's drops and the first report are not traced, so this stays open.
+Those, seed 213's drops and the first report were never traced. [The checker](../true-fates.md) and [the verifier](../deciding-by-counts.md) have since been replaced. With those, four runs on four cores (seeds 4, 10, 203 and 213) had no violation. The taps lost 100,000 to 248,000 packets in each, and the lab 452,000 to 840,000.
+Nor had the first report's command, on 12 busy cores, where the lab offered only 106,000 packets/s and the taps lost 120,000. It was not run on 32.
 
 **Test.** `OverloadedLabTest` and `Stations.TellWhereTheyLostTheirOwnInjectionButNotWhereATapDid`. None can be expected to fail, since no fault of the product's is known.
 
