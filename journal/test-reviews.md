@@ -451,3 +451,30 @@ A developer (a model) who wrote none of these proofs ran their scripts, with and
 | N772 | Not agreed as it stood. The files are the same, but the product vouched where it could doubt: 96 to 4 is no ordinary spread, and it already doubted 95 to 5. Nor did N683's capture need that much, since it was spread evenly by pairs of hosts. That is mended. Agreed for even spreads. |
 | N778 | Agreed. The answer is the cautious one. The manual did not state this side, and now does. |
 | K10 | Agreed for what a link does to all its traffic, which is named in the result. The rest was no limit, and is mended. |
+
+## Tests changed after the switch to counting
+
+A tester (a model) who wrote none of them read the changes from `acd0596d` to `65d76beb`. It ran only the live check's plants, and the scripts of N772 and N778.
+
+| Change | Judgement |
+|---|---|
+| The live check let a period hold any one further stretch of the list | **Not as strict.** A gateway that ignored `since` and `until` would have passed. The stretch must lie within 11 s of the period unless a fault is between them, and needs a plant. |
+| The scripts of N6, N343 and N1390 got four cores after they failed under load | **Not agreed.** That changes a fault test's timing, and their author did not trace the failures. Only N343's has an explanation, the script's own small socket buffer. The assertions are the same. |
+| The simulator excuses failed sends, a stream that reaches a gap, and a NAT's lookalikes | Weaker, each with two histories and a planted error. The stream's block must be unknown. |
+| A finding among copies may be about half of an act on its link | Weaker in kind, stricter in count. `turns_up` has no bound in time but the group of copies, and no planted error. |
+| A period may hold 2 s more before it, 5 s more after it, and a backlog | Weaker, as the manual now says. What a period must hold is tested harder, and a backlog must not show in a period that does not touch it. |
+| A late stream with `last` now also gives one older incident | Its author did not list it. Nothing that was wanted may be missing. |
+| F80 tries 100 attachments, not 1,000 | Enough, since the fault showed in 44 of 60. |
+| Kernel tests add `clsact` first | As strict for filters. `RemovesWhatADeadProcessLeft...` now runs only that way, and has no twin for tcx. |
+| K24 and merged IPv6 fragments compare aliases | Agreed. Linux has destroyed the ids. |
+| F19 sends one connection, not seven | As strict. The fault does not depend on flows, and the chain must now have moved. |
+| Expected failures that now must pass; the kernel tagger's excuses, deleted; `random_copies.py`; N1035; UFO | Stricter |
+| Tests of the `uncut` lapse, and K46's expected failure, deleted; a released incident's `summary` is not compared | Agreed. The code is gone, K46 is a limit, and the findings are still compared. |
+
+| Bug | Judgement |
+|---|---|
+| N1500 | The class CAUTIOUS is right: blocks are unknown, and its test asserts that nothing is accused. It is still a regression from `207f277` that is kept as an expected failure. |
+| N772 | The narrower rule is agreed. A link that diverts an eighth of the connections to one stranger still reads clean, with the habit named, and the manual gives that threshold. |
+| N380 | 260 s is agreed as the bound of the permission `reject`, which the manual states. It is not a limit of the evidence: a witness could remember for longer, and a function whose timer is set higher is accused. |
+
+Not checked: new test files, the harnesses' move to `tests/testbed`, `tests/decide/core_test.cc`, `tests/fuzz`, the tests that replaced `ClockSteps` in `tests/ledger`, and whatever changed after `65d76beb`.
