@@ -24,13 +24,17 @@ configure:
 demo: all
 	build/chainwitness-lab demo
 
-# Debian's promtool comes with a server that installing would start, so the package is only unpacked.
+# Installing promtool or rsyslog would start a server, so their packages are only unpacked.
 export PATH := $(PATH):$(CURDIR)/build/unpacked/usr/bin
 promtool: configure
 	@command -v promtool >/dev/null || \
 	  (cd build && apt-get -qq download prometheus && dpkg-deb --extract prometheus_*.deb unpacked && rm prometheus_*.deb)
 
-test-programs: configure promtool
+build/unpacked/usr/sbin/rsyslogd: | configure
+	@cd build && apt-get -qq download rsyslog rsyslog-openssl && \
+	  for package in rsyslog*.deb; do dpkg-deb --extract $$package unpacked && rm $$package; done
+
+test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
 

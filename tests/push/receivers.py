@@ -78,7 +78,9 @@ class Rsyslog:
             )
 
     def start(self):
-        words = ["/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", self.path + ".conf"]
+        unpacked = os.path.dirname(os.environ["CHAINWITNESS"]) + "/unpacked/usr"  # By `make test`.
+        words = [unpacked + "/sbin/rsyslogd", "-n", "-iNONE", "-f", self.path + ".conf"]
+        words += ["-M", unpacked + "/lib/x86_64-linux-gnu/rsyslog"]
         self.process = subprocess.Popen(words, env={**os.environ, "RSYSLOG_DFLT_LOG_INTERNAL": "1"})
         return self.process
 
