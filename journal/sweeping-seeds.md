@@ -9,6 +9,8 @@ We (a model) traced seeds by printing each gap, sighting and output of the core 
 | Entry | Cause | Rule |
 |---|---|---|
 | N1243, a false `intact` | Two new keys renamed a packet's tag past its block's | The tag by which a packet was dealt is a label that is never renamed |
+| N1422, a false `intact` | A run that one owner lost and the next recovered was never given to the core | A lost run stays lost in a checkpoint |
+| N1423, no more verdicts | Over 1 s of doubt about a checkpoint's time held back every log | The slowest log is never held back |
 | N1420, an injection with no record | The mark passed a new log while the core waited for a tap | The mark never passes the core |
 | N1421, a packet with no verdict | A log's start was dated with no error | It has the clocks' error |
 | N1241, N1222, deeds untold beside lapses | See below | Whatever is excused is charged to a gap's count |
@@ -29,7 +31,7 @@ Remembering every class after its cut would cost every packet. Looking through t
 
 ## Faults of the checker
 
-Each is two histories with the same logs, in one of which the promises ask for no finding. Planted errors for each are in `audit_test.cc`.
+Each is two histories with the same logs, in one of which the promises ask for no finding. Planted errors are in `audit_test.cc`.
 
 | What happened | What has the same logs | The checker now |
 |---|---|---|
@@ -37,6 +39,7 @@ Each is two histories with the same logs, in one of which the promises ask for n
 | A tap fails to send a copy, and its link drops a lone packet | The tap lost the lone one, and the link the copy | Leaves that lapse's count to another packet |
 | A tap fails to send Y. Its link drops X, and injects into Y's connection. | The tap lost X, and the link altered Y. That is what is told. | The same |
 | A keepalive that began in a gap is replayed later | One copy entered unlogged, and each left in the next one's place | Excuses it if its block is unknown, and no three packets overtook the stream. Likewise a drop before a later lapse. |
+| A copy is dropped, and another gets a new envelope further down, beside a lapse | The first was led round, and the tap lost the second | Lets one `reroute` tell of both |
 | A lookalike is harmed behind a NAT that renumbers | Another lookalike left the NAT in its place | Allows `identical_copies` for lookalikes within 0.6 s |
 
 A failed send could be held to the packets logged in its own time, which would tell the second and third where the times differ. We did not build that: it needs a list of gaps for each hop where the core has one time, and the excuse is already bounded.

@@ -116,6 +116,7 @@ class Matcher {
       for (const auto& [claim, apart] : links_of_act_[index]) {
         const bool besides = apart && act.kind == Kind::kInject && has_both(claims_[claim].finding->kind);
         places.push_back(2 * claim + besides);
+        if (apart && act.kind == Kind::kModify && may_be_only_extra(act)) places.push_back(2 * claim + 1);
         if (states(*claims_[claim].finding, act.kind, act.where)) stated.push_back(claim);
       }
       if (any.seat(std::move(places)))
@@ -197,6 +198,15 @@ class Matcher {
     return told.blocks_before > 0 &&
            std::ranges::any_of(std::views::iota(size_t{0}, block), [&](size_t other) {
              return in_range(told, verdicts_[other]) && blocks_.near(act, other, 0);
+           });
+  }
+
+  // Whether it is of a copy, and a lapse at its link may have excused its missing half.
+  bool may_be_only_extra(const Act& act) const {
+    return copies_.of(act.packet).packets > 1 &&
+           std::ranges::any_of(allowances_, [&](const History::Allowance& each) {
+             return each.place >= act.from && each.place <= act.to && act.time + kLongestWait >= each.from &&
+                    act.time - kVerifierSlack <= each.to;
            });
   }
 

@@ -34,8 +34,14 @@ void PullGate::inspect(const pb::Identity& caller, const std::string& request, R
     if (!answer) sessions_.erase(id);
     reply(std::move(answer));
   };
-  // A verifier subscribes anew when a chain's settings change.
-  const bool begins_anew = !pull->subscribe.empty() && !pull->unsubscribe.empty();
+  // A verifier subscribes anew when a chain's settings change. A new owner may have later ones from the
+  // start.
+  const bool begins_anew = std::ranges::any_of(pull->subscribe, [&](const tap::Subscribe& wanted) {
+    const pb::ChainRecord* known = directory_.find_chain(wanted.key.chain);
+    const bool names_version = known != nullptr && wanted.settings_version != UINT32_MAX;
+    return !pull->unsubscribe.empty() ||
+           (names_version && known->chain().version() < wanted.settings_version);
+  });
   if (const Status held = hold_to_own_chains(caller, **session, *pull); !held) return finish(held.error());
   if (begins_anew || !(*session)->withheld.empty()) expect_news_();
   handler(tap::encode(*pull), finish);

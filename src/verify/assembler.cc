@@ -30,6 +30,7 @@ void Assembler::deal(SentRun run) {
     open(run);
     untimed.homes = deal_packets(run);
     place_ += run.count;
+    if (run.certainty == SentRun::Certainty::kGuessed) lost_until_ = place_;
     if (run.manifest.round) close_part(run);
     if (run.manifest.round && !run.manifest.round->unfinished) untimed.ends = end_round(run);
   }

@@ -51,6 +51,7 @@ class Assembler {
   const std::deque<Round>& rounds() const { return rounds_; }
 
   decide::Place dealt() const { return place_; }
+  decide::Place lost_until() const { return lost_until_; }  // The end of the last run that was not recovered.
   const TimingProgress& timing() const { return timing_; }
 
   // From the timeline to the wall clock, if a round has given it since the last call.
@@ -100,6 +101,7 @@ class Assembler {
   uint32_t life_ = 0;
   uint64_t next_run_ = 0;
   decide::Place place_ = 0;
+  decide::Place lost_until_ = 0;
   Nanos offset_ = 0;
   Nanos read_from_ = kLongAgo;  // On the tagger's clock: this log's first packet that was read.
   Nanos unknown_until_ = kLongAgo;

@@ -219,7 +219,8 @@ Block* Attribution::home_of(const LooseFinding& loose) {
     const bool may_be_told = !is_certain && earliest_sent(loose) < told_.doubted;
     return may_be_told ? nullptr : assembler_.block_of(loose.packet->place, loose.packet->label);
   }
-  if (loose.finding.kind != Kind::kInject) return nullptr;
+  if (loose.finding.kind != Kind::kInject || loose.seen.hi - loose.seen.lo > tap::kMaxBlockTime)
+    return nullptr;
   // It has no copies, and may be the harmed form of its connection's packet in another block.
   if (loose.lone && loose.finding.connection && !loose.finding.others.empty()) return nullptr;
   Block* block = assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
@@ -287,7 +288,9 @@ void Attribution::save(Checkpoint& checkpoint, Nanos now) const {
   Stray rest{checkpoint.open_since, checkpoint.now};
   std::string bytes;
   Writer measure(bytes);
-  checkpoint.doubted_until = doubted_until_ > checkpoint.place.first_sent ? doubted_until_ : 0;
+  // The core has only stand-ins for a lost run's packets, though the next owner may recover it.
+  const decide::Place doubted = std::max(doubted_until_, assembler_.lost_until());
+  checkpoint.doubted_until = doubted > checkpoint.place.first_sent ? doubted : 0;
   const auto keep = [&](decide::Place place, std::optional<Tag> tag, const Notes& notes) {
     if (bytes.size() < kMostSavedBytes) {
       measure.fixed(0, sizeof place);

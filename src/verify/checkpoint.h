@@ -80,7 +80,7 @@ struct Checkpoint {
   Nanos open_since = 0;
 
   std::vector<BlockNotes> blocks;
-  decide::Place doubted_until = 0;  // The blocks that began before this had too many notes to list.
+  decide::Place doubted_until = 0;  // The blocks that began before this may lack notes.
   std::vector<LooseFinding> findings;
   std::vector<Stray> strays;
 

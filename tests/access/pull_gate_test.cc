@@ -35,6 +35,7 @@ class PullGateTest : public testing::Test {
     update.set_revision(directory_.revision() + 1);
     update.add_chains()->set_verifier(verifier.address());
     update.mutable_chains(0)->mutable_chain()->set_id(chain);
+    update.mutable_chains(0)->mutable_chain()->set_version(1);
     directory_.apply(update);
   }
 
@@ -85,11 +86,15 @@ TEST_F(PullGateTest, SilenceAndAStrangersSubscriptionAreSignsOfAMove) {
   EXPECT_EQ(news_expected_, 4);
 }
 
-TEST_F(PullGateTest, ANewSubscriptionToTheSameLogIsASignOfNewSettings) {
-  ASSERT_TRUE(pull(a_, {.session = 1, .subscribe = {kFirst}}));
+TEST_F(PullGateTest, ANewSubscriptionToTheSameLogOrALaterVersionIsASignOfNewSettings) {
+  tap::Subscribe wanted{.key = {1}, .settings_version = 1};
+  ASSERT_TRUE(pull(a_, {.session = 1, .subscribe = {wanted}}));
   const int for_silence = news_expected_;
-  ASSERT_TRUE(pull(a_, {.session = 1, .sequence = 1, .unsubscribe = {kFirst.key}, .subscribe = {kFirst}}));
+  ASSERT_TRUE(pull(a_, {.session = 1, .sequence = 1, .unsubscribe = {wanted.key}, .subscribe = {wanted}}));
   EXPECT_EQ(news_expected_, 2 * for_silence + 1);
+  wanted.settings_version = 2;
+  ASSERT_TRUE(pull(a_, {.session = 1, .sequence = 2, .subscribe = {wanted}}));
+  EXPECT_EQ(news_expected_, 3 * for_silence + 2);
 }
 
 TEST_F(PullGateTest, ASubscriptionThatCameBeforeTheMoveTakesEffectAfterIt) {

@@ -305,7 +305,7 @@ bool Recovery::advance(decide::Core& core) {
   sources_.front().log.ask_sums();
 
   bool moved = false;
-  const Nanos lead = through() + kLead;
+  const Nanos lead = through() + seam_error_ + kLead;  // The slowest log's cursor is always within it.
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
 
   while (is_renaming() && overlap_is_over()) rename(sources_.front().keys.back(), core);

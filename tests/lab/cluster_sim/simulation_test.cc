@@ -86,6 +86,14 @@ TEST_F(Simulations, N1421_BeginTheRecordOfALogBeforeItsFirstPacket) {
   EXPECT_THAT(simulate(910000977, {.small_logs = true}).violations, IsEmpty());
 }
 
+TEST_F(Simulations, N1422_VouchForNoRunThatTheLastOwnerLost) {
+  EXPECT_FALSE(any_shows("vouched for", {1059185357003377}));
+}
+
+TEST_F(Simulations, N1423_GoOnThoughTheClocksArePlacedBadly) {
+  EXPECT_FALSE(any_shows("still behind", {3664325871004553}));
+}
+
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const Report once = simulate(seed, {.list_verdicts = true});

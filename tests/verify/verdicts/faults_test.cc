@@ -29,6 +29,18 @@ TEST_P(Faults, AVerifiersCrashesCostNoVerdict) {
   expect_all_caught(rig.finish());
 }
 
+// Its clock may have drifted by over a second since the checkpoint.
+TEST(QuietChain, N1423_GoesOnAfterItsVerifierWasDownForHalfAnHour) {
+  Rig rig({.rate = 5, .tamper = some_tampering()});
+  rig.run_traffic(30 * kSecond);
+  rig.verifier().kill();
+  rig.run_traffic(1800 * kSecond);
+  rig.verifier().start();
+  rig.run_traffic(30 * kSecond);
+  EXPECT_LT(rig.lag(), 4 * kSecond);
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+}
+
 TEST(BigRounds, AreJudgedRightThroughAVerifiersCrashes) {
   Rig rig({.rate = 12'000, .flows = pb::FLOWS_CONNECTION, .tamper = some_tampering()});
   for (int crash = 0; crash < 8; ++crash) {
