@@ -22,7 +22,7 @@ A new leader has heard from nobody, so it names a dead node that may well have h
 
 Checking tokens at the verdict groups was weighed, and not built. It would end a token at once on a gateway that is cut off from group 0 alone, where today it takes up
 to 31 s and the command says so. But a group can be cut off just as a gateway can, so it needs this same confirmation, with groups as the audience. It is the way to let reads
-outlive group 0, and belongs with that change: until the gateway's own 30 s limit goes, it buys little.
+outlive group 0, and belongs with that change: until the gateway's own 30 s limit goes, it buys little. It [has since been built](reads-without-group-0.md).
 
 ## The expelled gateway
 

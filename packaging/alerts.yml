@@ -68,6 +68,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} is short of healthy replicas."}
 
+      - alert: ChainWitnessDiskFilling
+        expr: chainwitness_disk_left_seconds < 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within a week."}
+
       - alert: ChainWitnessStoreFailed
         expr: chainwitness_store_failed == 1
         labels: {severity: critical}

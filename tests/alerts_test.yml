@@ -211,3 +211,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a keeps refusing connections. Its log says whose."}
+
+  - interval: 5s
+    input_series:
+      - {series: 'chainwitness_disk_left_seconds{instance="a"}', values: 700000x12 500000x48}
+    alert_rule_test:
+      - {alertname: ChainWitnessDiskFilling, eval_time: 1m}
+      - alertname: ChainWitnessDiskFilling
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The disk of a will be full within a week."}

@@ -98,7 +98,7 @@ Status LedgerRig::start_replica(Replica& replica, const ledger::Layout& layout) 
   Runtime& runtime = replica.thread->runtime();
   replica.host = std::make_unique<raft::Host>(runtime, *replica.store, std::move(options));
   replica.service = std::make_unique<ledger::Service>(
-      runtime, *replica.host, [] { return Nanos{0}; }, [](ChainId) { return ""; });
+      runtime, *replica.host, [](const auto&, auto&) {}, [](ChainId) { return ""; });
   replica.thread->start();
   return {};
 }

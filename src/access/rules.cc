@@ -30,6 +30,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {ledger::kReport,         "report freshness",      kVerifier,           kLedger, Rule::kInspected},
     {ledger::kReadVerdicts,   "read verdicts",         kGateway,            kLedger},
     {ledger::kReadFlows,      "read flows",            kGateway,            kLedger},
+    {ledger::kReadHours,      "read hourly counts",    kGateway,            kLedger},
     {ledger::kPoll,           "follow verdicts",       kGateway,            kLedger},
     {ledger::kReadSummaries,  "read summaries",        kGateway,            kLedger},
     {ledger::kReadIncidents,  "read incidents",        kGateway,            kLedger},

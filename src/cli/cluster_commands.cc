@@ -180,27 +180,40 @@ void add_server(CLI::App& server) {
 
 void add_retention(CLI::App& command) {
   const auto wanted = std::make_shared<pb::Retention>();
-  const CLI::Option* given = command
-                                 .add_option("TIME", *wanted->mutable_retention(),
-                                             "Such as 30d, or forever. Older verdicts are erased")
-                                 ->check(utf8());
+  const CLI::Option* given =
+      command
+          .add_option("TIME", *wanted->mutable_retention(),
+                      "Such as 30d, or forever; for a tenant also default. Older verdicts are erased")
+          ->check(utf8());
+  const CLI::Option* history = command
+                                   .add_option("--history", *wanted->mutable_history(),
+                                               "The least time for incidents and hourly counts")
+                                   ->type_name("TIME")
+                                   ->check(utf8());
+  const auto tenant = std::make_shared<std::optional<std::string>>();
+  command.add_option("--tenant", *tenant, "Only this tenant's verdicts")->type_name("NAME");
   const CLI::Option* sure = command.add_flag("--yes")->description("Allow a time of less than a day");
   on_operator_run(command, [=](OperatorClient& client) -> Result<int> {
-    if (*given) {
-      // "6m" is minutes, whatever was meant.
-      const Result<Nanos> time = parse_duration(wanted->retention());
-      if (time && *time > 0 && *time < kShortRetention && !*sure) {
-        return fail(Code::kInvalid,
-                    "this erases for good every tenant's verdicts that are over {} seconds old; add --yes if "
-                    "you mean it",
-                    *time / kSecond);
-      }
-      if (const auto set = client.ask<pb::ChangeAnswer>("PUT", "retention", wanted.get()); !set)
-        return set.error();
+    if (*tenant == "") return fail(Code::kInvalid, "--tenant needs a name");
+    const std::string path = *tenant ? "retention?tenant=" + http::escape(**tenant) : "retention";
+    // "6m" is minutes, whatever was meant.
+    for (const std::string& text : {wanted->retention(), wanted->history()}) {
+      const Result<Nanos> time = parse_duration(text);
+      if (!time || *time == 0 || *time >= kShortRetention || *sure) continue;
+      return fail(Code::kInvalid,
+                  "this erases for good {}'s {} that are over {} seconds old; add --yes if you mean it",
+                  tenant->value_or("every tenant"), text == wanted->retention() ? "verdicts" : "incidents",
+                  *time / kSecond);
     }
-    const auto now = client.ask<pb::Retention>("GET", "retention");
+    if (*given || *history) {
+      if (const auto set = client.ask<pb::ChangeAnswer>("PUT", path, wanted.get()); !set) return set.error();
+    }
+    const auto now = client.ask<pb::Retention>("GET", path);
     if (!now) return now.error();
-    client.print(*now, fmt::format("verdicts are kept: {}\n", now->retention()));
+    client.print(
+        *now,
+        fmt::format("verdicts are kept: {}\nincidents and hourly counts are kept as long, and at least: {}\n",
+                    now->retention(), now->history()));
     return 0;
   });
 }

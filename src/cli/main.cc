@@ -18,6 +18,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::cli::add_incidents(app);
   cw::cli::add_acknowledge(app);
   cw::cli::add_flows(app);
+  cw::cli::add_hours(app);
   cw::cli::add_export_commands(app);
   cw::cli::add_push_commands(app);
   cw::cli::add_operator_commands(app);

@@ -29,6 +29,9 @@ std::string state_of(const pb::NodeStatus& node) {
   if (node.unwatched()) state += ", NOT WATCHING";
   if (!node.unheld().empty()) state += ", not holding";
   if (node.disk_full()) state += ", DISK FULL";
+  if (!node.disk_full() && node.room().has_hours_left())
+    state += node.room().is_short() ? ", NO ROOM"
+                                    : fmt::format(", room for {:.1f} days", node.room().hours_left() / 24.0);
   if (node.record().draining()) state += node.safe_to_stop() ? ", drained" : ", draining";
   return state;
 }

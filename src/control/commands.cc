@@ -53,6 +53,7 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   if (Status empty = check_no_chains(state, name); !empty) return empty;
   tenant->set_removed(true);
   tenant->clear_token_hash();
+  tenant->set_withdrawn_at(state.revision() + 1);
   tenant->clear_push();
   state.put(std::move(*tenant));
   return {};
@@ -89,6 +90,7 @@ Status rotate_token(ClusterState& state, const pb::TenantSpec& spec) {
   if (!tenant) return tenant.error();
   if (Status hashed = check_token_hash(spec.token_hash()); !hashed) return hashed;
   tenant->set_token_hash(spec.token_hash());
+  tenant->set_withdrawn_at(state.revision() + 1);
   state.put(std::move(*tenant));
   return {};
 }
@@ -97,6 +99,7 @@ Status rotate_operator_token(ClusterState& state, const std::string& hash) {
   if (Status hashed = check_token_hash(hash); !hashed) return hashed;
   pb::ClusterSettings settings = state.settings();
   settings.set_operator_token_hash(hash);
+  settings.set_withdrawn_at(state.revision() + 1);
   state.put(std::move(settings));
   return {};
 }
@@ -106,6 +109,27 @@ Status set_retention(ClusterState& state, Nanos retention) {
   pb::ClusterSettings settings = state.settings();
   settings.set_retention(retention);
   state.put(std::move(settings));
+  return {};
+}
+
+// A removed tenant's verdicts stay, so its time can still be set.
+Status change_retention(ClusterState& state, const pb::RetentionChange& change) {
+  for (const Nanos time : {change.retention(), change.history()}) {
+    if (Status checked = check_retention(time); !checked) return checked;
+  }
+  if (change.tenant().empty()) {
+    pb::ClusterSettings settings = state.settings();
+    if (change.has_retention()) settings.set_retention(change.retention());
+    if (change.has_history()) settings.set_history(change.history());
+    state.put(std::move(settings));
+    return {};
+  }
+  if (change.has_history()) return fail(Code::kInvalid, "the time for history is the same for all tenants");
+  if (!state.tenants().contains(change.tenant()))
+    return fail(Code::kNotFound, "there is no tenant '{}'", change.tenant());
+  pb::TenantRecord tenant = state.tenants().at(change.tenant());
+  change.has_retention() ? tenant.set_retention(change.retention()) : tenant.clear_retention();
+  state.put(std::move(tenant));
   return {};
 }
 
@@ -207,8 +231,12 @@ void await_withdrawal(Edit edit) {
   if (command.has_expel_node() || command.has_expel_server())
     edit.result.mutable_audience()->set_everyone(true);
   if (command.has_rotate_token() || command.has_rotate_operator_token() || command.has_remove_tenant() ||
-      !command.remove().tenants().empty())
+      !command.remove().tenants().empty()) {
+    uint64_t last = edit.state.settings().withdrawn_at();
+    for (const auto& [name, tenant] : edit.state.tenants()) last = std::max(last, tenant.withdrawn_at());
+    edit.result.mutable_audience()->set_withdrawal(last);
     edit.result.mutable_audience()->set_gateways(true);
+  }
 }
 
 Status dispatch(Edit edit) {
@@ -237,6 +265,8 @@ Status dispatch(Edit edit) {
       return rotate_token(edit.state, command.rotate_token());
     case Command::kRotateOperatorToken:
       return rotate_operator_token(edit.state, command.rotate_operator_token());
+    case Command::kRetention:
+      return change_retention(edit.state, command.retention());
     case Command::kSetRetention:
       return set_retention(edit.state, command.set_retention());
     case Command::kDrainNode:

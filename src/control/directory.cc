@@ -12,6 +12,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   servers_ = update.servers();
   if (!update.more()) whole_at_ = revision_;
   draining_.assign(update.draining().begin(), update.draining().end());
+  short_of_room_ = {update.short_of_room().begin(), update.short_of_room().end()};
   went_back_ = update.went_back();
   if (update.has_settings()) settings_ = update.settings();
   for (const pb::Group& group : update.groups()) groups_[group.id()] = group;
@@ -73,7 +74,19 @@ void Directory::put_tenant(const pb::TenantRecord& tenant) {
   pb::TenantRecord& held = tenants_[tenant.name()];
   tenant_by_hash_.erase(held.token_hash());
   held = tenant;
+  last_withdrawal_ = std::max(last_withdrawal_, tenant.withdrawn_at());
   if (!tenant.removed()) tenant_by_hash_[tenant.token_hash()] = tenant.name();
+}
+
+std::map<std::string, uint64_t> Directory::withdrawn_since(uint64_t revision) const {
+  std::map<std::string, uint64_t> found;
+  const auto add = [&](const std::string& name, uint64_t at) {
+    if (revision < at && at <= whole_revision()) found[name] = at;
+  };
+  add("", settings_.withdrawn_at());
+  if (last_withdrawal_ <= revision) return found;
+  for (const auto& [name, tenant] : tenants_) add(name, tenant.withdrawn_at());
+  return found;
 }
 
 // Comparing hashes need not take constant time: what leaks is part of a hash, not of a token.

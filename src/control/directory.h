@@ -69,9 +69,18 @@ class Directory {
 
   // Only ledger nodes are told, and only of each other.
   bool is_draining(const std::string& ledger) const;
+  bool is_short_of_room(const std::string& ledger) const { return short_of_room_.contains(ledger); }
 
   // How long verdicts are kept. 0 means for good.
   Nanos retention() const { return settings_.retention(); }
+
+  // The same for incidents and hourly counts, unless their verdicts are kept for longer.
+  static constexpr Nanos kDefaultHistory = 397 * 86'400 * kSecond;  // Any 13 months.
+  Nanos history() const { return settings_.has_history() ? settings_.history() : kDefaultHistory; }
+
+  // For gateways and ledger nodes: the tenants whose last token was withdrawn after that revision, and at
+  // which. The operator's name is empty.
+  std::map<std::string, uint64_t> withdrawn_since(uint64_t revision) const;
 
   const Trust& trust() const { return trust_; }
   Trust& trust() { return trust_; }
@@ -92,6 +101,8 @@ class Directory {
   pb::ClusterSettings settings_;
   Trust trust_;
   std::vector<std::string> draining_;
+  std::set<std::string> short_of_room_;
+  uint64_t last_withdrawal_ = 0;  // Of a tenant's token.
   std::map<ChainId, pb::ChainRecord> chains_;
   std::vector<pb::Restore> restores_;
   std::set<ChainId> lost_;   // The ids that restores of release 0.4.0 have lost.

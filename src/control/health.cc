@@ -10,6 +10,7 @@ namespace cw::control {
 namespace {
 
 constexpr size_t kMostNamed = 5;
+constexpr uint32_t kHoursOfWarning = 7 * 24;
 
 void add_problem(pb::ClusterStatus& status, std::string_view what, std::vector<std::string> names) {
   if (names.empty()) return;
@@ -69,6 +70,12 @@ void judge_health(pb::ClusterStatus& status) {
   check_leftovers(status, "chains that the restore lost, which taps still run unverified; add each again",
                   pb::Leftover::RUNNING);
   check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);
+  check_nodes(status, "ledger nodes with no room for verdicts; add room or shorten `retention`",
+              [](const auto& node) { return node.room().is_short() && !node.disk_full(); });
+  check_nodes(status, "ledger nodes whose disks will fill within a week", [](const auto& node) {
+    return node.room().has_hours_left() && node.room().hours_left() < kHoursOfWarning &&
+           !node.room().is_short();
+  });
   check_groups(status, "groups that are short of healthy replicas",
                [](const auto& group) { return group.healthy() < group.wanted(); });
   status.set_health(stuck ? "stuck" : status.problems().empty() ? "healthy" : "degraded");

@@ -132,6 +132,7 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
   settings.set_edition(kEdition);
   settings.set_replicas(seed.replicas());
   settings.set_retention(old.retention());
+  if (old.has_history()) settings.set_history(old.history());
   settings.set_export_key(old.export_key());
   settings.set_restored_at(restore.lost_until());
   *settings.mutable_restores() = old.restores();

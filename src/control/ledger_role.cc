@@ -73,12 +73,14 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
                 groups_.set_members(kControlGroup, agent_.directory().group_addresses(kControlGroup));
               },
           .on_trust = options.on_trust,
+          .on_update = options.on_update,
           .report =
-              [this, last_chain = options.last_chain](pb::NodeReport& report) {
+              [this, describe = options.describe, room = options.room](pb::NodeReport& report) {
+                if (room) *report.mutable_room() = room();
                 report_replicas(host_, agent_.directory(), report);
                 for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
-                  if (last_chain && replica.leader() && replica.group() != kControlGroup)
-                    replica.set_last_chain(last_chain(*host_.machine(replica.group())));
+                  if (describe && replica.leader() && replica.group() != kControlGroup)
+                    describe(*host_.machine(replica.group()), replica);
                 }
               },
           .save = options.save};

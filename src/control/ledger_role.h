@@ -24,8 +24,11 @@ class LedgerRole {
     pb::Identity identity;           // This node's own.
     std::function<void()> on_trust;  // As for Agent.
 
-    // For every group but 0: the greatest id of a chain that has a list there.
-    std::function<ChainId(const raft::StateMachine&)> last_chain;
+    std::function<void()> on_update;  // As for Agent.
+
+    // For every group but 0 that this node leads: adds what its machine knows.
+    std::function<void(const raft::StateMachine&, pb::ReplicaReport&)> describe;
+    std::function<pb::DiskRoom()> room;
   };
 
   // `store` holds what found_groups() wrote, or nothing if the node is joining a running cluster.

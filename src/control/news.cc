@@ -91,9 +91,20 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   add_page(state, changes, since, node, update);
 }
 
-void add_tenants(const ClusterState& state, uint64_t since, pb::SyncUpdate& update) {
+// What a ledger node passes on to the groups that it leads.
+pb::TenantRecord orders_of(const pb::TenantRecord& tenant) {
+  pb::TenantRecord brief;
+  brief.set_name(tenant.name());
+  brief.set_withdrawn_at(tenant.withdrawn_at());
+  if (tenant.has_retention()) brief.set_retention(tenant.retention());
+  return brief;
+}
+
+void add_tenants(const ClusterState& state, const pb::NodeSpec& node, uint64_t since,
+                 pb::SyncUpdate& update) {
   for (const auto& [name, tenant] : state.tenants()) {
-    if (tenant.revision() > since && tenant.revision() <= update.revision()) *update.add_tenants() = tenant;
+    if (tenant.revision() > since && tenant.revision() <= update.revision())
+      *update.add_tenants() = node.role() == pb::NodeSpec::GATEWAY ? tenant : orders_of(tenant);
   }
 }
 
@@ -122,12 +133,12 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   } else {
     add_work(state, node, since, update);
   }
-  if (node.role() == pb::NodeSpec::GATEWAY) add_tenants(state, since, update);
   for (const auto& [id, group] : state.groups()) {
     if (id != kControlGroup && is_tap(node.role())) break;
     if (group.revision() > since) *update.add_groups() = group;
   }
   const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
+  if (needs_settings) add_tenants(state, node, since, update);
   if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();
   *update.mutable_mark() = mark_of(state);
   return update;

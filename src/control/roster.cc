@@ -39,7 +39,8 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   entry.unwatched = report.unwatched();
   entry.unheld = report.unheld();
   entry.disk_full = report.disk_full();
-  if (entry.disk_full) entry.disk_full_at = now;
+  entry.room = report.room();
+  if (entry.disk_full || entry.room.is_short()) entry.disk_full_at = now;
   entry.replicas.assign(report.replicas().begin(), report.replicas().end());
   entry.finished.clear();
   for (int i = 0; i < report.finished_size(); ++i)

@@ -36,6 +36,7 @@ class Roster {
     uint32_t max_lag_ms = 0;
     bool disk_full = false;
     Nanos disk_full_at = kLongAgo;  // When it last said so.
+    pb::DiskRoom room;
     std::string version;
     bool unwatched = false;
     std::string unheld;

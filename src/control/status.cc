@@ -51,6 +51,7 @@ pb::NodeStatus node_status(const ClusterState& state, const Roster& roster, cons
   if (const Roster::Entry* entry = roster.find(node.name()); entry != nullptr && status.up()) {
     status.set_max_lag_ms(entry->max_lag_ms);
     status.set_disk_full(entry->disk_full);
+    if (node.role() == pb::NodeSpec::LEDGER) *status.mutable_room() = entry->room;
     status.mutable_replicas()->Assign(entry->replicas.begin(), entry->replicas.end());
   }
   if (record.draining()) {

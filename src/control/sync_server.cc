@@ -111,6 +111,12 @@ pb::SyncUpdate SyncServer::update_for(const pb::NodeSpec& node, uint64_t revisio
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !router_.serves(node.role())) return router_.redirect(node.role());
   pb::SyncUpdate news = news_for(*state, node, revision);
+  if (node.role() == pb::NodeSpec::LEDGER) {
+    for (const std::string& name : state->ledgers()) {
+      const Roster::Entry* heard = roster_.find(name);
+      if (heard != nullptr && heard->room.is_short()) news.add_short_of_room(name);
+    }
+  }
   return router_.is_leaving_for(*state, node.role()) && is_empty(news) ? router_.redirect(node.role()) : news;
 }
 

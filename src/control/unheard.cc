@@ -4,6 +4,20 @@
 #include "control/protocol.h"
 
 namespace cw::control {
+namespace {
+
+uint64_t saved_withdrawal(const pb::Group& group, const Roster& roster) {
+  uint64_t saved = 0;
+  for (const pb::GroupMember& member : group.members()) {
+    const Roster::Entry* heard = roster.find(member.node());
+    if (heard == nullptr) continue;
+    const auto replica = std::ranges::find(heard->replicas, group.id(), &pb::ReplicaReport::group);
+    if (replica != heard->replicas.end()) saved = std::max(saved, replica->withdrawal());
+  }
+  return saved;
+}
+
+}  // namespace
 
 // A tap is not woken for what does not concern it, so it need only know its own latest news.
 NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Audience& audience) {
@@ -16,6 +30,10 @@ NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Aud
   for (const std::string& tap : audience.taps()) {
     if (const pb::NodeRecord* node = state.node(tap))
       ask(node->spec(), &Roster::Entry::saved, std::min(audience.revision(), state.work(tap).revision));
+  }
+  for (const auto& [id, group] : state.groups()) {
+    if (id != kControlGroup && saved_withdrawal(group, roster) < audience.withdrawal())
+      names.insert(fmt::format("group {}", id));
   }
   if (!audience.everyone() && !audience.gateways()) return names;
   for (const auto& [name, node] : state.nodes()) {

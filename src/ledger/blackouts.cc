@@ -102,6 +102,7 @@ bool withholds_blackout(const pb::ChainHead& head) {
 
 void IncidentWriter::watch_for_blackout(const Verdict& verdict, uint64_t sequence) {
   const Passage passage = passage_of(verdict);
+  if (verdict.flow == kStrayFlow && verdict.reason == Reason::kTapBlind) forget_bursts();
   if (passage == Passage::kUnrelated) return;
   head_.set_dark_from(std::max(head_.dark_from(), head_.last_passed_time()));
   const bool clock_went_back =

@@ -1,6 +1,7 @@
 #include "ledger/chain_list.h"
 
 #include "ledger/coverage.h"
+#include "ledger/history.h"
 #include "ledger/incident_writer.h"
 #include "ledger/incidents.h"
 #include "ledger/patch.h"
@@ -72,19 +73,19 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   const uint64_t sealed = window_.end;
   const uint64_t incidents = transaction.meta.incidents();
   if (opens_window) head_.set_window_opened(transaction.meta.clock());
+  const Nanos date = step.arrival ? transaction.calendar.date_of_present(step.arrival->clock) : 0;
+  const bool opens_hour = step.arrival && open_hour(id_, date, head_, changes);
   const Nanos block_end = fold(step, transaction.meta, changes, &transaction.rows);
   const bool is_first_block = step.arrival && block_end != 0 && !head_.has_first_lead();
-  if (is_first_block) {
-    const Nanos date = transaction.calendar.date_of_present(step.arrival->clock);
-    head_.set_first_lead(std::max<Nanos>(bounded(block_end) - date, 0));
-  }
+  if (is_first_block) head_.set_first_lead(std::max<Nanos>(bounded(block_end) - date, 0));
   indexer_.flush(changes);
   if (tail_.count() >= layout_.least_page || tail().size() >= layout_.least_page_bytes) seal_tail(changes);
   put_zones(changes);
   if (head_.window_appends() >= layout_.window_appends || window_.size() >= layout_.window_verdicts) {
     close_window(transaction);
   }
-  if (is_first_block || opens_window || window_.end != sealed || head_.appends() - saved_appends_ > kStepRows)
+  if (is_first_block || opens_hour || opens_window || window_.end != sealed ||
+      head_.appends() - saved_appends_ > kStepRows)
     return save(changes);
 
   std::string row;
@@ -130,6 +131,7 @@ Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& chang
         verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
     if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
     count_coverage(verdict, head_);
+    if (step.arrival) count_in_hour(verdict, next_sequence(), step.arrival->clock, *head_.mutable_hour());
     note_lost_span(verdict, next_sequence(), head_);
     if (verdict.reason == Reason::kVerdictsLost) {
       head_.set_loss_end(next_sequence() + 1);

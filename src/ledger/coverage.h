@@ -6,6 +6,8 @@ namespace cw::ledger {
 
 // Counts a verdict's packets in the head's totals.
 void count_coverage(const Verdict& verdict, pb::ChainHead& head);
+void count_coverage(const Verdict& verdict, pb::Coverage& coverage);
+void add_coverage(const pb::Coverage& part, pb::Coverage& sum);
 
 // The chain's traffic of the one to two minutes before `time`, by the tagger's clock.
 pb::Coverage recent_coverage(const pb::ChainHead& head, Nanos time);

@@ -1,6 +1,9 @@
 #include "ledger/expiry.h"
 
-#include "ledger/incident_writer.h"
+#include <set>
+
+#include "base/key.h"
+#include "ledger/history.h"
 
 namespace cw::ledger {
 namespace {
@@ -10,6 +13,7 @@ constexpr Nanos kLongestOpenWindow = 3600 * kSecond;
 // A tick's work is counted in rows changed, and takes ten or twenty milliseconds.
 constexpr size_t kRowsPerTick = 4'000;
 constexpr size_t kVerdictsPerRow = 16;
+constexpr size_t kPassedPerRow = 16;  // Rows of age. Far fewer than a tick passes over can close at one time.
 
 class Budget {
  public:
@@ -52,24 +56,9 @@ void erase_zones(ChainId chain, const Zone& window, Transaction& transaction) {
   transaction.changes.erase(RowKey(Table::kWindow, chain) / window.end);
 }
 
-void erase_incidents(ChainList& chain, const Budget& budget, Transaction& transaction) {
-  pb::ChainHead& head = chain.head();
-  const std::string end = RowKey(Table::kIncident, chain.id()).end();
-  transaction.rows.scan(incident_key(chain.id(), head.expired_incident() + 1), end,
-                        [&](std::string_view key, std::string_view value) {
-                          pb::Incident incident;
-                          incident.ParseFromArray(value.data(), static_cast<int>(value.size()));
-                          if (!budget.left() || incident.last_sequence() >= head.oldest_sequence())
-                            return false;
-                          head.set_expired_incident(incident.position());
-                          transaction.changes.erase(key);
-                          return true;
-                        });
-}
-
 // Readers lose the whole window at once. Its rows may take many ticks, and its row of age says how far they
-// are.
-void erase_window(ChainList& chain, std::string_view age_key, std::string_view age_row, Budget& budget,
+// are. Returns whether they are all gone.
+bool erase_window(ChainList& chain, std::string_view age_key, std::string_view age_row, Budget& budget,
                   Transaction& transaction) {
   Reader in(age_row);
   const Zone window = read_zone(in);
@@ -79,8 +68,8 @@ void erase_window(ChainList& chain, std::string_view age_key, std::string_view a
     chain.head().set_expired_until(std::max(chain.head().expired_until(), window.latest));
   expire_time_index(chain.id(), chain.head(), transaction.rows, transaction.changes);
   erase_verdicts(chain.id(), window, next, budget, transaction);
-  erase_incidents(chain, budget, transaction);
-  if (budget.left() && next == window.end) {
+  const bool is_gone = budget.left() && next == window.end;
+  if (is_gone) {
     erase_zones(chain.id(), window, transaction);
     transaction.changes.erase(age_key);
   } else {
@@ -89,29 +78,70 @@ void erase_window(ChainList& chain, std::string_view age_key, std::string_view a
     transaction.changes.put(age_key, std::move(row));
   }
   chain.save_alone(transaction.changes);
+  return is_gone;
+}
+
+Nanos retention_of(ChainId chain, const pb::LedgerCommand::Tick& tick) {
+  const auto own = tick.retentions().find(chain);
+  return own == tick.retentions().end() ? tick.retention() : own->second;
+}
+
+// The times that erase anything, each of which has a place in the rows of age. Any change starts them anew.
+std::set<Nanos> take_retentions(const pb::LedgerCommand::Tick& tick, pb::LedgerMeta& meta) {
+  std::set<Nanos> times{tick.retention()};
+  std::string settings = std::to_string(tick.retention());
+  for (const auto& [chain, time] :
+       std::map<ChainId, Nanos>(tick.retentions().begin(), tick.retentions().end())) {
+    times.insert(time);
+    fmt::format_to(std::back_inserter(settings), " {} {}", chain, time);
+  }
+  times.erase(times.begin(), times.upper_bound(0));
+  const std::string hash = times.empty() ? "" : Key().derive(settings).to_bytes().substr(0, sizeof(uint64_t));
+  if (hash != meta.retentions()) meta.clear_expired_to();
+  meta.set_retentions(hash);
+  meta.mutable_expired_to()->Resize(static_cast<int>(times.size()), 0);
+  return times;
+}
+
+// For the chains that have that retention time. It moves `from` on past the rows that it has dealt with.
+void erase_windows(Chains& chains, const pb::LedgerCommand::Tick& tick, Nanos retention, Nanos& from,
+                   Budget& budget, Transaction& transaction) {
+  const Nanos end = transaction.meta.clock() - retention + 1;
+  if (end <= from) return;
+  const RowKey ages(Table::kWindowAge);
+  const RowKey first = ages / std::exchange(from, end);
+  size_t passed_over = 0;
+  transaction.rows.scan(first, ages / end, [&](std::string_view key, std::string_view row) {
+    const auto chain = chains.find(last_number(key));
+    const bool is_own = chain != chains.end() && retention_of(chain->first, tick) == retention;
+    if (!is_own && ++passed_over % kPassedPerRow == 0) budget.spend(1);
+    if (budget.left() && (!is_own || erase_window(chain->second, key, row, budget, transaction))) return true;
+    from = static_cast<Nanos>(raft::read_ordered(key.substr(1, sizeof(uint64_t))));
+    return false;
+  });
 }
 
 }  // namespace
 
-bool expire(Chains& chains, Nanos retention, Transaction& transaction) {
+bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction) {
   const Nanos clock = transaction.meta.clock();
   Budget budget(transaction.changes);
-  const RowKey ages(Table::kWindowAge);
-  if (clock >= retention) {
-    transaction.rows.scan(ages, ages / (clock - retention + 1),
-                          [&](std::string_view key, std::string_view row) {
-                            const auto chain = chains.find(last_number(key));
-                            if (chain != chains.end())
-                              erase_window(chain->second, key, row, budget, transaction);
-                            return budget.left();
-                          });
-  }
+  int index = 0;
+  for (const Nanos retention : take_retentions(tick, transaction.meta))
+    erase_windows(chains, tick, retention, transaction.meta.mutable_expired_to()->at(index++), budget,
+                  transaction);
+  if (index == 0) return false;
   for (auto& [id, chain] : chains) {
     if (!budget.left()) break;
+    const Nanos retention = retention_of(id, tick);
+    if (retention <= 0) continue;
+    const Nanos history_end = clock - std::max(retention, tick.history());
+    const bool erased = chain.head().history_from() <= history_end &&
+                        expire_history(chain, history_end, [&] { return budget.left(); }, transaction);
     const Nanos open_for = clock - chain.head().window_opened();
-    if (!chain.has_open_verdicts() || open_for < std::min(retention, kLongestOpenWindow)) continue;
-    chain.close_window(transaction);
-    chain.save(transaction.changes);
+    const bool closes = chain.has_open_verdicts() && open_for >= std::min(retention, kLongestOpenWindow);
+    if (closes) chain.close_window(transaction);
+    if (closes || erased) chain.save(transaction.changes);
   }
   return !budget.left();
 }

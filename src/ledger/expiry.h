@@ -8,9 +8,9 @@ namespace cw::ledger {
 
 using Chains = std::map<ChainId, ChainList>;
 
-// Erases the windows that closed more than `retention` ago on the ledger's clock, with their index rows and
-// incidents, and closes those that have been open too long. It does a bounded amount of work, and returns
-// whether more is due.
-bool expire(Chains& chains, Nanos retention, Transaction& transaction);
+// Erases the windows that closed longer ago on the ledger's clock than their chain's retention time, with
+// their index rows, and the history that is older than both that and the tick's time for it. It closes the
+// windows that have been open too long. It does a bounded amount of work, and returns whether more is due.
+bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction);
 
 }  // namespace cw::ledger

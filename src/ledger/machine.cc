@@ -129,6 +129,7 @@ void Machine::reload() {
   pb::Calendar calendar;
   rows.expect(calendar.ParseFromString(rows.get(RowKey(Table::kCalendar)).value_or("")), "calendar");
   calendar_ = Calendar(std::move(calendar));
+  withdrawals_.load(rows);
   chains_.clear();
   const RowKey heads(Table::kHead);
   rows.scan(heads, heads.end(), [&](std::string_view key, std::string_view value) {
@@ -265,7 +266,8 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
                              transaction.arrival(age));
     if (incidents.settle_blackouts()) chain->second.save(transaction.changes);
   }
-  return tick.retention() > 0 && expire(chains_, tick.retention(), transaction);
+  withdrawals_.add(tick.withdrawn(), transaction.changes);
+  return expire(chains_, tick, transaction);
 }
 
 Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction) {

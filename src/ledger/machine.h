@@ -5,6 +5,7 @@
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
 #include "ledger/poll.h"
+#include "ledger/withdrawals.h"
 #include "raft/state_machine.h"
 
 namespace cw::ledger {
@@ -25,6 +26,7 @@ class Machine final : public raft::StateMachine {
 
   const raft::View& state() const { return state_; }
   const pb::LedgerMeta& meta() const { return meta_; }
+  const Withdrawals& withdrawals() const { return withdrawals_; }
 
   // A chain that was never claimed has an empty list.
   const ChainList& chain(ChainId id) const;
@@ -37,6 +39,7 @@ class Machine final : public raft::StateMachine {
     std::optional<pb::SteadyClock> steady;
     Nanos offset = 0;  // From the ledger's clock to the leader's wall clock.
     bool ticking = false;
+    bool tick_again = false;  // There are orders that the tick under way lacks.
   };
   Leadership& leadership() { return leadership_; }
 
@@ -68,6 +71,7 @@ class Machine final : public raft::StateMachine {
   const ChainList unclaimed_;
   pb::LedgerMeta meta_;
   Calendar calendar_;
+  Withdrawals withdrawals_;
   Chains chains_;
   Leadership leadership_;
   mutable ConnectionCache connections_;

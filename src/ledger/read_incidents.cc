@@ -193,7 +193,9 @@ Result<pb::IncidentList> IncidentSearch::answer(const Machine& machine, Nanos no
     const Age age = machine.age(chain, now);
     list.add_ages(age);
     list.add_next_sequences(chain.next_sequence());
-    if (head.expired_incident() > query.after() && period.reaches_expired(head)) list.set_expired(true);
+    if (head.expired_incident() > query.after() &&
+        (head.has_last_expired() ? period.reaches(head.last_expired(), head) : period.reaches_expired(head)))
+      list.set_expired(true);
     if (period.reaches_loss(head, age) && query.after() < lost_incident_of(head)) list.set_lost(true);
     if (head.last_incident() > horizon) list.set_held_back(true);
     const uint64_t last = std::min(head.last_incident(), horizon);

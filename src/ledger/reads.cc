@@ -1,9 +1,18 @@
 #include "ledger/reads.h"
 
 #include "ledger/coverage.h"
+#include "ledger/history.h"
 #include "ledger/incidents.h"
 
 namespace cw::ledger {
+
+Result<pb::HourList> read_hours(const Machine& machine, const pb::HourQuery& query, Nanos now) {
+  Rows rows(machine.state());
+  pb::HourList list = list_hours(machine.chain(query.chain()), query.from(), query.to(), rows);
+  if (!rows.status()) return rows.status().error();
+  list.set_age(machine.age(query.chain(), now));
+  return list;
+}
 
 Result<pb::PollAnswer> read_news(const Machine& machine, const pb::PollQuery& query, Nanos now) {
   return machine.polls().answer(machine, query, now);

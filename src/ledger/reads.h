@@ -8,6 +8,7 @@ namespace cw::ledger {
 
 Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& query, Nanos now);
 Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& query, Nanos now);
+Result<pb::HourList> read_hours(const Machine& machine, const pb::HourQuery& query, Nanos now);
 Result<pb::PollAnswer> read_news(const Machine& machine, const pb::PollQuery& query, Nanos now);
 Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::SummaryQuery& query, Nanos now);
 
@@ -18,6 +19,7 @@ class IncidentSearch {
  public:
   IncidentSearch(pb::IncidentQuery query, Nanos asked_at);
 
+  uint64_t revision() const { return query_.revision(); }
   Nanos asked_at() const { return asked_at_; }
 
   // The chains that it has yet to look into. Call step() until there are none.

@@ -22,6 +22,8 @@ enum class Table : char {
   kConnectionFlow = 'c',
   kConnectionFinding = 'n',
   kIncident = 'i',
+  kHour = 'o',
+  kWithdrawal = 'x',
 };
 
 // Builds a key whose parts sort as their numbers do.

@@ -26,6 +26,12 @@ void add_ages(const Machine& machine, Nanos now, pb::LedgerCommand::Tick& tick) 
   }
 }
 
+template <typename Answer>
+Result<Answer> with_withdrawals(Result<Answer> answer, const Machine& machine, uint64_t revision) {
+  if (answer) machine.withdrawals().list_after(revision, *answer->mutable_withdrawn());
+  return answer;
+}
+
 bool needs_confirming(const google::protobuf::MessageLite& /*query*/) { return true; }
 bool needs_confirming(const pb::PollQuery& query) { return !query.unconfirmed(); }
 
@@ -38,7 +44,9 @@ void Service::serve_read(Method method, Result<Answer> (*read)(const Machine&, c
     const bool confirm = needs_confirming(query);
     Runtime::Task answer = [this, read, group, query = std::move(query), reply] {
       Machine* found = machine_on_time(group);
-      reply(found == nullptr ? no_verdicts(group) : read(*found, query, runtime_.now()));
+      reply(found == nullptr
+                ? no_verdicts(group)
+                : with_withdrawals(read(*found, query, runtime_.now()), *found, query.revision()));
     };
     if (!confirm) return answer();
     host_.read(group, [this, answer = std::move(answer), reply](const Status& current) mutable {
@@ -76,15 +84,16 @@ void Service::go_on(Search search) {
   if (found == nullptr) return search.reply(no_verdicts(search.group));
   search.state.step(*found);
   const int left = search.state.left();
-  if (left == 0) return search.reply(search.state.answer(*found, runtime_.now()));
+  if (left == 0)
+    return search.reply(
+        with_withdrawals(search.state.answer(*found, runtime_.now()), *found, search.state.revision()));
   searches_.emplace(left, std::move(search));
 }
 
-Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of,
-                 uint64_t boot)
+Service::Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf tenant_of, uint64_t boot)
     : runtime_(runtime),
       host_(host),
-      retention_(std::move(retention)),
+      orders_(std::move(orders)),
       tenant_of_(std::move(tenant_of)),
       boot_(boot),
       admission_(runtime, std::bind_front(&raft::Host::propose, &host)),
@@ -106,6 +115,7 @@ Service::Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> rete
   });
   serve_read(kReadVerdicts, read_verdicts);
   serve_read(kReadFlows, read_flows);
+  serve_read(kReadHours, read_hours);
   serve_read(kPoll, read_news);
   serve_read(kReadSummaries, read_summaries);
   raft::serve<pb::IncidentQuery, pb::IncidentList>(
@@ -151,6 +161,8 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
                         current ? write(group, std::move(command), reply) : reply(current.error());
                       });
   }
+  if (!has_room(group))
+    return reply(fail(Code::kUnavailable, "the disks of group {} have no room for verdicts", group));
   const auto parsed = parse_command(command);
   if (!parsed) return reply(parsed.error());
   if (parsed->format() == 0 || parsed->format() > kFormat || parsed->has_tick() || parsed->has_stamp() ||
@@ -178,6 +190,13 @@ Result<pb::FreshnessReply> Service::take_report(raft::GroupId group, const pb::F
   return reply;
 }
 
+void Service::tick_now() {
+  for (const raft::GroupId group : host_.groups()) {
+    if (machine(group) != nullptr) machine(group)->leadership().tick_again = true;
+    tick(group, false);
+  }
+}
+
 void Service::keep_ticking() {
   for (const raft::GroupId group : host_.groups()) tick(group, true);
   runtime_.after(kTickEvery, [this] { keep_ticking(); });
@@ -187,20 +206,22 @@ void Service::tick(raft::GroupId group, bool routine) {
   if (machine(group) == nullptr || !machine(group)->leadership().begun) return;
   Machine::Leadership& leadership = machine(group)->leadership();
   if (std::exchange(leadership.ticking, true)) return;
+  leadership.tick_again = false;
   const Nanos now = runtime_.now();
   if (leadership.freshness) leadership.freshness->forget_silent_owners(now);
   machine(group)->polls().forget_unused(now);
 
   pb::LedgerCommand command;
   command.set_format(kFormat);
-  command.mutable_tick()->set_retention(retention_());
+  orders_(*machine(group), *command.mutable_tick());
   command.mutable_tick()->set_seals_cursors(true);
   *command.mutable_stamp() = machine_on_time(group)->stamp(command, now);
   if (routine) add_ages(*machine(group), now, *command.mutable_tick());
   host_.propose(group, command.SerializeAsString(), [this, group](const Result<std::string>& bytes) {
-    if (machine(group) != nullptr) machine(group)->leadership().ticking = false;
+    if (machine(group) == nullptr) return;
+    machine(group)->leadership().ticking = false;
     const auto result = bytes ? parse_message<pb::LedgerResult>(*bytes) : bytes.error();
-    if (result && result->more_to_expire())
+    if (result && (result->more_to_expire() || machine(group)->leadership().tick_again))
       runtime_.after(kExpiryPause, [this, group] { tick(group, false); });
   });
 }

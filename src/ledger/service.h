@@ -18,10 +18,18 @@ class Service {
  public:
   using TenantOf = std::function<std::string(ChainId)>;  // Empty if the chain is unknown.
 
-  // `retention` gives the operator's setting. It must give 0, which expires nothing, when it is unsure.
+  // Adds the operator's settings to a tick. It must give no retention time, so that nothing expires, when it
+  // is unsure.
+  using Orders = std::function<void(const Machine&, pb::LedgerCommand::Tick&)>;
+
   // `boot` names the runtime's steady clock, or is 0.
-  Service(Runtime& runtime, raft::Host& host, std::function<Nanos()> retention, TenantOf tenant_of,
-          uint64_t boot = 0);
+  Service(Runtime& runtime, raft::Host& host, Orders orders, TenantOf tenant_of, uint64_t boot = 0);
+
+  // For orders that cannot wait for the next tick.
+  void tick_now();
+
+  // While this is false of a group, its verifiers are told to try again. Ticks go on.
+  std::function<bool(raft::GroupId)> has_room = [](raft::GroupId) { return true; };
 
   // How long ago, on its clock, a group saved its last finding of a kind. Only its leader's word is current.
   std::optional<Nanos> finding_age(raft::GroupId group, Kind kind) const;
@@ -45,11 +53,11 @@ class Service {
   void go_on(Search search);
   Result<pb::FreshnessReply> take_report(raft::GroupId group, const pb::FreshnessReport& report);
   void keep_ticking();
-  void tick(raft::GroupId group, bool routine);  // The others only go on with an expiry.
+  void tick(raft::GroupId group, bool routine);  // The others only go on with an expiry, or bring new orders.
 
   Runtime& runtime_;
   raft::Host& host_;
-  std::function<Nanos()> retention_;
+  Orders orders_;
   TenantOf tenant_of_;
   uint64_t boot_;
   Admission admission_;

@@ -19,6 +19,7 @@
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
 #include "setup/renewal.h"
+#include "store/rocks_store.h"
 
 namespace cw::node {
 namespace {
@@ -133,9 +134,16 @@ class Process {
         },
         raft::Limits(), name_of_boot());
     auto& ledger = static_cast<LedgerNode&>(*service_);
+    ledger.watch_disk(data_.store(node_.name));
+    keep_reclaiming(ledger);
     take_write_offs(*runtime_, ledger.host(), data_.write_offs(node_.name));
     take_token_resets(*runtime_, ledger.client(), data_.token_reset(node_.name));
     return {};
+  }
+
+  void keep_reclaiming(const LedgerNode& ledger) {
+    if (ledger.is_short_of_room()) io::reclaim_room(*store_);
+    runtime_->after(10 * kSecond, [this, &ledger] { keep_reclaiming(ledger); });
   }
 
   Status start_gateway(Membership membership) {

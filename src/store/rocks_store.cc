@@ -1,6 +1,7 @@
 #include "store/rocks_store.h"
 
 #include <rocksdb/db.h>
+#include <rocksdb/experimental.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -120,6 +121,7 @@ class RocksStore final : public raft::Store {
   std::unique_ptr<View> snapshot() const override { return std::make_unique<Snapshot>(*this); }
   Status failure() const override;
   Status reopen() override;
+  void reclaim_room();
 
  private:
   class Snapshot final : public View {
@@ -189,6 +191,17 @@ Status RocksStore::sync() {
     if (Status flushed = failed_ ? failure() : note(db_->FlushWAL(false)); !flushed) return flushed;
   }
   return note(db_->SyncWAL());
+}
+
+// It is only a hint, so a failure changes nothing. A flush begins a new log.
+void RocksStore::reclaim_room() {
+  const std::scoped_lock lock(log_mutex_);
+  if (failed_) return;
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  db_->Flush(options).PermitUncheckedError();
+  rocksdb::experimental::SuggestCompactRange(db_.get(), nullptr, nullptr).PermitUncheckedError();
 }
 
 Status RocksStore::failure() const {
@@ -332,5 +345,7 @@ Result<std::unique_ptr<raft::Store>> open_rocks_store(const fs::path& folder) {
   if (!opened && opened.error().code != Code::kLimit) return opened.error();
   return store;
 }
+
+void reclaim_room(raft::Store& store) { dynamic_cast<RocksStore&>(store).reclaim_room(); }
 
 }  // namespace cw::io

@@ -15,4 +15,8 @@ namespace cw::io {
 // room.
 Result<std::unique_ptr<raft::Store>> open_rocks_store(const std::filesystem::path& folder);
 
+// Begins to give back the room of erased rows, which otherwise waits for further writes. `store` is one of
+// those.
+void reclaim_room(raft::Store& store);
+
 }  // namespace cw::io

@@ -69,6 +69,7 @@ class OpenApi(unittest.TestCase):
     def read_as_tenant(self) -> None:
         verdict, finding = tampered("calls", "drop")
         self.call("get", "/v1/chains")
+        self.assertTrue(self.call("get", CHAIN + "/hours", chain="calls")["hours"])
         self.assertTrue(self.call("get", CHAIN + "/flows", chain="calls")["flows"])
         self.assertTrue(self.call("get", CHAIN + "/verdicts", chain="calls", limit=10000)["verdicts"])
         self.call("get", CHAIN + "/verdicts", chain="calls", last=1, since="1h", flow=verdict["flow"])

@@ -75,7 +75,11 @@ Cluster::Replica::Replica(sim::Process& process, Cluster& cluster)
             .make_machine = make_machine,
             .stopped = [&process](const Error&) { process.exit(); }}),
       service(
-          process, host, [&cluster] { return cluster.retention; },
+          process, host,
+          [&cluster](const auto&, pb::LedgerCommand::Tick& tick) {
+            tick.MergeFrom(cluster.orders);
+            tick.set_retention(cluster.retention);
+          },
           [&cluster](ChainId chain) { return cluster.tenant_at_ledger[chain]; }) {}
 
 Cluster::Cluster(uint64_t seed) : world(seed) {

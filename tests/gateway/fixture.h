@@ -80,6 +80,7 @@ class Cluster {
   lab::DirectoryBuilder directory;
   std::map<ChainId, std::string> tenant_at_ledger;
   Nanos retention = 0;
+  pb::LedgerCommand::Tick orders;                                  // The rest of what each tick says.
   std::map<ChainId, std::function<Nanos(Nanos now)>> complete_at;  // For chains that trail the present.
   std::optional<Nanos> cut_off_at;  // When the gateways last heard from the controller, if not just now.
   sim::World world;

@@ -86,17 +86,43 @@ TEST_F(Lagging, DeniesNothingThatMayBeNew) {
   EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 200);
 }
 
-TEST_F(Lagging, TrustsTheTokensThatItKnowsForThirtySecondsOnly) {
-  const auto stream = send("/v1/chains/web/verdicts?follow=true");
+TEST_F(Lagging, TrustsTheTokensThatItKnowsForThirtySecondsOnlyIfItHearsNoGroup) {
+  const auto stream = get("/v1/chains/web/verdicts?follow=true");
+  for (const uint32_t group : {1, 2}) directory.set_group(group, {"nowhere:0"});
   cut_off_at = gateway(0).now();
   world.run_for(29 * kSecond);
-  EXPECT_EQ(get("/v1/chains")->status, 200);
+  EXPECT_EQ(get("/v1/signer")->status, 200);
   EXPECT_FALSE(stream->ended);
   world.run_for(1200 * kMillisecond);
-  EXPECT_EQ(get("/v1/chains")->status, 503);
+  EXPECT_EQ(get("/v1/signer")->status, 503);
   EXPECT_TRUE(stream->ended);
   cut_off_at.reset();
-  EXPECT_EQ(get("/v1/chains")->status, 200);
+  EXPECT_EQ(get("/v1/signer")->status, 200);
+}
+
+TEST_F(Lagging, ServesWithoutGroupZeroUntilAVerdictGroupHearsThatTheTokenIsWithdrawn) {
+  const auto stream = send("/v1/chains/web/verdicts?follow=true");
+  const auto others = send("/v1/chains/web/verdicts?follow=true", "zeta");
+  cut_off_at = gateway(0).now();
+  world.run_for(600 * kSecond);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 200);
+  EXPECT_FALSE(stream->ended);
+
+  (*orders.mutable_withdrawn())["acme"] = directory.directory().revision() + 1;
+  leader(1)->program<Replica>()->service.tick_now();
+  world.run_for(100 * kMillisecond);
+  EXPECT_TRUE(stream->ended);
+  for (const char* path : {"chains", "chains/web/verdicts", "chains/voice/flows", "incidents", "signer"})
+    EXPECT_EQ(get(fmt::format("/v1/{}", path))->status, 401) << path;
+  EXPECT_FALSE(others->ended);
+
+  // The group remembers by itself.
+  orders.Clear();
+  for (int i = 0; i < kReplicas; ++i) replica(i).restart();
+  gateway(0).restart();
+  world.run_for(15 * kSecond);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 401);
+  EXPECT_EQ(get("/v1/chains/web/verdicts", "zeta")->status, 200);
 }
 
 }  // namespace

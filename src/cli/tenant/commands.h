@@ -10,6 +10,7 @@ void add_observe(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_acknowledge(CLI::App& app);
 void add_flows(CLI::App& app);
+void add_hours(CLI::App& app);
 void add_export_commands(CLI::App& app);  // export, signer and check-export.
 
 }  // namespace cw::cli

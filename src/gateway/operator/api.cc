@@ -102,7 +102,8 @@ http::Handler OperatorApi::guarded(http::Handler handler) {
     if (!directory.loaded() || agent_.synced_at() < runtime_.now() - kStaleAfter) {
       return responder->respond(http::error_response(
           503,
-          "this gateway cannot reach the cluster's controller; are most of group 0's ledger nodes up? "
+          "this gateway cannot reach the cluster's controller; are most of group 0's ledger nodes up, with "
+          "room on their disks? "
           "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
     }
     const auto principal = directory.authenticate(request.bearer_token());
@@ -207,18 +208,15 @@ void OperatorApi::add_tenant_routes(http::Router& router) {
 }
 
 void OperatorApi::add_cluster_routes(http::Router& router) {
-  router.add("GET", route("retention"), guarded([this](const Request&, const Responder& responder) {
-               pb::Retention body;
-               body.set_retention(format_retention(agent_.directory().retention()));
-               responder->respond(response_for(body));
+  router.add("GET", route("retention"), guarded([this](const Request& request, const Responder& responder) {
+               const auto body = show_retention(agent_.directory(), query(request, "tenant"));
+               responder->respond(body ? response_for(*body) : response_for(body.error()));
              }));
   router.add("PUT", route("retention"), changing([](const Request& request, Change& change) -> Status {
                pb::Retention body;
                if (Status parsed = from_json(request.body, body); !parsed) return parsed;
-               const Result<Nanos> retention = parse_retention(body.retention());
-               if (!retention) return retention.error();
-               change.command.set_set_retention(*retention);
-               return {};
+               change.command.mutable_retention()->set_tenant(query(request, "tenant"));
+               return read_retention(body, *change.command.mutable_retention());
              }));
   router.add("GET", route("backup/{group}/{copy}/{piece}"),
              guarded([this](const Request& request, const Responder& responder) {

@@ -63,4 +63,31 @@ Result<Nanos> parse_retention(std::string_view text) {
               text);
 }
 
+Result<pb::Retention> show_retention(const control::Directory& directory, const std::string& tenant) {
+  Nanos retention = directory.retention();
+  if (!tenant.empty()) {
+    const auto found = directory.tenants().find(tenant);
+    if (found == directory.tenants().end()) return fail(Code::kNotFound, "there is no tenant '{}'", tenant);
+    if (found->second.has_retention()) retention = found->second.retention();
+  }
+  pb::Retention body;
+  body.set_retention(format_retention(retention));
+  body.set_history(format_retention(directory.history()));
+  return body;
+}
+
+Status read_retention(const pb::Retention& body, pb::RetentionChange& change) {
+  if (!body.history().empty()) {
+    const Result<Nanos> history = parse_retention(body.history());
+    if (!history) return history.error();
+    change.set_history(*history);
+    if (body.retention().empty()) return {};
+  }
+  if (!change.tenant().empty() && body.retention() == "default") return {};
+  const Result<Nanos> retention = parse_retention(body.retention());
+  if (!retention) return retention.error();
+  change.set_retention(*retention);
+  return {};
+}
+
 }  // namespace cw::node

@@ -15,4 +15,10 @@ pb::TenantList list_tenants(const control::Directory& directory);
 std::string format_retention(Nanos retention);
 Result<Nanos> parse_retention(std::string_view text);
 
+// What holds for that tenant, or for the cluster if it is empty.
+Result<pb::Retention> show_retention(const control::Directory& directory, const std::string& tenant);
+
+// `change` has its tenant already.
+Status read_retention(const pb::Retention& body, pb::RetentionChange& change);
+
 }  // namespace cw::node

@@ -30,7 +30,7 @@ TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std:
       directory_(directory),
       work_(runtime),
       ledger_(runtime, directory, work_),
-      streams_(runtime, directory, synced_at),
+      streams_(ledger_, synced_at),
       followers_(ledger_),
       incidents_(ledger_, std::move(synced_at)),
       incident_followers_(ledger_, incidents_) {}
@@ -48,6 +48,7 @@ void TenantApi::add_routes(http::Router& router) {
   const auto add = std::bind_front(&TenantApi::add_route, this, std::ref(router));
   add("GET", "/v1/chains", &TenantApi::list_chains);
   add("GET", "/v1/chains/{chain}/flows", &TenantApi::list_flows);
+  add("GET", "/v1/chains/{chain}/hours", &TenantApi::list_hours);
   add("GET", "/v1/chains/{chain}/verdicts", &TenantApi::list_verdicts);
   add("GET", "/v1/chains/{chain}/connection", &TenantApi::look_up_connection);
   add("GET", "/v1/chains/{chain}/verdicts/{sequence}/timing", &TenantApi::explain_timing);
@@ -63,11 +64,18 @@ void TenantApi::add_routes(http::Router& router) {
   });
 }
 
+bool TenantApi::reaches_verdicts() const {
+  return ledger_.checked_at() >= runtime_.now() - 2 * kCheckTokensEvery && streams_.tokens_known();
+}
+
 TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.denied, streams_.size()}; }
 
 Result<control::Principal> TenantApi::authenticate(const http::Request& request) {
   if (Status known = streams_.tokens_known(); !known) return known.error();
-  if (auto principal = directory_.authenticate(request.bearer_token())) return std::move(*principal);
+  if (auto principal = directory_.authenticate(request.bearer_token())) {
+    if (Status allowed = ledger_.allows(principal->tenant); !allowed) return allowed.error();
+    return std::move(*principal);
+  }
   if (Status known = streams_.absence_known(); !known && !request.bearer_token().empty())
     return known.error();
   ++stats_.denied;

@@ -31,6 +31,9 @@ class TenantApi {
   void add_routes(http::Router& router);
   Stats stats() const;
 
+  // Whether it cannot hear group 0, and yet serves readers, since a verdict group answers.
+  bool reaches_verdicts() const;
+
   // A request whose token is good.
   struct Call {
     const http::Request& request;
@@ -54,6 +57,7 @@ class TenantApi {
  private:
   Status list_chains(Call& call);
   Status list_flows(Call& call);
+  Status list_hours(Call& call);
   Status list_verdicts(Call& call);
   Status look_up_connection(Call& call);
   Status explain_timing(Call& call);

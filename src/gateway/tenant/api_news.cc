@@ -1,4 +1,5 @@
 #include "gateway/tenant/api.h"
+#include "gateway/tenant/limits.h"
 
 namespace cw::node {
 
@@ -8,7 +9,9 @@ void TenantApi::read_news(const std::string& tenant, const std::optional<std::st
                           const std::function<void(Result<push::News>)>& done) {
   constexpr uint32_t kPage = 100;
   const auto refuse = [&](const Error& error) { runtime_.after(0, [done, error] { done(error); }); };
-  // A destination is trusted for no longer than a token is.
+  // Only group 0 can say that a destination has been withdrawn.
+  if (streams_.synced_at() < runtime_.now() - kTokenTrust)
+    return refuse(fail(Code::kUnavailable, "this gateway has lost touch with the cluster"));
   if (const Status known = streams_.tokens_known(); !known) return refuse(known.error());
   const auto key = cursor_key();
   if (!key) return refuse(key.error());

@@ -18,6 +18,31 @@ Nanos LedgerAccess::complete_at(ChainId chain, ledger::Age age, Nanos asked_at) 
   return ledger::moment_of(age, asked_at);
 }
 
+Status LedgerAccess::allows(const std::string& tenant) const {
+  const auto found = withdrawn_.find(tenant);
+  if (found == withdrawn_.end() || found->second <= directory_.revision()) return {};
+  return fail(Code::kDenied, "the token is no longer valid");
+}
+
+void LedgerAccess::learn(const google::protobuf::Map<std::string, uint64_t>& withdrawn) {
+  bool is_news = false;
+  for (const auto& [tenant, revision] : withdrawn) {
+    uint64_t& known = withdrawn_[tenant];
+    is_news |= revision > known;
+    known = std::max(known, revision);
+  }
+  if (is_news && on_withdrawal) on_withdrawal();
+}
+
+void LedgerAccess::check_tokens() {
+  for (const auto& [id, group] : directory_.groups()) {
+    read_now<pb::SummaryList>(id, ledger::kReadSummaries, pb::SummaryQuery(),
+                              [this](const auto& answer, Nanos asked_at) {
+                                if (answer) checked_at_ = std::max(checked_at_, asked_at);
+                              });
+  }
+}
+
 bool LedgerAccess::has_room(const Share& share, uint32_t group) const {
   const auto lane = lanes_.find({share, group});
   return lane == lanes_.end() || lane->second.waiting.size() < kReadsWaiting;

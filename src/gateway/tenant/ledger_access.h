@@ -43,20 +43,31 @@ class LedgerAccess {
   Runtime& runtime() const { return runtime_; }
   const control::Directory& directory() const { return directory_; }
 
-  // `done` runs later. Fails with kLimit if the share's queue is full.
+  // `done` runs later. Fails with kLimit if the share's queue is full, and as allows() does.
   template <typename Answer, typename Query>
   void read(const Share& share, uint32_t group, Method method, const Query& query, Done<Answer> done) {
-    submit({share, group}, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
+    submit({share, group}, {method, with_revision(query), parsing<Answer>(share.tenant, std::move(done))});
   }
 
   // For reads that the gateway makes on behalf of all tenants.
   template <typename Answer, typename Query>
   void read_now(uint32_t group, Method method, const Query& query, Done<Answer> done) {
-    send(group, {method, query.SerializeAsString(), parsing<Answer>(std::move(done))});
+    send(group, {method, with_revision(query), parsing<Answer>(std::nullopt, std::move(done))});
   }
 
   // The moment up to which a chain's verdicts are complete, from the age in an answer.
   Nanos complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const;
+
+  // Fails with kDenied if a group has said that the token which the directory has for that tenant is
+  // withdrawn.
+  Status allows(const std::string& tenant) const;
+
+  // Runs when a group says so of any, before its answer is used.
+  std::function<void()> on_withdrawal;
+
+  // Asks every group which tokens are withdrawn. checked_at() is when the last one that answered was asked.
+  void check_tokens();
+  Nanos checked_at() const { return checked_at_; }
 
   bool has_room(const Share& share, uint32_t group) const;
 
@@ -72,13 +83,27 @@ class LedgerAccess {
     std::deque<Read> waiting;
   };
 
+  template <typename Query>
+  std::string with_revision(Query query) const {
+    // An acknowledgement has none. The read that found its incident had.
+    if constexpr (requires { query.revision(); }) query.set_revision(directory_.revision());
+    return query.SerializeAsString();
+  }
+
   template <typename Answer>
-  static Done<std::string> parsing(Done<Answer> done) {
-    return [done = std::move(done)](const Result<std::string>& bytes, Nanos asked_at) {
-      done(bytes ? parse_message<Answer>(*bytes) : bytes.error(), asked_at);
+  Done<std::string> parsing(std::optional<std::string> tenant, Done<Answer> done) {
+    return [this, tenant = std::move(tenant), done = std::move(done)](const Result<std::string>& bytes,
+                                                                      Nanos asked_at) {
+      Result<Answer> answer = bytes ? parse_message<Answer>(*bytes) : bytes.error();
+      if constexpr (requires { answer->withdrawn(); }) {
+        if (answer) learn(answer->withdrawn());
+      }
+      if (const Status allowed = tenant ? allows(*tenant) : Status(); !allowed) answer = allowed.error();
+      done(std::move(answer), asked_at);
     };
   }
 
+  void learn(const google::protobuf::Map<std::string, uint64_t>& withdrawn);
   void submit(const LaneId& id, Read read);
   void start_next(const LaneId& id);
   void send(uint32_t group, Read read);
@@ -90,6 +115,8 @@ class LedgerAccess {
   raft::GroupClient groups_;
   std::map<uint32_t, uint64_t> group_revisions_;  // As `groups_` knows them.
   std::map<LaneId, Lane> lanes_;
+  std::map<std::string, uint64_t> withdrawn_;  // As in ledger::Withdrawals.
+  Nanos checked_at_ = kLongAgo;
 };
 
 }  // namespace cw::node::tenant

@@ -8,8 +8,11 @@
 // What one gateway allows. docs/api.md states these.
 namespace cw::node::tenant {
 
-// A gateway that is cut off from the controller trusts the tokens that it knows for this long. That outlasts
-// elections and restarts, during which tenants most want to be told that they are behind.
+// A gateway that cannot hear group 0 asks the verdict groups this often which tokens are withdrawn.
+inline constexpr Nanos kCheckTokensEvery = 3 * kSecond;
+
+// One that hears no group at all trusts the tokens that it knows for this long. That outlasts elections and
+// restarts, during which tenants most want to be told that they are behind.
 inline constexpr Nanos kTokenTrust = 30 * kSecond;
 
 inline constexpr uint32_t kDefaultLimit = 100;

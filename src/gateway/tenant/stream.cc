@@ -97,8 +97,18 @@ void Stream::write_status(Nanos now) {
                     freshness_text(complete, now), (now - admitted_at_) / kMillisecond, '\n'));
 }
 
-Streams::Streams(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
-    : runtime_(runtime), directory_(directory), synced_at_(std::move(synced_at)), next_turn_(runtime.now()) {
+Streams::Streams(LedgerAccess& ledger, std::function<Nanos()> synced_at)
+    : ledger_(ledger),
+      runtime_(ledger.runtime()),
+      directory_(ledger.directory()),
+      synced_at_(std::move(synced_at)),
+      next_turn_(runtime_.now()) {
+  ledger.on_withdrawal = [this] {
+    for (const auto& stream : streams_) {
+      if (const Status allowed = ledger_.allows(stream->share().tenant); !allowed)
+        stream->end(allowed.error());
+    }
+  };
   take_turn(0);
 }
 
@@ -106,7 +116,7 @@ Status Streams::tokens_known() const {
   if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has not yet reached the cluster");
   if (directory_.went_back())
     return fail(Code::kUnavailable, "the ledger has gone back in time, and waits for its operator");
-  if (synced_at_() >= runtime_.now() - kTokenTrust) return {};
+  if (std::max(synced_at_(), ledger_.checked_at()) >= runtime_.now() - kTokenTrust) return {};
   return fail(Code::kUnavailable,
               "this gateway has lost touch with the cluster and cannot check tokens; try another");
 }
@@ -175,6 +185,10 @@ void Streams::take_turn(uint64_t turn) {
     for (auto& [tenant, use] : use_) use.spent = 0;
   }
   const Nanos now = runtime_.now();
+  if (now >= next_check_ && ledger::is_behind(synced_at_(), now)) {
+    next_check_ = now + kCheckTokensEvery;
+    ledger_.check_tokens();
+  }
   for (const auto& stream : streams_) {
     if (stream->turn_ == turn) stream->tick(now);
     stream->renew_status(now);

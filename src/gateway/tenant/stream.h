@@ -89,12 +89,12 @@ class Stream : public std::enable_shared_from_this<Stream> {
 class Streams {
  public:
   // `synced_at` gives when the directory was last known to be current.
-  Streams(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at);
+  Streams(LedgerAccess& ledger, std::function<Nanos()> synced_at);
 
-  // Fails with kUnavailable if the directory is too old to say whose tokens are good.
+  // Fails with kUnavailable if no group has lately said whose tokens are good.
   Status tokens_known() const;
 
-  // The same if it is too old to say that a token, tenant or chain does not exist.
+  // The same if the directory is too old to say that a token, tenant or chain does not exist.
   Status absence_known() const;
 
   Nanos synced_at() const { return synced_at_(); }
@@ -113,11 +113,13 @@ class Streams {
   void drop_closed();
   void end_unauthorised();
 
+  LedgerAccess& ledger_;
   Runtime& runtime_;
   const control::Directory& directory_;
   const std::function<Nanos()> synced_at_;
   uint64_t checked_revision_ = 0;
   uint64_t admitted_ = 0;
+  Nanos next_check_ = 0;
   Nanos next_turn_;
   bool flushing_ = false;
   std::vector<std::shared_ptr<Stream>> streams_;

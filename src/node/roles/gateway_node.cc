@@ -21,7 +21,8 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Del
     pusher_.emplace(runtime, agent_, std::bind_front(&TenantApi::read_news, &tenant_api_),
                     std::move(deliver));
   router_.add("GET", "/healthz", [this](const http::Request&, const std::shared_ptr<http::Responder>& out) {
-    out->respond(health_response(health()));
+    // A balancer must go on sending readers here while group 0 is down.
+    out->respond(health_response(tenant_api_.reaches_verdicts() ? Status() : health()));
   });
   agent_.start(membership.cache, runtime.identity().incarnation());
 }

@@ -16,9 +16,10 @@ std::unique_ptr<raft::StateMachine> make_verdict_machine(raft::GroupId, const ra
   return std::make_unique<ledger::Machine>(state);
 }
 
-ChainId last_chain_in(const raft::StateMachine& state) {
-  const ledger::Chains& chains = static_cast<const ledger::Machine&>(state).chains();
-  return chains.empty() ? 0 : chains.rbegin()->first;
+void describe(const raft::StateMachine& state, pb::ReplicaReport& report) {
+  const auto& machine = dynamic_cast<const ledger::Machine&>(state);
+  if (!machine.chains().empty()) report.set_last_chain(machine.chains().rbegin()->first);
+  report.set_withdrawal(machine.withdrawals().last());
 }
 
 void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
@@ -53,9 +54,11 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .limits = limits,
              .identity = runtime.identity(),
              .on_trust = reviewing_peers(runtime),
-             .last_chain = last_chain_in}),
+             .on_update = [this] { runtime_.after(0, [this] { pass_on_withdrawals(); }); },
+             .describe = describe,
+             .room = [this] { return disk_.room(); }}),
       service_(
-          runtime, role_.host(), [this] { return retention(); },
+          runtime, role_.host(), std::bind_front(&LedgerNode::give_orders, this),
           [this](ChainId chain) {
             const pb::ChainRecord* record = agent().directory().find_chain(chain);
             return record == nullptr ? std::string() : record->chain().tenant();
@@ -64,7 +67,16 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host(), role_.certificate_clock());
   inspect_verdict_writes(gate_, runtime, host(), agent().directory());
+  service_.has_room = [this](raft::GroupId group) {
+    return has_room_for_verdicts(agent().directory(), group);
+  };
   keep_exercising_disks();
+}
+
+void LedgerNode::watch_disk(const std::filesystem::path& folder) {
+  std::error_code error;
+  if (const auto space = std::filesystem::space(folder, error); !error) disk_.note(space, runtime_.now());
+  runtime_.after(kSecond, [this, folder] { watch_disk(folder); });
 }
 
 // The verdict groups' ticks do the same for them.
@@ -73,9 +85,28 @@ void LedgerNode::keep_exercising_disks() {
   runtime_.after(kExerciseEvery, [this] { keep_exercising_disks(); });
 }
 
-// A stale setting could expire what the operator has since chosen to keep.
-Nanos LedgerNode::retention() const {
-  return check_contact(role_.agent(), runtime_.now()) ? role_.agent().directory().retention() : 0;
+void LedgerNode::give_orders(const ledger::Machine& machine, pb::LedgerCommand::Tick& tick) const {
+  const control::Directory& directory = agent().directory();
+  const auto withdrawn = directory.withdrawn_since(machine.withdrawals().last());
+  tick.mutable_withdrawn()->insert(withdrawn.begin(), withdrawn.end());
+
+  // A stale setting could expire what the operator has since chosen to keep.
+  if (!check_contact(agent(), runtime_.now()) || directory.revision() != directory.whole_revision()) return;
+  tick.set_retention(directory.retention());
+  tick.set_history(directory.history() == 0 ? kForever : directory.history());
+  for (const auto& [id, chain] : machine.chains()) {
+    const pb::ChainRecord* record = directory.find_chain(id);
+    const auto tenant =
+        directory.tenants().find(record == nullptr ? chain.head().tenant() : record->chain().tenant());
+    if (tenant != directory.tenants().end() && tenant->second.has_retention())
+      (*tick.mutable_retentions())[id] = tenant->second.retention();
+  }
+}
+
+void LedgerNode::pass_on_withdrawals() {
+  const control::Directory& directory = agent().directory();
+  if (!directory.withdrawn_since(std::exchange(passed_on_, directory.whole_revision())).empty())
+    service_.tick_now();
 }
 
 Status LedgerNode::health() {
@@ -91,6 +122,12 @@ Status LedgerNode::health() {
 
 void LedgerNode::report(io::Metrics& metrics) {
   metrics.gauge("chainwitness_store_failed", "1 while the disk is full.", !host().health());
+  metrics.gauge("chainwitness_disk_free_bytes", "The room on the store's file system.", disk_.free_bytes());
+  if (disk_.room().has_hours_left()) {
+    metrics.gauge("chainwitness_disk_left_seconds",
+                  "Until it has no room for verdicts, at the last day's rate.",
+                  disk_.room().hours_left() * 3600.0);
+  }
   if (const auto unowned = role_.unowned_chains())
     metrics.gauge("chainwitness_chains_behind", "Chains with no verifier that is up.", *unowned);
   for (const raft::GroupId group : host().groups()) {

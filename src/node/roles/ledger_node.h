@@ -3,6 +3,7 @@
 #include "access/node_gate.h"
 #include "control/ledger_role.h"
 #include "ledger/service.h"
+#include "node/roles/disk_watch.h"
 #include "node/roles/service.h"
 
 namespace cw::node {
@@ -19,14 +20,21 @@ class LedgerNode final : public Service {
   Status health() override;
   void report(io::Metrics& metrics) override;
 
+  // From now on it looks at the room on the file system of that folder.
+  void watch_disk(const std::filesystem::path& folder);
+  bool is_short_of_room() const { return disk_.room().is_short(); }
+
   raft::Host& host() { return role_.host(); }
   control::Client& client() { return role_.client(); }
 
  private:
-  Nanos retention() const;
+  void give_orders(const ledger::Machine& machine, pb::LedgerCommand::Tick& tick) const;
+  void pass_on_withdrawals();
   void keep_exercising_disks();
 
   Runtime& runtime_;
+  DiskWatch disk_;
+  uint64_t passed_on_ = 0;  // The revision up to which it has looked for withdrawals.
   control::LedgerRole role_;
   ledger::Service service_;
   NodeGate gate_;

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "ledger/chain_list.h"
+
+// A chain's history is its incidents and its hourly counts. It is small, and outlives the verdicts.
+namespace cw::ledger {
+
+inline constexpr Nanos kHour = 3600 * kSecond;
+
+inline uint64_t hour_of(Nanos date) { return std::max<Nanos>(date, 0) / kHour; }
+
+// Makes the head's hour that of `date`, and moves any other to a row. Returns whether the head has changed.
+bool open_hour(ChainId chain, Nanos date, pb::ChainHead& head, raft::Batch& changes);
+
+void count_in_hour(const Verdict& verdict, uint64_t sequence, Nanos clock, pb::Hour& hour);
+
+// The hours in [from, to) that have verdicts. It fills in all but the age.
+pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows& rows);
+
+// Erases what last grew at `clock` or before and has no verdicts left, for as long as `has_budget`. Returns
+// whether the head has changed.
+bool expire_history(ChainList& chain, Nanos clock, const std::function<bool()>& has_budget,
+                    Transaction& transaction);
+
+}  // namespace cw::ledger
