@@ -32,9 +32,14 @@ Status ReportCheck::cut_down(const std::string& server, pb::FreshnessReport& rep
 
   // A verifier reports a chain only once its claim is answered, so every later leader has applied that.
   const auto is_owned = [&](ChainId chain) { return machine.chain(chain).head().owner() == report.owner(); };
+  // One that a late claim has displaced stays in the roster, so that its verifier is told.
+  const auto was_owned = [&](ChainId chain) {
+    return is_owned(chain) ||
+           std::ranges::count(machine.chain(chain).head().former_owners(), report.owner()) > 0;
+  };
   if (report.has_roster())
     keep_owned(*report.mutable_roster()->mutable_chains(), *report.mutable_roster()->mutable_epochs(),
-               is_owned);
+               was_owned);
   keep_owned(*report.mutable_late_chains(), *report.mutable_late_ages(), is_owned);
   return {};
 }

@@ -35,6 +35,15 @@ TEST_F(Reports, SayNothingOfChainsThatTheirOwnerHasNotClaimed) {
   EXPECT_THAT(report.late_ages(), ElementsAre(kChain + 2));
 }
 
+TEST_F(Reports, KeepAChainThatALateClaimHasTakenSoThatItsVerifierHears) {
+  write(claim_command(5, 1));
+  write(claim_command(6, 1));
+  report.mutable_roster()->add_chains(kChain);
+  report.mutable_roster()->add_epochs(1);
+  ASSERT_TRUE(send("edge", 5));
+  EXPECT_THAT(report.roster().chains(), ElementsAre(kChain));
+}
+
 TEST_F(Reports, OfOneServerComeFromFewOwners) {
   for (uint64_t owner = 1; owner <= ReportCheck::kMostLives; ++owner) ASSERT_TRUE(send("thief", owner));
   EXPECT_FALSE(send("thief", 1000));
