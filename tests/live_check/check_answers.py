@@ -26,7 +26,8 @@ def names(part: Json, query: Json) -> bool:
 def may_be_about(block: Block, query: Json) -> bool:
     """api.md: in the pool or the strays, a finding that names no connection may be of any."""
     return any(
-        names(each, query) or "src_ip" not in each and block.kind != "connection" for each in block.row["findings"]
+        names(each, query) or "src_ip" not in each and (block.kind != "connection" or names(block.row, query))
+        for each in block.row["findings"]
     )
 
 
@@ -80,7 +81,7 @@ def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Ta
     told, found = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for counts, rows in ((told, listed.values()), (found, [block.row for block in blocks])):
         for finding in (finding for row in rows for finding in row.get("findings", ())):
-            counts[finding["kind"], finding["where"]] += finding["packets"]
+            counts[finding["kind"], finding["where"]] += finding["packets"] + finding.get("sequels", 0)
     if told != found:
         tally.broke(
             "incidents_miscount", f"{chain.name}: {told - found} more and {found - told} fewer than its verdicts"
@@ -138,5 +139,5 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
             (*block.row, block.row.get("reason"), str(block.row["findings"])): block for block in blocks
         }.values():
             tally.counts["verdicts_held_to_the_schema"] += 1
-            if not schema.is_valid(block.row):
-                tally.broke("verdict_malformed", block, "it does not fit the schema")
+            if error := next(schema.iter_errors(block.row), None):
+                tally.broke("verdict_malformed", block, f"it does not fit the schema: {error.message}")

@@ -78,8 +78,8 @@ class Reads:
         """A block that left while only a minority of the ledgers ran has no verdict until a majority does."""
         for since, until in self.record.without_majority():
             for block, left, shown in zip(self.blocks, self.left, self.shown):
-                # An open-ended record does not wait for its packets to leave.
-                if since < (block.last if block.kind == "open" else left) < until:
+                # A verdict of unknown contents does not wait for its packets to leave.
+                if since < (block.last if block.row.get("contents") == "unknown" else left) < until:
                     self.tally.counts["blocks_without_majority"] += 1
                     if shown < until:
                         self.tally.broke("shown_unsaved", block)

@@ -12,7 +12,7 @@ from topology import FUNCTIONS, STATIONS, Chain
 from traffic import Action, Connection, Planned
 from trouble import NEAR_S, OVERTAKEN_HOLD_S, Troubles
 
-SAME_COPY_S = 0.005  # verdicts.md: the witness of a function that drops may take one copy for another this close.
+SAME_COPY_S = 1.5  # verdicts.md: a policy drop may be counted with a copy this close.
 GROUP_S = 4.5  # verdicts.md: a finding among copies waits 4 s at most.
 STRAY_SLACK_S = 0.11  # deciding.md: two taps' clocks may be placed 100 ms apart.
 
@@ -24,6 +24,7 @@ class Claim:
     block: Block
     readings: list[tuple[str, str]]  # Kind and hop, the likeliest first.
     connection: Connection | None
+    sequel: bool  # It may be a deed of its own, or the second trace of one that has been counted.
 
     def names(self, packet: Packet, among: int = 99) -> bool:
         return (packet.tampering, packet.where) in self.readings[:among] and self.connection in (
@@ -138,10 +139,11 @@ class Judge:
                 block,
                 [(each["kind"], each["where"]) for each in (finding, *finding.get("or", ()))],
                 self.as_it_entered(block, connection_of(finding)),
+                sequel,
             )
             for block in layout.blocks
             for finding in block.row["findings"]
-            for _ in range(finding["packets"])
+            for sequel in [False] * finding["packets"] + [True] * finding.get("sequels", 0)
         ]
         self.parents: dict[Planned | None, Packet] = {
             packet.plan: packet for packet in record.packets[chain.name] if packet.done
@@ -163,7 +165,7 @@ class Judge:
             if claim := min(
                 (claim for claim in self.claims if agrees(claim, packet)),
                 default=None,
-                key=lambda claim: abs(claim.block.last - packet.done),
+                key=lambda claim: (claim.sequel, abs(claim.block.last - packet.done)),
             ):
                 self.claims.remove(claim)
                 self.unreported.remove(packet)
@@ -191,13 +193,27 @@ class Judge:
         )
 
     def in_a_stray(self, claim: Claim, packet: Packet) -> bool:
-        """verdicts.md: the findings of a block that could not be delimited, or that has no verdict, are strays."""
+        """verdicts.md: the findings of a block that could not be delimited, or that has no verdict, are strays.
+
+        So may one be that is about any of several copies.
+        """
         home = self.home.get(packet)
         return (
             claim.block.kind == "strays"
             and self.near(claim.block, packet)
-            and (home is None or bool(self.troubles.near(packet.done, packet.done)))
+            and (home is None or bool(packet.plan.copies or self.troubles.near(packet.done, packet.done)))
         )
+
+    def take_second_traces(self) -> None:
+        """verdicts.md: a packet that was altered or led round is both missing and extra, so it may have one sequel."""
+        for packet in self.tampered:
+            if packet.tampering not in ("modify", "reroute") or packet in self.unreported:
+                continue
+            for claim in self.claims:
+                if claim.sequel and claim.names(packet) and self.near(claim.block, packet):
+                    self.claims.remove(claim)
+                    self.tally.counts["sequels_of_counted_deeds"] += 1
+                    break
 
     def match_overdue_reroutes(self) -> None:
         """A packet that is led onto a stalled link is first missing for too long, and then seen past the function.
@@ -245,11 +261,7 @@ class Judge:
     def broke(self, name: str, block: Block, *about: Block | Packet | str) -> None:
         self.tally.broke(name + self.setting(block.first, block.last), block, *about)
 
-    def run(self) -> None:
-        tally = self.tally
-        tally.counts["tamperings"] += len(self.tampered)
-        tally.counts["tamperings_of_repeats"] += sum(bool(packet.plan.copies) for packet in self.tampered)
-        self.match_overdue_reroutes()
+    def match_rightly_told(self) -> None:
         self.match(
             lambda c, p: c.names(p, 1) and bool(c.connection) and self.in_place(c, p), "tamperings_named_exactly"
         )
@@ -258,6 +270,21 @@ class Judge:
         self.match(lambda c, p: c.names(p) and self.in_another_flows_copy(c, p), "tamperings_named_in_a_copys_flow")
         self.match(lambda c, p: c.names(p) and self.in_a_stray(c, p), "tamperings_named_in_a_stray")
         self.match(lambda c, p: c.names(p) and self.shares_a_lapse(c, p), "tamperings_named_in_another_flow_of_a_lapse")
+
+    def run(self) -> None:
+        tally = self.tally
+        tally.counts["tamperings"] += len(self.tampered)
+        tally.counts["tamperings_of_repeats"] += sum(bool(packet.plan.copies) for packet in self.tampered)
+        self.match_overdue_reroutes()
+        # What is counted must have a deed of its own, so it chooses first.
+        sequels = [claim for claim in self.claims if claim.sequel]
+        self.claims = [claim for claim in self.claims if not claim.sequel]
+        self.match_rightly_told()
+        self.claims += sequels
+        untold = len(self.unreported)
+        self.match_rightly_told()
+        tally.counts["tamperings_told_only_as_sequels"] += untold - len(self.unreported)
+        self.take_second_traces()
         self.proven.update(self.may_be_home[packet] for packet in self.tampered if packet in self.may_be_home)
         for claim, packet in self.match(lambda c, p: c.names(p) and self.about(c, p)):
             self.broke(
@@ -290,6 +317,14 @@ class Judge:
             self.judge_unreported(packet)
         self.check_blocks()
 
+    def is_lost_in_a_stream(self, packet: Packet) -> bool:
+        """deciding.md: copies that touch a gap cannot be counted. The block must then say that it does not know."""
+        original = self.parents.get(packet.plan.parent, packet)
+        home = self.home.get(original)
+        times = [copy.sent for copy in self.copies[original.plan.copies] if copy.sent]
+        owns_up = home and home.row.get("reason") == "identical_copies"
+        return bool(owns_up and times and self.troubles.near(min(times), max(times)))
+
     def judge_unreported(self, packet: Packet) -> None:
         """It may go unnamed only beside a tap's trouble, and if a verdict owns up to that time."""
         time = packet.passed[packet.plan.station] if packet.tampering == "inject" else packet.done
@@ -305,6 +340,8 @@ class Judge:
         )
         if packet.tampering == "inject" and packet.lost and not any(packet.seen):
             self.tally.counts["injections_into_a_dead_tap"] += 1
+        elif self.is_lost_in_a_stream(packet):
+            self.tally.counts["tamperings_unnamed_in_a_stream_that_met_a_gap"] += 1
         elif not troubles:
             self.tally.broke("tampering_unnamed", block or self.chain.name, packet)
         elif not block and not any(near(each, time) and each.row.get("contents") == "unknown" for each in self.blocks):
@@ -327,6 +364,8 @@ class Judge:
             block.kind == "strays" or any(p.plan.copies or p.plan.action == Action.REPLAY for p in packets)
         ):
             return True
+        if reason == "settings_changed" and block.row["sequence"] == 0 and block.last < self.tally.start:
+            return True  # A new chain in the kernel has a record for the time until its tagger attached.
         if reason == "function_silent" and any(p.denied or p.passed[1] - p.seen[1] > OVERTAKEN_HOLD_S for p in packets):
             return bool(block.row["where"] == FUNCTIONS[0])
         return bool(self.troubles.near(block.first, block.last))
