@@ -12,16 +12,25 @@ uint64_t RecentExtras::key_of_trailer(Bytes frame) const {
   return packet::combined(hash_(data), hash_(packet::trailer_of(frame, parsed)));
 }
 
+void RecentExtras::add_trailer(Bytes frame, Nanos time) {
+  add(key_of_trailer(frame), time);
+  trailers_.put(hash_(packet::trailer_of(frame, packet::parse(frame))), time, time);
+}
+
+bool RecentExtras::has_trailer_of_any(Bytes frame) const {
+  return trailers_.find(hash_(packet::trailer_of(frame, packet::parse(frame)))) != nullptr;
+}
+
 uint64_t RecentExtras::key_of_chatter(Bytes frame) const { return hash_(packet::parse(frame)); }
 
 void RecentExtras::add(uint64_t key, Nanos time) {
   entered_.put(key, time, time, [&](Nanos entered) { pushed_out_ = std::max(pushed_out_, entered); });
 }
 
-RecentExtras::Entered RecentExtras::has(uint64_t key, Nanos time) const {
+RecentExtras::Entered RecentExtras::has(uint64_t key, Nanos time, Nanos hold) const {
   if (const Nanos* entered = entered_.find(key); entered != nullptr && time <= *entered + kMemory)
     return Entered::kYes;
-  return time <= pushed_out_ + kMemory ? Entered::kMaybe : Entered::kNo;
+  return time <= pushed_out_ + hold ? Entered::kMaybe : Entered::kNo;
 }
 
 }  // namespace cw::tap

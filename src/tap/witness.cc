@@ -114,7 +114,7 @@ void Witness::tell_ties_of_lapses() {
 
 // With a trailer of the function's own, a frame must not pass for anything that it would be without.
 void Witness::weigh_trailer(Bytes frame, Tied& tied, Nanos time) {
-  const Entered entered = extras().has_trailer(frame, time);
+  const Entered entered = extras().has_trailer(frame, time, settings_.may_drop);
   if (entered == Entered::kYes) return;
   if (tied.edits.empty()) tied.edits.push_back({TieKind::kSame});
   Edit& first = tied.edits.front();
@@ -123,8 +123,9 @@ void Witness::weigh_trailer(Bytes frame, Tied& tied, Nanos time) {
     return;
   }
   if (first.kind == TieKind::kUnknown || first.kind == TieKind::kRefused) return;
+  // If the trailer came with other data, it is likelier that those were changed, which no permission allows.
   first = {.kind = TieKind::kRefused,
-           .lacks = kTrailer,
+           .lacks = extras().has_trailer_of_any(frame) ? Permissions{0} : Permissions{kTrailer},
            .difference = first.difference,
            .rest = {0, first.rest.tag}};
   if (entered == Entered::kMaybe) {

@@ -64,6 +64,22 @@ TEST(Trailers, N1051_ItMayNotAddOrChangeOne) {
   }
 }
 
+// More trailers have entered in 33 s than the witness has room for.
+TEST(Trailers, N1440_AFloodOfThemHidesNoAlteredPacket) {
+  constexpr uint32_t kAltered = 140'000;
+  PlayedChain chain;
+  const Datagram chosen = with_trailer(PlayedChain::packet(kAltered), 8);
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop != kIds || datagram != chosen) return false;
+    chain.deliver(hop, with_trailer(PlayedChain::packet(2 * kAltered), 8));
+    return true;
+  };
+  chain.send([](uint32_t nth) { return with_trailer(PlayedChain::packet(nth), 8); }, 200 * kMicrosecond,
+             29 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify ids", 1)));
+  EXPECT_EQ(explained_by(chain), 0);
+}
+
 TEST(Trailers, WithThePermissionEachIsCounted) {
   PlayedChain chain(1, {"trailer"});
   play_trailer(chain, 0, PlayedChain::kFirewall, 200, 2);
