@@ -17,9 +17,9 @@ The core had passed its generator and the simulator. These faults showed only on
 
 | Tagger | Firewall's witness | Other witnesses | Exit |
 |---|---|---|---|
-| 0.56 | 1.80 | 1.58 | 1.18 |
+| 1.00 | 1.80 | 1.58 | 1.18 |
 
-The aim was 1.4 s, so witnesses miss it. About 0.3 s is the gap, 0.45 s the shadow, and the rest is the blocks that those touch. Only the shadow's 400 ms could go, by vouching as soon as 16 packets have come in a row.
+The aim was 1.4 s, so witnesses miss it. We first had 0.56 for the tagger, since its record did not yet count its packets. About 0.3 s is the gap, 0.45 s the shadow, and the rest is the blocks that those touch. Only the shadow's 400 ms could go, by vouching as soon as 16 packets have come in a row.
 That weakens rule 5, and we left it.
 
 ## Lossy TCP
@@ -33,11 +33,12 @@ It now takes a sequel for a deed of its own or for the second trace of a modific
 
 - Under its overlapping faults, 10 to 17% of deeds were told only as sequels in three runs, and 2% in the fourth. We think that is the 33 s after a lost core, in which any extra packet may be a late one.
 - Its packets carry their number in a trailer. Links' envelopes now cover that, so its repeats are copies only across functions.
-- Not traced: a few `no_evidence` blocks a run, and three drops of 18 that were told in a stray beside their own `tampered` block.
+- No run was free of violations, since it needs three quiet cores. One whose own links ran late had 132 blocks that it could not match, 4 spells without a verdict and a `false_intact`. That drop was told in the pool's block, and the check had put it in the retry's.
+- Not traced: one open record that began a packet late, four `tap_blind` blocks with no known cause, two policy counts, a few `no_evidence` blocks a run, and three drops of 18 that were told in a stray beside their own `tampered` block.
 
 ## Not settled
 
 `bench cluster --rate 84000 --chains 134 --servers 20` needs about 14 quiet cores, of which the lab takes 7.5. On 12 busy ones it had 4% timely coverage and no wrong verdict, which says nothing of the 99% aimed at.
 
 `bench cluster --rate 16800 --chains 27 --servers 4 --repeats 0.01`, starved so that links ran seconds late, had 2, 6, 10 and 48 `told_twice` in four runs. Those that we read were all sequels. We followed one: a `drop` on the first link, and then a sequel
-`modify or drop` there. It looks like a held packet that came out at last, which has two traces, while the lab's checker allows it one. One run also had a `false_tampered`, a drop of the lab's own injection. Neither is proven to be the checker's.
+`modify or drop` there. It looks like a held packet that came out at last, which has two traces, while the lab's checker allows it one. One run also had a `false_tampered`, a drop of the lab's own injection. They are N1441 and N1442.

@@ -1,6 +1,6 @@
 # N159: while a flood fills its witness, a function with `normalize` can have a forged piece read `tap_overflow` and not `tampered`, if the piece may be of the flood
 
-Status: open
+Status: limit
 
 **Found by.** A developer (a model), while fixing [N157](N157-flood-excuses-forgery.md).
 
@@ -16,6 +16,8 @@ of a flood packet that the witness gave up, had that packet held them.
 A later check was designed, and not built: keep a hash of the excused piece, and compare it when a first fragment with its id is tied. But a function escapes that by the id of a flood's fragment. And an honest one is
 accused whenever a flood's first fragment was blocked or missed and its id comes round again, which takes seconds with 16 bits. A hash that adds up over pieces could check a whole packet once its last piece has left.
 The verifier would then have to wait for that.
+
+Checked by a reviewer (a model) that did not write it. The manual lists it under [what cannot be checked](../../docs/witness-guide.md#what-cannot-be-checked).
 
 **Test.** `Floods.Open_N159_OneExcusesNoAlteredFragmentThatLeavesBeforeTheFirst`.
 

@@ -4,6 +4,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import groupby
 
 from blocks import LONGEST_BLOCK_S, Block, Layout
 from record import Packet, Record, connection_of
@@ -318,12 +319,15 @@ class Judge:
         self.check_blocks()
 
     def is_lost_in_a_stream(self, packet: Packet) -> bool:
-        """deciding.md: copies that touch a gap cannot be counted. The block must then say that it does not know."""
+        """deciding.md: copies that touch a gap cannot be counted. None from the deed to the gap may be vouched for."""
         original = self.parents.get(packet.plan.parent, packet)
-        home = self.home.get(original)
-        times = [copy.sent for copy in self.copies[original.plan.copies] if copy.sent]
-        owns_up = home and home.row.get("reason") == "identical_copies"
-        return bool(owns_up and times and self.troubles.near(min(times), max(times)))
+        if original not in self.home or self.home[original].row.get("reason") != "identical_copies":
+            return False
+        stream = [copy for copy in self.copies[original.plan.copies] if copy in self.home]
+        for _, copies in groupby(stream, lambda copy: says_untouched(self.home[copy])):
+            if original in (row := list(copies)):
+                return bool(self.troubles.near(row[0].sent, row[-1].sent))
+        return False
 
     def judge_unreported(self, packet: Packet) -> None:
         """It may go unnamed only beside a tap's trouble, and if a verdict owns up to that time."""

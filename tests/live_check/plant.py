@@ -239,6 +239,12 @@ def tell_a_finding_twice(f: Forgery) -> None:
 
 
 @plants("told_twice")
+def give_a_drop_a_sequel(f: Forgery) -> None:
+    block = f.block(lambda each: [(found["kind"], found["packets"]) for found in each.row["findings"]] == [("drop", 1)])
+    f.rewrite(block, findings=[block.row["findings"][0] | {"sequels": 1}])
+
+
+@plants("told_twice")
 def tell_a_prompt_reroute_as_a_drop_and_a_stray(f: Forgery) -> None:
     def rerouted(block: Block) -> list[Packet]:
         return [packet for packet in block.packets if packet.tampering == "reroute" and not packet.plan.copies]

@@ -5,7 +5,6 @@ With --control there is no junk.
 """
 
 # Fixed: N6
-# Needs: cores
 
 import signal
 import socket
@@ -14,10 +13,15 @@ import time
 from net import CONTROL, Cluster, Job, chain, findings, main, network, sh, sink, tally, trickle
 
 
+def has_overflowed(port):
+    with open("/proc/net/udp") as sockets:
+        return any(f":{port:04X} " in line and line.split()[-1] != "0" for line in sockets)
+
+
 def flood(port):
     line, end = socket.socket(type=socket.SOCK_DGRAM), time.time() + 0.5
     line.setsockopt(socket.SOL_UDP, 103, 8)  # UDP_SEGMENT
-    while time.time() < end:
+    while time.time() < end or not has_overflowed(port):
         line.sendto(bytes(8 * 64), ("127.0.0.1", port))
 
 

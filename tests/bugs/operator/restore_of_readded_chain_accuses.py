@@ -5,7 +5,6 @@ go round the function, and none may be accused when the operator has added the c
 restored.
 """
 # Fixed: N343
-# Needs: cores
 
 import collections
 import json

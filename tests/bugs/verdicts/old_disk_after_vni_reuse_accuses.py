@@ -7,7 +7,6 @@ The witness is cut off for 2 s as it starts, or with `--in-touch` not at all. Wi
 
 # Fixed: N1390
 # Fixed: N1390 --in-touch
-# Needs: cores
 
 import collections
 import os
