@@ -1,0 +1,17 @@
+# N1480: two flooding connections that trade CPUs as their spells end are now and then reordered at a `tx` point
+
+Status: open
+Class: OTHER
+
+**Found by.** A developer (a model), [while building the holds](../holding-in-the-kernel.md). Another traced it.
+
+**How it showed.** Two threads sent 300,000 datagrams each, and traded CPUs after every 200. At a bridge port's `tx`, six runs had 201, 63, 0, 0, 10 and 0 late packets. None was lost.
+With no holds, at `rx`, or at the sender's own `tx`, none was late.
+
+**Cause.** Each CPU waits for frames in the other's queue, and so neither's timer can run. After 2 ms one takes the other's queue over and flushes it. That happened about 90 times a run, and no other wait
+was given up. From reading: Linux empties a queue 64 frames at a time, so its first frames may be in the old CPU's backlog already, and the rest pass them.
+
+**What was tried.** One CPU stops waiting at once, and puts its frame into a new queue, which opens only when the other's frames are through. That was worse: 118 to 751 late a run if it flushed its earlier queue, and
+4,488 to 6,869 if not. Why was not found, and it was not kept. To keep a connection on its queue's CPU would end all waiting, but needs RPS, which the service's user may not set.
+
+**Test.** `PortGatesTest.DISABLED_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder`. It fails too seldom to be expected to.
