@@ -16,6 +16,11 @@ static_assert(offsetof(Record, vxlan) + kVxlanSize == sizeof(Record));
 
 bool has(const Record& record, uint8_t flags) { return (record.flags & flags) != 0; }
 
+void finish_as_told(const Record& record, std::span<uint8_t> frame) {
+  assert(record.checksum_start + record.checksum_offset + sizeof(uint16_t) <= frame.size());
+  finish_checksum(frame.subspan(record.checksum_start), record.checksum_offset);
+}
+
 // The kernel gives an account of a merged frame only if IP follows its Ethernet header.
 bool has_account(Bytes frame) {
   const uint16_t type = frame.size() < packet::kEthernetSize ? 0 : packet::load_be16(&frame[12]);
@@ -118,8 +123,12 @@ Frames::Outcome Frames::read_plain(const Record& record, const tap::Arrival& arr
   tap::Arrival single = arrival;
   if (has(record, Record::kUnfinished)) {
     const std::span<uint8_t> copy = copy_of(arrival.datagram);
-    finish_checksum(packet::layers_of(packet::parse(copy.subspan(kVxlanSize))), copy);
-    follow_sample(copy.last(record.size));
+    if (record.checksum_start != 0) {
+      finish_as_told(record, copy.last(record.size));
+    } else {
+      finish_checksum(packet::layers_of(packet::parse(copy.subspan(kVxlanSize))), copy);
+      follow_sample(copy.last(record.size));
+    }
     single.datagram = copy;
   }
   out.push_back(single);
@@ -134,7 +143,9 @@ Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Byte
   const Parsed outer = packet::parse(frame);
   if (!is_sound(outer)) return Outcome::kDamaged;
   const Bytes datagram = outer.body.subspan(outer.transport + packet::kUdpSize);
-  if (unfinished) {
+  if (unfinished && record.checksum_start != 0) {
+    finish_as_told(record, copy);
+  } else if (unfinished) {
     packet::Layers layers = packet::layers_of(packet::parse(datagram.subspan(kVxlanSize)));
     if (layers.size() == packet::Layers::capacity()) layers.pop_back();
     layers.insert(layers.begin(), outer);

@@ -48,6 +48,32 @@ Result<ShapedBit> find_shaped_bit() {
   return fail(Code::kIo, "this kernel has no field tc_skip_classify");
 }
 
+Result<OffloadFields> find_offload_fields() {
+  const Result<Types> types = read_types();
+  if (!types) return types.error();
+  uint32_t size = 0;
+  const auto bit = [&](const char* name, const char* structure = "sk_buff") {
+    const uint32_t found =
+        offset_in(types->get(), structure_in(types->get(), structure), name).value_or(UINT32_MAX);
+    size = std::max<uint32_t>(size, found / 8 + sizeof(uint64_t));
+    return found;
+  };
+  OffloadFields fields{.summed_bit = bit("ip_summed"),
+                       .paged_size = bit("data_len") / 8,
+                       .checksum_start = bit("csum_start") / 8,
+                       .checksum_offset = bit("csum_offset") / 8,
+                       .network = bit("network_header") / 8,
+                       .transport = bit("transport_header") / 8,
+                       .end = bit("end") / 8,
+                       .head = bit("head") / 8,
+                       .data = bit("data") / 8,
+                       .merging = bit("gso_type", "skb_shared_info") / 8};
+  fields.crc_bit =
+      offset_in(types->get(), structure_in(types->get(), "sk_buff"), "csum_not_inet").value_or(0);
+  fields.size = size <= OffloadFields::kMostBytes ? size : 0;
+  return fields;
+}
+
 Result<KernelFields> find_kernel_fields() {
   const Result<Types> types = read_types();
   if (!types) return types.error();

@@ -1,16 +1,22 @@
 #include "kernel/sampler.h"
 
+#include <bpf/bpf.h>
 #include <linux/if_tun.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 
+#include "kernel/kernel_fields.h"
 #include "os/clock.h"
 
 namespace cw::kernel {
 
 Result<std::unique_ptr<Sampler>> Sampler::open(const Program& program) {
+  const Result<OffloadFields> fields = find_offload_fields();
+  if (!fields) return fields.error();
+  const uint32_t only = 0;
+  bpf_map_update_elem(program.map("offload_fields"), &only, &*fields, BPF_ANY);
   std::unique_ptr<Sampler> sampler(new Sampler(program));
   if (const Status provided = sampler->provide_both(); !provided) return provided.error();
   return sampler;

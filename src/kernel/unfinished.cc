@@ -19,8 +19,8 @@ uint8_t* writable(const Parsed& layer, size_t at, std::span<uint8_t> frame) {
 
 // The field holds the sum of the pseudo-header, which the transport's own bytes do not have.
 void finish_from_field(const Parsed& layer, size_t at, std::span<uint8_t> frame) {
-  const uint16_t checksum = ~packet::fold(packet::sum_words(layer.body.subspan(layer.transport)));
-  packet::store<uint16_t>(writable(layer, at, frame), checksum != 0 ? checksum : 0xffff);
+  finish_checksum({writable(layer, layer.transport, frame), layer.body.size() - layer.transport},
+                  at - layer.transport);
 }
 
 // A tunnel's checksum around an unfinished one has been worked out as if that were finished.
@@ -87,6 +87,11 @@ bool has_sound_checksums(const Parsed& layer, bool is_tunnel, uint8_t flags) {
   if ((flags & Record::kChecked) != 0 || (is_tunnel && packet::lacks_checksum(layer))) return true;
   return (flags & Record::kUnfinished) != 0 ? packet::awaits_offload(layer)
                                             : packet::has_right_transport_checksum(layer);
+}
+
+void finish_checksum(std::span<uint8_t> covered, size_t at) {
+  const uint16_t checksum = ~packet::fold(packet::sum_words(covered));
+  packet::store<uint16_t>(&covered[at], checksum != 0 ? checksum : 0xffff);
 }
 
 void finish_checksum(packet::Layers layers, std::span<uint8_t> frame) {

@@ -26,4 +26,7 @@ bool has_sound_checksums(const packet::Parsed& layer, bool is_tunnel, uint8_t fl
 // The layers lie in `frame`.
 void finish_checksum(packet::Layers layers, std::span<uint8_t> frame);
 
+// The same where it is known what the checksum covers, and at which offset in that it lies.
+void finish_checksum(std::span<uint8_t> covered, size_t at);
+
 }  // namespace cw::kernel

@@ -304,8 +304,10 @@ TEST_F(CuttingTest, WithoutItsDevicesATapIsBlindToWhatNeedsThemAndUnhealthy) {
     const bool cuts = device == std::string_view("cwcut0");
     const auto send_one = [&] {
       sink = {};
-      cuts ? send(unfinished(stream_frame(0, 2000, 7)), merged_tcp(1000))
-           : send(unfinished(numbered_frame(1)), kUnfinishedUdp);
+      Offload unusual = merged_tcp(1000);
+      unusual.merged |= kWithCwr;
+      cuts ? send(unfinished(stream_frame(0, 2000, 7)), unusual)
+           : send(unfinished(numbered_frame(1, 1500)), {1, kFragments, kTunnelHeaders, 1000, kUdpAt, 6});
     };
     OwnNetwork::run(fmt::format("ip link delete dev {}", device));
     send_one();
@@ -317,8 +319,19 @@ TEST_F(CuttingTest, WithoutItsDevicesATapIsBlindToWhatNeedsThemAndUnhealthy) {
     drain_until([&] { return watcher->stats().trouble.empty(); });
     send_one();
     drain();
-    EXPECT_EQ(sink.story, cuts ? "ii" : "i");
+    EXPECT_EQ(sink.story, "ii");
   }
+}
+
+TEST_F(CuttingTest, OrdinaryFramesNeedNoCopy) {
+  add_clsact();
+  watcher->set_chain(chain(1, {"a:tx"}, {"a:rx"}));
+  OwnNetwork::run("ip link delete dev cwcut0 && ip link delete dev cwcut1");
+  send(unfinished(stream_frame(0, 2000, 7)), merged_tcp(1000));
+  send(unfinished(numbered_frame(1)), kUnfinishedUdp);
+  send_train(Packet(300, 1), 100);
+  without_privilege([&] { drain(); });
+  EXPECT_EQ(sink.story, "iiiiii");
 }
 
 // A killed process leaves its program behind, and its devices go.

@@ -139,6 +139,8 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   record->point = match.point->point;
   if (time != 0) record->time = time;
   record->form = match.form;
+  record->checksum_start = answer->checksum_start;
+  record->checksum_offset = answer->checksum_offset;
   __builtin_memcpy(record->vxlan, match.form == Record::kFragment ? match.point->hook : match.point->vxlan,
                    sizeof record->vxlan);
   const bool wakes = used > state->wake_bytes && state->asleep != 0;

@@ -50,6 +50,24 @@ struct ShaperKey {
 // The number of the bit in the kernel's frame that a shaper sets, and the next tc action clears.
 using ShapedBit = __u32;
 
+// Where this kernel's frame has what it leaves to a card, in bytes.
+struct OffloadFields {
+  static constexpr __u32 kMostBytes = 256;
+
+  __u32 size = 0;  // Of the part that has them all. 0 if one is missing or too far in.
+  __u32 summed_bit = 0;
+  __u32 crc_bit = 0;  // 0 in a kernel without SCTP.
+  __u32 paged_size = 0;
+  __u32 checksum_start = 0;
+  __u32 checksum_offset = 0;
+  __u32 network = 0;
+  __u32 transport = 0;
+  __u32 end = 0;
+  __u32 head = 0;
+  __u32 data = 0;
+  __u32 merging = 0;  // From the end of its buffer.
+};
+
 // What has passed one hook's program, as a link's counter would have it: if the link keeps ordinary merged
 // frames whole, and at most.
 struct HookCounts {
@@ -113,8 +131,9 @@ struct Record {
   __u8 flags;
   Form form;
   __u16 point;
-  __u32 unused;
-  __u8 vxlan[8];  // Makes a datagram of a plain frame.
+  __u16 checksum_start;   // If not 0, where a card would begin to sum an unfinished frame,
+  __u16 checksum_offset;  // and how far from there it would put the result.
+  __u8 vxlan[8];          // Makes a datagram of a plain frame.
 };
 
 // The start of what Linux has made of a copy of the frame: the finished packet, or the second piece.
