@@ -9,9 +9,13 @@ namespace cw::packet {
 // What data that holds its own right checksum folds to.
 inline constexpr uint16_t kRightSum = 0xffff;
 
+// Needs a multiple of kSumBlock bytes.
+inline constexpr size_t kSumBlock = 32;
+uint64_t sum_blocks(Bytes data);
+
 inline uint64_t sum_words(Bytes data) {
-  uint64_t sum = 0;
-  size_t at = 0;
+  size_t at = data.size() >= 4 * kSumBlock ? data.size() / kSumBlock * kSumBlock : 0;
+  uint64_t sum = at != 0 ? sum_blocks(data.first(at)) : 0;
   for (; at + 8 <= data.size(); at += 8)
     sum += uint64_t{load<uint32_t>(&data[at])} + load<uint32_t>(&data[at + 4]);
   if (at + 4 <= data.size()) {

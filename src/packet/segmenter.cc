@@ -152,12 +152,16 @@ Bytes Segmenter::piece(size_t index) const {
   return payload_.subspan(before - index * sctp_headers_, sctp_sizes_[index] - sctp_headers_);
 }
 
+size_t Segmenter::size(size_t index) const {
+  const bool has_fragment_header = fragments_ && layers_.back().connection.family == 6;
+  return headers_.size() + (has_fragment_header ? kFragmentHeaderSize : 0) + piece(index).size();
+}
+
 std::span<uint8_t> Segmenter::write(size_t index, std::span<uint8_t> out) const {
   assert(index < count());
   const Bytes own = piece(index);
-  const size_t added = fragments_ && layers_.back().connection.family == 6 ? kFragmentHeaderSize : 0;
-  assert(out.size() >= headers_.size() + added + own.size());
-  out = out.first(headers_.size() + added + own.size());
+  assert(out.size() >= size(index));
+  out = out.first(size(index));
   std::copy_n(headers_.data(), headers_.size(), out.data());
   std::copy_n(own.data(), own.size(), out.last(own.size()).data());
 

@@ -48,12 +48,13 @@ class Segmenter {
   const Layers& layers() const { return layers_; }  // Down to the merged one.
 
   size_t count() const;
+  size_t size(size_t index) const;
 
   // Linux also merges UDP datagrams that all have one IPv4 id, and keeps no note of that.
   RaisedId raised_id(size_t index) const;
 
-  // Writes packet `index` at the start of `out`, and returns it. The frame's size and kFragmentHeaderSize are
-  // enough. Its checksums are right whatever the frame's were, but a tunnel without a UDP checksum gets none.
+  // Writes packet `index` at the start of `out`, and returns it. Its checksums are right whatever the frame's
+  // were, but a tunnel without a UDP checksum gets none.
   std::span<uint8_t> write(size_t index, std::span<uint8_t> out) const;
 
  private:

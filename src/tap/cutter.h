@@ -19,9 +19,10 @@ class Cutter {
   void clear() { used_ = 0; }
 
  private:
+  std::vector<uint8_t>& next_buffer();
+
   std::vector<std::vector<uint8_t>> made_;
   size_t used_ = 0;
-  std::vector<uint8_t> scratch_;
 };
 
 }  // namespace cw::tap

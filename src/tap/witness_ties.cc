@@ -19,7 +19,8 @@ Digest WitnessTies::enter(Bytes frame, const packet::Digested& packet, Nanos tim
   if (parsed.connection.family == 0) return 0;
   const auto copy =
       std::make_shared_for_overwrite<uint8_t[]>(parsed.body.size());  // NOLINT(*-avoid-c-arrays)
-  std::ranges::copy(parsed.body, copy.get());
+  std::copy_n(parsed.body.data(), parsed.body.size(),
+              copy.get());  // GCC 12's ranges::copy goes byte by byte.
   parsed.body = {copy.get(), parsed.body.size()};
   parsed.link_source = nullptr;
   interior_.forget(time);
