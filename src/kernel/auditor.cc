@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "kernel/netlink.h"
 #include "kernel/shapers.h"
 #include "os/clock.h"
 
@@ -54,6 +55,7 @@ Auditor::News Auditor::take_news() {
 
 void Auditor::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "cw-audit");
+  const Netlink::KeptSocket socket;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !hooks_.empty(); }) && !stop.stop_requested()) {
     const auto hooks = hooks_;

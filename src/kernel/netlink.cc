@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kLongestRequest = 1 << 16;
 constexpr size_t kLongestAnswer = 1 << 17;  // A refusal quotes its request.
 
+using Socket = std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)>;
+thread_local bool keeps_socket = false;
+thread_local Socket kept_socket(nullptr, mnl_socket_close);
+
 int visit_message(const nlmsghdr* message, void* visit) {
   if (const auto& each = *static_cast<const Netlink::Visit*>(visit))
     each({static_cast<const uint8_t*>(mnl_nlmsg_get_payload(message)), mnl_nlmsg_get_payload_len(message)});
@@ -17,6 +21,13 @@ int visit_message(const nlmsghdr* message, void* visit) {
 }
 
 }  // namespace
+
+Netlink::KeptSocket::KeptSocket() { keeps_socket = true; }
+
+Netlink::KeptSocket::~KeptSocket() {
+  keeps_socket = false;
+  kept_socket.reset();
+}
 
 Netlink::Netlink(uint16_t type, uint16_t flags)
     : buffer_(std::make_unique_for_overwrite<uint8_t[]>(kLongestAnswer)),
@@ -44,8 +55,8 @@ Netlink& Netlink::close() {
 
 Status Netlink::send(std::string_view what, const Visit& visit) {
   assert(nests_.empty());
-  const std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> socket(
-      mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close);
+  Socket socket(kept_socket ? kept_socket.release() : mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC),
+                mnl_socket_close);
   int outcome =
       socket && mnl_socket_sendto(socket.get(), message_, message_->nlmsg_len) > 0 ? MNL_CB_OK : MNL_CB_ERROR;
   Visit each = visit;
@@ -53,6 +64,8 @@ Status Netlink::send(std::string_view what, const Visit& visit) {
     const ssize_t size = mnl_socket_recvfrom(socket.get(), buffer_.get(), kLongestAnswer);
     outcome = size < 0 ? MNL_CB_ERROR : mnl_cb_run(buffer_.get(), size, 0, 0, visit_message, &each);
   }
+  // After a failure, it may still have answers to be read.
+  if (outcome == MNL_CB_STOP && keeps_socket) kept_socket = std::move(socket);
   if (outcome == MNL_CB_STOP) return {};
   return fail(errno == EPERM    ? Code::kDenied
               : errno == EEXIST ? Code::kConflict

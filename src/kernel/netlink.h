@@ -20,6 +20,13 @@ class Netlink {
   // Is given a message's fixed part, such as an ifinfomsg, with its attributes behind it.
   using Visit = std::function<void(Bytes)>;
 
+  // While one of these lasts, its thread's requests share a socket, and so must not be made from a Visit.
+  struct KeptSocket {
+    KeptSocket();
+    KeptSocket(const KeptSocket&) = delete;
+    ~KeptSocket();
+  };
+
   // The attributes that are added to it may take up to 64 KiB.
   template <typename Head>
   Netlink(uint16_t type, uint16_t flags, const Head& head) : Netlink(type, flags) {
