@@ -168,7 +168,7 @@ Status HoldQueues::make_hub() {
   const Status noted = Netlink(RTM_SETLINK, 0, ifinfomsg{.ifi_index = hub_})
                            .add(IFLA_IFALIAS, programs)
                            .send("give the tagger's hub an alias");
-  if (!noted) return noted;
+  if (!noted) return noted.error();
   if (const Status attached = attach(hub_, Direction::kTx, "at_hub"); !attached) return attached;
   return serve(hub_, kHubDevice);
 }
