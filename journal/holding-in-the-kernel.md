@@ -59,7 +59,7 @@ Instead, the new CPU joins the queue while it is surely shut. Otherwise it **spi
 | Two that trade CPUs; the second to wait gives up | 0 of 336,000 | 99 of 367,000 |
 | The same; one takes the other's queue over and flushes it | 0 of 300,000 | 126 of 324,000 |
 
-So the takeover did not mend `tx`. It stays since it makes the queue's limit safe. The rest was not traced: two CPUs that each have the other's frames in their backlogs cannot both wait.
+So the takeover did not mend `tx`. It stays since it makes the queue's limit safe. [N1480](bugs/N1480-two-cpus-trade-held-connections.md) has the rest.
 The wait was at first limited to 5 ms. Under emulation on a starved host that reordered 187 packets, so it is 50 ms.
 
 ## Surges
@@ -110,7 +110,7 @@ The kernel tests ran on 6.1.197 under QEMU, with its default backlog of 1,000. T
 
 - With the hub set down, `mirred` dropped frames that the program had already decided to hold. A spell now begins only while the hub is up.
 - **A flood of 10,000 from a local sender lost 188 to 3,868 packets in some runs on a starved emulator,** each time exactly what the backlog had dropped. That kernel leaves all receiving
-  to `ksoftirqd` once it has been woken, and the sender then runs ahead of it. A long release is one way to wake it. Whether a flood with no holds loses as many was not tried.
+  to `ksoftirqd` once it has been woken, and the sender then runs ahead of it. A long release is one way to wake it. A flood with no holds loses none (N1391).
   The test now keeps under 900 packets on their way, and the manual has the limit.
 
 ## What is left

@@ -182,7 +182,7 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
 
   void note(Bytes got) {
     ASSERT_EQ(got.size(), kDatagramSize);
-    const ChainId chain = *packet::read_vxlan(got);
+    const ChainId chain = packet::read_vxlan(got).value_or(0);
     const auto number = packet::load<uint32_t>(&got[kDatagramSize - sizeof(uint32_t)]);
     ASSERT_THAT(got, ElementsAreArray(datagram(chain, number)));
     delivered[chain].push_back(number);

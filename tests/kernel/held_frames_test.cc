@@ -375,7 +375,7 @@ TEST_P(PortGatesTest, DISABLED_N1480_TwoConnectionsThatKeepTradingCpusStayInOrde
   const Nanos end = io::monotonic_now() + 3 * kSecond;
   std::vector<io::Descriptor> senders;
   for (; senders.size() < 2; send_to("192.0.2.9:4789")) senders.push_back(std::move(sender));
-  bool done = false;
+  std::atomic<bool> done = false;
   std::barrier trade(2, [&]() noexcept {
     sent += 2 * kBurst;
     receive();

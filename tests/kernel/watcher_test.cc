@@ -464,21 +464,24 @@ TEST_F(WatcherTest, AProgramThatWasRefusedIsTriedAgainLater) {
 }
 
 TEST_F(WatcherTest, RemovesWhatADeadProcessLeftAndItsOwnAtTheEnd) {
-  add_clsact();
-  const pid_t child = fork();
-  if (child == 0) {
+  for (const bool by_tcx : {true, false}) {
+    if (by_tcx && !has_tcx()) continue;
+    if (!by_tcx) add_clsact();
+    const pid_t child = fork();
+    if (child == 0) {
+      start();
+      watcher->set_chain(chain(1));
+      _exit(0);
+    }
+    waitpid(child, nullptr, 0);
+    expect_programs(by_tcx ? 0 : 1);  // A link goes with its process.
     start();
+    expect_programs(0);
     watcher->set_chain(chain(1));
-    _exit(0);
+    expect_programs(1);
+    watcher.reset();
+    expect_programs(0);
   }
-  waitpid(child, nullptr, 0);
-  expect_programs(1);
-  start();
-  expect_programs(0);
-  watcher->set_chain(chain(1));
-  expect_programs(1);
-  watcher.reset();
-  expect_programs(0);
 }
 
 }  // namespace

@@ -110,6 +110,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
     record->time = call<__u64>(BPF_FUNC_ktime_get_boot_ns) + state->clock_offset;
     whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
     end = reinterpret_cast<__u8*>(record + 1) + kRoom;
+    // NOLINTNEXTLINE(misc-redundant-expression): it is always false only for the small rooms.
     if (tail_size == sizeof(PieceSizes) && tail_size < kRoom)
       call(BPF_FUNC_probe_read_kernel, end - sizeof(PieceSizes), sizeof(PieceSizes), &answer->pieces);
   });
