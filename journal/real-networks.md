@@ -9,7 +9,7 @@ Two rules keep it small. Today's keys keep their meaning, and each new key sits 
 
 | Need | Key | State |
 |---|---|---|
-| Instances | The plural of the tap's key, a list of `{ name, node, points }`: `witnesses`, `exits`, `taggers` | Built, but for several `taggers` |
+| Instances | The plural of the tap's key, a list of `{ name, node, points }`: `witnesses`, `exits`, `taggers` | Built |
 | A routed link | `routed` on the function that it leads to; `exit_routed` | Built |
 | The chain's traffic; what must cross a function | `select` on the chain; on the function | Built |
 | A sensor | `mirror = true`, and no `leaves` | Built |
@@ -68,6 +68,19 @@ Simulator, a firewall and one more function, three seeds of 30 s; each way has i
 | 2, 3, 2 | 70%, 159 | 98%, 127 | 100%, 97 |
 
 We first took the loss at 100 packets/s for lost exit times. It is `timing_noise`, and we suppose the cause is that the path model expects one queue; telling it each packet's way is untried. So is a guess by the connection's last instance, which should save most of the fetches.
+
+The pilot found one more thing, on a machine at a load of 100: `drop` and `inject` of one burst of honest packets before two exits, in two runs of two. A tap's times never fall, so a core that is held up between
+taking its place in the ring and reading the clock makes the next packets late. A guessed run hides that behind its first time, and a fetched one does not. We did not catch it in the act. Runs beside a fork now
+begin as guessed ones do, and it has not come back. Doing so under two keys too gave false drops in 33 of 600 seeds: a saved core then holds former names from after its present.
+
+## Several taggers
+
+A tagger's log has its own blocks, MACs, numbers and wall clock, and the ledger already names flows by log. So each tagger gets an `Entry`: an assembler, attribution, judge and strays of its own, around the one core.
+A core for each tagger would need every log anyway, to know what is no injection. Marks and checkpoints have a part for each tagger, by its place in the list; that is why only the last can leave under the same version.
+
+A silent tagger's open blocks wait for it, and do not count against the chain's completeness. Closing its log would have been simpler, but a tagger that was only cut off comes back with the same log, and its numbers would be used twice.
+
+The simulator found three faults: a tagger that came and went unread had no gap; the stand-ins for a written-off run were dated after their gap; and two new taggers gave the same name to the record for the time before their first logs.
 
 ## Routed links and selectors
 

@@ -80,7 +80,7 @@ std::vector<pb::InstanceSpec> instances_at(const pb::ChainSpec& spec, int stage)
 }
 
 void number_instances(const pb::Chain& before, pb::Chain& chain) {
-  for (int stage = 0; stage <= exit_stage(chain); ++stage) {
+  for (int stage = 1; stage <= exit_stage(chain); ++stage) {
     const auto former = [&](const pb::Tap* tap) {
       return exit_stage(before) == exit_stage(chain) ? find_tap(before, stage, tap->node()) : nullptr;
     };

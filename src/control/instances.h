@@ -18,7 +18,7 @@ std::string stage_title(const auto& chain, int stage) {
 }
 
 // Gives each tap of `chain` the number that it had in `before`, and a new one the lowest that neither uses.
-// Where a stage keeps no tap, the numbers begin at 0.
+// Where a stage keeps no tap, the numbers begin at 0. Taggers stay numbered as they are listed.
 void number_instances(const pb::Chain& before, pb::Chain& chain);
 
 // Whether instances have only joined, left or been renamed, so that the others' logs can go on. `after` must

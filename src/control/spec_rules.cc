@@ -185,12 +185,6 @@ Status check_selections(const pb::ChainSpec& chain) {
   return {};
 }
 
-Status check_built(const pb::ChainSpec& chain) {
-  if (chain.taggers_size() > 1)
-    return fail(Code::kInvalid, "taggers: a chain can have only one tagger so far");
-  return {};
-}
-
 // Where a link hands packets over, it could address them so that nobody takes them. The points are well
 // formed.
 Status check_ends(const pb::ChainSpec& chain) {
@@ -411,7 +405,6 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_attachment(chain),
       check_ways(chain),
       check_selections(chain),
-      check_built(chain),
   });
   if (checked) checked = check_ends(chain);
   return checked ? checked : about_chain(chain, checked.error());

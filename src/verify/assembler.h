@@ -22,9 +22,11 @@ struct TimingProgress {
 // later, when its packets have left the chain.
 class Assembler {
  public:
-  // `own_tag` is as in a recover::Recovery.
+  // It is for the tagger that `chain` lists first. `own_tag` is as in a recover::Recovery.
   Assembler(const pb::Chain& chain, FoldBoard* folds, std::function<Tag(Tag)> own_tag = std::identity())
-      : macs_(chain, folds), own_tag_(std::move(own_tag)) {}
+      : source_{0, static_cast<uint8_t>(chain.tagger().instance())},
+        macs_(chain, folds),
+        own_tag_(std::move(own_tag)) {}
 
   // The tagger's log as it arrives: so many more packets, and all up to this time on the timeline.
   void note_listed(uint32_t packets) { timing_.waiting += packets; }
@@ -50,6 +52,7 @@ class Assembler {
   std::deque<Round>& rounds() { return rounds_; }
   const std::deque<Round>& rounds() const { return rounds_; }
 
+  decide::Source source() const { return source_; }
   decide::Place dealt() const { return place_; }
   decide::Place lost_until() const { return lost_until_; }  // The end of the last run that was not recovered.
   const TimingProgress& timing() const { return timing_; }
@@ -95,6 +98,7 @@ class Assembler {
   void time(Untimed& untimed);
   void survey();
 
+  decide::Source source_;
   MacReader macs_;
   std::function<Tag(Tag)> own_tag_;
   LogId log_ = 0;

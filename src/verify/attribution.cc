@@ -32,7 +32,10 @@ void Attribution::inherit(Checkpoint saved, std::optional<Nanos> now) {
   if (now) {
     inherited_ = std::move(saved.blocks);
     doubted_until_ = saved.doubted_until;
-    for (LooseFinding& loose : saved.findings) findings_.push_back(shifted(std::move(loose), *now));
+    for (LooseFinding& loose : saved.findings) {
+      if (loose.packet) loose.packet->source = assembler_.source();
+      findings_.push_back(shifted(std::move(loose), *now));
+    }
     return;
   }
   Notes lost;
@@ -84,7 +87,6 @@ void Attribution::add(const decide::Output& output, const decide::Core& core, To
     if (block != nullptr) block->noted().count_blocked(layout_.tap_name(hop));
   }
   for (const decide::Extra& extra : output.excused) add_excused(extra);
-  for (const decide::Extra& extra : recovery_.take_unchecked(core.now())) add_excused(extra);
   for (const decide::Extra& extra : output.sent) add_sent(extra);
   for (const decide::Finding& found : output.findings) add(found, false);
   for (const decide::Finding& found : output.sequels) add(found, true);
@@ -231,7 +233,7 @@ Block* Attribution::home_of(const LooseFinding& loose) {
 bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
   if (loose.needs_name && !try_to_name(loose)) return false;
   if (loose.packet && loose.packet->place >= assembler_.dealt()) return false;
-  if (loose.packet && !loose.lone && !core.is_decided({}, loose.packet->place)) return false;
+  if (loose.packet && !loose.lone && !core.is_decided(assembler_.source(), loose.packet->place)) return false;
   Block* home = home_of(loose);
   if (home == nullptr) {
     Notes& notes = strays_.with_findings(loose.from, loose.to);
@@ -240,9 +242,10 @@ bool Attribution::try_to_place(LooseFinding& loose, const decide::Core& core) {
     return true;
   }
   // An open block may yet end before the injection's time, by runs that are still to be dealt.
-  if (!loose.packet && home->ended == kForever && assembler_.dealt() < core.taken({})) return false;
+  if (!loose.packet && home->ended == kForever && assembler_.dealt() < core.taken(assembler_.source()))
+    return false;
   if (!loose.lone && loose.packet) {
-    if (core.decided({}) <= loose.packet->place) return false;
+    if (core.decided(assembler_.source()) <= loose.packet->place) return false;
     if (!widen(*home, loose, core.now())) return false;
   }
   home->noted().add(std::move(loose.finding));
@@ -284,13 +287,13 @@ Nanos Attribution::complete_through() const {
   return findings_.empty() ? kForever : std::ranges::min(findings_, {}, &LooseFinding::from).from;
 }
 
-void Attribution::save(Checkpoint& checkpoint, Nanos now) const {
+void Attribution::save(Checkpoint& checkpoint, Nanos now, decide::Place first_sent) const {
   Stray rest{checkpoint.open_since, checkpoint.now};
   std::string bytes;
   Writer measure(bytes);
   // The core has only stand-ins for a lost run's packets, though the next owner may recover it.
   const decide::Place doubted = std::max(doubted_until_, assembler_.lost_until());
-  checkpoint.doubted_until = doubted > checkpoint.place.first_sent ? doubted : 0;
+  checkpoint.doubted_until = doubted > first_sent ? doubted : 0;
   const auto keep = [&](decide::Place place, std::optional<Tag> tag, const Notes& notes) {
     if (bytes.size() < kMostSavedBytes) {
       measure.fixed(0, sizeof place);

@@ -45,7 +45,8 @@ class Attribution {
   Nanos complete_through() const;
 
   // Sets the checkpoint's notes, findings and strays. Its times must be set, and `now` is the core's.
-  void save(Checkpoint& checkpoint, Nanos now) const;
+  // A replay begins at the place `first_sent`.
+  void save(Checkpoint& checkpoint, Nanos now, decide::Place first_sent) const;
 
  private:
   void restore();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "verify/entry.h"
+
 namespace cw::verify {
 namespace {
 
@@ -45,8 +47,12 @@ std::unique_ptr<ChainList> ChainList::open(Runtime& runtime, VerdictSink& sink, 
   list->added_by_ -= list->mark_.age_ms * kMillisecond;
   if (saved.after_loss) {
     // The records that close the old log must not take the names of blocks whose verdicts were lost.
-    list->mark_.next_pool_block = (list->mark_.stands_in() ? Mark::kSpareBlocks : 0) + saved.next_sequence;
-    list->mark_.next_stray_block = saved.next_sequence;
+    const auto renumber = [&](Mark& each) {
+      each.next_pool_block = (each.stands_in() ? Mark::kSpareBlocks : 0) + saved.next_sequence;
+      each.next_stray_block = saved.next_sequence;
+    };
+    renumber(list->mark_);
+    std::ranges::for_each(list->mark_.others, renumber);
   }
   if (mark && checkpoint) list->checkpoint_ = *checkpoint;
   list->clocks_ = list->checkpoint_.clocks;
@@ -69,8 +75,11 @@ void ChainList::forget_checkpoint() {
 
 bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, const Progress& progress) {
   const Mark before = std::exchange(mark_, verifier.mark());
-  const bool new_log = mark_.log != before.log;
-  const bool moved = new_log || mark_.next_block != before.next_block;
+  const bool new_log =
+      mark_.log != before.log || !std::ranges::equal(mark_.others, before.others, {}, &Mark::log, &Mark::log);
+  const bool moved =
+      new_log || mark_.next_block != before.next_block ||
+      !std::ranges::equal(mark_.others, before.others, {}, &Mark::next_block, &Mark::next_block);
   mark_.wasted_seconds = moved ? 0 : before.wasted_seconds;
   mark_.age_ms = mark_.log == 0 ? before.age_ms : 0;
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
@@ -118,17 +127,13 @@ void ChainList::set_clocks(ClockNote clocks, Nanos doubt_until) {
 Nanos ChainList::note_due() const { return std::max(last_.time, claimed_at_) + note_every_; }
 
 void ChainList::close(uint32_t settings_version, Nanos decided) {
-  const Nanos until = runtime_.wall() / kMicrosecond * kMicrosecond;
-  const Verdict record{.log = mark_.log,
-                       .flow = kPoolFlow,
-                       .block = mark_.next_pool_block,
-                       .first_time = std::min(mark_.last_time == 0 ? until : mark_.last_time, until),
-                       .last_time = until,
-                       .settings_version = settings_version,
-                       .reason = Reason::kChainRemoved,
-                       .open_ended = true};
+  std::vector records{closing_record(mark_, settings_version, runtime_.wall(), Reason::kChainRemoved)};
+  for (const Mark& other : std::exchange(mark_.others, {})) {
+    if (other.log != 0)
+      records.push_back(closing_record(other, settings_version, runtime_.wall(), Reason::kChainRemoved));
+  }
   mark_.next_block = Mark::kAllBlocks;
-  outbox_.add({{record}, mark_, std::nullopt, decided});
+  outbox_.add({std::move(records), mark_, std::nullopt, decided});
 }
 
 }  // namespace cw::verify

@@ -1,7 +1,10 @@
 #include "verify/chain_verifier.h"
 
+#include <ranges>
+
 #include "base/point.h"
 #include "tap/log.h"
+#include "verify/entry.h"
 #include "verify/lost_time.h"
 
 namespace cw::verify {
@@ -25,7 +28,8 @@ recover::Recovery::Options recovery_options(const pb::Chain& chain, const ChainV
   // Without the core that read them, the logs would show again what has been told.
   const bool rereads = place.cursors_only && !place.points.empty();
   return {.live = live,
-          .had_owner = live && (mark.log != 0 || mark.stands_in()),
+          .had_owner =
+              live && (mark.log != 0 || std::ranges::any_of(mark.others, &Mark::log) || mark.stands_in()),
           .lost_because = mark.settings_version != chain.version() && !mark.stands_in()
                               ? Reason::kSettingsChanged
                               : Reason::kTapBlind,
@@ -41,17 +45,30 @@ struct ChainVerifier::Parts {
   Parts(const pb::Chain& chain, const Options& options)
       : settings_version(chain.version()),
         on_sent(options.on_sent),
+        opened_at(options.began),
         layout(chain),
         shape(recover::shape_of(chain)),
         saved(for_settings(options.checkpoint, settings_version, layout.points())),
         recovery(chain, recovery_options(chain, options, saved.place)),
-        assembler(chain, options.folds, [this](Tag tag) { return recovery.own_tag(tag); }),
-        strays(options.wall_offset, std::min(options.began, options.called_complete)),
-        attribution(layout, recovery, assembler, strays),
-        judge(settings_version, options.mark, {layout, assembler, attribution, strays}),
         lost_time(
             layout, saved,
-            {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}) {}
+            {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}) {
+    for (size_t tagger = 0; tagger < recovery.taggers(); ++tagger) {
+      entries.push_back(std::make_unique<Entry>(
+          chain, tagger, layout, recovery,
+          Entry::Options{mark_of(options.mark, tagger, chain),
+                         {options.wall_offset, std::min(options.began, options.called_complete)},
+                         options.folds}));
+    }
+    for (size_t tagger = entries.size(); tagger <= options.mark.others.size(); ++tagger)
+      unlisted.push_back(options.mark.others[tagger - 1]);
+  }
+
+  // It tells of what concerns no tagger.
+  Entry& lead() const {
+    return **std::ranges::min_element(entries, {},
+                                      [&](const auto& entry) { return recovery.is_silent(entry->tagger); });
+  }
 
   // Returns false until every log has started.
   bool begin() {
@@ -65,61 +82,105 @@ struct ChainVerifier::Parts {
     if (!start) return false;
     if (!core) core.emplace(shape, start->time);
     began_at = start->time;
-    judge.note_start(lost_time.tagger_since(), lost_time.tagger_resumes());
-    const bool same_places = start->resumes && lost_time.tagger_resumes();
-    attribution.inherit(std::exchange(saved, {}), same_places ? std::optional(began_at) : std::nullopt);
+    std::vector<Checkpoint> shares = std::exchange(saved.others, {});
+    shares.insert(shares.begin(), std::exchange(saved, {}));
+    for (; shares.size() > entries.size(); shares.pop_back())
+      lead().attribution.inherit(shares.back(), std::nullopt);
+    shares.resize(entries.size());
+    for (const auto& entry : entries) {
+      const bool resumes = lost_time.tagger_resumes(entry->tagger);
+      entry->judge.note_start(lost_time.tagger_since(entry->tagger), resumes);
+      entry->attribution.inherit(std::move(shares[entry->tagger]),
+                                 start->resumes && resumes ? std::optional(began_at) : std::nullopt);
+    }
     return true;
   }
 
   // Takes some more of the logs through the core and into the notes. Returns whether there is more.
   bool step() {
     const bool more = recovery.advance(*core);
-    for (Fifo<recover::SentRun>& sent = recovery.sent(); !sent.empty(); sent.pop()) {
-      if (on_sent) on_sent(sent.front());
-      assembler.deal(std::move(sent.front()));
-    }
-    if (const std::optional<Nanos> offset = assembler.take_wall_offset()) strays.set_wall_offset(*offset);
+    for (const auto& entry : entries) deal(*entry);
 
     decide::Output output;
     core->advance(output);
     if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end);
-    attribution.add(output, *core, judge.told());
+    std::ranges::copy(recovery.take_unchecked(core->now()), std::back_inserter(output.excused));
+    const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead().tagger);
+    for (const auto& entry : entries)
+      entry->attribution.add(shares[entry->tagger], *core, entry->judge.told());
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
-    for (const recover::LinkTalk& talk : recovery.take_link_talk()) judge.add(talk);
-    lost_time.write(judge, strays);
+    for (const recover::LinkTalk& talk : recovery.take_link_talk()) entries[last_sender]->judge.add(talk);
+    lost_time.write(lead().judge, lead().strays);
 
-    // A packet that is decided gets no exit time later. But a saved core decided what a replay has yet to
-    // read.
-    const decide::Place decided = recovery.is_replaying() ? 0 : core->decided({});
-    assembler.read_timing(
-        [&](recover::SentRun& run) { return recovery.settle(run, run.place + run.count <= decided); },
-        recovery.sent_through());
+    for (const auto& entry : entries) read_timing(*entry);
     return more;
   }
 
+  void deal(Entry& entry) {
+    for (Fifo<recover::SentRun>& sent = recovery.sent(entry.tagger); !sent.empty(); sent.pop()) {
+      if (on_sent) on_sent(sent.front());
+      if (sent.front().count > 0) last_sender = entry.tagger;
+      entry.assembler.deal(std::move(sent.front()));
+    }
+    if (const std::optional<Nanos> offset = entry.assembler.take_wall_offset())
+      entry.strays.set_wall_offset(*offset);
+  }
+
+  // A packet that is decided gets no exit time later. But a saved core decided what a replay has yet to read.
+  void read_timing(Entry& entry) {
+    const decide::Place decided = recovery.is_replaying() ? 0 : core->decided(entry.assembler.source());
+    entry.assembler.read_timing(
+        [&](recover::SentRun& run) {
+          return recovery.settle(entry.tagger, run, run.place + run.count <= decided);
+        },
+        recovery.sent_through(entry.tagger));
+  }
+
+  void decide(size_t& room, std::vector<Verdict>& verdicts) {
+    const auto count_for_others = [&](const Entry* giver, size_t count) {
+      for (const auto& entry : entries) entry->judge.count_others(entry.get() == giver ? 0 : count);
+    };
+    for (const Mark& mark : std::exchange(unlisted, {})) {
+      if (mark.log == 0) continue;
+      verdicts.push_back(closing_record(mark, mark.settings_version, opened_at + lead().strays.wall_offset(),
+                                        Reason::kSettingsChanged));
+      count_for_others(nullptr, 1);
+    }
+    for (const auto& entry : entries) {
+      const size_t before = verdicts.size();
+      entry->judge.decide(*core, room, verdicts);
+      count_for_others(entry.get(), verdicts.size() - before);
+      must_save |= entry->judge.take_news();
+    }
+  }
+
+  // A record stands for the open blocks of a silent tagger.
   Nanos complete_through() const {
     if (!core) return kLongAgo;
-    const Nanos through =
-        std::min({logs_end, core->told_through(), recovery.through(), assembler.oldest_last(),
-                  judge.oldest_undecided(), attribution.complete_through(), strays.complete_through()});
-    // A block whose first runs were overrun is known only once it closes.
-    if (through > assembler.unknown_until()) return through;
-    return std::min(through, judge.mark().last_time - strays.wall_offset());
+    Nanos through = std::min({logs_end, core->told_through(), recovery.through()});
+    for (const auto& entry : entries) {
+      if (!recovery.is_silent(entry->tagger)) through = entry->complete_through(through);
+    }
+    return through;
+  }
+
+  bool all_entries(const auto& holds) const {
+    return std::ranges::all_of(entries, [&](const auto& entry) { return holds(*entry); });
   }
 
   uint32_t settings_version;
   std::function<void(const recover::SentRun&)> on_sent;
+  Nanos opened_at;
   Layout layout;
   decide::Chain shape;
   Checkpoint saved;  // Until the core has begun.
   recover::Recovery recovery;
   std::optional<decide::Core> core;
   Nanos began_at = kLongAgo;
-  Assembler assembler;
-  Strays strays;
-  Attribution attribution;
-  Judge judge;
   LostTime lost_time;
+  Entries entries;
+  std::vector<Mark> unlisted;  // Of taggers that have left, until their logs are closed.
+  size_t last_sender = 0;
   Nanos logs_end = kForever;
   Nanos found_at = kLongAgo;
   bool unfinished = false;
@@ -142,7 +203,7 @@ void ChainVerifier::start(size_t index, const tap::LogStart& start, Nanos offset
 }
 
 void ChainVerifier::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
-  if (index == 0) parts_->assembler.note_listed(run.count);
+  if (index < parts_->entries.size()) parts_->entries[index]->assembler.note_listed(run.count);
   parts_->recovery.add(index, std::move(run), offset, error);
 }
 
@@ -152,8 +213,9 @@ void ChainVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nan
   parts_->lost_time.add(index, lapse, offset);
   // What one instance of several adds unseen is extra further down, or has only the record of that time.
   const Layout::Source& source = parts_->layout.sources()[index];
-  if (tap::spoils_its_time(lapse) && !(source.has_siblings && tap::is_boundless(lapse)))
-    parts_->attribution.doubt_time(lapse.from + offset - error, lapse.to + offset + error, source.id);
+  if (!tap::spoils_its_time(lapse) || (source.has_siblings && tap::is_boundless(lapse))) return;
+  for (const auto& entry : parts_->entries)
+    entry->attribution.doubt_time(lapse.from + offset - error, lapse.to + offset + error, source.id);
 }
 
 void ChainVerifier::progress(size_t index, Nanos through, Nanos error) {
@@ -161,7 +223,7 @@ void ChainVerifier::progress(size_t index, Nanos through, Nanos error) {
   parts_->recovery.progress(index, through, error);
   const Nanos surely = through == kForever ? kForever : through - error;
   parts_->lost_time.progress(index, surely);
-  if (index == 0) parts_->assembler.note_listed_through(surely);
+  if (index < parts_->entries.size()) parts_->entries[index]->assembler.note_listed_through(surely);
 }
 
 void ChainVerifier::write_off(size_t index, Nanos through) {
@@ -176,24 +238,29 @@ void ChainVerifier::set_offset(size_t index, Nanos offset) {
 void ChainVerifier::end_logs() {
   if (!parts_->core) return;
   parts_->logs_end = parts_->recovery.end_logs();
-  parts_->assembler.note_listed_through(parts_->logs_end + kStallLimit);
+  for (const auto& entry : parts_->entries)
+    entry->assembler.note_listed_through(parts_->logs_end + kStallLimit);
 }
 
 bool ChainVerifier::has_ended() const {
   const Parts& parts = *parts_;
   return !parts.core ||
-         (parts.logs_end < kForever && parts.recovery.idle() && parts.assembler.rounds().empty() &&
-          parts.attribution.idle() && parts.strays.empty());
+         (parts.logs_end < kForever && parts.recovery.idle() && parts.all_entries([](const Entry& entry) {
+           return entry.assembler.rounds().empty() && entry.attribution.idle() && entry.strays.empty();
+         }));
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
   std::vector<Question> questions = parts_->recovery.take_questions();
-  if (const auto question = parts_->assembler.macs().take_question()) questions.push_back({0, *question});
+  for (const auto& entry : parts_->entries) {
+    if (const auto question = entry->assembler.macs().take_question())
+      questions.push_back({entry->tagger, *question});
+  }
   return questions;
 }
 
 void ChainVerifier::answer(size_t index, tap::Evidence evidence) {
-  if (evidence.question.shares) return parts_->assembler.macs().answer(evidence);
+  if (evidence.question.shares) return parts_->entries.at(index)->assembler.macs().answer(evidence);
   parts_->recovery.answer(index, std::move(evidence));
 }
 
@@ -204,11 +271,11 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
   if (!parts.core && !parts.begin()) return verdicts;
   for (bool more = true; more && !parts.unfinished;) {
     more = parts.step();
-    parts.judge.decide(*parts.core, most_bytes, verdicts);
+    parts.decide(most_bytes, verdicts);
     parts.unfinished = more && (most_bytes == 0 || out_of_time());
   }
-  parts.must_save |= parts.judge.take_news();
-  parts.strays.note_complete(parts.complete_through());
+  const Nanos through = parts.complete_through();
+  for (const auto& entry : parts.entries) entry->strays.note_complete(through);
   return verdicts;
 }
 
@@ -217,27 +284,36 @@ Checkpoint ChainVerifier::checkpoint() {
   if (!parts.core) return parts.saved;
   parts.must_save = false;
   const decide::Core& core = *parts.core;
-  const Origin origin = parts.assembler.replay_origin(parts.recovery.sent_through());
-  const Nanos now = tap::ceil_to(core.now() + parts.strays.wall_offset(), kMillisecond);
+  std::vector<recover::Recovery::Replay> replays;
+  for (const auto& entry : parts.entries) {
+    const Origin origin = entry->assembler.replay_origin(parts.recovery.sent_through(entry->tagger));
+    replays.push_back({{entry->assembler.life(), origin.run}, origin.start});
+  }
   Checkpoint checkpoint{.settings_version = parts.settings_version,
-                        .place = parts.recovery.place(core, parts.assembler.life(), origin.run, origin.start),
+                        .place = parts.recovery.place(core, replays),
                         .core = core.save(kCoreBytes),
-                        .now = now,
-                        .open_since = std::min(parts.judge.mark().last_time, now),
-                        .recorded_until = parts.lost_time.recorded_until()};
+                        .recorded_until = parts.lost_time.recorded_until(),
+                        .others = std::vector<Checkpoint>(parts.entries.size() - 1)};
   if (checkpoint.core.size() > kMostCoreBytes ||
       (parts.recovery.is_renaming() && checkpoint.place.overlap_left == 0))
     checkpoint.core.clear();
-  parts.attribution.save(checkpoint, core.now());
-  if (checkpoint.blocks.empty() && checkpoint.findings.empty()) checkpoint.now = checkpoint.open_since = 0;
+  for (const auto& entry : parts.entries) {
+    Checkpoint& own = entry->tagger == 0 ? checkpoint : checkpoint.others[entry->tagger - 1];
+    own.now = tap::ceil_to(core.now() + entry->strays.wall_offset(), kMillisecond);
+    own.open_since = std::min(entry->judge.mark().last_time, own.now);
+    entry->attribution.save(own, core.now(), checkpoint.place.points[entry->tagger].first_sent);
+    if (own.blocks.empty() && own.findings.empty()) own.now = own.open_since = 0;
+  }
   return checkpoint;
 }
 
 bool ChainVerifier::idle() const {
   const Parts& parts = *parts_;
-  return parts.core && parts.core->idle() && parts.recovery.idle() && parts.assembler.idle() &&
-         parts.attribution.idle() && parts.strays.empty() && parts.lost_time.idle() &&
-         parts.recovery.sent_through() > parts.assembler.unknown_until();
+  return parts.core && parts.core->idle() && parts.recovery.idle() && parts.lost_time.idle() &&
+         parts.all_entries([&](const Entry& entry) {
+           return entry.assembler.idle() && entry.attribution.idle() && entry.strays.empty() &&
+                  parts.recovery.sent_through(entry.tagger) > entry.assembler.unknown_until();
+         });
 }
 
 size_t ChainVerifier::backlog() const { return parts_->recovery.backlog(); }
@@ -245,14 +321,42 @@ size_t ChainVerifier::backlog() const { return parts_->recovery.backlog(); }
 // The queues have as much again of room to grow.
 size_t ChainVerifier::bytes_held() const {
   const Parts& parts = *parts_;
-  const size_t untimed = parts.assembler.untimed_packets() * (sizeof(recover::Trace) + sizeof(Block*));
+  size_t untimed = 0;
+  for (const auto& entry : parts.entries) untimed += entry->assembler.untimed_packets();
   return parts.recovery.bytes_held() + (parts.core ? parts.core->bytes() : 0) +
-         2 * (untimed + open_blocks() * sizeof(Block));
+         2 * (untimed * (sizeof(recover::Trace) + sizeof(Block*)) + open_blocks() * sizeof(Block));
 }
 
 void ChainVerifier::note_idle(Nanos until, std::optional<Nanos> wall_offset) {
-  const Nanos offset = std::min(parts_->strays.wall_offset(), wall_offset.value_or(kForever));
-  if (until > kLongAgo) parts_->judge.note_idle(until - kClockError, offset);
+  for (const auto& entry : parts_->entries) {
+    const Nanos offset = std::min(entry->strays.wall_offset(), wall_offset.value_or(kForever));
+    if (until > kLongAgo) entry->judge.note_idle(until - kClockError, offset);
+  }
+}
+
+Mark ChainVerifier::mark() const {
+  Mark mark = parts_->entries.front()->judge.mark();
+  for (const auto& entry : parts_->entries | std::views::drop(1)) mark.others.push_back(entry->judge.mark());
+  std::ranges::copy(parts_->unlisted, std::back_inserter(mark.others));
+  return mark;
+}
+
+size_t ChainVerifier::open_blocks() const {
+  size_t blocks = 0;
+  for (const auto& entry : parts_->entries) blocks += entry->assembler.open_blocks();
+  return blocks;
+}
+
+Feedback ChainVerifier::take_feedback(size_t tagger) {
+  return parts_->entries[tagger]->assembler.macs().take_feedback();
+}
+
+std::vector<Explanation> ChainVerifier::take_explanations() {
+  std::vector<Explanation> all;
+  for (const auto& entry : parts_->entries)
+    std::ranges::move(entry->judge.take_explanations(), std::back_inserter(all));
+  std::ranges::sort(all, {}, &Explanation::first_verdict);
+  return all;
 }
 
 uint64_t ChainVerifier::oldest_needed(size_t index) const { return parts_->recovery.oldest_needed(index); }
@@ -261,15 +365,13 @@ Nanos ChainVerifier::complete_through() const { return parts_->complete_through(
 Nanos ChainVerifier::found_at() const { return parts_->found_at; }
 bool ChainVerifier::unfinished() const { return parts_->unfinished; }
 void ChainVerifier::set_wall_offset(Nanos offset, Nanos error) {
-  parts_->strays.set_wall_offset(offset, error);
+  parts_->entries.front()->strays.set_wall_offset(offset, error);
 }
-std::optional<Nanos> ChainVerifier::mark_wall_offset() const { return parts_->judge.mark_wall_offset; }
+std::optional<Nanos> ChainVerifier::mark_wall_offset() const {
+  return parts_->entries.front()->judge.mark_wall_offset;
+}
 void ChainVerifier::set_mark_wall_offset(std::optional<Nanos> offset) {
-  parts_->judge.mark_wall_offset = offset;
+  parts_->entries.front()->judge.mark_wall_offset = offset;
 }
-const Mark& ChainVerifier::mark() const { return parts_->judge.mark(); }
-size_t ChainVerifier::open_blocks() const { return parts_->assembler.open_blocks(); }
-Feedback ChainVerifier::take_feedback() { return parts_->assembler.macs().take_feedback(); }
-std::vector<Explanation> ChainVerifier::take_explanations() { return parts_->judge.take_explanations(); }
 
 }  // namespace cw::verify

@@ -19,7 +19,8 @@ namespace cw::verify {
 //
 // The Recovery turns the logs into sightings and gaps, from which the Core decides what befell each packet.
 // The Assembler deals the tagger's packets into blocks, the Attribution takes what the core says to the notes
-// on those, and the Judge gives the verdicts.
+// on those, and the Judge gives the verdicts. Each tagger has those three, in an Entry. What is said here of
+// wall clocks is about the first.
 class ChainVerifier {
  public:
   struct Options {
@@ -100,7 +101,7 @@ class ChainVerifier {
   uint64_t oldest_needed(size_t index) const;
 
   // These describe the moment after the last advance().
-  const Mark& mark() const;
+  Mark mark() const;
   Checkpoint checkpoint();
   bool must_save_checkpoint() const;  // With the mark. Otherwise an older one will do.
   Nanos complete_through() const;     // Every block that left the chain before this has its verdict.
@@ -110,7 +111,7 @@ class ChainVerifier {
   size_t bytes_held() const;          // Roughly, in what grows with the traffic.
   size_t open_blocks() const;         // Those that await a verdict.
 
-  Feedback take_feedback();
+  Feedback take_feedback(size_t tagger);
   std::vector<Explanation> take_explanations();
 
  private:

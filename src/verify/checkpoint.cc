@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/stages.h"
 #include "base/wire.h"
 
 namespace cw::verify {
 namespace {
 
 constexpr uint8_t kMarkFormat = 2;
+constexpr uint8_t kSeveralMarksFormat = 3;
 constexpr uint8_t kCheckpointFormat = 5;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
@@ -34,7 +36,7 @@ constexpr Nanos kFarthest = kForever / 3 * 2;
 constexpr Nanos kFarthestFromNow = kForever / 8;
 
 // A checkpoint's lists are mostly empty, so a byte says which follow.
-enum Part : uint8_t { kBlocks = 1, kFindings = 2, kStrays = 4, kRecorded = 8 };
+enum Part : uint8_t { kBlocks = 1, kFindings = 2, kStrays = 4, kRecorded = 8, kOthers = 128 };
 
 Nanos read_time(Reader& in, Nanos farthest = kFarthest) {
   const Nanos time = in.zigzag();
@@ -169,8 +171,8 @@ void read_old_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   in.take(in.left());
 }
 
-void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
-  if (format < 5) return read_old_checkpoint(in, format, checkpoint);
+// Returns whether those of other taggers follow.
+bool read_own_part(Reader& in, size_t points, Checkpoint& checkpoint) {
   checkpoint.settings_version = in.varint();
   checkpoint.clocks = read_clocks(in);
   checkpoint.place = recover::Place::read(in);
@@ -187,10 +189,40 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
     return BlockNotes{static_cast<decide::Place>(head >> 1), tag, Notes::read(in)};
   });
   read_list(in, (parts & kFindings) != 0, checkpoint.findings,
-            [&] { return read_loose(in, checkpoint.place.points.size()); });
+            [&] { return read_loose(in, std::max(points, checkpoint.place.points.size())); });
   read_list(in, (parts & kStrays) != 0, checkpoint.strays,
             [&] { return Stray{read_time(in), read_time(in), Notes::read(in)}; });
   read_list(in, (parts & kRecorded) != 0, checkpoint.recorded_until, [&] { return in.zigzag(); });
+  return (parts & kOthers) != 0;
+}
+
+void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
+  if (format < 5) return read_old_checkpoint(in, format, checkpoint);
+  const uint64_t others = read_own_part(in, 0, checkpoint) ? in.varint() : 0;
+  if (others >= kMostInstances) in.fail();
+  checkpoint.others.resize(in.ok() ? others : 0);
+  for (Checkpoint& other : checkpoint.others) {
+    if (in.fixed(1) != format || read_own_part(in, checkpoint.place.points.size(), other)) in.fail();
+  }
+}
+
+void write_numbers(Writer& out, const Mark& mark) {
+  out.fixed(mark.log, 8);
+  out.varint(mark.settings_version);
+  out.varint(mark.next_block);
+  out.varint(mark.next_pool_block);
+  out.varint(mark.next_stray_block);
+  out.varint(mark.last_time / kMillisecond);
+}
+
+void read_numbers(Reader& in, uint8_t format, Mark& mark) {
+  mark.log = in.fixed(8);
+  mark.settings_version = in.varint();
+  mark.next_block = in.varint();
+  mark.next_pool_block = in.varint();
+  mark.next_stray_block = in.varint();
+  if (format == 1) in.varint();
+  mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
 }
 
 }  // namespace
@@ -198,27 +230,21 @@ void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
 std::string encode(const Mark& mark) {
   std::string bytes;
   Writer out(bytes);
-  out.fixed(kMarkFormat, 1);
-  out.fixed(mark.log, 8);
-  out.varint(mark.settings_version);
-  out.varint(mark.next_block);
-  out.varint(mark.next_pool_block);
-  out.varint(mark.next_stray_block);
-  out.varint(mark.last_time / kMillisecond);
+  out.fixed(mark.others.empty() ? kMarkFormat : kSeveralMarksFormat, 1);
+  write_list(out, mark.others, [&](const Mark& other) { write_numbers(out, other); });
+  write_numbers(out, mark);
   out.varint(mark.wasted_seconds);
   if (mark.age_ms != 0) out.varint(mark.age_ms);
   return bytes;
 }
 
 Result<Mark> decode_mark(std::string_view bytes) {
-  return decode<Mark>(bytes, "mark", kMarkFormat, [](Reader& in, uint8_t format, Mark& mark) {
-    mark.log = in.fixed(8);
-    mark.settings_version = in.varint();
-    mark.next_block = in.varint();
-    mark.next_pool_block = in.varint();
-    mark.next_stray_block = in.varint();
-    if (format == 1) in.varint();
-    mark.last_time = static_cast<Nanos>(in.varint() * kMillisecond);
+  return decode<Mark>(bytes, "mark", kSeveralMarksFormat, [](Reader& in, uint8_t format, Mark& mark) {
+    const uint64_t others = format == kSeveralMarksFormat ? in.varint() : 0;
+    if (others >= kMostInstances) in.fail();
+    mark.others.resize(in.ok() ? others : 0);
+    for (Mark& other : mark.others) read_numbers(in, format, other);
+    read_numbers(in, format, mark);
     if (format > 1) mark.wasted_seconds = in.varint();
     if (format > 1 && mark.log == 0 && !in.done()) mark.age_ms = in.varint();
     // Format 1 has when the last block with a verdict ended, and a longer one may have begun before that.
@@ -236,7 +262,8 @@ std::string encode(const Checkpoint& checkpoint) {
   out.text(checkpoint.core);
   const uint8_t parts =
       (checkpoint.blocks.empty() ? 0 : kBlocks) | (checkpoint.findings.empty() ? 0 : kFindings) |
-      (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded);
+      (checkpoint.strays.empty() ? 0 : kStrays) | (checkpoint.recorded_until.empty() ? 0 : kRecorded) |
+      (checkpoint.others.empty() ? 0 : kOthers);
   out.fixed(parts, 1);
   if ((parts & (kBlocks | kFindings)) != 0) {
     out.zigzag(checkpoint.now / kMillisecond);
@@ -255,6 +282,7 @@ std::string encode(const Checkpoint& checkpoint) {
     stray.notes.write(out);
   });
   write_list(out, checkpoint.recorded_until, [&](Nanos time) { out.zigzag(time); });
+  write_list(out, checkpoint.others, [&](const Checkpoint& other) { bytes += encode(other); });
   return bytes;
 }
 

@@ -32,6 +32,8 @@ struct Mark {
   // spare ones until the log ends.
   bool stands_in() const { return next_pool_block >= kSpareBlocks; }
 
+  std::vector<Mark> others;  // Of the chain's further taggers. These have no `others`, age or wasted time.
+
   bool operator==(const Mark&) const = default;
 };
 
@@ -88,6 +90,8 @@ struct Checkpoint {
   std::vector<Nanos> recorded_until;
 
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
+
+  std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `strays`.
 
   bool operator==(const Checkpoint&) const = default;
 };

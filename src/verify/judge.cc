@@ -81,7 +81,7 @@ void Judge::span_both_clocks(Nanos& first, Nanos& last, Nanos wall_offset) const
 bool Judge::is_settled(const Round& round, const decide::Core& core) const {
   if (!round.timed) return false;
   if (round.origin.empty() && !round.new_log) return true;
-  return core.decided({}) >= round.end && core.told_through() > round.ended &&
+  return core.decided(parts_.assembler.source()) >= round.end && core.told_through() > round.ended &&
          !parts_.attribution.holds(round);
 }
 
@@ -194,7 +194,8 @@ void Judge::tell_lost_blocks(const Round& next, Reason reason, Sitting& sitting)
       .settings_version = mark_.settings_version,
       .reason = reason,
       .open_ended = true,
-      .where = reason == Reason::kSettingsChanged ? "" : parts_.layout.tap_name(0)};
+      .where =
+          reason == Reason::kSettingsChanged ? "" : parts_.layout.source_name(parts_.assembler.source())};
   span_both_clocks(record.first_time, record.last_time, next.wall_offset - next.offset);
   tell(std::move(record), sitting);
 }

@@ -43,6 +43,9 @@ class Judge {
   // The next block that ends after it counts it.
   void add(const recover::LinkTalk& talk) { link_talk_.push_back(talk); }
 
+  // Another tagger's judge has given so many verdicts.
+  void count_others(size_t verdicts) { verdicts_given_ += verdicts; }
+
   const Mark& mark() const { return mark_; }
 
   // Whether it has told a finding or a stray since the last call. A replay from before that would tell it

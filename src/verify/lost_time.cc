@@ -32,7 +32,8 @@ void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset) {
     point.recorded_before = point.recorded_until = kLongAgo;
   point.log = start.log;
   if (!is_first) {
-    if (index > 0 && !start.continues) note_gap(layout_.sources()[index].id, {point.through, since});
+    if (layout_.sources()[index].id.point > 0 && !start.continues)
+      note_gap(layout_.sources()[index].id, {point.through, since});
     return;
   }
   point.since = since;
@@ -61,9 +62,14 @@ void LostTime::write_off(size_t index, Nanos through) {
   if (point.through <= kLongAgo) {
     note_gap(layout_.sources()[index].id, {options_.began, through, !point.has_joined});
   } else if (point.through < through) {
-    spells_.push_back({index, point.through, through, Reason::kTapBlind});
+    // A tagger's last blocks wait for it to return.
+    const bool has_open_blocks = layout_.sources()[index].id.point == 0 && point.written_off < point.through;
+    spells_.push_back({index,
+                       point.through - (has_open_blocks ? tap::kMaxBlockTime + timing::kCarryLimit : 0),
+                       through, Reason::kTapBlind});
   }
   progress(index, through);
+  point.written_off = point.through;
 }
 
 void LostTime::note_gap(decide::Source source, Gap gap) {
@@ -76,7 +82,7 @@ void LostTime::note_gap(decide::Source source, Gap gap) {
 // raises an incident only if there was traffic around it.
 void LostTime::note_attachment(const Mark& mark, Strays& strays) {
   if (mark.log != 0 || mark.stands_in() || options_.added_by == kForever) return;
-  const Nanos attached = points_.front().since;
+  const Nanos attached = first_tagger_since();
   const bool is_late = options_.added_by < attached - kTimeToAttach;
   // The controller's date is on another clock, so it can only lengthen the record.
   const Nanos wall_offset = is_late ? strays.wall_offset() : options_.wall_offset;
@@ -86,13 +92,15 @@ void LostTime::note_attachment(const Mark& mark, Strays& strays) {
   strays.with_doubt(from, attached, Reason::kSettingsChanged, "");
 }
 
+Nanos LostTime::first_tagger_since() const { return std::ranges::find_if(points_, &Point::log)->since; }
+
 void LostTime::note_first_starts() {
-  const Nanos tagger_start = points_.front().since;
+  const Nanos tagger_start = first_tagger_since();
   // The record of the tagger's lost log ends where its new one begins, and another tap may have changed
   // later. The last verdict's time alone would not do, since the wall clock may have stepped back.
   for (size_t index = 1; index < points_.size(); ++index) {
     const Point& point = points_[index];
-    if (point.has_joined || point.log == 0) continue;
+    if (point.has_joined || point.log == 0 || layout_.sources()[index].id.point == 0) continue;
     const bool began_later = tap::follows_another(point.log) && point.since > tagger_start + kClockError;
     if (point.is_new ? began_later : !point.resumes)
       note_gap(layout_.sources()[index].id, {tagger_start, point.since, !point.is_new});

@@ -36,9 +36,9 @@ class LostTime {
 
   bool started(size_t index) const { return points_[index].log != 0; }
 
-  // Whether the tagger's log is read from the checkpoint's cursor, and from when on the timeline.
-  bool tagger_resumes() const { return points_.front().resumes; }
-  Nanos tagger_since() const { return points_.front().since; }
+  // Whether a tagger's log is read from the checkpoint's cursor, and from when on the timeline.
+  bool tagger_resumes(size_t index) const { return points_[index].resumes; }
+  Nanos tagger_since(size_t index) const { return points_[index].since; }
 
   bool idle() const { return spells_.empty() && gaps_.empty(); }
   std::vector<Nanos> recorded_until() const;  // As in Checkpoint.
@@ -49,6 +49,7 @@ class LostTime {
     LogId log = 0;
     Nanos since = kLongAgo;  // Of its first start, on the timeline.
     Nanos through = kLongAgo;
+    Nanos written_off = kLongAgo;
     bool resumes = false;
     bool has_joined = false;  // Since the checkpoint.
     bool is_new = false;      // No checkpoint names an earlier log, and this one is read from its beginning.
@@ -75,6 +76,7 @@ class LostTime {
   void note_gap(decide::Source source, Gap gap);
   void note_attachment(const Mark& mark, Strays& strays);
   void note_first_starts();
+  Nanos first_tagger_since() const;  // Of those that answer.
 
   const Layout& layout_;
   Options options_;

@@ -499,8 +499,11 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
     ++host_.counters.questions;
   }
   if (host_.folds.has_woken()) host_.fold_alarm.ring_within(0);
-  const Feedback feedback = verifier_->take_feedback();
-  feeds_.link(0).report(settings_.id(), feedback.reports, feedback.urgent);
+  for (int tagger = 0; tagger <= settings_.more_taggers_size(); ++tagger) {
+    const Feedback feedback = verifier_->take_feedback(tagger);
+    if (!feeds_.is_silent(tagger))
+      feeds_.link(tagger).report(settings_.id(), feedback.reports, feedback.urgent);
+  }
   if (list_->outbox().unsaved_bytes() > kMostUnsavedBytes) return set_aside();
   watch_memory(verifier_->backlog() + (heavy_ ? heavy_->waiting : 0));
 

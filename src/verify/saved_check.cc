@@ -17,7 +17,11 @@ void SavedCheck::add(size_t point, std::span<const tap::Run> runs) {
 }
 
 bool SavedCheck::is_ahead(const Mark& mark) const {
-  return mark.log == ends_.front().log && mark.next_block > ends_.front().blocks;
+  for (size_t tagger = 0; tagger <= mark.others.size() && tagger < ends_.size(); ++tagger) {
+    const Mark& own = tagger == 0 ? mark : mark.others[tagger - 1];
+    if (own.log == ends_[tagger].log && own.next_block > ends_[tagger].blocks) return true;
+  }
+  return false;
 }
 
 bool SavedCheck::is_ahead(const Checkpoint& checkpoint, Nanos now) const {

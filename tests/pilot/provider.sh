@@ -133,10 +133,38 @@ boot() {
   supervisors[$1]=$!
 }
 
+# second_edge LAST...: those guests send its client's packets to it.
+second_edge() {
+  local last
+  guest edge2 s5 7 2
+  end_host client2 edge2 203.0.113
+  for last in "$@"; do inside "$last" ip route add 203.0.113.0/24 via "$(address 7)"; done
+}
+
+# router_on SERVER NUMBER NEXT: the server itself routes what is sent to that number.
+router_on() {
+  inside "$1" sysctl -qw "${quiet_router[@]}" net.ipv4.conf.br0.{send_redirects,rp_filter}=0
+  inside "$1" ip link set br0 address "$(mac "$2")"
+  inside "$1" ip address add "$(address "$2")/24" dev br0
+  inside "$1" ip rule add iif br0 table 7
+  inside "$1" ip route add default via "$(address "$3")" table 7
+  announce "$1" "$2"
+}
+
 # These print parts of a chain file.
 head_of_chain() { printf '[[chain]]\ntenant = "acme"\nname = "web"\nvni = 100\n'; }
 one_tagger() { printf 'tagger = "tagger-s1"\ntagger_at = ["edge:rx"]\n'; }
 one_exit() { printf 'exit = "exit-s1"\nexit_at = ["edge:tx mac %s"]\n' "$(mac 1)"; }
+
+two_edges() {
+  cat <<TOML
+taggers = [{ name = "s1", node = "tagger-s1", at = ["edge:rx"] }, { name = "s5", node = "tagger-s5", at = ["edge2:rx"] }]
+exits = [
+  { name = "s1", node = "exit-s1", at = ["edge:tx mac $(mac 1)"] },
+  { name = "s5", node = "exit-s5", at = ["edge2:tx mac $(mac 7)"] },
+]
+TOML
+}
 
 # one_function NAME SERVER NUMBER
 one_function() {

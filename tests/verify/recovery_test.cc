@@ -72,7 +72,7 @@ class RecoveryTest : public testing::Test {
   void hand_over() {
     std::string bytes;
     Writer out(bytes);
-    recovery_->place(*core_, 0, next_sent_run_, now_).write(out);
+    recovery_->place(*core_, {{{0, next_sent_run_}, now_}}).write(out);
     saved_core_ = core_->save();
     Reader in(bytes);
     offset_ += 3600 * kSecond;
@@ -145,7 +145,7 @@ class RecoveryTest : public testing::Test {
         more = true;
       }
     }
-    for (auto& sent = recovery_->sent(); !sent.empty() && recovery_->settle(sent.front(), false);
+    for (auto& sent = recovery_->sent(0); !sent.empty() && recovery_->settle(0, sent.front(), false);
          sent.pop()) {
       if (sent.front().new_log != 0) continue;
       timed_ += std::ranges::count_if(sent.front().traces, &Trace::delivered);
@@ -185,8 +185,7 @@ TEST_F(RecoveryTest, OneLossCostsOneFetchWhichNamesIt) {
   run_until(3 * kSecond);
   ASSERT_THAT(out_.findings, SizeIs(1));
   const decide::Seen seen = out_.findings[0].seen;
-  EXPECT_EQ(recovery_->name(seen.source, seen.connection, seen.lo, seen.hi)->value().src_port,
-            1000 % 7);
+  EXPECT_EQ(recovery_->name(seen.source, seen.connection, seen.lo, seen.hi)->value().src_port, 1000 % 7);
   run_until(10 * kSecond);
   EXPECT_EQ(fetched_, 1);
   EXPECT_EQ(timed_, kFlow - 1);

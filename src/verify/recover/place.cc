@@ -88,7 +88,8 @@ void Place::write(Writer& out) const {
     }
   }
   if (cursors_only) return;
-  out.varint(first_sent);
+  for (size_t index = 0; index < points.size() && source(index).point == 0; ++index)
+    out.varint(points[index].first_sent);
   out.zigzag(overlap_left / kMillisecond);
 }
 
@@ -117,7 +118,8 @@ Place Place::read(Reader& in) {
     before = in.ok() ? point.now : 0;
   }
   if (place.cursors_only) return place;
-  place.first_sent = static_cast<int64_t>(read_number(in));
+  for (size_t index = 0; index < place.points.size() && place.source(index).point == 0; ++index)
+    place.points[index].first_sent = static_cast<int64_t>(read_number(in));
   place.overlap_left = read_time(in);
   if (place.overlap_left < 0 || place.overlap_left > tap::kKeyOverlap) in.fail();
   return place;

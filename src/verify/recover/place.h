@@ -29,11 +29,12 @@ struct Place {
 
     bool written_off = false;  // The core has had a gap in place of its runs up to the present.
 
+    int64_t first_sent = 0;  // A tagger's: the core's place for the first packet of `run`.
+
     bool operator==(const Point&) const = default;
   };
 
   std::vector<Point> points;  // Empty to read every log from its oldest run.
-  int64_t first_sent = 0;     // The core's place for the first packet of the tagger's `run`.
 
   // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
   bool cursors_only = true;

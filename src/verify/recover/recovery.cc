@@ -197,8 +197,9 @@ std::optional<Nanos> Recovery::resume() {
     return has_its_log(source) && source.log.lives().front().start.run <= source.saved->next_run;
   };
   // The core's places for the tagger's packets are counted from its cursor.
-  const Source& tagger = sources_.front();
-  if (goes_on(tagger) && tagger.log.lives().front().start.run != tagger.saved->run) return std::nullopt;
+  for (const Source& tagger : sources_ | std::views::take(taggers())) {
+    if (goes_on(tagger) && tagger.log.lives().front().start.run != tagger.saved->run) return std::nullopt;
+  }
 
   Bounds now{kForever, kLongAgo};
   for (const Source& source : sources_) {
@@ -213,7 +214,7 @@ std::optional<Nanos> Recovery::resume() {
   for (Source& source : sources_) {
     const PointLog::Life& life = source.log.lives().front();
     const Place::Point* saved = source.saved;
-    if (saved == nullptr || saved->written_off)
+    if (saved != nullptr ? saved->written_off : life.since() < now.lo)
       source.written_off = std::max(source.written_off, now.lo + seam_error_);
     if (goes_on(source)) {
       source.first_new = {0, saved->next_run};
@@ -226,7 +227,8 @@ std::optional<Nanos> Recovery::resume() {
                       lets_out_unknown_[source.id.point] && !has_its_log(source));
     }
   }
-  next_sent_ = goes_on(tagger) ? options_.saved.first_sent : -1;
+  for (size_t tagger = 0; tagger < taggers(); ++tagger)
+    sending_[tagger].next = goes_on(sources_[tagger]) ? sources_[tagger].saved->first_sent : -1;
   if (options_.saved.overlap_left > 0) resume_renaming(now.lo);
   return now.lo;
 }
@@ -270,7 +272,7 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
 
   seam_error_ = 0;
   gaps_.forget_saved_core();
-  next_sent_ = 0;
+  for (Sending& sending : sending_) sending.next = 0;
   renamer_ = {};
   for (Source& source : sources_) {
     const size_t point = source.id.point;
@@ -301,14 +303,17 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
 bool Recovery::advance(decide::Core& core) {
   now_ = core.now();
   if (!std::exchange(seated_, true)) seat_sources(core);
-  if (next_sent_ < 0) next_sent_ = core.added({});
-  sources_.front().log.ask_sums();
+  for (size_t tagger = 0; tagger < taggers(); ++tagger) {
+    if (sending_[tagger].next < 0) sending_[tagger].next = core.added(sources_[tagger].id);
+    sources_[tagger].log.ask_sums();
+  }
 
   bool moved = false;
   const Nanos lead = through() + seam_error_ + kLead;  // The slowest log's cursor is always within it.
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
 
-  while (is_renaming() && overlap_is_over()) rename(sources_.front().keys.back(), core);
+  while (is_renaming() && overlap_is_over())
+    rename(std::ranges::find_if_not(sources_, &Source::is_silent)->keys.back(), core);
 
   gaps_.give(core, {start_, seam_error_}, [&](decide::Source id) {
     const Source* source = find(id);
@@ -327,7 +332,7 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
   bool moved = false;
   for (source.held_back = false;; moved = true) {
     follow_overruns(source);
-    if (source.id.point == 0) note_sent_starts();
+    if (source.id.point == 0) note_sent_starts(source);
     source.rebuilder.catch_up(log.cursor_time());
     if (log.runs().empty()) break;
     const bool is_wanted =
@@ -453,8 +458,9 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   bounds.hi = source.latest = std::max(source.latest, bounds.hi);
 
   if (point == 0 && is_new)
-    next_sent_ = core.added(source.id) -
-                 static_cast<decide::Place>(run.id == source.first_new ? source.sightings_had : 0);
+    sending_[source.id.instance].next =
+        core.added(source.id) -
+        static_cast<decide::Place>(run.id == source.first_new ? source.sightings_had : 0);
   sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
@@ -466,12 +472,12 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   const auto had = !is_new                      ? count
                    : run.id == source.first_new ? std::min<ptrdiff_t>(source.sightings_had, count)
                                                 : 0;
-  const decide::Place place = point == 0 ? next_sent_ : core.added(source.id) - had;
+  const decide::Place place = point == 0 ? sending_[source.id.instance].next : core.added(source.id) - had;
   if (had < count) core.add(source.id, std::span(packets_.sightings).subspan(had));
   source.given.add({run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count});
 
   for (Source* above : source.above) above->rebuilder.below.append(packets_.traces, bounds.lo, bounds.hi);
-  if (point == 0) note_sent(result);
+  if (point == 0) note_sent(source, result);
 }
 
 // For packets of the source's first run.
@@ -502,7 +508,9 @@ void Recovery::sight(Source& source, Result result) {
   if (result == Result::kLost) {
     // The tagger's packets keep their places, so that each is answered for.
     while (source.id.point == 0 && sightings.size() < run.summary.count)
-      sightings.push_back(sighting_of({.digest = kNoPacket | (next_sent_ + sightings.size())}, whole));
+      sightings.push_back(sighting_of({.digest = kNoPacket | uint64_t{source.id.instance} << 56 |
+                                                 (sending_[source.id.instance].next + sightings.size())},
+                                      whole));
   } else if (result != Result::kFetched) {
     for (const Trace& trace : traces) sightings.push_back(sighting_of(trace, whole));
   } else {
@@ -513,6 +521,13 @@ void Recovery::sight(Source& source, Result result) {
       sightings.push_back(
           sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
+    }
+    // A tap dates a packet late if another core was held up in logging an earlier one. Where every run is
+    // fetched that would soon show, so these begin as a guessed run's do, unless their own times are needed.
+    const bool needs_times = is_renaming() || whole.lo <= start_ + kSeam || gaps_.ends_near(source.id, whole);
+    if (source.is_beside_fork() && !needs_times &&
+        std::ranges::none_of(traces, [](const Trace& each) { return each.is(Trace::kRepeat); })) {
+      for (decide::Sighting& sighting : sightings) sighting.lo = whole.lo;
     }
   }
   if (!steering_ || source.id.point % 2 == 1 || result == Result::kLost) return;
@@ -561,6 +576,8 @@ void Recovery::read_ties(Source& source, bool is_new) {
 
 void Recovery::lose_run(const Source& source, Bounds bounds) {
   const size_t point = source.id.point;
+  // The core dates the stand-ins for a run that was written off no earlier than its present.
+  if (point == 0 && source.written_off > kLongAgo) bounds.hi = std::max(bounds.hi, now_ + decide::kTick);
   gaps_.add_blind(source.id, bounds, point == 0 ? Reason::kNoEvidence : Reason::kTapBlind);
   if (point == 0) return gaps_.add_unsent(source.id, bounds, Reason::kNoEvidence);
   const auto last = std::ranges::find(lost_logs_, source.id, &LostLog::source);
@@ -568,38 +585,41 @@ void Recovery::lose_run(const Source& source, Bounds bounds) {
   last->to = bounds.hi;
 }
 
-void Recovery::note_sent_starts() {
-  const PointLog& log = sources_.front().log;
-  for (; sent_lives_ <= log.cursor().life; ++sent_lives_) {
-    const PointLog::Life& life = log.lives()[sent_lives_];
-    sent_.push({.new_log = life.start.log,
-                .blocks_before = life.start.blocks,
-                .settings = version_of(life).settings,
-                .continues = sent_lives_ > 0 && life.start.continues,
-                .life = sent_lives_,
-                .run = life.start.run,
-                .first = life.since(),
-                .place = next_sent_});
+void Recovery::note_sent_starts(const Source& tagger) {
+  const PointLog& log = tagger.log;
+  Sending& sending = sending_[tagger.id.instance];
+  for (; sending.lives <= log.cursor().life; ++sending.lives) {
+    const PointLog::Life& life = log.lives()[sending.lives];
+    if (life.start.log == kUnknownLog) continue;
+    sending.runs.push({.new_log = life.start.log,
+                       .blocks_before = life.start.blocks,
+                       .settings = version_of(life).settings,
+                       .continues = sending.lives > 0 && life.start.continues,
+                       .life = sending.lives,
+                       .run = life.start.run,
+                       .first = life.since(),
+                       .place = sending.next});
   }
 }
 
-void Recovery::note_sent(Result result) {
-  PointLog::Run& run = sources_.front().log.runs().front();
+void Recovery::note_sent(Source& tagger, Result result) {
+  PointLog::Run& run = tagger.log.runs().front();
+  Sending& sending = sending_[tagger.id.instance];
   using enum SentRun::Certainty;
-  sent_.push({.life = run.id.life,
-              .run = run.id.number,
-              .count = run.summary.count,
-              .first = run.summary.first,
-              .last = run.summary.last,
-              .offset = run.offset,
-              .error = run.error,
-              .manifest = std::move(run.summary.manifest),
-              .traces = packets_.traces,
-              .certainty = result == Result::kLost        ? kGuessed
-                           : result == Result::kUnchecked ? kUnchecked
-                                                          : kProven,
-              .place = next_sent_});
-  next_sent_ += run.summary.count;
+  sending.runs.push({.life = run.id.life,
+                     .run = run.id.number,
+                     .count = run.summary.count,
+                     .first = run.summary.first,
+                     .last = run.summary.last,
+                     .offset = run.offset,
+                     .error = run.error,
+                     .manifest = std::move(run.summary.manifest),
+                     .traces = packets_.traces,
+                     .certainty = result == Result::kLost        ? kGuessed
+                                  : result == Result::kUnchecked ? kUnchecked
+                                                                 : kProven,
+                     .place = sending.next});
+  sending.next += run.summary.count;
 }
 
 Nanos Recovery::through(const Source& source) const {
@@ -613,16 +633,16 @@ Nanos Recovery::through() const {
   return least;
 }
 
-bool Recovery::settle(SentRun& run, bool at_once) {
+bool Recovery::settle(size_t tagger, SentRun& run, bool at_once) {
   for (Trace& trace : run.traces) {
     while (trace.is(Trace::kAwaited)) {
       if (sources_[Rebuilder::source_of_ticket(trace)].rebuilder.redeem(trace)) continue;
-      unsettled_since_ = run.earliest();
+      sending_[tagger].unsettled_since = run.earliest();
       if (!at_once) return false;
       trace.flags &= ~Trace::kAwaited;
     }
   }
-  unsettled_since_ = kForever;
+  sending_[tagger].unsettled_since = kForever;
   return true;
 }
 
@@ -635,7 +655,7 @@ std::optional<std::optional<Connection>> Recovery::name(decide::Source at, Tag t
 }
 
 std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& packet) {
-  Source& tagger = sources_.front();
+  Source& tagger = sources_[packet.source.instance];
   const Given::Run* run = tagger.given.holding(packet.place);
   if (run == nullptr) return std::optional<Connection>();
   return tagger.given.name(packet.label, run->bounds, tagger.log);
@@ -665,7 +685,8 @@ std::vector<decide::Extra> Recovery::take_unchecked(Nanos now) {
   return take_if(unchecked_, [&](const decide::Extra& extra) { return extra.seen.lo <= now; });
 }
 
-Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nanos sent) {
+Place Recovery::place(const decide::Core& core, const std::vector<Replay>& taggers) {
+  const Nanos sent = std::ranges::min(taggers, {}, &Replay::sent).sent;
   Place place{.cursors_only = false};
   Nanos overlap_end = core.now() + Renamer::kLongest;
   const Nanos seam = core.now() <= start_ + kSeam ? seam_error_ : 0;
@@ -673,7 +694,7 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
     const PointLog& log = source.log;
     const auto [next, sightings] = first_not_taken(source, core);
     const Given::Run* reaching = source.given.reaching(std::min(sent, core.now() - kNamesReach));
-    const RunId wanted = source.id.point == 0  ? RunId{life, run}
+    const RunId wanted = source.id.point == 0  ? taggers[source.id.instance].run
                          : reaching != nullptr ? reaching->id
                                                : log.cursor();
     const RunId earliest{next.life, log.lives()[next.life].start.run};
@@ -702,8 +723,10 @@ Place Recovery::place(const decide::Core& core, uint32_t life, uint64_t run, Nan
   for (const auto& [source, until] : leavers_) {
     if (until > core.now()) place.leaving[source] = tap::ceil_to(until - core.now(), kMillisecond);
   }
-  const Given::Run* first = sources_.front().given.from(sources_.front().read_from);
-  place.first_sent = first != nullptr ? first->place : next_sent_ < 0 ? core.added({}) : next_sent_;
+  for (size_t tagger = 0; tagger < taggers.size(); ++tagger) {
+    const Given::Run* first = sources_[tagger].given.from(sources_[tagger].read_from);
+    place.points[tagger].first_sent = first != nullptr ? first->place : sending_[tagger].next;
+  }
   if (is_renaming())
     place.overlap_left = tap::floor_to(std::max(overlap_end, core.now()) - core.now(), kMillisecond);
   return place;
@@ -724,8 +747,10 @@ std::pair<RunId, size_t> Recovery::first_not_taken(const Source& source, const d
 }
 
 void Recovery::forget() {
-  const Nanos unsettled =
-      std::min({through(), unsettled_since_, sent_.empty() ? kForever : sent_.front().earliest()});
+  Nanos unsettled = through();
+  for (const Sending& each : sending_)
+    unsettled = std::min(
+        {unsettled, each.unsettled_since, each.runs.empty() ? kForever : each.runs.front().earliest()});
   for (Source& source : sources_) {
     source.rebuilder.awaited.forget_before(unsettled);
     source.log.stalls.forget_before(now_ - kLongestReplay);
@@ -742,8 +767,10 @@ uint64_t Recovery::oldest_needed(size_t index) const {
 
 bool Recovery::idle() const {
   return gaps_.empty() && lost_logs_.empty() && unchecked_.empty() &&
-         sent_lives_ == sources_.front().log.lives().size() &&
-         std::ranges::all_of(sources_, [](const Source& source) { return source.log.runs().empty(); });
+         std::ranges::all_of(sources_, [&](const Source& source) {
+           return source.log.runs().empty() &&
+                  (source.id.point > 0 || sending_[source.id.instance].lives == source.log.lives().size());
+         });
 }
 
 size_t Recovery::backlog() const {
@@ -760,7 +787,9 @@ size_t Recovery::backlog() const {
 size_t Recovery::bytes_held() const {
   size_t bytes = backlog() * sizeof(Trace) + renamer_.bytes() / 2;
   for (const Source& source : sources_) bytes += source.rebuilder.awaited.bytes();
-  for (const SentRun& run : sent_) bytes += run.traces.size() * sizeof(Trace);
+  for (const Sending& sending : sending_) {
+    for (const SentRun& run : sending.runs) bytes += run.traces.size() * sizeof(Trace);
+  }
   return 2 * bytes;
 }
 

@@ -60,6 +60,9 @@ struct LinkTalk {
   uint32_t frames = 0;
 };
 
+// Stands for the log of a tap that has never answered. It follows another.
+inline constexpr LogId kUnknownLog = UINT64_MAX;
+
 // Whether one core can go on from the logs of the one settings to those of the other.
 bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
 
@@ -141,14 +144,18 @@ class Recovery {
   // It has yet to read all that a saved core has had.
   bool is_replaying() const { return through() <= start_; }
 
-  // The tagger's log in order. A run is here no later than the core has it. The caller pops.
-  verify::Fifo<SentRun>& sent() { return sent_; }
+  // The taggers are the first sources.
+  size_t taggers() const { return sending_.size(); }
+  bool is_silent(size_t index) const { return sources_[index].is_silent(); }
+
+  // A tagger's log in order. A run is here no later than the core has it. The caller pops.
+  verify::Fifo<SentRun>& sent(size_t tagger) { return sending_[tagger].runs; }
 
   // Fills in exit times. Returns false while some may still come, unless it is told to do without them.
-  bool settle(SentRun& run, bool at_once);
+  bool settle(size_t tagger, SentRun& run, bool at_once);
 
   // No run that is yet to be put in sent() has a packet from before this, on the timeline.
-  Nanos sent_through() const { return sources_.front().log.cursor_time(); }
+  Nanos sent_through(size_t tagger) const { return sources_[tagger].log.cursor_time(); }
 
   // The connection of a packet that the core saw at that source, with these bounds. It gives nothing while a
   // question for it is open, and an empty connection if the tap no longer knows.
@@ -174,9 +181,12 @@ class Recovery {
   std::vector<decide::Extra> take_unchecked(
       Nanos now);  // Packets that left a function whose witness could not check them.
 
-  // For this core as it is, and a replay that reads the tagger from that run of that life, which was sent no
-  // earlier than `sent`.
-  Place place(const decide::Core& core, uint32_t life, uint64_t run, Nanos sent);
+  // A replay reads a tagger from this run, which was sent no earlier than that.
+  struct Replay {
+    RunId run;
+    Nanos sent = 0;
+  };
+  Place place(const decide::Core& core, const std::vector<Replay>& taggers);  // For this core as it is.
 
   uint64_t oldest_needed(size_t index) const;  // The oldest run that a question may still name.
   bool idle() const;                           // Only new runs and lapses can give the core anything.
@@ -188,6 +198,9 @@ class Recovery {
   struct Source {
     Source(decide::Source id, Rebuilder::Position position) : id(id), rebuilder(position) {}
 
+    bool is_beside_fork() const {
+      return below.size() > 1 || (!below.empty() && below.front()->above.size() > 1);
+    }
     bool is_silent() const { return written_off > kLongAgo && log.through() <= written_off; }
 
     decide::Source id;
@@ -209,6 +222,13 @@ class Recovery {
     // In a replay, the saved core has had the runs before this one, and so many of its sightings.
     RunId first_new;
     size_t sightings_had = 0;
+  };
+
+  struct Sending {
+    verify::Fifo<SentRun> runs;
+    Nanos unsettled_since = kForever;  // Of the run for which settle() last had to wait.
+    uint32_t lives = 0;
+    decide::Place next = 0;  // Negative until the core says.
   };
 
   struct Version {
@@ -250,8 +270,8 @@ class Recovery {
   void give_aliases(std::span<const tap::Alias> aliases, bool by_former);
   void read_ties(Source& source, bool is_new);
   void lose_run(const Source& source, Bounds bounds);
-  void note_sent_starts();
-  void note_sent(Rebuilder::Result result);
+  void note_sent_starts(const Source& tagger);
+  void note_sent(Source& tagger, Rebuilder::Result result);
   Nanos through(const Source& source) const;
   static std::pair<RunId, size_t> first_not_taken(const Source& source, const decide::Core& core);
   void forget();
@@ -276,10 +296,7 @@ class Recovery {
   Nanos now_ = kLongAgo;
   Nanos seam_error_ = 0;  // By which a saved core's times may be out, on this timeline.
 
-  verify::Fifo<SentRun> sent_;
-  Nanos unsettled_since_ = kForever;  // Of the run for which settle() last had to wait.
-  uint32_t sent_lives_ = 0;
-  decide::Place next_sent_ = 0;
+  std::vector<Sending> sending_;  // By tagger.
   std::vector<LostLog> lost_logs_;
   std::vector<LinkTalk> link_talk_;
   std::vector<decide::Extra> unchecked_;

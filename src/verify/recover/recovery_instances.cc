@@ -8,9 +8,6 @@ namespace {
 // Stands for any instance that has joined and left since the logs were last read.
 constexpr uint8_t kUnknownInstance = kInstanceNumbers;
 
-// Stands for the log of a tap that has never answered. It follows another.
-constexpr LogId kUnknownLog = 1;
-
 }  // namespace
 
 void Recovery::add_sources(const pb::Chain& chain) {
@@ -34,6 +31,7 @@ void Recovery::add_sources(const pb::Chain& chain) {
       position.forks = ++count > 1;
       position.routed |= shape[lower.id.point - 1].rules.ttl_fall > 0;
     }
+    if (upper.id.point == 0) sending_.emplace_back();
     sources_.emplace_back(upper.id, position).saved = options_.saved.find(upper.id);
   }
   for (Source& upper : sources_) {
@@ -73,7 +71,7 @@ void Recovery::note_leavers(const Start& start) {
   // A new core may be given logs from before any change.
   const bool knows_all =
       start.resumes ? instances_version_ - saved.instances_version <= 1 : instances_version_ == 0;
-  for (uint8_t point = 1; !knows_all && point <= sources_.back().id.point; ++point)
+  for (uint8_t point = 0; !knows_all && point <= sources_.back().id.point; ++point)
     left_unread({point, kUnknownInstance});
 }
 

@@ -5,12 +5,7 @@ source "$(dirname "$0")/../provider.sh"
 
 # shellcheck disable=SC2119
 build_provider
-inside s4 sysctl -qw "${quiet_router[@]}" net.ipv4.conf.br0.{send_redirects,rp_filter}=0
-inside s4 ip link set br0 address "$(mac 40)"
-inside s4 ip address add "$(address 40)/24" dev br0
-inside s4 ip rule add iif br0 table 7
-inside s4 ip route add default via "$(address 4)" table 7
-announce s4 40
+router_on s4 40 4
 steer ips 40
 
 {

@@ -19,8 +19,10 @@ uint64_t setting(const char* name, uint64_t otherwise) {
 // Kills, cuts off and lists instances at random, and tampers meanwhile.
 class Nemesis {
  public:
-  explicit Nemesis(uint64_t seed)
-      : random_(scramble(seed, 7)), rig(seed, draw_stages(), random_.between(20, 600)) {}
+  Nemesis(uint64_t seed, bool several_taggers)
+      : several_taggers_(several_taggers),
+        random_(scramble(seed, 7)),
+        rig(seed, draw_stages(), random_.between(20, 600)) {}
 
   void play() {
     for (int step = 0; step < 25; ++step) {
@@ -40,7 +42,7 @@ class Nemesis {
     std::vector<NetworkRig::Stage> stages{
         {"tagger"}, {.name = "fw", .blocks = 0.02}, {"ids"}, {"dpi"}, {"exit"}};
     for (int stage = 0; stage < kStages; ++stage) {
-      stages[stage].instances = stage == 0 ? 1 : 1 + below(kInstances);
+      stages[stage].instances = stage == 0 && !several_taggers_ ? 1 : 1 + below(kInstances);
       const bool is_function = stage > 0 && stage < kStages - 1;
       stages[stage].mirror = is_function && stages[stage].blocks == 0 && random_.chance(0.2);
       stages[stage].routed = stage > 0 && !stages[stage].mirror && random_.chance(0.3);
@@ -61,7 +63,10 @@ class Nemesis {
       note(fmt::format("{} before {}", name_of(kind), stage));
       rig.tamper({kind, stage});
     } else if (choice < 12) {
-      relist(stage, below(kInstances));
+      // Only the last tagger can leave with no new version.
+      const int last_tagger = static_cast<int>(listed_[0].size()) - 1;
+      several_taggers_&& random_.chance(0.2) ? relist(0, std::min(last_tagger + below(2), kInstances - 1))
+                                             : relist(stage, below(kInstances));
     } else if (choice < 16) {
       const int any = below(kStages);
       disturb(rig.tap(any, listed_[any][random_.below(listed_[any].size())]));
@@ -107,6 +112,7 @@ class Nemesis {
     });
   }
 
+  bool several_taggers_;
   Random random_;
   std::vector<NetworkRig::Stage> stages_;
   std::array<std::vector<int>, kStages> listed_;
@@ -116,13 +122,14 @@ class Nemesis {
   std::string story;
 };
 
-TEST(NetworkFaults, NoVerdictIsWrong) {
+// Returns how many deeds were found, and how many were not.
+std::pair<size_t, size_t> play_seeds(bool several_taggers) {
   const uint64_t first = setting("CW_FIRST_SEED", 1);
   const uint64_t seeds = setting("CW_SEEDS", 40);
   size_t found = 0;
   size_t hidden = 0;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
-    Nemesis nemesis(seed);
+    Nemesis nemesis(seed, several_taggers);
     nemesis.play();
     const NetworkRig::Report report = nemesis.rig.finish();
     if (!report.wrongs.empty()) ADD_FAILURE() << "seed " << seed << ": " << report.wrongs.front();
@@ -137,7 +144,18 @@ TEST(NetworkFaults, NoVerdictIsWrong) {
     }
   }
   fmt::print("{} deeds were found, and {} were in times of unknown contents\n", found, hidden);
+  return {found, hidden};
+}
+
+TEST(NetworkFaults, NoVerdictIsWrong) {
+  const auto [found, hidden] = play_seeds(false);
   EXPECT_GT(found, hidden);
+}
+
+// Some tagger is blind for more of the time.
+TEST(NetworkFaults, NorWithSeveralTaggers) {
+  const auto [found, hidden] = play_seeds(true);
+  EXPECT_GT(2 * found, hidden);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class Instances : public testing::Test {
  protected:
   void open(int firewalls, int sensors, int exits = 1, double rate = 1000) {
     rig.emplace(1,
-                std::vector<NetworkRig::Stage>{{"tagger"},
+                std::vector<NetworkRig::Stage>{{"tagger", taggers},
                                                {.name = "fw", .instances = firewalls, .blocks = 0.01},
                                                {"ids", sensors},
                                                {"exit", exits}},
@@ -66,6 +66,7 @@ class Instances : public testing::Test {
 
   std::optional<NetworkRig> rig;
   Nanos since = 0;
+  int taggers = 1;
 };
 
 TEST_F(Instances, EcmpAtEveryStageIsClean) {
@@ -171,6 +172,36 @@ TEST_F(Instances, AFindingNamesTheInstance) {
   }
   EXPECT_THAT(findings(),
               ElementsAre("drop fw[b]>ids", "modify ids[a]>exit", "inject ids>exit[b]", "reroute ids"));
+}
+
+TEST_F(Instances, EachTaggerHasItsOwnBlocks) {
+  taggers = 2;
+  open(1, 1, 2, 3000);
+  rig->list(0, {0, 1, 2});
+  rig->steer(0, {0, 1, 2});
+  run(5);
+  since = rig->world().now();
+  rig->verifier().restart();
+  run(8);
+  expect_clean();
+}
+
+TEST_F(Instances, ADeadTaggerDoesNotHoldUpTheOthers) {
+  taggers = 2;
+  open(1, 1);
+  rig->tap(0, 0).power_off();
+  rig->steer(0, {1});
+  run(8);
+  since = rig->world().now();
+  rig->verifier().restart();
+  run(12);
+  EXPECT_LT(rig->lag(), 2 * kSecond);
+  EXPECT_GE(rig->clean_share(since, rig->world().now()), 0.99);
+  rig->tamper({Kind::kDrop, kFirewall});
+  run(4);
+  const NetworkRig::Report report = rig->finish();
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  EXPECT_THAT(report.findings, ElementsAre(testing::StartsWith("drop tagger")));
 }
 
 TEST_F(Instances, RoutedLinksAreCleanAndHideNoChange) {

@@ -21,8 +21,8 @@ Checkpoint full_checkpoint() {
   notes.extras = 3;
   notes.silenced = 4;
   return {.settings_version = 3,
-          .place = {.points = {{9, 5, 7, 3, 86'400 * kSecond, kMillisecond}, {11, 4, 4, 0, -kSecond, 0}},
-                    .first_sent = 70,
+          .place = {.points = {{9, 5, 7, 3, 86'400 * kSecond, kMillisecond, {}, false, 70},
+                               {11, 4, 4, 0, -kSecond, 0}},
                     .cursors_only = false},
           .core = "core",
           .now = 1'800'000'000 * kSecond,
@@ -94,6 +94,11 @@ TEST(Mark, KeepsTheTimeThatWasWasted) {
 
 TEST(Mark, KeepsTheAgeOfAChainThatHasNoLog) {
   EXPECT_EQ(decode_mark(encode(Mark{.age_ms = 7000}))->age_ms, 7000);
+}
+
+TEST(Mark, HasOneForEachTagger) {
+  const Mark mark{.log = 9, .next_block = 50, .others = {{11, 3, 7, 2, 1, 8 * kMillisecond}, {}}};
+  EXPECT_EQ(*decode_mark(encode(mark)), mark);
 }
 
 TEST(Mark, BothFormatsAreRead) {

@@ -1,0 +1,96 @@
+#include "verify/entry.h"
+
+#include "base/stages.h"
+
+namespace cw::verify {
+namespace {
+
+pb::Chain with_tagger(pb::Chain chain, size_t tagger) {
+  if (tagger > 0) chain.mutable_tagger()->Swap(chain.mutable_more_taggers(static_cast<int>(tagger) - 1));
+  return chain;
+}
+
+}  // namespace
+
+Entry::Entry(const pb::Chain& chain, size_t tagger, const Layout& layout, recover::Recovery& recovery,
+             Options options)
+    : tagger(tagger),
+      assembler(with_tagger(chain, tagger), options.folds,
+                [&recovery](Tag tag) { return recovery.own_tag(tag); }),
+      strays(std::move(options.strays)),
+      attribution(layout, recovery, assembler, strays),
+      judge(chain.version(), options.mark, {layout, assembler, attribution, strays}) {}
+
+Nanos Entry::complete_through(Nanos limit) const {
+  const Nanos through = std::min({limit, assembler.oldest_last(), judge.oldest_undecided(),
+                                  attribution.complete_through(), strays.complete_through()});
+  // A block whose first runs were overrun is known only once it closes.
+  if (through > assembler.unknown_until()) return through;
+  return std::min(through, judge.mark().last_time - strays.wall_offset());
+}
+
+Mark mark_of(const Mark& chain, size_t tagger, const pb::Chain& settings) {
+  if (tagger > 0 && tagger <= chain.others.size()) return chain.others[tagger - 1];
+  if (tagger > 0 && (chain.log != 0 || !chain.stands_in())) {
+    // A record for the time before a tagger's first log is of log 0, and needs a number that no other has
+    // had.
+    const uint64_t changes = uint64_t{settings.version()} + settings.instances_version();
+    return {.settings_version = settings.version(),
+            .next_pool_block = changes * kMostInstances + tagger,
+            .last_time = chain.last_time};
+  }
+  Mark own = chain;
+  own.others.clear();
+  return own;
+}
+
+std::vector<decide::Output> share_out(decide::Output output, const Entries& entries, size_t lead) {
+  std::vector<decide::Output> shares(entries.size());
+  // A saved core may hold packets of a tagger that has left.
+  const auto is_listed = [&](const decide::Packet& packet) {
+    return packet.source.instance < entries.size();
+  };
+  const auto share_for = [&](const decide::Seen& seen) -> decide::Output& {
+    size_t chosen = lead;
+    for (size_t tagger = 0; entries.size() > 1 && tagger < entries.size(); ++tagger) {
+      const Block* block = entries[tagger]->assembler.block_during(seen.lo, seen.hi, seen.connection);
+      // The open blocks of a silent tagger last for ever.
+      if (block == nullptr || block->origin.start < seen.lo - 2 * tap::kMaxBlockTime) continue;
+      chosen = tagger;
+      if (!block->is_pool) break;
+    }
+    return shares[chosen];
+  };
+  for (const decide::Doubt& doubt : output.doubts) {
+    if (is_listed(doubt.packet)) shares[doubt.packet.source.instance].doubts.push_back(doubt);
+  }
+  for (const decide::Blocked& blocked : output.blocked) {
+    if (blocked.packet && is_listed(*blocked.packet))
+      shares[blocked.packet->source.instance].blocked.push_back(blocked);
+  }
+  for (const auto list : {&decide::Output::findings, &decide::Output::sequels}) {
+    for (decide::Finding& found : output.*list) {
+      if (found.packet && !is_listed(*found.packet)) found.packet.reset();
+      decide::Output& share = found.packet ? shares[found.packet->source.instance] : share_for(found.seen);
+      (share.*list).push_back(std::move(found));
+    }
+  }
+  for (const auto list : {&decide::Output::sent, &decide::Output::excused}) {
+    for (const decide::Extra& extra : output.*list) (share_for(extra.seen).*list).push_back(extra);
+  }
+  return shares;
+}
+
+Verdict closing_record(const Mark& mark, uint32_t settings_version, Nanos until, Reason reason) {
+  until = until / kMicrosecond * kMicrosecond;
+  return {.log = mark.log,
+          .flow = kPoolFlow,
+          .block = mark.next_pool_block,
+          .first_time = std::min(mark.last_time == 0 ? until : mark.last_time, until),
+          .last_time = until,
+          .settings_version = settings_version,
+          .reason = reason,
+          .open_ended = true};
+}
+
+}  // namespace cw::verify
