@@ -42,4 +42,7 @@ Each is two histories with the same logs, in one of which the promises ask for n
 | A copy is dropped, and another gets a new envelope further down, beside a lapse | The first was led round, and the tap lost the second | Lets one `reroute` tell of both |
 | A lookalike is harmed behind a NAT that renumbers | Another lookalike left the NAT in its place | Allows `identical_copies` for lookalikes within 0.6 s |
 
+The checker takes whole hours off each date, to undo the clocks' steps. A record that is lengthened by an estimate of a step back then seemed to end seconds early (2 of 2,400 seeds).
+It now cuts such a record at the tagger's date when it was shown.
+
 A failed send could be held to the packets logged in its own time, which would tell the second and third where the times differ. We did not build that: it needs a list of gaps for each hop where the core has one time, and the excuse is already bounded.

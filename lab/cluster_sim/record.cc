@@ -18,6 +18,7 @@ void Record::show(uint64_t seen, uint64_t sequence, const Verdict& verdict) {
   if (sequence == size()) {
     shown_.verdicts.push_back(verdict);
     shown_.saved_at.push_back(now());
+    taggers_dates_.push_back(chain_.path.tap(0).wall());
   } else if (sequence < size() && shown_.verdicts[sequence] != verdict) {
     report_.violate("{}: verdict {} changed from {} to {}", name(), sequence,
                     format_line("", shown_.verdicts[sequence], false), format_line("", verdict, false));
@@ -33,7 +34,11 @@ lab::MemoryLedger::Chain Record::without_wall_steps() const {
   const auto steps_in = [&](Nanos time) { return tap::floor_to(time - now() + kWallStep / 2, kWallStep); };
   bool stepped = false;
   Nanos decided = now() - kWallStep;
-  for (Verdict& verdict : steady.verdicts) {
+  for (size_t sequence = 0; sequence < size(); ++sequence) {
+    Verdict& verdict = steady.verdicts[sequence];
+    // A record that was lengthened for a step back covers, by the present clock, all until it was shown.
+    const Nanos date = taggers_dates_[sequence];
+    if (verdict.first_time <= date && verdict.last_time > date + kWallStep / 2) verdict.last_time = date;
     stepped |= steps_in(verdict.first_time) != 0 || steps_in(verdict.last_time) != 0;
     verdict.first_time -= steps_in(verdict.first_time);
     verdict.last_time -= steps_in(verdict.last_time);

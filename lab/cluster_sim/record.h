@@ -45,6 +45,7 @@ class Record {
   const Cluster::Chain& chain_;
   Report& report_;
   lab::MemoryLedger::Chain shown_;
+  std::vector<Nanos> taggers_dates_;  // When each was shown, with the steps of that clock.
   std::vector<Claim> claims_;
 };
 
