@@ -285,7 +285,9 @@ void IncidentWriter::grow(pb::Incident& incident, const Verdict& verdict, uint64
   unpublish(incident);
   incident.set_last_sequence(sequence);
   incident.set_last_block(verdict.block);
-  incident.set_first_time(std::min(incident.first_time(), verdict.first_time));
+  // A blackout's times are the function's, and not those at which packets came to a stalled tagger.
+  const uint64_t waited = incident.type() == pb::Incident::BLACKOUT ? 0 : verdict.waits.first * kMicrosecond;
+  incident.set_first_time(std::min(incident.first_time(), static_cast<Nanos>(verdict.first_time - waited)));
   incident.set_last_time(std::max(incident.last_time(), verdict.last_time));
   incident.set_blocks(incident.blocks() + 1);
   incident.set_packets(incident.packets() + verdict.packets);

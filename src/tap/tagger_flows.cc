@@ -86,7 +86,7 @@ void Flows::admit_repeaters(const PackedPackets& run, std::span<Flow* const> kno
 [[gnu::flatten]] std::vector<Opened> Flows::account(const PackedPackets& run) {
   std::vector<Opened> opened;
   if (policy_ == pb::FLOWS_CHAIN) {
-    if (pool_.packets == 0 && run.size() > 0) pool_service_ = service_print(run.connection(0));
+    if (pool_.packets == 0 && !run.empty()) pool_service_ = service_print(run.connection(0));
     for (size_t i = 0; i < run.size(); ++i) pool_.add(run.sighting(i));
     return opened;
   }

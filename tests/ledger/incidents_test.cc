@@ -383,5 +383,13 @@ TEST(Cursors, PlainOnesAreTakenForAWeekAfterAnUpgradeAndThoseGivenByThenForGood)
   EXPECT_FALSE(takes(3));
 }
 
+TEST(IncidentTimes, BeginWhenThePacketsCameToAStalledTagger) {
+  Ledger ledger;
+  Verdict verdict = tampered(2, 5);
+  verdict.waits = {3'000'000, 3'000'000};
+  ledger.append({verdict});
+  EXPECT_EQ(ledger.machine().chain(kChain).head().open_incidents(0).first_time(), kStart + 2 * kSecond);
+}
+
 }  // namespace
 }  // namespace cw::ledger::test
