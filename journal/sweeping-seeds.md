@@ -2,7 +2,7 @@
 
 **The problem.** The verifier that [decides by counts](deciding-by-counts.md) failed 210 of 16,000 fresh seeds when it was first swept (not our run), where the one before it failed 3 of 3,000.
 Our own first sweep, of 8,000 seeds at e23b5823, had 15 with a deed untold, 12 with a needless unknown and 30 with a wrong finding. Those last are in [naming deeds](naming-deeds.md).
-We (a model) traced seeds by printing each gap, sighting and output of the core beside the truth. Guessing from the verdicts had been wrong in three entries of four.
+We (a model) traced seeds by printing each gap, sighting and output of the core beside the truth.
 
 ## Faults of the product
 
@@ -20,7 +20,7 @@ We (a model) traced seeds by printing each gap, sighting and output of the core 
 
 **Excuses.** The matching finds the fewest deeds that fit. The teller took "not a new deed, and near a gap" to mean "a gap paid for it". But the matching also pairs a missing packet with an extra one,
 which frees a count for a true drop. With lapses all the time, as in N1222, that told no drop at all: 27 findings for 58 deeds, none of them a `drop`.
-Telling a half whose mate is no gap mended 6 of the 14 seeds that were left, and N1222's seed went from 27 to 28. It cannot mend more, since the matching may have a gap pay for a half that is then told with its twin.
+Telling a half whose mate is no gap mended about half of the seeds that were left, and N1222's seed went from 27 to 28. It cannot mend more, since the matching may have a gap pay for a half that is then told with its twin.
 So the teller now keeps its own account, and charges it only when it excuses. With R true halves, H of the tap's, a count of at least H, and S told for other reasons, it shows at most the larger of S and R.
 What it shows beyond the proven deeds is a sequel. N1222's guess, the doubled count at a normalizer, was wrong.
 
@@ -46,3 +46,14 @@ The checker takes whole hours off each date, to undo the clocks' steps. A record
 It now cuts such a record at the tagger's date when it was shown.
 
 A failed send could be held to the packets logged in its own time, which would tell the second and third where the times differ. We did not build that: it needs a list of gaps for each hop where the core has one time, and the excuse is already bounded.
+
+## What is left
+
+| Swept | Seeds | Vouched falsely | Skipped | Wrong finding | Untold | Needless unknown |
+|---|---|---|---|---|---|---|
+| At the start | 11,000 | 0 | 1 | 34 | 16 | 12 |
+| After N1420 and the checker's failed sends | 18,000 | 0 | 0 | 41 | 9 | 9 |
+| After N1240 | 10,000 | 0 | 0 | 2 | 3 | 0 |
+| After N1241 | 13,000 | 0 | 0 | 3 | 2 | 1 |
+
+Between a fifth and a third had small logs. Of the last six, N1424 and N1425 still show. The 100,000 seeds have not been run. N1422 came from another sweep, so faults as rare as one in 50,000 may remain.

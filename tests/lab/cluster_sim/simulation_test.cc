@@ -94,6 +94,14 @@ TEST_F(Simulations, N1423_GoOnThoughTheClocksArePlacedBadly) {
   EXPECT_FALSE(any_shows("still behind", {3664325871004553}));
 }
 
+TEST_F(Simulations, Open_N1424_CountAModificationBehindAFunctionOnce) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shows("false finding", {9003001145})), "");
+}
+
+TEST_F(Simulations, Open_N1425_GiveACopysBlockItsReason) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shows("unknown", {9006000100})), "");
+}
+
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const Report once = simulate(seed, {.list_verdicts = true});
