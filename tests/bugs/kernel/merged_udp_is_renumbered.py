@@ -1,7 +1,7 @@
 """A client's datagrams all have the IPv4 id 0, and the exit's server merges them, which numbers them anew.
 
-That must be no finding. With --rising their ids rise already, and they must be clean. With --alter the last link changes
-each one's payload, which must be a finding.
+That must be no finding. With --rising their ids rise already, and they must be clean. With --alter the last link
+changes each one's payload, which must be a finding.
 """
 
 # Fixed: K24
