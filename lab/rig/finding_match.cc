@@ -98,7 +98,8 @@ class Matcher {
     return unfounded;
   }
 
-  // Each act needs a packet of a finding. A modification or a reroute may tell of an injection besides.
+  // Each act needs a packet of a finding. A modification or a reroute may tell of an injection besides, and a
+  // reroute of a copy that got another envelope.
   std::vector<Told> told(std::span<const size_t> order) const {
     Matching any;
     Matching exact;
@@ -114,7 +115,11 @@ class Matcher {
       std::vector<size_t> places;
       std::vector<size_t> stated;
       for (const auto& [claim, apart] : links_of_act_[index]) {
-        const bool besides = apart && act.kind == Kind::kInject && has_both(claims_[claim].finding->kind);
+        const Kind shown = claims_[claim].finding->kind;
+        const bool besides =
+            apart && (act.kind == Kind::kInject ? has_both(shown)
+                                                : act.kind == Kind::kModify && shown == Kind::kReroute &&
+                                                      copies_.of(act.packet).packets > 1);
         places.push_back(2 * claim + besides);
         if (apart && act.kind == Kind::kModify && may_be_only_extra(act)) places.push_back(2 * claim + 1);
         if (states(*claims_[claim].finding, act.kind, act.where)) stated.push_back(claim);

@@ -143,6 +143,7 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     // Copies that touch a gap cannot be counted against it.
     if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
+    half.near_gap &= !half.paired || !half.lone;  // It is known to have been led round.
     if (!half.near_gap) lost_.add(name_of(copies.names), half.to, tick.now);
     last_missing_ = std::max(last_missing_, half.to);
     tick.teller.add(half, tick.fates);

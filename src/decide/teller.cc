@@ -32,6 +32,7 @@ void Teller::add(Half half, Fates& fates) {
   News news{};
   const Number number = matching_.add(half, news);
   if (half.budget > 0) excuses_.add(half);
+  if (half.paired && news == News::kNewDeed) ++spare_[connection_of(half)];
   if (half.budget > 0 || half.paired) return;
   matching_[number].may_be_late |= half.was_lost && !matching_[number].is_arrival;
   untold_[number] = news == News::kNewDeed && !matching_[number].may_be_late;
@@ -146,6 +147,13 @@ bool Teller::is_excused(Number number) const {
          excuses_.can_pay(matching_[number]);
 }
 
+// Whether it can be a deed that another half has proven. A mate that was told alone has counted theirs.
+bool Teller::may_inherit(Number number) const {
+  const Number mate = matching_.mate_of(number);
+  return !matching_[number].may_be_late &&
+         (mate == Matching::kNone || untold_.contains(mate) || matching_[mate].paired);
+}
+
 // A half that proved a deed may since have been paid for by a gap, in place of a pair. Then that is the deed.
 void Teller::shift_proofs() {
   auto heir = untold_.begin();
@@ -166,6 +174,7 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
   Half& half = matching_[first];
   Half* other = second == Matching::kNone ? nullptr : &matching_[second];
   const bool both_untold = untold_.contains(second);
+  int& spare = spare_[connection_of(half)];
   const int proven = untold_.at(first) + (both_untold && untold_.at(second));
   const bool is_excused = this->is_excused(first) && (!both_untold || this->is_excused(second));
   const bool is_no_news =
@@ -173,19 +182,18 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
   if (!is_excused && !is_no_news) {
     // If its mate is told with another half, one deed is left over for it.
     const auto mate = untold_.find(matching_.mate_of(first));
-    if (proven == 0 && sitting.spare == 0 && other == nullptr && mate != untold_.end() && mate->second)
-      return false;
+    if (proven == 0 && spare == 0 && other == nullptr && mate != untold_.end() && mate->second) return false;
     std::optional<Finding> finding = describe(half, other, sitting);
     if (!finding) return false;
     add_rivals(*finding, half);
     if (both_untold) add_rivals(*finding, *other);
     // Its twin's finding has counted this deed.
     const bool is_counted = other != nullptr && !both_untold && !other->near_gap;
-    const bool counts = !is_counted && (proven > 0 || (sitting.spare > 0 && !half.may_be_late));
-    sitting.spare -= counts ? 1 : 0;
+    const bool counts = !is_counted && (proven > 0 || (spare > 0 && may_inherit(first)));
+    spare -= counts ? 1 : 0;
     (counts ? sitting.out.findings : sitting.out.sequels).push_back(*std::move(finding));
   }
-  sitting.spare += proven;
+  spare += proven;
   for (const Number number : {first, second}) {
     if (!is_excused || !untold_.contains(number)) continue;
     const Half& each = matching_[number];
@@ -203,9 +211,7 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
 // Each missing packet is told with the first extra one of its connection that came out of its hop after it
 // went in. It waits while that may yet turn out to be another packet.
 void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sitting) {
-  const auto key_of = [&](const Half& half) {
-    return std::pair(half.hop, chain_[half.hop].rules.rewrites ? 0 : half.names.connection);
-  };
+  const auto key_of = [&](const Half& half) { return std::pair(half.hop, connection_of(half)); };
   std::map<std::pair<int, uint32_t>, std::multimap<Nanos, Number>> extras;
   for (const Number number : numbers) {
     const Half& half = matching_[number];
@@ -265,9 +271,9 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
 
   // The matching had paired these with halves that were told otherwise.
   for (auto& [number, is_proven] : untold_) {
-    const Half& half = matching_[number];
-    if (sitting.spare == 0) break;
-    if (!half.may_be_late && !is_paid(number) && !std::exchange(is_proven, true)) --sitting.spare;
+    const auto spare = spare_.find(connection_of(matching_[number]));
+    if (spare != spare_.end() && spare->second > 0 && may_inherit(number) && !std::exchange(is_proven, true))
+      --spare->second;
   }
   std::erase_if(blocked_, [&](const Kept& kept) {
     const auto origin = fates.origin(kept.entry);
@@ -280,6 +286,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
 
 void Teller::forget(Nanos now, size_t most) {
   excuses_.forget(now - kLateLimit);
+  spare_.clear();
   matching_.forget(now, most, untold_.empty() ? ~Number{0} : untold_.begin()->first);
 }
 

@@ -48,7 +48,6 @@ class Teller {
     std::span<const Outlook> hops;
     Fates& fates;
     Output& out;
-    int spare = 0;  // Deeds that are proven, and that no finding has counted.
   };
 
   bool is_late_arrival(const Half& a, const Half& b) const;
@@ -61,6 +60,10 @@ class Teller {
   void add_rivals(Finding& finding, const Half& half) const;
   bool is_paid(Number number) const;
   bool is_excused(Number number) const;
+  bool may_inherit(Number number) const;
+  uint32_t connection_of(const Half& half) const {
+    return chain_[half.hop].rules.rewrites ? 0 : half.names.connection;
+  }
   void shift_proofs();
   void close(Number number, Sitting& sitting);
 
@@ -69,6 +72,8 @@ class Teller {
   GapCounts excuses_;
   std::map<Number, bool> untold_;  // Whether each has proven one more deed.
   std::vector<Kept> blocked_;
+  // Deeds that this tick has proven, and that no finding has counted. They go by connection.
+  std::map<uint32_t, int> spare_;
 };
 
 }  // namespace cw::decide

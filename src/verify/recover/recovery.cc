@@ -538,7 +538,7 @@ void Recovery::sight(Source& source, Result result) {
 void Recovery::name_for_core(const Source& source, Bounds bounds) {
   const PointLog::Run& run = source.log.runs().front();
   const Renamer::Keys& keys = source.keys[run.id.life];
-  renamer_.note_given(keys, bounds.hi);
+  renamer_.note_given(keys, sent_by(source, bounds.hi));
   if (!run.summary.aliases.empty()) give_aliases(run.summary.aliases, keys.own != renamer_.key());
   for (size_t index = 0; keys.own != renamer_.key() && index < run.details.size(); ++index) {
     const tap::KeyedName& former = *run.details[index].former;

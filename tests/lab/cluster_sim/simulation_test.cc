@@ -54,6 +54,10 @@ bool any_shows(std::string_view words, std::initializer_list<uint64_t> seeds) {
   });
 }
 
+TEST_F(Simulations, N1404_CountNoDeedOnAnotherConnectionOrAtATapsOwnLoss) {
+  EXPECT_FALSE(any_shows("false finding", {1059185357004709, 9002007261, 1059185357007778}));
+}
+
 TEST_F(Simulations, N1240_NameEveryDeedAmongCopiesRightly) {
   EXPECT_FALSE(
       any_shows("false finding", {242769297000938, 242769297001245, 242769297002140, 355176027001844}));
