@@ -38,4 +38,9 @@ that is one period longer, and a replay those of one that is a period shorter. A
 Each stays within an honest hop's limits, so telling it would accuse an honest hop. The blocks are of unknown contents.
 A reviewer (a model) did not accept this for the seven seeds of the test. Nobody has shown that their logs cannot show the stream drained, and 5163 was told until a witness's times got 2 ms more error.
 
+Four of the seven are now told. The other three were traced:
+
+- **1177** is the limit. A tap refused two copies of a lone keepalive, and its count is only an upper bound. Had it refused one, and the link since held each copy for one period, the logs would be those of the later replay.
+- **371 and 5163** were not. The exit restarted within 36 s of a new key, and the early renaming made a gap at every point. Without that gap the two hops' counts would have been exact.
+
 **Test.** `Keepalives.Open_K31_ADeedLongAfterARestartIsTold`. `StreamTiming.K31_ARestartBesideAHopExcusesNoLaterReplay` now passes.

@@ -77,6 +77,16 @@ struct Copies {
   void transfer(Archive& archive, Fates& fates, size_t hops);
 };
 
+// A class of one healthy packet that has only entered, as nearly all are. It becomes Copies once there is
+// more to say of it.
+struct Single {
+  Names names;
+  Id id = Id::kNone;
+  Nanos lo = 0;
+  Nanos hi = 0;
+  uint8_t ttl = 0;
+};
+
 // These entries are vouched for if all these exits are.
 struct Claim {
   Few<Id> entries;

@@ -89,10 +89,46 @@ void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
   --tick.room;
   ++inside_;
   tick.fates.hold(id);
-  lost_.renew(name_of(entry), tick.now + kStallLimit - kLateLimit, tick.now);
-  const bool ttl_counts = rules_.ttl_fall != Rules::kAnyTtl;
-  classes_[key_of(name_of(entry), entry.envelope, entry.ttl)].add(entry, id, ttl_counts);
-  busiest_ = std::max(busiest_, classes_.size());
+  if (lost_.has(name_of(entry))) lost_.renew(name_of(entry), tick.now + kStallLimit - kLateLimit, tick.now);
+  busiest_ = std::max(busiest_, inside_);
+  lane_of(source_of(id));
+  const uint64_t key = key_of(name_of(entry), entry.envelope, entry.ttl);
+  if (entry.health == Health::kHealthy && entry.unpadded == 0 &&
+      (classes_.empty() || !classes_.contains(key))) {
+    singles_from_ = std::min(singles_from_, entry.lo);
+    const Single single{entry, id, entry.lo, std::max(entry.hi, entry.sent_by), entry.ttl};
+    if (singles_.try_emplace(key, single).second) return;
+  }
+  if (const auto twin = singles_.find(key); twin != singles_.end()) {
+    unfold(key, twin->second);
+    singles_.erase(twin);
+  }
+  classes_[key].add(entry, id, rules_.ttl_fall != Rules::kAnyTtl);
+}
+
+void Counter::unfold(uint64_t key, const Single& single) {
+  assert(!classes_.contains(key));
+  classes_[key].add({single.names, single.lo, single.hi, 1, single.ttl}, single.id, false);
+}
+
+// Does all that leave() would, if it came out unharmed and in time, and no other packet can have. Otherwise
+// it does nothing.
+bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick) {
+  const int fall = single.ttl - exit.ttl;
+  const bool keeps_ttl =
+      kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
+  if (!keeps_ttl || exit.role != Sighting::kWhole || exit.health != Health::kHealthy || exit.unpadded != 0 ||
+      exit.alias != 0 || single.hi + kOvertakenLimit < exit.lo ||
+      exit.lo <= std::max({shadow_until(), forgot_until_, shed_until_}) || recall_.has(name_of(single.names)))
+    return false;
+  if (rules_.may_drop) extend(newest_left_, single.lo);
+  tick.fates.set_above(id, single.id, false);
+  if (rules_.may_drop || !rules_.may_send)
+    lane_of(source_of(single.id))
+        .add_overtaker(source_of(id).instance, name_of(single.names), single.lo, exit.hi, true);
+  passes_.emplace_back(single.id, id);
+  --inside_;
+  return true;
 }
 
 bool Counter::is_harmed(const Copies& copies, const Sighting& exit) const {
@@ -121,7 +157,7 @@ uint64_t Counter::entered_as(const Sighting& exit) const {
   const uint64_t name = exit.was != 0 ? exit.was : name_of(exit);
   if (exit.alias == 0) return name;
   const auto is_known = [&](uint64_t each) {
-    return classes_.contains(key_of(each, exit.envelope, exit.ttl)) || recall_.has(each);
+    return holds(key_of(each, exit.envelope, exit.ttl)) || recall_.has(each);
   };
   return !is_known(name) && is_known(exit.alias) ? exit.alias : name;
 }
@@ -135,7 +171,14 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
     return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
   }
   const uint64_t name = entered_as(exit);
-  const auto found = classes_.find(key_of(name, exit.envelope, exit.ttl));
+  const uint64_t key = key_of(name, exit.envelope, exit.ttl);
+  if (const auto single = singles_.find(key); single != singles_.end()) {
+    const bool has_passed = pass_single(single->second, exit, id, tick);
+    if (!has_passed) unfold(key, single->second);
+    singles_.erase(single);
+    if (has_passed) return;
+  }
+  const auto found = classes_.find(key);
   bool harmed = found != classes_.end() && is_harmed(found->second, exit);
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
   const Excuse shadow = shadow_over(exit, tick);
@@ -323,6 +366,11 @@ void Counter::tell_killed(Claim& claim, Tick& tick) {
 
 void Counter::resolve(Tick& tick) {
   Fates& fates = tick.fates;
+  std::erase_if(passes_, [&](const auto& pass) {
+    const std::optional<Ending> ending = fates.ending(pass.second);
+    if (ending) fates.release(pass.first, *ending, tick.out);
+    return ending.has_value();
+  });
   std::erase_if(claims_, [&](Claim& claim) {
     const auto settled = std::ranges::remove_if(claim.exits, [&](Id exit) {
       const std::optional<Ending> ending = fates.ending(exit);
@@ -350,6 +398,7 @@ void Counter::resolve(Tick& tick) {
 
 void Counter::credit(const std::function<void(const Copies&, Nanos)>& expect) {
   std::vector<std::pair<const Copies::Entry*, const Copies*>> credits;
+  unfold_if([&](const Single& single) { return single.lo <= exit_gap_until_; });
   for (auto& [key, copies] : classes_) {
     uint32_t& next = copies.credited;
     for (; next < copies.size() && copies.entries[next].lo <= exit_gap_until_; ++next) {
@@ -382,7 +431,7 @@ void Counter::expect_any(Nanos until) {
 bool Counter::may_pass_on(const Sighting& packet) const {
   if (rules_.may_send || rules_.may_answer || rules_.rewrites) return true;
   const auto knows = [this](uint64_t name) {
-    return classes_.contains(name) || recall_.has(name) || expected_.has(name);
+    return holds(name) || recall_.has(name) || expected_.has(name);
   };
   return packet.lo <= std::max({opaque_until_, forgot_until_ + kStallLimit, shed_until_ + kStallLimit}) ||
          knows(packet.digest) || (packet.alias != 0 && knows(packet.alias));

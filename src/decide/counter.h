@@ -72,7 +72,7 @@ class Counter {
   bool may_drop() const { return rules_.may_drop; }
   Nanos shadow_until() const;
   Nanos entry_gap_end() const { return lanes_.empty() ? kLongAgo : lanes_.front().shadow.gap_end(); }
-  bool idle() const { return classes_.empty(); }
+  bool idle() const { return inside_ == 0; }
   // Whether a new one would do the same, when no exit is left that came before `bound`.
   bool is_blank(Nanos bound) const;
   // When its oldest class was born.
@@ -112,6 +112,20 @@ class Counter {
   void note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick);
 
   uint64_t entered_as(const Sighting& exit) const;
+  bool pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick);
+  void unfold(uint64_t key, const Single& single);
+  // Makes Copies of those singles.
+  void unfold_if(const auto& test) {
+    erase_if(singles_, [&](const auto& each) {
+      if (!test(each.second)) return false;
+      unfold(each.first, each.second);
+      return true;
+    });
+  }
+  void unfold_due(Nanos bound);
+  Nanos first_single() const;
+  bool holds(uint64_t key) const { return singles_.contains(key) || classes_.contains(key); }
+
   bool is_harmed(const Copies& copies, const Sighting& exit) const;
   Excuse shadow_over(const Sighting& exit, const Tick& tick) const;
   void take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick);
@@ -144,9 +158,12 @@ class Counter {
   Rules rules_;
 
   Classes classes_;
-  size_t inside_ = 0;   // Their entries.
-  size_t busiest_ = 0;  // About the most classes of the last second.
+  boost::unordered_flat_map<uint64_t, Single> singles_;  // No key is in both.
+  Nanos singles_from_ = kForever;                        // No single's `lo` is before this.
+  size_t inside_ = 0;                                    // The entries of both.
+  size_t busiest_ = 0;                                   // About the most of the last second.
   std::vector<Claim> claims_;
+  std::vector<std::pair<Id, Id>> passes_;  // The claims of singles: an entry and its exit.
   std::vector<Lane> lanes_;
   bool is_branched_ = false;
   Nanos last_exit_ = kLongAgo;

@@ -39,6 +39,9 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
     if (!rules_.may_drop) by_name[name_of(stranger.names)].push_back(&stranger);
   }
   if (by_name.empty() && by_connection.empty()) return;
+  unfold_if([&](const Single& single) {
+    return by_name.contains(name_of(single.names)) || by_connection.contains(connection_of(single.names));
+  });
 
   boost::unordered_flat_set<const Stranger*> owed;
   const Nanos gaps_until = std::max(shadow_until(), exit_gap_until_);
@@ -191,12 +194,26 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
   copies.must = std::max(copies.must, due);
 }
 
+// Of the singles, those that any of limits_of()'s cutoffs may cover.
+void Counter::unfold_due(Nanos bound) {
+  Cutoff cutoff{std::max(bound - rules_.patience, unbounded_exit_gap_until_ + kOvertakenLimit)};
+  for (const Lane& lane : lanes_) cutoff.overtaken = std::max(cutoff.overtaken, lane.likely_overdue());
+  if (!cutoff.covers(singles_from_, singles_from_)) return;
+  singles_from_ = kForever;
+  unfold_if([&](const Single& single) {
+    if (cutoff.covers(single.lo, single.hi)) return true;
+    singles_from_ = std::min(singles_from_, single.lo);
+    return false;
+  });
+}
+
 void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_watched, Tick& tick) {
   Nanos all_overdue = bound - kStallLimit;
   for (Lane& lane : lanes_) {
     lane.advance(bound, instances);
     if (!is_branched_) all_overdue = std::max(all_overdue, lane.overdue());
   }
+  unfold_due(bound);
 
   // In the order of their entries, so that nothing depends on the map's.
   std::vector<std::pair<Id, uint64_t>> due;
@@ -216,12 +233,12 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
     if (copies.size() == 0) erase(found);
   }
   // Each tick looks at all of the map, so it shrinks within seconds of a flood.
-  busiest_ =
-      last_exit_ + kStallLimit < tick.now ? classes_.size() : std::max(classes_.size(), busiest_ * 15 / 16);
-  if (classes_.bucket_count() > 8 * busiest_ + 32) {
+  busiest_ = last_exit_ + kStallLimit < tick.now ? inside_ : std::max(inside_, busiest_ * 15 / 16);
+  if (classes_.bucket_count() > 8 * (classes_.size() + due.size()) + 32 && bound > shadow_until())
     classes_.rehash(0);
-    claims_.shrink_to_fit();
-  }
+  if (singles_.bucket_count() > 8 * busiest_ + 32) singles_.rehash(0);
+  if (claims_.capacity() > 8 * std::max(busiest_, claims_.size()) + 32) claims_.shrink_to_fit();
+  if (passes_.capacity() > 8 * std::max(busiest_, passes_.size()) + 32) passes_.shrink_to_fit();
 
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
@@ -252,6 +269,7 @@ void Counter::look(Outlook& outlook, Nanos now) const {
   outlook.last_missing = std::max(outlook.last_missing, last_missing_);
   outlook.last_stranger = std::max(outlook.last_stranger, last_stranger_);
   if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
+  if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, first_single());
   for (const auto& [key, copies] : classes_) {
     const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;
     if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, owed);

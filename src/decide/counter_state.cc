@@ -9,29 +9,38 @@ bool Counter::is_blank(Nanos bound) const {
   // A finding's `or` list looks back this far.
   const Nanos marks = std::max({shadow_until(), exit_gap_until_, forgot_until_, shed_until_, opaque_until_,
                                 last_detour_, last_missing_, last_stranger_});
-  return classes_.empty() && claims_.empty() && recalled() == 0 && marks + kLateLimit < bound;
+  return idle() && claims_.empty() && passes_.empty() && recalled() == 0 && marks + kLateLimit < bound;
+}
+
+Nanos Counter::first_single() const {
+  Nanos first = kForever;
+  for (const auto& [key, single] : singles_) first = std::min(first, single.lo);
+  return first;
 }
 
 Nanos Counter::oldest() const {
-  Nanos oldest = kForever;
+  Nanos oldest = first_single();
   for (const auto& [key, copies] : classes_) oldest = std::min(oldest, copies.born);
   return oldest;
 }
 
 bool Counter::has_drained(Nanos time) const {
   const auto is_later = [&](const auto& each) { return each.second.entries.back().lo > time; };
-  return std::ranges::all_of(classes_, is_later) && expected_.size() == 0 &&
-         (rules_.may_drop || recall_.size() == 0);
+  return (singles_.empty() || first_single() > time) && std::ranges::all_of(classes_, is_later) &&
+         expected_.size() == 0 && (rules_.may_drop || recall_.size() == 0);
 }
 
 size_t Counter::bytes() const {
-  return classes_.bucket_count() * sizeof(Classes::value_type) + inside_ * sizeof(Copies::Entry) +
+  return classes_.bucket_count() * sizeof(Classes::value_type) +
+         (inside_ - singles_.size()) * sizeof(Copies::Entry) +
+         singles_.bucket_count() * sizeof(*singles_.begin()) + passes_.capacity() * sizeof(passes_[0]) +
          claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + lost_.bytes() +
          unwell_.bytes() + parted_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename) {
   const auto renamed = [&](Names names) { return rename(names), names; };
+  unfold_if([](const Single&) { return true; });
   Classes old = std::exchange(classes_, {});
   for (auto& [old_key, copies] : old) {
     rename(copies.names);
@@ -50,6 +59,7 @@ void Counter::rename(const std::function<void(Names&)>& rename) {
 }
 
 void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
+  for (const auto& [entry, exit] : std::exchange(passes_, {})) claims_.push_back({{entry}, {exit}});
   bool has_gaps = gaps_from_ != kLongAgo || opaque_until_ != kLongAgo || shed_until_ != kLongAgo;
   archive.flags(has_gaps);
   if (has_gaps) {
@@ -64,7 +74,7 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   if (rules_.may_drop) archive.time(newest_left_);
   for (Nanos* time : {&last_exit_, &last_detour_, &last_missing_, &last_stranger_}) archive.time(*time);
   archive.list(lanes_, [&](Lane& lane) {
-    lane.transfer(archive, !classes_.empty() || (!rules_.may_drop && recall_.size() > 0));
+    lane.transfer(archive, !idle() || (!rules_.may_drop && recall_.size() > 0));
   });
   for (Recall* list : {&recall_, &expected_, &lost_, &unwell_}) list->transfer(archive, now);
   if (rules_.recuts) parted_.transfer(archive, now);
@@ -75,10 +85,18 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
     for (const Id id : claim.exits) archive.require(source_of(id).point == hop_ + 1);
   });
 
-  std::vector<Copies> list;
-  for (const auto& [key, copies] : classes_) list.push_back(copies);
-  std::ranges::sort(list, {}, [](const Copies& copies) { return copies.entries.front().id; });
-  archive.list(list, [&](Copies& copies) {
+  std::vector<std::pair<Id, uint64_t>> keys;
+  for (const auto& [key, copies] : classes_) keys.emplace_back(copies.entries.front().id, key);
+  for (const auto& [key, single] : singles_) keys.emplace_back(single.id, key);
+  std::ranges::sort(keys);
+  archive.list(keys, [&](const auto& each) {
+    Copies copies;
+    if (const auto found = singles_.find(each.second); found != singles_.end()) {
+      const auto& [names, id, lo, hi, ttl] = found->second;
+      copies.add({names, lo, hi, 1, ttl}, id, false);
+    } else if (!archive.reading()) {
+      copies = classes_.at(each.second);
+    }
     copies.transfer(archive, fates, hops_);
     if (!archive.reading() || !archive.ok()) return;
     for (const Copies::Entry& entry : copies.entries) archive.require(source_of(entry.id).point <= hop_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cassert>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -108,5 +109,56 @@ class Fates {
   std::vector<std::vector<Track>> tracks_;  // By point and instance.
   Id last_transferred_{};
 };
+
+// These are called for every sighting.
+inline Id Fates::open(Source source, uint32_t label) {
+  std::vector<Track>& instances = tracks_[source.point];
+  if (instances.size() <= source.instance) instances.resize(source.instance + 1);
+  Track& track = instances[source.instance];
+  track.cells.push_back({.label = label, .holds = 1, .read = source.point == 0});
+  return id_of(source, track.first + track.cells.size() - 1);
+}
+
+inline const Fates::Track* Fates::track_of(Source source) const {
+  if (source.point >= tracks_.size() || source.instance >= tracks_[source.point].size()) return nullptr;
+  return &tracks_[source.point][source.instance];
+}
+
+inline const Fates::Cell* Fates::find(Id id) const {
+  const Track* track = track_of(source_of(id));
+  if (track == nullptr) return nullptr;
+  const size_t index = place_of(id) - track->first;
+  return index < track->cells.size() ? &track->cells[index] : nullptr;
+}
+
+inline bool Fates::hold(Id id) {
+  Cell* cell = find(id);
+  if (cell == nullptr || cell->holds == 0) return false;
+  ++cell->holds;
+  return true;
+}
+
+inline void Fates::release(Id id, const Ending& ending, Output& out) {
+  Cell* cell = find(id);
+  assert(cell != nullptr && cell->holds > 0);
+  cell->ending.worsen(ending);
+  if (--cell->holds > 0 || source_of(id).point > 0 || cell->ending.fate == Fate::kVouched) return;
+  const Packet packet{source_of(id), place_of(id), cell->label};
+  out.doubts.push_back({packet, cell->ending.fate, cell->ending.hop, cell->ending.cause});
+}
+
+inline void Fates::set_above(Id id, Id above, bool is_guess) {
+  Cell* cell = find(id);
+  if (cell == nullptr) return;
+  cell->read = true;
+  cell->is_guess |= is_guess;
+  if (cell->above == Id::kNone) cell->above = above;
+}
+
+inline std::optional<Ending> Fates::ending(Id id) const {
+  const Cell* cell = find(id);
+  if (cell == nullptr) return Ending{Fate::kGap, 0, kOverCap};
+  return cell->holds == 0 ? std::optional(cell->ending) : std::nullopt;
+}
 
 }  // namespace cw::decide

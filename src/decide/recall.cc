@@ -33,7 +33,8 @@ bool Recall::take(uint64_t name) {
 }
 
 void Recall::renew(uint64_t name, Nanos time, Nanos now) {
-  if (!has(name) || counts_[name].newest >= time) return;
+  assert(has(name));
+  if (counts_[name].newest >= time) return;
   for (uint32_t left = find(name); left > 0; --left) {
     take(name);
     add(name, now, now);

@@ -18,7 +18,7 @@ class Recall {
   bool has(uint64_t name) const { return !counts_.empty() && find(name) > 0; }
   // Takes the oldest of that name, if there is one.
   bool take(uint64_t name);
-  // If all of that name entered before `time`, they count as having entered now.
+  // It must have that name. If all of those entered before `time`, they count as having entered now.
   void renew(uint64_t name, Nanos time, Nanos now);
 
   // Forgets those that entered before `time`, which can no longer come out.

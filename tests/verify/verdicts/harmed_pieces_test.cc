@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "tests/verify/verdicts/played_chain.h"
 #include "tests/verify/verdicts/stock_firewall.h"
@@ -323,8 +322,8 @@ TEST(Vlans, F64_AFlowOfTwoIsNamedAfterNeither) {
       },
       kGap, 6 * kSecond);
   ASSERT_THAT(chain.findings(), testing::IsEmpty());
-  const auto named = std::ranges::count_if(chain.saved().verdicts,
-                                           [](const Verdict& each) { return each.connection && each.packets > 1; });
+  const auto named = std::ranges::count_if(
+      chain.saved().verdicts, [](const Verdict& each) { return each.connection && each.packets > 1; });
   EXPECT_EQ(named, 0);
   EXPECT_THAT(chain.saved().verdicts, testing::Contains(testing::Field(&Verdict::mixed, true)));
 }

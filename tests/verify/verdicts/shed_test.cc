@@ -1,5 +1,4 @@
 // A fast chain, and a tap that loses much of it.
-#include <gtest/gtest-spi.h>
 
 #include "lab/bench/heap.h"
 #include "lab/check/findings.h"
@@ -76,13 +75,12 @@ TEST_F(Shedding, ItsBlocksAreUnknownAndLaterOnesClean) {
   EXPECT_GT(packets([](const Verdict& each) { return each.outcome == Outcome::kClean; }), 1000);
 }
 
-TEST_F(Shedding, Open_N1220_CostsLittleMemory) {
+TEST_F(Shedding, N1220_CostsLittleMemory) {
   PlayedChain calm;
   const double without = peak_bytes(calm);
   if (without == 0) GTEST_SKIP() << "this build has another allocator";
   const double with = peak_bytes(chain);
-  EXPECT_LT((with - without) / shed, 500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT((with - without) / shed, 100), "");
+  EXPECT_LT((with - without) / shed, 100);
 }
 
 TEST_F(Shedding, ALapseExcusesNoMoreThanItLost) {
