@@ -75,6 +75,11 @@ void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
 }
 
 void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
+  if (entry.left_as != 0) {
+    Sighting own = entry;
+    own.connection = std::exchange(own.left_as, 0);
+    return enter(own, id, tick);
+  }
   if (tick.room <= 0) {
     tick.fates.worsen(id, ending(Fate::kGap, kOverCap));
     const Nanos sent_by = std::max(entry.hi, entry.sent_by);

@@ -62,6 +62,8 @@ struct Sighting : Names {
   Nanos sent_by = kLongAgo;  // If its tap held it past `hi`, the limits of the hops below count from this.
   // The length of a short frame, if nothing else gives that. A link may only pad it, which makes this 0.
   uint8_t unpadded = 0;
+  // If not 0, its own connection. `connection` is then the one that it seems to be of, to the hop above.
+  uint32_t left_as = 0;
   uint32_t label = 0;  // At a tagger: the caller's own note. It comes back in a Packet, and is never renamed.
 };
 

@@ -51,6 +51,10 @@ void Log::rename(const std::function<void(Names&)>& rename) {
   };
   for (Sighting& sighting : sightings_) {
     rename(sighting);
+    if (Names own{.connection = sighting.left_as}; own.connection != 0) {
+      rename(own);
+      sighting.left_as = own.connection;
+    }
     if (sighting.was != 0) sighting.was = renamed(sighting.was).family;
     if (sighting.alias != 0) sighting.alias = renamed(sighting.alias).digest;
   }

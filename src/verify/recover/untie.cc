@@ -52,6 +52,7 @@ void add_tied(const tap::Edit& edit, const FieldCode& code, const FieldCode& cor
       [[fallthrough]];
     case TieKind::kUnknown:
       // It takes the connection that it seems to be of, so that it reads as that one's packet, altered.
+      sighting.left_as = sighting.connection;
       sighting.connection =
           FieldCode::shifted_tag(sighting.connection, cores_code.shift_of(edit.difference, edit.rest).tag);
       packets.traces.push_back(trace);

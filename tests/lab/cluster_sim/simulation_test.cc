@@ -58,6 +58,10 @@ TEST_F(Simulations, N1404_CountNoDeedOnAnotherConnectionOrAtATapsOwnLoss) {
   EXPECT_FALSE(any_shows("false finding", {1059185357004709, 9002007261, 1059185357007778}));
 }
 
+TEST_F(Simulations, N1405_TellOnceWhatBefallsAPacketThatAWitnessCouldNotTie) {
+  EXPECT_FALSE(any_shows("false finding", {9003001145}));
+}
+
 TEST_F(Simulations, N1240_NameEveryDeedAmongCopiesRightly) {
   EXPECT_FALSE(
       any_shows("false finding", {242769297000938, 242769297001245, 242769297002140, 355176027001844}));
