@@ -13,6 +13,7 @@ using Told = FindingMatch::Told;
 
 // How far an injection may be from the block that tells of it.
 constexpr Nanos kInjectionReach = 3 * kSecond;
+constexpr Nanos kLatestReturn = 30 * kSecond + kLongestWait;
 
 // An act leaves one packet missing at a hop, one extra, or both.
 enum Half : uint8_t { kMissing, kExtra };
@@ -229,8 +230,12 @@ class Matcher {
           other.where == act.where || (other.kind == Kind::kReroute && act.kind != Kind::kDrop &&
                                        other.from == act.from && among_copies(other));
       // A copy with another envelope still has the bytes of one that went missing above.
-      const bool turns_up = act.kind == Kind::kModify && has(other.kind, kMissing) && other.from < act.from &&
-                            &copies_.of(other.packet) == &copies_.of(act.packet);
+      // In a stream, that shows only as the stream ends.
+      const Nanos later = act.time - other.time;
+      const bool turns_up =
+          act.kind == Kind::kModify && has(other.kind, kMissing) && other.from < act.from &&
+          &copies_.of(other.packet) == &copies_.of(act.packet) &&
+          (copies_.of(act.packet).stream || (later > -kLongestWait && later < kLatestReturn));
       return turns_up ||
              (&other != &act && complements && same_hop && std::abs(other.time - act.time) < kLongestWait);
     });

@@ -76,6 +76,19 @@ TEST_F(DroppedTwin, IsToldOnce) {
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("false finding")));
 }
 
+TEST_F(DroppedTwin, MayPassForItsAlteredCopyFurtherDownOnlyWhileItCanTurnUp) {
+  history_.acts.push_back({Kind::kModify, "ids>dpi", kCall.connection(), kLater, 1, 0, 2, 3});
+  std::swap(finding().packets, finding().sequels);
+  for (const Kind half : {Kind::kDrop, Kind::kInject})
+    verdicts_[1].findings.push_back({half, 1, "ids>dpi", kCall.connection(), {{Kind::kModify, "ids>dpi"}}});
+  EXPECT_THAT(wrong(), IsEmpty());
+  history_.acts[0].time -= 40 * kSecond;
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+  history_.acts[0].time = kStart;
+  std::swap(finding().packets, finding().sequels);
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+}
+
 TEST_F(DroppedTwin, NeedsItsKindAndHopStatedOrListed) {
   finding().where = "ids>dpi";
   EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
