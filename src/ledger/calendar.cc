@@ -58,8 +58,8 @@ std::optional<Nanos> Calendar::latest_time(Nanos present, Nanos ago) const {
   Nanos time = present - ago + kTolerance;
   for (int i = all.size() - 1; time < all[i].from(); --i) {
     if (i == 0) return std::nullopt;
-    const Nanos outage = std::max<Nanos>(all[i].most_offset() - all[i - 1].least_offset(), 0);
-    time = std::min(time + outage, all[i].from());
+    const Nanos step = all[i].most_offset() - all[i - 1].least_offset();
+    time = step < 0 ? all[i].from() : std::min(time + step, all[i].from());
   }
   return time;
 }

@@ -40,7 +40,8 @@ class Calendar {
   std::optional<Span> times_of(Nanos since, Nanos until) const;
 
   // The latest that the ledger's clock may have shown `ago` before it showed `present`: each step forward
-  // may have been an outage. Nothing if that is before the calendar began.
+  // may have been an outage, and a step back may hide one of any length. Nothing if that is before the
+  // calendar began.
   std::optional<Nanos> latest_time(Nanos present, Nanos ago) const;
 
  private:

@@ -136,8 +136,10 @@ bool ReadPlan::may_match(const Zone& page) const {
 }
 
 bool ReadPlan::selects(const Verdict& verdict, uint64_t sequence) const {
+  Zone alone = Zone::at(sequence);
+  alone.add(verdict);
   if (sequence < from_ || sequence >= to_ || !matches_outcome(filter_, bit_of(verdict.outcome)) ||
-      !period_.overlaps(sequence, sequence + 1, verdict.first_time, verdict.last_time))
+      !period_.overlaps(alone.first, alone.end, alone.earliest, alone.latest))
     return false;
   if (filter_.has_findings_of()) return findings_.contains(sequence);
   if (!filter_.has_flows_of()) return in_scope(filter_, verdict);

@@ -20,7 +20,9 @@ void Zone::add(const Verdict& verdict) {
     holds |= verdict.flow == kPoolFlow ? kPool : kStrays;
     if (closes_log(verdict)) holds |= kLogClosed;
   }
-  earliest = std::min(earliest, verdict.first_time);
+  // Readers are shown when its first packet came, and search by that. The difference may wrap.
+  const auto came = static_cast<Nanos>(verdict.first_time - verdict.waits.first * kMicrosecond);
+  earliest = std::min({earliest, verdict.first_time, came});
   latest = std::max(latest, verdict.last_time);
 }
 

@@ -171,6 +171,18 @@ TEST(Period, HoldsABacklogIfItTouchesTheOutageAndOnlyThen) {
   EXPECT_THAT(history.read(60, 0), testing::Each(SizeIs(0)));
 }
 
+TEST(Period, N1562_HoldsAStalledTaggersBlockAtTheDateThatItShows) {
+  History history;
+  const Nanos came = history.gateway(0).wall() - 3600 * kSecond;
+  Verdict verdict = tampered(kFirstOwnFlow, 0);
+  verdict.first_time = verdict.last_time = came + 7 * kSecond;
+  verdict.waits = {7'000'000, 7'000'000};
+  history.save(Cluster::kWeb, {verdict});
+  const std::string query =
+      fmt::format("?since={}&until={}", format_time(came - kSecond), format_time(came + kSecond));
+  EXPECT_THAT(history.get("/v1/chains/web/verdicts" + query)->body["verdicts"], SizeIs(1));
+}
+
 TEST(Period, ReachesAcrossTheTimeThatTheLedgerWasDown) {
   History history;
   history.world.run_for(60 * kSecond);

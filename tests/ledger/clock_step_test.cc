@@ -99,6 +99,14 @@ TEST(LedgersClock, CountsAnOutageOnlyIfTheSameMachineLeadsAgainAndItsWallClockAg
   EXPECT_EQ(elect(3600, 70, 1), 70);
 }
 
+TEST(Calendar, N1560_AStepBackMayHideAnOutageOfAnyLength) {
+  Calendar calendar;
+  calendar.note(0, kStart);
+  calendar.note(100 * kSecond, kStart - 600 * kSecond);
+  EXPECT_EQ(calendar.latest_time(110 * kSecond, 60 * kSecond), 100 * kSecond);
+  EXPECT_EQ(calendar.latest_time(110 * kSecond, 5 * kSecond), 105 * kSecond + Calendar::kTolerance);
+}
+
 TEST(Calendar, PlacesEveryDateAfterMoreStepsThanItKeeps) {
   constexpr Nanos kApart = 100 * kSecond;
   const auto offset_at = [](Nanos step) {
