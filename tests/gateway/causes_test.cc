@@ -46,6 +46,21 @@ TEST_F(Causes, OneDeedOnManyFlowsIsOneIncidentWhileItLasts) {
   EXPECT_TRUE(all[1].contains("flow"));
 }
 
+TEST_F(Causes, N1561_ABlindTimeIsNotSummedUpAsNoPackets) {
+  save(kWeb, {clean(3, 0)});
+  Verdict verdict = unverifiable(2, 0, Reason::kTapBlind);
+  verdict.intact = false;
+  verdict.packets = 0;
+  verdict.where = "ids";
+  save(kWeb, {verdict});
+  EXPECT_THAT(column(incidents(), "summary"),
+              ElementsAre("an unknown number of packets unverifiable: tap_blind at ids, contents unknown"));
+  verdict.block = verdict.packets = 1;
+  save(kWeb, {verdict});
+  EXPECT_THAT(column(incidents(), "summary"),
+              ElementsAre("1 packet in 2 blocks unverifiable: tap_blind at ids, contents unknown"));
+}
+
 TEST_F(Causes, AnotherKindOrPlaceDoesNotHideInAnAcknowledgedOne) {
   save(kWeb, {tampered(2, 0)});
   ASSERT_EQ(acknowledge(incidents()[0]["id"], "congestion"), 200);

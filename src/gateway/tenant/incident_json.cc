@@ -78,14 +78,17 @@ void add_tampering(Json& json, const pb::Incident& incident) {
   json["chain_drop_rate"] = chain_drop_rate(incident);
 }
 
+// A record of no packets stands for a time in which nobody counted them.
+std::string extent_of(const pb::Incident& incident) {
+  if (incident.open_ended() || incident.packets() == 0) return "an unknown number of packets";
+  return fmt::format("{} packet{} in {} block{}", incident.packets(), incident.packets() == 1 ? "" : "s",
+                     incident.blocks(), incident.blocks() == 1 ? "" : "s");
+}
+
 void add_lost_coverage(Json& json, const pb::Incident& incident) {
   const std::string_view reason = name_of(static_cast<Reason>(incident.reason()));
   const char* contents = incident.contents_unknown() ? "unknown" : "intact";
-  const std::string extent = incident.open_ended()
-                                 ? "the rest of a tagger's run"
-                                 : fmt::format("{} packets in {} block{}", incident.packets(),
-                                               incident.blocks(), incident.blocks() == 1 ? "" : "s");
-  json["summary"] = fmt::format("{} unverifiable: {}{}{}, contents {}", extent, reason,
+  json["summary"] = fmt::format("{} unverifiable: {}{}{}, contents {}", extent_of(incident), reason,
                                 incident.where().empty() ? "" : " at ", incident.where(), contents);
   json["reason"] = reason;
   if (!incident.where().empty()) json["where"] = incident.where();
