@@ -458,7 +458,7 @@ A tester (a model) who wrote none of them read the changes from `acd0596d` to `6
 
 | Change | Judgement |
 |---|---|
-| The live check let a period hold any one further stretch of the list | **Not as strict.** A gateway that ignored `since` and `until` would have passed. The stretch must lie within 11 s of the period unless a fault is between them, and needs a plant. |
+| The live check let a period hold any one further stretch of the list | **Not as strict.** A gateway that ignored `since` and `until` would have passed. The stretch must now lie within 11 s of the period unless a fault is between them, and a new plant shows it. |
 | The scripts of N6, N343 and N1390 got four cores after they failed under load | **Not agreed.** That changes a fault test's timing, and their author did not trace the failures. Only N343's has an explanation, the script's own small socket buffer. The assertions are the same. |
 | The simulator excuses failed sends, a stream that reaches a gap, and a NAT's lookalikes | Weaker, each with two histories and a planted error. The stream's block must be unknown. |
 | A finding among copies may be about half of an act on its link | Weaker in kind, stricter in count. `turns_up` has no bound in time but the group of copies, and no planted error. |

@@ -3,8 +3,9 @@
 from collections import Counter
 
 from blocks import Block, Layout
+from check_reads import LONGEST_WAIT_S, is_steady
 from readers import Json
-from record import Record
+from record import Record, seconds
 from tally import Tally
 from topology import Chain
 
@@ -14,6 +15,7 @@ except ImportError:
     Draft202012Validator = None
 
 KEPT_CHANGES = 64  # operations.md. A restore makes the version leap.
+PERIOD_SLACK_S = 5.0 + LONGEST_WAIT_S  # api.md: what a period may hold beyond its ends.
 
 
 def names(part: Json, query: Json) -> bool:
@@ -40,6 +42,13 @@ def matches(block: Block, query: Json) -> bool:
     if "since" in query:
         return bool(row["last_time"] >= query["since"] and row["first_time"] <= query["until"])
     return not query or block.kind == "open" or names(row, query) or may_be_about(block, query)
+
+
+def may_share_period(record: Record, block: Block, query: Json) -> bool:
+    """Whether the block is near the period, or a fault may have put both in one backlog."""
+    since, until = seconds(query["since"]), seconds(query["until"])
+    is_near = since - PERIOD_SLACK_S <= block.last and block.first <= until + PERIOD_SLACK_S
+    return is_near or not is_steady(record, min(block.first, since), max(block.last, until))
 
 
 def check_incidents(record: Record, chain: Chain, blocks: list[Block], tally: Tally) -> None:
@@ -102,8 +111,8 @@ def check_answers(record: Record, chain: Chain, layout: Layout, tally: Tally) ->
             tally.counts["filtered_reads"] += 1
             wanted = [block.row["sequence"] for block in blocks if matches(block, query)]
             if "since" in query and (more := set(got) - set(wanted)):  # api.md: and one stretch of the list.
-                stretch = {row["sequence"] for row in rows if min(more) <= row["sequence"] <= max(more)}
-                wanted = sorted(stretch.union(wanted))
+                near = (block.row["sequence"] for block in blocks if may_share_period(record, block, query))
+                wanted = sorted({each for each in near if min(more) <= each <= max(more)}.union(wanted))
             if got != wanted:
                 tally.broke(
                     "filter_wrong",

@@ -304,6 +304,13 @@ def skip_a_match(f: Forgery) -> None:
     next(got for name, _, got in f.record.run["asked"]["filters"] if name == f.chain.name and got).pop()
 
 
+@plants("filter_wrong")
+def ignore_every_period(f: Forgery) -> None:
+    for name, query, got in f.record.run["asked"]["filters"]:
+        if name == f.chain.name and "since" in query:
+            got[:] = [row["sequence"] for row in f.record.run["before"][name]]
+
+
 @plants("export_wrong")
 def cut_an_export_short(f: Forgery) -> None:
     f.record.run["asked"]["exports"][f.chain.name]["rows"].pop()

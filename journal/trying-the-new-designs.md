@@ -1,0 +1,27 @@
+# Trying the upgrade, incidents and periods from outside
+
+A tester (a model) who wrote none of them followed the manual on ten nodes on one heavily loaded machine. The programs were a developer's build of about `d4aea722`, which lacks the later rule for blackouts.
+One chain was in the kernel, with real TCP, TCP keepalives and identical UDP keepalives. Four were inline: 300 packets/s, one packet in 7 s, bursts, and none. The scripts were not kept, but for the find's.
+
+| Trial | Result |
+|---|---|
+| Four upgrades from `207f277` under traffic, with 1 to 35 s between nodes, the tagger first or last, two through a Linux NAT that drops and rejects | Every earlier verdict was kept. Nothing honest was accused, and the verdicts' times had no hole. Each of 499 packets that were altered throughout three of them was found, or lay in a record of unknown contents. A follower got every verdict once. In the fourth, periods by dates and by durations, and an old cursor, lacked no verdict or incident. |
+| Ten minutes of honest traffic, 351,000 packets | No finding, nothing unknown, nothing above `info` |
+| A webhook and rsyslog, while gateways, ledger nodes, verifiers and taps were paused or killed in turn | Every incident arrived, and each new tampering within 4.2 s of the deed. One came twice. |
+| Acknowledging | It held through changes of leader, lapsed when the severity rose, and was refused to another tenant. |
+| Steps of the tagger's, the ledgers' and a gateway's clocks | `since` as a duration found all ten deeds. With `until` too it did not: [N1560](bugs/N1560-until-duration-hides-verdicts.md). |
+| A successor chain, then each tap killed and paused | The old chain lost no packet. Nothing honest was accused, and every deed was told. |
+| Restores, with the taps changed over at once or 50 s later | The backup's verdicts were kept, the time between had its record, and an export of it said INCOMPLETE. |
+
+One run of the live check with every fault, on a later build, found [N1562](bugs/N1562-date-misses-stalled-taggers-blocks.md). The machine's load was 150 on 32 cores, where the check needs three quiet ones.
+Its 9,000 other violations were not traced. Most are lost or late packets, but 63 are `false_intact`, 4 `false_tampered` and 3 `shown_unsaved`, so it must be run again on a quiet machine.
+
+These are within the promises, and may surprise a tenant:
+
+- A tagger that was dead for 40 s raised no incident until it was back, so nothing was pushed while packets passed unwatched.
+- An upgrade raises up to five `coverage_lost` incidents on a chain, one for each reason and place. On an idle chain they are warnings, since they reach back to its last verdict.
+- For about 30 s after an upgrade, findings had `packets: 0`, as sequels do. Plain restarts of the same nodes did not do that. An incident adds sequels to its `packets`.
+- Severity goes by an incident's span. Two restarts of 2 s, 19 s apart, made a warning of seven unknown keepalives.
+- After a restore, the `verdicts_lost` record of a chain that had no verdict begins in 1970.
+
+Not tried: separate machines and bundles, the package, the web page, and counting the packets that the kernel held when its tagger was killed.
