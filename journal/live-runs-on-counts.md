@@ -9,6 +9,7 @@ The core had passed its generator and the simulator. These faults showed only on
 | 450 `inject` after a restore (N343) | We took it that an inline tap passes nothing before its chain's first log. It had, for the chain whose VNI this one took. | After a chain that ended unclosed, the next log on that VNI follows another. |
 | A traceroute made a pool's block unknown | Behind a NAT its probes are one class, with TTLs from 1 to 4. | Weak and dead TTLs together spoil no class, since that step is no harm. |
 | Findings behind a NAT had no name, or the translated one | An injection lists `drop` for 30 s after any gap. And an altered packet was named where it came out. | The first is named as it appeared, the second as the tagger sent it. |
+| After a ring lost 46,000 packets, the verifier spent 20 s and skipped its backlog | In each tick the teller looked twice for a twin of every half that only waited to be excused. That was 57% of the profile. | Those are passed over until they are ready. The script's step then took 9 s in all. |
 | A stateless NAT was accused under load (N382) | We suspected the order of the witness's two sides. It was the script, whose server closed its port. | |
 
 ## A tap's restart
@@ -29,7 +30,7 @@ That weakens rule 5, and we left it.
 ## The outside check
 
 `tests/live_check` first reported 627 to 1,360 violations a run, none of them a false finding or a false `clean`. Most were its own: it knew nothing of sequels, of strays among copies, or of the ledger's new periods. It found N1440.
-It now takes a sequel for a deed of its own or for the second trace of a modification or reroute, and still catches all 38 plants.
+It now takes a sequel for a deed of its own or for the second trace of a modification or reroute, and caught all 38 plants. A later run, with a 39th for sequels, missed `hold_packets_longer` and `leave_out_an_incident`. We did not trace that.
 
 - Under its overlapping faults, 10 to 17% of deeds were told only as sequels in three runs, and 2% in the fourth. We think that is the 33 s after a lost core, in which any extra packet may be a late one.
 - Its packets carry their number in a trailer. Links' envelopes now cover that, so its repeats are copies only across functions.

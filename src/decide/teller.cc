@@ -246,12 +246,19 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
   Sitting sitting{now, hops, fates, out};
   std::vector<Number> numbers;
   numbers.reserve(untold_.size());
-  for (const auto& [number, is_proven] : untold_) numbers.push_back(number);
   shift_proofs();
+  // A full ring leaves tens of thousands that only wait to be excused. To look for their twins in each tick
+  // would take longer than the traffic did.
+  for (const auto& [number, is_proven] : untold_) {
+    const Half& half = matching_[number];
+    const bool only_waits = half.near_gap && !is_proven && !half.is_foreign && !is_ready(half, now, hops) &&
+                            is_paid(number) && is_excused(number);
+    if (!only_waits) numbers.push_back(number);
+  }
   boost::unordered_flat_set<Number> awaited;
   for (const Number number : numbers) {
-    const Number twin = untold_.contains(number) ? twin_of(number) : Matching::kNone;
-    if (twin == Matching::kNone || is_paid(number) || is_paid(twin)) continue;
+    const Number twin = untold_.contains(number) && !is_paid(number) ? twin_of(number) : Matching::kNone;
+    if (twin == Matching::kNone || is_paid(twin)) continue;
     const bool is_prompt = untold_.contains(twin) || is_late_arrival(matching_[number], matching_[twin]);
     if (is_prompt && !tell(number, twin, sitting)) awaited.insert({number, twin});
   }
