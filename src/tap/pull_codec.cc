@@ -7,6 +7,7 @@
 namespace cw::tap {
 namespace {
 
+// Bytes after a message's last field are passed over, so a release may add fields there and keep this.
 constexpr uint8_t kVersion = 4;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
@@ -307,7 +308,7 @@ Result<Pull> decode_pull(std::string_view bytes) {
   if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });
   if (kind > kSomeNews || (kind == kSomeNews && pull.only.empty()) || !std::ranges::is_sorted(pull.only))
     in.fail();
-  if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed pull");
+  if (!in.ok()) return fail(Code::kInvalid, "malformed pull");
   return pull;
 }
 
@@ -363,7 +364,7 @@ Result<PullAnswer> decode_pull_answer(std::string_view bytes, size_t room) {
     evidence.sums = read_list(in, room, [&] { return in.fixed(kSumBytes); });
     return evidence;
   });
-  if (!in.ok() || !in.done()) return fail(Code::kInvalid, "malformed answer to a pull");
+  if (!in.ok()) return fail(Code::kInvalid, "malformed answer to a pull");
   return answer;
 }
 

@@ -130,6 +130,14 @@ TEST(PullCodec, RoundTripsAPullOfSomeChainsAndRefusesThemOutOfOrder) {
   EXPECT_FALSE(decode_pull(encode(Pull{.only = {4, 3}})));
 }
 
+TEST(PullCodec, PassesOverFieldsThatALaterReleaseAdds) {
+  Maker make(3);
+  const Pull pull = make.pull();
+  const PullAnswer answer = make.answer();
+  EXPECT_EQ(*decode_pull(encode(pull) + "more"), pull);
+  EXPECT_EQ(*decode_pull_answer(encode(answer) + "more"), answer);
+}
+
 TEST(PullCodec, RefusesEveryTruncationAndAnotherVersion) {
   Maker make(3);
   const std::string pull = encode(make.pull());
