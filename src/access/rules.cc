@@ -42,6 +42,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kGatewaysUp,    "ask who pushes",        kGateway,            kLedger},
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},
     {control::kRelay,         "pass on heartbeats",    kLedger,             kLedger},
+    {control::kSilences,      "ask who is silent",     kLedger,             kLedger},
     {control::kProbe,         "see if it is alive",    kLedger,             kVerifier},
     {control::kJuniorSync,    "sync through it",       kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},
     {control::kInTouch,       "see if it is in touch", kTap,        kTap | kVerifier, Rule::kWhole, Rule::kOwnServer},

@@ -162,20 +162,22 @@ struct ReportInspector {
     report->set_owner(bound_to(caller, report->owner()));
     if (Status taken = check->cut_down(caller.server(), *report, *machine, runtime.now()); !taken)
       return reply(taken.error());
+    silence.hear(*group, caller.server());
     handler(framing::request(report->SerializeAsString(), *group), std::move(reply));
   }
 
   Runtime& runtime;
   const raft::Host& host;
+  control::SilenceWatch& silence;
   std::shared_ptr<ReportCheck> check = std::make_shared<ReportCheck>();
 };
 
 }  // namespace
 
 void inspect_verdict_writes(NodeGate& gate, Runtime& runtime, const raft::Host& host,
-                            const control::Directory& directory) {
+                            const control::Directory& directory, control::SilenceWatch& silence) {
   gate.inspect(ledger::kWrite, WriteInspector{runtime, host, directory});
-  gate.inspect(ledger::kReport, ReportInspector{runtime, host});
+  gate.inspect(ledger::kReport, ReportInspector{runtime, host, silence});
 }
 
 }  // namespace cw::node

@@ -62,7 +62,8 @@ std::string node_table(const pb::ClusterStatus& status, bool all) {
       ++left_out;
       continue;
     }
-    rows.push_back({spec.name(), std::string(control::role_name(spec.role())), spec.host(),
+    rows.push_back({spec.name(), std::string(control::role_name(spec.role())),
+                    spec.zone().empty() ? spec.host() : spec.zone() + "/" + spec.host(),
                     node.version().empty() ? "?" : node.version(), state_of(node), work_of(node)});
   }
   if (left_out == 0) return format_table(rows);
@@ -108,6 +109,7 @@ std::string summary(const pb::ClusterStatus& status) {
           : health == "degraded" ? "DEGRADED: verdicts are on time\n"
                                  : health + "\n";
   for (const std::string& problem : status.problems()) text += fmt::format("  {}\n", problem);
+  for (const std::string& risk : status.risks()) text += fmt::format("warning: {}\n", risk);
   for (const pb::NodeStatus& node : status.nodes()) {
     if (node.unheld().empty()) continue;
     text += fmt::format(

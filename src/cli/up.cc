@@ -114,6 +114,9 @@ Result<int> init(const ClusterFlags& flags, const std::string& bundles) {
   fmt::print("{} is set up for {} nodes.\n  Operator's token: {}\n  Keep secret:      {}\n",
              data.root.string(), settings->nodes.size(), data.operator_token().string(),
              data.authority_key().string());
+  if (std::ranges::any_of(settings->nodes, &node::NodeSettings::implied))
+    fmt::print("The settings have no spare verifier, so each ledger machine gets one, such as {}.\n",
+               settings->nodes.back().name);
   if (bundles.empty()) return 0;
   if (Status written = node::write_bundles(*settings, bundles); !written) return written.error();
   fmt::print("Copy each folder in {} to its machine, and there run: chainwitness up --data-dir FOLDER\n",

@@ -97,7 +97,11 @@ class ClusterState {
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
-  std::set<HostId> ledger_hosts() const;               // Of the ledger nodes that it admits.
+  std::set<HostId> ledger_hosts() const;  // Of the ledger nodes that it admits.
+  // Whether a verifier there may be given any chain: its server has no taps, or has every key anyway.
+  bool is_spare(HostId host, const std::set<HostId>& ledger_hosts) const {
+    return !has_taps(host) || ledger_hosts.contains(host);
+  }
   size_t servers() const { return host_ids_.size(); }  // Some may since have lost all their nodes.
 
   void put(pb::ClusterSettings settings);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/protocol.h"
+#include "control/replica_plan.h"
 
 namespace cw::control {
 namespace {
@@ -26,6 +27,9 @@ constexpr size_t kMostProbed = 128;  // Each costs a handshake, and a crowd gets
 
 // A verifier that answers is given time to find another replica, but it is of no use if it never does.
 constexpr Nanos kLimitIfItAnswers = 3 * kSecond;
+// One that saves verdicts is of use, until its chains' settings change.
+constexpr Nanos kLimitIfItReports = 20 * kSecond;
+constexpr Nanos kAskLeadersEvery = 200 * kMillisecond;
 
 }  // namespace
 
@@ -38,7 +42,6 @@ bool DeathWatch::still_arriving(const ClusterState& state, Nanos now) const {
 }
 
 Nanos DeathWatch::silence_limit(const ClusterState& state, Nanos now) const {
-  if (still_arriving(state, now)) return kArrivalLimit;
   size_t overdue = 0;
   Nanos crowd_limit = 0;
   for (const std::string& name : state.verifiers()) {
@@ -61,20 +64,63 @@ std::set<std::string> DeathWatch::find_dead(const ClusterState& state, Nanos now
   std::erase_if(probes_, [&](const auto& probe) { return !overdue.contains(probe.first); });
   if (overdue.empty()) return {};
 
-  const Nanos limit = silence_limit(state, now);
+  const bool arriving = still_arriving(state, now);
+  const Nanos limit = arriving ? kArrivalLimit : silence_limit(state, now);
   std::set<std::string> dead;
   for (const auto& [name, silence] : overdue) {
     const Probe& probe = probes_[name];
     // One that this leader has never heard may just not have started yet.
     const bool gone = probe.refused && limit == kSilenceLimit && roster_.find(name) != nullptr;
     const bool answers = probe.answered_at >= now - 2 * kProbeTimeout;
-    if (gone || silence > std::max(limit, answers ? kLimitIfItAnswers : 0)) {
+    const bool reports = probe.reporting_at >= now - 2 * kAskLeadersEvery;
+    const bool missed = !arriving && probe.missed_at >= now - 2 * kAskLeadersEvery;
+    if (gone || silence > std::max({missed ? std::min(limit, kConfirmedSilenceLimit) : limit,
+                                    answers ? kLimitIfItAnswers : 0, reports ? kLimitIfItReports : 0})) {
       dead.insert(name);
     } else if (overdue.size() <= kMostProbed && !probe.out && now >= probe.sent_at + kProbeTimeout) {
       send_probe(state.node(name)->spec(), now);
     }
   }
+  if (now >= next_question_) ask_leaders(state, now);
   return dead;
+}
+
+// A leader knows only which server a report came from, so it is not asked of one that has another verifier
+// up.
+void DeathWatch::ask_leaders(const ClusterState& state, Nanos now) {
+  next_question_ = now + kAskLeadersEvery;
+  std::vector<bool> has_one_up(state.servers());
+  for (const std::string& name : state.verifiers()) {
+    if (!probes_.contains(name)) has_one_up.at(state.work(name).host) = true;
+  }
+  std::map<uint32_t, std::multimap<std::string, std::string>> suspects;  // By group and server.
+  for (const auto& [name, probe] : probes_) {
+    const ClusterState::Work& work = state.work(name);
+    if (!has_one_up.at(work.host))
+      suspects[state.placing(*work.chains.begin()).group].emplace(state.node(name)->spec().host(), name);
+  }
+  for (auto& [group, verifiers] : suspects) {
+    const Leader leader = leader_of(state.groups().at(group), roster_, now);
+    const pb::NodeRecord* asked = state.node(leader.node);
+    if (asked == nullptr) continue;
+    pb::Silences question;
+    question.set_group(group);
+    for (const auto& [server, name] : verifiers) question.add_silent(server);
+    const auto note = [this, now, verifiers = std::move(verifiers)](const auto& servers,
+                                                                    Nanos Probe::* when) {
+      for (const std::string& server : servers) {
+        for (auto [at, end] = verifiers.equal_range(server); at != end; ++at) {
+          if (const auto probe = probes_.find(at->second); probe != probes_.end()) probe->second.*when = now;
+        }
+      }
+    };
+    call<pb::Silences>(runtime_, asked->spec().rpc_address(), kSilences, question, kProbeTimeout,
+                       [note](const Result<pb::Silences>& answer) {
+                         if (!answer) return;
+                         note(answer->reporting(), &Probe::reporting_at);
+                         note(answer->silent(), &Probe::missed_at);
+                       });
+  }
 }
 
 // A call fails well before its timeout only if the machine says that no process listens there.

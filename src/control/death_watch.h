@@ -5,8 +5,8 @@
 
 namespace cw::control {
 
-// Decides which verifiers are dead, by their silence and by calling those that are overdue. It must last
-// until the runtime has stopped.
+// Decides which verifiers are dead, by their silence, and by calling those that are overdue and their verdict
+// groups' leaders. It must last until the runtime has stopped.
 class DeathWatch {
  public:
   DeathWatch(Runtime& runtime, const Roster& roster) : runtime_(runtime), roster_(roster) {}
@@ -22,14 +22,18 @@ class DeathWatch {
     Nanos sent_at = kLongAgo;
     Nanos answered_at = kLongAgo;
     bool out = false;
-    bool refused = false;  // The last one was.
+    bool refused = false;           // The last one was.
+    Nanos reporting_at = kLongAgo;  // When its verdict group's leader last said that it hears it,
+    Nanos missed_at = kLongAgo;     // or that it does not.
   };
 
   Nanos silence_limit(const ClusterState& state, Nanos now) const;
+  void ask_leaders(const ClusterState& state, Nanos now);
   void send_probe(const pb::NodeSpec& verifier, Nanos now);
 
   Runtime& runtime_;
   const Roster& roster_;
+  Nanos next_question_ = 0;
   std::map<std::string, Probe> probes_;  // Of the verifiers that are overdue.
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control.pb.h"
+#include "control/limits.h"
 #include "control/protocol.h"
 #include "raft/types.h"
 
@@ -38,8 +39,21 @@ inline raft::Addresses wanted_addresses(const pb::Group& group) {
 // What a replica of the group counts for on a ledger node. Group 0's answer every node of the cluster, on the
 // thread that also runs the node's other groups, so in a large cluster they get nodes to themselves.
 inline int replica_weight(uint32_t group, size_t cluster_nodes) {
-  constexpr size_t kNodesLikeAGroup = 4000;
-  return 1 + (group == kControlGroup ? static_cast<int>(cluster_nodes / kNodesLikeAGroup) : 0);
+  constexpr size_t kLargeCluster = 4000;
+  return group == kControlGroup && cluster_nodes >= kLargeCluster ? kMaxVerdictGroups + 1 : 1;
+}
+
+// How badly a node suits a group of `replicas` that has these other members: first the replicas by which its
+// zone would hold more than a minority, then its fellows on its host. The least is best.
+inline std::pair<int, int> crowding(const pb::NodeSpec& node, const std::vector<const pb::NodeSpec*>& others,
+                                    size_t replicas) {
+  int in_zone = 1;
+  int on_host = 0;
+  for (const pb::NodeSpec* other : others) {
+    if (!node.zone().empty() && other->zone() == node.zone()) ++in_zone;
+    if (other->host() == node.host()) ++on_host;
+  }
+  return {std::max(0, in_zone - static_cast<int>(replicas / 2)), on_host};
 }
 
 inline pb::GroupMember member_for(const pb::NodeSpec& node) {

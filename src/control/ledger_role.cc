@@ -124,6 +124,8 @@ void LedgerRole::tick() {
   certificate_clock_.tick();
   write_off_the_expelled();
   keep_replicas(host_, agent_.directory(), agent_.self());
+  leader_spread_.tick(host_, agent_.directory(), agent_.self().name(), runtime_.now());
+  silence_watch_.tick();
 }
 
 std::optional<uint64_t> LedgerRole::unowned_chains() const {

@@ -4,6 +4,8 @@
 #include "control/certificate_clock.h"
 #include "control/client.h"
 #include "control/controller.h"
+#include "control/leader_spread.h"
+#include "control/silence_watch.h"
 #include "control/sync_server.h"
 #include "control/upgrade.h"
 
@@ -37,6 +39,7 @@ class LedgerRole {
   raft::Host& host() { return host_; }
   Client& client() { return client_; }
   CertificateClock& certificate_clock() { return certificate_clock_; }
+  SilenceWatch& silence_watch() { return silence_watch_; }
   const Agent& agent() const { return agent_; }
 
   // How many chains have no verifier that is up. Only group 0's leader knows.
@@ -57,6 +60,8 @@ class LedgerRole {
   std::optional<SyncServer> sync_server_;  // Absent while the host, which it needs, starts its replicas.
   raft::Host host_;
   Restater restater_{runtime_, host_};
+  SilenceWatch silence_watch_{runtime_, host_};
+  LeaderSpread leader_spread_;
   Controller controller_;
   CertificateClock certificate_clock_;
   Agent agent_;

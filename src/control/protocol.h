@@ -32,6 +32,7 @@ inline constexpr Method kInTouch = 67;     // Both are empty. It fails unless gr
 
 // Served by every ledger node.
 inline constexpr Method kRenew = 70;     // RenewalRequest -> Renewal
+inline constexpr Method kSilences = 76;  // Silences -> Silences
 inline constexpr Method kStanding = 75;  // Standing -> the same, signed
 
 inline bool is_tap(pb::NodeSpec::Role role) {

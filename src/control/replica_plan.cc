@@ -22,13 +22,14 @@ struct Ledger {
 
 using Members = std::vector<Ledger*>;
 
-// How ill a node suits a group: first its fellow members on the same host, then its load with the replica.
-std::pair<int, int> burden(const Members& members, int weight, const Ledger* leaving, const Ledger& ledger) {
-  const auto is_neighbour = [&](const Ledger* member) {
-    return member != leaving && member->node->host() == ledger.node->host();
-  };
+// How ill a node suits a group: first how it crowds the other members, then its load with the replica.
+auto burden(const Members& members, int weight, const Ledger* leaving, const Ledger& ledger) {
+  std::vector<const pb::NodeSpec*> others;
+  for (const Ledger* member : members) {
+    if (member != leaving) others.push_back(member->node);
+  }
   const int own = &ledger == leaving ? 0 : weight;
-  return {std::ranges::count_if(members, is_neighbour), ledger.load + own};
+  return std::pair(crowding(*ledger.node, others, members.size()), ledger.load + own);
 }
 
 class Planner {

@@ -12,6 +12,10 @@ namespace cw::control {
 // A verifier, ledger node or gateway that has been silent for this long is taken for dead.
 inline constexpr Nanos kSilenceLimit = 1400 * kMillisecond;
 
+// However many are silent with it, one that its verdict group's leader has missed for this long is dead too.
+inline constexpr Nanos kConfirmedSilenceLimit = 2500 * kMillisecond;
+// One that has reported to that leader within this time is at work.
+inline constexpr Nanos kReportingWithin = 600 * kMillisecond;
 // The time that nodes get to find another replica, or a new leader, before their silence starts to count.
 inline constexpr Nanos kGrace = 1500 * kMillisecond;
 

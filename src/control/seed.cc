@@ -19,16 +19,28 @@ struct Founder {
 pb::Group lay_out_group(uint32_t id, uint32_t replicas, int weight, std::vector<Founder>& founders) {
   pb::Group group;
   group.set_id(id);
-  std::map<std::string, int> on_host;
+  std::vector<const pb::NodeSpec*> chosen;
   for (uint32_t i = 0; i < replicas; ++i) {
     Founder& best = *std::ranges::min_element(founders, {}, [&](const Founder& founder) {
-      return std::tuple(is_member(group, founder.node->name()), on_host[founder.node->host()], founder.load);
+      return std::tuple(is_member(group, founder.node->name()), crowding(*founder.node, chosen, replicas),
+                        founder.load);
     });
     *group.add_members() = member_for(*best.node);
-    ++on_host[best.node->host()];
+    chosen.push_back(best.node);
     best.load += weight;
   }
   return group;
+}
+
+// Groups are never split, and a leader fills at about 2,200 servers. This leaves a fleet room to grow, and
+// makes a group's election stop few chains.
+uint32_t groups_for(const pb::ApplySpecs& specs, size_t ledgers) {
+  constexpr size_t kServersInAGroup = 60;
+  std::set<std::string_view> servers;
+  for (const pb::NodeSpec& node : specs.nodes()) {
+    if (is_tap(node.role())) servers.insert(node.host());
+  }
+  return std::min<size_t>(std::max(ledgers, servers.size() / kServersInAGroup), kMaxVerdictGroups);
 }
 
 // A seed that is too large for one entry keeps only its ledger nodes. The other specs follow in their order.
@@ -82,7 +94,7 @@ Result<pb::ClusterSeed> make_seed(pb::ApplySpecs specs, std::string_view operato
     return fail(Code::kInvalid, "{0} replicas need {0} ledger nodes, and there are {1}", replicas,
                 founders.size());
   }
-  if (verdict_groups == 0) verdict_groups = std::min<size_t>(founders.size(), kMaxVerdictGroups);
+  if (verdict_groups == 0) verdict_groups = groups_for(seed.specs(), founders.size());
   if (verdict_groups > kMaxVerdictGroups)
     return fail(Code::kLimit, "there are at most {} groups", kMaxVerdictGroups);
   for (uint32_t id = 0; id <= verdict_groups; ++id)

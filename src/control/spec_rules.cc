@@ -313,6 +313,7 @@ Status check_node(const pb::NodeSpec& node) {
   const Status checked = first_failure({
       has_role ? Status() : fail(Code::kInvalid, "its role is unknown"),
       has_host ? Status() : fail(Code::kInvalid, "its host must be 1 to {} bytes", kMaxAddressBytes),
+      node.zone().empty() ? Status() : check_name("zone", node.zone()),
       check_address("its address", node.rpc_address()),
       is_tap(node.role()) ? check_address("its packet address", node.packet_address()) : Status(),
   });

@@ -8,6 +8,7 @@
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
+#include "control/risks.h"
 #include "control/rollback.h"
 
 namespace cw::control {
@@ -164,6 +165,7 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   if (const std::string& ahead = state.settings().went_back(); !ahead.empty())
     status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
   judge_health(status);
+  for (std::string& risk : list_risks(state)) status.add_risks(std::move(risk));
   return status;
 }
 

@@ -11,7 +11,8 @@ namespace {
 
 bool same_spec(const pb::NodeSpec& a, const pb::NodeSpec& b) {
   return a.role() == b.role() && a.host() == b.host() && a.rpc_address() == b.rpc_address() &&
-         a.packet_address() == b.packet_address() && a.capacity_pps() == b.capacity_pps();
+         a.packet_address() == b.packet_address() && a.capacity_pps() == b.capacity_pps() &&
+         a.zone() == b.zone();
 }
 
 // Everyone must learn at once of an expulsion, and of group 0's new members before those that they know are

@@ -30,7 +30,7 @@ VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nano
         .work = &work,
         .capacity = static_cast<double>(work.capacity_pps == 0 ? kDefaultCapacityPps : work.capacity_pps),
         .open = !draining && roster.steady(name, now),
-        .spare = !state.has_taps(work.host) || ledger_hosts.contains(work.host)});
+        .spare = state.is_spare(work.host, ledger_hosts)});
     double load = 0;
     for (const ChainId id : work.chains) {
       load += cost(id);

@@ -22,9 +22,10 @@ struct NodeKey {
   }
 };
 
-inline constexpr std::array<NodeKey<std::string>, 6> kTextKeys{{
+inline constexpr std::array<NodeKey<std::string>, 7> kTextKeys{{
     {"listen", &NodeSettings::listen, "The address to bind (all, unless the host is loopback)"},
     {"server", &NodeSettings::server, "Nodes of one server fail together (the host)"},
+    {"zone", &NodeSettings::zone, "Servers of one zone may fail together (none)"},
     {"packet_host", &NodeSettings::packet_host, "Where the hop before sends VXLAN (the host)"},
     {"return_listen", &NodeSettings::return_listen, "The address at which a witness hears its functions"},
     {"api_certificate", &NodeSettings::api_certificate, "A gateway's certificate for clients (its own)"},

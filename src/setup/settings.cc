@@ -45,6 +45,11 @@ Status check_node(const NodeSettings& node) {
     return fail(Code::kInvalid, "\"{}\" cannot name a node: use up to 63 letters, digits, '-', '_' and '.'",
                 node.name);
   }
+  if (!node.zone.empty() && !is_node_name(node.zone)) {
+    return fail(Code::kInvalid,
+                "node {}: \"{}\" cannot name a zone: use up to 63 letters, digits, '-', '_' and '.'",
+                node.name, node.zone);
+  }
   for (const std::string* host : {&node.host, &node.listen, &node.packet_host, &node.return_listen}) {
     if (io::is_host(*host) || (host->empty() && host != &node.host && host != &node.listen)) continue;
     return fail(Code::kInvalid, "node {}: \"{}\" is not a host name or an IP address", node.name, *host);
@@ -98,6 +103,7 @@ pb::NodeSpec NodeSettings::spec() const {
   spec.set_name(name);
   spec.set_role(kSpecRoles[static_cast<size_t>(role)]);
   spec.set_host(server.empty() ? host : server);
+  spec.set_zone(zone);
   spec.set_rpc_address(address(port));
   if (is_tap())
     spec.set_packet_address(format_host_port({packet_host.empty() ? host : packet_host, packet_port}));

@@ -32,6 +32,7 @@ struct NodeSettings {
 
   // These are empty or 0 unless they differ from the default.
   std::string server;         // Nodes of one server fail together. Default: `host`.
+  std::string zone;           // Servers of one zone may fail together. Default: none.
   std::string packet_host;    // Where the hop before sends packets. Default: `host`.
   std::string return_listen;  // The address on a witness's link to its functions. Default: `listen`.
   uint32_t capacity_pps = 0;  // What a verifier may be given.
@@ -40,6 +41,8 @@ struct NodeSettings {
   // Gateways only: PEM files to show to clients in place of the node's own certificate.
   std::string api_certificate;
   std::string api_key;
+
+  bool implied = false;  // A spare that the settings file lacks. It joins the cluster when it first runs.
 
   bool operator==(const NodeSettings&) const = default;
 
@@ -68,7 +71,7 @@ NodeSettings make_node(std::string name, Role role, std::string host, uint16_t p
 // A whole cluster, or one machine's part of it.
 struct Settings {
   DataFolder data{kDefaultDataFolder};
-  uint32_t groups = 0;    // Raft groups for verdicts, besides group 0. 0 suits it to the ledger nodes.
+  uint32_t groups = 0;    // Raft groups for verdicts, besides group 0. 0 suits it to the fleet.
   uint32_t replicas = 5;  // Of each group.
   Nanos retention = 0;    // 0 keeps verdicts for good.
 

@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <set>
 #include <sstream>
 
 #include "control/limits.h"
@@ -87,6 +88,35 @@ void read_nodes(io::TomlReader& table, int first_port, const fs::path& folder,
   }
 }
 
+// A dead verifier's chains go only to a spare. So a cluster of several machines that has none gets one beside
+// each ledger node, if their names and ports are free. One machine's bundle is left as it is.
+void imply_spares(Settings& settings, int first_port) {
+  std::set<std::string_view> hosts;
+  std::map<std::string, std::set<Role>> servers;
+  for (const NodeSettings& node : settings.nodes) {
+    hosts.insert(node.host);
+    servers[node.spec().host()].insert(node.is_tap() ? Role::kExit : node.role);
+  }
+  const auto has_spare = [](const auto& server) {
+    const std::set<Role>& roles = server.second;
+    return roles.contains(Role::kVerifier) && (roles.contains(Role::kLedger) || !roles.contains(Role::kExit));
+  };
+  const bool verifies = std::ranges::count(settings.nodes, Role::kVerifier, &NodeSettings::role) > 0;
+  if (hosts.size() < 2 || !verifies || std::ranges::any_of(servers, has_spare)) return;
+
+  Settings with_spares = settings;
+  for (const NodeSettings& ledger : settings.nodes) {
+    if (ledger.role != Role::kLedger || hosts.erase(ledger.host) == 0) continue;
+    NodeSettings& spare = with_spares.nodes.emplace_back(make_node(
+        ledger.name + "-spare", Role::kVerifier, ledger.host, default_port(Role::kVerifier, first_port)));
+    spare.listen = ledger.listen;
+    spare.server = ledger.server;
+    spare.zone = ledger.zone;
+    spare.implied = true;
+  }
+  if (with_spares.check()) settings = std::move(with_spares);
+}
+
 }  // namespace
 
 Result<Settings> read_settings(const fs::path& path, const std::optional<DataFolder>& default_data) {
@@ -116,6 +146,7 @@ Result<Settings> read_settings(const fs::path& path, const std::optional<DataFol
   if (Status sound = settings.check(); !sound) {
     return fail(Code::kInvalid, "{}: {}", path.string(), sound.error().message);
   }
+  imply_spares(settings, first_port);
   return settings;
 }
 

@@ -49,7 +49,9 @@ uint64_t secret_number() {
 // Group 0's first command. Adds the files that go with it to `files`.
 Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) {
   pb::ApplySpecs specs;
-  for (const NodeSettings& node : settings.nodes) *specs.add_nodes() = node.spec();
+  for (const NodeSettings& node : settings.nodes) {
+    if (!node.implied) *specs.add_nodes() = node.spec();
+  }
   specs.mutable_chains()->Add(settings.chains.begin(), settings.chains.end());
   for (const std::string& name : settings.tenants) {
     const std::string token = control::new_token();

@@ -39,6 +39,20 @@ TEST_F(SettingsTest, ATildeIsNotTakenForAFoldersName) {
               testing::AllOf(HasSubstr(":2:"), HasSubstr("write the whole path")));
 }
 
+TEST_F(SettingsTest, SeveralMachinesWithNoSpareGetOneBesideEachLedgerNode) {
+  const std::string text = R"(node = [
+    {role = "exit", host = "edge"},
+    {role = "verifier", host = "edge"},
+    {role = "ledger", host = "store", zone = "east"},
+  )";
+  const auto settings = read(text + "]");
+  ASSERT_TRUE(settings) << settings.error().message;
+  ASSERT_EQ(settings->nodes.size(), 4);
+  EXPECT_EQ(settings->find("ledger-spare")->spec().host(), "store");
+  EXPECT_EQ(settings->find("ledger-spare")->spec().zone(), "east");
+  EXPECT_EQ(read(text + R"({name = "own", role = "verifier", host = "pool"}])")->nodes.size(), 4);
+}
+
 TEST_F(SettingsTest, ThePackagedExampleIsSound) {
   const auto settings = read_settings(CW_SOURCE_DIR "/packaging/fleet.toml");
   ASSERT_TRUE(settings) << settings.error().message;

@@ -66,7 +66,7 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
           boot),
       gate_(runtime, agent().directory()) {
   inspect_control_calls(gate_, host(), role_.certificate_clock());
-  inspect_verdict_writes(gate_, runtime, host(), agent().directory());
+  inspect_verdict_writes(gate_, runtime, host(), agent().directory(), role_.silence_watch());
   service_.has_room = [this](raft::GroupId group) {
     return has_room_for_verdicts(agent().directory(), group);
   };
