@@ -13,6 +13,7 @@
 #include "lab/cluster_sim/command.h"
 #include "lab/commands/capture_command.h"
 #include "lab/commands/live_commands.h"
+#include "lab/crowd/bench_crowd.h"
 #include "lab/failover/command.h"
 #include "lab/faults/command.h"
 #include "lab/fleet/bench_control.h"
@@ -44,6 +45,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_bench_forward(bench);
   cw::lab::add_bench_taps(bench);
   cw::fleet::add_bench_control(bench);
+  cw::crowd::add_bench_crowd(bench);
   cw::cluster_sim::add_simulate(app);
   return cw::cli::run(app, argc, argv);
 }

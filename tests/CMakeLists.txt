@@ -88,6 +88,8 @@ endfunction()
 cluster_script(WitnessInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/prove.sh $<TARGET_FILE:chainwitness>)
 cluster_script(KernelTapsInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/watched.sh $<TARGET_FILE:chainwitness>)
 cluster_script(RealFunctionsInNamespaces ${CMAKE_SOURCE_DIR}/lab/netns/real.sh $<TARGET_FILE:chainwitness>)
+cluster_script(ACrowdLosesNoVerdictUnderAnyFault
+               $<TARGET_FILE:chainwitness-lab> bench crowd --servers 30 --chains 200 --seconds 2)
 cluster_script(ReleasedDataOpensWhole
                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/released/check.py ${CMAKE_BINARY_DIR})
 cluster_script(LedgersAreRestored

@@ -42,13 +42,6 @@ Status keep(Target& target, Result<Value> result) {
   return {};
 }
 
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 class Process {
  public:
   explicit Process(const RunOptions& options) : options_(options), node_(options.node), data_(options.data) {}
@@ -60,7 +53,7 @@ class Process {
   Status run() {
     loop_.on_stop_signal([this] { loop_.stop(); });
     Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
-    if (status) status = keep(runtime_, io::NetRuntime::open(loop_, link_options()));
+    if (status) status = keep(runtime_, io::NetRuntime::open(loop_, link_options(node_, data_)));
     if (status) status = check_certificate();
     if (status) status = start_service();
     if (status) status = start_monitor();
@@ -73,13 +66,6 @@ class Process {
 
  private:
   io::Credentials credentials() const { return data_.credentials(node_.name); }
-
-  // A tap's only calls are syncs, which are silent for long on purpose. Pings would wake it and the replica.
-  io::NetRuntime::Options link_options() const {
-    io::NetRuntime::Options options{node_.listen_address(node_.port), credentials()};
-    if (node_.is_tap()) options.silence_limit = kTapSilenceLimit;
-    return options;
-  }
 
   // The cluster would refuse it anyway. A tap still runs, since traffic comes first.
   Status check_certificate() const {
@@ -192,6 +178,20 @@ class Process {
 };
 
 }  // namespace
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A tap's only calls are syncs, which are silent for long on purpose. Pings would wake it and the replica.
+io::NetRuntime::Options link_options(const NodeSettings& node, const DataFolder& data) {
+  io::NetRuntime::Options options{node.listen_address(node.port), data.credentials(node.name)};
+  if (node.is_tap()) options.silence_limit = kTapSilenceLimit;
+  return options;
+}
 
 Status run_node(const RunOptions& options) {
   std::error_code ignored;

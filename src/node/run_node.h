@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/net_runtime.h"
 #include "setup/settings.h"
 #include "tapd/linked_function.h"
 
@@ -14,5 +15,9 @@ struct RunOptions {
 
 // Runs one node with real sockets and disks, until SIGINT, SIGTERM or a failure that it cannot outlive.
 Status run_node(const RunOptions& options);
+
+// The parts of that which a stand-in for a node needs too.
+void raise_descriptor_limit();
+io::NetRuntime::Options link_options(const NodeSettings& node, const DataFolder& data);
 
 }  // namespace cw::node

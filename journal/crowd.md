@@ -1,0 +1,31 @@
+# A crowd on one machine
+
+## The problem
+
+6,000 servers had run together only on 1,000 machines, once, and fell behind ([fleet.md](fleet.md)). Four real processes a server fill one machine at about
+500 servers. The simulated fleet of `bench control` has no TLS, RocksDB or verdicts, which are what filled. An earlier study, not our run, played servers with
+real agents and ledger clients, and found that a verdict group's leader fills at about 2,200 servers and group 0 at about 25,000. It checked no verdict.
+
+## What `bench crowd` adds to that study
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Was an acknowledged verdict lost? | Each played verifier writes what was acknowledged to a file that all processes map. Every claim compares the list's end with that, and the cold start makes every chain be claimed. | Counting in the verifier: it is killed with its counts. Reading all lists back: 240,000 JSON verdicts for each second of the run. |
+| Is it the right verdict? | A chain's verdicts follow from the seed and their place alone, so an heir continues the list and a reader can predict it. 2,000 chains are read. | Following all: by the study, gateways would take 2 cores, and our parser more. |
+| Was a move needless? | The new verifier judges it on arrival: it is needed only away from a failed process, or home. | Comparing owners before and after, as the study did, which misses a move there and back. |
+| When has it recovered? | When each followed chain has been current once, at least 2.5 s after the fault. | Allowing one chain in 1,000 to stay behind, which would hide a stuck one. |
+
+That last rule has a floor of noise. A slow chain with no neighbour has its verdict 1.72 s after its block, so on a loaded machine one is briefly behind in most
+seconds, and `current_ms` reads up to 2.6 s with no harm done.
+
+## Runs
+
+All are single runs on a 32-core VM whose load average from other work was 100 to 150, so they bound nothing.
+
+| Servers, chains; cores | Verdicts/s | Within 2 s | Tenth; zone; cold start, s | Needless moves | Lost |
+|---|---|---|---|---|---|
+| 300, 2,000; 3 | 11,804 | 99.975% | 2.2; 5.1; 9.0 | 0 | 0 |
+| 2,400, 16,000; 11, shared | Readers were not all current in two minutes | | | Hundreds | Not counted |
+
+The second run added its chains in 33 s. In all, 122 bundles went to spares and back, and 136 times a live verifier lost its chains. Verifiers logged that
+leaders had stopped answering. We take that for a shortage of CPU or disk, but did not trace it.
