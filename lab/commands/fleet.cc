@@ -34,6 +34,7 @@ struct Fleet {
                     .trains_from = kReferenceTrainsFrom};
   std::optional<Attach> attach;
   Schedule schedule{.length = 300 * kSecond, .lead_in = 5 * kSecond};
+  size_t zones = 0;
   size_t big_hosts = 0;
   size_t big_share = 8;
   size_t big_servers = 0;
@@ -47,16 +48,19 @@ struct Fleet {
   Nanos patience = 30 * kSecond;
   std::string out;
   std::string verdict_log;
+
+  size_t zone_of(size_t host) const { return zones == 0 ? 0 : host % zones; }
 };
 
 // What one host writes.
 struct Report {
   std::string host;
   size_t fleet_hosts = 0;
+  size_t zone = 0;
   std::set<std::string> spread_over;
   Summary summary;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, fleet_hosts, spread_over, summary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, fleet_hosts, zone, spread_over, summary)
 
 // The flags that `init` is given, and that `run` reads back.
 void add_plan_flags(CLI::App& command, Fleet& fleet) {
@@ -64,6 +68,7 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
   add_duration(command, "--lead-in", fleet.schedule.lead_in, "Traffic before the measured time");
   command.add_option("--control-hosts", fleet.shape.control_hosts,
                      "The first hosts, which run only ledgers, gateways and pooled verifiers");
+  command.add_option("--zones", fleet.zones, "The hosts are in so many zones, by turns");
   command.add_option("--spread", fleet.workload.spread_chains, "Chains with each function on another host");
   add_duration(command, "--spread-max-delay", fleet.workload.spread_max_delay,
                "Their max_delay, if not the other chains'");
@@ -124,8 +129,15 @@ Result<Plan> plan_of(Fleet& fleet) {
     if (fleet.big_servers > 0) fleet.shape.servers[fleet.shape.hosts[i]] = fleet.big_servers;
   }
   Shape shape = fleet.shape;
-  if (fleet.kills.verifier_at > 0 && shape.pooled_verifiers == 0) shape.spares = shape.ledgers;
-  return make_plan(shape, fleet.workload, fleet.data_dir);
+  if (!fleet.agents_only && shape.pooled_verifiers == 0) shape.spares = shape.ledgers;
+  Result<Plan> plan = make_plan(shape, fleet.workload, fleet.data_dir);
+  if (!plan || fleet.zones == 0) return plan;
+  std::map<std::string, size_t> zones;
+  for (size_t host = 0; host < shape.hosts.size(); ++host)
+    zones[plan->node_address(host)] = fleet.zone_of(host);
+  for (node::NodeSettings& node : plan->settings.nodes)
+    node.zone = fmt::format("zone-{}", zones.at(node.host));
+  return plan;
 }
 
 void describe(const Plan& plan) {
@@ -251,7 +263,8 @@ std::set<std::string> spread_over(const Plan& plan, const std::string& host) {
 
 Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary) {
   const std::string& host = fleet.shape.hosts[fleet.index];
-  const nlohmann::json report = Report{host, fleet.shape.hosts.size(), spread_over(plan, host), summary};
+  const nlohmann::json report =
+      Report{host, fleet.shape.hosts.size(), fleet.zone_of(fleet.index), spread_over(plan, host), summary};
   return io::write_file(fleet.out, report.dump() + "\n");
 }
 
@@ -317,15 +330,19 @@ Result<std::map<std::string, Report>> read_reports(const std::vector<std::string
   return by_host;
 }
 
-Result<int> merge(const std::vector<std::string>& files, bool timeline, bool json) {
+Result<int> merge(const std::vector<std::string>& files, std::optional<size_t> cut_off_zone, bool timeline,
+                  bool json) {
   auto reports = read_reports(files);
   if (!reports) return reports.error();
   Summary total;
   std::multimap<double, std::string> by_coverage;
+  const auto lasted = [&](const std::string& host) {
+    return reports->contains(host) && reports->at(host).zone != cut_off_zone;
+  };
   for (auto& [host, report] : *reports) {
     Summary& summary = report.summary;
-    if (!std::ranges::all_of(report.spread_over, [&](const auto& other) { return reports->contains(other); }))
-      std::swap(summary.spread, summary.severed);
+    if (!std::ranges::all_of(report.spread_over, lasted)) std::swap(summary.spread, summary.severed);
+    if (!lasted(host)) summary.add({.severed = std::exchange(summary.local, {})});
     total.add(summary);
     if (const Tally tally = summary.all(); tally.offered > 0)
       by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
@@ -381,7 +398,11 @@ void add_fleet(CLI::App& app) {
   merge_command.add_flag("--json", *json, "Print one JSON object");
   auto timeline = std::make_shared<bool>();
   merge_command.add_flag("--timeline", *timeline, "Add figures for each second");
-  cli::on_run(merge_command, [files, timeline, json] { return merge(*files, *timeline, *json); });
+  auto zone = std::make_shared<std::optional<size_t>>();
+  merge_command.add_option("--cut-off-zone", *zone,
+                           "Count the chains that had a tap in this zone as severed");
+  cli::on_run(merge_command,
+              [files, zone, timeline, json] { return merge(*files, *zone, *timeline, *json); });
 }
 
 }  // namespace cw::lab
