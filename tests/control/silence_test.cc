@@ -1,0 +1,45 @@
+#include "tests/control/fixture.h"
+
+namespace cw::fleet {
+namespace {
+
+// The simulated verifiers have no ledger client, so this reports for those of the servers from `first` on.
+void run_reporting(Started& fleet, int first, int end, Nanos time) {
+  constexpr Nanos kStep = 250 * kMillisecond;
+  for (; time > 0; time -= kStep) {
+    for (int server = first; server < end; ++server) {
+      const uint32_t group = fleet.state()->chain(server + 1)->group();
+      for (const std::string& ledger : fleet.ledgers())
+        fleet.ledger(ledger).silence_watch().hear(group, fmt::format("server-{}", server));
+    }
+    fleet.world().run_for(kStep);
+  }
+}
+
+TEST(Silence, OfManyIsActedOnSoonerIfTheirVerdictLeadersMissThemToo) {
+  Started fleet({.servers = 14}, 14);
+  run_reporting(fleet, 0, 14, 3 * kSecond);
+  for (int i = 0; i < 6; ++i) fleet.process(fmt::format("verifier-{}", i)).power_off();
+  run_reporting(fleet, 6, 14, 3 * kSecond);
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(fleet.chains_on(fmt::format("verifier-{}", i)), 0);
+}
+
+TEST(Silence, IsNotConfirmedByALeaderThatHearsFewServers) {
+  Started fleet({.servers = 14}, 14);
+  run_reporting(fleet, 0, 14, 3 * kSecond);
+  for (int i = 0; i < 6; ++i) fleet.process(fmt::format("verifier-{}", i)).power_off();
+  run_reporting(fleet, 12, 14, 3 * kSecond);
+  EXPECT_EQ(fleet.assignments(), 14);
+}
+
+TEST(Silence, TowardGroupZeroAloneCostsNoChainForAWhile) {
+  Started fleet({}, 3);
+  fleet.process("verifier-0").pause();
+  run_reporting(fleet, 0, 3, 15 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 1);
+  run_reporting(fleet, 0, 3, 6 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 0);
+}
+
+}  // namespace
+}  // namespace cw::fleet
