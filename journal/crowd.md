@@ -24,8 +24,10 @@ All are single runs on a 32-core VM whose load average from other work was 100 t
 
 | Servers, chains; cores | Verdicts/s | Within 2 s | Tenth; zone; cold start, s | Needless moves | Lost |
 |---|---|---|---|---|---|
+| 30, 200; 3 | 1,200 | 100% | 1.6; 3.9; 1.6 | 0 | 0 |
 | 300, 2,000; 3 | 11,804 | 99.975% | 2.2; 5.1; 9.0 | 0 | 0 |
 | 2,400, 16,000; 11, shared | Readers were not all current in two minutes | | | Hundreds | Not counted |
 
-The second run added its chains in 33 s. In all, 122 bundles went to spares and back, and 136 times a live verifier lost its chains. Verifiers logged that
+The last run added its chains in 33 s. The controller took chains from a live verifier 136 times, and from a spare 122 times. Verifiers logged that
 leaders had stopped answering. We take that for a shortage of CPU or disk, but did not trace it.
+A run of 3,000 servers with no verdicts got about 3 cores, and had not joined after 80 s.
