@@ -58,10 +58,6 @@ TEST_F(Simulations, N1404_CountNoDeedOnAnotherConnectionOrAtATapsOwnLoss) {
   EXPECT_FALSE(any_shows("false finding", {1059185357004709, 9002007261, 1059185357007778}));
 }
 
-TEST_F(Simulations, N1405_TellOnceWhatBefallsAPacketThatAWitnessCouldNotTie) {
-  EXPECT_FALSE(any_shows("false finding", {9003001145}));
-}
-
 TEST_F(Simulations, N1240_NameEveryDeedAmongCopiesRightly) {
   EXPECT_FALSE(
       any_shows("false finding", {242769297000938, 242769297001245, 242769297002140, 355176027001844}));
@@ -102,8 +98,8 @@ TEST_F(Simulations, N1423_GoOnThoughTheClocksArePlacedBadly) {
   EXPECT_FALSE(any_shows("still behind", {3664325871004553}));
 }
 
-TEST_F(Simulations, Open_N1424_CountAModificationBehindAFunctionOnce) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shows("false finding", {9003001145})), "");
+TEST_F(Simulations, N1424_CountAModificationBehindAFunctionOnce) {
+  EXPECT_FALSE(any_shows("false finding", {9003001145}));
 }
 
 TEST_F(Simulations, Open_N1425_GiveACopysBlockItsReason) {
