@@ -478,3 +478,5 @@ A tester (a model) who wrote none of them read the changes from `acd0596d` to `6
 | N380 | 260 s is agreed as the bound of the permission `reject`, which the manual states. It is not a limit of the evidence: a witness could remember for longer, and a function whose timer is set higher is accused. |
 
 Not checked: new test files, the harnesses' move to `tests/testbed`, `tests/decide/core_test.cc`, `tests/fuzz`, the tests that replaced `ClockSteps` in `tests/ledger`, and whatever changed after `65d76beb`.
+
+Since this review, their authors have put the three scripts back on one core, bounded `turns_up` outside streams, and added the test for tcx. The reviewer ran none of those.
