@@ -55,5 +55,8 @@ A failed send could be held to the packets logged in its own time, which would t
 | After N1420 and the checker's failed sends | 18,000 | 0 | 0 | 41 | 9 | 9 |
 | After N1240 | 10,000 | 0 | 0 | 2 | 3 | 0 |
 | After N1241 | 13,000 | 0 | 0 | 3 | 2 | 1 |
+| After N1422 | 4,800 | 0 | 0 | 2 | 0 | 1 |
 
-Between a fifth and a third had small logs. Of the last six, N1424 and N1425 still show. The 100,000 seeds have not been run. N1422 came from another sweep, so faults as rare as one in 50,000 may remain.
+Between a fifth and a third had small logs. Of the six after N1241, N1424 and N1425 still show.
+The last two wrong findings were not traced: in 9106004659, with small logs, a modified copy reads `drop` with no `or`, and in 9006004067 a finding's range ends in a clean block.
+The 100,000 seeds have not been run. N1422 came from another sweep, so faults as rare as one in 50,000 may remain.
