@@ -10,9 +10,9 @@ Its own journal has the designs: `deciding-by-counts.md`, `recovering-runs.md`, 
 | Both verifiers in one tree, behind a switch | Not taken. The taps' records change too (families, retired logs, no returned packets), so every tap would have had to serve both. |
 | Apart, with the old one deleted at once | Taken. The interfaces were settled in 15 minutes, an honest chain read clean after 35, and the demo passed after 40. |
 
-## Why it is not merged
+## Why it was not merged at first
 
-The live cluster, the demo and capture files run on it, and it closes about 45 known wrong answers. But it also gives wrong answers that the old verifier does not.
+At 55e83b20 the live cluster, the demo and capture files ran on it, and it closed about 45 known wrong answers. But it also gave wrong answers that the old verifier did not.
 
 | | 207f277's deciding | By counts |
 |---|---|---|
@@ -25,7 +25,25 @@ The live cluster, the demo and capture files run on it, and it closes about 45 k
 
 The costs are of one run each on a loaded machine. Several of its suites pass only because these faults are marked as expected failures (N1220 to N1223, N1240 to N1243).
 
-A false accusation of honest traffic is worse than any one of the bugs that the switch ends, so it waits for those to be mended.
+A false accusation of honest traffic is worse than any one of the bugs that the switch ends, so it waited.
+
+## After the merge
+
+It was merged at acd0596d, and those faults were then mended: see [naming-deeds.md](naming-deeds.md) and [sweeping-seeds.md](sweeping-seeds.md). `bench cluster --attach kernel` ran three times on each commit, in turn,
+on a quiet 32-core machine and fresh seeds, before any speed work:
+
+| | 207f277 | 27736da |
+|---|---|---|
+| 84,000 packets/s on 20 servers: timely coverage | 99.99, 99.98, 99.93% | 100, 100, 100% |
+| Cores | 4.69, 4.74, 4.48 | 5.45, 5.09, 5.65 |
+| Other bytes a packet | 9.5, 9.9, 9.2 | 16.0, 14.1, 13.6 |
+| With `--repeats 0.01`: timely coverage | 87.8, 86.1, 86.1% | 99.8, 97.1, 99.2% |
+| By chain | 96.7, 97.2, 97.5% | 99.8, 95.6, 98.3% |
+| 900,000 packets/s on 3 servers: offered | 890, 883, 891 thousand | 854, 853, 814 thousand |
+| Timely coverage | 40, 61, 52% | 47, 38, 39% |
+| Wrong verdicts there, each by its own checker | 1, 1, 0 | 0, 0, 0 |
+
+So the right answers, with the audit of points and the other cures, cost about 16% more CPU.
 
 ## A wrong guess
 
