@@ -1,7 +1,7 @@
 # When to switch to deciding by counts
 
-The verifier's guessing has been replaced by a counting core on a line of work of its own, which ends at `55e83b20`. That commit is in this history, but none of its changes is in this tree.
-Its own journal has the designs: `deciding-by-counts.md`, `recovering-runs.md`, `handing-over-the-core.md`, `captures-by-counts.md` and the taps' four entries. All developers and reviewers were models.
+The verifier's guessing was replaced by a counting core on a line of work of its own, which ended at `55e83b20`.
+Other entries have the designs: `deciding-by-counts.md`, `recovering-runs.md`, `handing-over-the-core.md`, `captures-by-counts.md` and the taps' four entries. All developers and reviewers were models.
 
 ## Side by side, or apart
 
