@@ -480,3 +480,47 @@ A tester (a model) who wrote none of them read the changes from `acd0596d` to `6
 Not checked: new test files, the harnesses' move to `tests/testbed`, `tests/decide/core_test.cc`, `tests/fuzz`, the tests that replaced `ClockSteps` in `tests/ledger`, and whatever changed after `65d76beb`.
 
 Since this review, their authors have put the three scripts back on one core, bounded `turns_up` outside streams, and added the test for tcx. The reviewer ran none of those.
+
+# From `65d76beb` on
+
+The reviewer is a model, and wrote none of this. It read each hunk that alters or removes a line under tests/, lab/rig and lab/cluster_sim, up to `d6b50d01`. lab/check and lab/faults had none.
+It built and ran nothing, so every judgement is from reading.
+
+## Entries
+
+| Bug | Judgement |
+|---|---|
+| N1425 | CAUTIOUS is agreed. Both cases are unknown, and nothing is accused or vouched for. |
+| N1441 | **TEST is not agreed, so it is WRONG until it is traced.** The core means to say nothing of a plain late arrival (`is_no_news` in `Teller::tell`), and the manual says that one is not also an injection. So a hold alone does not explain a sequel with `modify` first, on whose kind tenants are told to alert. A gap nearby may, but nobody has shown one. Giving every hold a second half would hide the difference. |
+| N1560 | **Neither fixed nor a limit, so it is open again.** Its last paragraph is its title's symptom with a smaller step. The two histories share the group's log, but not the evidence: a follower that stayed up has measured the outage on its monotonic clock. Where none did, there is a cautious answer, which the fix already gives for a larger step: let the period reach up to the change of leader. The product leaves verdicts out instead. The script with a step of -15 s should show it. |
+| F58 | **Open again, as WRONG, for the row in docs/deciding.md about a packet from before the chain began.** The logs are indeed those of an injection, but the answer accuses. A function with `may_drop` may hold a packet for 30 s, so an honest history fits, against rule 2 and promise 4. The cautious answer is 33 s of doubt, as after a witness's restart, and `dbd81685` took it out. By [its own account](a-chains-first-seconds.md), a paused function that gets no new packets is accused too, which is F58's story with a longer pause. F58's first fix also allowed only 3 s, so we do not call this a regression. |
+
+None of the last three has a test that is expected to fail. The two wrong findings at the end of [sweeping-seeds.md](sweeping-seeds.md), in seeds 9106004659 and 9006004067, have no entry, and need one.
+
+## Not agreed
+
+| Change | Objection |
+|---|---|
+| `RestartCost` lost its mean of under 1.4 s when that failed at 1.43 | The test was right, and 1.4 s is the aim. The miss is told honestly, but has no open entry, and every tap could now worsen to 2 s unseen. The assertion should come back. |
+| The live check lets a sequel tell any deed | The manual allows that only where it may be another deed's half. The check asks for no such deed or trouble, and only tallies the cases. A product that counted nothing and showed only sequels would pass. |
+| `is_lost_in_a_stream` | It takes any trouble, even the harness's own lateness or a far tap's, and comes before `excused_by_a_far_tap`. It does not end when the stream pauses for 3 s or is overtaken. The product's own run of unvouched blocks sets its reach. No plant covers it. |
+| Any block of unknown contents is dated by `last_time` in `check_saved` | Only open records were. The product thus picks which of its blocks the check of promise 5 skips at an outage's start. The loss is small, and no plant covers it. |
+
+The live check's last run missed two plants, `hold_packets_longer` and `leave_out_an_incident`, and no run was free of violations. Until those are traced it does not show that the promises hold.
+
+## Agreed
+
+| Change | Judgement |
+|---|---|
+| A period's further stretch must lie within 11 s, unless a fault is between | Stricter, with a plant. But any fault of any node, and the 10 s after it, lifts the bound to any distance. So it bites only in calm runs. The manual says 3 s before and 5 s after. |
+| One sequel as a modification's or reroute's second trace; incidents count sequels | Stricter, since sequels were ignored. `match_overdue_reroutes` is still there, though, and still allows two counted findings for one deed. |
+| A stray among copies; a policy drop 1.5 s away, not 5 ms; a new chain's first record; a nameless finding in a connection's block | Weaker, as the manual now says. It says 1.5 s later, and the check allows earlier too. The first record is allowed for inline chains too. |
+| The simulator lets a reroute tell of an altered copy, and `may_be_only_extra` | Agreed for the stated histories. Neither lets a false finding pass. Both are wider than their proofs, which need a changed envelope or a lapse with count to spare, and neither has a planted error of its own. |
+| `turns_up` is bounded outside streams | Stricter, with a planted error |
+| A record that reaches half an hour ahead is cut | It mends the checker's sums. It does not ask whether a clock stepped, so it would also hide an end that is wrongly far ahead. |
+| `Lagging` trusts a token past 30 s while a verdict group is heard | On purpose. The old limits hold with all groups cut off, and withdrawal has its own test. |
+| N6 floods until the socket overflows; N6, N343 and N1390 lost their extra cores; N1220; `PullGateTest`; `RemovesWhatADeadProcessLeft...`; N595's `Sleeps` | As strict, or stricter |
+| `WithoutItsDevices...` uses unusual frames | On purpose, and ordinary ones have their own test |
+| Earlier: `core_test.cc`, `judge_test.cc`, `trial.cc`, `maybe_blocked`, tests/fuzz, the sink in `routed.py`, and `link_talk` in `real-functions.toml` | They follow changed interfaces, or mend the harness. `trial.cc` skips a handoff whose saved state is empty, without checking that the core was too large to save. |
+
+Not checked: new tests, the move to `tests/testbed`, whether `TimeIndex` and `Calendar` cover all that `ClockSteps` did, the tests of capture files, and N1480's class. The earlier excuses in `lab/rig/audit.cc` were not read again.

@@ -1,6 +1,7 @@
 # F58: a new key, or a new chain in the kernel, while a function paused gave false `inject`
 
-Status: fixed
+Status: open
+Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-Class: TEST
+Class: WRONG
 
 **Found by.** A developer (a model), with `bench cluster --rate 16800 --chains 27 --servers 4 --repeats 0.01` on starved cores. Five of six runs had 2 to 58. A reviewer (a model) agreed to the class.
 

@@ -1,6 +1,6 @@
 # N1560: after an outage that ends with a slow leader, a period of two durations lacks its verdicts
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. No release has it.
