@@ -16,3 +16,5 @@ exists.
 **Test.** `NewKey.WhatAPausedFunctionHeldIsNotInjected`. Both of the tester's scripts pass, the first also in the kernel.
 
 **Cost.** After any change of settings, what a function with `may_drop` adds in the first 3 s is of unknown contents, as it was after a restart.
+
+**Open again.** A reviewer (a model) [found](../test-reviews.md) a case that is left. A function with `may_drop` that holds a packet from before its chain began for over 3 s, while it passes newer ones, is accused of injecting it. The cautious answer is 33 s of doubt. No test shows this yet.

@@ -11,3 +11,5 @@ Class: WRONG
 **Fix.** None yet. A hold that ended should have a second half.
 
 **Test.** None yet.
+
+**Review.** A model that wrote none of it [found](../test-reviews.md) that a hold alone does not explain a `modify` sequel. So the class is WRONG until this is traced.

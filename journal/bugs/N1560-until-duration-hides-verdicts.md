@@ -15,4 +15,5 @@ Class: WRONG
 
 **Cost.** Such a period holds more than was asked for, also where the step came with no outage.
 
-**Not this bug.** An outage of 20 s with a step back of 10 s leaves the same log as an outage of 10 s. `until` is then 10 s early. The manual states that, as it did before. `since` alone is not affected.
+**What is left.** An outage of 20 s with a step back of 10 s leaves the same log as an outage of 10 s. `until` is then 10 s early. The manual states that, as it did before. `since` alone is not affected.
+A reviewer (a model) found that this is no limit: the period could reach up to the change of leader. `Calendar.Open_N1560_AStepForwardMayHideALongerOutage` shows it.

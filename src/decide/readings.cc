@@ -120,7 +120,8 @@ Finding Readings::of_extra(const Half& half) const {
   const bool was_held =
       chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
-  // It may be a packet that was held too long or led slowly round, if a gap hid its entry or excused its loss.
+  // It may be a packet that was held too long or led slowly round, if a gap hid its entry or excused its
+  // loss.
   for (int hop = 0; hop <= half.hop; ++hop) {
     if (!chain_[hop].rules.may_drop && hops_[hop].hiding + kLateLimit >= half.from &&
         (hop == half.hop || (chain_[hop].kind != Hop::kMirror && chain_[half.hop].kind != Hop::kMirror)))

@@ -112,7 +112,7 @@ class ChainFeeds {
 
   auto heard() const { return points_ | std::views::filter(std::not_fn(&Point::silent)); }
   void list_links();
-  std::vector<Nanos> last_heard() const;  // From any tap of each point.
+  std::vector<Nanos> last_heard() const;                         // From any tap of each point.
   Nanos error_since(size_t point, Nanos time, Nanos now) const;  // By drift, slips and sleeps.
 
   bool fits(const Checkpoint& checkpoint) const {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "ledger/incidents.h"
 #include "tests/ledger/fixture.h"
 
@@ -105,6 +107,14 @@ TEST(Calendar, N1560_AStepBackMayHideAnOutageOfAnyLength) {
   calendar.note(100 * kSecond, kStart - 600 * kSecond);
   EXPECT_EQ(calendar.latest_time(110 * kSecond, 60 * kSecond), 100 * kSecond);
   EXPECT_EQ(calendar.latest_time(110 * kSecond, 5 * kSecond), 105 * kSecond + Calendar::kTolerance);
+}
+
+// An outage of 20 s, and a step back of 10 s. So 25 s ago the ledger's clock stood at 100 s.
+TEST(Calendar, Open_N1560_AStepForwardMayHideALongerOutage) {
+  Calendar calendar;
+  calendar.note(0, kStart);
+  calendar.note(100 * kSecond, kStart + 10 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calendar.latest_time(110 * kSecond, 25 * kSecond), 100 * kSecond), "");
 }
 
 TEST(Calendar, PlacesEveryDateAfterMoreStepsThanItKeeps) {

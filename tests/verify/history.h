@@ -50,10 +50,10 @@ enum class Deed : uint8_t {
   kToReturnPort,  // A link delivers it to the far side of the next function.
   kSkipOne,       // A link takes it around the next function.
   kSkipTwo,
-  kBypass,   // A function drops it, and a copy appears on the next link.
-  kPause,    // For less than any limit.
-  kHold,     // For longer than a function that may drop is awaited.
-  kStrand,   // For longer than any may.
+  kBypass,  // A function drops it, and a copy appears on the next link.
+  kPause,   // For less than any limit.
+  kHold,    // For longer than a function that may drop is awaited.
+  kStrand,  // For longer than any may.
 
   // A point logs it and the next packet the other way round.
   kSwap,

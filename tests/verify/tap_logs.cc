@@ -79,8 +79,7 @@ class LogWriter {
           return !paired.contains(&entry) && entry.flight.contents == left.flight.contents &&
                  entry.flight.time <= left.flight.time &&
                  same_life(point, entry.flight.time, left.flight.time) &&
-                 (!same_id || entry.flight.id == left.flight.id) &&
-                 left.flight.time <= entry.decided;
+                 (!same_id || entry.flight.id == left.flight.id) && left.flight.time <= entry.decided;
         });
         if (entered == in.end() || !paired.insert(&left).second) continue;
         paired.insert(&*entered);
@@ -114,7 +113,11 @@ class LogWriter {
       logged.digests = (logged.digests + (point == 0 ? tap::mac_term(seen) : seen.digest)) & tap::kSumMask;
       logged.ready = std::max(logged.ready, entry.decided);
       if (entry.absent)
-        run.absent.push_back({.index = run.count, .digest = seen.digest, .tag = seen.tag, .health = seen.health, .envelope = seen.envelope});
+        run.absent.push_back({.index = run.count,
+                              .digest = seen.digest,
+                              .tag = seen.tag,
+                              .health = seen.health,
+                              .envelope = seen.envelope});
       if (point == layout_.hops()) run.sightings.push_back(seen);
       if (point != layout_.hops())
         run.envelopes =

@@ -106,6 +106,10 @@ TEST_F(Simulations, Open_N1425_GiveACopysBlockItsReason) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shows("unknown", {9006000100})), "");
 }
 
+TEST_F(Simulations, Open_N1426_ListAModificationAmongCopies) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulate(9106004659, {.small_logs = true}).violations, IsEmpty()), "");
+}
+
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const Report once = simulate(seed, {.list_verdicts = true});

@@ -1,4 +1,8 @@
 // What a tap's restart costs in coverage.
+#include <gtest/gtest-spi.h>
+
+#include <numeric>
+
 #include "tests/verify/verdicts/expect.h"
 
 namespace cw::lab {
@@ -21,7 +25,7 @@ double unclean_time(uint64_t seed, std::optional<size_t> place) {
 }
 
 // A firewall's witness costs most, since what was blocked just before may have left unseen.
-TEST(RestartCost, IsUnderTwoSecondsForEachTap) {
+TEST(RestartCost, Open_N1443_IsUnderOnePointFourSecondsOnAverage) {
   constexpr int kSeeds = 8;
   std::array<double, 5> costs{};
   for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
@@ -30,6 +34,7 @@ TEST(RestartCost, IsUnderTwoSecondsForEachTap) {
       costs[place] += (unclean_time(seed, place) - without) / kSeeds;
   }
   EXPECT_THAT(costs, testing::Each(testing::Lt(2)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::reduce(costs.begin(), costs.end()) / costs.size(), 1.4), "");
 }
 
 }  // namespace
