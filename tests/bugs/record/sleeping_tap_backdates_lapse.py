@@ -12,8 +12,14 @@ RATE, DROPS = 200, 10
 VERIFIERS = "verifier-1", "verifier-2"
 
 
+class Filtered(Cluster):
+    def lay_wires(self):
+        super().lay_wires()
+        shell("tc", "qdisc", "add", "dev", "leaving", "clsact")  # So that the exit attaches by a filter, not by tcx.
+
+
 def job():
-    with Cluster({}, True) as cluster:
+    with Filtered({}, True) as cluster:
         cluster.act = lambda place, frame: [] if port_of(frame) == 5000 else [frame]
         for serial in paced(RATE, 19):
             if serial == 13 * RATE and not CONTROL:
