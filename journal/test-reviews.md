@@ -524,3 +524,12 @@ The live check's last run missed two plants, `hold_packets_longer` and `leave_ou
 | Earlier: `core_test.cc`, `judge_test.cc`, `trial.cc`, `maybe_blocked`, tests/fuzz, the sink in `routed.py`, and `link_talk` in `real-functions.toml` | They follow changed interfaces, or mend the harness. `trial.cc` skips a handoff whose saved state is empty, without checking that the core was too large to save. |
 
 Not checked: new tests, the move to `tests/testbed`, whether `TimeIndex` and `Calendar` cover all that `ClockSteps` did, the tests of capture files, and N1480's class. The earlier excuses in `lab/rig/audit.cc` were not read again.
+
+## N244 and N1390
+
+A model that wrote neither change read both, ran nothing, and agrees.
+
+| Script | Change | Judgement |
+|---|---|---|
+| N244 | It adds `clsact`, since a tap now uses tcx where there is none. | The fault and the assertions are the same. It does not remove a tcx program. |
+| N1390 | At 20 packets a second it asks for vouched blocks on both sides of the restart, not for a clean one. | Any finding still fails. But the manual's 99% at that rate does not explain no clean block in 1 of 12 runs on a loaded machine, and that is not traced. |
