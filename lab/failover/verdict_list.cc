@@ -40,7 +40,8 @@ void Differences::add(const std::string& chain, const VerdictList& reference, co
   for (const ListedVerdict& verdict : reference.verdicts)
     unmatched.emplace(name_of(verdict), unmatched.size());
   boost::unordered_flat_map<uint64_t, ListedVerdict::State> seen;
-  size_t last_place = 0;
+  // A stray is told without waiting for earlier blocks, so strays and blocks each have their own order.
+  std::array<size_t, 2> last_places{};
   bool reordered = false;
   for (const ListedVerdict& got : run.verdicts) {
     if (!seen.emplace(name_of(got), got.state).second) {
@@ -52,8 +53,13 @@ void Differences::add(const std::string& chain, const VerdictList& reference, co
     count(classify(expected, got), got, expected != nullptr ? kStateNames[expected->state] : "absent",
           kStateNames[got.state]);
     if (expected == nullptr) continue;
-    if (got.state != ListedVerdict::kUnknown)
-      reordered |= std::exchange(last_place, place->second) > place->second;
+    if (got.state != ListedVerdict::kUnknown) {
+      const size_t before = std::exchange(last_places.at(got.flow == kStrayFlow ? 1 : 0), place->second);
+      if (before > place->second && !std::exchange(reordered, true)) {
+        examples.push_back(fmt::format("{} flow {} block {}: now after flow {}", chain, got.flow, got.block,
+                                       reference.verdicts[before].flow));
+      }
+    }
     unmatched.erase(place);
   }
   reordered_chains += reordered ? 1 : 0;

@@ -22,6 +22,15 @@ TEST(Differences, FindPlantedFaults) {
   EXPECT_EQ(compare({first, third}).skipped, 1);
   EXPECT_EQ(compare({first, second, second, third}).repeated, 1);
   EXPECT_EQ(compare({second, first, third}).reordered_chains, 1);
+  const ListedVerdict stray{kStrayFlow, 0, 13, 2, kTampered};
+  const ListedVerdict next_stray{kStrayFlow, 1, 14, 2, kTampered};
+  const VerdictList with_strays{{first, stray, second, next_stray}};
+  Differences among_strays;
+  among_strays.add("chain", with_strays, {{stray, first, next_stray, second}});
+  EXPECT_TRUE(among_strays.none());
+  among_strays.add("chain", with_strays, {{first, next_stray, second, stray}});
+  among_strays.add("chain", with_strays, {{second, stray, first, next_stray}});
+  EXPECT_EQ(among_strays.reordered_chains, 2);
   EXPECT_EQ(compare({first, {3, 0, 11, 1, kClean}, third}).changed, 1);
   EXPECT_EQ(compare({first, second, {2, 1, 13, 1, kClean}}).changed, 1);
   EXPECT_EQ(compare({first, second, {2, 1, 12, 3, kIntact}}).marginal, 1);
