@@ -14,3 +14,6 @@ Class: WRONG
 Where no log survives nothing can count them, so coverage also gives its number of `gaps`.
 
 **Test.** `tests/bugs/clients/coverage_omits_lost_blocks.py`, also with `--restart`.
+
+**A second cause.** On a loaded machine `--restart` still lacked 1 to 16 packets in 17 of 48 runs. An extra packet on the first link went uncounted if it may have been earlier than the last block told. But a core has matched the packets of its own
+blocks there, so only an earlier owner's blocks can hold it. Going by the end of its run left 8 of 48. With this rule, 40 of 40 runs count exactly.

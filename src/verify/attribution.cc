@@ -77,6 +77,7 @@ void Attribution::restore() {
 
 void Attribution::add(const decide::Output& output, const decide::Core& core, Told told) {
   told_ = told;
+  if (!told_before_) told_before_ = told.any;
   restore();
   for (auto& [source, spells] : unwatched_) spells.forget_before(told.any - 2 * tap::kMaxBlockTime);
   for (const decide::Doubt& doubt : output.doubts) add(doubt);
@@ -133,8 +134,10 @@ void Attribution::add_excused(const decide::Extra& extra) {
   if (block != nullptr && reason == Reason::kNoEvidence && extra.hop == 0) return;
   // What passed a blind tap may be in a block, which counts it. So may all while the clocks are in doubt.
   const Nanos sent = extra.hop == 0 ? lo : lo - decide::kStallLimit;
+  // This core has matched the packets of its own blocks on the first link, so they are not extra there.
+  const bool is_among_told = sent < (extra.hop == 0 ? told_before_.value_or(kLongAgo) : told_.any);
   const bool may_be_counted =
-      reason == Reason::kTapBlind && (sent < std::max(told_.any, recovery_.doubt_until()) ||
+      reason == Reason::kTapBlind && (is_among_told || sent < recovery_.doubt_until() ||
                                       (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
   strays_.with_doubt(lo, hi, reason, where).extras +=
       !may_be_counted && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;

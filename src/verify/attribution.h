@@ -68,6 +68,7 @@ class Attribution {
   Assembler& assembler_;
   Strays& strays_;
   Told told_;
+  std::optional<Nanos> told_before_;  // By earlier owners.
   std::vector<LooseFinding> findings_;
   std::set<decide::Place>
       missing_;  // The tagger's packets that did not come out whole, while those may name them.
