@@ -533,3 +533,7 @@ A model that wrote neither change read both, ran nothing, and agrees.
 |---|---|---|
 | N244 | It adds `clsact`, since a tap now uses tcx where there is none. | The fault and the assertions are the same. It does not remove a tcx program. |
 | N1390 | At 20 packets a second it asks for vouched blocks on both sides of the restart, not for a clean one. | Any finding still fails. But the manual's 99% at that rate does not explain no clean block in 1 of 12 runs on a loaded machine, and that is not traced. |
+
+## The failover check
+
+A model that read the change agrees that strays and blocks are each compared in their own order, since no promise fixes a stray's place among blocks. Another refused a second change: see [N1564](bugs/N1564-handoff-changes-findings.md).
