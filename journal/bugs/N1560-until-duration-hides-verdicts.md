@@ -1,6 +1,6 @@
 # N1560: after an outage that ends with a slow leader, a period of two durations lacks its verdicts
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. No release has it.
@@ -9,11 +9,10 @@ Class: WRONG
 
 **Cause.** The ledger's clock stands still without a leader, so `until` takes an outage's length from the step in the calendar. It took a step back for no outage at all.
 
-**Fix.** A step back may hide an outage of any length, so a period that ends before one reaches up to it.
+**Fix.** An outage has a length only if the new leader's monotonic clock and its wall clock agree on it. A follower times the last leader's stamps as it applies them. Any other change of leader is a break, and a period that ends before one reaches up to it.
 
-**Test.** `tests/bugs/operator/until_duration_hides_verdicts.py` and `Calendar.N1560_AStepBackMayHideAnOutageOfAnyLength`.
+**What failed.** The first fix took only a step back for a break. An outage of 20 s with a step back of 10 s then read as one of 10 s, and a reviewer (a model) showed that this was no limit. To take every change of leader for a break would make `until` useless, since leaders move to stay even.
 
-**Cost.** Such a period holds more than was asked for, also where the step came with no outage.
+**Test.** `tests/bugs/operator/until_duration_hides_verdicts.py` and `Calendar.N1560_*`.
 
-**What is left.** An outage of 20 s with a step back of 10 s leaves the same log as an outage of 10 s. `until` is then 10 s early. The manual states that, as it did before. `since` alone is not affected.
-A reviewer (a model) found that this is no limit: the period could reach up to the change of leader. `Calendar.Open_N1560_AStepForwardMayHideALongerOutage` shows it.
+**Cost.** After all of a group's replicas were down, such a period holds more than was asked for, unless the same machine leads again.

@@ -8,13 +8,14 @@ bool Calendar::fits(Nanos offset) const {
   return !empty() && std::abs(offset - saved_.stretches().rbegin()->least_offset()) <= kTolerance;
 }
 
-bool Calendar::note(Nanos clock, Nanos offset) {
-  if (fits(offset)) return false;
+bool Calendar::note(Nanos clock, Nanos offset, bool after_break) {
+  if (fits(offset) && !after_break) return false;
   assert(empty() || clock >= saved_.stretches().rbegin()->from());
   pb::Calendar::Stretch& added = *saved_.add_stretches();
   added.set_from(clock);
   added.set_least_offset(offset);
   added.set_most_offset(offset);
+  added.set_after_break(after_break);
   if (saved_.stretches_size() > kMostStretches) join_most_alike();
   return true;
 }
@@ -30,6 +31,7 @@ void Calendar::join_most_alike() {
   }
   all[best].set_least_offset(least(best));
   all[best].set_most_offset(most(best));
+  if (all[best + 1].after_break()) all[best + 2].set_after_break(true);
   all.DeleteSubrange(best + 1, 1);
 }
 
@@ -58,8 +60,8 @@ std::optional<Nanos> Calendar::latest_time(Nanos present, Nanos ago) const {
   Nanos time = present - ago + kTolerance;
   for (int i = all.size() - 1; time < all[i].from(); --i) {
     if (i == 0) return std::nullopt;
-    const Nanos step = all[i].most_offset() - all[i - 1].least_offset();
-    time = step < 0 ? all[i].from() : std::min(time + step, all[i].from());
+    const Nanos step = std::max<Nanos>(all[i].most_offset() - all[i - 1].least_offset(), 0);
+    time = all[i].after_break() ? all[i].from() : std::min(time + step, all[i].from());
   }
   return time;
 }

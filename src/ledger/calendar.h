@@ -10,6 +10,9 @@ namespace cw::ledger {
 //
 // The ledger's clock never runs ahead of real time, but stands still while the group has no leader. So the
 // two differ by an offset, which changes at each outage and each step. A stretch is a time with one offset.
+//
+// The change is the outage's length only if the new leader's steady clock bore it out. Any other change of
+// leader is a break, which may have lasted any time.
 class Calendar {
  public:
   static constexpr Nanos kTolerance = 250 * kMillisecond;  // A smaller change begins no stretch.
@@ -28,8 +31,9 @@ class Calendar {
   // Whether the last stretch has that offset: a wall clock less the ledger's.
   bool fits(Nanos offset) const;
 
-  // Begins a stretch at `clock`, which is in the last one, unless that fits. Returns whether it did.
-  bool note(Nanos clock, Nanos offset);
+  // Begins a stretch at `clock`, which is in the last one, unless that fits and there was no break. Returns
+  // whether it did.
+  bool note(Nanos clock, Nanos offset, bool after_break = false);
 
   // The rest need a calendar that is not empty.
 
@@ -40,7 +44,7 @@ class Calendar {
   std::optional<Span> times_of(Nanos since, Nanos until) const;
 
   // The latest that the ledger's clock may have shown `ago` before it showed `present`: each step forward
-  // may have been an outage, and a step back may hide one of any length. Nothing if that is before the
+  // may have been an outage, and a break may hide one of any length. Nothing if that is before the
   // calendar began.
   std::optional<Nanos> latest_time(Nanos present, Nanos ago) const;
 

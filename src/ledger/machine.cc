@@ -113,13 +113,14 @@ void take_next_epoch(pb::ChainHead& head, uint64_t owner, uint64_t serial, uint6
 
 }  // namespace
 
-Machine::Machine(const raft::View& state, const Layout& layout)
-    : state_(state), layout_(layout), unclaimed_(0, {}, layout) {
+Machine::Machine(const raft::View& state, const Layout& layout, std::function<Nanos()> steady_clock)
+    : state_(state), layout_(layout), unclaimed_(0, {}, layout), steady_clock_(std::move(steady_clock)) {
   Machine::reload();
 }
 
 void Machine::reload() {
   Rows rows(state_);
+  seen_origin_.reset();
   meta_.Clear();
   meta_.set_format(kRowFormat);
   if (const auto saved = rows.get(RowKey(Table::kMeta))) rows.expect(meta_.ParseFromString(*saved), "header");
@@ -170,12 +171,16 @@ Age Machine::age(const ChainList& chain, Nanos now) const {
 void Machine::keep_time(Nanos now, Nanos wall, uint64_t boot) {
   Nanos clock = clock_at(now);
   if (!leadership_.steady) {
-    // Machines that were cloned while running share a name, so the wall clock must bear it out.
-    if (boot != 0 && boot == meta_.steady().boot() && !calendar_.empty()) {
-      const Nanos by_wall = bounded(wall) - calendar_.date_of_present(0);
-      clock = std::max(clock, std::min(now - meta_.steady().origin(), by_wall));
-    }
+    const bool led_before = boot != 0 && boot == meta_.steady().boot();
+    const std::optional<Nanos> origin = led_before ? meta_.steady().origin() : seen_origin_;
     leadership_.steady.emplace().set_boot(boot);
+    if (!calendar_.empty()) {
+      const Nanos by_wall = bounded(wall) - calendar_.date_of_present(0);
+      // Machines that were cloned while running share a name, so the wall clock must bear it out.
+      if (origin && led_before) clock = std::max(clock, std::min(now - *origin, by_wall));
+      leadership_.steady->set_after_break(!origin ||
+                                          std::abs(now - *origin - by_wall) > 2 * Calendar::kTolerance);
+    }
   }
   leadership_.steady->set_origin(now - clock);
   leadership_.offset = bounded(wall) - clock_at(now);
@@ -191,17 +196,22 @@ Nanos Machine::wall_at(Nanos now) const {
 
 Calendar Machine::present_calendar() const {
   Calendar calendar = calendar_;
-  if (leadership_.steady) calendar.note(meta_.clock(), leadership_.offset);
+  if (const auto& steady = leadership_.steady)
+    calendar.note(meta_.clock(), leadership_.offset, steady->after_break() && is_new(*steady));
   return calendar;
+}
+
+bool Machine::is_new(const pb::SteadyClock& steady) const {
+  return steady.boot() != meta_.steady().boot() || steady.origin() != meta_.steady().origin();
 }
 
 pb::LedgerCommand::Stamp Machine::stamp(const pb::LedgerCommand& command, Nanos now) const {
   pb::LedgerCommand::Stamp stamp;
   stamp.set_clock_ms(clock_at(now) / kMillisecond);
-  if (!calendar_.fits(leadership_.offset)) stamp.set_offset(leadership_.offset);
   const pb::SteadyClock steady = leadership_.steady.value_or(pb::SteadyClock());
-  if (steady.boot() != meta_.steady().boot() || steady.origin() != meta_.steady().origin())
-    *stamp.mutable_steady() = steady;
+  if (is_new(steady)) *stamp.mutable_steady() = steady;
+  if (stamp.steady().after_break() || !calendar_.fits(leadership_.offset))
+    stamp.set_offset(leadership_.offset);
   for (const Write& write : command.writes())
     stamp.add_lags(lag_of(age(chain_of(write), now) * kMillisecond));
   return stamp;
@@ -209,11 +219,16 @@ pb::LedgerCommand::Stamp Machine::stamp(const pb::LedgerCommand& command, Nanos 
 
 void Machine::take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& changes) {
   if (stamp.has_offset() && meta_.clock() == 0) meta_.set_plain_until(0);
-  if (stamp.has_offset() && calendar_.note(meta_.clock(), bounded(stamp.offset())))
+  const bool of_new_leader = stamp.has_steady() && is_new(stamp.steady());
+  if (stamp.has_offset() &&
+      calendar_.note(meta_.clock(), bounded(stamp.offset()), of_new_leader && stamp.steady().after_break()))
     changes.put(RowKey(Table::kCalendar), calendar_.saved().SerializeAsString());
   if (stamp.has_steady()) *meta_.mutable_steady() = stamp.steady();
   const auto milliseconds = static_cast<Nanos>(std::min<uint64_t>(stamp.clock_ms(), kLatestClockMs));
   meta_.set_clock(std::max(meta_.clock(), milliseconds * kMillisecond));
+  if (!steady_clock_) return;
+  const Nanos origin = steady_clock_() - meta_.clock();
+  seen_origin_ = of_new_leader ? origin : std::min(origin, seen_origin_.value_or(origin));
 }
 
 Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes) {

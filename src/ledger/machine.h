@@ -17,7 +17,9 @@ namespace cw::ledger {
 // Any other command is applied in time and memory that its size bounds, whether or not it passes WriteCheck.
 class Machine final : public raft::StateMachine {
  public:
-  explicit Machine(const raft::View& state, const Layout& layout = {});
+  // Without a `steady_clock`, it measures no outage that it sees as a follower.
+  explicit Machine(const raft::View& state, const Layout& layout = {},
+                   std::function<Nanos()> steady_clock = {});
 
   Result<std::string> apply(std::string_view command, raft::Batch& changes) override;
   bool read_on_followers() const override { return false; }
@@ -64,11 +66,14 @@ class Machine final : public raft::StateMachine {
   Status claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction);
   Status append(const Write& write, Age age, Transaction& transaction);
   bool tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction);  // Whether more is due to expire.
+  bool is_new(const pb::SteadyClock& steady) const;
   void take_stamp(const pb::LedgerCommand::Stamp& stamp, raft::Batch& changes);
 
   const raft::View& state_;
   const Layout layout_;
   const ChainList unclaimed_;
+  const std::function<Nanos()> steady_clock_;
+  std::optional<Nanos> seen_origin_;  // The last leader's origin on our steady clock, by its promptest stamp.
   pb::LedgerMeta meta_;
   Calendar calendar_;
   Withdrawals withdrawals_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "ledger/incidents.h"
 #include "tests/ledger/fixture.h"
 
@@ -104,17 +102,42 @@ TEST(LedgersClock, CountsAnOutageOnlyIfTheSameMachineLeadsAgainAndItsWallClockAg
 TEST(Calendar, N1560_AStepBackMayHideAnOutageOfAnyLength) {
   Calendar calendar;
   calendar.note(0, kStart);
-  calendar.note(100 * kSecond, kStart - 600 * kSecond);
+  calendar.note(100 * kSecond, kStart - 600 * kSecond, true);
   EXPECT_EQ(calendar.latest_time(110 * kSecond, 60 * kSecond), 100 * kSecond);
   EXPECT_EQ(calendar.latest_time(110 * kSecond, 5 * kSecond), 105 * kSecond + Calendar::kTolerance);
 }
 
-// An outage of 20 s, and a step back of 10 s. So 25 s ago the ledger's clock stood at 100 s.
-TEST(Calendar, Open_N1560_AStepForwardMayHideALongerOutage) {
-  Calendar calendar;
-  calendar.note(0, kStart);
-  calendar.note(100 * kSecond, kStart + 10 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calendar.latest_time(110 * kSecond, 25 * kSecond), 100 * kSecond), "");
+// The ledger's clock stands at 100 s through an outage of 20 s. Then a follower leads, for 10 s.
+Nanos latest_time_after_an_outage(Nanos ago, Nanos wall_error, bool stayed_up) {
+  Ledger ledger;
+  Nanos steady = 5000 * kSecond;
+  Machine follower(ledger.machine().state(), {}, [&] { return steady; });
+  pb::LedgerCommand command;
+  command.set_format(kFormat);
+  command.mutable_stamp()->set_clock_ms(100'000);
+  command.mutable_stamp()->set_offset(kStart);
+  raft::Batch changes;
+  EXPECT_TRUE(follower.apply(command.SerializeAsString(), changes));
+  if (stayed_up) steady += 20 * kSecond;  // Otherwise it applied that as it came back.
+  follower.set_leading(true);
+  follower.keep_time(steady, kStart + 120 * kSecond + wall_error);
+  const auto unsaved = follower.present_calendar().latest_time(110 * kSecond, ago);
+  *command.mutable_stamp() = follower.stamp(command, steady);
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(follower.apply(command.SerializeAsString(), changes));
+  EXPECT_EQ(follower.present_calendar().saved().stretches_size(), 2);
+  EXPECT_EQ(follower.present_calendar().latest_time(110 * kSecond, ago), unsaved);
+  return unsaved.value_or(-1);
+}
+
+TEST(Calendar, N1560_AStepForwardMayHideALongerOutage) {
+  for (const Nanos error : {-600 * kSecond, -20 * kSecond, -10 * kSecond, -kSecond})
+    EXPECT_EQ(latest_time_after_an_outage(25 * kSecond, error, true), 100 * kSecond) << error;
+  EXPECT_EQ(latest_time_after_an_outage(25 * kSecond, -10 * kSecond, false), 100 * kSecond);
+}
+
+TEST(Calendar, AnOutageHasALengthOnlyIfBothClocksAgreeOnIt) {
+  EXPECT_EQ(latest_time_after_an_outage(60 * kSecond, 0, true), 70 * kSecond + Calendar::kTolerance);
+  EXPECT_EQ(latest_time_after_an_outage(60 * kSecond, 0, false), 100 * kSecond);
 }
 
 TEST(Calendar, PlacesEveryDateAfterMoreStepsThanItKeeps) {

@@ -12,8 +12,10 @@ namespace {
 
 constexpr Nanos kExerciseEvery = 5 * kSecond;
 
-std::unique_ptr<raft::StateMachine> make_verdict_machine(raft::GroupId, const raft::View& state) {
-  return std::make_unique<ledger::Machine>(state);
+raft::MachineFactory verdict_machines(Runtime& runtime) {
+  return [&runtime](raft::GroupId, const raft::View& state) {
+    return std::make_unique<ledger::Machine>(state, ledger::Layout(), [&runtime] { return runtime.now(); });
+  };
 }
 
 void describe(const raft::StateMachine& state, pb::ReplicaReport& report) {
@@ -47,7 +49,7 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
       role_(runtime, store,
             {.self = std::move(membership.self),
              .ledgers = std::move(membership.control),
-             .make_machine = make_verdict_machine,
+             .make_machine = verdict_machines(runtime),
              .stopped = std::move(stopped),
              .cache = std::move(membership.cache),
              .save = std::move(membership.save),
