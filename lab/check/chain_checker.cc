@@ -82,6 +82,7 @@ void ChainChecker::note_unseen(const PacketTruth& packet) {
   note_loss(packet);
   unseen_.push_back(packet.sent);
   totals_.offered += measured_.has(packet.sent);
+  if (measured_.has(packet.sent)) tally_.add_packet(packet.sent - measured_.from, false);
   for (Deed& deed : rules_.deeds_of(packet, take_slips(packet.serial))) accounts_.add(std::move(deed));
 }
 
@@ -250,6 +251,7 @@ void ChainChecker::retire(const Departure& packet) {
       marks.judged && !marks.untimely && (marks.tampered || !(packet.spoiled || packet.tampered));
   totals_.offered += packet.measured;
   totals_.timely += packet.measured && timely;
+  if (packet.measured) tally_.add_packet(packet.earliest - measured_.from, timely);
   const Departures::Ended ended = departures_.remove_oldest(timely);
   tally_.connections += ended >= Departures::Ended::kTimely;
   tally_.timely_connections += ended == Departures::Ended::kTimely;

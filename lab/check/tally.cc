@@ -41,9 +41,15 @@ void Tally::violation(const std::string& name, const std::string& example, uint6
   violations[name] += count;
 }
 
+void Tally::add_packet(Nanos sent, bool in_time) {
+  ++in_second(offered_by_second, sent);
+  in_second(timely_by_second, sent) += in_time;
+}
+
 void Tally::add_delay(Nanos block_end, Nanos delay, bool late) {
   verdict_delay.add(delay);
   late_verdicts += late;
+  ++in_second(verdicts_by_second, block_end);
   in_second(late_by_second, block_end) += late;
   uint64_t& most = in_second(most_delay_ms_by_second, block_end);
   most = std::max<Nanos>(most, delay / kMillisecond);

@@ -32,7 +32,10 @@ struct Tally {
   Counts outcomes;  // Packets, by "clean", "tampered" or the reason for being unverifiable.
 
   // For each second of an hour from the start of the measured time. A verdict counts in the second when its
-  // block ended.
+  // block ended, and a packet in that when it was sent.
+  std::vector<uint64_t> offered_by_second;
+  std::vector<uint64_t> timely_by_second;  // With those that a wrong finding has since forfeited.
+  std::vector<uint64_t> verdicts_by_second;
   std::vector<uint64_t> most_delay_ms_by_second;
   std::vector<uint64_t> late_by_second;
   std::vector<uint64_t> behind_by_second;  // Spells that reached into it.
@@ -55,6 +58,7 @@ struct Tally {
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);
 
   // Times count from the start of the measured time.
+  void add_packet(Nanos sent, bool in_time);
   void add_delay(Nanos block_end, Nanos delay, bool late);
   void add_behind(Nanos from, Nanos to);
 
@@ -65,7 +69,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_connections, chains,
                                    covered_chains, busy_chains, covered_busy_chains, chain_coverage_sum,
                                    added_delay, path_delay, verdict_delay, delay_from_first,
-                                   fast_verdict_delay, late_verdicts, outcomes, most_delay_ms_by_second,
+                                   fast_verdict_delay, late_verdicts, outcomes, offered_by_second,
+                                   timely_by_second, verdicts_by_second, most_delay_ms_by_second,
                                    late_by_second, behind_by_second, blocks, tamperings, reported, excused,
                                    oddities, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
                                    checked, violations, examples)

@@ -58,9 +58,10 @@ struct Report {
   size_t fleet_hosts = 0;
   size_t zone = 0;
   std::set<std::string> spread_over;
+  std::vector<FaultSpan> kills;  // All that were planned, on any host.
   Summary summary;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, fleet_hosts, zone, spread_over, summary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, fleet_hosts, zone, spread_over, kills, summary)
 
 // The flags that `init` is given, and that `run` reads back.
 void add_plan_flags(CLI::App& command, Fleet& fleet) {
@@ -263,8 +264,12 @@ std::set<std::string> spread_over(const Plan& plan, const std::string& host) {
 
 Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary) {
   const std::string& host = fleet.shape.hosts[fleet.index];
-  const nlohmann::json report =
-      Report{host, fleet.shape.hosts.size(), fleet.zone_of(fleet.index), spread_over(plan, host), summary};
+  std::vector<FaultSpan> kills;
+  for (const Nanos at : {fleet.kills.verifier_at, fleet.kills.leader_at, fleet.kills.controller_at}) {
+    if (at > 0) kills.emplace_back(at / kSecond, (at + fleet.kills.down_for) / kSecond);
+  }
+  const nlohmann::json report = Report{
+      host, fleet.shape.hosts.size(), fleet.zone_of(fleet.index), spread_over(plan, host), kills, summary};
   return io::write_file(fleet.out, report.dump() + "\n");
 }
 
@@ -330,14 +335,21 @@ Result<std::map<std::string, Report>> read_reports(const std::vector<std::string
   return by_host;
 }
 
-Result<int> merge(const std::vector<std::string>& files, std::optional<size_t> cut_off_zone, bool timeline,
-                  bool json) {
-  auto reports = read_reports(files);
+struct MergeOptions {
+  std::vector<std::string> files;
+  std::optional<size_t> cut_off_zone;
+  std::vector<int> faults;  // Each one's start, then its end.
+  bool timeline = false;
+  bool json = false;
+};
+
+Result<int> merge(const MergeOptions& options) {
+  auto reports = read_reports(options.files);
   if (!reports) return reports.error();
   Summary total;
   std::multimap<double, std::string> by_coverage;
   const auto lasted = [&](const std::string& host) {
-    return reports->contains(host) && reports->at(host).zone != cut_off_zone;
+    return reports->contains(host) && reports->at(host).zone != options.cut_off_zone;
   };
   for (auto& [host, report] : *reports) {
     Summary& summary = report.summary;
@@ -350,11 +362,15 @@ Result<int> merge(const std::vector<std::string>& files, std::optional<size_t> c
   nlohmann::ordered_json figures = figures_of(total);
   const size_t fleet_hosts = reports->begin()->second.fleet_hosts;
   figures["hosts_missing"] = fleet_hosts - std::min(fleet_hosts, reports->size());
-  if (timeline) figures["timeline"] = timeline_of(total.all());
+  std::vector<FaultSpan> faults = reports->begin()->second.kills;
+  for (size_t i = 1; i < options.faults.size(); i += 2)
+    faults.emplace_back(options.faults[i - 1], options.faults[i]);
+  figures["outside_faults"] = figures_outside(faults, total.all());
+  if (options.timeline) figures["timeline"] = timeline_of(total.all());
   for (const auto& [coverage, host] : by_coverage) {
     if (figures["worst_hosts"].size() < 5) figures["worst_hosts"][host] = coverage;
   }
-  print_figures(figures, json);
+  print_figures(figures, options.json);
   return total.right() ? 0 : 1;
 }
 
@@ -391,18 +407,20 @@ void add_fleet(CLI::App& app) {
   add_duration(run_command, "--patience", options->patience, "How long to wait for the last verdicts");
   cli::on_run(run_command, [options] { return run(*options); });
 
-  auto files = std::make_shared<std::vector<std::string>>();
+  auto merging = std::make_shared<MergeOptions>();
   CLI::App& merge_command = *fleet.add_subcommand("merge", "Add up the machines' summaries");
-  merge_command.add_option("FILES", *files, "The summaries")->required();
-  auto json = std::make_shared<bool>();
-  merge_command.add_flag("--json", *json, "Print one JSON object");
-  auto timeline = std::make_shared<bool>();
-  merge_command.add_flag("--timeline", *timeline, "Add figures for each second");
-  auto zone = std::make_shared<std::optional<size_t>>();
-  merge_command.add_option("--cut-off-zone", *zone,
+  merge_command.add_option("FILES", merging->files, "The summaries")->required();
+  merge_command.add_flag("--json", merging->json, "Print one JSON object");
+  merge_command.add_flag("--timeline", merging->timeline, "Add figures for each second");
+  merge_command.add_option("--cut-off-zone", merging->cut_off_zone,
                            "Count the chains that had a tap in this zone as severed");
-  cli::on_run(merge_command,
-              [files, zone, timeline, json] { return merge(*files, *zone, *timeline, *json); });
+  merge_command
+      .add_option("--fault", merging->faults,
+                  "FROM TO: a fault that you caused, in seconds of the measured time. Repeat it for more.")
+      ->type_size(2)
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0, 3600));
+  cli::on_run(merge_command, [merging] { return merge(*merging); });
 }
 
 }  // namespace cw::lab

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "cli/commands.h"
 #include "lab/commands/flags.h"
@@ -151,7 +152,9 @@ class Run {
     figures = {{"current_ms", current_ms}, {"claimed_ms", claimed_ms}};
     figures_["recovery_max_ms"] =
         std::max({figures_["recovery_max_ms"].get<Nanos>(), current_ms, claimed_ms});
-    return recovered;
+    if (recovered) return {};
+    return fail(Code::kUnavailable, "{}; these chains are behind: [{}]", recovered.error().message,
+                fmt::join(awaited | std::views::take(20), ", "));
   }
 
   bool add_totals() {

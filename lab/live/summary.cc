@@ -102,8 +102,12 @@ Figures lab_figures(const Summary& summary) {
   const auto cores = [&](double used) {
     return rounded(ratio(used * summary.hosts, summary.host_seconds), 3);
   };
+  double programs = 0;
+  for (const auto& [role, used] : summary.costs.cpu_seconds)
+    programs += role.ends_with("_programs") ? used : 0;
   return {{"station_cores", cores(summary.costs.station_cpu_seconds)},
           {"lab_cores", cores(summary.costs.lab_cpu_seconds)},
+          {"lab_own_cores", cores(summary.costs.lab_cpu_seconds - programs)},
           {"machine_cores", cores(summary.costs.machine_cpu_seconds)},
           {"packets_per_message", rounded(ratio(summary.link_packets, summary.link_messages), 2)},
           {"lab_late_p50_us", summary.lateness.quantile(0.5) / kMicrosecond},
@@ -162,10 +166,34 @@ Figures figures_against(const Summary& summary, const Summary& untapped) {
           {"covered_pps_per_added_core", std::llround(ratio(summary.all().timely, added))}};
 }
 
+Figures figures_outside(const std::vector<FaultSpan>& faults, const Tally& tally) {
+  constexpr int kSecondsBefore = 4;
+  constexpr int kSecondsAfter = 10;
+  const auto during = [&](const std::vector<uint64_t>& by_second) {
+    double count = 0;
+    for (int second = 0; second < std::ssize(by_second); ++second) {
+      const auto has_it = [&](const FaultSpan& fault) {
+        return second >= fault.first - kSecondsBefore && second < fault.second + kSecondsAfter;
+      };
+      if (std::ranges::any_of(faults, has_it)) count += by_second[second];
+    }
+    return count;
+  };
+  const std::vector<uint64_t> ones(tally.offered_by_second.size(), 1);
+  const double seconds = ones.size() - during(ones);
+  const double offered = tally.offered - during(tally.offered_by_second);
+  const double verdicts = tally.verdict_delay.count() - during(tally.verdicts_by_second);
+  const double late = tally.late_verdicts - during(tally.late_by_second);
+  return {{"seconds", seconds},
+          {"offered_pps", std::llround(ratio(offered, seconds))},
+          {"timely_coverage", share(std::max(0.0, tally.timely - during(tally.timely_by_second)), offered)},
+          {"verdicts_within_2s", share(verdicts - late, verdicts)}};
+}
+
 Figures timeline_of(const Tally& tally) {
-  return {{"slowest_verdict_ms", tally.most_delay_ms_by_second},
-          {"late_verdicts", tally.late_by_second},
-          {"chains_behind", tally.behind_by_second}};
+  return {{"offered_packets", tally.offered_by_second}, {"timely_packets", tally.timely_by_second},
+          {"verdicts", tally.verdicts_by_second},       {"slowest_verdict_ms", tally.most_delay_ms_by_second},
+          {"late_verdicts", tally.late_by_second},      {"chains_behind", tally.behind_by_second}};
 }
 
 void print_figures(const Figures& figures, bool json) {

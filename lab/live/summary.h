@@ -60,6 +60,12 @@ nlohmann::ordered_json untapped_figures(const Summary& untapped);
 // What ChainWitness added to that run.
 nlohmann::ordered_json figures_against(const Summary& summary, const Summary& untapped);
 
+// From a fault until its cause was taken away, in seconds of the measured time.
+using FaultSpan = std::pair<int, int>;
+
+// Leaves out each fault, the 10 s after it, and the 4 s before it, whose verdicts were still to come.
+nlohmann::ordered_json figures_outside(const std::vector<FaultSpan>& faults, const Tally& tally);
+
 // The figures for each second of the measured time.
 nlohmann::ordered_json timeline_of(const Tally& tally);
 

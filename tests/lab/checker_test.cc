@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "lab/check/chain_checker.h"
+#include "lab/live/summary.h"
 #include "lab/traffic/packet_builder.h"
 
 namespace cw::lab {
@@ -1045,6 +1046,22 @@ TEST(Tally, KeepsEachSecondsSlowestVerdictAndAddsUpTheRest) {
   EXPECT_EQ(sum.most_delay_ms_by_second, (std::vector<uint64_t>{900, 0, 3000}));
   EXPECT_EQ(sum.late_by_second, (std::vector<uint64_t>{0, 0, 1}));
   EXPECT_EQ(sum.behind_by_second, (std::vector<uint64_t>{1, 2, 1}));
+}
+
+TEST(Tally, FiguresOutsideAFaultLeaveOutItsMarginsAndNoMore) {
+  Tally tally;
+  for (int second = 0; second < 40; ++second) {
+    const bool harmed = second >= 5 && second < 26;
+    tally.add_packet(second * kSecond, !harmed);
+    tally.add_delay(second * kSecond, kSecond, harmed);
+    ++tally.offered;
+    tally.timely += !harmed;
+  }
+  const auto figures = figures_outside({{10, 16}}, tally);
+  EXPECT_EQ(figures["seconds"], 20);
+  EXPECT_EQ(figures["timely_coverage"], 0.95);
+  EXPECT_EQ(figures["verdicts_within_2s"], 0.95);
+  EXPECT_EQ(figures_outside({{9, 9}, {10, 16}}, tally)["timely_coverage"], 1);
 }
 
 TEST(Tally, MergesThroughJson) {
