@@ -1,6 +1,6 @@
 # F58: a new key, or a new chain in the kernel, while a function paused gave false `inject`
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
@@ -17,4 +17,5 @@ exists.
 
 **Cost.** After any change of settings, what a function with `may_drop` adds in the first 3 s is of unknown contents, as it was after a restart.
 
-**Open again.** A reviewer (a model) [found](../test-reviews.md) a case that is left. A function with `may_drop` that holds a packet from before its chain began for over 3 s, while it passes newer ones, is accused of injecting it. The cautious answer is 33 s of doubt. No test shows this yet.
+**What was left.** A reviewer (a model) [found](../test-reviews.md) that a function with `may_drop` was still accused if it held a packet from before its chain for over 3 s.
+It now gets [33 s of doubt](../a-chains-first-seconds.md). The test is `Firewall.F58_MayLetOutWhatIsOlderThanItsChainForAsLongAsItMayHoldAPacket`.

@@ -59,7 +59,8 @@ void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
 void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, false, gap.to + kStallLimit, tick);
   lane_of(gap.source).shadow.add(gap);
-  if (gap.forgot) forget(gap);
+  // Nobody knows what a function had blocked before its chain was watched.
+  if (gap.forgot || (gap.is_start && rules_.may_drop)) forget(gap);
 }
 
 void Counter::forget(const Gap& gap) {
@@ -168,10 +169,7 @@ uint64_t Counter::entered_as(const Sighting& exit) const {
 }
 
 void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
-  // A function that has stood still since before the chain began now lets out what it got then.
-  const bool wakes = std::exchange(last_exit_, exit.hi) == kLongAgo && rules_.may_drop && recall_.size() > 0;
-  if (wakes && has_only_started() && exit.lo <= entry_gap_end() + kLateLimit)
-    extend(forgot_until_, exit.hi + kStallLimit);
+  last_exit_ = exit.hi;
   if (exit.role == Sighting::kOwn) {
     return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
   }
@@ -427,8 +425,7 @@ void Counter::expect(const Copies& copies, Nanos by, bool is_watched, Nanos now)
 
 void Counter::expect_any(Nanos until) {
   extend(opaque_until_, until + kStallLimit);
-  // What a function blocked before its chain was watched earns it no half minute of doubt.
-  if (!rules_.may_drop || has_only_started() || until + kLateLimit <= forgot_until_) return;
+  if (!rules_.may_drop || until + kLateLimit <= forgot_until_) return;
   forgot_until_ = until + kLateLimit;
   forgot_cause_ = lanes_.front().shadow.cause();
 }

@@ -104,7 +104,6 @@ class Counter {
   uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
   // It may drop, and a packet that enters it unlogged can only come out once, by the name that it had above.
   bool is_one_to_one() const { return rules_.may_drop && !rules_.may_answer && !rules_.recuts; }
-  bool has_only_started() const { return hiding_until_ < entry_gap_end(); }  // It has had no other gap.
   uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
   Lane& lane_of(Source source);
   Half half_of(const Names& names, uint8_t ttl, Seen seen) const;

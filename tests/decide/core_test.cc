@@ -189,16 +189,31 @@ TEST_F(Firewall, TellsASteepFallOfTheTtlOnlyIfThePacketDies) {
   EXPECT_THAT(out.doubts, ElementsAre(Field(&Doubt::packet, Packet{{0}, 1})));
 }
 
-TEST_F(Firewall, OneThatStoodStillAsTheChainBeganMayLetOutOlderPacketsAsItWakes) {
-  for (uint8_t point = 0; point < kPoints; ++point) core.add({.source = {point}, .is_start = true});
-  send(1, kSecond, 2);
-  for (const uint64_t second : {10, 14}) {
-    const Nanos at = second * kSecond;
-    for (const uint8_t point : {2, 3}) add({point}, {{second, second}, at, at});
+// Whether it passes the newer packets, keeps them, or gets none.
+TEST_F(Firewall, F58_MayLetOutWhatIsOlderThanItsChainForAsLongAsItMayHoldAPacket) {
+  for (const uint8_t newer_reach : {kPoints, uint8_t{2}, uint8_t{0}}) {
+    core = Core(chain, 0);
+    out = {};
+    for (uint8_t point = 0; point < kPoints; ++point) core.add({.source = {point}, .is_start = true});
+    for (uint64_t tenth = 1; tenth < 400; ++tenth) {
+      const Nanos at = tenth * kSecond / 10;
+      send(tenth, at, newer_reach);
+      if (tenth != 100 && tenth != 329 && tenth != 335) continue;
+      for (const uint8_t point : {2, 3}) add({point}, {{1000 + tenth, 1000 + tenth}, at, at});
+    }
+    reach(kForever);
+    EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::forgot, true), Field(&Extra::forgot, true)));
+    EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::to, 33'500 * kMillisecond)));
+    EXPECT_EQ(out.doubts.empty(), newer_reach != 2);
   }
+}
+
+TEST_F(Firewall, HoldsNothingOldIfItsWitnessPassedNothingBeforeTheChainBegan) {
+  for (uint8_t point = 1; point < kPoints; ++point)
+    core.add({.source = {point}, .kind = Gap::kRefused, .is_start = true});
+  for (const uint8_t point : {2, 3}) add({point}, {{1, 1}, kSecond, kSecond});
   reach(kForever);
-  EXPECT_EQ(out.excused.size(), 1);
-  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::to, 14 * kSecond)));
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kInject)));
 }
 
 TEST_F(Firewall, SavesLittleWhenIdle) {

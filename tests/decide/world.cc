@@ -168,8 +168,6 @@ class Stage {
       const uint8_t to = bound_for(hop, entry);
       Act act = story_.act(hop, to, entry);
       if (act.what == Act::kTweak && hop % 2 == 1 && entry.health == Health::kSpoilt) act.what = Act::kPass;
-      if (act.what == Act::kReturn && entry.at <= story_.watched_from)
-        act.what = Act::kBlock;  // A stated limit.
       Frame exit = passed(hop, entry);
       // A tap's own stall is no part of a hold.
       exit.at = act.what == Act::kHold ? std::max(entry.at, entry.stalled_until) + act.delay

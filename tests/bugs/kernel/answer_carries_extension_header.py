@@ -7,8 +7,8 @@ With --control its quote is of no packet that it dropped. Harness: kernel/net.py
 import socket
 import time
 
-from net import CONTROL, Job, main
-from routed import C6, S6, accused, background, firewall
+from net import CONTROL, Job, findings, main
+from routed import C6, S6, accused, background, firewall, outwait_old_packets
 
 
 def answer():
@@ -35,10 +35,11 @@ def ask():
 
 def test():
     cluster = firewall("table inet t { chain f { type filter hook forward priority 0; udp dport 5300 drop; }; }")
+    outwait_old_packets()
     jobs = [Job("fw", answer), Job("client", ask), background(5)]
     for job in jobs:
         job.result()
-    is_accused, seen = accused(cluster)
+    is_accused, seen = accused(cluster, findings)
     return not is_accused, seen
 
 

@@ -10,7 +10,7 @@ With --control the filter is tc's, and stays.
 import sys
 import time
 
-from net import CONTROL, Cluster, Job, chain, findings, main, network, sh, sink, tally, trickle
+from net import CONTROL, Cluster, Job, chain, main, network, sh, sink, suspicions, tally, trickle
 from net import skip_unless_ifb_hides_frames
 
 NFT = "--nft" in sys.argv and not CONTROL
@@ -35,7 +35,7 @@ def test():
     assert len(got) == len(set(got)) > sent / 2, (len(got), sent)
     verdicts = cluster.verdicts()
     assert verdicts, "no verdicts"
-    found = findings(verdicts)
+    found = suspicions(verdicts)
     return bool(found), f"{len(got)} of {sent} delivered; verdicts {tally(verdicts)}, findings {found}"
 
 

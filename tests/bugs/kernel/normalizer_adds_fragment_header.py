@@ -8,8 +8,8 @@ import socket
 import struct
 import time
 
-from net import CONTROL, Job, main
-from routed import S6, accused, background, firewall
+from net import CONTROL, Job, findings, main
+from routed import S6, accused, background, firewall, outwait_old_packets
 
 
 def alter():
@@ -39,11 +39,12 @@ def serve():
 
 def test():
     cluster = firewall("table inet t { chain f { type filter hook forward priority 0; udp dport 5300 drop; }; }")
+    outwait_old_packets()
     server = Job("server", serve)
     for job in [Job("fw", alter), Job("client", send), background(5)]:
         job.result()
     assert server.result() == b"hello!"
-    is_accused, seen = accused(cluster)
+    is_accused, seen = accused(cluster, findings)
     return not is_accused, seen
 
 

@@ -4,7 +4,7 @@ import os
 import socket
 import time
 
-from net import Cluster, Job, chain, findings, namespaces, sh, start_sink, tally, wire
+from net import Cluster, Job, chain, namespaces, sh, start_sink, suspicions, tally, wire
 
 C4, S4, C6, S6 = "192.0.2.2", "198.51.100.2", "fd01::2", "fd02::2"
 MASQUERADE = "table inet nat { chain post { type nat hook postrouting priority 100; oifname eb masquerade; }; }"
@@ -51,7 +51,12 @@ def background(seconds):
     return Job("client", send)
 
 
-def accused(cluster):
+def outwait_old_packets():
+    """For a chain's first 33 s, of which Cluster() waits 4, the firewall may let out packets from before it."""
+    time.sleep(30)
+
+
+def accused(cluster, charges=suspicions):
     verdicts = cluster.verdicts()
     assert verdicts, "no verdicts"
-    return bool(findings(verdicts)), f"verdicts {tally(verdicts)}; findings {findings(verdicts)}"
+    return bool(charges(verdicts)), f"verdicts {tally(verdicts)}; findings {charges(verdicts)}"
