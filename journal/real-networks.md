@@ -70,8 +70,8 @@ Simulator, a firewall and one more function, three seeds of 30 s; each way has i
 We first took the loss at 100 packets/s for lost exit times. It is `timing_noise`, and we suppose the cause is that the path model expects one queue; telling it each packet's way is untried. So is a guess by the connection's last instance, which should save most of the fetches.
 
 The pilot found one more thing, on a machine at a load of 100: `drop` and `inject` of one burst of honest packets before two exits, in two runs of two. A tap's times never fall, so a core that is held up between
-taking its place in the ring and reading the clock makes the next packets late. A guessed run hides that behind its first time, and a fetched one does not. We did not catch it in the act. Runs beside a fork now
-begin as guessed ones do, and it has not come back. Doing so under two keys too gave false drops in 33 of 600 seeds: a saved core then holds former names from after its present.
+taking its place in the ring and reading the clock makes the next packets late. A guessed run hides that behind its first time, and a fetched one does not. It is now [mended in the tap](bugs/N1520-late-clock-reading-beside-a-fork.md). Until then, runs beside a fork
+began as guessed ones do. Doing so under two keys too gave false drops in 33 of 600 seeds: a saved core then holds former names from after its present.
 
 ## Several taggers
 

@@ -15,7 +15,7 @@ __u64 current(const __u64& count) { return __atomic_load_n(&count, __ATOMIC_ACQU
 
 }  // namespace
 
-Reader::Reader(Ring ring, Shared& shared, const SlotCounts* counts, ZeroLengths zero_lengths,
+Reader::Reader(Ring ring, Shared& shared, SlotCounts* counts, ZeroLengths zero_lengths,
                CouldSample could_sample)
     : ring_(std::move(ring)),
       shared_(shared),
@@ -34,6 +34,7 @@ std::optional<uint32_t> Reader::open_slot() {
   const uint32_t slot = closed_.front();
   closed_.pop_front();
   slots_[slot] = {.lost = current(counts_[slot].lost)};
+  __atomic_store_n(&counts_[slot].told, slots_[slot].lost, __ATOMIC_RELEASE);
   return slot;
 }
 
@@ -70,6 +71,7 @@ bool Reader::drain(Sink& sink) {
   tell_losses(sink);
   reassembler_.expire(mark_->time);
   tell_doubts(mark_->time, sink);
+  last_time_ = std::max(last_time_, mark_->time);
   through_ = std::max(through_, std::exchange(mark_, std::nullopt)->time - kMicrosecond);
   __atomic_store_n(&shared_.asleep, 1, __ATOMIC_RELEASE);
   return marked_now;
@@ -111,7 +113,7 @@ void Reader::read(Bytes room, Sink& sink) {
   if ((slot.lapse.chain == 0 && record.slot != kFragmentsSlot) || record.point >= slot.points.size()) return;
   const auto stamp = static_cast<Nanos>(record.time);
   last_time_ = std::max(last_time_, stamp);
-  tell_count(record.slot, record.lost, last_time_, sink);
+  tell_count(record.slot, record.lost, std::max(last_time_, static_cast<Nanos>(record.lost_by)), sink);
   slot.whole_at = std::max(slot.whole_at, stamp);
   if (record.form == Record::kFragment)
     return read_fragment(record, room.subspan(sizeof record, record.size), sink);
@@ -207,6 +209,7 @@ void Reader::tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink) {
   Slot& slot = slots_[index];
   if (lost <= slot.lost) return;
   const uint64_t packets = lost - std::exchange(slot.lost, lost);
+  __atomic_store_n(&counts_[index].told, lost, __ATOMIC_RELEASE);
   const Nanos from = std::min(std::max(slot.whole_at, counted_at_), time);
   tell_loss(slot, from, time, packets, sink);
   if (index != kFragmentsSlot) return;

@@ -24,6 +24,10 @@ class Sink {
 
 // Drains a ring. Every packet that a program has matched becomes an arrival, or is counted in a lapse.
 //
+// An arrival's time is a moment at which its frame was in the program, however long a CPU is held up. A frame
+// is there from when it reads the clock until it has its place in the ring. So its time may be raised, but
+// only to one that was read before it had that place: an earlier record's, or a mark's.
+//
 // A flood's records may take seconds to work through, while other chains' pile up behind them. So when one of
 // those is about to run out of room, it only counts the records of chains that have run out already.
 class Reader {
@@ -40,7 +44,7 @@ class Reader {
 
   // The maps must outlive it. `counts` has kMaxSlots.
   Reader(
-      Ring ring, Shared& shared, const SlotCounts* counts, ZeroLengths zero_lengths = {},
+      Ring ring, Shared& shared, SlotCounts* counts, ZeroLengths zero_lengths = {},
       CouldSample could_sample = [](Nanos /*time*/) { return true; });
 
   // Nothing if none is free.
@@ -69,7 +73,7 @@ class Reader {
     std::vector<Point> points{1};
   };
 
-  // A record is stamped after it has its place, so all with a stamp before `time` lie before `end`.
+  // The records from `end` on took their places after `time`.
   struct Mark {
     Nanos time = 0;
     uint64_t end = 0;
@@ -90,7 +94,7 @@ class Reader {
 
   Ring ring_;
   Shared& shared_;
-  const SlotCounts* counts_;
+  SlotCounts* counts_;
   CouldSample could_sample_;
   std::vector<Slot> slots_{kFragmentsSlot + 1};
   std::deque<uint32_t> closed_;

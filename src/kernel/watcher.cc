@@ -92,7 +92,7 @@ Status Watcher::load() {
            .clock_offset = clock_offset()};
   const auto could_sample = [&own = **sampler](Nanos time) { return own.has_worked_since(time); };
   loaded_.emplace(*program, shared, counts, std::move(*sampler), PointMap(program->map("points")),
-                  Reader(std::move(*ring), state, static_cast<const SlotCounts*>(counts.get()),
+                  Reader(std::move(*ring), state, static_cast<SlotCounts*>(counts.get()),
                          ZeroLengths::of_this_kernel(), could_sample),
                   std::move(*hooks), std::move(*gates));
   return {};

@@ -173,6 +173,25 @@ TEST_F(ReaderTest, TimesNeverFall) {
   EXPECT_THAT(sink.times, ElementsAre(2000, 2000));
 }
 
+TEST_F(ReaderTest, N1520_ARecordThatTookItsPlaceLateIsDatedAfterWhatIsComplete) {
+  const auto stamp = static_cast<__u64>(io::monotonic_now() - kSecond);
+  reader.drain(sink);
+  const Nanos complete = reader.through();
+  const Nanos placed = io::monotonic_now();
+  put(in, numbered_frame(1), {.time = stamp});
+  reader.drain(sink);
+  EXPECT_THAT(sink.times, ElementsAre(testing::AllOf(testing::Gt(complete), testing::Le(placed))));
+}
+
+TEST_F(ReaderTest, N1520_ALossLastsUntilItsCountWasRead) {
+  const auto stamp = static_cast<__u64>(io::monotonic_now());
+  lose(in, 3);
+  put(in, numbered_frame(1), {.time = stamp, .lost_by = stamp + kSecond});
+  reader.drain(sink);
+  EXPECT_THAT(sink.lapses, ElementsAre(testing::Field(&Lapse::to, stamp + kSecond)));
+  EXPECT_EQ(counts[in].told, 3);
+}
+
 TEST_F(ReaderTest, TellsALossOnceBetweenThePacketsAroundIt) {
   put(in, numbered_frame(1));
   lose(in, 3);

@@ -233,6 +233,35 @@ TEST_F(WatcherTest, Open_N642_AFloodCostsABulkyChainNoRecords) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sink.unlogged(2), 0), "");
 }
 
+// Two CPUs race for places in the ring, and interrupts hold one up now and then.
+TEST_F(WatcherTest, N1520_AFrameIsDatedWhileItIsBeingSent) {
+  constexpr uint16_t kEach = 4000;
+  watcher->set_chain(chain(1, {"a:tx"}, {}));
+  std::vector<Packet> frames(size_t{2} * kEach);
+  for (size_t number = 0; number < frames.size(); ++number) frames[number] = numbered_frame(number);
+  std::vector<std::pair<Nanos, Nanos>> sendings(frames.size());
+  const auto send_from = [&](size_t first) {
+    for (size_t number = first; number < first + kEach; ++number) {
+      sendings[number].first = io::monotonic_now();
+      send(frames[number]);
+      sendings[number].second = io::monotonic_now();
+    }
+  };
+  for (const Nanos end = io::monotonic_now() + 2 * kSecond; io::monotonic_now() < end; sink = {}) {
+    std::jthread other(send_from, kEach);
+    send_from(0);
+    other.join();
+    drain();
+    ASSERT_EQ(sink.times.size(), frames.size());
+    for (size_t i = 0; i < frames.size(); ++i) {
+      const uint8_t* id = &sink.got[0][i][packet::kVxlanSize + packet::kEthernetSize + 4];
+      const auto [before, after] = sendings[id[0] << 8 | id[1]];
+      ASSERT_GE(sink.times[i], before - kMicrosecond);
+      ASSERT_LE(sink.times[i], after + kMicrosecond);
+    }
+  }
+}
+
 TEST_F(WatcherTest, SeesTwoInstancesAsOneFunction) {
   add_pair("c", "d");
   watcher->set_chain(chain(1, {"a:tx", "c:tx"}, {"b:rx", "d:rx"}));

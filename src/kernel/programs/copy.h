@@ -81,7 +81,7 @@ CW_INLINE void with_room(__u64 size, Use use) {
 }
 
 // Puts the match into the ring and returns true, or counts its packets as lost. Unless `time` is 0, the
-// record has that time, which was read a little earlier. Unless it is a fragment, call ask_linux() first.
+// record has that time, which was read for this frame. Unless it is a fragment, call ask_linux() first.
 CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   const __u32 slot = match.point->slot;
   SlotCounts* counts = look_up<SlotCounts>(&slots, slot);
@@ -89,6 +89,7 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   const Sampling* answer = last_sampling();
   if (counts == nullptr || state == nullptr || answer == nullptr) return false;
 
+  if (time == 0) time = read_clock();
   const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
   note_fill(*counts, *state, used);
   Record* record = nullptr;
@@ -102,12 +103,11 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
                           : frame->gso_size == kUnevenPieces ? sizeof(PieceSizes)
                                                              : sizeof(Sample);
   __u8* end = nullptr;
-  with_room<136, 264, 456, 648, 1736, 4040, 9224, 16328, 32712, kLongestFrame + sizeof(Sample), 3 << 16,
+  with_room<128, 256, 448, 640, 1728, 4032, 9216, 16320, 32704, kLongestFrame + sizeof(Sample), 3 << 16,
             kLongestMerged>(match.size + tail_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
     if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
     record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
     if (record == nullptr) return;
-    record->time = call<__u64>(BPF_FUNC_ktime_get_boot_ns) + state->clock_offset;
     whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
     end = reinterpret_cast<__u8*>(record + 1) + kRoom;
     // NOLINTNEXTLINE(misc-redundant-expression): it is always false only for the small rooms.
@@ -129,7 +129,9 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   } else if (tail_size == sizeof(Sample)) {
     reinterpret_cast<Sample*>(end)[-1] = answer->sample;
   }
-  record->lost = counts->lost;
+  record->time = time;
+  record->lost = current(counts->lost);
+  record->lost_by = record->lost > current(counts->told) ? read_clock() : 0;
   record->slot = slot;
   record->size = match.size;
   record->segment_size = frame->gso_size;
@@ -138,7 +140,6 @@ CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
   record->vlan_tag = frame->vlan_tci;
   record->flags = flags | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
   record->point = match.point->point;
-  if (time != 0) record->time = time;
   record->form = match.form;
   record->checksum_start = answer->checksum_start;
   record->checksum_offset = answer->checksum_offset;

@@ -82,6 +82,7 @@ __attribute__((always_inline)) constexpr __u32 hook_key(__u32 interface, bool se
 // The counts of a slot are never reset.
 struct SlotCounts {
   __u64 lost = 0;       // Wire packets that passed and are in no record.
+  __u64 told = 0;       // Of those, how many the reader knows of.
   __u64 crowding = 0;   // The bytes that it has put into the ring's second half,
   __u64 crossings = 0;  // while the shared count was this.
 };
@@ -120,8 +121,9 @@ struct Record {
         128,  // Nothing came of its copy: Linux refused to finish or cut it, or had no device for it.
   };
 
-  __u64 time;  // The process's CLOCK_BOOTTIME, read after the record had its place in the ring.
-  __u64 lost;  // The slot's count, read after that.
+  __u64 time;     // The process's CLOCK_BOOTTIME, read before the record took its place in the ring.
+  __u64 lost;     // The slot's count, read after that,
+  __u64 lost_by;  // and before this time. 0 if the reader knew that count.
   __u32 slot;
   __u32 size;
   __u16 segment_size;  // Not 0 if the frame stands for several packets,

@@ -522,13 +522,6 @@ void Recovery::sight(Source& source, Result result) {
           sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
-    // A tap dates a packet late if another core was held up in logging an earlier one. Where every run is
-    // fetched that would soon show, so these begin as a guessed run's do, unless their own times are needed.
-    const bool needs_times = is_renaming() || whole.lo <= start_ + kSeam || gaps_.ends_near(source.id, whole);
-    if (source.is_beside_fork() && !needs_times &&
-        std::ranges::none_of(traces, [](const Trace& each) { return each.is(Trace::kRepeat); })) {
-      for (decide::Sighting& sighting : sightings) sighting.lo = whole.lo;
-    }
   }
   if (!steering_ || source.id.point % 2 == 1 || result == Result::kLost) return;
   for (size_t index = 0; index < traces.size(); ++index)

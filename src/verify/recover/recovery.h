@@ -198,9 +198,6 @@ class Recovery {
   struct Source {
     Source(decide::Source id, Rebuilder::Position position) : id(id), rebuilder(position) {}
 
-    bool is_beside_fork() const {
-      return below.size() > 1 || (!below.empty() && below.front()->above.size() > 1);
-    }
     bool is_silent() const { return written_off > kLongAgo && log.through() <= written_off; }
 
     decide::Source id;
