@@ -1,12 +1,15 @@
-# N1426: with small logs, a modified copy can read `drop` with no other reading
+# N1426: a modified copy can read `drop` with no other reading
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A developer (a model), in 1 of 4,800 simulated seeds: 9106004659 with `--small-logs`. The link and the connection are right.
+**Found by.** A developer (a model), in 4 of about 11,000 simulated seeds. They had three causes, and small logs were none of them.
 
-**Cause.** Not traced. In the same sweep, a finding's range ended in a clean block in seed 9006004067. That seed passes since later changes, which may only have moved its events.
+| Seed | Cause | Rule | Test |
+|---|---|---|---|
+| 9106004659, 2773166784002389 | A keepalive had met a gap, so its link still recalled one copy. Recall goes by the bytes alone. The last copy came out in another envelope and passed for the recalled one, which left only a missing half. | A drop lists the greater deeds if, since it entered, an exit at its hop or below has passed for a recalled copy. A detour had the same fault. | `Firewall.N1426_ListsTheDeedsWhoseExtraHalfPassedForARecalledCopy` |
+| 2773166784002622 | A packet was led round a witness that had missed another, beside a drop in its connection. The matching had the gap pay for the detour's missing half, and paired its extra half with the drop. The teller told the detour all the same. So the tap's loss was counted, and the true drop was a sequel. | A gap's count that paid for a twin goes to a half that proved a deed, and that proof to the half which loses its mate. | `Firewall.N1426_CountsADropAndNotATapsLossBesideADetour` |
+| 2773166784004297 | No deed was told twice. An extra packet that may be an altered one is kept out of blocks, since its own may be an earlier one. That was done only if it had a name. | It is a stray, named or not. | `Homes.N1426_AnExtraPacketThatMayBeAnAlteredOneIsAStrayWithoutItsNameToo` |
 
-**Test.** `Simulations.Open_N1426_ListAModificationAmongCopies`.
-
-**A later sweep** of 6,000 fresh seeds had this again in 2773166784002389. It also had a deed told twice in 2773166784002622 and 2773166784004297, which are not traced either.
+Each test fails without its change. Recalling by envelope too would name the first deed exactly, but the lists are renamed with each new key, and hold only names.
+Then 2,000 fresh seeds, from 7700100000, had no failure.

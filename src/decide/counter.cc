@@ -236,6 +236,8 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
         exit, id, copies, harmed,
         {shadow.holds, shadow.unbounded || copies != nullptr || is_copy, shadow.cause, shadow.is_foreign},
         tick);
+  } else if (!rules_.may_drop) {
+    last_recalled_ = exit.hi;
   }
 }
 

@@ -168,6 +168,7 @@ class Counter {
   Nanos last_exit_ = kLongAgo;
   Nanos last_missing_ = kLongAgo;
   Nanos last_stranger_ = kLongAgo;
+  Nanos last_recalled_ = kLongAgo;
   Nanos last_detour_ = kLongAgo;  // When it last turned out to have led a packet round.
   // With `may_drop`: when a packet last came out that had waited long, and since when the newest to come out
   // was inside.

@@ -268,6 +268,7 @@ void Counter::look(Outlook& outlook, Nanos now) const {
   outlook.hiding = std::max(outlook.hiding, hiding_until_);
   outlook.last_missing = std::max(outlook.last_missing, last_missing_);
   outlook.last_stranger = std::max(outlook.last_stranger, last_stranger_);
+  outlook.last_recalled = std::max(outlook.last_recalled, last_recalled_);
   if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
   if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, first_single());
   for (const auto& [key, copies] : classes_) {

@@ -8,7 +8,7 @@ namespace cw::decide {
 bool Counter::is_blank(Nanos bound) const {
   // A finding's `or` list looks back this far.
   const Nanos marks = std::max({shadow_until(), exit_gap_until_, forgot_until_, shed_until_, opaque_until_,
-                                last_detour_, last_missing_, last_stranger_});
+                                last_detour_, last_missing_, last_stranger_, last_recalled_});
   return idle() && claims_.empty() && passes_.empty() && recalled() == 0 && marks + kLateLimit < bound;
 }
 
@@ -72,7 +72,8 @@ void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   }
   if (rules_.may_drop) archive.time(last_slow_exit_);
   if (rules_.may_drop) archive.time(newest_left_);
-  for (Nanos* time : {&last_exit_, &last_detour_, &last_missing_, &last_stranger_}) archive.time(*time);
+  for (Nanos* time : {&last_exit_, &last_detour_, &last_missing_, &last_stranger_, &last_recalled_})
+    archive.time(*time);
   archive.list(lanes_, [&](Lane& lane) {
     lane.transfer(archive, !idle() || (!rules_.may_drop && recall_.size() > 0));
   });

@@ -87,6 +87,9 @@ Finding Readings::of_missing(const Half& half) const {
   bool is_expected = false;
   for (int hop = half.hop + 1; hop < std::ssize(hops_); ++hop)
     is_expected |= chain_[hop].rules.may_drop && hops_[hop].hiding + kLateLimit + kStallLimit >= half.from;
+  // Its extra half may also have passed for an earlier copy, which is recalled whatever its envelope.
+  is_expected |= std::ranges::any_of(hops_.subspan(half.hop),
+                                     [&](const Outlook& hop) { return hop.last_recalled >= half.from; });
   if (is_expected || is_troubled(half)) add_for_missing(finding, half);
   return finding;
 }

@@ -18,7 +18,8 @@ struct Outlook {
   Nanos hiding = kLongAgo;        // The end of the last gap, but for the chain's start.
   Nanos last_missing = kLongAgo;  // When a packet last went missing, and when a stranger last came out.
   Nanos last_stranger = kLongAgo;
-  Nanos gaps_from = kForever;  // When the latest unbroken series of them began.
+  Nanos last_recalled = kLongAgo;  // When an exit with no entry last passed for a copy that may be inside.
+  Nanos gaps_from = kForever;      // When the latest unbroken series of them began.
   // Since when each stream has not drained, by digest and by connection.
   boost::unordered_flat_map<uint64_t, Nanos> streams;
   // Since when it has owed packets whose bytes a stranger had, by their name.

@@ -169,6 +169,28 @@ void Teller::shift_proofs() {
   }
 }
 
+// Twins are told together, even if the matching has a gap pay for one and gives the other a mate with other
+// bytes. That mate is then a deed by itself, and the gap's count is left for a half that proved one.
+void Teller::free_counts() {
+  for (auto& [number, is_proven] : untold_) {
+    const Half& half = matching_[number];
+    if (half.near_gap) continue;
+    const auto mate = untold_.find(matching_.mate_of(number));
+    if (mate == untold_.end() || is_proven == mate->second ||
+        matching_.same_bytes(half, matching_[mate->first]))
+      continue;
+    const Number twin = matching_.find_twin(half);
+    if (!untold_.contains(twin) || !is_paid(twin)) continue;
+    const Half& gap = matching_[matching_.mate_of(twin)];
+    const auto unpaid = std::ranges::find_if(untold_, [&](const auto& each) {
+      const Half& other = matching_[each.first];
+      return each.second && other.extra != gap.extra && matching_.fit(gap, other) &&
+             matching_.mate_of(each.first) == Matching::kNone;
+    });
+    if (unpaid != untold_.end()) std::swap(unpaid->second, is_proven ? mate->second : is_proven);
+  }
+}
+
 // Tells an untold half, with another if there is one. Returns false if it is too soon.
 bool Teller::tell(Number first, Number second, Sitting& sitting) {
   Half& half = matching_[first];
@@ -247,6 +269,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
   std::vector<Number> numbers;
   numbers.reserve(untold_.size());
   shift_proofs();
+  free_counts();
   // A full ring leaves tens of thousands that only wait to be excused. To look for their twins in each tick
   // would take longer than the traffic did.
   for (const auto& [number, is_proven] : untold_) {

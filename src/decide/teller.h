@@ -65,6 +65,7 @@ class Teller {
     return chain_[half.hop].rules.rewrites ? 0 : half.names.connection;
   }
   void shift_proofs();
+  void free_counts();
   void close(Number number, Sitting& sitting);
 
   Chain chain_;

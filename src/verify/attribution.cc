@@ -227,7 +227,7 @@ Block* Attribution::home_of(const LooseFinding& loose) {
   if (loose.finding.kind != Kind::kInject || loose.seen.hi - loose.seen.lo > tap::kMaxBlockTime)
     return nullptr;
   // It has no copies, and may be the harmed form of its connection's packet in another block.
-  if (loose.lone && loose.finding.connection && !loose.finding.others.empty()) return nullptr;
+  if (loose.lone && !loose.finding.others.empty()) return nullptr;
   Block* block = assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
   const bool is_older = loose.from < loose.seen.lo - tap::kMaxRunTime;
   return block != nullptr && is_older && loose.from < block->origin.start ? nullptr : block;

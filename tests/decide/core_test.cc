@@ -82,6 +82,36 @@ TEST_F(Firewall, N1241_ExcusesNoMoreThanAGapsCount) {
   EXPECT_EQ(out.findings.size() + out.sequels.size(), 2);
 }
 
+TEST_F(Firewall, N1426_ListsTheDeedsWhoseExtraHalfPassedForARecalledCopy) {
+  for (const int hop : {0, 2}) {
+    core = Core(chain, 0);
+    out = {};
+    // The first copy's exit may have been an unlogged one's, so the last link still recalls it.
+    core.add({{2}, Gap::kUnlogged, kSecond, kSecond});
+    for (int second = 2; second < 12; ++second) send(1, second * kSecond);
+    send(1, 12 * kSecond, hop + 1);
+    add({3}, {{1, 1, /*envelope=*/1, kConnection}, 12 * kSecond, 12 * kSecond});
+    reach(kForever);
+    ASSERT_EQ(out.findings.size(), 1);
+    EXPECT_THAT(out.findings[0].others,
+                testing::Contains(Finding::Other{hop == 2 ? Kind::kModify : Kind::kReroute, hop, 2}));
+  }
+}
+
+TEST_F(Firewall, N1426_CountsADropAndNotATapsLossBesideADetour) {
+  send(1, kSecond - 4 * kTick, 3);
+  for (const uint64_t name : {201, 202, 203}) send(name, kSecond - 3 * kTick);
+  // The gap may pay for packet 2, which is led round, or for 3, which the witness does miss.
+  for (const uint8_t point : {0, 3}) add({point}, {{2, 2, 0, kConnection}, kSecond, kSecond});
+  for (const uint8_t point : {0, 2, 3}) add({point}, {{3, 3, 0, kConnection + 1}, kSecond, kSecond});
+  core.add({{1}, Gap::kUnlogged, kSecond, kSecond, 1});
+  for (int i = 0; i < 100; ++i) send(i + 4, kSecond + (i + 2) * kTick);
+  reach(kForever);
+  EXPECT_THAT(out.findings,
+              testing::UnorderedElementsAre(Field(&Finding::kind, Kind::kReroute), Field(&Finding::hop, 2)));
+  EXPECT_THAT(out.sequels, IsEmpty());
+}
+
 TEST_F(Firewall, DoesNotTakeAReplayForALostPacketsAlteredForm) {
   send(1, kSecond, 3);
   send(2, kSecond + kTick);

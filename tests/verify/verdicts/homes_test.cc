@@ -39,6 +39,29 @@ TEST(Homes, NoBlockIsVouchedForWhileTheExitFailsToSend) {
   EXPECT_EQ(chain.block_of(20000, sent + 2 * kSecond).outcome, Outcome::kClean);
 }
 
+TEST(Homes, N1426_AnExtraPacketThatMayBeAnAlteredOneIsAStrayWithoutItsNameToo) {
+  PlayedChain chain;
+  int copies = 0;
+  chain.play = [&](size_t hop, Datagram datagram) {
+    if (hop != 2 || PlayedChain::serial(datagram) != 0 || ++copies != 1) return false;
+    ++datagram.back();
+    chain.deliver(hop, datagram);
+    return true;
+  };
+  chain.every(300 * kMillisecond, 3 * kSecond, [&] { chain.send(PlayedChain::packet(0)); });
+  // The finding waits for the exit, and by then the tap that could name it has lost its log.
+  chain.world.after(kSecond, [&] { chain.tap(PlayedChain::kExit).pause(); });
+  chain.world.after(2 * kSecond, [&] {
+    chain.tap(2).kill();
+    chain.tap(PlayedChain::kExit).resume();
+  });
+  chain.world.after(4 * kSecond, [&] { chain.tap(2).start(); });
+  ASSERT_THAT(chain.findings(), Contains(testing::Key("inject firewall>ids")));
+  const auto told = std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_EQ(told->findings[0].connection, std::nullopt);
+  EXPECT_EQ(told->flow, kStrayFlow);
+}
+
 // The parameter is how many milliseconds the call goes on before the witness is paused.
 class LongStall : public testing::TestWithParam<int> {};
 
