@@ -5,6 +5,7 @@
 
 #include "base/verdict_text.h"
 #include "lab/live/station_runner.h"
+#include "os/clock.h"
 
 namespace cw::lab {
 namespace {
@@ -56,7 +57,8 @@ void Follower::hear_verdict(const json& object, Nanos read) {
 
 void Follower::hear_status(const json& status, Nanos read) {
   const auto behind = status.at("behind_chains").get<std::set<std::string>>();
-  const Nanos said = std::min(read, asked_ + status.at("elapsed_ms").get<Nanos>() * kMillisecond);
+  const Nanos said = std::min(read, client_->sent_at() + (lab_now() - io::monotonic_now()) +
+                                        status.at("elapsed_ms").get<Nanos>() * kMillisecond);
   const json age =
       behind.empty() ? status.at("freshness").at("age_ms") : status.value("others_age_ms", json());
   const Nanos lapses = age.is_number() ? said - age.get<Nanos>() * kMillisecond + kCurrentFor : kForever;
@@ -112,7 +114,6 @@ void Follower::run(const std::stop_token& stop) {
     return !stop.stop_requested();
   };
   while (!stop.stop_requested()) {
-    asked_ = lab_now();
     const Result<http::Response> ended = client_->stream("/v1/follow", kSilence, on_line, request_body());
     if (stop.stop_requested()) return;
     cut_off(ended ? fmt::format("HTTP {} {}", ended->status, ended->body) : ended.error().message);

@@ -57,7 +57,6 @@ class Follower {
   Chains chains_;
   std::map<std::string, std::string, std::less<>> cursors_;
   Handler handler_;
-  Nanos asked_ = 0;  // When the stream was opened.
   mutable std::mutex mutex_;
   std::string why_behind_ = "the gateway has not answered";
   std::jthread thread_;

@@ -26,7 +26,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     }
     chains_[chain.id()] = record;
     ids_by_tenant_[chain.tenant()].insert(chain.id());
-    ChainId& newest = newest_by_name_[{chain.tenant(), chain.name()}];
+    ChainId& newest = newest_by_name_[{chain.name(), chain.tenant()}];
     newest = std::max(newest, chain.id());
   }
   list_restores();
@@ -39,7 +39,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     if (keep.contains(id)) continue;
     gone.push_back(record.chain());
     ids_by_tenant_[record.chain().tenant()].erase(id);
-    const auto newest = newest_by_name_.find({record.chain().tenant(), record.chain().name()});
+    const auto newest = newest_by_name_.find({record.chain().name(), record.chain().tenant()});
     if (newest != newest_by_name_.end() && newest->second == id) newest_by_name_.erase(newest);
   }
   for (const pb::Chain& chain : gone) {
@@ -104,8 +104,16 @@ const pb::ChainRecord* Directory::find_chain(ChainId id) const {
 }
 
 const pb::ChainRecord* Directory::find_chain(const std::string& tenant, const std::string& name) const {
-  const auto found = newest_by_name_.find({tenant, name});
+  const auto found = newest_by_name_.find({name, tenant});
   return found == newest_by_name_.end() ? nullptr : find_chain(found->second);
+}
+
+std::vector<const pb::ChainRecord*> Directory::chains_named(const std::string& name) const {
+  std::vector<const pb::ChainRecord*> records;
+  for (auto at = newest_by_name_.lower_bound({name, ""});
+       at != newest_by_name_.end() && at->first.first == name; ++at)
+    records.push_back(find_chain(at->second));
+  return records;
 }
 
 std::vector<const pb::ChainRecord*> Directory::chains_of(const std::string& tenant) const {

@@ -61,6 +61,9 @@ class Directory {
   // The tenant's newest chain of that name, which may have been removed.
   const pb::ChainRecord* find_chain(const std::string& tenant, const std::string& name) const;
 
+  // The same for every tenant that has one.
+  std::vector<const pb::ChainRecord*> chains_named(const std::string& name) const;
+
   // The tenant's chains, removed ones included, oldest first.
   std::vector<const pb::ChainRecord*> chains_of(const std::string& tenant) const;
 
@@ -110,7 +113,7 @@ class Directory {
   std::map<uint32_t, pb::Group> groups_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<std::string, std::string> tenant_by_hash_;
-  std::map<std::pair<std::string, std::string>, ChainId> newest_by_name_;
+  std::map<std::pair<std::string, std::string>, ChainId> newest_by_name_;  // By name, then tenant.
   std::map<std::string, std::set<ChainId>> ids_by_tenant_;
 };
 

@@ -38,6 +38,18 @@ TEST_F(Follow, SpeaksTwiceASecondAndSaysBehindWithin2sOfLosingTheLedger) {
   EXPECT_TRUE(world.run_until([&] { return !behind; }, 3 * kSecond));
 }
 
+TEST_F(Follow, ElapsedTimeIncludesTheWaitForATurn) {
+  for (ChainId id = 10; id < 1010; ++id) directory.add_chain(id, "acme", std::to_string(id), 1);
+  std::vector<std::shared_ptr<Exchange>> flood(20);
+  for (auto& exchange : flood) exchange = send("/v1/chains");
+  const Nanos asked_at = world.now();
+  const auto stream = send(kFollowWeb);
+  ASSERT_TRUE(world.run_until([&] { return !stream->lines.empty(); }, 5 * kSecond));
+  ASSERT_GT(world.now() - asked_at, kSecond);
+  EXPECT_NEAR(stream->lines[0]["status"]["elapsed_ms"],
+              static_cast<double>(world.now() - asked_at) / kMillisecond, 5);
+}
+
 TEST_F(Follow, NamesEachChainWithin2sOfItsStopThoughAnotherIsAlreadyBehind) {
   claim(kWeb);
   const auto stream = send("/v1/follow", "acme", 0, R"({"chains": [{"name": "web"}, {"name": "voice"}]})");

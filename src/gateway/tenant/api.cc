@@ -85,27 +85,29 @@ Result<control::Principal> TenantApi::authenticate(const http::Request& request)
 Status TenantApi::admit(const Endpoint& endpoint, http::Request request,
                         const std::shared_ptr<http::Responder>& responder) {
   ++stats_.requests;
+  const Nanos arrived_at = runtime_.now();
   const auto principal = authenticate(request);
   if (!principal) return principal.error();
   if (Status room = responder->charge_to(account_of(*principal)); !room) return room;
-  if (work_.has_turn(principal->tenant)) return handle(endpoint, request, responder);
+  if (work_.has_turn(principal->tenant)) return handle(endpoint, request, responder, arrived_at);
   if (request.body.size() > kMaxWaitingBodyBytes)
     return fail(Code::kLimit, "this tenant has used its share of the gateway for the moment; try again");
-  return work_.wait_turn(principal->tenant, [this, endpoint, request = std::move(request), responder] {
-    if (responder->closed()) return;
-    if (const Status handled = handle(endpoint, request, responder); !handled)
-      respond(*responder, handled.error());
-  });
+  return work_.wait_turn(
+      principal->tenant, [this, endpoint, request = std::move(request), responder, arrived_at] {
+        if (responder->closed()) return;
+        if (const Status handled = handle(endpoint, request, responder, arrived_at); !handled)
+          respond(*responder, handled.error());
+      });
 }
 
 // The token may have been withdrawn while the request waited.
 Status TenantApi::handle(const Endpoint& endpoint, const http::Request& request,
-                         const std::shared_ptr<http::Responder>& responder) {
+                         const std::shared_ptr<http::Responder>& responder, Nanos arrived_at) {
   const auto principal = authenticate(request);
   if (!principal) return principal.error();
   work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.target) / 1024 * kWorkPerTargetKiB +
                                       std::ssize(request.body) * kWorkPerBodyByte);
-  Call call{request, responder, *principal, Params(request.query, runtime_)};
+  Call call{request, arrived_at, responder, *principal, Params(request.query, runtime_)};
   call.tenant = call.params.text("tenant").value_or(principal->tenant);
   const bool known = principal->is_operator
                          ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
@@ -130,13 +132,10 @@ Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::str
 
   const pb::ChainRecord* found = directory_.find_chain(tenant, name);
   if (tenant.empty()) {
-    for (const auto& [candidate, record] : directory_.tenants()) {
-      const pb::ChainRecord* chain = directory_.find_chain(candidate, name);
-      if (chain == nullptr) continue;
-      if (found != nullptr)
-        return fail(Code::kInvalid, "several tenants have a chain '{}'; name the tenant", name);
-      found = chain;
-    }
+    const std::vector<const pb::ChainRecord*> all = directory_.chains_named(name);
+    if (all.size() > 1)
+      return fail(Code::kInvalid, "several tenants have a chain '{}'; name the tenant", name);
+    if (!all.empty()) found = all.front();
   }
   if (found == nullptr) {
     return fail(Code::kNotFound, "there is no chain named '{}'{}", name,
@@ -229,7 +228,7 @@ Status TenantApi::list_incidents(Call& call) {
     const auto stream =
         std::make_shared<IncidentStream>(call.share(true), call.token(), call.responder, query, chains, key,
                                          runtime_.now() - std::min(waited.value_or(0), runtime_.wall()));
-    if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+    if (Status admitted = streams_.admit(stream, call.arrived_at); !admitted) return admitted;
     incident_followers_.add(stream);
     return {};
   }

@@ -37,6 +37,7 @@ class TenantApi {
   // A request whose token is good.
   struct Call {
     const http::Request& request;
+    Nanos arrived_at = 0;
     std::shared_ptr<http::Responder> responder;
     control::Principal principal;
     tenant::Params params;
@@ -70,7 +71,7 @@ class TenantApi {
   Status admit(const Endpoint& endpoint, http::Request request,
                const std::shared_ptr<http::Responder>& responder);
   Status handle(const Endpoint& endpoint, const http::Request& request,
-                const std::shared_ptr<http::Responder>& responder);
+                const std::shared_ptr<http::Responder>& responder, Nanos arrived_at);
   Result<control::Principal> authenticate(const http::Request& request);
   Result<Key> cursor_key() const;
 

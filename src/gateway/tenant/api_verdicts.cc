@@ -184,7 +184,7 @@ Status TenantApi::follow_chain(Call& call, const ChainRef& chain, const pb::Verd
   const auto stream = std::make_shared<VerdictStream>(call.share(true), call.token(), call.responder);
   stream->filter = query.filter();
   stream->places = {{chain, query.from()}};
-  if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+  if (Status admitted = streams_.admit(stream, call.arrived_at); !admitted) return admitted;
   if (!query.backward()) {
     followers_.add(stream);
     return {};
@@ -242,7 +242,7 @@ Status TenantApi::follow_chains(Call& call) {
     if (!next) return next.error();
     stream->places.push_back({*chain, *next});
   }
-  if (Status admitted = streams_.admit(stream); !admitted) return admitted;
+  if (Status admitted = streams_.admit(stream, call.arrived_at); !admitted) return admitted;
   followers_.add(stream);
   return {};
 }

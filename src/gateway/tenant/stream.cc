@@ -87,14 +87,15 @@ void Stream::renew_status(Nanos now) {
   if (ledger::is_behind(vouched_, now + ahead) && least_current(now) != vouched_) write_status(now);
 }
 
-// The elapsed time shows a reader how long the line waited for it.
+// The elapsed time shows a reader how long the line waited for it. Any time that it left out would be added
+// to every age for as long as the stream lasts.
 void Stream::write_status(Nanos now) {
   if (backlog_ > kStreamBacklogBytes) return;
   const Nanos complete = complete_at();
   said_behind_ = ledger::is_behind(complete, now);
   vouched_ = least_current(now);
   write(fmt::format(R"({{"status":{{{},"freshness":{},"elapsed_ms":{}}}}}{})", status(now),
-                    freshness_text(complete, now), (now - admitted_at_) / kMillisecond, '\n'));
+                    freshness_text(complete, now), (now - asked_at_) / kMillisecond, '\n'));
 }
 
 Streams::Streams(LedgerAccess& ledger, std::function<Nanos()> synced_at)
@@ -128,7 +129,7 @@ Status Streams::absence_known() const {
       "this gateway is out of touch with the cluster, and knows of no such token or chain; try another");
 }
 
-Status Streams::admit(const std::shared_ptr<Stream>& stream) {
+Status Streams::admit(const std::shared_ptr<Stream>& stream, Nanos asked_at) {
   StreamUse& use = use_[stream->share().tenant];
   if (use.streams >= kMaxStreamsPerTenant) {
     return fail(Code::kLimit, "a tenant may have {} streams open on one gateway", kMaxStreamsPerTenant);
@@ -146,6 +147,7 @@ Status Streams::admit(const std::shared_ptr<Stream>& stream) {
   use.chains += stream->chains();
   stream->streams_ = this;
   stream->use_ = &use;
+  stream->asked_at_ = asked_at;
   stream->admitted_at_ = runtime_.now();
   stream->turn_ = admitted_ % kTurnsPerTick;
   stream->ticks_ = admitted_++ / kTurnsPerTick;

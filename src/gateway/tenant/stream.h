@@ -76,6 +76,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   Streams* streams_ = nullptr;  // Both are set when it is admitted.
   StreamUse* use_ = nullptr;
   std::string unflushed_;
+  Nanos asked_at_ = 0;  // When its request arrived.
   Nanos admitted_at_ = 0;
   size_t backlog_ = 0;
   uint64_t turn_ = 0;
@@ -100,7 +101,7 @@ class Streams {
   Nanos synced_at() const { return synced_at_(); }
 
   // Fails with kLimit. When the gateway is full, a tenant with more streams gives one up.
-  Status admit(const std::shared_ptr<Stream>& stream);
+  Status admit(const std::shared_ptr<Stream>& stream, Nanos asked_at);
 
   size_t size() const { return streams_.size(); }
 
