@@ -30,7 +30,7 @@ class Scoreboard {
   }
 
  private:
-  static constexpr size_t kMostParts = 128;
+  static constexpr size_t kMostParts = 256;
 
   boost::interprocess::mapped_region region_;
 };

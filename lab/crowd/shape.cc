@@ -10,7 +10,7 @@ namespace {
 
 using node::Role;
 
-constexpr int kMostServersInAPart = 1000;  // Each takes about 15 descriptors.
+constexpr int kMostServersInAPart = 250;  // They share a thread, and so wait for each other's handshakes.
 constexpr int kServersForALedger = 400;
 constexpr int kFunctions = 3;
 constexpr double kCallsForAPacketASecond = 0.00375;

@@ -35,6 +35,15 @@ void log_decisions(const ClusterState& state, const pb::ControlCommand::Decision
   }
 }
 
+size_t count_beginners(const ClusterState& state, const Moves& moves) {
+  std::set<std::string_view> beginners;
+  for (const auto& move : moves) {
+    if (state.unplaced().contains(move.chain()) && state.work(move.verifier()).chains.empty())
+      beginners.insert(move.verifier());
+  }
+  return beginners.size();
+}
+
 }  // namespace
 
 Controller::Controller(Runtime& runtime, raft::Host& host, Roster& roster)
@@ -68,6 +77,7 @@ void Controller::tick() {
 Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   const bool arriving = !state.unplaced().empty() && death_watch_.still_arriving(state, now);
   Moves moves = plan_repairs(state, roster_, death_watch_.find_dead(state, now), arriving, now);
+  death_watch_.expect_connections(count_beginners(state, moves), now);
   if (moves.empty()) moves = balancer_.plan(state, roster_, now);
   Decisions decisions;
   decisions.mutable_moves()->Assign(moves.begin(), moves.end());

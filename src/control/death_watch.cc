@@ -1,5 +1,7 @@
 #include "control/death_watch.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "control/protocol.h"
@@ -20,6 +22,8 @@ constexpr Nanos kLimitForEachSuspect = 10 * kMillisecond;
 // also delay the heartbeats of those that have.
 constexpr Nanos kArrivalWindow = 2 * kSecond;
 constexpr Nanos kArrivalLimit = 60 * kSecond;
+// The same happens when many get their first chains. By this time a handshake has ended, or has failed.
+constexpr Nanos kTimeToConnect = 10 * kSecond;
 
 constexpr Nanos kProbeAfter = 675 * kMillisecond;  // By then a stall of its relay would have shown.
 constexpr Nanos kProbeTimeout = 400 * kMillisecond;
@@ -33,7 +37,13 @@ constexpr Nanos kAskLeadersEvery = 200 * kMillisecond;
 
 }  // namespace
 
+void DeathWatch::expect_connections(size_t verifiers, Nanos now) {
+  const Nanos more = static_cast<Nanos>(verifiers) * kLimitForEachSuspect;
+  connecting_until_ = std::min(std::max(connecting_until_, now) + more, now + kTimeToConnect);
+}
+
 bool DeathWatch::still_arriving(const ClusterState& state, Nanos now) const {
+  if (now < connecting_until_) return true;
   const auto is_new = [&](const std::string& name) {
     const Roster::Entry* entry = roster_.find(name);
     return entry != nullptr && now - entry->first_heard_at < kArrivalWindow;
@@ -76,6 +86,10 @@ std::set<std::string> DeathWatch::find_dead(const ClusterState& state, Nanos now
     const bool missed = !arriving && probe.missed_at >= now - 2 * kAskLeadersEvery;
     if (gone || silence > std::max({missed ? std::min(limit, kConfirmedSilenceLimit) : limit,
                                     answers ? kLimitIfItAnswers : 0, reports ? kLimitIfItReports : 0})) {
+      spdlog::info("{} has been silent for {} ms{}", name, silence / kMillisecond,
+                   gone     ? ", and refuses connections"
+                   : missed ? ", and its verdict group misses it too"
+                            : "");
       dead.insert(name);
     } else if (overdue.size() <= kMostProbed && !probe.out && now >= probe.sent_at + kProbeTimeout) {
       send_probe(state.node(name)->spec(), now);

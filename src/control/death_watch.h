@@ -14,7 +14,10 @@ class DeathWatch {
   // Those that have chains. Call it several times a second, while this node leads.
   std::set<std::string> find_dead(const ClusterState& state, Nanos now);
 
-  // Whether the cluster is starting, so that an absent verifier is most likely on its way.
+  // So many verifiers are being given their first chains, and will connect to their verdict groups.
+  void expect_connections(size_t verifiers, Nanos now);
+
+  // Whether many verifiers are connecting, so that an absent one is most likely on its way.
   bool still_arriving(const ClusterState& state, Nanos now) const;
 
  private:
@@ -34,6 +37,7 @@ class DeathWatch {
   Runtime& runtime_;
   const Roster& roster_;
   Nanos next_question_ = 0;
+  Nanos connecting_until_ = kLongAgo;
   std::map<std::string, Probe> probes_;  // Of the verifiers that are overdue.
 };
 

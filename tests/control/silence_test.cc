@@ -32,6 +32,27 @@ TEST(Silence, IsNotConfirmedByALeaderThatHearsFewServers) {
   EXPECT_EQ(fleet.assignments(), 14);
 }
 
+TEST(Silence, OfVerifiersThatAreConnectingForTheirFirstChainsCostsNoneUntilTheyHaveHadTime) {
+  constexpr int kServers = 600;
+  Started fleet({.servers = kServers}, 0);
+  const auto add_a_chain_each = [&](int first) {
+    pb::ControlCommand command;
+    for (int i = 0; i < kServers; ++i) *command.mutable_apply()->add_chains() = chain_spec(first + i, i);
+    fleet.must(command);
+    fleet.world().run_for(300 * kMillisecond);
+  };
+  add_a_chain_each(0);
+  fleet.process("verifier-0").pause();
+  fleet.process("verifier-1").power_off();
+  run_reporting(fleet, 2, kServers, 3 * kSecond);
+  add_a_chain_each(kServers);
+  fleet.process("verifier-0").resume();
+  run_reporting(fleet, 2, kServers, 3 * kSecond);
+  EXPECT_EQ(fleet.chains_on("verifier-0"), 2);
+  EXPECT_EQ(fleet.chains_on("verifier-1"), 0);
+  EXPECT_EQ(fleet.assignments(), 2 * kServers + 1);
+}
+
 TEST(Silence, TowardGroupZeroAloneCostsNoChainForAWhile) {
   Started fleet({}, 3);
   fleet.process("verifier-0").pause();
