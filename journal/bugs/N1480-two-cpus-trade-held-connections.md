@@ -14,4 +14,5 @@ was given up. From reading: Linux empties a queue 64 frames at a time, so its fi
 **What was tried.** One CPU stops waiting at once, and puts its frame into a new queue, which opens only when the other's frames are through. That was worse: 118 to 751 late a run if it flushed its earlier queue, and
 4,488 to 6,869 if not. Why was not found, and it was not kept. To keep a connection on its queue's CPU would end all waiting, but needs RPS, which the service's user may not set.
 
-**Test.** `PortGatesTest.DISABLED_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder`. It fails too seldom to be expected to.
+**Test.** `PortGatesTest.Open_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder` repeats until the bug shows, for at most 15 rounds, and says so. It demands only that nothing is lost.
+To demand the bug would be flaky: with bursts of 100 to 1,000 it took from 1 to 13 s in five runs, and did not show in 20 s in two.

@@ -358,45 +358,66 @@ TEST_P(BridgeGatesTest, AFrameThatABridgePassesUpIsHeldUnlessNetfilterHasTracked
   expect_all_in_order();
 }
 
-class PortGatesTest : public GatesTest {};
-INSTANTIATE_TEST_SUITE_P(Points, PortGatesTest, testing::Values("b:rx:4789", "c:tx:4789"));
+class PortGatesTest : public GatesTest {
+ protected:
+  void start_behind_bridge() {
+    OwnNetwork::run(
+        "ip link set dev b address 02:00:00:00:00:0b && ip link add name bridge up type bridge && "
+        "ip link add name c up master bridge type veth peer name d address 02:00:00:00:00:09 && "
+        "ip link set dev b master bridge && ip link set dev d up && ip address add 192.0.2.9/24 dev d && "
+        "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0");
+    start({{1, kSpells}});
+    move_to(sched_getcpu());
+    cpus = {sched_getcpu(), other_cpu()};
+    for (; senders.size() < 2; send_to("192.0.2.9:4789")) senders.push_back(std::move(sender));
+  }
 
-// Each CPU is then often waiting for frames that the other holds. It fails in about two runs of five.
-TEST_P(PortGatesTest, DISABLED_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder) {
-  constexpr uint32_t kBurst = 100;
-  OwnNetwork::run(
-      "ip link set dev b address 02:00:00:00:00:0b && ip link add name bridge up type bridge && "
-      "ip link add name c up master bridge type veth peer name d address 02:00:00:00:00:09 && "
-      "ip link set dev b master bridge && ip link set dev d up && ip address add 192.0.2.9/24 dev d && "
-      "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0");
-  start({{1, kSpells}});
-  move_to(sched_getcpu());
-  const std::array cpus{sched_getcpu(), other_cpu()};
-  const Nanos end = io::monotonic_now() + 3 * kSecond;
+  // Two connections keep trading CPUs, so each CPU is often waiting for frames that the other holds.
+  void trade_cpus(Nanos lasting) {
+    constexpr uint32_t kBurst = 200;
+    const Nanos end = io::monotonic_now() + lasting;
+    std::atomic<bool> done = false;
+    std::barrier trade(2, [&]() noexcept {
+      sent += 2 * kBurst;
+      receive();
+      watcher->gates()->mend(false);
+      done = io::monotonic_now() > end && stats().held > 0;
+    });
+    const auto send_bursts = [&](uint32_t connection) {
+      for (uint32_t turn = 0; !done; ++turn, trade.arrive_and_wait()) {
+        move_to(cpus.at((turn + connection) % 2));
+        for (uint32_t i = 0; i < kBurst; ++i)
+          ::send(senders.at(connection).get(), datagram(1, sent + 2 * i + connection).data(), kDatagramSize,
+                 0);
+      }
+    };
+    std::jthread other(send_bursts, 1);
+    send_bursts(0);
+    other.join();
+    wait_until([&] { return read_at.size() == sent; });
+    EXPECT_EQ(delivered[1].size(), sent);
+  }
+
+  bool both_are_in_order() {
+    Numbers all = delivered[1];
+    const auto odd = std::ranges::stable_partition(all, [](uint32_t number) { return number % 2 == 0; });
+    return std::is_sorted(all.begin(), odd.begin()) && std::ranges::is_sorted(odd);
+  }
+
+  std::array<int, 2> cpus{};
   std::vector<io::Descriptor> senders;
-  for (; senders.size() < 2; send_to("192.0.2.9:4789")) senders.push_back(std::move(sender));
-  std::atomic<bool> done = false;
-  std::barrier trade(2, [&]() noexcept {
-    sent += 2 * kBurst;
-    receive();
-    watcher->gates()->mend(false);
-    done = io::monotonic_now() > end && stats().held > 0;
-  });
-  const auto send_bursts = [&](uint32_t connection) {
-    for (uint32_t turn = 0; !done; ++turn, trade.arrive_and_wait()) {
-      move_to(cpus.at((turn + connection) % 2));
-      for (uint32_t i = 0; i < kBurst; ++i)
-        ::send(senders.at(connection).get(), datagram(1, sent + 2 * i + connection).data(), kDatagramSize, 0);
-    }
-  };
-  std::jthread other(send_bursts, 1);
-  send_bursts(0);
-  other.join();
-  wait_until([&] { return read_at.size() == sent; });
-  Numbers& all = delivered[1];
-  const auto odd = std::ranges::stable_partition(all, [](uint32_t number) { return number % 2 == 0; });
-  EXPECT_EQ(all.size(), sent);
-  EXPECT_TRUE(std::is_sorted(all.begin(), odd.begin()) && std::ranges::is_sorted(odd));
+};
+INSTANTIATE_TEST_SUITE_P(Points, PortGatesTest, testing::Values("c:tx:4789"));
+
+// It is a race, which mostly shows within 15 rounds, and on one CPU never. No round may lose a frame.
+TEST_P(PortGatesTest, Open_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder) {
+  start_behind_bridge();
+  for (int round = 0; round < 15; ++round) {
+    trade_cpus(kSecond);
+    if (both_are_in_order()) continue;
+    std::cout << "N1480 showed in round " << round << '\n';
+    return;
+  }
 }
 
 class ShapedGatesTest : public GatesTest {
