@@ -8,6 +8,7 @@ export const BEHIND_MS = 1970;
 const LONGEST_SILENCE_MS = 1500;
 const RETRY_MS = 500;
 const REQUEST_MS = 5000;
+const REPORT_MS = 30_000;
 const CROWDED_MS = 60_000;
 const TURN_MS = 200;
 const CONNECTIONS = 6; // A browser's to one host, for all its tabs.
@@ -116,6 +117,15 @@ export const getVerdicts = (chain, what, query, signal) =>
 /** @type {(chain: Chain, verdict: Verdict, signal: AbortSignal) => Promise<Timing>} */
 export const getTiming = (chain, {sequence}, signal) =>
   get(pathOf(chain, `verdicts/${sequence}/timing`), {chain_id: chain.id}, signal);
+
+/** The signed file's text.
+ * @type {(chain: Chain, month: string, signal: AbortSignal) => Promise<string>} */
+export async function getReport(chain, month, signal) {
+  const limited = AbortSignal.any([signal, AbortSignal.timeout(REPORT_MS)]);
+  const text = await (await request(pathOf(chain, 'report'), {chain_id: chain.id, month}, limited)).text();
+  signal.throwIfAborted();
+  return text;
+}
 
 /** @type {(error: unknown) => string} */
 export const causeOf = (error) => (error instanceof Error ? error.message : String(error));

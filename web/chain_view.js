@@ -1,10 +1,11 @@
 // The view of one chain.
 
-import {follow, getChains, keepKnown, repeat, session} from './api.js';
+import {follow, getChains, keepKnown, now, repeat, session} from './api.js';
 import {hideDetail, showDetail} from './detail.js';
 import {byId, field, html, mount, note, show} from './dom.js';
 import {FreshnessBadge} from './freshness.js';
 import {listIncidents} from './incident_list.js';
+import {showReport} from './report.js';
 import {Part, go, link, linkToChain, route, spanOf} from './route.js';
 import {search} from './search.js';
 import {summarize} from './summary.js';
@@ -55,12 +56,12 @@ export function openChain(name, id, stop) {
   byId('zone').textContent = `Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`;
   stop.addEventListener('abort', hideDetail);
 
-  const [stream, summary, incidents, found, detail] = Array.from({length: 5}, () => new Part(stop));
+  const [stream, summary, incidents, found, report, detail] = Array.from({length: 6}, () => new Part(stop));
   /** @type {Chain | undefined} */
   let chain;
   /** @type {Chain[] | undefined} */
   let namesakes;
-  let searches = 0;
+  let [searches, reports] = [0, 0];
 
   function update() {
     const at = route();
@@ -83,6 +84,10 @@ export function openChain(name, id, stop) {
       search(known, at, span, signal);
       if (at.find !== undefined && !at.block && !at.incident)
         setTimeout(() => byId('search')?.scrollIntoView({block: 'start'}));
+    });
+    report.keep([at.month, reports], (signal) => {
+      field('month').value = at.month ?? new Date(now()).toISOString().slice(0, 7);
+      showReport(known, at.month, signal);
     });
     detail.keep([at.block, at.incident], (signal) => showDetail(known, at, signal));
   }
@@ -131,6 +136,12 @@ export function openChain(name, id, stop) {
     const asked = {find: field('find').value.trim(), verdict: field('verdict').value || undefined};
     if (asked.find !== route().find || asked.verdict !== route().verdict) return go(asked);
     ++searches;
+    update();
+  });
+  byId('report-form').addEventListener('submit', (event) => {
+    event.preventDefault();
+    if (field('month').value !== route().month) return go({month: field('month').value});
+    ++reports;
     update();
   });
   byId('range').addEventListener('submit', (event) => {

@@ -136,9 +136,27 @@ interface Timing {
 // The page's own.
 
 // What the address holds after its '#'.
+// An hour's, or a month's.
+interface Counts {
+  total: Coverage;
+  intact: number;
+  found: Record<string, number>;
+}
+
+interface MonthReport {
+  chain: string;
+  month: string;
+  shortfalls: string[];
+  sum: Counts;
+  hours: (Counts & {hour: string})[];
+  incidents: Incident[];
+  unlisted_incidents: number;
+  settings_changes: Incident[];
+}
+
 type Route = Partial<
   Record<
-    'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block' | 'harmed',
+    'chain' | 'id' | 'period' | 'from' | 'to' | 'filter' | 'type' | 'find' | 'verdict' | 'incident' | 'block' | 'harmed' | 'month',
     string
   >
 >;

@@ -13,15 +13,6 @@ void add_found(int kind, uint64_t packets, pb::Hour& hour) {
   hour.set_found(kind, hour.found(kind) + packets);
 }
 
-// An hour has several parts if a leader's wall clock went back.
-void add_part(const pb::Hour& part, pb::Hour& sum) {
-  sum.set_number(part.number());
-  sum.set_verdicts(sum.verdicts() + part.verdicts());
-  sum.set_intact(sum.intact() + part.intact());
-  add_coverage(part.coverage(), *sum.mutable_coverage());
-  for (int kind = 0; kind < part.found_size(); ++kind) add_found(kind, part.found(kind), sum);
-}
-
 template <typename Message>
 Message parse_row(std::string_view row, Rows& rows) {
   Message message;
@@ -52,6 +43,15 @@ void count_in_hour(const Verdict& verdict, uint64_t sequence, Nanos clock, pb::H
     add_found(static_cast<int>(finding.kind), finding.packets, hour);
 }
 
+void add_hour(const pb::Hour& part, pb::Hour& sum) {
+  sum.set_number(part.number());
+  sum.set_verdicts(sum.verdicts() + part.verdicts());
+  sum.set_intact(sum.intact() + part.intact());
+  add_coverage(part.coverage(), *sum.mutable_coverage());
+  for (int kind = 0; kind < part.found_size(); ++kind) add_found(kind, part.found(kind), sum);
+}
+
+// An hour has several parts if a leader's wall clock went back.
 pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows& rows) {
   pb::HourList list;
   std::map<uint64_t, pb::Hour> sums;
@@ -59,14 +59,21 @@ pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows
   rows.scan(table / from, table / to, [&](auto, std::string_view row) {
     const auto part = parse_row<pb::Hour>(row, rows);
     list.set_more(sums.size() == kMostHoursRead && !sums.contains(part.number()));
-    if (!list.more()) add_part(part, sums[part.number()]);
+    if (!list.more()) add_hour(part, sums[part.number()]);
     return !list.more();
   });
   if (list.more()) to = sums.rbegin()->first + 1;
   const pb::Hour& open = chain.head().hour();
-  if (open.verdicts() > 0 && from <= open.number() && open.number() < to) add_part(open, sums[open.number()]);
+  if (open.verdicts() > 0 && from <= open.number() && open.number() < to) add_hour(open, sums[open.number()]);
   for (auto& [number, sum] : sums) *list.add_hours() = std::move(sum);
   list.set_expired(from < chain.head().hours_expired());
+  if (chain.next_sequence() > 0 && (!chain.head().has_indexed_from() || chain.head().indexed_from() > 0)) {
+    list.set_uncounted(open.verdicts() == 0 || open.number() >= from);
+    rows.scan(table / 0, table / from, [&](auto, auto) {
+      list.set_uncounted(false);
+      return false;
+    });
+  }
   return list;
 }
 

@@ -13,6 +13,7 @@ inline uint64_t hour_of(Nanos date) { return std::max<Nanos>(date, 0) / kHour; }
 bool open_hour(ChainId chain, Nanos date, pb::ChainHead& head, raft::Batch& changes);
 
 void count_in_hour(const Verdict& verdict, uint64_t sequence, Nanos clock, pb::Hour& hour);
+void add_hour(const pb::Hour& part, pb::Hour& sum);
 
 // The hours in [from, to) that have verdicts. It fills in all but the age.
 pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows& rows);

@@ -41,6 +41,17 @@ class Commands(unittest.TestCase):
         self.assertEqual(run("observe", "dns", "--chain-id", ids["dns"]).returncode, 0)
         self.assertIn("no chain named 'dns' with", run("observe", "dns", "--chain-id", ids["calls"]).stderr)
 
+    def test_a_monthly_report_is_checked_offline(self) -> None:
+        verdict, _ = tampered("dns", "modify")
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "report")
+            made = run("report", "dns", "--month", verdict["last_time"][:7], "--out", str(file))
+            self.assertRegex(made.stdout, r"incidents: \d+ tampering, critical")
+            check = ["check-export", str(file), "--signer", run("signer").stdout.strip()]
+            self.assertRegex(run(*check).stdout, "(?s)^VALID.* intact.*not over.*INCOMPLETE")
+            file.write_text(file.read_text().replace('"critical"', '"info"'))
+            self.assertEqual(run(*check).returncode, 1)
+
     def test_filters_find_the_tampering(self) -> None:
         _, finding = tampered("dns", "modify")
         for flags in (["--verdict", "tampered"], ["--since", "1h", "--port", str(finding["src_port"])]):

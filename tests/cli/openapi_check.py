@@ -95,6 +95,8 @@ class OpenApi(unittest.TestCase):
         )
         header = self.call("get", CHAIN + "/export", chain="calls", since="1h")["export"]
         self.assertEqual(header["signer"], self.call("get", "/v1/signer")["signer"])
+        report = self.call("get", CHAIN + "/report", chain="calls", month=header["made_at"][:7])["report"]
+        self.assertEqual(report["signer"], header["signer"])
         self.assertIn("5a" * 16, self.call("get", "/v1/standing/{nonce}", nonce="5a" * 16)["proof"])
         self.call("post", "/v1/follow", {"chains": [{"name": "calls"}, {"name": "dns", "cursor": None}]})
         self.call("get", "/v1/incidents", follow="true")

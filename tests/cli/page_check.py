@@ -144,6 +144,17 @@ class Page(Browser):
         self.assertEqual([text for text in self.texts("#found a") if "→" in text], [])
         self.picture("search")
 
+    def check_the_monthly_report(self) -> None:
+        self.visit("chain=calls")
+        self.press("#report-form button")
+        self.see("#report h3", "packets were checked in full")
+        self.see("#report", "the month is not over")
+        self.see("#report .pill", "critical")
+        self.assertTrue(self.browser.find_elements(By.CSS_SELECTOR, "#report circle.bad"))
+        self.see("#report a[download^='calls-'][href^='blob:']", "Save the signed report")
+        self.browser.execute_script("document.getElementById('report-form').scrollIntoView()")
+        self.picture("report")
+
     def check_a_phone(self) -> None:
         self.resize(390, 844)
         self.visit("")
@@ -229,6 +240,7 @@ class Page(Browser):
         self.check_links_to_an_incident_and_a_block()
         self.check_the_keyboard_reaches_blocks()
         self.check_search()
+        self.check_the_monthly_report()
         self.check_a_phone()
         self.check_names_stay_text()
         self.check_silence_is_not_told_as_nothing()

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/tenant/commands.h"
+#include "cli/tenant/hours.h"
 #include "cli/tenant/reader.h"
 #include "gateway/tenant/export_format.h"
 #include "os/draft_file.h"
@@ -42,22 +43,42 @@ Result<ExportSummary> check_file(const std::string& path, const std::optional<st
   return summary;
 }
 
-void describe(const ExportSummary& summary) {
+void describe_report(const Json& report) {
+  const Json& sum = report.at("sum");
+  const Json& coverage = sum.at("total").at("coverage");
+  fmt::print("chain {} (id {}) of tenant {}, in {}\n{}\n", report.at("chain").dump(),
+             report.at("chain_id").dump(), report.at("tenant").dump(), report.at("month").get<std::string>(),
+             describe_counts(sum));
+  if (!coverage.is_null()) fmt::print("coverage {:.2f}%\n", std::floor(coverage.get<double>() * 1e4) / 100);
+  if (report.at("incident_counts").empty()) fmt::print("no incidents\n");
+  for (const auto& [severity, types] : report.at("incident_counts").items()) {
+    for (const auto& [type, count] : types.items())
+      fmt::print("incidents: {} {}, {}\n", count.dump(), type, severity);
+  }
+  fmt::print("changes of settings: {}\n", report.at("settings_changes").size());
+}
+
+void describe_verdicts(const ExportSummary& summary) {
   const Json& header = summary.header;
   const Json& since = header.at("since");
   const std::string until = summary.until();
   fmt::print(
       "chain {} (id {}) of tenant {}, from {} to {}\n{} verdicts: {} clean, {} tampered, {} "
-      "unverifiable\nsigner {}\n",
+      "unverifiable\n",
       header.at("chain").dump(), header.at("chain_id").dump(), header.at("tenant").dump(),
       since.is_null() ? "its start" : since.get<std::string>(), until.empty() ? "now" : until,
       summary.verdicts, summary.verdicts - summary.tampered - summary.unverifiable, summary.tampered,
-      summary.unverifiable, header.at("signer").get<std::string>());
+      summary.unverifiable);
+}
+
+void describe(const ExportSummary& summary) {
+  summary.is_report ? describe_report(summary.header) : describe_verdicts(summary);
+  fmt::print("signer {}\n", summary.header.at("signer").get<std::string>());
   for (const std::string& shortfall : summary.shortfalls()) fmt::print("note: {}\n", shortfall);
   if (!summary.shortfalls().empty()) fmt::print("INCOMPLETE: it may not hold the whole period\n");
 }
 
-Status download(Options& options, const std::string& path) {
+Status download(Options& options, const char* endpoint, const std::string& path) {
   auto api = ApiReader::open(options.gateway);
   if (!api) return api.error();
   const http::Fields query = options.flags.fields();
@@ -69,7 +90,7 @@ Status download(Options& options, const std::string& path) {
     out.open(path, std::ios::binary);
     return out ? Status() : fail(Code::kIo, "cannot write {}: {}", options.file, std::strerror(errno));
   };
-  Status got = api->download(*chain + "/export", query, start, [&](std::string_view line) -> Status {
+  Status got = api->download(*chain + endpoint, query, start, [&](std::string_view line) -> Status {
     if (line.starts_with(R"({"error")")) return fail(Code::kUnavailable, "the gateway gave up: {}", line);
     return out << line << '\n' ? Status() : fail(Code::kIo, "it cannot be written");
   });
@@ -79,10 +100,10 @@ Status download(Options& options, const std::string& path) {
 }
 
 // The file appears only if it is whole.
-Result<int> make_export(Options& options) {
+Result<int> make_export(Options& options, const char* endpoint) {
   const Result<io::DraftFile> draft = io::DraftFile::create_new(options.file);
   if (!draft) return draft.error();
-  Status status = download(options, draft->path());
+  Status status = download(options, endpoint, draft->path());
   const auto summary = status ? check_file(draft->path(), std::nullopt) : status.error();
   status = summary ? draft->publish() : summary.error();
   if (!status) return fail(status.error().code, "no export was made: {}", status.error().message);
@@ -118,28 +139,42 @@ Result<int> check(const Options& options) {
   return summary->shortfalls().empty() ? 0 : kIncompleteExit;
 }
 
+// Gives `command` the options of one that saves what the endpoint answers.
+QueryFlags& make_saving(CLI::App& command, const char* endpoint) {
+  const auto options = std::make_shared<Options>();
+  command.add_option("CHAIN", options->chain, "The chain; may be left out if there is only one");
+  command.add_option("--out", options->file, "The file to create")->required();
+  options->flags.add_chain_id(command);
+  options->flags.add_tenant(command);
+  options->gateway.add_to(command);
+  on_run(command, [options, endpoint] { return make_export(*options, endpoint); });
+  return options->flags;
+}
+
 }  // namespace
 
 void add_export_commands(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
   CLI::App& make = *app.add_subcommand("export", "Save a chain's verdicts for a period as a signed file");
-  make.add_option("CHAIN", options->chain, "The chain; may be left out if there is only one");
-  make.add_option("--out", options->file, "The file to create")->required();
-  options->flags.add(make, "--since", "The period's start: 24h, or an RFC 3339 time")->type_name("WHEN");
-  options->flags.add(make, "--until", "The period's end")->type_name("WHEN");
-  options->flags.add_chain_id(make);
-  options->flags.add_tenant(make);
-  options->gateway.add_to(make);
-  on_run(make, [options] { return make_export(*options); });
+  QueryFlags& period = make_saving(make, "/export");
+  period.add(make, "--since", "The period's start: 24h, or an RFC 3339 time")->type_name("WHEN");
+  period.add(make, "--until", "The period's end")->type_name("WHEN");
 
+  CLI::App& report =
+      *app.add_subcommand("report", "Save a chain's coverage and incidents for a month as a signed file");
+  make_saving(report, "/report")
+      .add(report, "--month", "Such as 2027-01, in UTC")
+      ->type_name("MONTH")
+      ->required();
+
+  const auto options = std::make_shared<Options>();
   CLI::App& signer = *app.add_subcommand("signer", "Print the public key that checks the cluster's exports");
   options->gateway.add_to(signer);
   on_run(signer, [options] { return show_signer(*options); });
 
   CLI::App& verify = *app.add_subcommand(
       "check-export",
-      "Check an export, with no cluster. Exits 1 if it is refused, and 3 if it is incomplete");
-  verify.add_option("FILE", options->file, "The export")->required();
+      "Check an export or a report, with no cluster. Exits 1 if it is refused, and 3 if it is incomplete");
+  verify.add_option("FILE", options->file, "The export or report")->required();
   verify
       .add_option("--signer", options->signer, "The key that `chainwitness signer` printed, or a file of it")
       ->required();

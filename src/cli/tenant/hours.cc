@@ -1,3 +1,5 @@
+#include "cli/tenant/hours.h"
+
 #include "cli/tenant/chain_listing.h"
 #include "cli/tenant/commands.h"
 
@@ -7,14 +9,17 @@ namespace {
 using Json = ApiReader::Json;
 
 std::string line_of(const Json& hour) {
-  const Json& total = hour.at("total");
-  return fmt::format("{} {} packets: {} clean, {} tampered, {} intact, {} unknown",
-                     hour.at("hour").get<std::string>(), total.at("packets").dump(), total.at("clean").dump(),
-                     total.at("tampered").dump(), hour.at("intact").dump(),
-                     total.at("unverifiable").get<uint64_t>() - hour.at("intact").get<uint64_t>());
+  return fmt::format("{} {}", hour.at("hour").get<std::string>(), describe_counts(hour));
 }
 
 }  // namespace
+
+std::string describe_counts(const Json& counts) {
+  const Json& total = counts.at("total");
+  return fmt::format("{} packets: {} clean, {} tampered, {} intact, {} unknown", total.at("packets").dump(),
+                     total.at("clean").dump(), total.at("tampered").dump(), counts.at("intact").dump(),
+                     total.at("unverifiable").get<uint64_t>() - counts.at("intact").get<uint64_t>());
+}
 
 void add_hours(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("hours", "Count a chain's packets by hour and verdict");

@@ -6,6 +6,7 @@
 #include "base/verdict_text.h"
 #include "gateway/tenant/params.h"
 #include "ledger/coverage.h"
+#include "ledger/history.h"
 #include "ledger/page.h"
 
 namespace cw::node::tenant {
@@ -120,6 +121,18 @@ Json coverage_json(const pb::Coverage& coverage) {
           {"dropped", coverage.dropped()},
           {"gaps", coverage.gaps()},
           {"coverage", packets == 0 ? Json() : Json(covered / static_cast<double>(packets))}};
+}
+
+Json hour_json(const pb::Hour& hour) {
+  Json json{{"hour", format_time(static_cast<Nanos>(hour.number()) * ledger::kHour)},
+            {"verdicts", hour.verdicts()}};
+  json["total"] = coverage_json(hour.coverage());
+  json["intact"] = hour.intact();
+  for (const Kind kind : {Kind::kDrop, Kind::kModify, Kind::kInject, Kind::kReroute}) {
+    const auto index = static_cast<int>(kind);
+    json["found"][std::string(name_of(kind))] = index < hour.found_size() ? hour.found(index) : 0;
+  }
+  return json;
 }
 
 }  // namespace cw::node::tenant

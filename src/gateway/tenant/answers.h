@@ -46,5 +46,6 @@ void add_connection(Json& object, const Connection& connection);
 void add_flows(std::string& object, const pb::FlowList& list);
 
 Json coverage_json(const pb::Coverage& coverage);
+Json hour_json(const pb::Hour& hour);
 
 }  // namespace cw::node::tenant

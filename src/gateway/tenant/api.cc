@@ -53,6 +53,7 @@ void TenantApi::add_routes(http::Router& router) {
   add("GET", "/v1/chains/{chain}/connection", &TenantApi::look_up_connection);
   add("GET", "/v1/chains/{chain}/verdicts/{sequence}/timing", &TenantApi::explain_timing);
   add("GET", "/v1/chains/{chain}/export", &TenantApi::export_verdicts);
+  add("GET", "/v1/chains/{chain}/report", &TenantApi::make_report);
   add("GET", "/v1/signer", &TenantApi::show_signer);
   add("POST", "/v1/follow", &TenantApi::follow_chains);
   add("GET", "/v1/incidents", &TenantApi::list_incidents);

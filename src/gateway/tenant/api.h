@@ -63,6 +63,7 @@ class TenantApi {
   Status look_up_connection(Call& call);
   Status explain_timing(Call& call);
   Status export_verdicts(Call& call);
+  Status make_report(Call& call);
   Status show_signer(Call& call);
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
@@ -73,6 +74,7 @@ class TenantApi {
   Status handle(const Endpoint& endpoint, const http::Request& request,
                 const std::shared_ptr<http::Responder>& responder, Nanos arrived_at);
   Result<control::Principal> authenticate(const http::Request& request);
+  Result<Key> export_secret() const;
   Result<Key> cursor_key() const;
 
   // Of the chains that have had the name: the one with `id`, else the one that `cursor` is of, else the

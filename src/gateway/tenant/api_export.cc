@@ -16,12 +16,6 @@ constexpr Nanos kLookForPlaceEvery = 100 * kMillisecond;
 
 Json time_json(std::optional<Nanos> time) { return time ? Json(format_time(*time)) : Json(); }
 
-Result<Key> export_secret(const control::Directory& directory) {
-  auto secret = Key::from_bytes(directory.export_key());
-  if (!secret) return fail(Code::kUnavailable, "the cluster has yet to make its export key; try again");
-  return secret;
-}
-
 // Finds the period's last verdict and its first, and then sends every verdict between them, whatever its
 // time. It reads a page only once the client has taken the one before.
 class Export : public std::enable_shared_from_this<Export> {
@@ -162,6 +156,12 @@ class Export : public std::enable_shared_from_this<Export> {
 
 }  // namespace
 
+Result<Key> TenantApi::export_secret() const {
+  auto secret = Key::from_bytes(directory_.export_key());
+  if (!secret) return fail(Code::kUnavailable, "the cluster has yet to make its export key; try again");
+  return secret;
+}
+
 Status TenantApi::export_verdicts(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
@@ -170,7 +170,7 @@ Status TenantApi::export_verdicts(Call& call) {
   if (Status valid = call.params.status(); !valid) return valid;
   if (period.has_since() && period.has_until() && period.since() > period.until())
     return fail(Code::kInvalid, "the period ends before it begins");
-  const auto secret = export_secret(directory_);
+  const auto secret = export_secret();
   if (!secret) return secret.error();
   const auto allowed = [this, token = call.token()]() -> Status {
     if (!directory_.authenticate(token)) return fail(Code::kDenied, "the token is no longer valid");
@@ -188,7 +188,7 @@ Status TenantApi::export_verdicts(Call& call) {
 
 Status TenantApi::show_signer(Call& call) {
   if (Status valid = call.params.status(); !valid) return valid;
-  const auto secret = export_secret(directory_);
+  const auto secret = export_secret();
   if (!secret) return secret.error();
   respond(*call.responder, Json{{"signer", signer_of(*secret)}});
   return {};

@@ -1,29 +1,11 @@
 // The endpoint for a chain's hourly counts.
 
-#include "base/text.h"
-#include "base/verdict_text.h"
 #include "gateway/tenant/api.h"
 #include "ledger/history.h"
 
 namespace cw::node {
 
 using namespace tenant;
-
-namespace {
-
-Json hour_json(const pb::Hour& hour) {
-  Json json{{"hour", format_time(static_cast<Nanos>(hour.number()) * ledger::kHour)},
-            {"verdicts", hour.verdicts()}};
-  json["total"] = coverage_json(hour.coverage());
-  json["intact"] = hour.intact();
-  for (const Kind kind : {Kind::kDrop, Kind::kModify, Kind::kInject, Kind::kReroute}) {
-    const auto index = static_cast<int>(kind);
-    json["found"][std::string(name_of(kind))] = index < hour.found_size() ? hour.found(index) : 0;
-  }
-  return json;
-}
-
-}  // namespace
 
 Status TenantApi::list_hours(Call& call) {
   const auto chain = placed_chain(call);

@@ -51,9 +51,11 @@ class Checker {
     for (;;) {
       if (!advance()) return fail(Code::kInvalid, "it is cut off after line {}, and has no seal", number_);
       if (object_.contains("seal")) break;
+      if (summary_.is_report) return fail(Code::kInvalid, "line {} should be the seal", number_);
       if (Status read = read_verdict(); !read) return read.error();
     }
-    if (expected_ < summary_.header.at("end_sequence")) return missing(summary_.header.at("end_sequence"));
+    if (!summary_.is_report && expected_ < summary_.header.at("end_sequence"))
+      return missing(summary_.header.at("end_sequence"));
     if (!signed_by(named))
       return fail(Code::kInvalid,
                   "the seal is not its signer's: the seal was edited, or the lines were rewritten");
@@ -83,16 +85,17 @@ class Checker {
   Status read_header() {
     if (line_.starts_with("\xff\xfe") || line_.starts_with("\xfe\xff"))
       return fail(Code::kInvalid, "it was saved as UTF-16; save it as UTF-8");
-    if (!object_.contains("export")) {
+    summary_.is_report = object_.contains("report");
+    if (!summary_.is_report && !object_.contains("export")) {
       return fail(Code::kInvalid,
                   "line {} is not an export's header: this is no export, or its header was removed, "
                   "moved or reformatted",
                   number_);
     }
-    summary_.header = object_.at("export");
+    summary_.header = object_.at(summary_.is_report ? "report" : "export");
     if (summary_.header.at("format") != kExportFormat) return fail(Code::kInvalid, "it is of a later format");
     if (!linked()) return fail(Code::kInvalid, "line {}, the header, was edited", number_);
-    expected_ = summary_.header.at("first_sequence");
+    if (!summary_.is_report) expected_ = summary_.header.at("first_sequence");
     static_cast<void>(summary_.shortfalls());  // It throws here, if ever.
     return {};
   }
@@ -165,6 +168,7 @@ std::string ExportSummary::until() const {
 }
 
 std::vector<std::string> ExportSummary::shortfalls() const {
+  if (is_report) return header.at("shortfalls");
   std::vector<std::string> all;
   if (const auto whole = whole_until(header); !whole) {
     all.emplace_back("the chain was behind when this was made, so the period's last verdicts may be missing");

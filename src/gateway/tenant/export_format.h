@@ -8,7 +8,7 @@
 #include "base/time.h"
 
 // A signed export: a header, a stretch of one chain's list, and a seal, as one JSON object a line.
-// docs/export.md has the format.
+// A monthly report is signed in the same way, and is all header. docs/export.md has both formats.
 namespace cw::node::tenant {
 
 inline constexpr int kExportFormat = 1;
@@ -42,6 +42,7 @@ class ExportWriter {
 
 struct ExportSummary {
   nlohmann::json header;
+  bool is_report = false;  // Then there is only the header, and shortfalls().
   uint64_t verdicts = 0;
   uint64_t tampered = 0;
   uint64_t unverifiable = 0;

@@ -52,6 +52,7 @@ inline constexpr Nanos kWorkPerBodyByte = 20;
 inline constexpr Nanos kWorkPerJsonValue = 400;
 inline constexpr Nanos kWorkPerChainSearched = 200;
 inline constexpr Nanos kWorkPerChainListed = 15 * kMicrosecond;
+inline constexpr Nanos kWorkPerReport = 15 * kMillisecond;
 inline constexpr Nanos kWorkPerLedgerByte = 50;
 
 // A stream gets no more while this much waits for its socket. While its tenant's streams are over their

@@ -1,0 +1,154 @@
+// The endpoint for monthly reports.
+
+#include "base/text.h"
+#include "control/limits.h"
+#include "gateway/tenant/api.h"
+#include "gateway/tenant/export_format.h"
+#include "gateway/tenant/limits.h"
+#include "gateway/tenant/report.h"
+#include "ledger/history.h"
+#include "ledger/severity.h"
+
+namespace cw::node {
+
+using namespace tenant;
+
+namespace {
+
+constexpr int kPagesForEachSearch = 50;
+
+// What is listed first comes last: changes of settings, and then incidents from the gravest down.
+std::vector<FeedQuery> searches_for(const FeedQuery& month) {
+  std::vector<FeedQuery> searches;
+  for (const auto least : {ledger::Severity::kInfo, ledger::Severity::kWarning, ledger::Severity::kCritical})
+    searches.emplace_back(month).filter.set_least_severity(static_cast<uint32_t>(least));
+  const uint32_t changes = bit_of(ledger::IncidentType::kSettingsChanged);
+  searches.front().filter.set_types((1U << kIncidentTypes.size()) - 1 - changes);
+  searches.emplace_back(month).filter.set_types(changes);
+  return searches;
+}
+
+class Reporting : public std::enable_shared_from_this<Reporting> {
+ public:
+  struct Order {
+    Share share;
+    ChainRef chain;
+    Month month;
+    Key secret;
+    std::shared_ptr<http::Responder> responder;
+    std::shared_ptr<int> running;
+  };
+
+  Reporting(LedgerAccess& ledger, IncidentFeed& feed, Order order)
+      : ledger_(ledger), feed_(feed), order_(std::move(order)) {
+    FeedQuery month{
+        .tenant = order_.share.tenant, .chain = order_.chain.id, .limit = ledger::kMaxReadIncidents};
+    month.filter.set_since(order_.month.since);
+    month.filter.set_until(order_.month.until - 1);
+    searches_ = searches_for(month);
+  }
+
+  void start() {
+    pb::HourQuery query;
+    query.set_chain(order_.chain.id);
+    query.set_from(ledger::hour_of(order_.month.since));
+    query.set_to(ledger::hour_of(order_.month.until));
+    ledger_.read<pb::HourList>(order_.share, order_.chain.group, ledger::kReadHours, query,
+                               std::bind_front(&Reporting::take_hours, shared_from_this()));
+  }
+
+ private:
+  void take_hours(Result<pb::HourList> list, Nanos asked_at) {
+    if (!list) return respond(*order_.responder, list.error());
+    hours_ = std::move(*list);
+    const Runtime& runtime = ledger_.runtime();
+    const Nanos complete_at = ledger_.complete_at(order_.chain.id, hours_.age(), asked_at);
+    if (complete_at < runtime.now() - (runtime.wall() - order_.month.until) + ledger::kBlockUnderWay)
+      notes_.insert("the month is not over, or its last blocks had no verdict yet");
+    if (hours_.expired()) notes_.insert("some of the month's counts may have expired");
+    if (hours_.uncounted()) notes_.insert("verdicts that an earlier release saved are in no hour");
+    search();
+  }
+
+  void search() {
+    if (order_.responder->closed()) return;
+    if (searches_.empty()) return answer();
+    feed_.read(order_.share, searches_.back(), std::bind_front(&Reporting::take_page, shared_from_this()));
+  }
+
+  void take_page(const Result<FeedPage>& page) {
+    if (!page) return respond(*order_.responder, page.error());
+    if (!page->silent.empty())
+      return respond(*order_.responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
+    for (const FeedItem& item : page->items)
+      digest_.add(item, [&] { return feed_.json_of(item, order_.share); });
+    if (page->expired) notes_.insert("some of the month's incidents may have expired");
+    if (page->lost || !page->cut_short.empty())
+      notes_.insert("the ledger was restored, and may have lost verdicts of this month");
+    searches_.back().cursor = page->cursor;
+    if (!page->more || ++pages_ == kPagesForEachSearch) {
+      if (page->more) notes_.insert("there were too many incidents to count them all");
+      searches_.pop_back();
+      pages_ = 0;
+    }
+    search();
+  }
+
+  void answer() {
+    const pb::ChainRecord& record = *ledger_.directory().find_chain(order_.chain.id);
+    if (record.history_size() == control::kMaxHistory && record.history(0).time() >= order_.month.since)
+      notes_.insert(
+          fmt::format("only a chain's latest {} changes of settings are kept", control::kMaxHistory));
+    Json report{{"format", kExportFormat},
+                {"tenant", record.chain().tenant()},
+                {"chain", order_.chain.name},
+                {"chain_id", order_.chain.id},
+                {"month", order_.month.name},
+                {"made_at", format_time(ledger_.runtime().wall())},
+                {"signer", signer_of(order_.secret)},
+                {"shortfalls", notes_}};
+    add_hours(hours_, report);
+    digest_.add_to(report);
+    ExportWriter writer(order_.secret);
+    std::string lines;
+    writer.add(dump({{"report", std::move(report)}}), lines);
+    order_.responder->begin(
+        {.content_type = "application/x-ndjson", .headers = {{"cache-control", "no-store"}}});
+    order_.responder->write(lines + writer.seal(), {});
+    order_.responder->end();
+  }
+
+  LedgerAccess& ledger_;
+  IncidentFeed& feed_;
+  const Order order_;
+  pb::HourList hours_;
+  std::vector<FeedQuery> searches_;
+  int pages_ = 0;  // Of the last search.
+  IncidentDigest digest_;
+  std::set<std::string> notes_;
+};
+
+}  // namespace
+
+Status TenantApi::make_report(Call& call) {
+  const auto chain = placed_chain(call);
+  if (!chain) return chain.error();
+  const auto month = call.params.get("month", parse_month);
+  if (Status valid = call.params.status(); !valid) return valid;
+  if (!month) return fail(Code::kInvalid, "a report needs a month, such as month=2027-01");
+  if (month->since > runtime_.wall()) return fail(Code::kInvalid, "{} has not begun", month->name);
+  const auto secret = export_secret();
+  if (!secret) return secret.error();
+  const ExportPlaces& places = exports_[call.principal.tenant];
+  if (places.running.use_count() > kExportsAtOnce)
+    return fail(Code::kLimit, "a tenant may have {} exports and reports under way on one gateway",
+                kExportsAtOnce);
+  work_.charge(call.principal.tenant, kWorkPerReport);
+  std::make_shared<Reporting>(
+      ledger_, incidents_,
+      Reporting::Order{call.share(true), *chain, *month, *secret, call.responder, places.running})
+      ->start();
+  return {};
+}
+
+}  // namespace cw::node

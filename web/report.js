@@ -1,0 +1,108 @@
+// A chain's monthly report.
+
+import {causeOf, getReport} from './api.js';
+import {byId, html, note, pill, show, svg} from './dom.js';
+import {count, counted, percent, stretch} from './format.js';
+
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [720, 170, 44, 16, 20];
+const LISTED = 20;
+
+/** @type {Record<string, Tone>} */
+const TONES = {critical: 'bad', warning: 'warn', info: 'plain'};
+
+/** @type {{name: string, tone: Tone, of: (counts: Counts) => number}[]} */
+const PARTS = [
+  {name: 'clean', tone: 'good', of: ({total}) => total.clean},
+  {name: 'intact', tone: 'plain', of: ({intact}) => intact},
+  {name: 'unknown', tone: 'warn', of: ({total, intact}) => total.unverifiable - intact},
+  {name: 'in tampered blocks', tone: 'bad', of: ({total}) => total.tampered},
+];
+
+/** @type {(numbers: number[]) => number} */
+const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+
+/** Each day's packets by verdict. A finding may be too small a share to see, so a dot marks its day.
+ * @type {(report: MonthReport) => Child} */
+function plotDays({month, hours}) {
+  const days = new Date(Date.UTC(Number(month.slice(0, 4)), Number(month.slice(5)), 0)).getUTCDate();
+  const [step, height] = [(WIDTH - LEFT) / days, HEIGHT - TOP - BOTTOM];
+  const byDay = Map.groupBy(hours, ({hour}) => new Date(hour).getUTCDate());
+  const columns = Array.from({length: days}, (_, i) => {
+    const [its, x] = [byDay.get(i + 1) ?? [], LEFT + i * step];
+    const packets = PARTS.map(({of}) => sum(its.map(of)));
+    const found = sum(its.flatMap((hour) => Object.values(hour.found)));
+    const scale = height / Math.max(sum(packets), 1);
+    const words = PARTS.map(({name}, part) => `${count(packets[part])} ${name}`).join(', ');
+    return svg(
+      'g',
+      {},
+      svg('title', {}, `Day ${i + 1}: ${words}; ${count(found)} found harmed`),
+      PARTS.map(({tone}, part) =>
+        svg('rect', {
+          class: `filled ${tone}`,
+          x: x + 2,
+          width: step - 4,
+          y: TOP + height - sum(packets.slice(0, part + 1)) * scale,
+          height: packets[part] * scale,
+        }),
+      ),
+      found > 0 && svg('circle', {class: 'filled bad', cx: x + step / 2, cy: TOP / 2, r: 4}),
+      svg('text', {x: x + step / 2, y: HEIGHT - 4, 'text-anchor': 'middle'}, String(i + 1)),
+    );
+  });
+  const levels = [0, 0.5, 1].map((share) => {
+    const y = TOP + height * (1 - share);
+    return [
+      svg('line', {class: 'grid', x1: LEFT, x2: WIDTH, y1: y, y2: y}),
+      svg('text', {x: LEFT - 6, y: y + 4, 'text-anchor': 'end'}, percent(share)),
+    ];
+  });
+  const label = 'Each day’s packets by verdict';
+  return [
+    svg('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': label, class: 'plot days'}, levels, columns),
+    note(`${label}, in UTC. A dot marks a day with a finding.`),
+  ];
+}
+
+/** @type {(title: string, all: number, incidents: Incident[]) => Child} */
+const listOf = (title, all, incidents) => [
+  html('h3', {}, counted(all, title)),
+  incidents
+    .slice(0, LISTED)
+    .map(({severity, summary, first_time: first, last_time: last}) =>
+      html('p', {}, pill(TONES[severity], severity), ` ${summary} `, html('time', {}, stretch(first, last))),
+    ),
+  all > LISTED && note('The signed file lists more.'),
+];
+
+/** @type {(report: MonthReport, file: string) => Child} */
+const describe = (report, file) => [
+  report.shortfalls.map((text) => note(`Incomplete: ${text}.`, 'warn')),
+  html(
+    'h3',
+    {},
+    report.sum.total.coverage === null
+      ? `No packets were counted in ${report.month}`
+      : `${percent(report.sum.total.coverage)} of ${counted(report.sum.total.packets, 'packet')} were checked in full`,
+  ),
+  html('p', {}, PARTS.map(({name, tone, of}) => [pill(tone, `${count(of(report.sum))} ${name}`), ' '])),
+  plotDays(report),
+  listOf('incident', report.incidents.length + report.unlisted_incidents, report.incidents),
+  listOf('settings change', report.settings_changes.length, report.settings_changes),
+  html('a', {href: file, download: `${report.chain}-${report.month}.jsonl`}, 'Save the signed report'),
+];
+
+/** @type {(chain: Chain, month: string | undefined, stop: AbortSignal) => Promise<void>} */
+export async function showReport(chain, month, stop) {
+  const place = byId('report');
+  show(place, month && note('Making the report…'));
+  if (!month) return;
+  try {
+    const text = await getReport(chain, month, stop);
+    const file = URL.createObjectURL(new Blob([text], {type: 'application/x-ndjson'}));
+    stop.addEventListener('abort', () => URL.revokeObjectURL(file));
+    show(place, describe(JSON.parse(text.split('\n')[0]).report, file));
+  } catch (error) {
+    if (!stop.aborted) show(place, note(`There is no report: ${causeOf(error)}.`, 'warn'));
+  }
+}
