@@ -13,8 +13,8 @@ Two rules keep it small. Today's keys keep their meaning, and each new key sits 
 | A routed link | `routed` on the function that it leads to; `exit_routed` | Built |
 | The chain's traffic; what must cross a function | `select` on the chain; on the function | Built |
 | A sensor | `mirror = true`, and no `leaves` | Built |
-| Where a permission holds | `permit = ["tcp port 443"]` on the function, for all its permissions | Not built |
-| Both directions | A table `back` beside any tap's keys, with the same keys: `[chain.back]` has the other tagger and exit, and `back = { enters, leaves }` a witness's other arms | Not built |
+| Where a permission holds | A selector after its name in `allow`: `"send tcp port 443"` | Built |
+| Both directions | The word `back` in a point | Built |
 | A declared queue | `queues = ["eth0"]` beside a tap's points, for the link that leaves it | Not built |
 | Geneve | A word in a point: `"eth0:rx:6081 geneve from ..."` | Not built |
 

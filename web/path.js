@@ -19,16 +19,31 @@ const names = (where, place) => where === place || where?.replaceAll(/\[[^[\]>]+
 const isAt = ({kind, where}, place) =>
   kind === 'reroute' ? `,${where},`.includes(`,${place},`) : names(where, place);
 
+/** @type {(chain: Chain, direction: 'forward' | 'back') => (Stage & {name: string, title: string, role: string})[]} */
+function stopsOf({entry, functions, exit}, direction) {
+  const back = direction === 'back';
+  const links = [...functions, exit].map((stop) => stop?.routed);
+  const between = functions
+    .map((stop, i) => ({...stop, title: stop.name, role: allowance(stop), routed: links[back ? i + 1 : i]}))
+    .filter((stop) => stop.directions?.includes(direction) ?? true);
+  return [
+    {...entry, name: 'tagger', title: 'Entry', role: back ? 'answers come in' : 'traffic comes in'},
+    ...(back ? between.reverse() : between),
+    {
+      ...exit,
+      name: 'exit',
+      title: 'Exit',
+      role: back ? 'answers go on' : 'traffic goes on',
+      routed: links.at(back ? 0 : -1),
+    },
+  ];
+}
+
 /** `bound` goes before each count that is not exact.
  * @type {(chain: Chain, incidents: Incident[], bound: string) => Child} */
 export function drawPath(chain, incidents, bound) {
   const findings = summed(incidents.flatMap((incident) => incident.findings ?? []));
   const unplaced = new Set(findings);
-  const stops = [
-    {...chain.entry, name: 'tagger', title: 'Entry', role: 'traffic comes in'},
-    ...chain.functions.map((stop) => ({...stop, title: stop.name, role: allowance(stop)})),
-    {...chain.exit, name: 'exit', title: 'Exit', role: 'traffic goes on'},
-  ];
 
   /** @type {(style: string, place: string, shape: HTMLElement) => HTMLElement} */
   function part(style, place, shape) {
@@ -52,31 +67,35 @@ export function drawPath(chain, incidents, bound) {
     );
   }
 
-  const parts = stops.map(({name, title, role, instances, routed, select}, i) => [
-    i > 0 &&
+  /** @type {(stops: ReturnType<typeof stopsOf>) => Child} */
+  const parts = (stops) =>
+    stops.map(({name, title, role, instances, routed, select}, i) => [
+      i > 0 &&
+        part(
+          'link',
+          `${stops[i - 1].name}>${name}`,
+          html('div', {class: 'arrow', role: 'img', 'aria-label': routed ? 'routed link' : 'link'}),
+        ),
       part(
-        'link',
-        `${stops[i - 1].name}>${name}`,
-        html('div', {class: 'arrow', role: 'img', 'aria-label': routed ? 'routed link' : 'link'}),
+        'stop',
+        name,
+        html(
+          'div',
+          {class: 'box'},
+          html('strong', {}, title),
+          [
+            role,
+            select && `only: ${select.join(', ')}`,
+            routed && 'behind a router',
+            instances && `instances: ${instances.join(', ')}`,
+          ].map((fact) => fact && html('span', {class: 'muted'}, fact)),
+        ),
       ),
-    part(
-      'stop',
-      name,
-      html(
-        'div',
-        {class: 'box'},
-        html('strong', {}, title),
-        [
-          role,
-          select && `only: ${select.join(', ')}`,
-          routed && 'behind a router',
-          instances && `instances: ${instances.join(', ')}`,
-        ].map((fact) => fact && html('span', {class: 'muted'}, fact)),
-      ),
-    ),
-  ]);
+    ]);
   return [
-    html('ol', {class: 'path'}, parts),
+    (chain.entry?.directions ?? ['forward']).map((direction) =>
+      html('ol', {class: 'path'}, parts(stopsOf(chain, direction))),
+    ),
     unplaced.size > 0 &&
       html('p', {class: 'bad'}, `On an earlier path: ${[...unplaced].map(finding).join('; ')}.`),
   ];

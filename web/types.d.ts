@@ -38,6 +38,7 @@ interface Stage {
   routed?: boolean;
   select?: string[];
   mirror?: boolean;
+  directions?: ('forward' | 'back')[];
 }
 
 interface Chain {

@@ -3,7 +3,7 @@
 #include <numeric>
 #include <set>
 
-#include "base/stages.h"
+#include "base/legs.h"
 #include "base/verdict_text.h"
 #include "lab/traffic/frame.h"
 #include "lab/traffic/rewrite.h"
@@ -28,6 +28,16 @@ void route(std::vector<uint8_t>& datagram, int router) {
   fix_checksums(frame);
 }
 
+// A tagger runs inline, since its holds must reach the packets. A stand-in keeps its points in the settings.
+pb::Chain as_told_to(const std::string& node, pb::Chain settings) {
+  for (pb::Tap* tap : mutable_taps_at(settings, 0)) {
+    if (tap->node() != node || tap->points().empty()) continue;
+    tap->mutable_points()->Swap(settings.add_more_taggers()->mutable_points());
+    break;
+  }
+  return settings;
+}
+
 }  // namespace
 
 NetworkRig::NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate)
@@ -44,6 +54,8 @@ NetworkRig::NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate)
     function.set_routed(stages_[stage].routed);
     function.set_mirror(stages_[stage].mirror);
     function.mutable_select()->Add(stages_[stage].select.begin(), stages_[stage].select.end());
+    if (stages_[stage].proxies.empty()) continue;
+    for (const char* verb : {"drop ", "send "}) function.add_allow(verb + stages_[stage].proxies);
   }
   settings_.set_exit_routed(stages_.back().routed);
   for (int stage = 0; stage <= last_stage(); ++stage) {
@@ -66,7 +78,6 @@ NetworkRig::NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate)
   mix_start_ = world_.now();
 }
 
-// The tagger is inline, since its holds must reach the packets.
 void NetworkRig::set_instances(int stage, const std::vector<int>& instances) {
   auto& more = *(stage == 0              ? settings_.mutable_more_taggers()
                  : stage == last_stage() ? settings_.mutable_more_exits()
@@ -79,9 +90,30 @@ void NetworkRig::set_instances(int stage, const std::vector<int>& instances) {
     tap->set_rpc_address(tap->node() + ":1");
     tap->set_instance(instance);
     if (instances != std::vector{0}) tap->set_name(letter(instance));
-    if (stage > 0) tap->add_points("eth0:tx");
-    if (stage > 0 && stage < last_stage()) tap->add_return_points("eth0:rx");
+    for (const bool back : {false, true}) {
+      if (!faces(stage, instance, back) || (stage == 0 && stages_[0].ways == Stage::kOne)) continue;
+      tap->add_points(back ? "eth1:tx back" : "eth0:tx");
+      if (stage > 0 && stage < last_stage()) tap->add_return_points(back ? "eth0:rx back" : "eth1:rx");
+    }
   }
+}
+
+bool NetworkRig::faces(int stage, int instance, bool back) const {
+  if (stages_[0].ways == Stage::kOne) return !back;
+  return stages_[0].ways == Stage::kTogether || stage % last_stage() != 0 || instance != (back ? 0 : 1);
+}
+
+int NetworkRig::next_stage(int stage, bool back) const {
+  const int next = back ? (stage + last_stage() - 1) % last_stage() : stage + 1;
+  return next == 0 ? last_stage() : next;
+}
+
+int NetworkRig::stage_before(int stage, bool back) const {
+  return back ? (stage + 1) % last_stage() : stage - 1;
+}
+
+bool NetworkRig::passes(int stage, const Connection& packet, bool back) const {
+  return !stages_[stage].mirror && stages_[stage].selection.has(packet, back);
 }
 
 sim::Process& NetworkRig::tap(int stage, int instance) {
@@ -93,7 +125,7 @@ sim::Process& NetworkRig::tap(int stage, int instance) {
     auto program = std::make_shared<SimTap>(
         booted, role, node_at(stage, instance),
         [=, this](const SimTap::Sent& sent) { leave_tagger(instance, sent.datagram); });
-    pb::Chain settings = settings_;
+    pb::Chain settings = as_told_to(node_at(stage, instance), settings_);
     settings.set_remembered(std::exchange(remembered, true));
     program->set_chain(settings);
     return program;
@@ -108,7 +140,8 @@ void NetworkRig::publish(Nanos verifier_lag) {
     for (const pb::Tap* listed : taps_at(settings_, stage)) tap(stage, static_cast<int>(listed->instance()));
   }
   for (const auto& [where, process] : taps_) {
-    if (process->up()) process->program<SimTap>()->set_chain(settings_);
+    if (process->up())
+      process->program<SimTap>()->set_chain(as_told_to(std::apply(node_at, where), settings_));
   }
   world_.after(verifier_lag, [this] {
     verifier_settings_ = settings_;
@@ -140,81 +173,107 @@ void NetworkRig::run_traffic(Nanos time) {
 }
 
 NetworkRig::Flight NetworkRig::make_flight(const Offer& offer) {
-  Flight flight{std::vector<uint8_t>(packet::kVxlanSize + offer.size), offer.connection()};
-  packet::write_vxlan(flight.datagram.data(), kChain);
-  write_frame(offer, ++serial_, flight.datagram.data() + packet::kVxlanSize);
-  return flight;
+  std::vector<uint8_t> datagram(packet::kVxlanSize + offer.size);
+  packet::write_vxlan(datagram.data(), kChain);
+  write_frame(offer, ++serial_, datagram.data() + packet::kVxlanSize);
+  return flight_of(std::move(datagram));
+}
+
+NetworkRig::Flight NetworkRig::flight_of(std::vector<uint8_t> datagram) {
+  const Connection connection = packet::parse(Bytes(datagram).subspan(packet::kVxlanSize)).connection;
+  const auto deed = std::ranges::find(deeds_, connection, &Done::connection);
+  if (deed != deeds_.end()) return {std::move(datagram), connection, &*deed, deed->back};
+  const bool back =
+      stages_[0].ways != Stage::kOne && scramble(connection.src_port, connection.dest_port) % 2 == 0;
+  return {std::move(datagram), connection, nullptr, back};
 }
 
 void NetworkRig::tamper(Deed deed) {
-  Flight flight = make_flight({.src = 0xc6130001,
-                               .dest = 0xc6130002,
-                               .src_port = static_cast<uint16_t>(deeds_.size() + 1),
-                               .dest_port = 53,
-                               .size = 90});
-  flight.deed = &deeds_.emplace_back(Done{deed, flight.connection, world_.now()});
-  deed.kind == Kind::kInject ? cross_link(deed.stage, 0, std::move(flight)) : send(flight);
+  Offer offer{.src = 0xc6130001,
+              .dest = 0xc6130002,
+              .src_port = static_cast<uint16_t>(deeds_.size() + 1),
+              .dest_port = 53,
+              .size = 90};
+  if (deed.back) std::swap(offer.src_port, offer.dest_port);
+  deeds_.push_back({deed, offer.connection(), world_.now()});
+  Flight flight = make_flight(offer);
+  if (deed.kind != Kind::kInject) return send(flight);
+  deed.inside ? leave_function(deed.stage, flight.deed->to = choose(deed.stage, flight), flight)
+              : cross_link(deed.stage, 0, std::move(flight));
 }
 
 int NetworkRig::choose(int stage, const Flight& flight) const {
   const std::vector<int>& steered = stages_[stage].steered;
-  return steered[scramble(flight.connection.src_port, stage) % steered.size()];
+  const int chosen = steered[scramble(flight.connection.src_port, stage) % steered.size()];
+  return faces(stage, chosen, flight.back) ? chosen : 1 - chosen;
 }
 
 void NetworkRig::send(const Flight& flight) {
   ++sent_;
   const int instance = choose(0, flight);
   SimTap* tagger = tap(0, instance).program<SimTap>();
-  tagger != nullptr ? tagger->receive(tap::Side::kIn, flight.datagram)
-                    : leave_tagger(instance, flight.datagram);
+  const tap::Arrival arrival{
+      .datagram = flight.datagram, .time = tap(0, instance).now(), .back = flight.back};
+  tagger != nullptr ? tagger->handle(tap::Side::kIn, {&arrival, 1}) : leave_tagger(instance, flight.datagram);
 }
 
 void NetworkRig::leave_tagger(int instance, Bytes datagram) {
-  Flight flight{{datagram.begin(), datagram.end()},
-                packet::parse(datagram.subspan(packet::kVxlanSize)).connection};
-  const auto deed = std::ranges::find(deeds_, flight.connection, &Done::connection);
-  if (deed != deeds_.end()) flight.deed = &*deed;
-  cross_link(1, instance, std::move(flight));
+  const Flight flight = flight_of({datagram.begin(), datagram.end()});
+  cross_link(next_stage(0, flight.back), instance, flight);
 }
 
 void NetworkRig::cross_link(int stage, int from, Flight flight) {
-  if (!stages_[stage].selection.has(flight.connection)) return cross_link(stage + 1, from, std::move(flight));
+  int next = next_stage(stage, flight.back);
+  if (!stages_[stage].selection.has(flight.connection, flight.back))
+    return cross_link(next, from, std::move(flight));
   const bool is_forged_here =
       flight.deed != nullptr && flight.deed->kind == Kind::kInject && flight.deed->stage == stage;
-  if (stages_[stage].mirror && !is_forged_here) cross_link(stage + 1, from, flight);
+  if (stages_[stage].mirror && !is_forged_here) cross_link(next, from, flight);
   const int to = choose(stage, flight);
   if (Done* deed = flight.deed; deed != nullptr && deed->stage == stage) {
     deed->from = from;
     deed->to = to;
-    if (deed->kind == Kind::kDrop) return;
+    if (deed->kind == Kind::kDrop && !deed->inside) return;
     if (deed->kind == Kind::kReroute) {
-      while (stages_[stage + 1].mirror || !stages_[stage + 1].selection.has(flight.connection)) ++stage;
-      return cross_link(stage + 1, from, std::move(flight));
+      while (!passes(next, flight.connection, flight.back)) next = next_stage(next, flight.back);
+      return cross_link(next, from, std::move(flight));
     }
-    if (deed->kind == Kind::kModify) alter_frame(flight.datagram);
+    if (deed->kind == Kind::kModify && !deed->inside) alter_frame(flight.datagram);
   }
-  if (stages_[stage].routed) route(flight.datagram, 0xff);
+  if (is_routed_to(settings_, stage, flight.back)) route(flight.datagram, 0xff);
   const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond, .jitter = 80 * kMicrosecond};
-  Link& link = stages_[stage].links.try_emplace(to, way, scramble(stage, to)).first->second;
+  const int arm = to + (flight.back ? kMostInstances : 0);
+  Link& link = stages_[stage].links.try_emplace(arm, way, scramble(stage, arm)).first->second;
   world_.after(link.arrival(world_.now()) - world_.now(),
                [=, this, flight = std::move(flight)]() mutable { arrive(stage, to, std::move(flight)); });
 }
 
 void NetworkRig::arrive(int stage, int instance, Flight flight) {
   watch(stage, instance, tap::Side::kIn, flight);
-  if (stage == last_stage() || stages_[stage].mirror ||
-      (flight.deed == nullptr && random_.chance(stages_[stage].blocks)))
+  const Running& function = stages_[stage];
+  const auto does = [&, deed = flight.deed](Kind kind) {
+    return deed != nullptr && deed->inside && deed->stage == stage && deed->kind == kind;
+  };
+  if (stage == last_stage() || function.mirror || does(Kind::kDrop) ||
+      (flight.deed == nullptr && random_.chance(function.blocks)))
     return;
+  if (does(Kind::kModify) ||
+      (!function.proxies.empty() && parse_selector(function.proxies)->fits(flight.connection, flight.back)))
+    alter_frame(flight.datagram);
+  leave_function(stage, instance, std::move(flight));
+}
+
+void NetworkRig::leave_function(int stage, int instance, Flight flight) {
   route(flight.datagram, stage * kMostInstances + instance);
-  world_.after(kService, [=, this, flight = std::move(flight)]() mutable {
+  world_.after(kService, [=, this, flight = std::move(flight)] {
     watch(stage, instance, tap::Side::kOut, flight);
-    cross_link(stage + 1, instance, std::move(flight));
+    cross_link(next_stage(stage, flight.back), instance, flight);
   });
 }
 
 void NetworkRig::watch(int stage, int instance, tap::Side side, const Flight& flight) {
   sim::Process& process = tap(stage, instance);
-  const tap::Arrival arrival{flight.datagram, process.now()};
+  const tap::Arrival arrival{.datagram = flight.datagram, .time = process.now(), .back = flight.back};
   if (process.up()) process.program<SimTap>()->tap().watch(side, {&arrival, 1}, process.now());
 }
 
@@ -224,16 +283,17 @@ std::string NetworkRig::name_at(int stage, int instance) const {
 
 // A finding need not name an instance, but may name no wrong one.
 bool NetworkRig::explains(const Done& deed, const Finding& finding) const {
-  int nearest = deed.stage - 1;
-  while (stages_[nearest].mirror) --nearest;
+  int nearest = stage_before(deed.stage, deed.back);
+  while (stages_[nearest].mirror) nearest = stage_before(nearest, deed.back);
   int sender = nearest;
-  while (stages_[sender].mirror || !stages_[sender].selection.has(deed.connection)) --sender;
+  while (!passes(sender, deed.connection, deed.back)) sender = stage_before(sender, deed.back);
   const auto fits = [&](Kind kind, const std::string& where) {
     const auto is_link = [&](int from, int to) {
       return where == name_at(sender, from) + ">" + name_at(deed.stage, to) ||
              where == name_at(nearest, -1) + ">" + name_at(deed.stage, to);
     };
     if (kind != deed.kind) return false;
+    if (deed.inside) return where == name_at(deed.stage, -1) || where == name_at(deed.stage, deed.to);
     return kind == Kind::kReroute ? where.starts_with(stages_[deed.stage].name)
                                   : is_link(-1, -1) || is_link(deed.from, -1) || is_link(-1, deed.to);
   };

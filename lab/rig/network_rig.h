@@ -22,12 +22,19 @@ class NetworkRig {
     double blocks = 0;  // The share that it drops by policy.
     std::vector<std::string> select;
     bool mirror = false;
+    std::string proxies;  // A selector. It makes these packets anew, and may drop and send only them.
+
+    // The entry's: half the connections take the way back. If they are apart, instance a of each end has only
+    // the forward direction, and b only the other.
+    enum Ways : uint8_t { kOne, kTogether, kApart } ways = kOne;
   };
 
   // What the link to a stage does to a packet of its own connection. A reroute leads round that stage.
   struct Deed {
     Kind kind = Kind::kDrop;
     int stage = 1;
+    bool back = false;
+    bool inside = false;  // The function does it instead. That is no reroute.
   };
 
   struct Report {
@@ -81,9 +88,15 @@ class NetworkRig {
     std::vector<uint8_t> datagram;
     Connection connection;
     Done* deed = nullptr;
+    bool back = false;
   };
 
   int last_stage() const { return static_cast<int>(stages_.size()) - 1; }
+  int next_stage(int stage, bool back) const;
+  int stage_before(int stage, bool back) const;
+  bool passes(int stage, const Connection& packet, bool back) const;
+  bool faces(int stage, int instance, bool back) const;
+  Flight flight_of(std::vector<uint8_t> datagram);
   int choose(int stage, const Flight& flight) const;
   void set_instances(int stage, const std::vector<int>& instances);
   void publish(Nanos verifier_lag);
@@ -92,6 +105,7 @@ class NetworkRig {
   void leave_tagger(int instance, Bytes datagram);
   void cross_link(int stage, int from, Flight flight);
   void arrive(int stage, int instance, Flight flight);
+  void leave_function(int stage, int instance, Flight flight);
   void watch(int stage, int instance, tap::Side side, const Flight& flight);
   std::string name_at(int stage, int instance) const;
   bool explains(const Done& deed, const Finding& finding) const;

@@ -27,12 +27,51 @@ std::vector<std::string> permission_names(Permissions permissions) {
   return names;
 }
 
+Result<Allowance> parse_allowance(std::string_view text) {
+  const size_t space = text.find(' ');
+  const std::string_view name = text.substr(0, space);
+  const Result<Permissions> permission = name == "drop"   ? kDrop
+                                         : name == "send" ? kSend
+                                                          : parse_permission(name);
+  if (!permission) return permission.error();
+  if (space == std::string_view::npos) {
+    if ((*permission & kAllPermissions) != 0) return Allowance{*permission};
+    return fail(Code::kInvalid,
+                "'{0}' needs a selector, as in '{0} tcp port 443'; for all packets use may_{0}", name);
+  }
+  if (const Result<Selector> selector = parse_selector(text.substr(space + 1)); !selector)
+    return selector.error();
+  return Allowance{*permission, std::string(text.substr(space + 1))};
+}
+
 Permissions permissions_of(const pb::Function& function) {
   Permissions permissions = 0;
-  for (const std::string& name : function.allow()) {
-    if (const Result<Permissions> one = parse_permission(name)) permissions |= *one;
+  for (const std::string& text : function.allow()) {
+    if (const Result<Allowance> one = parse_allowance(text)) permissions |= one->permission;
   }
-  return permissions;
+  return permissions & kAllPermissions;
+}
+
+std::vector<std::string> selectors_for(const pb::Function& function, Permissions permission) {
+  std::vector<std::string> selectors;
+  for (const std::string& text : function.allow()) {
+    const Result<Allowance> one = parse_allowance(text);
+    if (one && one->permission == permission && !one->selector.empty()) selectors.push_back(one->selector);
+  }
+  return selectors;
+}
+
+Restrictions::Restrictions(const pb::Function& function) {
+  for (size_t bit = 0; bit < kNames.size(); ++bit) {
+    const std::vector<std::string> selectors = selectors_for(function, 1 << bit);
+    if (!selectors.empty()) scopes_.emplace_back(1 << bit, Selection(selectors));
+  }
+}
+
+Permissions Restrictions::denied(const Connection& packet, bool back) const {
+  Permissions denied = 0;
+  for (const auto& [permission, selection] : scopes_) denied |= selection.has(packet, back) ? 0 : permission;
+  return denied;
 }
 
 Result<Grant> parse_grant(std::string_view text) {
@@ -42,7 +81,7 @@ Result<Grant> parse_grant(std::string_view text) {
   Grant grant{.function = std::string(text.substr(0, equals))};
   for (const std::string_view part : split(text.substr(equals + 1), ',')) {
     const std::string& name = grant.allow.emplace_back(part);
-    if (const Result<Permissions> known = parse_permission(name); !known) return known.error();
+    if (const Result<Allowance> known = parse_allowance(name); !known) return known.error();
   }
   return grant;
 }

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "base/selector.h"
 #include "chain.pb.h"
 
 namespace cw {
@@ -19,11 +19,37 @@ inline constexpr Permissions kRewrites = kNat | kNormalize;
 inline constexpr Permissions kPacketPermissions = kRewrites | kReject;  // Those that concern IP packets.
 inline constexpr Permissions kAllPermissions = kPacketPermissions | kLinkTalk | kTrailer;
 
+// `may_drop` and `may_send`, for some packets.
+inline constexpr Permissions kDrop = 64;
+inline constexpr Permissions kSend = 128;
+
 Result<Permissions> parse_permission(std::string_view name);
 std::vector<std::string> permission_names(Permissions permissions);
 
-// Names that are not known give none.
+// An entry of `allow`, such as "nat" or "send tcp port 443".
+struct Allowance {
+  Permissions permission = 0;  // Or kDrop or kSend, which need a selector.
+  std::string selector;        // Empty for all packets.
+};
+Result<Allowance> parse_allowance(std::string_view text);
+
+// Those of kAllPermissions that it has for any packets. Entries that are not well formed give none.
 Permissions permissions_of(const pb::Function& function);
+
+// None unless the function has this permission for some packets only.
+std::vector<std::string> selectors_for(const pb::Function& function, Permissions permission);
+
+// The packets to which a function's permissions do not reach.
+class Restrictions {
+ public:
+  Restrictions() = default;
+  explicit Restrictions(const pb::Function& function);
+
+  Permissions denied(const Connection& packet, bool back) const;
+
+ private:
+  std::vector<std::pair<Permissions, Selection>> scopes_;
+};
 
 // What an option such as "firewall=nat,reject" says.
 struct Grant {

@@ -53,7 +53,7 @@ Status append(Result<Value> value, std::vector<Value>& list) {
 Status add_end(std::string_view word, std::string_view value, Point& point) {
   Ends& ends = point.ends;
   if (word == "mac") return append(parse_mac(value), ends.macs);
-  if (point.port == 0) return fail(Code::kInvalid, "a plain point takes only mac, not \"{}\"", word);
+  if (point.port == 0) return fail(Code::kInvalid, "a plain point takes only back and mac, not \"{}\"", word);
   if (word == "from") return append(parse_ip(value), ends.from);
   if (word == "to") return append(parse_ip(value), ends.to);
   if (word == "checksum" && value == "optional") {
@@ -65,7 +65,8 @@ Status add_end(std::string_view word, std::string_view value, Point& point) {
     return {};
   }
   return fail(Code::kInvalid,
-              "\"{} {}\" is none of from IP, to IP, mac ADDRESS, vlan ID and checksum optional", word, value);
+              "\"{} {}\" is none of back, from IP, to IP, mac ADDRESS, vlan ID and checksum optional", word,
+              value);
 }
 
 }  // namespace
@@ -75,6 +76,7 @@ Result<Point> parse_point(std::string_view text) {
   std::erase(words, "");
   if (words.size() > kMostWords) return fail(Code::kLimit, "a point has at most {} words", kMostWords);
   Result<Point> point = parse_place(words.empty() ? text : words[0]);
+  if (point) point->back = std::erase(words, "back") > 0;
   for (size_t at = 1; point && at < words.size(); at += 2) {
     const Status added = add_end(words[at], at + 1 < words.size() ? words[at + 1] : "", *point);
     if (!added) return fail(Code::kInvalid, "\"{}\": {}", text, added.error().message);
@@ -85,11 +87,19 @@ Result<Point> parse_point(std::string_view text) {
 std::string format_point(const Point& point) {
   std::string text = point.interface + (point.direction == Point::Direction::kRx ? ":rx" : ":tx");
   if (point.port != 0) text += fmt::format(":{}", point.port);
+  if (point.back) text += " back";
   for (const IpAddress& address : point.ends.from) text += " from " + format_ip(address);
   for (const IpAddress& address : point.ends.to) text += " to " + format_ip(address);
   for (const MacAddress& mac : point.ends.macs) text += fmt::format(" mac {:02x}", fmt::join(mac, ":"));
   if (point.ends.vlan != 0) text += fmt::format(" vlan {}", point.ends.vlan);
   return point.ends.zero_checksum ? text + " checksum optional" : text;
+}
+
+bool has_direction(const google::protobuf::RepeatedPtrField<std::string>& points, bool back) {
+  const auto fits = [&](const std::string& text) {
+    return (text.find(" back") != std::string::npos) == back;
+  };
+  return points.empty() ? !back : std::ranges::any_of(points, fits);
 }
 
 }  // namespace cw

@@ -28,11 +28,16 @@ struct Point {
   Direction direction = Direction::kRx;
   uint16_t port = 0;  // The packets are VXLAN to this UDP port. With 0, every Ethernet frame is the chain's.
   Ends ends;
+  bool back = false;  // Its packets cross the functions in reverse order.
 };
 
-// "fw0:tx", "fw0:tx mac 02:00:00:00:00:05", "eth0:rx:4789" or "eth0:rx:4789 from 10.0.0.4 to 10.0.0.5".
+// "fw0:tx", "fw1:tx back", "fw0:tx mac 02:00:00:00:00:05", "eth0:rx:4789" or "eth0:rx:4789 from 10.0.0.4
+// to 10.0.0.5".
 Result<Point> parse_point(std::string_view text);
 std::string format_point(const Point& point);
+
+// Whether one of these well-formed points is of that direction. Having none counts as forward.
+bool has_direction(const google::protobuf::RepeatedPtrField<std::string>& points, bool back);
 
 // Whether one packet can be at both.
 inline bool overlap(const Point& a, const Point& b) {

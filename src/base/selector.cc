@@ -108,8 +108,9 @@ Result<Selector> parse_selector(std::string_view text) {
   return selector;
 }
 
-bool Selector::fits(const Connection& packet) const {
-  const auto at = [](End end, bool source, bool destination) {
+bool Selector::fits(const Connection& packet, bool back) const {
+  const auto at = [back](End end, bool source, bool destination) {
+    if (back) std::swap(source, destination);
     return (source && end != End::kDestination) || (destination && end != End::kSource);
   };
   const auto in_net = [&](const Net& net) {
@@ -126,10 +127,10 @@ bool Selector::fits(const Connection& packet) const {
          std::ranges::all_of(nets, in_net);
 }
 
-bool Selection::has(const Connection& packet) const {
+bool Selection::has(const Connection& packet, bool back) const {
   bool is_wanted = std::ranges::all_of(selectors_, &Selector::excepted);
   for (const Selector& selector : selectors_) {
-    if (!selector.fits(packet)) continue;
+    if (!selector.fits(packet, back)) continue;
     if (selector.excepted) return false;
     is_wanted = true;
   }

@@ -30,7 +30,8 @@ struct Selector {
   std::vector<Net> nets;
   std::vector<Ports> ports;
 
-  bool fits(const Connection& packet) const;  // Whatever `excepted` says.
+  // Whatever `excepted` says. On the way `back`, source and destination change places.
+  bool fits(const Connection& packet, bool back = false) const;
 };
 
 // "tcp port 443", "udp dst net 10.0.0.0/8 dst port 5000-5100", "vlan 7" or "not proto 112".
@@ -46,7 +47,7 @@ class Selection {
   }
 
   bool has_all() const { return selectors_.empty(); }
-  bool has(const Connection& packet) const;
+  bool has(const Connection& packet, bool back = false) const;
 
  private:
   std::vector<Selector> selectors_;

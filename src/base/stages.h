@@ -15,7 +15,7 @@ inline constexpr uint32_t kInstanceNumbers = 2 * kMostInstances;
 
 inline constexpr uint8_t kMostRouters = 7;  // On one routed link.
 
-// Functions with selectors, in one chain. Each takes one of an envelope's keyed bits.
+// Lists of selectors that mark one chain's packets (base/legs.h). Each takes one of an envelope's keyed bits.
 inline constexpr int kMostSelective = 4;
 
 inline int exit_stage(const pb::Chain& chain) { return chain.functions_size() + 1; }

@@ -79,6 +79,9 @@ Status open_captures(const VerifyOptions& options, verify::CaptureSet& set, veri
     pb::Function* function = find_function(recording.chain, grant->function);
     if (function == nullptr)
       return fail(Code::kInvalid, "--allow {}: no --function has that name", grant->function);
+    if (!std::ranges::all_of(grant->allow,
+                             [](const std::string& name) { return bool(parse_permission(name)); }))
+      return fail(Code::kInvalid, "--allow {}: only a live chain's permissions take selectors", text);
     function->mutable_allow()->Add(grant->allow.begin(), grant->allow.end());
   }
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/legs.h"
 #include "base/permissions.h"
-#include "base/stages.h"
 #include "base/text.h"
 #include "control/instances.h"
 #include "control/limits.h"
@@ -60,6 +60,21 @@ bool list_instances(const pb::Chain& chain, int stage, auto& instances) {
   return true;
 }
 
+// Those for all packets come first, in a fixed order.
+void set_allowances(const pb::FunctionSpec& wanted, pb::Function& function) {
+  Permissions for_all = 0;
+  std::vector<std::string> others;
+  for (const std::string& text : wanted.allow()) {
+    if (const Result<Permissions> plain = parse_permission(text)) {
+      for_all |= *plain;
+    } else {
+      others.push_back(text);
+    }
+  }
+  for (const auto& texts : {permission_names(for_all), others})
+    function.mutable_allow()->Add(texts.begin(), texts.end());
+}
+
 void send_via(const std::string& address, pb::Tap& tap) {
   if (address.empty()) return;
   tap.set_packet_address(address);
@@ -105,6 +120,38 @@ void describe_stage(const pb::Chain& before, int old_stage, const pb::Chain& aft
   for (const pb::Tap* tap : gone) note(*tap, tap->name().empty() ? "moved" : "left");
 }
 
+void describe_rights(const pb::Function& before, const pb::Function& after,
+                     std::vector<std::string>& changes) {
+  constexpr auto kVerbs =
+      std::to_array<std::pair<Permissions, std::string_view>>({{kDrop, "drop"},
+                                                               {kSend, "send"},
+                                                               {kNat, "translate addresses"},
+                                                               {kNormalize, "normalize"},
+                                                               {kReject, "reject"},
+                                                               {kLinkTalk, "send link talk"},
+                                                               {kTrailer, "add trailers"}});
+  const auto rights_of = [](const pb::Function& function) {
+    return permissions_of(function) | (function.may_drop() ? kDrop : 0) | (function.may_send() ? kSend : 0);
+  };
+  const auto note = [&](bool has, std::string_view what) {
+    changes.push_back(fmt::format("function '{}' may {} {}", after.name(), has ? "now" : "no longer", what));
+  };
+  for (const auto& [right, verb] : kVerbs) {
+    const std::vector<std::string> selectors = selectors_for(after, right);
+    if (((rights_of(before) ^ rights_of(after)) & right) == 0 && selectors == selectors_for(before, right))
+      continue;
+    selectors.empty() ? note((rights_of(after) & right) != 0, verb)
+                      : note(true, fmt::format("{} only for {}", verb, selection(selectors)));
+  }
+  if (before.mirror() != after.mirror()) note(after.mirror(), "get only copies");
+  for (const bool back : {false, true}) {
+    if (const bool has = faces(after.witness(), back); has != faces(before.witness(), back)) {
+      changes.push_back(fmt::format("function '{}' is {} on the way {}", after.name(),
+                                    has ? "now" : "no longer", back ? "back" : "forward"));
+    }
+  }
+}
+
 void describe_functions(const pb::Chain& before, const pb::Chain& after, std::vector<std::string>& changes) {
   std::vector<std::string> old_order;
   for (const pb::Function& function : before.functions()) {
@@ -123,18 +170,7 @@ void describe_functions(const pb::Chain& before, const pb::Chain& after, std::ve
       continue;
     }
     new_order.push_back(function.name());
-    const auto right = [&](std::string_view verb, bool had, bool has) {
-      if (had == has) return;
-      changes.push_back(
-          fmt::format("function '{}' may {} {}", function.name(), has ? "now" : "no longer", verb));
-    };
-    right("drop", old->may_drop(), function.may_drop());
-    right("send", old->may_send(), function.may_send());
-    for (const Permissions one : {kNat, kNormalize, kReject}) {
-      right(one == kNat ? "translate addresses" : permission_names(one).front(),
-            (permissions_of(*old) & one) != 0, (permissions_of(function) & one) != 0);
-    }
-    right("get only copies", old->mirror(), function.mirror());
+    describe_rights(*old, function, changes);
     if (!std::ranges::equal(old->select(), function.select()))
       changes.push_back(
           fmt::format("function '{}' now gets {}", function.name(), selection(function.select())));
@@ -176,10 +212,8 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
     function.set_address(wanted.address());
     function.set_may_drop(wanted.may_drop());
     function.set_may_send(wanted.may_send());
-    *function.mutable_allow() = wanted.allow();
     *function.mutable_instances() = wanted.instances();
-    const std::vector<std::string> allowed = permission_names(permissions_of(function));
-    function.mutable_allow()->Assign(allowed.begin(), allowed.end());
+    set_allowances(wanted, function);
     function.set_routed(wanted.routed());
     *function.mutable_select() = wanted.select();
     function.set_mirror(wanted.mirror());
@@ -261,6 +295,8 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
   compare("link_talk", !before.no_link_talk(), !after.no_link_talk());
   if (!std::ranges::equal(before.select(), after.select()))
     changes.push_back(fmt::format("the chain now watches {}", selection(after.select())));
+  if (const bool back = has_way_back(after); back != has_way_back(before))
+    changes.push_back(fmt::format("the way back is {} watched", back ? "now" : "no longer"));
   describe_stage(before, 0, after, 0, changes);
   describe_stage(before, exit_stage(before), after, exit_stage(after), changes);
   if (before.egress_address() != after.egress_address()) changes.emplace_back("egress moved");

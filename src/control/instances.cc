@@ -5,8 +5,8 @@
 #include <cassert>
 #include <set>
 
+#include "base/legs.h"
 #include "base/point.h"
-#include "base/stages.h"
 
 namespace cw::control {
 namespace {
@@ -104,7 +104,8 @@ bool only_instances_differ(const pb::Chain& before, const pb::Chain& after) {
   for (int stage = 0; stage <= exit_stage(after); ++stage) {
     if (!keeps_its_taps(before, after, stage)) return false;
   }
-  return kinds_of_plain_points(before) == kinds_of_plain_points(after);
+  return has_way_back(before) == has_way_back(after) &&
+         kinds_of_plain_points(before) == kinds_of_plain_points(after);
 }
 
 }  // namespace cw::control

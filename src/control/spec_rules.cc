@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/legs.h"
 #include "base/permissions.h"
 #include "base/point.h"
 #include "base/selector.h"
@@ -128,6 +129,11 @@ std::string_view needs_kernel(const pb::ChainSpec& chain) {
     if (!function.select().empty()) return "select";
     if (function.mirror()) return "mirror";
   }
+  if (std::ranges::any_of(chain.tagger_at(), [](const std::string& text) {
+        const Result<Point> point = parse_point(text);
+        return point && point->back;
+      }))
+    return "back";
   if (!chain.taggers().empty()) return "taggers";
   if (!chain.exits().empty()) return "exits";
   if (!chain.select().empty()) return "select";
@@ -157,27 +163,31 @@ Status check_selectors(std::string_view what, const Texts& texts) {
   return {};
 }
 
+// `text` is well formed.
+bool may_change_fit(const pb::FunctionSpec& function, const std::string& text) {
+  const Selector selector = *parse_selector(text);
+  const auto may = [&](Permissions wanted) {
+    return std::ranges::any_of(function.allow(), [&](const std::string& entry) {
+      const Result<Allowance> allowance = parse_allowance(entry);
+      return allowance && (allowance->permission & wanted) != 0;
+    });
+  };
+  return (may(kNat) && !selector.nets.empty()) || (may(kRewrites) && !selector.ports.empty());
+}
+
 // Each tap decides by itself whether a packet is the chain's, so no function may change what they go by.
 Status check_selections(const pb::ChainSpec& chain) {
   if (Status checked = check_selectors("select", chain.select()); !checked) return checked;
-  int selective = 0;
   for (const pb::FunctionSpec& function : chain.functions()) {
     const std::string& name = function.name();
     Status checked = check_selectors(fmt::format("select of function '{}'", name), function.select());
     if (!checked) return checked;
-    if (!function.select().empty() && ++selective > kMostSelective)
-      return fail(Code::kLimit, "at most {} functions of a chain may have select", kMostSelective);
     if (function.mirror() &&
         (function.may_drop() || function.may_send() || !function.allow().empty() || function.routed()))
       return fail(Code::kInvalid,
                   "function '{}' is on a mirror, so it takes no may_drop, may_send, allow or routed", name);
     for (const std::string& text : chain.select()) {
-      const Selector selector = *parse_selector(text);
-      const auto may = [&](const char* permission) {
-        return std::ranges::count(function.allow(), permission) > 0;
-      };
-      if ((may("nat") && !selector.nets.empty()) ||
-          ((may("nat") || may("normalize")) && !selector.ports.empty()))
+      if (may_change_fit(function, text))
         return fail(Code::kInvalid, "select: function '{}' may change whether a packet fits \"{}\"", name,
                     text);
     }
@@ -233,6 +243,59 @@ Status check_ends(const pb::ChainSpec& chain) {
       "if one plain point has a mac, then exit_at and every function's enters need plain points with one");
 }
 
+// The points are well formed.
+Status check_directions(const pb::ChainSpec& chain) {
+  const auto end_has = [&](int stage, bool back) {
+    return std::ranges::any_of(instances_at(chain, stage),
+                               [&](const pb::InstanceSpec& end) { return has_direction(end.at(), back); });
+  };
+  const int exit = chain.functions_size() + 1;
+  const bool has_back = end_has(0, true);
+  if (!end_has(0, false) || !end_has(exit, false))
+    return fail(Code::kInvalid, "a tagger and an exit each need a point without back");
+  if (has_back != end_has(exit, true))
+    return fail(Code::kInvalid, "the way back needs {} with a back point", has_back ? "an exit" : "a tagger");
+  for (int stage = 1; stage < exit; ++stage) {
+    const std::vector<pb::InstanceSpec> witnesses = instances_at(chain, stage);
+    for (const bool back : {false, true}) {
+      const bool is_crossed = has_direction(witnesses.front().enters(), back);
+      if (is_crossed && back && !has_back)
+        return fail(Code::kInvalid, "{} has a back point, and no tagger has", stage_title(chain, stage));
+      for (const pb::InstanceSpec& each : witnesses) {
+        if (has_direction(each.enters(), back) == is_crossed &&
+            (each.leaves().empty() || has_direction(each.leaves(), back) == is_crossed))
+          continue;
+        return fail(Code::kInvalid, "{} needs a point {} back in every enters and leaves, or in none",
+                    stage_title(chain, stage), back ? "with" : "without");
+      }
+    }
+  }
+  return {};
+}
+
+// All else about the chain is right.
+Status check_legs(const pb::ChainSpec& spec) {
+  pb::Chain chain;
+  for (const pb::FunctionSpec& wanted : spec.functions()) {
+    pb::Function& function = *chain.add_functions();
+    *function.mutable_select() = wanted.select();
+    *function.mutable_allow() = wanted.allow();
+    *function.mutable_witness()->mutable_points() =
+        instances_at(spec, chain.functions_size()).front().enters();
+  }
+  if (marked_selectors(chain).size() > kMostSelective) {
+    return fail(Code::kLimit,
+                "its functions have over {} different lists of selectors for select, drop and send",
+                kMostSelective);
+  }
+  if (legs_of(chain).size() <= kMostLegs) return {};
+  return fail(
+      Code::kLimit,
+      "it has over {} ways through functions; the way back doubles a function's, and so does each list "
+      "of selectors for drop and send",
+      kMostLegs);
+}
+
 // An inline tap sends each packet on, so it must be told where. One in the kernel needs no address.
 Status check_ways(const pb::ChainSpec& chain) {
   if (!needs_kernel(chain).empty()) return check_optional_address("egress", chain.egress_address());
@@ -255,10 +318,8 @@ Status check_function(const pb::FunctionSpec& function) {
     return fail(Code::kInvalid, "a function's name may not be 'tagger' or 'exit', or contain '>': '{}'",
                 name);
   }
-  for (const std::string& permission : function.allow()) {
-    if (const Result<Permissions> known = parse_permission(permission); !known)
-      return fail(Code::kInvalid, "function '{}': {}", name, known.error().message);
-  }
+  if (const Status allowed = check_allowances(function); !allowed)
+    return fail(allowed.error().code, "function '{}': {}", name, allowed.error().message);
   if (function.instances_size() > kMaxInstances)
     return fail(Code::kLimit, "function '{}' has over {} instances", name, kMaxInstances);
   for (const std::string& instance : function.instances()) {
@@ -374,6 +435,28 @@ Status check_name(std::string_view what, std::string_view name) {
   return {};
 }
 
+Status check_allowances(const pb::FunctionSpec& function) {
+  Permissions for_all = (function.may_drop() ? kDrop : 0) | (function.may_send() ? kSend : 0);
+  int selectors = 0;
+  for (const std::string& text : function.allow()) {
+    const Result<Allowance> allowance = parse_allowance(text);
+    if (!allowance) return allowance.error();
+    for_all |= allowance->selector.empty() ? allowance->permission : 0;
+    if (!allowance->selector.empty() && ++selectors > kMaxSelectors)
+      return fail(Code::kLimit, "allow has over {} selectors", kMaxSelectors);
+  }
+  for (const std::string& text : function.allow()) {
+    const auto [permission, selector] = *parse_allowance(text);
+    if (selector.empty()) continue;
+    if ((permission & for_all) != 0)
+      return fail(Code::kInvalid, "'{}' narrows nothing, since it may do that to all packets", text);
+    // A packet must leave by the leg that it entered.
+    if ((permission & (kDrop | kSend)) != 0 && may_change_fit(function, selector))
+      return fail(Code::kInvalid, "it may change whether a packet fits '{}'", text);
+  }
+  return {};
+}
+
 Status check_instance(const pb::ChainSpec& chain, int stage, const pb::InstanceSpec& instance) {
   const bool is_listed = !instance.name().empty();
   const std::string_view key = is_listed ? "at" : stage == 0 ? "tagger_at" : "exit_at";
@@ -407,7 +490,9 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_ways(chain),
       check_selections(chain),
   });
-  if (checked) checked = check_ends(chain);
+  for (const auto check : {check_ends, check_directions, check_legs}) {
+    if (checked) checked = check(chain);
+  }
   return checked ? checked : about_chain(chain, checked.error());
 }
 

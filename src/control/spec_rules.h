@@ -21,6 +21,9 @@ Status check_chain(const pb::ChainSpec& chain);
 // The part of check_chain that concerns one tap of a stage (base/stages.h).
 Status check_instance(const pb::ChainSpec& chain, int stage, const pb::InstanceSpec& instance);
 
+// And the part that concerns a function's `allow`.
+Status check_allowances(const pb::FunctionSpec& function);
+
 // Puts the chain's name in front of the cause.
 Error about_chain(const pb::ChainSpec& chain, const Error& cause);
 

@@ -6,7 +6,7 @@
 
 #include "decide/limits.h"
 
-// The shape of a chain, in one direction. A chain with two directions has two cores.
+// The shape of a chain.
 namespace cw::decide {
 
 // What an honest hop may do besides passing each packet on unchanged. The default is a link's: nothing.
@@ -38,6 +38,9 @@ struct Hop {
   Kind kind = kLink;
   Rules rules;
   std::vector<int> from;  // The points that send into it, none past h. If empty, point h alone.
+
+  // Pairs of one of those points and an instance below that it never sends to, and so does not wait for.
+  std::vector<std::pair<uint8_t, uint8_t>> barred;
 };
 
 inline constexpr size_t kMostHops = 32;

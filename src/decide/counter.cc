@@ -14,7 +14,7 @@ void extend(Nanos& until, Nanos to) { until = std::max(until, to); }
 }  // namespace
 
 Counter::Counter(int hop, const Hop& shape, size_t hops)
-    : hop_(hop), hops_(hops), kind_(shape.kind), rules_(shape.rules) {
+    : hop_(hop), hops_(hops), kind_(shape.kind), rules_(shape.rules), barred_(shape.barred) {
   if (kind_ == Hop::kFunction) {
     rules_.envelope = 0;
     rules_.ttl_fall = Rules::kAnyTtl;

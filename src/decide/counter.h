@@ -155,6 +155,7 @@ class Counter {
   size_t hops_;
   Hop::Kind kind_;
   Rules rules_;
+  decltype(Hop::barred) barred_;
 
   Classes classes_;
   boost::unordered_flat_map<uint64_t, Single> singles_;  // No key is in both.

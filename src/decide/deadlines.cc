@@ -76,7 +76,8 @@ void Lane::add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, b
   (proven ? way->proven : way->likely).add(name, entered, left);
 }
 
-void Lane::advance(Nanos bound, std::span<const uint8_t> instances) {
+void Lane::advance(Nanos bound, std::span<const uint8_t> instances,
+                   std::span<const std::pair<uint8_t, uint8_t>> barred) {
   Nanos passed_on_all = instances.empty() ? kLongAgo : kForever;
   Nanos passed_on_any = kLongAgo;
   for (Way& way : ways_) {
@@ -85,6 +86,7 @@ void Lane::advance(Nanos bound, std::span<const uint8_t> instances) {
     passed_on_any = std::max({passed_on_any, way.proven.passed(), way.likely.passed()});
   }
   for (const uint8_t instance : instances) {
+    if (std::ranges::count(barred, std::pair(source_.point, instance)) > 0) continue;
     const auto way = std::ranges::find(ways_, instance, &Way::to);
     passed_on_all = std::min(passed_on_all, way == ways_.end() ? kLongAgo : way->proven.passed());
   }

@@ -98,8 +98,9 @@ class Lane {
 
   // It is `proven` if it cannot be a copy that entered unlogged.
   void add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, bool proven);
-  // Ends a tick. `instances` are those at which a packet may yet come out.
-  void advance(Nanos bound, std::span<const uint8_t> instances);
+  // Ends a tick. `instances` are those at which a packet may yet come out, but for Hop::barred.
+  void advance(Nanos bound, std::span<const uint8_t> instances,
+               std::span<const std::pair<uint8_t, uint8_t>> barred = {});
 
   // A packet that entered before this has been overtaken for too long.
   Nanos overdue() const { return overdue_; }

@@ -138,7 +138,10 @@ Frames::Outcome Reader::take(Bytes room, Sink& sink) {
   const Slot& slot = slots_[record.slot];
   if (slot.lapse.side != batch_side_) flush(sink);
   batch_side_ = slot.lapse.side;
-  const Frames::Outcome outcome = frames_.read(room, slot.points[record.point].ends, last_time_, batch_);
+  const Point& point = slot.points[record.point];
+  const size_t before = batch_.size();
+  const Frames::Outcome outcome = frames_.read(room, point.ends, last_time_, batch_);
+  for (size_t index = before; point.back && index < batch_.size(); ++index) batch_[index].back = true;
   if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
   taken_ += outcome != Frames::Outcome::kRead;
   return outcome;

@@ -23,7 +23,8 @@ uint64_t place_of(uint32_t seq, uint32_t ack, uint64_t edits, uint32_t id) {
 void Forgotten::add(const Held& packet) {
   const Keyed& shape = packet.shape;
   const bool is_first_fragment = shape.fragment && !shape.follows;
-  if (is_first_fragment && (allowed_ & kReject) != 0)
+  const bool may_reject = (allowed_ & ~packet.denied & kReject) != 0;
+  if (is_first_fragment && may_reject)
     add_unjoined(Held(packet.other_try ? *packet.other_try : static_cast<const Entered&>(packet), hash_));
   traces_.push_back({shape, shape.contents, shape.connection, shape.edits,
                      shape.quoted ? hash_(*shape.quoted) : 0, packet.digest, packet.family, packet.time,
@@ -31,7 +32,8 @@ void Forgotten::add(const Held& packet) {
   for (const Entry& entry : entries_of(first_ + traces_.size() - 1)) index_.insert(entry);
   if (shape.ends.family == 4)
     traces_.back().ipv4_options.assign(shape.own_ip_options.begin(), shape.own_ip_options.end());
-  if ((allowed_ & kReject) == 0 || shape.quoted) return;
+  if (!may_reject) traces_.back().answers = UINT8_MAX;
+  if (!may_reject || shape.quoted) return;
   if (const Parsed& sent = packet.parsed;
       sent.body.size() > kQuotedOfIpv6 && sent.transport + kUdpSize > kQuotedOfIpv6)
     short_quotes_.add(mark_of_quote(shape.ends, sent.body.first(kQuotedOfIpv6).subspan(kIpv6Size)),

@@ -18,9 +18,10 @@ struct Entered {
   Digest digest = 0;  // Of `parsed`.
   Digested identity;  // The caller's name for it.
   Nanos time = 0;
-  Digest family = 0;      // The Interior sets it, if the function may rewrite packets: see Family::name.
-  bool altered = false;   // A piece that stands for it had other bytes.
-  bool doubtful = false;  // It has left in a way that may or may not be allowed.
+  Permissions denied = 0;  // The function has these only for other packets.
+  Digest family = 0;       // The Interior sets it, if the function may rewrite packets: see Family::name.
+  bool altered = false;    // A piece that stands for it had other bytes.
+  bool doubtful = false;   // It has left in a way that may or may not be allowed.
 };
 
 // A packet with the hashes by which it is found.

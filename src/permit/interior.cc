@@ -96,7 +96,7 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   unchecked |= held_.take_shortfall() && allows(kReject);
 
   const std::optional<Recut> recut = find_recut(left, true);
-  const bool may_cut = recut && allows(recut->needs);
+  const bool may_cut = recut && lacking(recut->needs, *recut->shares.front().packet) == 0;
   if (may_cut && (!is_allowed || recut->fit != Fit::kUnsure)) return take_recut(*recut, left);
   unchecked |= held_.take_shortfall() && allows(kNormalize);
 

@@ -164,6 +164,9 @@ class Interior {
   static constexpr size_t kGlance = 8;
 
   bool allows(Permissions needs) const { return (needs & ~settings_.allowed) == 0; }
+  Permissions lacking(Permissions needs, const Held& packet) const {
+    return needs & (~settings_.allowed | packet.denied);
+  }
   bool may_hold_unseen(Nanos time) const { return time < settings_.began + kMemory; }
   void learn(const Header& entered, const Held& packet, const Leaving& left, Known known);
   bool breaks_earlier(const Header& entered, const Leaving& left, Nanos time) const;

@@ -99,7 +99,7 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
     }
   }
   if (best == nullptr) return std::nullopt;
-  if (!allows(kReject)) return Tie{.lacks = kReject};
+  if (lacking(kReject, *best) != 0) return Tie{.lacks = kReject};
 
   refusal->until = std::max(left.time, best->time + kLeastReach);
   refusal->entered = held_.end();

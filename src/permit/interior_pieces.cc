@@ -53,7 +53,7 @@ bool Interior::tile(Recut& recut, By by, uint64_t key, uint32_t start, uint32_t 
 
 Interior::Tie Interior::take_recut(const Recut& recut, const Leaving& left) {
   const Held& first = *recut.shares.front().packet;
-  Tie tie{.lacks = static_cast<Permissions>(recut.needs & ~settings_.allowed), .like = &first.identity};
+  Tie tie{.lacks = lacking(recut.needs, first), .like = &first.identity};
   const bool differs = std::ranges::any_of(recut.shares, &Share::differs);
   if (tie.lacks != 0) return differs ? Tie{.like = tie.like} : tie;
 

@@ -26,13 +26,14 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
   const bool has_way = *needs == 0 && fit <= Fit::kUnsure && !left.follows && !left.quoted;
   const Fit stays =
       std::min(together, has_way ? translations_.fit_unchanged(shape, packet.time, &left.parsed) : Fit::kNew);
-  Choice choice{.packet = &packet,
-                .needs = *needs,
-                .fit = fit,
-                .allowed = *needs == 0 ? stays != Fit::kBreaks : fit != Fit::kBreaks && allows(*needs),
-                .stays_in_doubt = *needs == 0 && stays == Fit::kUnsure,
-                .own = shape.connection == left.source,
-                .by_numbers = shape.seq != 0 && shape.same_numbers(left)};
+  Choice choice{
+      .packet = &packet,
+      .needs = *needs,
+      .fit = fit,
+      .allowed = *needs == 0 ? stays != Fit::kBreaks : fit != Fit::kBreaks && lacking(*needs, packet) == 0,
+      .stays_in_doubt = *needs == 0 && stays == Fit::kUnsure,
+      .own = shape.connection == left.source,
+      .by_numbers = shape.seq != 0 && shape.same_numbers(left)};
 
   const auto rank = [](const Choice& each) {
     return std::tuple(each.allowed, each.needs == 0, each.allowed || each.own, each.fit, each.own,
@@ -152,7 +153,7 @@ std::optional<Interior::Tie> Interior::blame_lookalike(const Choice& choice, con
   const Held& packet = *choice.packet;
   const bool is_telling = left.size != 0 || (left.way == nullptr && packet.shape.same_numbers(left));
   if (!choice.own && (!is_telling || has_inside(left.source))) return std::nullopt;
-  const Permissions lacks = choice.fit == Fit::kBreaks ? 0 : choice.needs & ~settings_.allowed;
+  const Permissions lacks = choice.fit == Fit::kBreaks ? 0 : lacking(choice.needs, packet);
   if (lacks == 0) return Tie{.like = &packet.identity};
   held_.overtake(packet);
   return Tie{.lacks = lacks, .entered = {&packet}, .like = &packet.identity};

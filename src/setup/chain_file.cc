@@ -59,6 +59,8 @@ void read_function(io::TomlReader& table, pb::ChainSpec& chain) {
   function.set_may_drop(table.flag("may_drop").value_or(false));
   function.set_may_send(table.flag("may_send").value_or(false));
   for (std::string& name : table.texts("allow")) function.add_allow(std::move(name));
+  if (const Status allowed = control::check_allowances(function); !allowed)
+    table.reject("allow", allowed.error().message);
   for (std::string& address : table.texts("instances")) function.add_instances(std::move(address));
   for (std::string& point : table.texts("enters")) function.add_enters(std::move(point));
   for (std::string& point : table.texts("leaves")) function.add_leaves(std::move(point));

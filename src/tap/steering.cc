@@ -1,46 +1,65 @@
 #include "tap/steering.h"
 
 #include <bit>
-#include <cassert>
-
-#include "base/stages.h"
 
 namespace cw::tap {
 
 std::unique_ptr<const Steering> Steering::of(const pb::Chain& settings) {
-  const auto is_plain = [](const pb::Function& each) {
-    return !each.routed() && !each.mirror() && each.select().empty();
-  };
-  if (settings.select().empty() && !settings.exit_routed() &&
-      std::ranges::all_of(settings.functions(), is_plain))
+  const auto is_plain = [](const pb::Function& each) { return !each.routed() && !each.mirror(); };
+  if (settings.select().empty() && !settings.exit_routed() && marked_selectors(settings).empty() &&
+      !has_way_back(settings) && std::ranges::all_of(settings.functions(), is_plain))
     return nullptr;
   return std::make_unique<Steering>(settings);
 }
 
-Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), stages_(1) {
-  for (const pb::Function& function : settings.functions()) {
-    stages_.push_back({function.routed(), function.mirror()});
-    if (function.select().empty()) continue;
-    stages_.back().mark = std::bit_floor(kHeaderMask) >> marks_.size();
-    marks_.emplace_back(stages_.back().mark, Selection(function.select()));
+Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), steps_(1) {
+  for (const auto& selectors : marked_selectors(settings)) marked_.emplace_back(selectors);
+  const bool has_back = has_way_back(settings);
+  used_ = ((1 << marked_.size()) - 1) | (has_back ? kBackMark : 0);
+  for (const Leg& leg : legs_of(settings)) {
+    const bool routed = cw::is_routed_to(settings, leg.function + 1, leg.back);
+    steps_.push_back({leg.function + 1, leg, settings.functions(leg.function).mirror(), {routed, routed}});
   }
-  stages_.push_back({settings.exit_routed()});
-  assert(marks_.size() <= kMostSelective);
+  const int exit = exit_stage(settings);
+  steps_.push_back(
+      {.stage = exit, .routed = {settings.exit_routed(), cw::is_routed_to(settings, exit, has_back)}});
 }
 
-Envelope Steering::marked(Envelope envelope, const Connection& packet) const {
-  for (const auto& [mark, selection] : marks_)
-    envelope = selection.has(packet) ? envelope | mark : envelope & ~mark;
-  return envelope;
+Marks Steering::marks_of(const Connection& packet, bool back) const {
+  Marks marks = back ? kBackMark : 0;
+  for (size_t bit = 0; bit < marked_.size(); ++bit) marks |= marked_[bit].has(packet, back) ? 1 << bit : 0;
+  return marks & used_;
 }
 
-int Steering::next_stage(int stage, Envelope packet) const {
-  for (++stage; stages_[stage].mirror || !gets(stage, packet);) ++stage;
-  return stage;
+// A frame that was copied under earlier settings may be of a direction that the function no longer has.
+int Steering::step_at(int stage, Marks packet) const {
+  auto step = std::ranges::find_if(steps_, [&](const Step& each) {
+    return each.stage == stage && (packet & each.leg.asked) == each.leg.wanted;
+  });
+  if (step == steps_.end()) step = std::ranges::find(steps_, stage, &Step::stage);
+  return static_cast<int>(step - steps_.begin());
 }
 
-bool Steering::is_routed(int stage, bool leaves, Envelope packet) const {
-  return stages_[leaves || stages_[stage].mirror ? next_stage(stage, packet) : stage].routed;
+bool Steering::gets(int step, Marks packet) const {
+  const Leg& leg = steps_[step].leg;
+  return (packet & leg.asked) == leg.wanted && (leg.selected & ~packet) == 0;
+}
+
+int Steering::next_step(int step, Marks packet) const {
+  for (++step; steps_[step].mirror || !gets(step, packet);) ++step;
+  return step;
+}
+
+int Steering::end_of_link(int stage, bool leaves, Marks packet) const {
+  const int step = step_at(stage, packet);
+  return leaves || steps_[step].mirror ? next_step(step, packet) : step;
+}
+
+// Both directions end in one hop. If only the other's last link is routed, the keyed bits must hold the TTL.
+Envelope Steering::marked(Envelope envelope, int end_of_link, Marks packet) const {
+  if (!is_routed_to(end_of_link, packet) && is_routed_to(end_of_link, packet ^ kBackMark))
+    envelope ^= (padded(envelope) & kTtlMask) << std::countr_zero(kHeaderMask);
+  return (envelope & ~(Envelope{used_} << kMarksAt)) | Envelope{packet} << kMarksAt;
 }
 
 }  // namespace cw::tap

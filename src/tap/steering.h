@@ -2,44 +2,53 @@
 
 #include <memory>
 
+#include "base/legs.h"
 #include "base/selector.h"
-#include "chain.pb.h"
 #include "packet/sighting.h"
 
 namespace cw::tap {
 
-// Which packets are a chain's, and to which stages (base/stages.h) its settings send each.
+// Which packets are a chain's, and through which legs (base/legs.h) its settings send each. A step is the
+// entry, which is step 0, a leg, or the exit.
 //
-// A verifier sees no headers. So every tap writes into a packet's envelope which functions select it, in
-// place of as many keyed bits. Both ends of an honest link write the same.
+// A verifier sees no headers. So every tap writes a packet's marks into its envelope, in place of as many
+// keyed bits. Both ends of an honest link write the same.
 class Steering {
  public:
-  // Null if every packet is the chain's, goes to each stage in turn, and is not routed.
+  // Null if every packet is the chain's, goes to each function in turn, and is not routed.
   static std::unique_ptr<const Steering> of(const pb::Chain& settings);
   explicit Steering(const pb::Chain& settings);
 
-  bool is_watched(const Connection& packet) const { return watched_.has(packet); }
+  bool is_watched(const Connection& packet, bool back) const { return watched_.has(packet, back); }
 
-  Envelope marked(Envelope envelope, const Connection& packet) const;
+  Marks marks_of(const Connection& packet, bool back) const;
+  Marks marks_in(Envelope envelope) const { return envelope >> kMarksAt & used_; }
 
-  // These take a marked envelope. The next stage is no mirror.
-  bool gets(int stage, Envelope packet) const { return (stages_[stage].mark & ~packet) == 0; }
-  int next_stage(int stage, Envelope packet) const;
+  // At which step a tap of this stage (base/stages.h) has the packet.
+  int step_at(int stage, Marks packet) const;
+  bool gets(int step, Marks packet) const;
+  int next_step(int step, Marks packet) const;  // It is no mirror.
 
-  // Whether the link by which the packet reaches this stage, or leaves it, is routed. A mirror gets a copy of
-  // what is on the link past it.
-  bool is_routed(int stage, bool leaves, Envelope packet) const;
+  // Where the link ends by which the packet reaches a tap of this stage, or leaves it. A mirror gets a copy
+  // of what is on the link past it.
+  int end_of_link(int stage, bool leaves, Marks packet) const;
+  bool is_routed_to(int step, Marks packet) const { return steps_[step].routed[packet / kBackMark]; }
+  Envelope marked(Envelope envelope, int end_of_link, Marks packet) const;
 
  private:
-  struct Stage {
-    bool routed = false;
+  static constexpr int kMarksAt = 8 * kEnvelopeBytes - 1 - kMostSelective;
+
+  struct Step {
+    int stage = 0;
+    Leg leg;
     bool mirror = false;
-    Envelope mark = 0;
+    std::array<bool, 2> routed{};  // Forward and back.
   };
 
   Selection watched_;
-  std::vector<Stage> stages_;
-  std::vector<std::pair<Envelope, Selection>> marks_;
+  std::vector<Selection> marked_;
+  std::vector<Step> steps_;
+  Marks used_ = 0;
 };
 
 }  // namespace cw::tap

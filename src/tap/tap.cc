@@ -109,10 +109,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   chain->next = outlet_.route(logs_.role() == Role::kWitness ? Side::kOut : Side::kIn, place->next_address);
   chain->removed = settings.removed();
   follow_instances(*chain, settings);
-  for (const Side side : {Side::kIn, Side::kOut}) {
-    if (Log* log = logs_.find({chain->id, chain->function, side}))
-      log->set_instances_version(settings.instances_version());
-  }
+  for (Log* log : logs_of(*chain)) log->set_instances_version(settings.instances_version());
   if (settings.evicted() || (settings.shut() && !chain->in_kernel)) stop_admitting(*chain);
   if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
   stop_admitting(*chain);
@@ -145,15 +142,16 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   chain.former_namer = std::move(former_namer);
   chain.overlap_until = overlap_until;
   chain.wiring = std::move(wiring);
-  chain.function = place.function;
+  for (uint8_t index = 0; const Leg& leg : legs_of(settings)) {
+    if (leg.function + 1 == place.stage) chain.legs.push_back(index);
+    ++index;
+  }
+  if (logs_.role() != Role::kWitness) chain.legs = {0};
   chain.stage = place.stage;
   chain.has_offloads = has_kernel_tap(settings);
   chain.in_kernel = !place.points[0].empty();
   logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
-  for (const Side side : {Side::kIn, Side::kOut}) {
-    if (Log* log = logs_.find({chain.id, chain.function, side}); log != nullptr && is_seamless)
-      log->set_seamless();
-  }
+  if (is_seamless) std::ranges::for_each(logs_of(chain), &Log::set_seamless);
   return chain;
 }
 
@@ -177,8 +175,8 @@ void Tap::end_chain(ChainId id, Nanos now) {
   wind_down(*chain, loggable(now));
   stop_admitting(*chain);
   if (!chain->removed && !chain->in_kernel) undrained_vnis_.insert(chain->vni);
-  for (const Side side : {Side::kIn, Side::kOut}) {
-    if (!chain->removed) logs_.retire({id, chain->function, side}, earliest_time_ - kMicrosecond, now);
+  for (const Log* log : logs_of(*chain)) {
+    if (!chain->removed) logs_.retire(log->key(), earliest_time_ - kMicrosecond, now);
   }
   chains_.erase(id);
 }
@@ -257,7 +255,8 @@ void Tap::digest(Admitted& admitted, Side side) {
     parsed = read();
   }
   admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
-  admitted.unselected = admitted.chain->steering && !admitted.chain->steering->is_watched(parsed.connection);
+  admitted.unselected = admitted.chain->steering &&
+                        !admitted.chain->steering->is_watched(parsed.connection, admitted.arrival.back);
   admitted.skipped |= admitted.unselected;
   finish_naming(admitted.chain->namer, admitted, side, datagram, parsed, result);
   result.has_trailer = parsed.body.end() != datagram.end() && !packet::trailer_of(datagram, parsed).empty();
@@ -276,9 +275,10 @@ void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes
     namer.finish(datagram, parsed, false, named);
   } else {
     const bool leaves = logs_.role() == Role::kWitness ? side == Side::kOut : logs_.role() == Role::kTagger;
-    const Envelope marks = steering->marked(0, parsed.connection);
-    namer.finish(datagram, parsed, steering->is_routed(admitted.chain->stage, leaves, marks), named);
-    named.envelope = steering->marked(named.envelope, parsed.connection);
+    const Marks marks = steering->marks_of(parsed.connection, admitted.arrival.back);
+    const int end = steering->end_of_link(admitted.chain->stage, leaves, marks);
+    namer.finish(datagram, parsed, steering->is_routed_to(end, marks), named);
+    named.envelope = steering->marked(named.envelope, end, marks);
   }
   named.envelope = as_it_came(named.envelope, admitted.arrival);
 }
@@ -294,13 +294,25 @@ void Tap::add_alias(const Admitted& admitted, Side side, Bytes datagram) {
     return named.digest;
   };
   Chain& chain = *admitted.chain;
-  log_of(chain, side)
+  log_of(admitted, side)
       .add_alias({admitted.packet.digest, digest_by(chain.namer),
                   admitted.packet.has_former ? digest_by(*chain.former_namer) : 0});
 }
 
-Log& Tap::log_of(const Chain& chain, Side side) {
-  return *logs_.find({chain.id, chain.function, logs_.role() == Role::kWitness ? side : Side::kIn});
+Log& Tap::log_of(const Admitted& admitted, Side side) {
+  const Chain& chain = *admitted.chain;
+  return *logs_.find({chain.id, chain.leg_of(admitted.packet.connection, admitted.arrival.back),
+                      logs_.role() == Role::kWitness ? side : Side::kIn});
+}
+
+std::vector<Log*> Tap::logs_of(const Chain& chain) {
+  std::vector<Log*> logs;
+  for (const uint8_t leg : chain.legs) {
+    for (const Side side : {Side::kIn, Side::kOut}) {
+      if (Log* log = logs_.find({chain.id, leg, side})) logs.push_back(log);
+    }
+  }
+  return logs;
 }
 
 void Tap::name_by_former_key(Admitted& admitted, Side side, Bytes datagram) {
@@ -315,7 +327,7 @@ void Tap::name_by_former_key(Admitted& admitted, Side side, Bytes datagram) {
 
 void Tap::send_unlogged(Side side, const Admitted& admitted) {
   const Chain& chain = *admitted.chain;
-  if (!admitted.unselected) log_of(chain, side).add_link_talk();
+  if (!admitted.unselected) log_of(admitted, side).add_link_talk();
   ++(admitted.unselected ? stats_.unselected : stats_.link_talk);
   --stats_.packets;
   stats_.bytes -= admitted.arrival.datagram.size();

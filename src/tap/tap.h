@@ -22,6 +22,7 @@ struct Arrival {
   Nanos time = 0;
   bool astray = false;         // The headers that it came in may have kept it from its receiver.
   packet::RaisedId raised_id;  // If it was cut out of merged UDP.
+  bool back = false;           // As its point says.
 };
 
 // Where a tap's datagrams go.
@@ -165,6 +166,10 @@ class Tap {
           key(key) {}
     virtual ~Chain() = default;
 
+    uint8_t leg_of(const Connection& packet, bool back) const {
+      return legs.size() == 1 ? legs.front() : steering->step_at(stage, steering->marks_of(packet, back)) - 1;
+    }
+
     ChainId id;
     uint32_t vni;
     uint32_t version;
@@ -177,7 +182,7 @@ class Tap {
     Outlet::Route next = 0;
     boost::container::small_vector<Outlet::Route, 1> instances;  // Witness only.
     uint64_t tenant;
-    uint8_t function = 0;
+    boost::container::small_vector<uint8_t, 1> legs;  // As in its logs' keys.
     Nanos overlap_until = kLongAgo;
     std::unique_ptr<Namer> former_namer;  // Of the key before, until then.
     Namer namer;
@@ -264,7 +269,8 @@ class Tap {
   void finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
                      const packet::Parsed& parsed, packet::Digested& named) const;
   void add_alias(const Admitted& admitted, Side side, Bytes datagram);
-  Log& log_of(const Chain& chain, Side side);
+  Log& log_of(const Admitted& admitted, Side side);
+  std::vector<Log*> logs_of(const Chain& chain);
   void end_chain(ChainId id, Nanos now);
   void forget(ChainId id);
   void forget_retired(Nanos now);

@@ -7,12 +7,10 @@ namespace cw::tap {
 using packet::TieKind;
 using Entered = RecentExtras::Entered;
 
-Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge earlier)
-    : in_(logs.begin({settings.chain, settings.function, Side::kIn}, settings.version, since,
-                     settings.follows)),
-      out_(logs.begin({settings.chain, settings.function, Side::kOut}, settings.version, since,
-                      settings.follows)),
-      known_(std::move(earlier)),
+Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& known)
+    : in_(logs.begin({settings.chain, settings.leg, Side::kIn}, settings.version, since, settings.follows)),
+      out_(logs.begin({settings.chain, settings.leg, Side::kOut}, settings.version, since, settings.follows)),
+      known_(known),
       logs_(logs),
       settings_(settings) {
   const Permissions allowed = settings.allowed & kPacketPermissions;
@@ -59,8 +57,8 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
   Digest family = 0;
   if (known_.ties) [[unlikely]] {
     known_.ties->stalled_until(handed > time + kLeastStall ? handed : logs_.lapses().last_stall_end());
-    family = known_.ties->enter(frame, packet, std::max(time, handed));
-    if (!needs_ties() && time > suspected_until_) known_.ties.reset();
+    family = known_.ties->enter(frame, packet, std::max(time, handed), denied(packet));
+    if (!needs_ties() && time > known_.suspected_until) known_.ties.reset();
   }
   if (packet.has_trailer) [[unlikely]]
     extras().add_trailer(frame, time);
@@ -89,12 +87,13 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
     tell_ties_of_lapses();
     tied = known_.ties->leave(frame, packet, time);
   }
+  const Permissions allowed = settings_.allowed & ~denied(packet);
   const bool is_untied = tied.edits.empty() || tied.edits.front().kind == TieKind::kUnknown;
   if (is_untied && tells_chatter(packet) && extras().has_chatter(frame, time) == Entered::kNo) {
-    const bool is_allowed = (settings_.allowed & kLinkTalk) != 0;
+    const bool is_allowed = (allowed & kLinkTalk) != 0;
     tied = {.edits = {is_allowed ? Edit{TieKind::kChatter} : Edit{.lacks = kLinkTalk}}};
   } else if (packet.has_trailer) {
-    weigh_trailer(frame, tied, time);
+    weigh_trailer(frame, allowed, tied, time);
   }
   for (const Digest digest : tied.entered) tick_off(digest, time);
   for (const Edit& edit : tied.edits) out_.tie(edit);
@@ -113,12 +112,12 @@ void Witness::tell_ties_of_lapses() {
 }
 
 // With a trailer of the function's own, a frame must not pass for anything that it would be without.
-void Witness::weigh_trailer(Bytes frame, Tied& tied, Nanos time) {
+void Witness::weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time) {
   const Entered entered = extras().has_trailer(frame, time, settings_.may_drop);
   if (entered == Entered::kYes) return;
   if (tied.edits.empty()) tied.edits.push_back({TieKind::kSame});
   Edit& first = tied.edits.front();
-  if ((settings_.allowed & kTrailer) != 0) {
+  if ((allowed & kTrailer) != 0) {
     first.trailer = true;
     return;
   }
@@ -153,7 +152,7 @@ void Witness::suspect(Nanos time) {
   if (needs_ties() || settings_.may_send ||
       logs_.lapses().last_missed(settings_.chain, Side::kIn) + kUnseenFor > time)
     return;
-  suspected_until_ = time + kSuspicion;
+  known_.suspected_until = time + kSuspicion;
   if (!known_.ties) known_.ties = std::make_unique<WitnessTies>(settings_.key, 0, time);
 }
 

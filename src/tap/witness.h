@@ -7,8 +7,8 @@
 
 namespace cw::tap {
 
-// Logs one chain's packets on both sides of one function, on one clock. It does not decide what was blocked,
-// lost or late: the verifier counts that.
+// Logs one chain's packets on both sides of one leg of a function (base/legs.h), on one clock. It does not
+// decide what was blocked, lost or late: the verifier counts that.
 //
 // If the function may change or answer packets, each that leaves is tied to those that entered. If it may
 // not, that is done only for kSuspicion after it has let out something new, to say which permission it lacks.
@@ -19,27 +19,30 @@ class Witness {
   struct Settings {
     ChainId chain = 0;
     uint32_t version = 0;
-    uint8_t function = 0;
+    uint8_t leg = 0;
     bool may_drop = false;
     bool may_send = false;
     Permissions allowed = 0;
     Key key;               // The chain's.
     bool follows = false;  // The function may hold packets from before these logs.
     bool watches = false;  // What the tap misses reaches the function all the same.
+    bool back = false;
+    Restrictions restrictions;
   };
 
-  // What it knows of the packets inside the function, which a change of settings leaves there.
+  // What is known of the packets inside the function. Its legs share this, since an answer to a packet may
+  // leave by another, and a change of settings leaves the packets there.
   struct Knowledge {
     Permissions allowed = 0;
     std::unique_ptr<WitnessTies> ties;
     std::unique_ptr<RecentExtras> extras;
     uint64_t unlogged = 0;  // As many as the ties have been told of.
+    Nanos suspected_until = kLongAgo;
   };
 
-  // Begins the two logs, and ends them when it is destroyed. `logs` must outlive it. `earlier` must be from
-  // the same function's last witness, and no packet may have passed since.
-  Witness(Logs& logs, const Settings& settings, Nanos since) : Witness(logs, settings, since, Knowledge()) {}
-  Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge earlier);
+  // Begins the two logs, and ends them when it is destroyed. `logs` and `known` must outlive it. That is new,
+  // or else no packet has passed the function since its last witness had it.
+  Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& known);
   ~Witness();
   Witness(const Witness&) = delete;
   Witness& operator=(const Witness&) = delete;
@@ -48,9 +51,6 @@ class Witness {
   // need not last. An inline tap gives the time at which it hands the packet to the function, too.
   void enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed = kLongAgo);
   void leave(Bytes frame, const packet::Digested& packet, Nanos time);
-
-  // Only destruction may follow.
-  Knowledge hand_over() { return std::move(known_); }
 
   // As for a Log, before a packet enters or leaves.
   void prefetch_state(Side side) const;
@@ -63,17 +63,20 @@ class Witness {
   bool tells_chatter(const packet::Digested& packet) const {
     return packet.chatter != packet::Chatter::kNone && !settings_.may_send;
   }
+  Permissions denied(const packet::Digested& packet) const {
+    return settings_.restrictions.denied(packet.connection, settings_.back);
+  }
   RecentExtras& extras();
 
   void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time);
   void tell_ties_of_lapses();
-  void weigh_trailer(Bytes frame, Tied& tied, Nanos time);
+  void weigh_trailer(Bytes frame, Permissions allowed, Tied& tied, Nanos time);
   void tick_off(Digest entered, Nanos time);
   void suspect(Nanos time);
 
   Log& in_;
   Log& out_;
-  Knowledge known_;
+  Knowledge& known_;
   std::optional<AbsenceLister> lister_;  // If the function may drop.
 
   // These only notice that something new has left a function without permissions. Unless it may drop, they
@@ -81,7 +84,6 @@ class Witness {
   int64_t inside_ = 0;
   uint64_t inside_sum_ = 0;
   packet::Marks absent_{packet::Interior::kMemory};
-  Nanos suspected_until_ = kLongAgo;
 
   Logs& logs_;
   Settings settings_;

@@ -3,14 +3,18 @@
 namespace cw::tap {
 
 struct WitnessTap::WitnessChain : Chain {
-  WitnessChain(const pb::Chain& settings, const Key& key, uint8_t place, bool watches, Logs& logs, Nanos now,
-               Witness::Knowledge earlier)
-      : Chain(settings, key),
-        witness(
-            logs,
-            {id, version, place, settings.functions(place).may_drop(), settings.functions(place).may_send(),
-             permissions_of(settings.functions(place)), key, had_a_log(settings) || watches, watches},
-            now, std::move(earlier)) {}
+  WitnessChain(const pb::Chain& settings, const Key& key, std::span<const Witness::Settings> own, Logs& logs,
+               Nanos now, Witness::Knowledge earlier)
+      : Chain(settings, key), known(std::move(earlier)), witness(logs, own.front(), now, known) {
+    for (const Witness::Settings& leg : own.subspan(1)) more.try_emplace(leg.leg, logs, leg, now, known);
+  }
+
+  Witness& witness_of(const Connection& packet, bool back) {
+    if (more.empty()) [[likely]]
+      return witness;
+    const auto other = more.find(leg_of(packet, back));
+    return other == more.end() ? witness : other->second;
+  }
 
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
@@ -23,30 +27,44 @@ struct WitnessTap::WitnessChain : Chain {
                      instances.size()];
   }
 
-  Witness witness;
+  Witness::Knowledge known;
+  std::map<uint8_t, Witness> more;  // By leg.
+  Witness witness;                  // Of the first.
 };
 
 std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const Key& key, const Place& place,
                                               Nanos now) {
-  auto chain = std::make_unique<WitnessChain>(settings, key, place.function, !place.points[0].empty(), logs(),
-                                              now, std::exchange(handed_over_, {}));
+  const pb::Function& function = settings.functions(place.function);
+  const bool watches = !place.points[0].empty();
+  std::vector<Witness::Settings> own;
+  for (uint8_t index = 0; const Leg& leg : legs_of(settings)) {
+    if (leg.function == place.function) {
+      own.push_back({settings.id(), settings.version(), index, leg.may_drop, leg.may_send,
+                     permissions_of(function), key, had_a_log(settings) || watches, watches, leg.back,
+                     Restrictions(function)});
+    }
+    ++index;
+  }
+  auto chain =
+      std::make_unique<WitnessChain>(settings, key, own, logs(), now, std::exchange(handed_over_, {}));
   for (const std::string& address : place.instances)
     chain->instances.push_back(outlet().route(Side::kIn, address));
   return chain;
 }
 
 void WitnessTap::hand_over(Chain& chain) {
-  handed_over_ = static_cast<WitnessChain&>(chain).witness.hand_over();
+  handed_over_ = std::move(static_cast<WitnessChain&>(chain).known);
 }
 
 void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
   for_each_packet<WitnessChain>(
       side, arrivals, [&](WitnessChain& chain, const Arrival& arrival, const auto& packet) {
         const Bytes frame = arrival.datagram.subspan(packet::kVxlanSize);
+        Witness& witness = chain.witness_of(packet.connection, arrival.back);
         if (side == Side::kIn) {
-          chain.witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now);
+          witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now);
         } else {
-          chain.witness.leave(frame, packet, loggable(arrival.time));
+          witness.leave(frame, packet, loggable(arrival.time));
         }
         send(chain, side == Side::kIn ? chain.instance_for(packet.connection) : chain.next, arrival.datagram);
       });

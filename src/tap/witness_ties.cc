@@ -14,7 +14,7 @@ Digest family_of(const packet::Interior::Packet& entered) {
 
 }  // namespace
 
-Digest WitnessTies::enter(Bytes frame, const packet::Digested& packet, Nanos time) {
+Digest WitnessTies::enter(Bytes frame, const packet::Digested& packet, Nanos time, Permissions denied) {
   packet::Parsed parsed = packet::parse(frame);
   if (parsed.connection.family == 0) return 0;
   const auto copy =
@@ -25,7 +25,7 @@ Digest WitnessTies::enter(Bytes frame, const packet::Digested& packet, Nanos tim
   parsed.link_source = nullptr;
   interior_.forget(time);
   const Digest family =
-      interior_.enter({{copy, copy.get()}, parsed, digester_.digest(parsed).digest, packet, time});
+      interior_.enter({{copy, copy.get()}, parsed, digester_.digest(parsed).digest, packet, time, denied});
   return family != packet.digest ? family : 0;
 }
 

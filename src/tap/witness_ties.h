@@ -33,7 +33,7 @@ class WitnessTies {
   void change_key(const Key& chain_key) { code_ = packet::FieldCode(chain_key); }
 
   // Returns its family, or 0 if that is its digest.
-  Digest enter(Bytes frame, const packet::Digested& packet, Nanos time);
+  Digest enter(Bytes frame, const packet::Digested& packet, Nanos time, Permissions denied = 0);
   void missed_until(Nanos time) { interior_.missed_until(time); }
   void missed(uint64_t packets, Nanos time) { interior_.missed(packets, time); }
   void stalled_until(Nanos time) { interior_.stalled_until(time); }

@@ -126,8 +126,10 @@ void Attribution::add(const decide::Doubt& doubt) {
 // It keeps its block from being clean, and is counted as a stray, where no finding hides it.
 void Attribution::add_excused(const decide::Extra& extra) {
   const auto& [source, tag, lo, hi] = extra.seen;
-  const auto [reason, where] = extra.forgot ? std::pair(Reason::kLateOrInjected, layout_.hop_name(extra.hop))
-                                            : reason_of(extra.cause, extra.hop);
+  const auto [reason, where] =
+      extra.forgot
+          ? std::pair(Reason::kLateOrInjected, layout_.hop_name(extra.hop, !layout_.faces(source, false)))
+          : reason_of(extra.cause, extra.hop);
   Block* block = assembler_.block_during(lo, hi, tag);
   if (block != nullptr) block->noted().doubt(reason, where);
   // The packets of a tagger's run that could not be recovered are all extra, and their blocks count them.
@@ -177,9 +179,10 @@ bool Attribution::may_be_any_connections(const decide::Finding& found) const {
 }
 
 void Attribution::add(const decide::Finding& found, bool is_sequel) {
+  const bool back = !layout_.faces(found.seen.source, false);
   Finding finding{.kind = found.kind,
                   .packets = is_sequel ? 0U : 1U,
-                  .where = layout_.where(found.kind, found.hop, found.last_hop),
+                  .where = layout_.where(found.kind, found.hop, found.last_hop, back),
                   .sequels = is_sequel ? 1U : 0U};
   // Among copies on a link, nothing says which instance's it was.
   const bool has_instance =
@@ -187,7 +190,16 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   if (found.kind != Kind::kReroute && has_instance)
     finding.where = layout_.hop_name(found.hop, found.seen.source);
   for (const decide::Finding::Other& other : found.others)
-    finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop)});
+    finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop, back)});
+  // The core does not say by which link a packet came to an exit of both directions.
+  const auto add_way_back = [&](Kind kind, int hop) {
+    if (kind != Kind::kReroute && layout_.hop_name(hop, true) != layout_.hop_name(hop))
+      finding.others.push_back({kind, layout_.hop_name(hop, true)});
+  };
+  if (!back && layout_.faces(found.seen.source, true)) {
+    add_way_back(found.kind, found.hop);
+    for (const decide::Finding::Other& other : found.others) add_way_back(other.kind, other.hop);
+  }
   if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
     finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
   findings_.push_back(

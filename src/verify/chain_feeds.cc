@@ -1,6 +1,5 @@
 #include "verify/chain_feeds.h"
 
-#include "base/stages.h"
 #include "verify/recover/shape.h"
 
 namespace cw::verify {
@@ -15,11 +14,11 @@ constexpr Nanos kLastEndWait = kSecond;        // Taps hear of new settings with
 
 void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos now) {
   std::vector<Point> points;
-  for (const recover::SourceTap& source : recover::sources_of(settings)) {
-    const int stage = recover::stage_of(source.id.point);
+  const std::vector<recover::SourceTap> sources = recover::sources_of(settings);
+  for (const recover::SourceTap& source : sources) {
     tap::LogKey key{settings.id()};
-    if (stage > 0 && stage < exit_stage(settings))
-      key = {settings.id(), static_cast<uint8_t>(stage - 1),
+    if (source.id.point > 0 && source.id.point < sources.back().id.point)
+      key = {settings.id(), static_cast<uint8_t>(recover::step_of(source.id.point) - 1),
              source.id.point % 2 == 1 ? tap::Side::kIn : tap::Side::kOut};
     points.push_back({link_to(*source.tap, source.id.point), key, source.id});
   }

@@ -16,17 +16,19 @@ namespace cw::verify {
 class Layout {
  public:
   explicit Layout(const pb::Chain& chain) {
-    for (const pb::Function& function : chain.functions())
-      functions_.push_back({function.name(), function.may_drop(), function.may_send(),
-                            (permissions_of(function) & kNat) != 0, function.mirror()});
-    for (const auto& [id, tap, has_siblings] : recover::sources_of(chain))
-      sources_.push_back({id, tap->name(), has_siblings});
+    for (const Leg& leg : legs_of(chain)) {
+      const pb::Function& function = chain.functions(leg.function);
+      functions_.push_back({leg, function.name(), (permissions_of(function) & kNat) != 0, function.mirror()});
+    }
+    for (const auto& [id, tap, has_siblings, faces] : recover::sources_of(chain))
+      sources_.push_back({id, tap->name(), has_siblings, faces});
   }
 
   struct Source {
     decide::Source id;
     std::string name;  // Of its instance, if that has one.
     bool has_siblings;
+    std::array<bool, 2> faces;
   };
   const std::vector<Source>& sources() const { return sources_; }  // By index.
 
@@ -48,8 +50,17 @@ class Layout {
     return point == 0 ? "tagger" : point >= exit() ? "exit" : functions_[(point - 1) / 2].name;
   }
 
-  std::string hop_name(size_t hop) const {
-    return is_function(hop) ? tap_name(hop) : sender_name(hop) + ">" + tap_name(hop + 1);
+  // Whether it has packets of that direction. One that has left the chain may have had any.
+  bool faces(decide::Source source, bool back) const {
+    return std::ranges::any_of(sources_, [&](const Source& each) {
+      return each.faces[back ? 1 : 0] && each.id.point == source.point &&
+             (each.id == source || std::ranges::count(sources_, source, &Source::id) == 0);
+    });
+  }
+
+  // Both directions end in one hop, so only there does `back` matter.
+  std::string hop_name(size_t hop, bool back = false) const {
+    return is_function(hop) ? tap_name(hop) : sender_name(hop, back) + ">" + tap_name(hop + 1);
   }
 
   // With its instance's, as in "ids[b]".
@@ -63,7 +74,7 @@ class Layout {
   std::string hop_name(size_t hop, decide::Source end) const {
     if (is_function(hop)) return source_name({static_cast<uint8_t>(hop), end.instance});
     return end.point <= hop ? source_name(end) + ">" + tap_name(hop + 1)
-                            : sender_name(hop) + ">" + source_name(end);
+                            : sender_name(hop, !faces(end, false)) + ">" + source_name(end);
   }
 
   bool names_function(std::string_view where) const {
@@ -74,25 +85,35 @@ class Layout {
   }
 
   // A rerouted packet entered `hop` and came out of `last_hop`. It is named by the functions that it skipped.
-  std::string where(Kind kind, size_t hop, size_t last_hop) const {
-    if (kind != Kind::kReroute) return hop_name(hop);
+  std::string where(Kind kind, size_t hop, size_t last_hop, bool back = false) const {
+    if (kind != Kind::kReroute) return hop_name(hop, back);
+    const size_t first = hop / 2;
+    const size_t reached = (last_hop + 1) / 2;
     std::string skipped;
-    for (size_t function = hop | 1; function <= last_hop; function += 2) {
-      if (!functions_[function / 2].mirror) skipped += (skipped.empty() ? "" : ",") + tap_name(function);
+    for (size_t index = first; index < reached; ++index) {
+      const Function& leg = functions_[index];
+      const bool is_other_way = leg.back != functions_[first].back ||
+                                leg.is_beside(functions_[index - (index > 0 ? 1 : 0)]) ||
+                                (reached < functions_.size() && leg.is_beside(functions_[reached]));
+      if (!leg.mirror && (index == first || !is_other_way))
+        skipped += (skipped.empty() ? "" : ",") + leg.name;
     }
     return skipped;
   }
 
  private:
-  std::string sender_name(size_t link) const {
-    while (link > 0 && functions_[link / 2 - 1].mirror) link -= 2;
-    return tap_name(link);
+  std::string sender_name(size_t link, bool back) const {
+    const Leg end =
+        link / 2 < functions_.size() ? Leg(functions_[link / 2]) : Leg{.function = -1, .back = back};
+    for (const Function& leg : functions_ | std::views::take(link / 2) | std::views::reverse) {
+      if (!leg.mirror && leg.back == end.back && !leg.is_beside(end)) return leg.name;
+    }
+    return tap_name(0);
   }
 
-  struct Function {
+  // One leg of it.
+  struct Function : Leg {
     std::string name;
-    bool may_drop;
-    bool may_send;
     bool translates;
     bool mirror;
   };

@@ -74,6 +74,14 @@ TEST(Networks, AMistakeIsRefusedWithItsLine) {
            {"sensor:tx", "sensor:tx mac 02:00:00:00:00:09", "f:1:", "takes no mac"},
            {"not vrrp\"]\n[[chain.function]]", "port 80\"]\n[[chain.function]]\nallow = [\"nat\"]",
             "f:1:", "may change whether"},
+           {"edge:rx", "edge:rx back", "f:1:", "each need a point without back"},
+           {"edge:rx", R"(edge:rx", "far:rx back)", "f:1:", "the way back needs an exit"},
+           {"sensor:tx", "sensor:tx back", "f:1:", "function 'ids' has a back point, and no tagger has"},
+           {"fw2:rx", R"(fw2:rx", "fw3:rx back)", "f:1:", "with back in every enters and leaves"},
+           {R"(select = ["tcp"])", R"(allow = ["send"])", "f:12:", "needs a selector"},
+           {R"(select = ["tcp"])", R"(allow = ["nat prot 6"])", "f:12:", "is none of"},
+           {R"(select = ["tcp"])", R"(allow = ["nat tcp", "nat"])", "f:12:", "narrows nothing"},
+           {R"(select = ["tcp"])", R"(allow = ["nat", "drop port 80"])", "f:12:", "may change whether"},
        }) {
     const auto specs = read(kFile, from, to);
     ASSERT_FALSE(specs) << to;
@@ -91,6 +99,8 @@ TEST(Networks, EveryChangeIsDescribedAndOnlyThoseOfInstancesKeepTheLogs) {
            {"witness-3", "witness-4", "function 'ids' moved", false},
            {"exit_routed = true", "", "the link to exit is no longer routed", false},
            {R"(select = ["tcp"])", "", "function 'fw' now gets all traffic", false},
+           {R"(name = "fw")", "name = \"fw\"\nallow = [\"send tcp port 443\", \"trailer\"]",
+            "function 'fw' may now send only for 'tcp port 443', function 'fw' may now add trailers", false},
            {"not vrrp", "vlan 7", "the chain now watches 'vlan 7'", false},
        }) {
     pb::Chain after = resolved(read(kFile, from, to)->chains(0));

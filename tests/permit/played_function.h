@@ -71,11 +71,11 @@ struct Function {
   explicit Function(Permissions allowed) : Function(Interior::Settings{.allowed = allowed}) {}
   explicit Function(Interior::Settings settings) : interior(Digester(Key{}), std::move(settings)) {}
 
-  Digest enter(const Frame& frame) {
+  Digest enter(const Frame& frame, Permissions denied = 0) {
     const auto copy = std::make_shared<Frame>(frame);
     const Digested packet = digester.digest(frame);
     interior.forget(now);
-    return interior.enter({copy, parse(*copy), packet.digest, packet, now});
+    return interior.enter({copy, parse(*copy), packet.digest, packet, now, denied});
   }
   Interior::Tie leave(const Frame& frame) {
     return interior.leave(parse(frame), digester.digest(frame).digest, now);

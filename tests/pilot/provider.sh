@@ -15,6 +15,7 @@ ip link set lo up
 sysctl -qw net.ipv4.ip_forward=1
 
 servers=(s1 s2 s3 s4 s5)
+sender=client
 quiet_router=(net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1
   net.ipv4.conf.{all,default}.{send_redirects,rp_filter}"=0")
 
@@ -55,15 +56,20 @@ announce() {
   done
 }
 
+# add_arm GUEST ARM PORT SERVER NUMBER [FLAG]
+add_arm() {
+  inside "$4" ip link add "$3" type veth peer name "$2" address "$(mac "$5")" netns "$prefix-$1"
+  inside "$4" tc qdisc replace dev "$3" clsact
+  inside "$4" ip link set "$3" master br0 up
+  inside "$1" ip address add "$(address "$5")/24" dev "$2" "${@:6}"
+  inside "$1" ip link set dev "$2" up
+}
+
 # plug NAME SERVER NUMBER NEXT: a router with one arm, whose port on the server has its name. It sends on to NEXT.
 plug() {
   host "$1"
   inside "$1" sysctl -qw "${quiet_router[@]}"
-  inside "$2" ip link add "$1" type veth peer name a address "$(mac "$3")" netns "$prefix-$1"
-  inside "$2" tc qdisc replace dev "$1" clsact
-  inside "$2" ip link set "$1" master br0 up
-  inside "$1" ip address add "$(address "$3")/24" dev a
-  inside "$1" ip link set dev a up
+  add_arm "$1" a "$1" "$2" "$3"
   steer "$1" "$4"
 }
 
@@ -74,6 +80,20 @@ locate() {
 }
 
 guest() { plug "$@" && locate "$@"; }
+
+# second_arm NAME SERVER NUMBER: an arm b, whose port is NAME-b.
+second_arm() {
+  inside "$1" sysctl -qw net.ipv4.conf.all.arp_{ignore=1,announce=2}
+  add_arm "$1" b "$1-b" "$2" "$3" noprefixroute
+  locate "$1-b" "$2" "$3"
+}
+
+# two_way NAME SERVER NUMBER BEFORE NEXT: it gets an arm b, with a number 10 higher, by which it sends to the server.
+two_way() {
+  second_arm "$1" "$2" $(($3 + 10))
+  steer "$1" "$4"
+  inside "$1" ip route add "$server" via "$(address "$5")" dev b onlink
+}
 
 # steer GUEST NUMBER...: with several, by ECMP.
 steer() {
@@ -97,6 +117,13 @@ end_host() {
 firewall() {
   inside "$1" nft 'add table ip fw; add chain ip fw forward { type filter hook forward priority filter; }
     add rule ip fw forward tcp dport 23 reject with tcp reset'
+}
+
+# proxy_in GUEST: it ends the connections to iperf3, and opens its own.
+proxy_in() {
+  start "$1" socat TCP-LISTEN:5201,fork,reuseaddr "TCP:$server:5201"
+  inside "$1" nft 'add table ip proxy; add chain ip proxy pre { type nat hook prerouting priority dstnat; }
+    add rule ip proxy pre tcp dport 5201 redirect'
 }
 
 # build_provider ROLE:SERVER[:NAME]...: the ring and its cluster, with these nodes beside the usual ones.
@@ -172,6 +199,17 @@ one_function() {
     "$1" "$2" "$1" "$(mac "$3")" "$1"
 }
 
+# both_arms PORT NUMBER SEPARATOR
+both_arms() {
+  printf 'enters = ["%s:tx mac %s", "%s-b:tx back mac %s"]%bleaves = ["%s-b:rx", "%s:rx back"]' \
+    "$1" "$(mac "$2")" "$1" "$(mac $(($2 + 10)))" "$3" "$1" "$1"
+}
+
+# two_way_function NAME SERVER NUMBER
+two_way_function() {
+  printf '[[chain.function]]\nname = "%s"\nwitness = "witness-%s"\n%s\n' "$1" "$2" "$(both_arms "$1" "$3" '\n')"
+}
+
 # function_of NAME PORT:SERVER:NUMBER...: each instance has the name of its server.
 function_of() {
   local each port at number
@@ -185,6 +223,7 @@ function_of() {
 }
 
 firewall_rights() { printf 'may_drop = true\nallow = ["reject"]\n'; }
+proxy_rights() { echo 'allow = ["drop tcp port 5201", "send tcp port 5201"]'; }
 the_firewall() { one_function fw s2 2 && firewall_rights; }
 
 apply() {
@@ -211,9 +250,9 @@ ask() {
 
 # Steady DNS, TCP and ping in both directions, until the end.
 start_traffic() {
-  ask client
-  start client iperf3 --client "$server" --time 900 --bitrate 500K --length 1K --bidir
-  start client ping -nq -i 0.2 "$server"
+  ask "$sender"
+  start "$sender" iperf3 --client "$server" --time 900 --bitrate 500K --length 1K --bidir
+  start "$sender" ping -nq -i 0.2 "$server"
   await "a sound block" has_verdict_after "$(clock) + 4" '.verdict == "clean" or .contents == "intact"'
 }
 
@@ -240,9 +279,14 @@ caught() {
   inside "$1" nft "add table bridge tamper
     add chain bridge tamper in { type filter hook prerouting priority filter; }
     add rule bridge tamper in udp dport 6090 $2"
-  inside "${4:-client}" bash -c "echo secret >/dev/udp/$server/6090"
+  inside "${4:-$sender}" bash -c "echo secret >/dev/udp/$server/6090"
+  is_the_deed "$3"
+}
+
+# is_the_deed FINDING: that, of a packet to port 6090, is the only one.
+is_the_deed() {
   await "a finding" has_verdict_after 0 '.verdict == "tampered"'
-  expect "the deed" "$(verdicts '[.[].findings[]? | "\(.kind) \(.where) \(.dest_port)"] | unique')" "[\"$3 6090\"]"
+  expect "the deed" "$(verdicts '[.[].findings[]? | "\(.kind) \(.where) \(.dest_port)"] | unique')" "[\"$1 6090\"]"
 }
 # shellcheck disable=SC2034
 alter='@th,64,8 set 0x21'

@@ -19,7 +19,7 @@ constexpr LogKey kOutKey{1, 2, Side::kOut};
 class WitnessTest : public ::testing::Test {
  protected:
   explicit WitnessTest(bool may_drop = true)
-      : witness(logs, {.chain = 1, .version = 1, .function = 2, .may_drop = may_drop}, 0) {
+      : witness(logs, {.chain = 1, .version = 1, .leg = 2, .may_drop = may_drop}, 0, known) {
     puller.subscribe({kInKey, kOutKey});
   }
 
@@ -56,6 +56,7 @@ class WitnessTest : public ::testing::Test {
   Logs logs{Role::kWitness, 1};
   PullService service{logs};
   Puller puller{service};
+  Witness::Knowledge known;
   Witness witness;
   std::map<LogKey, uint64_t> next_run;
   std::vector<Digest> entered, left, absent;
@@ -162,7 +163,8 @@ TEST_F(WitnessTest, AFunctionThatKeepsEverythingCannotExhaustMemory) {
 
 TEST(Witness, KeepsNoCopyOfWhatFollowsTheIpPacketInAFrame) {
   Logs logs{Role::kWitness, 1};
-  Witness witness(logs, {.chain = 1, .version = 1, .allowed = kNat}, 0);
+  Witness::Knowledge known;
+  Witness witness(logs, {.chain = 1, .version = 1, .allowed = kNat}, 0, known);
   lab::Frame frame = lab::build_frame({lab::make_connection(packet::kUdp, "192.0.2.1", 1, "192.0.2.2", 2)});
   frame.resize(60'000);
   const size_t before = mallinfo2().uordblks;

@@ -1,7 +1,6 @@
 #include "gateway/tenant/overview.h"
 
-#include "base/permissions.h"
-#include "base/stages.h"
+#include "base/legs.h"
 #include "base/text.h"
 
 namespace cw::node::tenant {
@@ -14,6 +13,11 @@ Json stage_json(const pb::Chain& chain, int stage) {
     if (!tap->name().empty()) json["instances"].push_back(tap->name());
   }
   if (is_routed_to(chain, stage)) json["routed"] = true;
+  for (const bool back : {false, true}) {
+    const auto has = [&](const pb::Tap* tap) { return faces(*tap, back); };
+    if (has_way_back(chain) && std::ranges::any_of(taps_at(chain, stage), has))
+      json["directions"].push_back(back ? "back" : "forward");
+  }
   if (stage == exit_stage(chain)) return json;
   for (const std::string& selector : stage == 0 ? chain.select() : chain.functions(stage - 1).select())
     json["select"].push_back(selector);
@@ -27,7 +31,7 @@ Json settings_json(const pb::Chain& chain) {
     functions.push_back({{"name", function.name()},
                          {"may_drop", function.may_drop()},
                          {"may_send", function.may_send()},
-                         {"allow", permission_names(permissions_of(function))}});
+                         {"allow", std::vector(function.allow().begin(), function.allow().end())}});
     functions.back().update(stage_json(chain, static_cast<int>(functions.size())));
   }
   return {{"id", chain.id()},

@@ -72,15 +72,14 @@ Nanos Recovery::error_at(const Source& source, Nanos error) const {
 
 Recovery::Recovery(const pb::Chain& chain, Options options)
     : options_(std::move(options)),
-      may_drop_(2 * chain.functions_size() + 2),
+      may_drop_(2 * legs_of(chain).size() + 2),
       lets_out_unknown_(may_drop_.size()),
       instances_version_(chain.instances_version()),
       steering_(tap::Steering::of(chain)),
       gaps_(chain) {
-  for (int function = 0; function < chain.functions_size(); ++function) {
-    const pb::Function& each = chain.functions(function);
-    may_drop_[2 * function + 1] = each.may_drop();
-    lets_out_unknown_[2 * function + 1] = each.may_drop() && (permissions_of(each) & kRewrites) != 0;
+  for (size_t point = 0; const decide::Hop& hop : shape_of(chain)) {
+    may_drop_[point] = hop.rules.may_drop;
+    lets_out_unknown_[point++] = hop.rules.may_drop && hop.rules.rewrites;
   }
   if (!options_.saved.has_points(may_drop_.size())) options_.saved = {};
   add_sources(chain);

@@ -14,8 +14,10 @@ void Recovery::add_sources(const pb::Chain& chain) {
   const decide::Chain shape = shape_of(chain);
   const std::vector<SourceTap> all = sources_of(chain);
   // A mirror's runs are guessed from the same packets as those of the point that it copies.
-  const auto feeds = [&](decide::Source upper, decide::Source lower) {
-    if (lower.point <= upper.point) return false;
+  const auto feeds = [&](const SourceTap& from, const SourceTap& to) {
+    const decide::Source upper = from.id;
+    const decide::Source lower = to.id;
+    if (lower.point <= upper.point || !from.meets(to)) return false;
     const decide::Hop& hop = shape[lower.point - 1];
     if (hop.kind == decide::Hop::kFunction)
       return upper.point + 1 == lower.point && upper.instance == lower.instance;
@@ -27,18 +29,18 @@ void Recovery::add_sources(const pb::Chain& chain) {
   for (const SourceTap& upper : all) {
     Rebuilder::Position position{static_cast<uint16_t>(sources_.size()), upper.id.point};
     for (int count = 0; const SourceTap& lower : all) {
-      if (!feeds(upper.id, lower.id)) continue;
+      if (!feeds(upper, lower)) continue;
       position.forks = ++count > 1;
       position.routed |= shape[lower.id.point - 1].rules.ttl_fall > 0;
     }
     if (upper.id.point == 0) sending_.emplace_back();
     sources_.emplace_back(upper.id, position).saved = options_.saved.find(upper.id);
   }
-  for (Source& upper : sources_) {
-    for (Source& lower : sources_) {
-      if (!feeds(upper.id, lower.id)) continue;
-      upper.below.push_back(&lower);
-      lower.above.push_back(&upper);
+  for (size_t upper = 0; upper < all.size(); ++upper) {
+    for (size_t lower = 0; lower < all.size(); ++lower) {
+      if (!feeds(all[upper], all[lower])) continue;
+      sources_[upper].below.push_back(&sources_[lower]);
+      sources_[lower].above.push_back(&sources_[upper]);
     }
   }
 }

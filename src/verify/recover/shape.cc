@@ -9,31 +9,34 @@ namespace {
 // A function that may drop is awaited so long on a quiet chain, where nothing overtakes.
 constexpr Nanos kPatience = 1200 * kMillisecond;
 
-}  // namespace
+decide::Rules rules_of(const Leg& leg, const pb::Function& function) {
+  const Permissions allowed = permissions_of(function);
+  return {.may_drop = leg.may_drop,
+          .may_send = leg.may_send,
+          .may_answer = allowed != 0,
+          .rewrites = (allowed & kRewrites) != 0,
+          .recuts = (allowed & kNormalize) != 0,
+          .patience = kPatience};
+}
 
-decide::Chain shape_of(const pb::Chain& chain) {
-  std::vector<decide::Rules> functions;
-  for (const pb::Function& function : chain.functions()) {
-    const Permissions allowed = permissions_of(function);
-    functions.push_back({.may_drop = function.may_drop(),
-                         .may_send = function.may_send(),
-                         .may_answer = function.allow_size() > 0,
-                         .rewrites = (allowed & (kNat | kNormalize)) != 0,
-                         .recuts = (allowed & kNormalize) != 0,
-                         .patience = kPatience});
-  }
-  decide::Chain shape = decide::plain_chain(functions);
+// Says where the links of one direction begin, and which are routed.
+void add_links(const pb::Chain& chain, std::span<const Leg> legs, bool back, decide::Chain& shape) {
   std::vector<int> senders{0};
   std::vector<int> mirrors;  // Those that copy what the senders send.
-  for (int stage = 1; stage <= exit_stage(chain); ++stage) {
-    const int link = 2 * stage - 2;
-    shape[link].from = senders;
-    if (is_routed_to(chain, stage)) {
-      shape[link].rules.ttl_fall = kMostRouters;
-      for (const int mirror : mirrors) shape[mirror].rules.ttl_fall = kMostRouters;
+  const auto lead_to = [&](int link, int stage) {
+    for (const int sender : senders) {
+      if (std::ranges::count(shape[link].from, sender) == 0) shape[link].from.push_back(sender);
     }
-    if (stage == exit_stage(chain)) break;
-    const pb::Function& function = chain.functions(stage - 1);
+    if (!is_routed_to(chain, stage, back)) return;
+    shape[link].rules.ttl_fall = kMostRouters;
+    for (const int mirror : mirrors) shape[mirror].rules.ttl_fall = kMostRouters;
+  };
+  std::vector<int> ends;  // Of the legs of the function at hand.
+  for (int index = 0; index < std::ssize(legs); ++index) {
+    if (legs[index].back != back) continue;
+    const int link = 2 * index;
+    lead_to(link, legs[index].function + 1);
+    const pb::Function& function = chain.functions(legs[index].function);
     if (function.mirror()) {
       // It keeps the numbers of its two hops, and no packet is routed into the second.
       shape[link].kind = decide::Hop::kMirror;
@@ -41,28 +44,59 @@ decide::Chain shape_of(const pb::Chain& chain) {
       mirrors.push_back(link);
       continue;
     }
+    ends.push_back(link + 2);
+    if (index + 1 < std::ssize(legs) && legs[index + 1].is_beside(legs[index])) continue;
     if (function.select().empty()) senders = mirrors = {};
-    senders.push_back(2 * stage);
+    std::ranges::copy(std::exchange(ends, {}), std::back_inserter(senders));
+  }
+  lead_to(2 * static_cast<int>(legs.size()), exit_stage(chain));
+}
+
+}  // namespace
+
+decide::Chain shape_of(const pb::Chain& chain) {
+  const std::vector<Leg> legs = legs_of(chain);
+  std::vector<decide::Rules> rules;
+  rules.reserve(legs.size());
+  for (const Leg& leg : legs) rules.push_back(rules_of(leg, chain.functions(leg.function)));
+  decide::Chain shape = decide::plain_chain(rules);
+  add_links(chain, legs, false, shape);
+  if (!has_way_back(chain)) return shape;
+  add_links(chain, legs, true, shape);
+  for (const int sender : shape.back().from) {
+    for (const pb::Tap* exit : taps_at(chain, exit_stage(chain))) {
+      if (sender > 0 && !faces(*exit, legs[sender / 2 - 1].back))
+        shape.back().barred.emplace_back(sender, exit->instance());
+    }
   }
   return shape;
 }
 
 uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet) {
-  const int stage = stage_of(point);
-  const int next = steering.next_stage(stage, packet);
+  const Marks marks = steering.marks_in(packet);
+  const int step = step_of(point);
+  const int next = steering.next_step(step, marks);
   uint32_t route = 0;
-  for (int later = stage + 1; later <= next; ++later)
-    route |= steering.gets(later, packet) ? 1U << 2 * (later - stage - 1) : 0;
+  for (int later = step + 1; later <= next; ++later)
+    route |= steering.gets(later, marks) ? 1U << 2 * (later - step - 1) : 0;
   return route;
 }
 
 std::vector<SourceTap> sources_of(const pb::Chain& chain) {
+  const std::vector<Leg> legs = legs_of(chain);
   std::vector<SourceTap> sources;
-  for (int point = 0; point < 2 * exit_stage(chain); ++point) {
-    const std::vector<const pb::Tap*> taps = taps_at(chain, stage_of(point));
-    for (const pb::Tap* tap : taps)
-      sources.push_back(
-          {{static_cast<uint8_t>(point), static_cast<uint8_t>(tap->instance())}, tap, taps.size() > 1});
+  for (size_t point = 0; point <= 2 * legs.size() + 1; ++point) {
+    const Leg* leg = point > 0 && point <= 2 * legs.size() ? &legs[step_of(point) - 1] : nullptr;
+    const std::vector<const pb::Tap*> taps = taps_at(chain, leg != nullptr ? leg->function + 1
+                                                            : point == 0   ? 0
+                                                                           : exit_stage(chain));
+    for (const pb::Tap* tap : taps) {
+      const auto has = [&](bool back) { return leg != nullptr ? leg->back == back : faces(*tap, back); };
+      sources.push_back({{static_cast<uint8_t>(point), static_cast<uint8_t>(tap->instance())},
+                         tap,
+                         taps.size() > 1,
+                         {has(false), has(true)}});
+    }
   }
   std::ranges::sort(sources, {}, &SourceTap::id);
   return sources;

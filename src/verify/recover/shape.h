@@ -7,8 +7,8 @@
 
 // A chain's settings as the core sees them.
 //
-// Points are numbered along the chain: 0 is the entry, 2i+1 and 2i+2 are the two sides of function i, and the
-// last is the exit. A point has a source, which is one tap's log, for each instance.
+// Points are numbered along the chain: 0 is the entry, 2i+1 and 2i+2 are the two sides of leg i
+// (base/legs.h), and the last is the exit. A point has a source, which is one tap's log, for each instance.
 namespace cw::recover {
 
 decide::Chain shape_of(const pb::Chain& chain);
@@ -16,16 +16,21 @@ decide::Chain shape_of(const pb::Chain& chain);
 // The decide::Sighting::route of a packet that leaves the tagger or a function at this point.
 uint32_t route_of(const tap::Steering& steering, size_t point, Envelope packet);
 
-// As in base/stages.h.
-constexpr int stage_of(size_t point) { return static_cast<int>((point + 1) / 2); }
+// As in tap::Steering.
+constexpr int step_of(size_t point) { return static_cast<int>((point + 1) / 2); }
 
 struct SourceTap {
   decide::Source id;
   const pb::Tap* tap = nullptr;  // In the settings.
   bool has_siblings = false;
+  std::array<bool, 2> faces{};  // Whether it has forward packets, and those of the way back.
+
+  bool meets(const SourceTap& other) const {
+    return (faces[0] && other.faces[0]) || (faces[1] && other.faces[1]);
+  }
 };
 
-// Sorted. A source's index is its place here, which is its point if every stage has one instance.
+// Sorted. A source's index is its place here, which is its point if every step has one instance.
 std::vector<SourceTap> sources_of(const pb::Chain& chain);
 
 }  // namespace cw::recover

@@ -19,8 +19,9 @@ uint64_t setting(const char* name, uint64_t otherwise) {
 // Kills, cuts off and lists instances at random, and tampers meanwhile.
 class Nemesis {
  public:
-  Nemesis(uint64_t seed, bool several_taggers)
+  Nemesis(uint64_t seed, bool several_taggers, bool has_legs)
       : several_taggers_(several_taggers),
+        has_legs_(has_legs),
         random_(scramble(seed, 7)),
         rig(seed, draw_stages(), random_.between(20, 600)) {}
 
@@ -48,10 +49,23 @@ class Nemesis {
       stages[stage].routed = stage > 0 && !stages[stage].mirror && random_.chance(0.3);
       if (is_function && random_.chance(0.3))
         stages[stage].select = {random_.chance(0.5) ? "tcp" : "udp dst port 53"};
+      if (has_legs_) draw_legs(stages, stage);
       for (int instance = 0; instance < stages[stage].instances; ++instance)
         listed_[stage].push_back(instance);
     }
     return stages_ = stages;
+  }
+
+  void draw_legs(std::vector<NetworkRig::Stage>& stages, int stage) {
+    NetworkRig::Stage& drawn = stages[stage];
+    if (stage == 0)
+      drawn.ways = random_.chance(0.5) ? NetworkRig::Stage::kApart : NetworkRig::Stage::kTogether;
+    if (is_apart(stages, stage)) drawn.instances = std::max(drawn.instances, 2);
+    if (stage > 1 && stage < kStages - 1 && !drawn.mirror && random_.chance(0.5)) drawn.proxies = "tcp";
+  }
+
+  static bool is_apart(const std::vector<NetworkRig::Stage>& stages, int stage) {
+    return stages[0].ways == NetworkRig::Stage::kApart && stage % (kStages - 1) == 0;
   }
 
   void act() {
@@ -60,8 +74,10 @@ class Nemesis {
     if (choice < 7) {
       const auto kind = static_cast<Kind>(below(stage == kStages - 1 || stages_[stage].mirror ? 3 : 4));
       if (stages_[stage].select == std::vector<std::string>{"tcp"}) return;  // A deed is done to DNS.
-      note(fmt::format("{} before {}", name_of(kind), stage));
-      rig.tamper({kind, stage});
+      const bool back = has_legs_ && random_.chance(0.5);
+      const bool inside = !stages_[stage].proxies.empty() && kind != Kind::kReroute && random_.chance(0.5);
+      note(fmt::format("{} {} {}{}", name_of(kind), inside ? "in" : "before", stage, back ? ", back" : ""));
+      rig.tamper({kind, stage, back, inside});
     } else if (choice < 12) {
       // Only the last tagger can leave with no new version.
       const int last_tagger = static_cast<int>(listed_[0].size()) - 1;
@@ -81,7 +97,7 @@ class Nemesis {
   // An instance gets packets only while it is listed.
   void relist(int stage, int instance) {
     std::vector<int>& listed = listed_[stage];
-    if (listed == std::vector{instance}) return;
+    if (listed == std::vector{instance} || (instance < 2 && is_apart(stages_, stage))) return;
     if (std::erase(listed, instance) == 0) {
       listed.push_back(instance);
     } else {
@@ -113,6 +129,7 @@ class Nemesis {
   }
 
   bool several_taggers_;
+  bool has_legs_;
   Random random_;
   std::vector<NetworkRig::Stage> stages_;
   std::array<std::vector<int>, kStages> listed_;
@@ -123,13 +140,13 @@ class Nemesis {
 };
 
 // Returns how many deeds were found, and how many were not.
-std::pair<size_t, size_t> play_seeds(bool several_taggers) {
+std::pair<size_t, size_t> play_seeds(bool several_taggers, bool has_legs = false) {
   const uint64_t first = setting("CW_FIRST_SEED", 1);
-  const uint64_t seeds = setting("CW_SEEDS", 40);
+  const uint64_t seeds = setting("CW_SEEDS", has_legs ? 15 : 40);
   size_t found = 0;
   size_t hidden = 0;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
-    Nemesis nemesis(seed, several_taggers);
+    Nemesis nemesis(seed, several_taggers, has_legs);
     nemesis.play();
     const NetworkRig::Report report = nemesis.rig.finish();
     if (!report.wrongs.empty()) ADD_FAILURE() << "seed " << seed << ": " << report.wrongs.front();
@@ -155,6 +172,11 @@ TEST(NetworkFaults, NoVerdictIsWrong) {
 // Some tagger is blind for more of the time.
 TEST(NetworkFaults, NorWithSeveralTaggers) {
   const auto [found, hidden] = play_seeds(true);
+  EXPECT_GT(2 * found, hidden);
+}
+
+TEST(NetworkFaults, NorWithBothDirectionsAndPermissionsBySelector) {
+  const auto [found, hidden] = play_seeds(true, true);
   EXPECT_GT(2 * found, hidden);
 }
 

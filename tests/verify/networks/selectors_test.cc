@@ -41,5 +41,42 @@ TEST(Selectors, WhatAMirrorMissesIsTold) {
               ElementsAre("drop fw>ids", "modify fw>ids", "drop fw>exit"));
 }
 
+TEST(Selectors, AProxyMayDropAndSendOnlyWhatItIsLicensedFor) {
+  EXPECT_THAT(findings({{"tagger"}, {"fw"}, {.name = "proxy", .proxies = "tcp"}, {"exit"}},
+                       {{.kind = Kind::kModify, .stage = 2, .inside = true},
+                        {.kind = Kind::kDrop, .stage = 2, .inside = true},
+                        {.kind = Kind::kInject, .stage = 2, .inside = true},
+                        {Kind::kReroute, 1},
+                        {Kind::kReroute, 2}}),
+              ElementsAre("modify proxy", "drop proxy", "inject proxy", "reroute fw", "reroute proxy"));
+}
+
+TEST(WayBack, CrossesTheFunctionsInReverseOrder) {
+  EXPECT_THAT(
+      findings(
+          {{.name = "tagger", .instances = 2, .ways = NetworkRig::Stage::kApart},
+           {.name = "fw", .routed = true, .blocks = 0.01},
+           {"ips"},
+           {.name = "exit", .instances = 2}},
+          {{Kind::kReroute, 2}, {Kind::kReroute, 1, true}, {Kind::kDrop, 1, true}, {Kind::kInject, 3, true}}),
+      ElementsAre("reroute ips", "reroute fw", "drop ips>fw", "inject fw>exit[b]"));
+}
+
+TEST(WayBack, MayShareItsEndsWithTheWayForward) {
+  EXPECT_THAT(findings({{.name = "tagger", .ways = NetworkRig::Stage::kTogether}, {"fw"}, {"ips"}, {"exit"}},
+                       {{Kind::kModify, 2, true}, {Kind::kDrop, 3, true}, {Kind::kDrop, 3}}),
+              ElementsAre("modify tagger>ips", "drop fw>exit", "drop ips>exit"));
+}
+
+TEST(WayBack, ALastLinkDoesNotWaitForTheOtherDirectionsExit) {
+  NetworkRig rig(1, {{.name = "tagger", .instances = 2, .ways = NetworkRig::Stage::kApart},
+                     {"fw"},
+                     {.name = "exit", .instances = 2}});
+  rig.run_traffic(5 * kSecond);
+  rig.tamper({Kind::kDrop, 2, true});
+  rig.run_traffic(2 * kSecond);
+  EXPECT_EQ(std::ranges::count(rig.verdicts(), Outcome::kTampered, &Verdict::outcome), 1);
+}
+
 }  // namespace
 }  // namespace cw::lab
