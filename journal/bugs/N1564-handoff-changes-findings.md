@@ -1,15 +1,26 @@
 # N1564: under load, a handoff changes a finding's other readings or its block
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** CI, and a developer (a model).
 
-**How it showed.** `Failover.VerdictsSurviveACrashAndADisturbedMove` failed in 30 of 40 copies that ran at once, and fails now and then in the suite. Mostly a `drop` gains `or modify` after a handoff: in one block, 18 of 22 runs had that, and none the reverse.
-More rarely strays change their order, or a block that was `tampered` is `clean` beside a new stray.
+**How it showed.** `Failover.VerdictsSurviveACrashAndADisturbedMove` failed in 17 of 25 copies that ran at once on three cores, and now and then in the suite.
 
-**Cause.** Not traced. `Readings::of_missing` adds that reading if `last_stranger >= half.from`. A new owner's wider clock bounds may flip that, or the checkpoint may. Print both in a failing run.
+**Cause.** Not the checkpoint. A new owner's bounds were 20 to 47 ms wide where the old one's were under 1 ms, and five answers turned on that width.
 
-**What was tried.** Counting an added reading as marginal. A reviewer (a model) refused that, since the test is not shown to be wrong, and it was undone.
+| What changed | Why | Now |
+|---|---|---|
+| A `drop` gained `or modify` | An extra packet came out 20 ms before the drop. Narrow bounds ruled it out (`last_stranger - half.from` was -20 ms), and wide ones did not (+23 ms). | Any within 3 s before counts, so the order of two close halves is not asked. |
+| A `reroute` gained `or inject` | The 600 ms wait for a detour raced the packet's limit, which came after 500 to 640 ms. | A packet that has been overtaken waits for its limit. |
+| An `inject` gained `or modify` | A drop entered 19 ms after the end of the extra packet's run. Only wide bounds made the extra one wait for it. | It waits for all that entered within the clocks' stated error, 100 ms. |
+| An `inject` went to another block, or a stray | Its block was found by time, and with an `or` it had none. | The packet that came out before it says which block: that is log order. Another connection's drop makes no stray. |
+| Strays changed order | One overtook another that waited for a tap to name it. | It waits. |
 
-**Test.** That one, unchanged. It is not marked as open, since it often passes.
+The first two took failures from 17 of 25 to 8, the last two to 6 of 50, and the third to none of 150.
+
+**What was tried.** Counting an added reading as marginal: a reviewer (a model) refused that. Comparing with no clocks at all: logs can show that an exit followed an entry, but never that it
+preceded one, so every rule that leaves a reading out needs a clock, and so has an edge. The edges now lie where the reading is impossible for every owner, and matter only to a hop's first such packet in 3 s.
+So two clusters that read the same logs can still differ by listing an impossible reading, and in which strays share a verdict. Neither is a wrong answer, and one cluster tells each finding once.
+
+**Test.** That one, unchanged.

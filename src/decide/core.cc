@@ -78,6 +78,7 @@ bool Core::is_decided(Source tagger, Place place) const {
 bool Core::has_drained(Nanos time) const { return state_->has_drained(time); }
 
 Nanos Core::told_through() const { return state_->told_through(); }
+Place Core::first_beside(Source tagger) const { return state_->first_beside(tagger); }
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }

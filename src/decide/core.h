@@ -60,6 +60,8 @@ class Core {
   bool is_decided(Source tagger, Place place) const;
   // Nothing more will be put out about an extra packet whose `hi` is before this time.
   Nanos told_through() const;
+  // No finding that is yet to be told is `beside` a decided packet of this tagger's before this place.
+  Place first_beside(Source tagger) const;
   // Whether each packet that a hop may still hold, unless it is blocked, has had a copy enter after this
   // time.
   bool has_drained(Nanos time) const;

@@ -300,6 +300,7 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
   stranger.from = copies == nullptr ? exit.lo : std::min(copies->born, exit.lo);
   stranger.to = exit.hi;
   stranger.lone = copies == nullptr;
+  stranger.beside = tick.fates.above(tick.last_exit);
   stranger.harmed = harmed;
   stranger.at_mirror = kind_ == Hop::kMirror;
   stranger.near_gap = shadow.holds;

@@ -20,6 +20,7 @@ struct Tick {
   // that.
   std::function<bool(Source, const Sighting&)> may_have_passed;
   std::function<bool(Source)> is_watched;
+  Id last_exit = Id::kNone;  // Of the hop that is being counted.
 };
 
 // Counts the packets that enter and leave one link, or one instance of a function.

@@ -94,6 +94,9 @@ Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound, Nanos now)
     limits.hidden.overtaken = lane.likely_overdue();
     // A function that may drop is accused of nothing by its limit.
     limits.overdue.overtaken = rules_.may_drop ? lane.likely_overdue() : lane.overdue();
+    // Its limit will soon prove it missing. Were the wait to race that, the clocks would choose its finding.
+    if (copies.entered == 1 && copies.is_past(0, {.overtaken = lane.overtaken()}))
+      limits.led_round = kLongAgo;
   }
   // One that was long inside when the gap began is on a slow hop, and may well come out after it.
   if (exit_gap_until_ + kOvertakenLimit < bound && copies.born + kOvertakenLimit >= gaps_from_) {
@@ -142,7 +145,6 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     half.paired = copies.traced > 0;
     copies.traced -= half.paired;
     if (half.near_gap) half.to = tick.now;
-    if (copies.suspects > 0 && half.lone) last_detour_ = tick.now;
     // Copies that touch a gap cannot be counted against it.
     if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;

@@ -78,20 +78,19 @@ void Lane::add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, b
 
 void Lane::advance(Nanos bound, std::span<const uint8_t> instances,
                    std::span<const std::pair<uint8_t, uint8_t>> barred) {
-  Nanos passed_on_all = instances.empty() ? kLongAgo : kForever;
-  Nanos passed_on_any = kLongAgo;
+  overdue_ = overtaken_ = instances.empty() ? kLongAgo : kForever;
+  likely_overdue_ = kLongAgo;
   for (Way& way : ways_) {
     way.proven.advance(bound);
     way.likely.advance(bound);
-    passed_on_any = std::max({passed_on_any, way.proven.passed(), way.likely.passed()});
+    likely_overdue_ = std::max({likely_overdue_, way.proven.passed(), way.likely.passed()});
   }
   for (const uint8_t instance : instances) {
     if (std::ranges::count(barred, std::pair(source_.point, instance)) > 0) continue;
     const auto way = std::ranges::find(ways_, instance, &Way::to);
-    passed_on_all = std::min(passed_on_all, way == ways_.end() ? kLongAgo : way->proven.passed());
+    overdue_ = std::min(overdue_, way == ways_.end() ? kLongAgo : way->proven.passed());
+    overtaken_ = std::min(overtaken_, way == ways_.end() ? kLongAgo : way->proven.overtaken());
   }
-  overdue_ = passed_on_all;
-  likely_overdue_ = passed_on_any;
 }
 
 void Lane::rename(const std::function<uint64_t(uint64_t)>& renamed) {

@@ -29,6 +29,8 @@ class Overtakers {
   void advance(Nanos bound);
   // A packet that entered before this time is overdue.
   Nanos passed() const { return passed_; }
+  // One before this will be, within kOvertakenLimit.
+  Nanos overtaken() const { return newest_[0].entered; }
 
   void rename(const std::function<uint64_t(uint64_t)>& renamed);
 
@@ -104,6 +106,8 @@ class Lane {
 
   // A packet that entered before this has been overtaken for too long.
   Nanos overdue() const { return overdue_; }
+  // One before this has been overtaken, so its limit is near.
+  Nanos overtaken() const { return overtaken_; }
   // One before this is hardly worth waiting for. Only a fate may rest on that, and never an accusation.
   Nanos likely_overdue() const { return likely_overdue_; }
 
@@ -123,6 +127,7 @@ class Lane {
   Source source_;
   std::vector<Way> ways_;
   Nanos overdue_ = kLongAgo;
+  Nanos overtaken_ = kLongAgo;
   Nanos likely_overdue_ = kLongAgo;
 };
 

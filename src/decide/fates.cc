@@ -29,6 +29,20 @@ std::optional<Fates::Origin> Fates::origin(Id id) const {
   return origin;
 }
 
+Id Fates::above(Id id) const {
+  const Cell* cell = find(id);
+  if (cell == nullptr || source_of(cell->above).point >= source_of(id).point) return Id::kNone;
+  return ending(cell->above) ? Id::kNone : cell->above;
+}
+
+Id Fates::climb(Id id) const {
+  while (id != Id::kNone && source_of(id).point > 0) {
+    if (const Cell* cell = find(id); cell != nullptr && !cell->read) break;
+    id = above(id);
+  }
+  return id;
+}
+
 Place Fates::first_unsettled(Source source) const {
   assert(source.point ==
          0);  // Only there is each sighting read, so that trimming has left no settled one first.

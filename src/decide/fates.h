@@ -71,6 +71,11 @@ class Fates {
   // Follows a sighting up to the tagger. Gives nothing while a hop on the way has yet to read it.
   std::optional<Origin> origin(Id id) const;
 
+  // Its likeliest entry, while that is not settled.
+  Id above(Id id) const;
+  // Follows a sighting up, to the tagger or to one that is yet to be read. Call it again in each tick.
+  Id climb(Id id) const;
+
   Place first_unsettled(Source source) const;
   Place end(Source source) const;
 

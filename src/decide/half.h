@@ -41,6 +41,8 @@ struct Half {
   Clue clue = kNoClue;
   int clue_hop = 0;
   Id entry = Id::kNone;  // The missing packet, or the clue's. The half holds it until it is told.
+  // The packet that came out just before an extra one, as far up the chain as it has been followed.
+  Id beside = Id::kNone;
 };
 
 // What one more half says about the number of deeds.

@@ -65,6 +65,9 @@ struct Finding {
 
   // The likeliest packet of the tagger's, if it is not yet decided. None for an injection.
   std::optional<Packet> packet;
+  // Of an injection that can be no other packet of its own connection: the tagger's packet that came out just
+  // before it, if there is one. It has no label.
+  std::optional<Packet> beside;
   bool sure =
       false;  // It has no copies and no gap is near, so it can be no other packet. The kind may be open.
   bool named = false;  // Every packet that it may be is of `seen.connection`.

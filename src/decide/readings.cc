@@ -8,6 +8,12 @@ namespace {
 // An altered packet that comes out later than this may as well be another, which was added.
 constexpr Nanos kSideBySide = 5 * kMillisecond;
 
+// With another address or port, a missing packet comes out as an extra one of another connection. Each owner
+// places the taps' clocks a little differently, so it is not asked which of two close halves came first.
+bool is_near(Nanos last_of_other_kind, const Half& half) {
+  return last_of_other_kind + kStallLimit >= half.from;
+}
+
 Finding finding_about(const Half& half, Kind kind) {
   return {.kind = kind,
           .hop = half.hop,
@@ -80,8 +86,7 @@ Nanos Readings::stream_since(const Half& extra) const {
 
 Finding Readings::of_missing(const Half& half) const {
   Finding finding = finding_about(half, Kind::kDrop);
-  // With another address or port it would have come out as a packet of another connection.
-  if (chain_[half.hop].rules.may_send || hops_[half.hop].last_stranger >= half.from)
+  if (chain_[half.hop].rules.may_send || is_near(hops_[half.hop].last_stranger, half))
     add_other(finding, Kind::kModify, half.hop, half.hop);
   // A function that may drop goes on expecting what may have entered it unlogged.
   bool is_expected = false;
@@ -110,7 +115,6 @@ Finding Readings::of_extra(const Half& half) const {
       add_other(finding, hop == half.hop ? Kind::kModify : Kind::kReroute, hop, half.hop);
     }
   }
-  if (hops_[half.hop].last_missing >= half.from) add_other(finding, Kind::kModify, half.hop, half.hop);
   // The missing half of a greater deed can also hide in a stream that has not drained.
   const Nanos since = stream_since(half);
   finding.from = std::min(finding.from, since);
@@ -130,6 +134,9 @@ Finding Readings::of_extra(const Half& half) const {
         (hop == half.hop || (chain_[hop].kind != Hop::kMirror && chain_[half.hop].kind != Hop::kMirror)))
       add_other(finding, hop == half.hop ? Kind::kDrop : Kind::kReroute, hop, half.hop);
   }
+  if (finding.others.empty() && !half.harmed && source_of(half.beside).point == 0)
+    finding.beside = {source_of(half.beside), place_of(half.beside)};
+  if (is_near(hops_[half.hop].last_missing, half)) add_other(finding, Kind::kModify, half.hop, half.hop);
   return finding;
 }
 

@@ -228,10 +228,12 @@ void Core::State::count(Where where, Counter& counter, Tick& tick) {
   order(leaving_, &Sighting::hi);
   const size_t strangers = strangers_.size();
   auto entry = entering_.begin();
+  tick.last_exit = Id::kNone;
   for (const Event& exit : leaving_) {
     for (; entry != entering_.end() && entry->sighting->lo <= exit.sighting->hi; ++entry)
       counter.enter(*entry->sighting, entry->id, tick);
     counter.leave(*exit.sighting, exit.id, tick);
+    tick.last_exit = exit.id;
   }
   for (; entry != entering_.end(); ++entry) counter.enter(*entry->sighting, entry->id, tick);
   if (strangers_.size() > strangers) mark_replays(std::span(strangers_).subspan(strangers));

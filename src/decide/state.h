@@ -20,6 +20,7 @@ class Core::State {
   void advance(Output& out);
 
   Nanos told_through() const;
+  Place first_beside(Source tagger) const { return teller_.first_beside(tagger); }
   bool has_drained(Nanos time) const;
   bool idle() const;
   size_t bytes() const;

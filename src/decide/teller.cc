@@ -8,6 +8,10 @@
 namespace cw::decide {
 namespace {
 
+// An extra packet also waits for those that another owner's clocks could place before it, so that its other
+// readings do not turn on how well this one has measured them.
+constexpr Nanos kClocksApart = 100 * kMillisecond;
+
 // Whether no hop above can still turn out to owe its bytes.
 bool is_traced(const Half& extra, std::span<const Outlook> hops) {
   return std::ranges::all_of(hops.first(extra.hop + 1),
@@ -72,6 +76,7 @@ bool Teller::is_ready(const Half& half, Nanos now, std::span<const Outlook> hops
   const bool awaits_copies =
       now <= half.to + kLongestCopies && Readings(chain_, hops).stream_since(half) <= half.to;
   return !awaits_copies && is_traced(half, hops) &&
+         std::min(now, hops[half.hop].owed) > half.to + kClocksApart &&
          std::ranges::all_of(hops.first(half.hop + 1),
                              [&](const Outlook& hop) { return hop.owed > half.to; });
 }
@@ -273,7 +278,8 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
   // A full ring leaves tens of thousands that only wait to be excused. To look for their twins in each tick
   // would take longer than the traffic did.
   for (const auto& [number, is_proven] : untold_) {
-    const Half& half = matching_[number];
+    Half& half = matching_[number];
+    half.beside = fates.climb(half.beside);
     const bool only_waits = half.near_gap && !is_proven && !half.is_foreign && !is_ready(half, now, hops) &&
                             is_paid(number) && is_excused(number);
     if (!only_waits) numbers.push_back(number);
@@ -329,6 +335,15 @@ Nanos Teller::told_through() const {
   return through;
 }
 
+Place Teller::first_beside(Source tagger) const {
+  Place first = kLastPlace;
+  for (const auto& [number, counts] : untold_) {
+    const Id beside = matching_[number].beside;
+    if (source_of(beside) == tagger) first = std::min(first, place_of(beside));
+  }
+  return first;
+}
+
 void Teller::transfer(Archive& archive, Fates& fates, Nanos now) {
   matching_.transfer(archive);
   excuses_.transfer(archive);
@@ -348,7 +363,9 @@ void Teller::transfer(Archive& archive, Fates& fates, Nanos now) {
     before = each.first;
     Half& half = matching_[each.first];
     bool wants_clue = matching_.wants_clue(each.first);
-    archive.flags(each.second, wants_clue, half.is_replay);
+    bool is_beside = half.beside != Id::kNone;
+    archive.flags(each.second, wants_clue, half.is_replay, is_beside);
+    if (is_beside) fates.transfer_id(archive, half.beside);
     archive.number(half.clue, Half::kAltered);
     archive.number(half.clue_hop, last_hop);
     archive.number(half.cause);

@@ -29,6 +29,7 @@ class Teller {
   bool idle() const { return untold_.empty() && blocked_.empty(); }
   bool has_news() const { return !untold_.empty(); }
   Nanos told_through() const;
+  Place first_beside(Source tagger) const;
   size_t size() const { return matching_.size(); }
   size_t bytes() const { return matching_.bytes(); }
   void rename(const std::function<void(Names&)>& rename) { matching_.rename(rename); }

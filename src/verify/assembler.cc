@@ -237,12 +237,20 @@ Block* Assembler::block_of(decide::Place place, Tag tag) {
   return own == nullptr ? pool_at(place) : own->told ? nullptr : own;
 }
 
-Block* Assembler::block_during(Nanos from, Nanos to, Tag tag) {
-  const auto has = [=](const Block& each) { return each.origin.start <= to && from <= each.ended; };
+template <typename Has>
+Block* Assembler::own_or_pool(Tag tag, Has has) {
   Block* block = find(tag, has);
   if (block == nullptr) block = find(own_tag_(tag), has);
   if (block == nullptr) block = find(std::nullopt, has);
   return block != nullptr && !block->told ? block : nullptr;
+}
+
+Block* Assembler::block_during(Nanos from, Nanos to, Tag tag) {
+  return own_or_pool(tag, [=](const Block& each) { return each.origin.start <= to && from <= each.ended; });
+}
+
+Block* Assembler::block_beside(decide::Place place, Tag tag) {
+  return own_or_pool(tag, [=](const Block& each) { return each.origin.place <= place && place < each.end; });
 }
 
 bool Assembler::has_block_during(Nanos from, Nanos to) const {

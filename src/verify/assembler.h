@@ -42,6 +42,8 @@ class Assembler {
   Block* pool_at(decide::Place place);
   // That of the connection, or else the pool's, which had packets at some time between these.
   Block* block_during(Nanos from, Nanos to, Tag tag);
+  // Likewise, which was open at this place.
+  Block* block_beside(decide::Place place, Tag tag);
   bool has_block_during(Nanos from, Nanos to) const;  // Of any flow. It errs towards yes.
 
   // Visits the blocks that have no verdict. The second, only those of the same flow as one of them.
@@ -87,6 +89,9 @@ class Assembler {
 
   template <typename Has>
   Block* find(std::optional<Tag> tag, Has has);
+
+  template <typename Has>
+  Block* own_or_pool(Tag tag, Has has);
 
   Round* begin_log(const recover::SentRun& start);
   void open(const recover::SentRun& run);

@@ -202,8 +202,11 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   }
   if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
     finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
-  findings_.push_back(
-      {std::move(finding), found.packet, found.sure, found.named, found.seen, found.from, found.to});
+  // The order of the logs places an injection alike for every owner, which the clocks would not.
+  const bool is_placed = found.beside && found.beside->source == assembler_.source() &&
+                         found.seen.lo <= recovery_.sent_by(*found.beside) + tap::kMaxRunTime;
+  findings_.push_back({std::move(finding), is_placed ? found.beside : found.packet, found.sure, found.named,
+                       found.seen, found.from, found.to});
   if (found.sure || found.kind == Kind::kInject || !may_be_any_connections(found)) return;
   findings_.back().packet.reset();
   findings_.back().needs_name = false;
@@ -212,7 +215,7 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
 // An injected packet is named as it appeared. Any other is named as the tagger sent it, or not at all.
 bool Attribution::try_to_name(LooseFinding& loose) {
   const auto& [source, tag, lo, hi] = loose.seen;
-  const std::optional<decide::Packet>& packet = loose.packet;
+  const auto packet = loose.finding.kind == Kind::kInject ? std::nullopt : loose.packet;
   if (recovery_.is_replaying()) return false;
   std::optional<std::optional<Connection>> name(std::in_place);
   if (packet && (packet->label != tag || layout_.is_behind_nat(source.point))) {
@@ -229,6 +232,8 @@ bool Attribution::try_to_name(LooseFinding& loose) {
 
 // Only a stray can hold a finding that may be about a block which has had its verdict.
 Block* Attribution::home_of(const LooseFinding& loose) {
+  if (loose.packet && loose.finding.kind == Kind::kInject)
+    return assembler_.block_beside(loose.packet->place, loose.seen.connection);
   if (loose.packet) {
     // A function that may drop casts the same doubt on each packet that it may have altered.
     const bool is_guess = loose.finding.kind == Kind::kModify && layout_.names_function(loose.finding.where);
@@ -300,6 +305,14 @@ bool Attribution::holds(const Round& round) const {
 
 Nanos Attribution::complete_through() const {
   return findings_.empty() ? kForever : std::ranges::min(findings_, {}, &LooseFinding::from).from;
+}
+
+Nanos Attribution::named_through() const {
+  Nanos through = kForever;
+  for (const LooseFinding& loose : findings_) {
+    if (loose.needs_name) through = std::min(through, loose.to - 1);
+  }
+  return through;
 }
 
 void Attribution::save(Checkpoint& checkpoint, Nanos now, decide::Place first_sent) const {

@@ -50,7 +50,7 @@ struct BlockNotes {
 // checkpoint they count from the core's present.
 struct LooseFinding {
   Finding finding;
-  std::optional<decide::Packet> packet;
+  std::optional<decide::Packet> packet;  // Of an injection, the one beside it.
   bool lone = false;
   bool needs_name = false;
   decide::Seen seen;

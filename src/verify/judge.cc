@@ -81,8 +81,9 @@ void Judge::span_both_clocks(Nanos& first, Nanos& last, Nanos wall_offset) const
 bool Judge::is_settled(const Round& round, const decide::Core& core) const {
   if (!round.timed) return false;
   if (round.origin.empty() && !round.new_log) return true;
-  return core.decided(parts_.assembler.source()) >= round.end && core.told_through() > round.ended &&
-         !parts_.attribution.holds(round);
+  const decide::Source tagger = parts_.assembler.source();
+  return core.decided(tagger) >= round.end && core.told_through() > round.ended &&
+         core.first_beside(tagger) >= round.end && !parts_.attribution.holds(round);
 }
 
 void Judge::decide(const decide::Core& core, size_t& room, std::vector<Verdict>& verdicts) {
@@ -107,8 +108,10 @@ void Judge::tell(Verdict verdict, Sitting& sitting) {
 
 // They are numbered within a log, so they wait for the first.
 void Judge::tell_strays(Sitting& sitting) {
+  if (parts_.strays.empty()) return;
+  const Nanos through = std::min(sitting.core.told_through(), parts_.attribution.named_through());
   while (mark_.log != 0 && sitting.room > 0) {
-    const std::optional<Stray> stray = parts_.strays.take(sitting.core.told_through());
+    const std::optional<Stray> stray = parts_.strays.take(through);
     if (!stray) return;
     tell_stray(*stray, sitting);
   }

@@ -653,6 +653,11 @@ std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& pa
   return tagger.given.name(packet.label, run->bounds, tagger.log);
 }
 
+Nanos Recovery::sent_by(const decide::Packet& packet) const {
+  const Given::Run* run = sources_[packet.source.instance].given.holding(packet.place);
+  return run != nullptr ? run->bounds.hi : kLongAgo;
+}
+
 bool Recovery::had_lookalikes(size_t point, Nanos since) const {
   return std::ranges::any_of(sources_, [&](const Source& source) {
     return source.id.point == point && source.last_lookalike >= since;

@@ -161,6 +161,7 @@ class Recovery {
   // question for it is open, and an empty connection if the tap no longer knows.
   std::optional<std::optional<Connection>> name(decide::Source at, Tag tag, Nanos lo, Nanos hi);
   std::optional<std::optional<Connection>> name(const decide::Packet& packet);  // As the tagger sent it.
+  Nanos sent_by(const decide::Packet& packet) const;  // The end of its run, or kLongAgo if that is forgotten.
 
   // Whether packets that differ have entered the function after that point as one family, at or after this
   // time.
