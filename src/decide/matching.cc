@@ -83,7 +83,28 @@ void Matching::list(Number number, const Half& half, Shelf shelf, bool listed) {
   });
 }
 
+std::optional<uint64_t> Matching::class_key(const Half& half) const {
+  if (half.budget > 0 || half.near_gap || half.harmed) return std::nullopt;
+  constexpr uint64_t kOdd = 0x9e37'79b9'7f4a'7c15;
+  const uint64_t name = shapes_[half.hop].rewrites ? half.names.family : half.names.digest;
+  return name + (half.names.envelope * kOdd + (half.hop << 8 | half.ttl)) * kOdd;
+}
+
+void Matching::list_unpaired(Number number, const Half& half, bool listed) {
+  const std::optional<uint64_t> key = class_key(half);
+  if (!key) return;
+  const Listing listing{*key, half.extra, kUnpaired, half.to, number};
+  if (listed) index_.insert(listing);
+  if (!listed) index_.erase(listing);
+}
+
+void Matching::set_paired(Number number, bool paired) {
+  Half& half = (*this)[number];
+  if (std::exchange(half.paired, paired) != paired) list_unpaired(number, half, !paired);
+}
+
 void Matching::list(Number number, const Node& node, bool listed) {
+  if (!node.half.paired) list_unpaired(number, node.half, listed);
   list(number, node.half, node.is_free() ? kFree : kTaken, listed);
   if (node.is_free()) free_[node.half.extra] += listed ? 1 : -1;
   if (node.wants_clue) list(number, node.half, kWantsClue, listed);
@@ -199,6 +220,17 @@ Matching::Number Matching::find_twin(const Half& half) const {
     return other.budget == 0 && !other.paired && same_bytes(half, other);
   };
   return glance(half, is_twin);
+}
+
+Matching::Number Matching::find_held_twin(const Half& half) const {
+  const std::optional<uint64_t> key = class_key(half);
+  if (!key) return kNone;
+  const auto at =
+      index_.lower_bound({*key, !half.extra, kUnpaired, half.from - (half.extra ? kLateLimit : 0)});
+  if (at == index_.end() || at->key != *key || at->extra == half.extra || at->shelf != kUnpaired)
+    return kNone;
+  const Half& twin = (*this)[at->number];
+  return twin.hop == half.hop && same_bytes(half, twin) && fit(half, twin) ? at->number : kNone;
 }
 
 void Matching::for_rivals(const Half& half, const std::function<void(const Half&)>& visit) const {

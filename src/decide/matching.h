@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -44,6 +45,12 @@ class Matching {
   // One of the other kind that fits it, has the same bytes and is not paired. It looks at only a few.
   Number find_twin(const Half& half) const;
 
+  // The oldest such twin that its hop cannot tell from it, however many copies there are. The two are one
+  // packet that was held too long, and came out whole. A half beside a gap has none.
+  Number find_held_twin(const Half& half) const;
+  // It has been told together with another half, or with a clue.
+  void set_paired(Number number, bool paired);
+
   // Visits a few of the halves that fit it, of each sort.
   void for_rivals(const Half& half, const std::function<void(const Half&)>& visit) const;
 
@@ -77,7 +84,8 @@ class Matching {
   };
 
   // Halves that fit share a key. The index lists each half under all of its keys, in the order of `to`.
-  enum Shelf : uint8_t { kFree, kTaken, kWantsClue };
+  // On kUnpaired it is only under its class.
+  enum Shelf : uint8_t { kFree, kTaken, kWantsClue, kUnpaired };
   struct Listing {
     uint64_t key = 0;
     bool extra = false;
@@ -104,6 +112,8 @@ class Matching {
   Number find(const Half& half, Shelf shelf, int64_t& work, Each accept, bool by_bytes = false) const;
   template <typename Each>
   Number glance(const Half& half, Each accept) const;
+  std::optional<uint64_t> class_key(const Half& half) const;
+  void list_unpaired(Number number, const Half& half, bool listed);
   void list(Number number, const Half& half, Shelf shelf, bool listed);
   void list(Number number, const Node& node, bool listed);
   void set_mates(Number number, Number mate, int change);

@@ -88,6 +88,12 @@ Teller::Number Teller::twin_of(Number number) const {
   if (twin == Matching::kNone || matching_[twin].budget > 0 || matching_[twin].paired ||
       !matching_.same_bytes(half, matching_[twin]))
     twin = matching_.find_twin(half);
+  // A packet that was held and came out whole is not the altered or rerouted form of a copy that is lost.
+  if (twin == Matching::kNone || !is_late_arrival(half, matching_[twin])) {
+    if (const Number held = matching_.find_held_twin(half); held != Matching::kNone) return held;
+    if (twin != Matching::kNone && matching_.find_held_twin(matching_[twin]) != Matching::kNone)
+      return Matching::kNone;
+  }
   // One that a gap has excused passed a tap unlogged, and says nothing of what else the gap hides.
   const bool is_hidden = twin != Matching::kNone && half.near_gap && matching_[twin].near_gap &&
                          (!untold_.contains(twin) || is_paid(twin) || is_paid(number));
@@ -228,8 +234,8 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     matching_.excuse(number);
     excuses_.pay(each);
   }
-  half.paired = other != nullptr ? !is_excused : half.clue != Half::kNoClue;
-  if (other != nullptr) other->paired = !is_excused;
+  matching_.set_paired(first, other != nullptr ? !is_excused : half.clue != Half::kNoClue);
+  if (other != nullptr) matching_.set_paired(second, !is_excused);
   close(first, sitting);
   close(second, sitting);
   return true;

@@ -47,6 +47,38 @@ TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
   EXPECT_TRUE(core.idle());
 }
 
+// The copies differ in their envelopes, as when they come from several Ethernet addresses.
+TEST_F(Firewall, N1441_AHeldCopyIsNotTheAlteredFormOfALostOne) {
+  constexpr uint64_t kCopies = 400;
+  for (uint64_t copy = 1; copy <= kCopies; ++copy) {
+    for (uint8_t point = 0; point < (copy % 2 == 0 ? kPoints : 1); ++point) {
+      const Nanos at = static_cast<Nanos>(copy) * kMillisecond + (point > 0 ? 5 * kSecond : 0);
+      add({point}, {{1, 1, copy, kConnection}, at, at});
+    }
+  }
+  reach(kForever);
+  EXPECT_EQ(out.findings.size(), kCopies);
+  EXPECT_THAT(out.findings, testing::Each(Field(&Finding::kind, Kind::kDrop)));
+  EXPECT_EQ(out.sequels.size(), 0);
+}
+
+TEST_F(Firewall, N1441_AHeldCopyIsNotTheReroutedFormOfOneThatWasLostAbove) {
+  send(1, kSecond, 1);
+  send(1, 5 * kSecond, 3);
+  add({3}, {{1, 1, 0, kConnection}, 10 * kSecond, 10 * kSecond});
+  reach(kForever);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::hop, 0), Field(&Finding::hop, 2)));
+  EXPECT_EQ(out.sequels.size(), 0);
+}
+
+TEST_F(Firewall, AHeldPacketThatComesOutInAnotherEnvelopeIsShownAsAltered) {
+  send(1, kSecond, 3);
+  add({3}, {{1, 1, 9, kConnection}, 6 * kSecond, 6 * kSecond});
+  reach(kForever);
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::kind, Kind::kDrop)));
+  EXPECT_THAT(out.sequels, ElementsAre(Field(&Finding::kind, Kind::kModify)));
+}
+
 TEST_F(Firewall, WaitsForTheSlowestSource) {
   send(1, kSecond);
   for (uint8_t point = 1; point < kPoints; ++point) core.reach({point}, 10 * kSecond);
