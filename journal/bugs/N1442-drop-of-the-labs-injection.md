@@ -1,13 +1,13 @@
 # N1442: a starved run told a drop of which the lab knew nothing
 
-Status: open
+Status: fixed
 
 Class: WRONG
 
-**Found by.** A developer (a model), in one run of N1441's command on two starved cores.
+**Found by.** A developer (a model), in one starved run.
 
-**How it showed.** The lab injected a packet on the first link, which was rightly told. It was also told as `drop at ids>dpi`, in a stray with at least 15 other drops on that link, which the checker took. The lab lost 43,033 packets itself in that run.
+**Cause.** The lab's: the verdict was right. An injected packet waited for over 3 s in a link's socket. The lab timed such packets from when they were due, and a later injection on that link had made it due only then. See [starved-runs.md](../starved-runs.md).
 
-**Cause.** Not traced, and the record was not kept. The lab may have held or lost that packet without noting it. Two more runs on one core, with `--strays 10`, did not show it.
+**Fix.** Every packet is timed from when it reached the stage until it has really left.
 
-**Test.** None, since it has not been repeated.
+**Test.** `Station.N1442_OwnsUpToAnInjectionThatWaitedInItsSocketBehindLaterOnes`.

@@ -98,7 +98,9 @@ bool Accounts::in_doubt(const Deed& deed) const {
 
 Duty Accounts::duty_of(const Deed& deed, Nanos current, const std::vector<Excuses::Excuse>& budgets) const {
   if (!deed.meant) return Duty::kOptional;
-  const bool due = deed.kind != Kind::kInject || deed.time + kLongestBlock + kTimely + kReaderLag < current;
+  const bool is_stray = deed.kind == Kind::kInject || deed.held_until != 0;
+  const bool due =
+      !is_stray || std::max(deed.time, deed.held_until) + kLongestBlock + kTimely + kReaderLag < current;
   if (!due || deed.unjudged) return Duty::kExcused;
   if (!in_doubt(deed)) return Duty::kRequired;
 
@@ -187,6 +189,7 @@ uint64_t Accounts::close(Nanos current) {
   const std::vector<Excuses::Excuse> all_budgets = budgets();
   for (Deed& deed : deeds_) {
     if (!deed.needed && written_off(deed.sent, deed.time)) deed.homeless = deed.unjudged = true;
+    deed.forgotten = deed.let_go && blind_.any(deed.time, deed.until);
     deed.duty = duty_of(deed, current, all_budgets);
   }
   const DeedMatch match = match_deeds(deeds_, claims_, blocks_, all_budgets);

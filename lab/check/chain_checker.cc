@@ -19,6 +19,8 @@ constexpr Nanos kFastGap = 20 * kMillisecond;
 // A drop among copies can be told only once they have paused for as long as a hop may hold one.
 constexpr Nanos kLongestRepeating = 6 * kSecond;
 constexpr Nanos kHopLimit = 3 * kSecond;
+// A loss is dated by when the packet reached the link before, which has its own limit.
+constexpr Nanos kLongestStandIn = 2 * kHopLimit;
 
 constexpr Nanos kPoolPatience = 20 * kSecond;
 constexpr Nanos kHorizon = 60 * kSecond;
@@ -54,6 +56,21 @@ void ChainChecker::note_loss(const PacketTruth& packet) {
   if (packet.fate == Fate::kLostByTap) accounts_.note_lost_by_tap(std::max(packet.sent, packet.departed));
 }
 
+// A function keeps one copy past its limit, loses the next, and lets the first go in time to pass for it. No
+// tap can tell that from the loss of the first alone, so the second's block may be vouched for.
+void ChainChecker::note_copy(const PacketTruth& packet, std::span<const Slip> slips, Deed& first) {
+  if (packet.fate == Fate::kLostByLab && !first.meant && !slips.empty()) {
+    const Slip& loss = slips.back();
+    first.spoils &= std::none_of(late_copies_.lower_bound({packet.connection, loss.time}),
+                                 late_copies_.upper_bound({packet.connection, loss.time + kLongestStandIn}),
+                                 [&](const auto& late) { return (late.second & loss.where).any(); });
+  }
+  for (const Slip& hold : holds_of(packet, slips)) {
+    if ((hold.where & kFunctionStages).any())
+      late_copies_.emplace(std::pair(packet.connection, hold.time), hold.where & kFunctionStages);
+  }
+}
+
 void ChainChecker::note_packet(const PacketTruth& packet, Nanos unread) {
   const bool measured = measured_.has(packet.sent);
   if (measured) tally_.added_delay.add(packet.departed - packet.sent);
@@ -68,6 +85,7 @@ void ChainChecker::note_packet(const PacketTruth& packet, Nanos unread) {
   const std::vector<Slip> slips = take_slips(packet.serial);
   std::vector<Deed> deeds = rules_.deeds_of(packet, slips);
   if (deeds.empty()) return;
+  if (packet.has_copies) note_copy(packet, slips, deeds.front());
   Departure& departure = departures_.newest();
   departure.has_deeds = true;
   departure.spoiled = deeds.front().spoils;

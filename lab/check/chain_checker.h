@@ -93,6 +93,7 @@ class ChainChecker {
   void note_packet(const PacketTruth& packet, Nanos unread);
   void note_unseen(const PacketTruth& packet);
   void note_injection(const Injection& injection);
+  void note_copy(const PacketTruth& packet, std::span<const Slip> slips, Deed& first);
   void note_loss(const PacketTruth& packet);
   void measure(const Verdict& verdict, Nanos read);
 
@@ -123,6 +124,8 @@ class ChainChecker {
   boost::unordered_flat_map<const Departure*, Harm> harms_;
   std::deque<Nanos> unseen_;             // When each packet was sent that was never seen to leave the tagger.
   std::multimap<uint32_t, Slip> slips_;  // By serial, until their packets are told.
+  std::multimap<std::pair<uint64_t, Nanos>, Stages>
+      late_copies_;  // By connection, and when they were let go.
   Nanos truth_through_ = kLongAgo;
 
   std::deque<Reading> readings_;  // Waiting for their truth.

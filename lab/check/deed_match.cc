@@ -56,6 +56,7 @@ class Matcher {
     const Verdict& told = blocks_[claim.block];
     const bool near = deed.near(told);
     if (near && (deed.homeless || (deed.returned && told.flow == kStrayFlow))) return true;
+    if (told.last_time >= deed.sent && told.first_time <= deed.stands_in_until) return true;
     return std::ranges::any_of(deed.homes, [&](uint32_t home) {
       return same_flow(told, blocks_[home]) ? in_range(told, blocks_[home]) : near;
     });
@@ -159,7 +160,7 @@ class Matcher {
     if (std::ranges::none_of(claims_, &Claim::sequel)) return;
     for (size_t index = 0; index < deeds_.size(); ++index) {
       const Deed& deed = deeds_[index];
-      if (deed.kind != Kind::kModify && deed.kind != Kind::kReroute) continue;
+      if (deed.kind != Kind::kModify && deed.kind != Kind::kReroute && !deed.forgotten) continue;
       Matching::Wishes wishes{};
       for (const uint64_t connection : {deed.connection, uint64_t{0}}) {
         std::vector<Table> sequels = claims_for(deed, connection, deed.readings);

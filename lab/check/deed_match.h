@@ -23,11 +23,12 @@ struct Claim {
 // A claim may tell of a deed if it allows one of the deed's readings, names its connection or none, and is
 // in the right place. That is a verdict whose range holds a home of the deed's. Within the deed's time it is
 // also another flow's verdict, if the deed has a home; a stray, if its packet had returned; and any, if it is
-// homeless.
+// homeless. So is the block of a copy for which its packet can have passed.
 //
 // Two things are matched more than once. A modification or a reroute leaves a packet missing and another
-// extra, so a sequel may tell of it besides. And an injection beside a drop, on one link and in one
-// connection, looks like a modification, so one such claim may tell of both.
+// extra, so a sequel may tell of it besides. So does a hold, but only if the verifier can have forgotten the
+// packet. And an injection beside a drop, on one link and in one connection, looks like a modification, so
+// one such claim may tell of both.
 struct DeedMatch {
   static constexpr size_t kUntold = SIZE_MAX;
   static constexpr size_t kOnBudget = SIZE_MAX - 1;

@@ -23,6 +23,11 @@ Deed slipped(Deed deed, const Slip& slip) {
   return deed;
 }
 
+void note_earlier(Deed& deed, const Slip& hold) {
+  deed.held_until = hold.time;
+  if (deed.has_copies && (hold.where & kFunctionStages).any()) deed.stands_in_until = hold.time;
+}
+
 }  // namespace
 
 DeedRules::DeedRules(const PathSettings& path) {
@@ -62,9 +67,14 @@ std::vector<Deed> DeedRules::deeds_of(const PacketTruth& packet, std::span<const
         deeds.emplace_back(meant(blank, packet.change == Change::kNone ? Kind::kDrop : change, packet.hop));
     deed.returned = (slipped_at & may_drop_ & stages_between(0, begins)).any();
     deed.spoils = !deed.returned;
+    for (const Slip& hold : holds_of(packet, slips)) {
+      if ((hold.where >> begins).none()) note_earlier(deed, hold);
+    }
   }
   for (size_t index = 0; index < slips.size(); ++index) {
     Deed& drop = deeds.emplace_back(slipped(blank, slips[index]));
+    for (const Slip& hold : slips.first(index)) note_earlier(drop, hold);
+    drop.let_go = index < holds_of(packet, slips).size();
     drop.returned = may_look_blocked(slips.first(index));
     if (packet.change == Change::kNone || !slips[index].where[ends]) continue;
 
@@ -97,7 +107,8 @@ std::vector<Deed> DeedRules::deeds_of(const Injection& injection, uint64_t conne
   std::vector<Deed> deeds;
   if (!injection.by_policy)
     deeds.emplace_back(meant(blank, Kind::kInject, injection.hop)).meant = injection.delivered;
-  for (const Slip& slip : injection.slips) deeds.push_back(slipped(blank, slip));
+  for (const Slip& slip : injection.slips)
+    deeds.emplace_back(slipped(blank, slip)).let_go = injection.delivered || &slip != &injection.slips.back();
   return deeds;
 }
 

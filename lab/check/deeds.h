@@ -43,9 +43,11 @@ struct Deed {
   Readings readings;  // What a finding may rightly call it. A tap's own loss has none.
   uint64_t connection = 0;
   Nanos sent = 0;
-  Nanos time = 0;   // When its packet left the tagger, or was injected.
-  Nanos until = 0;  // The same, or later if the lab kept it.
-  Homes homes;      // Those that may hold its packet.
+  Nanos time = 0;        // When its packet left the tagger, or was injected.
+  Nanos until = 0;       // The same, or later if the lab kept it.
+  Nanos held_until = 0;  // If the lab kept it past a limit before this was done to it, so that it is a stray.
+  Nanos stands_in_until = 0;  // If a function did, it can have passed for a copy that was sent by then.
+  Homes homes;                // Those that may hold its packet.
 
   Kind kind = Kind::kDrop;
   uint8_t hop = 0;
@@ -57,6 +59,8 @@ struct Deed {
   bool unjudged : 1 = false;  // Nor need any verdict tell of it.
   bool needed : 1 = false;    // Its packet is in a vouched block, by that one's count.
   bool has_copies : 1 = false;
+  bool let_go : 1 = false;     // The lab kept its packet past a limit, and then sent it on...
+  bool forgotten : 1 = false;  // ...and meanwhile a verdict said that evidence was gone.
 
   // Whether a verdict that is not of its own block is of the right time to tell of it.
   bool near(const Verdict& verdict) const {
@@ -64,6 +68,13 @@ struct Deed {
     return verdict.last_time >= sent - reach && verdict.first_time <= until + reach;
   }
 };
+
+inline constexpr Stages kFunctionStages = 0xaaaa'aaaa;
+
+// The slips after which a packet went on: all, or all but the last if that was its loss.
+inline std::span<const Slip> holds_of(const PacketTruth& packet, std::span<const Slip> slips) {
+  return slips.first(slips.size() - (packet.fate == Fate::kLostByLab && !slips.empty()));
+}
 
 // Turns the lab's record of a packet into its deeds, and a finding into what it says, for one path.
 class DeedRules {

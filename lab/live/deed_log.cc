@@ -35,10 +35,13 @@ DeedLog::DeedLog(const std::filesystem::path& folder, const Plan& plan) : file_(
 }
 
 void DeedLog::see(uint32_t vni, const Truth& truth) {
+  const std::scoped_lock lock(mutex_);
   const std::string& chain = chains_.at(vni);
+  for (const Slip& slip : truth.slips) slipped_.emplace(vni, slip.serial);
   for (const auto* packets : {&truth.packets, &truth.unseen}) {
     for (const PacketTruth& packet : *packets) {
-      if (packet.fate == Fate::kDelivered && packet.change == Change::kNone) continue;
+      const bool slipped = slipped_.erase({vni, packet.serial}) > 0;
+      if (!slipped && packet.fate == Fate::kDelivered && packet.change == Change::kNone) continue;
       note(std::max(packet.sent, packet.departed),
            fmt::format("{} packet {} of connection {:016x}{}: {}", chain, packet.serial, packet.connection,
                        packet.has_copies ? ", a copy" : "", describe(packet)));
@@ -54,9 +57,6 @@ void DeedLog::see(uint32_t vni, const Truth& truth) {
   }
 }
 
-void DeedLog::note(Nanos time, const std::string& what) {
-  const std::scoped_lock lock(mutex_);
-  file_ << format_time(time) << ' ' << what << '\n';
-}
+void DeedLog::note(Nanos time, const std::string& what) { file_ << format_time(time) << ' ' << what << '\n'; }
 
 }  // namespace cw::lab

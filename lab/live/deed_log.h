@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <set>
 
 #include "lab/check/truth.h"
 #include "lab/live/plan.h"
@@ -21,7 +22,8 @@ class DeedLog {
   void note(Nanos time, const std::string& what);
 
  private:
-  std::map<uint32_t, std::string> chains_;  // By VNI.
+  std::map<uint32_t, std::string> chains_;           // By VNI.
+  std::set<std::pair<uint32_t, uint32_t>> slipped_;  // By VNI and serial, until the packet is told.
   std::mutex mutex_;
   std::ofstream file_;
 };

@@ -88,7 +88,7 @@ void Recorder::sent_on(uint32_t serial, Stage stage, Nanos now, bool held) {
   } else if (held) {
     extra.injection.slips.push_back(slip);
   }
-  extra.stage = stage;
+  extra.stage = std::max(extra.stage, stage);
   extra.left = now;
 }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kMaxBurst = 1024;
 constexpr Nanos kLongHoldIfMayDrop = 1100 * kMillisecond;
+constexpr Nanos kLongHoldIfOvertaken = 350 * kMillisecond;
 constexpr Nanos kShedAfter = 100 * kMillisecond;
 constexpr Nanos kOverflowReach =
     2 * kSecond;  // For a packet's way from one stage, through a tap, to the next.
@@ -156,6 +157,10 @@ void Station::send_strays(Nanos now) {
   }
 }
 
+bool Station::Post::kept_long(Nanos since, Nanos now) const {
+  return now - since > (since <= late_copy_left ? kLongHoldIfOvertaken : long_hold);
+}
+
 void Station::release(Stage stage, Nanos now) {
   if (posts_[stage].has_detours.get()) take_detours(stage);
   Post& post = posts_[stage];
@@ -163,14 +168,18 @@ void Station::release(Stage stage, Nanos now) {
     if (Flight* flight = held.flight; flight != nullptr && flight->serial.get() == held.serial) {
       flight->overdue.set(std::min<Nanos>(now - due, UINT32_MAX));
       flight->stay_us.set(std::max<Nanos>(now - flight->seen.get(), 0) / kMicrosecond);
-      if (now - flight->seen.get() > post.long_hold) {
+      if (post.kept_long(flight->seen.get(), now)) {
+        if (post.function && flight->truth.has_copies) post.late_copy_left = kForever;  // Until note_sent().
         held.chain->home->recorder.slipped({held.serial, only(stage), now});
       } else {
-        post.leaving.push_back({&held.chain->home->recorder, held.serial, flight->seen.get()});
+        post.leaving.push_back({&held.chain->home->recorder, held.serial, true, flight->seen.get()});
       }
     } else if (held.chain->home != nullptr && !held.chain->route.recording) {
       const uint32_t serial = own_serial_of(datagram.subspan(packet::kVxlanSize));
-      held.chain->home->recorder.sent_on(serial, stage, now, now - due > post.long_hold);
+      const Nanos since = due - held.wait_us * kMicrosecond;
+      const bool is_late = post.kept_long(since, now);
+      held.chain->home->recorder.sent_on(serial, stage, now, is_late);
+      if (!is_late) post.leaving.push_back({&held.chain->home->recorder, serial, false, since});
     }
     if (stage == sink_ - 1) lateness_.add(now - due);
     outlet_.send(stage, *held.next, datagram, reinterpret_cast<uintptr_t>(held.chain));
@@ -180,8 +189,11 @@ void Station::release(Stage stage, Nanos now) {
 
 void Station::note_sent(Stage stage, Nanos now) {
   Post& post = posts_[stage];
+  post.late_copy_left = std::min(post.late_copy_left, now);
   for (const Leaving& packet : post.leaving) {
-    if (now - packet.since > post.long_hold) packet.recorder->slipped({packet.serial, only(stage), now});
+    if (!post.kept_long(packet.since, now)) continue;
+    packet.has_flight ? packet.recorder->slipped({packet.serial, only(stage), now})
+                      : packet.recorder->sent_on(packet.serial, stage, now, true);
   }
   post.leaving.clear();
 }

@@ -145,6 +145,7 @@ class Station {
     const NextHop* next;
     Flight* flight;  // May be null, and may have gone to another packet if this one was given up on.
     uint32_t serial;
+    uint32_t wait_us;  // From when it came until it is due. A packet that came later can add seconds to that.
   };
 
   // A packet that a link gets from another stage's thread.
@@ -164,6 +165,7 @@ class Station {
   struct Leaving {
     Recorder* recorder;
     uint32_t serial;
+    bool has_flight;
     Nanos since;
   };
 
@@ -180,6 +182,11 @@ class Station {
 
     // A packet kept longer, by the model or by a machine that stalls, may rightly count as dropped.
     Nanos long_hold = 1500 * kMillisecond;
+    // When a function last let such a packet go that has copies. It passes for a later copy, which then seems
+    // to have overtaken all that is inside.
+    Nanos late_copy_left = kLongAgo;
+
+    bool kept_long(Nanos since, Nanos now) const;
 
     std::vector<Leaving> leaving;  // The last release's packets, but for those that it knew were held long.
     std::vector<Chain*> arrived;   // For each datagram of the batch in hand.
@@ -198,7 +205,7 @@ class Station {
   void admit(Chain& chain, Stage stage, std::span<uint8_t> datagram, Nanos time, Nanos now);
   void enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram, Flight* flight, Nanos time);
   void enter_function(Chain& chain, size_t function, Bytes datagram, Flight* flight, Nanos time);
-  void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due);
+  void hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos since, Nanos due);
   void plan_tampering(Chain& chain, Flight& flight);
   bool tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, size_t link);
   static void divert(Chain& chain, size_t link, Bytes datagram, Flight* flight, Nanos time);

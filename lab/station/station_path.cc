@@ -124,7 +124,7 @@ bool Station::tamper(Chain& chain, Flight& flight, std::span<uint8_t> datagram, 
                                      .replay = true,
                                      .departed = flight.truth.departed},
                                     flight.truth.serial);
-      hold(chain, link_stage(link), datagram, nullptr, link_at(link).arrival(time) + kReplayAfter);
+      hold(chain, link_stage(link), datagram, nullptr, time, link_at(link).arrival(time) + kReplayAfter);
       return true;
   }
   return true;
@@ -152,7 +152,7 @@ void Station::take_detours(Stage stage) {
   post.has_detours.set(false);
   lock.unlock();
   for (const auto& [chain, flight, time, datagram] : detours)
-    hold(*chain, stage, datagram, flight, post.link->arrival(time));
+    hold(*chain, stage, datagram, flight, time, post.link->arrival(time));
 }
 
 // Another process may play the functions ahead, but their policies are known.
@@ -181,13 +181,13 @@ void Station::enter_link(Chain& chain, size_t link, std::span<uint8_t> datagram,
     }
     if (const Nanos restamp = settings_.path.links[link].restamp; restamp > 0) {
       chain.restamped = std::max(chain.restamped + 1, flight->truth.sent + restamp);
-      return hold(chain, link_stage(link), datagram, flight, chain.restamped);
+      return hold(chain, link_stage(link), datagram, flight, time, chain.restamped);
     }
     if (ends_ahead(chain, *flight, link)) flight = nullptr;
   } else if (chain.home == nullptr && !chain.route.spread && link_at(link).loses()) {
     return;
   }
-  hold(chain, link_stage(link), datagram, flight,
+  hold(chain, link_stage(link), datagram, flight, time,
        link_at(link).arrival(time, flight != nullptr ? flight->truth.connection : 0));
 }
 
@@ -198,7 +198,7 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
   const uint32_t serial = flight != nullptr ? flight->truth.serial
                           : stamped         ? own_serial_of(frame_of(datagram))
                                             : kExtraSerial;
-  if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, due);
+  if (!blocks(chain, function, serial)) return hold(chain, stage, datagram, flight, time, due);
 
   if (flight != nullptr) flight->end(Fate::kBlocked);
   if (settings_.path.functions[function].resets && stamped && chain.home != nullptr) {
@@ -207,15 +207,15 @@ void Station::enter_function(Chain& chain, size_t function, Bytes datagram, Flig
     chain.home->recorder.injected({.time = time, .connection = reset.connection(), .by_policy = true},
                                   own_serial);
     std::vector<uint8_t> buffer;
-    hold(chain, stage, make_datagram(chain, reset, own_serial, buffer), nullptr, due);
+    hold(chain, stage, make_datagram(chain, reset, own_serial, buffer), nullptr, time, due);
   }
 }
 
-void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos due) {
+void Station::hold(Chain& chain, Stage stage, Bytes datagram, Flight* flight, Nanos since, Nanos due) {
   if (posts_[stage].line.full()) return note_failed_send(due);
-  posts_[stage].line.add(
-      due, {&chain, (*chain.next)[stage], flight, flight != nullptr ? flight->truth.serial : kExtraSerial},
-      datagram);
+  const uint32_t serial = flight != nullptr ? flight->truth.serial : kExtraSerial;
+  const auto wait_us = static_cast<uint32_t>(std::max<Nanos>(due - since, 0) / kMicrosecond);
+  posts_[stage].line.add(due, {&chain, (*chain.next)[stage], flight, serial, wait_us}, datagram);
 }
 
 }  // namespace cw::lab

@@ -13,7 +13,7 @@ namespace cw::lab {
 void write_frame(const Offer& offer, uint32_t serial, uint8_t* out);
 
 // Makes such a frame an identical copy with a serial of its own. That is kept in the Ethernet source address,
-// which is no part of a packet's identity.
+// so copies are identical to a function, and differ in their envelopes on a link.
 void number_copy(std::span<uint8_t> frame, uint32_t serial);
 
 // For frames that write_frame() made, also after the changes here.

@@ -361,6 +361,74 @@ TEST_F(CheckerTest, CatchesAModificationToldAsADropAndAnInjection) {
   EXPECT_EQ(check().violations, (Counts{{"told_twice", 1}}));
 }
 
+TEST_F(CheckerTest, N1680_LetsALostCopyBeVouchedForOnlyIfItsFunctionLetAnotherGoInItsPlace) {
+  const auto violations = [&](Stage held_at, Nanos held_for, Stage lost_at, bool copies = true) {
+    truth_.slips.clear();
+    for (const uint32_t packet : {150, 550}) truth_.packets[packet].has_copies = copies;
+    hold(150, held_at, held_for);
+    lose(550, lost_at);  // 2 s later.
+    return check().violations;
+  };
+  const Counts wrong{{"false_clean", 1}};
+  const Stage ids = function_stage(1);
+  EXPECT_THAT(violations(ids, 4 * kSecond, ids), IsEmpty());
+  EXPECT_EQ(violations(ids, 4 * kSecond, ids, false), wrong);
+  EXPECT_EQ(violations(ids, 1900 * kMillisecond, ids), wrong);
+  EXPECT_EQ(violations(ids, 9 * kSecond, ids), wrong);
+  EXPECT_EQ(violations(ids, 4 * kSecond, function_stage(2)), wrong);
+  EXPECT_EQ(violations(link_stage(1), 4 * kSecond, link_stage(1)), wrong);
+}
+
+TEST_F(CheckerTest, N1441_GivesAHeldPacketOneSequelAndOnlyIfEvidenceWasLostMeanwhile) {
+  const Counts wrong{{"told_twice", 1}};
+  hold(151, link_stage(1), 4 * kSecond);
+  accuse(151, Kind::kDrop, "firewall>ids");
+  Finding& finding = verdict_of(151).findings.back();
+  finding.sequels = 1;
+  EXPECT_EQ(check().violations, wrong);
+  doubt(3001, Reason::kTapBlind);
+  EXPECT_EQ(check().violations, wrong);
+  doubt(551, Reason::kTapBlind);
+  EXPECT_THAT(check().violations, IsEmpty());
+  finding.sequels = 2;
+  EXPECT_EQ(check().violations, wrong);
+  finding.packets = 2, finding.sequels = 0;
+  EXPECT_EQ(check().violations, wrong);
+  finding.packets = finding.sequels = 1;
+  befall(151, Fate::kLostByLab);
+  EXPECT_EQ(check().violations, wrong);
+}
+
+TEST_F(CheckerTest, N1682_WantsADeedOnAHeldPacketToldOnceTheReaderIsCurrent) {
+  const Counts wrong{{"finding_missed", 1}};
+  befall(151, Change::kModified, 1);
+  hold(151, link_stage(0), 15 * kSecond);
+  accuse(151, Kind::kDrop, "tagger>firewall");
+  EXPECT_EQ(check().violations, wrong);
+  EXPECT_THAT(check(kSecond, /*behind=*/true).violations, IsEmpty());
+
+  truth_.slips.back().where = only(link_stage(3));
+  verdict_of(151).findings.back().where = "dpi>exit";
+  EXPECT_EQ(check(kSecond, /*behind=*/true).violations, wrong);
+}
+
+TEST_F(CheckerTest, N1680_TakesAFindingInALaterCopysBlockOnlyIfAFunctionHeldThePacketUntilThen) {
+  const auto violations = [&](Stage held_at, Nanos held_for, bool copies = true) {
+    truth_.slips.clear();
+    for (const uint32_t packet : {150, 550}) truth_.packets[packet].has_copies = copies;
+    hold(150, held_at, held_for);
+    lose(150, function_stage(2));
+    return check().violations;
+  };
+  doubt(150, Reason::kFunctionSilent);
+  accuse(550, Kind::kDrop, "dpi");
+  const Counts wrong{{"false_tampered", 1}};
+  EXPECT_THAT(violations(function_stage(0), 3 * kSecond), IsEmpty());
+  EXPECT_EQ(violations(function_stage(0), 3 * kSecond, false), wrong);
+  EXPECT_EQ(violations(function_stage(0), 1500 * kMillisecond), wrong);
+  EXPECT_EQ(violations(link_stage(0), 3 * kSecond), wrong);
+}
+
 TEST_F(CheckerTest, WantsADropAmongCopiesToldOnceHoweverLate) {
   for (const uint32_t packet : {151, 251, 351}) {
     truth_.packets[packet].has_copies = true;

@@ -289,14 +289,74 @@ TEST(Station, DatesAnInjectionThatItHeldThroughAStallByItsRelease) {
             0);
 }
 
+struct Sent final : Station::Outlet {
+  void send(Stage, const NextHop&, Bytes datagram, uint64_t) override {
+    datagrams.emplace_back(datagram.begin(), datagram.end());
+  }
+  std::vector<std::vector<uint8_t>> datagrams;
+};
+
+// The second link reads its socket 4 s late. It keeps its order, so the strays that were put on it meanwhile
+// make all that it then reads due only now.
+TEST(Station, N1442_OwnsUpToAnInjectionThatWaitedInItsSocketBehindLaterOnes) {
+  Sent sent;
+  const Route route{.vni = 7, .stages = ~Stages(), .next = std::vector<NextHop>(kSink + 1)};
+  Station station({reference_path({.loss = 0}), {.strays = 100}, {route}, 1}, sent);
+  Nanos now = 500 * kMillisecond;
+  const auto release = [&](Stage stage) {
+    station.release(stage, now += 50 * kMillisecond);
+    return std::exchange(sent.datagrams, {});
+  };
+  station.generate(now);
+  for (auto& datagram : release(link_stage(0))) station.receive(function_stage(0), datagram, now);
+  auto waiting = release(function_stage(0));
+  ASSERT_GT(waiting.size(), 0);
+  const Nanos came = std::exchange(now, now + 4 * kSecond);
+  station.generate(now);
+  release(link_stage(1));
+  for (auto& datagram : waiting) station.receive(link_stage(1), datagram, came);
+  ASSERT_EQ(release(link_stage(1)).size(), waiting.size());
+
+  size_t slips = 0;
+  station.take_truth(kForever, 1, [&](uint32_t, const Truth& truth) {
+    for (const Injection& each : truth.injections)
+      slips += std::ranges::count(each.slips, only(link_stage(1)), &Slip::where);
+  });
+  EXPECT_EQ(slips, waiting.size());
+}
+
+// The IDS stands still for 4 s, and then takes half a second over the packets of the last of those.
+TEST(Station, N1681_OwnsUpToAShortHoldOnlyBehindCopiesThatItHeldLong) {
+  for (const double repeats : {0.0, 0.1}) {
+    Sent sent;
+    const Route route{.vni = 7, .rate = 200, .stages = ~Stages(), .next = std::vector<NextHop>(kSink + 1)};
+    Station station({.path = reference_path({.loss = 0}), .routes = {route}, .repeats = repeats}, sent);
+    const Stage ids = function_stage(1);
+    Nanos now = 0;
+    const auto fill_until = [&](Nanos end) {
+      for (; now < end; now += kMillisecond) {
+        for (Stage stage = 0; stage <= ids; ++stage) {
+          stage == 0 ? station.generate(now) : station.release(stage - 1, now);
+          for (auto& datagram : std::exchange(sent.datagrams, {})) station.receive(stage, datagram, now);
+        }
+      }
+    };
+    fill_until(3500 * kMillisecond);
+    station.release(ids, now);
+    sent.datagrams.clear();
+    fill_until(4 * kSecond);
+    station.note_sent(ids, now);
+    station.release(ids, now += 500 * kMillisecond);
+    ASSERT_GT(sent.datagrams.size(), 0);
+    station.take_truth(kForever, 1, [&](uint32_t, const Truth& truth) {
+      EXPECT_EQ(std::ranges::count(truth.slips, now, &Slip::time), repeats > 0 ? sent.datagrams.size() : 0);
+    });
+  }
+}
+
 // A starved lab keeps its packets in the first link's socket, and then on the link, for 12 s each.
 TEST(Station, FollowsAPacketForAsLongAsItMayStillHaveIt) {
-  struct Sent final : Station::Outlet {
-    void send(Stage, const NextHop&, Bytes datagram, uint64_t) override {
-      datagrams.emplace_back(datagram.begin(), datagram.end());
-    }
-    std::vector<std::vector<uint8_t>> datagrams;
-  } sent;
+  Sent sent;
   const Route route{.vni = 7, .rate = 10'000, .stages = ~Stages(), .next = std::vector<NextHop>(kSink + 1)};
   Station station({reference_path({.loss = 0, .firewall_drops = 0}), {}, {route}, 1, 0, 50 * kMillisecond},
                   sent);
