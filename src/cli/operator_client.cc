@@ -102,6 +102,27 @@ CLI::Validator utf8() {
   return {[](const std::string& text) { return node::is_utf8(text) ? "" : "it is not valid UTF-8"; }, ""};
 }
 
+Text add_text(CLI::App& command, const std::string& name, const std::string& help) {
+  auto text = std::make_shared<std::string>();
+  command.add_option(name, *text, help)->required(!name.starts_with('-'))->check(utf8());
+  return text;
+}
+
+Text add_tenant_option(CLI::App& command) {
+  Text tenant = add_text(command, "--tenant", "For the operator: whose");
+  // Or a script's unset variable would name the provider.
+  command.get_option("--tenant")->check([](const std::string& name) {
+    return name.empty() ? "it is empty" : "";
+  });
+  return tenant;
+}
+
+std::string for_tenant(const std::string& path, const Text& tenant) {
+  if (tenant->empty()) return path;
+  return fmt::format("{}{}tenant={}", path, path.find('?') == std::string::npos ? '?' : '&',
+                     http::escape(*tenant));
+}
+
 std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {

@@ -55,6 +55,15 @@ Error refusal_of(const http::Response& response);
 // For every option that goes into a body: a message cannot hold text that is not UTF-8.
 CLI::Validator utf8();
 
+using Text = std::shared_ptr<std::string>;
+
+// Adds such an option. One without a dash is required.
+Text add_text(CLI::App& command, const std::string& name, const std::string& help);
+
+// For the commands that a tenant gives, or the operator in its name.
+Text add_tenant_option(CLI::App& command);
+std::string for_tenant(const std::string& path, const Text& tenant);
+
 // Lines of columns, each as wide as its widest cell.
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 

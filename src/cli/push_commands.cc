@@ -9,22 +9,8 @@
 namespace cw::cli {
 namespace {
 
-using Text = std::shared_ptr<std::string>;
-
-Text add_text(CLI::App& command, const std::string& name, const std::string& help) {
-  auto text = std::make_shared<std::string>();
-  command.add_option(name, *text, help)->required(!name.starts_with('-'))->check(utf8());
-  return text;
-}
-
-Text add_tenant(CLI::App& command) { return add_text(command, "--tenant", "For the operator: whose"); }
-
-std::string path_for(const Text& tenant, const std::string& rest = {}) {
-  return "/v1/destinations" + rest + (tenant->empty() ? "" : "?tenant=" + http::escape(*tenant));
-}
-
 Result<int> list(OperatorClient& client, const Text& tenant) {
-  const auto list = client.ask<pb::DestinationList>("GET", path_for(tenant));
+  const auto list = client.ask<pb::DestinationList>("GET", for_tenant("/v1/destinations", tenant));
   if (!list) return list.error();
   std::vector<std::vector<std::string>> rows{{"NAME", "URL", "SEVERITY", "LAST DELIVERY", "STATE"}};
   for (const pb::DestinationList::Entry& entry : list->destinations()) {
@@ -45,7 +31,7 @@ Result<int> add(OperatorClient& client, const Text& tenant, pb::NewDestination b
     if (!node::is_utf8(*pem) || trim(*pem).empty()) return fail(Code::kInvalid, "{} is not a PEM file", ca);
     body.set_ca(std::string(trim(*pem)));
   }
-  const auto answer = client.ask<pb::ChangeAnswer>("POST", path_for(tenant), &body);
+  const auto answer = client.ask<pb::ChangeAnswer>("POST", for_tenant("/v1/destinations", tenant), &body);
   if (!answer) return answer.error();
   client.print(*answer, answer->has_secret() ? answer->secret() + "\n"
                                              : fmt::format("added destination '{}'\n", body.name()));
@@ -85,7 +71,7 @@ void add_push_commands(CLI::App& app) {
       add_text(adding, "--severity", "The least to send: info (the default), warning or critical");
   const Text ca =
       add_text(adding, "--receiver-ca", "A PEM file of the receiver's authority, unless it is public");
-  on_operator_run(adding, [=, tenant = add_tenant(adding)](OperatorClient& client) {
+  on_operator_run(adding, [=, tenant = add_tenant_option(adding)](OperatorClient& client) {
     pb::NewDestination body;
     body.set_name(*name);
     body.set_url(*url);
@@ -94,13 +80,14 @@ void add_push_commands(CLI::App& app) {
   });
 
   CLI::App& listing = *push.add_subcommand("list", "List the destinations, and why any is failing");
-  on_operator_run(listing,
-                  [tenant = add_tenant(listing)](OperatorClient& client) { return list(client, tenant); });
+  on_operator_run(listing, [tenant = add_tenant_option(listing)](OperatorClient& client) {
+    return list(client, tenant);
+  });
 
   CLI::App& removing = *push.add_subcommand("remove", "Remove a destination");
   const Text removed = add_text(removing, "NAME", "The destination's name");
-  on_operator_run(removing, [=, tenant = add_tenant(removing)](OperatorClient& client) {
-    return client.change("DELETE", path_for(tenant, "/" + http::escape(*removed)),
+  on_operator_run(removing, [=, tenant = add_tenant_option(removing)](OperatorClient& client) {
+    return client.change("DELETE", for_tenant("/v1/destinations/" + http::escape(*removed), tenant),
                          fmt::format("removed destination '{}'", *removed));
   });
 

@@ -31,6 +31,7 @@ void put_with_history(Edit edit, pb::ChainRecord record, std::string what) {
   change.set_version(record.chain().version());
   change.set_time(edit.command.time());
   change.set_what(std::move(what));
+  change.set_by(edit.command.author().by());
   put_changed(edit, std::move(record));
 }
 

@@ -10,6 +10,8 @@ namespace {
 // A key is one of these letters, then the record's name or its number, high byte first. A value is the
 // record's protobuf message, or for the header the format and the revision.
 constexpr char kHeader = '#';
+constexpr char kTrailEnd = '=';
+constexpr char kTrail = '}';  // The last, so that load() need not read it.
 constexpr char kAnswered = 'a';
 constexpr char kChain = 'c';
 constexpr char kGroup = 'g';
@@ -23,6 +25,7 @@ constexpr char kExpulsion =
 
 constexpr uint32_t kStoredFormat = 2;  // Earlier releases wrote 1, and refuse this.
 constexpr size_t kAnswersKept = 4096;
+constexpr uint32_t kTrailEntriesKept = 100'000;
 
 std::string key_of(char kind, const std::string& name = {}) { return kind + name; }
 
@@ -46,7 +49,7 @@ Status ClusterState::load(const raft::View& saved) {
   if (*header && Reader(**header).varint() > kStoredFormat)
     return fail(Code::kIo, "the cluster's saved state is of a later version");
   bool readable = true;
-  Status scanned = saved.scan("", kRestatedKeys, [&](std::string_view key, std::string_view value) {
+  Status scanned = saved.scan("", key_of(kTrail), [&](std::string_view key, std::string_view value) {
     readable = load_record(key, std::string(value));
     return readable;
   });
@@ -67,6 +70,9 @@ bool ClusterState::load_record(std::string_view key, const std::string& value) {
       revision_ = header.varint();
       return known && header.ok();
     }
+    case kTrailEnd:
+      trail_ends_[name] = raft::read_ordered(value);
+      return true;
     case kAnswered:
       return answered_[raft::read_ordered(name)].ParseFromString(value);
     case kChain: {
@@ -319,6 +325,22 @@ void ClusterState::give_vni(const pb::Chain& chain) {
   give_vni(chain.vni(), chain.tenant());
   if (has_inline_tap(chain))
     unsaved_.put(key_of(kCourse, chain.vni()), vni_courses_[chain.vni()] = course_of(chain));
+}
+
+std::string trail_key(const std::string& tenant, uint64_t number) {
+  std::string key = key_of(kTrail, tenant) + '\0';
+  raft::append_ordered(key, number);
+  return key;
+}
+
+void ClusterState::add_to_trail(const std::string& tenant, pb::AuditEntry entry) {
+  entry.set_number(++trail_ends_[tenant]);
+  std::string end;
+  raft::append_ordered(end, entry.number());
+  unsaved_.put(key_of(kTrailEnd, tenant), std::move(end));
+  unsaved_.put(trail_key(tenant, entry.number()), entry.SerializeAsString());
+  if (entry.number() > kTrailEntriesKept)
+    unsaved_.erase(trail_key(tenant, entry.number() - kTrailEntriesKept));
 }
 
 void ClusterState::set_pulse(uint64_t pulse) {

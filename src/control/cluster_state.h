@@ -117,6 +117,7 @@ class ClusterState {
   void note_start(const std::string& tap, uint64_t life);
   void give_vni(uint32_t vni, const std::string& tenant);
   void give_vni(const pb::Chain& chain);
+  void add_to_trail(const std::string& tenant, pb::AuditEntry entry);  // audit.h
 
   // Takes no revision, since no node needs to hear of it.
   void set_pulse(uint64_t pulse);
@@ -148,6 +149,7 @@ class ClusterState {
   std::map<ChainId, size_t> runs_;  // Where each run of consecutive ids begins in `chains_`.
   std::unordered_map<uint32_t, std::string> vni_owners_;
   std::unordered_map<uint32_t, std::string> vni_courses_;
+  std::unordered_map<std::string, uint32_t> trail_ends_;
   std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
 
   std::map<uint64_t, ChainId> by_revision_;
@@ -172,6 +174,9 @@ class ClusterState {
   std::set<std::string> touched_;
   raft::Batch unsaved_;
 };
+
+// Where an entry of an audit trail is saved.
+std::string trail_key(const std::string& tenant, uint64_t number);
 
 // Keys from this one on are no part of the state: upgrade.h gathers rows there.
 inline constexpr const char* kRestatedKeys = "~";

@@ -4,7 +4,9 @@
 
 #include "base/key.h"
 #include "base/text.h"
+#include "control/audit.h"
 #include "control/edit.h"
+#include "control/keys.h"
 #include "control/protocol.h"
 #include "control/pushing.h"
 #include "control/rollback.h"
@@ -55,6 +57,7 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   tenant->clear_token_hash();
   tenant->set_withdrawn_at(state.revision() + 1);
   tenant->clear_push();
+  tenant->clear_keys();
   state.put(std::move(*tenant));
   return {};
 }
@@ -231,7 +234,7 @@ void await_withdrawal(Edit edit) {
   if (command.has_expel_node() || command.has_expel_server())
     edit.result.mutable_audience()->set_everyone(true);
   if (command.has_rotate_token() || command.has_rotate_operator_token() || command.has_remove_tenant() ||
-      !command.remove().tenants().empty()) {
+      !command.remove().tenants().empty() || command.key().has_withdraw()) {
     uint64_t last = edit.state.settings().withdrawn_at();
     for (const auto& [name, tenant] : edit.state.tenants()) last = std::max(last, tenant.withdrawn_at());
     edit.result.mutable_audience()->set_withdrawal(last);
@@ -293,6 +296,8 @@ Status dispatch(Edit edit) {
       return note_starts(edit.state, command.starts());
     case Command::kPush:
       return change_push(edit, command.push());
+    case Command::kKey:
+      return change_key(edit, command.key());
     case Command::kPushed:
       return note_pushed(edit.state, command.pushed());
     case Command::kRestatement:  // The Machine applies it.
@@ -333,6 +338,7 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
     result.set_error(done.error().message);
   } else {
     await_withdrawal({state, command, result});
+    if (command.has_author()) add_to_trails(state, command);
   }
   result.set_revision(state.revision());
   if (result.has_audience()) {

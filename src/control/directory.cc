@@ -73,7 +73,9 @@ void Directory::advance_known_through() {
 void Directory::put_tenant(const pb::TenantRecord& tenant) {
   pb::TenantRecord& held = tenants_[tenant.name()];
   tenant_by_hash_.erase(held.token_hash());
+  for (const pb::AccessKey& key : held.keys()) tenant_by_hash_.erase(key.token_hash());
   held = tenant;
+  for (const pb::AccessKey& key : held.keys()) tenant_by_hash_[key.token_hash()] = tenant.name();
   last_withdrawal_ = std::max(last_withdrawal_, tenant.withdrawn_at());
   if (!tenant.removed()) tenant_by_hash_[tenant.token_hash()] = tenant.name();
 }
@@ -90,12 +92,18 @@ std::map<std::string, uint64_t> Directory::withdrawn_since(uint64_t revision) co
 }
 
 // Comparing hashes need not take constant time: what leaks is part of a hash, not of a token.
-std::optional<Principal> Directory::authenticate(std::string_view token) const {
+std::optional<Principal> Directory::authenticate(std::string_view token, Nanos wall) const {
   const std::string hash = hash_token(token);
-  if (hash == settings_.operator_token_hash()) return Principal{.is_operator = true};
   const auto found = tenant_by_hash_.find(hash);
-  if (found == tenant_by_hash_.end()) return std::nullopt;
-  return Principal{.tenant = found->second};
+  const std::string tenant = found == tenant_by_hash_.end() ? "" : found->second;
+  if (hash == settings_.operator_token_hash()) return Principal{.is_operator = true};
+  if (!tenant.empty() && hash == tenants_.at(tenant).token_hash()) return Principal{.tenant = tenant};
+  for (const pb::AccessKey& key : keys_of(tenant)) {
+    const Nanos expires = key.expires() == 0 ? kForever : key.expires();
+    if (hash == key.token_hash() && wall < expires)
+      return Principal{tenant.empty(), tenant, key.name(), key.scope(), expires};
+  }
+  return std::nullopt;
 }
 
 const pb::ChainRecord* Directory::find_chain(ChainId id) const {

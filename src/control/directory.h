@@ -10,17 +10,10 @@
 #include "base/time.h"
 #include "base/verdict.h"
 #include "control.pb.h"
+#include "control/principal.h"
 #include "control/trust.h"
 
 namespace cw::control {
-
-// Who presented a token.
-struct Principal {
-  bool is_operator = false;
-  std::string tenant;  // Empty for the operator.
-
-  bool may_read(const pb::Chain& chain) const { return is_operator || chain.tenant() == tenant; }
-};
 
 // One node's copy of the part of the cluster's state that concerns it. A tap holds its chains and a
 // verifier those assigned to it, with their keys. A gateway holds every tenant and every chain, removed
@@ -54,7 +47,12 @@ class Directory {
   // Empty until the cluster has made it.
   const std::string& export_key() const { return settings_.export_key(); }
 
-  std::optional<Principal> authenticate(std::string_view token) const;
+  std::optional<Principal> authenticate(std::string_view token, Nanos wall) const;
+
+  // Of a tenant that it has, or with no name of the provider.
+  const auto& keys_of(const std::string& tenant) const {
+    return tenant.empty() ? settings_.keys() : tenants_.at(tenant).keys();
+  }
 
   const pb::ChainRecord* find_chain(ChainId id) const;
 

@@ -122,7 +122,8 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
   for (const pb::TenantSpec& spec : seed.specs().tenants()) {
     pb::TenantRecord tenant = *state.tenant(spec.name());
     tenant.set_token_hash(spec.token_hash());
-    tenant.clear_push();  // It may have been withdrawn since the backup.
+    tenant.clear_push();  // These may have been withdrawn since the backup.
+    tenant.clear_keys();
     state.put(std::move(tenant));
   }
 

@@ -1,5 +1,6 @@
 #include "control/ledger_role.h"
 
+#include "control/audit.h"
 #include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/protocol.h"
@@ -38,6 +39,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   sync_server_.emplace(runtime, host_, client_, roster_, agent_.directory(), options.self.rpc_address());
   serve_status(runtime, host_, roster_, options.self.name());
   serve_unheard(host_, roster_);
+  serve_audit(host_);
   serve_gateways_up(runtime, host_, roster_);
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
     take_command(std::move(command), std::move(reply));

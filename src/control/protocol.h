@@ -22,6 +22,7 @@ inline constexpr Method kPresence = 63;    // StatusRequest -> TapPresence
 inline constexpr Method kRelay = 64;       // Heartbeats -> an empty message
 inline constexpr Method kUnheard = 68;     // Audience -> Unheard
 inline constexpr Method kGatewaysUp = 80;  // An empty message -> GatewayNames
+inline constexpr Method kAudit = 88;       // AuditQuery -> AuditPage
 
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.

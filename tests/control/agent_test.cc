@@ -23,9 +23,9 @@ TEST(Agent, LearnsOnlyWhatConcernsIt) {
   const control::Directory& gateway = fleet.agent("gateway-0").directory();
   ASSERT_EQ(gateway.chains().size(), 6);
   for (const auto& [id, record] : gateway.chains()) EXPECT_TRUE(record.chain().key().empty());
-  EXPECT_TRUE(gateway.authenticate(kOperatorToken)->is_operator);
-  EXPECT_EQ(gateway.authenticate("acme")->tenant, "acme");
-  EXPECT_FALSE(gateway.authenticate(""));
+  EXPECT_TRUE(gateway.authenticate(kOperatorToken, 0)->is_operator);
+  EXPECT_EQ(gateway.authenticate("acme", 0)->tenant, "acme");
+  EXPECT_FALSE(gateway.authenticate("", 0));
 }
 
 TEST(Agent, GetsAChangeWithinMillisecondsAndOthersHearNothing) {

@@ -439,17 +439,17 @@ TEST_F(Commands, RotatedAndRemovedTokensStopWorking) {
   command.set_rotate_operator_token(hash_token("boss"));
   run(command);
   catch_up();
-  EXPECT_FALSE(directory.authenticate("acme"));
-  EXPECT_FALSE(directory.authenticate("operator"));
-  EXPECT_TRUE(directory.authenticate("boss")->is_operator);
-  EXPECT_FALSE(directory.authenticate("fresh")->is_operator);
+  EXPECT_FALSE(directory.authenticate("acme", 0));
+  EXPECT_FALSE(directory.authenticate("operator", 0));
+  EXPECT_TRUE(directory.authenticate("boss", 0)->is_operator);
+  EXPECT_FALSE(directory.authenticate("fresh", 0)->is_operator);
 
   command.set_remove_tenant("acme");
   EXPECT_THAT(run(command).error(), HasSubstr("still has chains, such as 'web'"));
   remove_web();
   EXPECT_EQ(run(command).error(), "");
   catch_up();
-  EXPECT_FALSE(directory.authenticate("fresh"));
+  EXPECT_FALSE(directory.authenticate("fresh", 0));
   command.mutable_apply()->add_tenants()->set_name("acme");
   EXPECT_THAT(run(command).error(), HasSubstr("was removed"));
 }

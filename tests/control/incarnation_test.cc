@@ -79,7 +79,7 @@ class Incarnations : public testing::Test {
     return fleet_.agent(tap).directory().find_chain(id);
   }
   bool opens(const std::string& token) {
-    return fleet_.agent("gateway-0").directory().authenticate(token).has_value();
+    return fleet_.agent("gateway-0").directory().authenticate(token, 0).has_value();
   }
   std::vector<std::string> problems() {
     const auto status = fleet_.status();

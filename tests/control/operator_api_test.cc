@@ -220,7 +220,7 @@ TEST_F(OperatorApi, K67_AnExpulsionNamesEveryNodeThatHasNotHeardAndGoesOnTrying)
 TEST_F(OperatorApi, K67_ATokensEndNamesEveryGatewayThatHasNotHeard) {
   const Json first = json({"POST", "tenants/acme/rotate-token"});
   EXPECT_EQ(first.at("waiting_for"), Json::array());
-  EXPECT_FALSE(fleet_.agent("gateway-0").directory().authenticate("acme"));
+  EXPECT_FALSE(fleet_.agent("gateway-0").directory().authenticate("acme", 0));
 
   json({"POST", "apply", R"({"tenants": [{"name": "a"}, {"name": "b"}]})"});
   fleet_.world().network().isolate(fleet_.process("gateway-0").address());

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "control/audit.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
 #include "control/token.h"
@@ -96,8 +97,8 @@ void OperatorApi::add_routes(http::Router& router) {
   add_cluster_routes(router);
 }
 
-http::Handler OperatorApi::guarded(http::Handler handler) {
-  return [this, handler = std::move(handler)](Request request, const Responder& responder) {
+http::Handler OperatorApi::guarded(http::Handler handler, control::Scope needed) {
+  return [this, needed, handler = std::move(handler)](Request request, const Responder& responder) {
     const control::Directory& directory = agent_.directory();
     if (!directory.loaded() || agent_.synced_at() < runtime_.now() - kStaleAfter) {
       return responder->respond(http::error_response(
@@ -106,13 +107,16 @@ http::Handler OperatorApi::guarded(http::Handler handler) {
           "room on their disks? "
           "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
     }
-    const auto principal = directory.authenticate(request.bearer_token());
+    const auto principal = directory.authenticate(request.bearer_token(), runtime_.wall());
     if (directory.went_back() && (!principal || !request.target.ends_with("/operator/status")))
       return responder->respond(http::error_response(503, std::string(control::kWentBackAdvice)));
-    if (!principal) return responder->respond(http::error_response(401, "the token is missing or unknown"));
+    if (!principal)
+      return responder->respond(http::error_response(401, "the token is missing or unknown, or has expired"));
     if (!principal->is_operator) {
       return responder->respond(http::error_response(403, "this needs the operator's token, not a tenant's"));
     }
+    if (const Status allowed = principal->has_scope(needed); !allowed)
+      return responder->respond(http::error_response(403, allowed.error().message));
     if (const Status checked = check_request(request); !checked) {
       return responder->respond(response_for(checked.error()));
     }
@@ -121,17 +125,24 @@ http::Handler OperatorApi::guarded(http::Handler handler) {
   };
 }
 
-http::Handler OperatorApi::changing(std::function<Status(const Request&, Change&)> prepare) {
-  return guarded([this, prepare = std::move(prepare)](const Request& request, const Responder& responder) {
-    Change change;
-    const Status prepared = prepare(request, change);
-    prepared ? submit(std::move(change), responder) : responder->respond(response_for(prepared.error()));
-  });
+control::Principal OperatorApi::caller(const Request& request) const {
+  return agent_.directory().authenticate(request.bearer_token(), kLongAgo).value_or(control::Principal());
+}
+
+http::Handler OperatorApi::changing(Prepare prepare, control::Scope needed) {
+  return guarded(
+      [this, prepare = std::move(prepare)](const Request& request, const Responder& responder) {
+        Change change;
+        const Status prepared = prepare(request, change);
+        prepared ? submit(std::move(change), caller(request), responder)
+                 : responder->respond(response_for(prepared.error()));
+      },
+      needed);
 }
 
 void OperatorApi::add_chain_routes(http::Router& router) {
   router.add(
-      "GET", route("chains"), guarded([this](const Request& request, const Responder& responder) {
+      "GET", route("chains"), reading([this](const Request& request, const Responder& responder) {
         const control::Directory& directory = agent_.directory();
         const std::string tenant = query(request, "tenant");
         if (!tenant.empty() && !directory.tenants().contains(tenant)) {
@@ -142,7 +153,7 @@ void OperatorApi::add_chain_routes(http::Router& router) {
         responder->respond(
             response_for(list_chains(directory, tenant, *after, query(request, "removed") == "true")));
       }));
-  router.add("POST", route("apply"), changing([](const Request& request, Change& change) -> Status {
+  router.add("POST", route("apply"), orchestrating([](const Request& request, Change& change) -> Status {
                pb::ApplySpecs& specs = *change.command.mutable_apply();
                if (Status parsed = from_json(request.body, specs); !parsed) return parsed;
                if (!specs.nodes().empty())
@@ -150,25 +161,27 @@ void OperatorApi::add_chain_routes(http::Router& router) {
                for (pb::TenantSpec& tenant : *specs.mutable_tenants()) give_token(tenant, change.tokens);
                return {};
              }));
-  router.add("POST", route("remove"), changing([](const Request& request, Change& change) {
+  router.add("POST", route("remove"), orchestrating([](const Request& request, Change& change) {
                return from_json(request.body, *change.command.mutable_remove());
              }));
-  router.add("DELETE", route("chains/{chain}"), changing([](const Request& request, Change& change) {
+  router.add("DELETE", route("chains/{chain}"), orchestrating([](const Request& request, Change& change) {
                *change.command.mutable_remove_chain() = chain_name(request);
                return Status();
              }));
-  router.add("POST", route("chains/{chain}/rotate-key"), changing([](const Request& request, Change& change) {
+  router.add("POST", route("chains/{chain}/rotate-key"),
+             orchestrating([](const Request& request, Change& change) {
                *change.command.mutable_rotate_key() = chain_name(request);
                return Status();
              }));
-  router.add("POST", route("chains/{chain}/functions"), changing([](const Request& request, Change& change) {
+  router.add("POST", route("chains/{chain}/functions"),
+             orchestrating([](const Request& request, Change& change) {
                auto& insertion = *change.command.mutable_insert_function();
                *insertion.mutable_chain() = chain_name(request);
                insertion.set_before(query(request, "before"));
                return from_json(request.body, *insertion.mutable_function());
              }));
   router.add("DELETE", route("chains/{chain}/functions/{function}"),
-             changing([](const Request& request, Change& change) {
+             orchestrating([](const Request& request, Change& change) {
                auto& removal = *change.command.mutable_remove_function();
                *removal.mutable_chain() = chain_name(request);
                removal.set_function(request.params.at("function"));
@@ -177,10 +190,10 @@ void OperatorApi::add_chain_routes(http::Router& router) {
 }
 
 void OperatorApi::add_tenant_routes(http::Router& router) {
-  router.add("GET", route("tenants"), guarded([this](const Request&, const Responder& responder) {
+  router.add("GET", route("tenants"), reading([this](const Request&, const Responder& responder) {
                responder->respond(response_for(list_tenants(agent_.directory())));
              }));
-  router.add("DELETE", route("tenants/{tenant}"), changing([](const Request& request, Change& change) {
+  router.add("DELETE", route("tenants/{tenant}"), orchestrating([](const Request& request, Change& change) {
                change.command.set_remove_tenant(request.params.at("tenant"));
                return Status();
              }));
@@ -199,7 +212,9 @@ void OperatorApi::add_tenant_routes(http::Router& router) {
                return allowance ? Status() : allowance.error();
              }));
   // The caller makes the operator's new token, so that a lost answer cannot lock it out.
-  router.add("PUT", route("token"), changing([](const Request& request, Change& change) {
+  router.add("PUT", route("token"), changing([this](const Request& request, Change& change) -> Status {
+               if (!caller(request).key.empty())
+                 return fail(Code::kInvalid, "only the operator's token can replace itself");
                pb::OperatorToken token;
                Status parsed = from_json(request.body, token);
                change.command.set_rotate_operator_token(token.sha256());
@@ -208,7 +223,7 @@ void OperatorApi::add_tenant_routes(http::Router& router) {
 }
 
 void OperatorApi::add_cluster_routes(http::Router& router) {
-  router.add("GET", route("retention"), guarded([this](const Request& request, const Responder& responder) {
+  router.add("GET", route("retention"), reading([this](const Request& request, const Responder& responder) {
                const auto body = show_retention(agent_.directory(), query(request, "tenant"));
                responder->respond(body ? response_for(*body) : response_for(body.error()));
              }));
@@ -223,9 +238,9 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
                copy_piece(request, responder);
              }));
   router.add("GET", route("status"),
-             guarded([this](const Request&, const Responder& responder) { show_status("", responder); }));
+             reading([this](const Request&, const Responder& responder) { show_status("", responder); }));
   router.add("GET", route("nodes/{node}"),
-             guarded([this](const Request& request, const Responder& responder) {
+             reading([this](const Request& request, const Responder& responder) {
                show_status(request.params.at("node"), responder);
              }));
   router.add("DELETE", route("nodes/{node}"), changing([](const Request& request, Change& change) {
@@ -237,7 +252,7 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
                change.command.set_unseen(query(request, "unseen") == "true");
                return Status();
              }));
-  router.add("POST", route("unheard"), guarded([this](const Request& request, const Responder& responder) {
+  router.add("POST", route("unheard"), reading([this](const Request& request, const Responder& responder) {
                pb::Audience audience;
                const Status parsed = from_json(request.body, audience);
                parsed ? answer_when_heard(audience, {}, responder)
@@ -256,8 +271,11 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
              }));
 }
 
-void OperatorApi::submit(Change change, Responder responder) {
-  const bool rotates = change.command.has_rotate_token();
+void OperatorApi::submit(Change change, const control::Principal& by, Responder responder) {
+  control::describe_for_audit(change.command);
+  change.command.mutable_author()->set_by(by.name());
+  change.command.mutable_author()->set_of_provider(by.is_operator);
+  const bool rotates = change.command.has_rotate_token() || change.command.has_key();
   const bool expels_this = change.command.expel_node() == agent_.self().name() ||
                            change.command.expel_server() == agent_.self().host();
   const std::string secret = change.command.push().add().secret();
@@ -292,6 +310,14 @@ void OperatorApi::submit(Change change, Responder responder) {
           return answer_when_heard(result->audience(), std::move(answer), responder);
         answer_when_known(result->revision(), runtime_.now() + kCatchUpLimit, std::move(answer), responder);
       });
+}
+
+void OperatorApi::show_trail(const pb::AuditQuery& query, Responder responder) {
+  groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
+  raft::call<pb::AuditPage>(groups_, control::kControlGroup, control::kAudit, query,
+                            [responder = std::move(responder)](const auto& page) {
+                              responder->respond(page ? response_for(*page) : response_for(page.error()));
+                            });
 }
 
 void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer,

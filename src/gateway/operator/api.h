@@ -7,9 +7,9 @@
 
 namespace cw::node {
 
-// The gateway's endpoints under /v1/operator, which take the operator's token and no other. A change is
-// answered once this gateway's own directory shows it, and its audience has heard. It must last until the
-// runtime has stopped.
+// The gateway's endpoints under /v1/operator, which take the operator's token or a key of the provider's. A
+// change is answered once this gateway's own directory shows it, and its audience has heard. It must last
+// until the runtime has stopped.
 class OperatorApi {
  public:
   OperatorApi(Runtime& runtime, const control::Agent& agent);
@@ -25,7 +25,8 @@ class OperatorApi {
   };
 
   // Gives a command that its caller has been found to have the right to, and answers.
-  void submit(Change change, Responder responder);
+  void submit(Change change, const control::Principal& by, Responder responder);
+  void show_trail(const pb::AuditQuery& query, Responder responder);
 
  private:
   // An answer that waits for a change's audience.
@@ -36,8 +37,12 @@ class OperatorApi {
     Responder responder;  // Null once it has ended.
   };
 
-  http::Handler guarded(http::Handler handler);
-  http::Handler changing(std::function<Status(const http::Request&, Change&)> prepare);
+  http::Handler guarded(http::Handler handler, control::Scope needed = pb::AccessKey::ADMIN);
+  http::Handler reading(http::Handler handler) { return guarded(std::move(handler), pb::AccessKey::READ); }
+  using Prepare = std::function<Status(const http::Request&, Change&)>;
+  http::Handler changing(Prepare prepare, control::Scope needed = pb::AccessKey::ADMIN);
+  http::Handler orchestrating(Prepare prepare) { return changing(std::move(prepare), pb::AccessKey::CHAINS); }
+  control::Principal caller(const http::Request& request) const;  // Of one that guarded() has just let in.
   void add_chain_routes(http::Router& router);
   void add_tenant_routes(http::Router& router);
   void add_cluster_routes(http::Router& router);

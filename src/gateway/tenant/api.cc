@@ -36,16 +36,22 @@ TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std:
       incident_followers_(ledger_, incidents_) {}
 
 void TenantApi::add_route(http::Router& router, const char* method, std::string_view pattern,
-                          Endpoint endpoint) {
-  router.add(method, pattern,
-             [this, endpoint = std::move(endpoint)](http::Request request, const auto& responder) {
-               if (const Status admitted = admit(endpoint, std::move(request), responder); !admitted)
-                 respond(*responder, admitted.error());
-             });
+                          Endpoint endpoint, control::Scope needed) {
+  const Endpoint scoped = [endpoint = std::move(endpoint), needed](TenantApi& api, Call& call) {
+    const Status allowed = call.principal.has_scope(needed);
+    if (!allowed) call.responder->respond(http::error_response(403, allowed.error().message));
+    return allowed ? endpoint(api, call) : Status();
+  };
+  router.add(method, pattern, [this, scoped](http::Request request, const auto& responder) {
+    if (const Status admitted = admit(scoped, std::move(request), responder); !admitted)
+      respond(*responder, admitted.error());
+  });
 }
 
 void TenantApi::add_routes(http::Router& router) {
-  const auto add = std::bind_front(&TenantApi::add_route, this, std::ref(router));
+  const auto add = [&](const char* method, std::string_view pattern, Endpoint read) {
+    add_route(router, method, pattern, std::move(read), pb::AccessKey::READ);
+  };
   add("GET", "/v1/chains", &TenantApi::list_chains);
   add("GET", "/v1/chains/{chain}/flows", &TenantApi::list_flows);
   add("GET", "/v1/chains/{chain}/hours", &TenantApi::list_hours);
@@ -57,10 +63,11 @@ void TenantApi::add_routes(http::Router& router) {
   add("GET", "/v1/signer", &TenantApi::show_signer);
   add("POST", "/v1/follow", &TenantApi::follow_chains);
   add("GET", "/v1/incidents", &TenantApi::list_incidents);
-  add("PUT", "/v1/incidents/{id}/acknowledgement", &TenantApi::acknowledge);
+  add_route(router, "PUT", "/v1/incidents/{id}/acknowledgement", &TenantApi::acknowledge,
+            pb::AccessKey::RESPOND);
   add_web_page(router);
   router.name_accounts([this](std::string_view token) {
-    const auto principal = directory_.authenticate(token);
+    const auto principal = directory_.authenticate(token, runtime_.wall());
     return principal ? account_of(*principal) : "";
   });
 }
@@ -73,14 +80,15 @@ TenantApi::Stats TenantApi::stats() const { return {stats_.requests, stats_.deni
 
 Result<control::Principal> TenantApi::authenticate(const http::Request& request) {
   if (Status known = streams_.tokens_known(); !known) return known.error();
-  if (auto principal = directory_.authenticate(request.bearer_token())) {
+  if (auto principal = directory_.authenticate(request.bearer_token(), runtime_.wall())) {
     if (Status allowed = ledger_.allows(principal->tenant); !allowed) return allowed.error();
     return std::move(*principal);
   }
   if (Status known = streams_.absence_known(); !known && !request.bearer_token().empty())
     return known.error();
   ++stats_.denied;
-  return fail(Code::kDenied, "the token is missing or unknown; send it as \"Authorization: Bearer TOKEN\"");
+  return fail(Code::kDenied,
+              "the token is missing or unknown, or has expired; send it as \"Authorization: Bearer TOKEN\"");
 }
 
 Status TenantApi::admit(const Endpoint& endpoint, http::Request request,

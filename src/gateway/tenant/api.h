@@ -49,7 +49,8 @@ class TenantApi {
 
   // Each either fails, or sees to the response.
   using Endpoint = std::function<Status(TenantApi&, Call&)>;
-  void add_route(http::Router& router, const char* method, std::string_view pattern, Endpoint endpoint);
+  void add_route(http::Router& router, const char* method, std::string_view pattern, Endpoint endpoint,
+                 control::Scope needed = pb::AccessKey::ADMIN);
 
   // For pushing, which needs no token. With no cursor it gives only the place where the incidents now end.
   void read_news(const std::string& tenant, const std::optional<std::string>& cursor,
@@ -85,7 +86,8 @@ class TenantApi {
   Result<tenant::ChainRef> placed_chain(Call& call) const;
   Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
   void follow_from_last(const std::shared_ptr<tenant::VerdictStream>& stream, pb::VerdictQuery query);
-  void find_and_acknowledge(const tenant::Share& share, tenant::FeedQuery query, const std::string& note,
+  void find_and_acknowledge(const tenant::Share& share, tenant::FeedQuery query,
+                            const pb::Incident::Acknowledgement& given,
                             const std::shared_ptr<http::Responder>& responder);
 
   Runtime& runtime_;

@@ -26,11 +26,15 @@ Status TenantApi::acknowledge(Call& call) {
   FeedQuery query{.tenant = call.tenant, .limit = 1, .newest = true};
   if (Status named = query.name_incident(call.request.params.at("id")); !named) return named;
   if (query.revision) return fail(Code::kInvalid, "a change of settings takes no acknowledgement");
-  find_and_acknowledge(call.share(), query, *note, call.responder);
+  pb::Incident::Acknowledgement given;
+  given.set_note(*note);
+  given.set_by(call.principal.name());
+  find_and_acknowledge(call.share(), query, given, call.responder);
   return {};
 }
 
-void TenantApi::find_and_acknowledge(const Share& share, FeedQuery query, const std::string& note,
+void TenantApi::find_and_acknowledge(const Share& share, FeedQuery query,
+                                     const pb::Incident::Acknowledgement& given,
                                      const std::shared_ptr<http::Responder>& responder) {
   incidents_.read(share, query, [=, this](Result<FeedPage> page) mutable {
     if (!page) return respond(*responder, page.error());
@@ -38,7 +42,7 @@ void TenantApi::find_and_acknowledge(const Share& share, FeedQuery query, const 
       return respond(*responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
     if (page->items.empty()) {
       query.before = page->earlier;
-      if (query.before && !responder->closed()) return find_and_acknowledge(share, query, note, responder);
+      if (query.before && !responder->closed()) return find_and_acknowledge(share, query, given, responder);
       return respond(*responder, fail(Code::kNotFound, "there is no such incident"));
     }
     FeedItem item = page->items.front();
@@ -48,10 +52,9 @@ void TenantApi::find_and_acknowledge(const Share& share, FeedQuery query, const 
     asked.set_first_sequence(incident.first_sequence());
     asked.set_part(incident.part());
     asked.set_position(item.position);
+    *asked.mutable_acknowledgement() = given;
     asked.mutable_acknowledgement()->set_time(runtime_.wall());
-    asked.mutable_acknowledgement()->set_note(note);
     asked.mutable_acknowledgement()->set_severity(static_cast<uint32_t>(ledger::severity_of(incident)));
-    asked.mutable_acknowledgement()->set_by(share.is_operator() ? "operator" : "tenant");
     *incident.mutable_acknowledgement() = asked.acknowledgement();
     ledger_.read<pb::LedgerResult>(
         share, item.source, ledger::kAcknowledge, asked,

@@ -173,7 +173,8 @@ Status TenantApi::export_verdicts(Call& call) {
   const auto secret = export_secret();
   if (!secret) return secret.error();
   const auto allowed = [this, token = call.token()]() -> Status {
-    if (!directory_.authenticate(token)) return fail(Code::kDenied, "the token is no longer valid");
+    if (!directory_.authenticate(token, runtime_.wall()))
+      return fail(Code::kDenied, "the token is no longer valid");
     return streams_.tokens_known();
   };
   const ExportPlaces& places = exports_[call.principal.tenant];

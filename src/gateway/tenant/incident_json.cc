@@ -134,16 +134,18 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
 }
 
 Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change) {
-  return {{"id", fmt::format("{}.settings.{}", chain.id(), change.revision())},
-          {"type", "settings_changed"},
-          {"severity", severity_name(ledger::Severity::kInfo)},
-          {"chain", chain.name()},
-          {"chain_id", chain.id()},
-          {"first_time", format_time(change.time())},
-          {"last_time", format_time(change.time())},
-          {"summary", fmt::format("version {}: {}", change.version(), change.what())},
-          {"settings_version", change.version()},
-          {"change", change.what()}};
+  Json json{{"id", fmt::format("{}.settings.{}", chain.id(), change.revision())},
+            {"type", "settings_changed"},
+            {"severity", severity_name(ledger::Severity::kInfo)},
+            {"chain", chain.name()},
+            {"chain_id", chain.id()},
+            {"first_time", format_time(change.time())},
+            {"last_time", format_time(change.time())},
+            {"summary", fmt::format("version {}: {}", change.version(), change.what())},
+            {"settings_version", change.version()},
+            {"change", change.what()}};
+  if (!change.by().empty()) json["by"] = change.by();
+  return json;
 }
 
 }  // namespace cw::node::tenant

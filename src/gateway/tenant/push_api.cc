@@ -84,10 +84,11 @@ void add_push_routes(http::Router& router, const control::Directory& directory, 
     *change.command.mutable_push()->mutable_add() = *destination;
     reads.read_news(
         call.tenant, std::nullopt,
-        [&changes, change, responder = call.responder](const Result<push::News>& news) mutable {
+        [&changes, change, by = call.principal,
+         responder = call.responder](const Result<push::News>& news) mutable {
           if (!news) return tenant::respond(*responder, news.error());
           change.command.mutable_push()->mutable_add()->mutable_progress()->set_cursor(news->cursor);
-          changes.submit(std::move(change), responder);
+          changes.submit(std::move(change), by, responder);
         });
     return {};
   });
@@ -98,7 +99,7 @@ void add_push_routes(http::Router& router, const control::Directory& directory, 
     OperatorApi::Change change;
     change.command.mutable_push()->set_tenant(call.tenant);
     change.command.mutable_push()->set_remove(name);
-    changes.submit(std::move(change), call.responder);
+    changes.submit(std::move(change), call.principal, call.responder);
     return {};
   });
 }

@@ -215,10 +215,11 @@ void Streams::drop_closed() {
 
 void Streams::end_unauthorised() {
   const Status known = tokens_known();
-  if (known && std::exchange(checked_revision_, directory_.revision()) == directory_.revision()) return;
+  const std::pair present(directory_.revision(), runtime_.wall() / kSecond);
+  if (known && std::exchange(checked_, present) == present) return;
   for (const auto& stream : streams_) {
     if (!known) stream->end(known.error());
-    if (!directory_.authenticate(stream->token()))
+    if (!directory_.authenticate(stream->token(), runtime_.wall()))
       stream->end(fail(Code::kDenied, "the token is no longer valid"));
   }
 }

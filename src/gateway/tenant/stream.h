@@ -118,7 +118,7 @@ class Streams {
   Runtime& runtime_;
   const control::Directory& directory_;
   const std::function<Nanos()> synced_at_;
-  uint64_t checked_revision_ = 0;
+  std::pair<uint64_t, Nanos> checked_;  // The revision and the second at which the tokens were last checked.
   uint64_t admitted_ = 0;
   Nanos next_check_ = 0;
   Nanos next_turn_;

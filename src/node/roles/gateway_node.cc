@@ -1,5 +1,6 @@
 #include "node/roles/gateway_node.h"
 
+#include "gateway/tenant/keys_api.h"
 #include "gateway/tenant/push_api.h"
 
 namespace cw::node {
@@ -17,6 +18,7 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Del
   operator_api_.add_routes(router_);
   standing_api_.add_routes(router_);
   add_push_routes(router_, agent_.directory(), tenant_api_, operator_api_);
+  add_key_routes(router_, runtime, agent_.directory(), tenant_api_, operator_api_);
   if (deliver)
     pusher_.emplace(runtime, agent_, std::bind_front(&TenantApi::read_news, &tenant_api_),
                     std::move(deliver));

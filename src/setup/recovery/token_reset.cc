@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "control/audit.h"
 #include "control/token.h"
 #include "os/clock.h"
 #include "os/files.h"
@@ -49,6 +50,9 @@ void take_token_resets(Runtime& runtime, control::Client& client, const std::fil
   if (!hash || !control::check_token_hash(*hash)) return look_again();
   pb::ControlCommand command;
   command.set_rotate_operator_token(*hash);
+  control::describe_for_audit(command);
+  command.mutable_author()->set_by("a user of a ledger node's machine");
+  command.mutable_author()->set_of_provider(true);
   client.submit(std::move(command), [file, look_again](const Result<pb::ControlResult>& result) {
     look_again();
     if (!result) return;

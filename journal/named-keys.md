@@ -1,0 +1,13 @@
+# Named keys and the audit trail
+
+**The problem.** A tenant had one token, which it could not replace, and an orchestrator needed the operator's, which can also take a backup with every chain's key. Nothing said who had made a change.
+
+| Question | Options, weighed by a developer (a model) | Chosen |
+|---|---|---|
+| Scopes | A set of rights for each key: more to explain, and most sets make no sense. Four that nest. | Four. A route that names none needs `admin`, so a new one is safe. |
+| Where keys lie | Records of their own, with their own news and withdrawals. In their owner's record. | The second. A withdrawal then counts as one of the owner's token, and the verdict groups need nothing new. A gateway that has not heard refuses all that owner's tokens until it has. |
+| Does a withdrawal end the keys that the key made? | Yes: one person's leaving would stop the pager. No. | No, but none outlives its maker's expiry, and the list says who made each. |
+| Where the trail lies | Gateways' logs: lost with the machine, and written even if the change failed. Group 0's memory: 100,000 entries for each tenant do not fit. | Group 0's store, written by the command itself |
+| Who words an entry | The state machine, with a case for each command: a new command would be left out, and replicas of two releases could differ. The gateway, by reflection. | The gateway. It leaves out every field of bytes, which is where secrets are. |
+
+**A wrong guess.** An operator who names no tenant means the provider. So `key add --tenant "$UNSET"` would have made a key to every tenant's verdicts. An empty name is now refused.

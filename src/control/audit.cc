@@ -1,0 +1,100 @@
+#include "control/audit.h"
+
+#include <google/protobuf/text_format.h>
+
+#include "base/text.h"
+#include "control/machine.h"
+#include "control/protocol.h"
+
+namespace cw::control {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+constexpr size_t kMostDetailBytes = 1'000;
+constexpr int kMostItemsShown = 20;
+constexpr int kEntriesInAPage = 1'000;
+
+// Returns whether it has cut a list short.
+bool redact(google::protobuf::Message& message) {
+  const auto& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  bool cut = false;
+  for (const FieldDescriptor* field : fields) {
+    if (field->type() == FieldDescriptor::TYPE_BYTES) reflection.ClearField(&message, field);
+    for (; field->is_repeated() && reflection.FieldSize(message, field) > kMostItemsShown; cut = true)
+      reflection.RemoveLast(&message, field);
+    if (field->type() != FieldDescriptor::TYPE_MESSAGE) continue;
+    if (!field->is_repeated()) cut |= redact(*reflection.MutableMessage(&message, field));
+    for (int i = 0; field->is_repeated() && i < reflection.FieldSize(message, field); ++i)
+      cut |= redact(*reflection.MutableRepeatedMessage(&message, field, i));
+  }
+  return cut;
+}
+
+std::string tenant_concerned(const pb::ControlCommand& command) {
+  return command.key().tenant() + command.push().tenant() + command.retention().tenant() +
+         command.rotate_token().name();
+}
+
+Result<pb::AuditPage> read_trail(const raft::Host& host, const pb::AuditQuery& query) {
+  if (state_on(host) == nullptr) return no_state();
+  pb::AuditPage page;
+  bool whole = true;
+  const raft::View& saved = machine_on(host)->saved();
+  const Status read = saved.scan(trail_key(query.tenant(), uint64_t{query.after()} + 1),
+                                 trail_key(query.tenant(), UINT64_MAX), [&](auto, std::string_view row) {
+                                   page.set_more(page.entries_size() == kEntriesInAPage);
+                                   if (!page.more())
+                                     whole &= page.add_entries()->ParseFromString(std::string(row));
+                                   return !page.more();
+                                 });
+  if (!read) return read.error();
+  if (!whole) return saved.condemn("the audit trail is damaged");
+  return page;
+}
+
+}  // namespace
+
+void describe_for_audit(pb::ControlCommand& command) {
+  const FieldDescriptor* action = pb::ControlCommand::GetReflection()->GetOneofFieldDescriptor(
+      command, pb::ControlCommand::descriptor()->FindOneofByName("action"));
+  pb::ControlCommand shown = command;
+  const bool cut = redact(shown);
+  google::protobuf::TextFormat::Printer printer;
+  printer.SetSingleLineMode(true);
+  printer.SetUseUtf8StringEscaping(true);
+  std::string text;
+  printer.PrintFieldValueToString(shown, action, -1, &text);
+  size_t size = std::min(text.size(), kMostDetailBytes);
+  while ((text[size] & 0xc0) == 0x80) --size;  // Not inside a character.
+
+  pb::Author& author = *command.mutable_author();
+  author.set_tenant(tenant_concerned(command));
+  author.set_action(action->name());
+  author.set_details(
+      fmt::format("{}{}", trim(text.substr(0, size)), cut || size < text.size() ? " ..." : ""));
+}
+
+void add_to_trails(ClusterState& state, const pb::ControlCommand& command) {
+  const pb::Author& author = command.author();
+  pb::AuditEntry entry;
+  entry.set_time(format_time(command.time()));
+  entry.set_by(author.by());
+  entry.set_action(author.action());
+  entry.set_details(author.details());
+  if (author.of_provider()) state.add_to_trail("", entry);
+  if (!author.tenant().empty()) state.add_to_trail(author.tenant(), entry);
+}
+
+void serve_audit(raft::Host& host) {
+  raft::serve<pb::AuditQuery, pb::AuditPage>(
+      host, kAudit, [&host](raft::GroupId, const pb::AuditQuery& query, const auto& answer) {
+        host.read(kControlGroup, [&host, query, answer](const Status& current) {
+          answer(current ? read_trail(host, query) : current.error());
+        });
+      });
+}
+
+}  // namespace cw::control

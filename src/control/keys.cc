@@ -1,0 +1,38 @@
+#include "control/keys.h"
+
+#include "control/spec_rules.h"
+#include "control/token.h"
+
+namespace cw::control {
+namespace {
+
+// `owner` is a tenant's record, or the cluster's settings.
+Status change_key_of(auto owner, ClusterState& state, const pb::KeyChange& change) {
+  auto& keys = *owner.mutable_keys();
+  const std::string& name = change.has_add() ? change.add().name() : change.withdraw();
+  if (Status named = check_name("key", name); !named) return named;
+  const auto found = std::ranges::find(keys, name, &pb::AccessKey::name);
+  if (change.has_add()) {
+    if (found != keys.end()) return fail(Code::kConflict, "there is a key '{}' already", name);
+    if (keys.size() >= kMaxKeys)
+      return fail(Code::kLimit, "there may be {} keys; withdraw one first", kMaxKeys);
+    if (Status hashed = check_token_hash(change.add().token_hash()); !hashed) return hashed;
+    *keys.Add() = change.add();
+  } else {
+    if (found == keys.end()) return fail(Code::kNotFound, "there is no key '{}'", name);
+    keys.erase(found);
+    owner.set_withdrawn_at(state.revision() + 1);
+  }
+  state.put(std::move(owner));
+  return {};
+}
+
+}  // namespace
+
+Status change_key(Edit edit, const pb::KeyChange& change) {
+  if (change.tenant().empty()) return change_key_of(edit.state.settings(), edit.state, change);
+  const auto tenant = find_tenant(edit.state, change.tenant());
+  return tenant ? change_key_of(*tenant, edit.state, change) : tenant.error();
+}
+
+}  // namespace cw::control
