@@ -158,12 +158,13 @@ void print_next_steps(const node::Settings& settings) {
   fmt::print("In another terminal, try:\n{}", commands);
 }
 
-// Blocks the signals that stop `up`, in this thread and those that it starts, so that they can be waited for.
-sigset_t block_stop_signals() {
+// Blocks the signals that `up` obeys, in this thread and those that it starts, so that they can be waited for.
+sigset_t block_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGUSR2);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -172,9 +173,14 @@ Result<int> up(ClusterFlags flags, const std::vector<std::string>& hosts) {
   flags.runs_nodes = true;
   const auto settings = flags.set_up();
   if (!settings) return settings.error();
-  const sigset_t stop_signals = block_stop_signals();
+  const sigset_t signals = block_signals();
   const auto supervisor = node::Supervisor::start(*settings, {.hosts = hosts});
   if (!supervisor) return supervisor.error();
+
+  const auto stops = [&](int signal) {
+    if (signal == SIGUSR2) (*supervisor)->reload();
+    return signal == SIGINT || signal == SIGTERM;
+  };
 
   // Other machines may be slow to start, so there is no limit on this wait. A node that cannot start, such
   // as a ledger with a broken disk, must not stop the taps beside it.
@@ -182,13 +188,13 @@ Result<int> up(ClusterFlags flags, const std::vector<std::string>& hosts) {
     const Status ready = (*supervisor)->wait_ready(0);
     if (ready) break;
     if (ready.error().code != Code::kUnavailable && (*supervisor)->all_failing()) return ready.error();
-    if (sigtimedwait(&stop_signals, nullptr, &kBetweenLooks) > 0) return 0;
+    if (stops(sigtimedwait(&signals, nullptr, &kBetweenLooks))) return 0;
     if (looks % kWaitNoteEvery == 0) spdlog::warn("still waiting: {}", ready.error().message);
   }
   print_next_steps(*settings);
   std::fflush(stdout);
-  int received = 0;
-  sigwait(&stop_signals, &received);
+  while (!stops(sigwaitinfo(&signals, nullptr))) {
+  }
   return 0;
 }
 

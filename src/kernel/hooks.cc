@@ -1,6 +1,7 @@
 #include "kernel/hooks.h"
 
 #include <bpf/bpf.h>
+#include <fcntl.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -91,6 +92,46 @@ Hooks::~Hooks() {
   for (auto& [hook, state] : hooks_) detach(hook, state);
 }
 
+std::vector<Hooks::Attachment> Hooks::give_up() {
+  given_up_ = true;
+  std::vector<Attachment> attachments;
+  for (const auto& [hook, state] : hooks_) {
+    if (!state.interface) continue;
+    attachments.push_back({hook_key(state.index, hook.direction == Direction::kTx),
+                           program_.id(function_for(hook.direction)),
+                           io::Descriptor(fcntl(state.link.get(), F_DUPFD_CLOEXEC, 0))});
+  }
+  return attachments;
+}
+
+std::vector<Hooks::Hook> Hooks::take_over(std::vector<Attachment> former) {
+  deferred_ = false;
+  read_news();
+  std::vector<Hook> off;
+  for (auto& [hook, state] : hooks_) {
+    const auto found =
+        std::ranges::find(former, hook_key(state.named, hook.direction == Direction::kTx), &Attachment::hook);
+    const Result<int> interface = find_interface(hook.interface);
+    if (found != former.end() && interface && *interface == state.named) {
+      state.former = found->program;
+      state.link = std::move(found->link);
+      state.index = state.named;
+      if (hook.direction == Direction::kTx) set_shapers(state, find_shapers(state));
+    }
+    attach(hook, state);
+    if (std::exchange(state.former, 0) == 0) off.push_back(hook);
+  }
+  return off;
+}
+
+bool Hooks::replace_former(Direction direction, State& state) const {
+  const int function = program_.function(function_for(direction));
+  const TcFilter filter = owner_.filter(*state.interface, direction);
+  state.by_tcx = state.link.get() >= 0;
+  if (state.by_tcx) return bpf_link_update(state.link.get(), function, nullptr) == 0;
+  return filter.program() == state.former && filter.attach(function);
+}
+
 void Hooks::add(const Hook& hook) {
   State& state = hooks_[hook];
   if (state.users++ == 0) attach(hook, state);
@@ -140,6 +181,7 @@ Auditor::News Hooks::take_audit() {
 // detached before any is attached, since two interfaces may have swapped their names.
 std::vector<Hooks::Hook> Hooks::mend() {
   std::vector<Hook> off;
+  if (deferred_) return off;
   News news = read_news();
   news.interfaces.merge(std::exchange(reordered_, {}));
   const std::set<uint32_t> bypassed = std::exchange(bypassed_, {});
@@ -196,7 +238,7 @@ Result<int> Hooks::find_interface(const std::string& name) const {
 void Hooks::attach(const Hook& hook, State& state) const {
   state.interface = find_interface(hook.interface);
   state.named = state.interface ? *state.interface : 0;
-  if (!state.interface) return;
+  if (!state.interface || deferred_) return;
   if (!attach_program(hook.direction, state)) {
     state.interface = fail(Code::kIo, "cannot attach to {}: {}", hook.interface, cause(errno));
     return;
@@ -218,6 +260,8 @@ void Hooks::attach(const Hook& hook, State& state) const {
 
 // Where both would do, a filter is quicker to add, and Linux tells of its removal.
 bool Hooks::attach_program(Direction direction, State& state) const {
+  if (state.former != 0 && replace_former(direction, state)) return true;
+  state.former = 0;
   const int function = program_.function(function_for(direction));
   const TcFilter filter = owner_.filter(*state.interface, direction);
   const Tcx tcx{*state.interface, direction};
@@ -246,7 +290,8 @@ bool Hooks::is_behind_stranger(const Hook& hook, const State& state) const {
 void Hooks::detach(const Hook& hook, State& state) const {
   auditor_->end(state.index, hook.direction);
   const Tcx tcx{state.index, hook.direction};
-  owner_.filter(state.index, hook.direction).detach();
+  const TcFilter filter = owner_.filter(state.index, hook.direction);
+  if (!given_up_ || filter.program() == program_.id(function_for(hook.direction))) filter.detach();
   state.link = io::Descriptor(-1);
   tcx.detach(program_.id(function_for(hook.direction)));
   set_shapers(state, {});

@@ -36,6 +36,13 @@ class Hooks {
     TcFilter last_filter(int interface) const;  // A tagger's second, at rx. It is detached with the first.
   };
 
+  // Where a process has a program, so that the next can put its own in that place.
+  struct Attachment {
+    uint32_t hook = 0;  // As hook_key() gives.
+    uint32_t program = 0;
+    io::Descriptor link{-1};  // If it is in tcx.
+  };
+
   // Hears when the program has been attached to a hook, and when that hook's filters may have changed.
   using OnHook = std::function<void(int interface, Point::Direction)>;
 
@@ -45,6 +52,14 @@ class Hooks {
 
   static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner, OnHook on_hook = {});
   ~Hooks();
+
+  // Lists its attachments. From then on it detaches only what has not been replaced. Not for a tagger.
+  std::vector<Attachment> give_up();
+
+  // After defer(), hooks count as attached, but get their program only at take_over(). That replaces each of
+  // `former` in one step, so that every frame meets just one of the two. It returns the hooks that had none.
+  void defer() { deferred_ = true; }
+  std::vector<Hook> take_over(std::vector<Attachment> former);
 
   // A hook stays until it has been removed as often as added.
   void add(const Hook& hook);
@@ -71,6 +86,7 @@ class Hooks {
     int index = 0;  // Of the interface that has the program, if any.
     bool by_tcx = false;
     io::Descriptor link{-1};
+    uint32_t former = 0;  // The program to replace. It is 0 again if that has failed.
     std::set<int> shapers;
     bool has_former = false;  // No filter of its own leads to one of those.
     std::map<int, Nanos>
@@ -93,6 +109,7 @@ class Hooks {
   Result<int> find_interface(const std::string& name) const;
   void attach(const Hook& hook, State& state) const;
   bool attach_program(Point::Direction direction, State& state) const;
+  bool replace_former(Point::Direction direction, State& state) const;
   bool is_behind_stranger(const Hook& hook, const State& state) const;
   void detach(const Hook& hook, State& state) const;
   std::set<int> find_shapers(State& state) const;
@@ -111,6 +128,8 @@ class Hooks {
   std::set<uint32_t> bypassed_;  // Likewise, by hook_key().
   ShapedBit shaped_bit_ = 0;
   bool awaits_shaper_ = false;
+  bool deferred_ = false;
+  bool given_up_ = false;
 };
 
 }  // namespace cw::kernel

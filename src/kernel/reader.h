@@ -65,6 +65,8 @@ class Reader {
 
   const Stats& stats() const { return stats_; }
 
+  bool awaits_fragments() const { return !reassembler_.is_empty(); }
+
  private:
   struct Slot {
     tap::Lapse lapse;           // Of chain 0 while it is closed.

@@ -46,6 +46,8 @@ class Reassembler {
   // Gives up the datagrams that have waited too long.
   void expire(Nanos now);
 
+  bool is_empty() const { return waiting_.empty(); }
+
   std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
 
  private:

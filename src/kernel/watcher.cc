@@ -1,7 +1,9 @@
 #include "kernel/watcher.h"
 
+#include <linux/membarrier.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <sys/syscall.h>
 
 #include <system_error>
 
@@ -57,7 +59,7 @@ Result<std::unique_ptr<Watcher>> Watcher::open(WatcherOptions options) {
   io::Descriptor events(epoll_create1(EPOLL_CLOEXEC));
   if (events.get() < 0) return failed_to("make an epoll descriptor");
   if (options.role == tap::Role::kTagger) HoldQueues::remove_left_by(owner_of(options), Gates::kLease);
-  Hooks::remove_left_by(owner_of(options));
+  if (!options.succeeds) Hooks::remove_left_by(owner_of(options));
   return std::unique_ptr<Watcher>(new Watcher(std::move(options), std::move(events)));
 }
 
@@ -82,6 +84,7 @@ Status Watcher::load() {
   auto hooks = Hooks::open(*program, owner_of(options_),
                            holds ? std::bind_front(&Gates::serve_hook, gates->get()) : Hooks::OnHook());
   if (!hooks) return hooks.error();
+  if (options_.succeeds) (*hooks)->defer();
   if (!listen_to(fd(), program->map("ring")) || !listen_to(fd(), (*hooks)->fd()))
     return failed_to("wait for the kernel program");
 
@@ -253,7 +256,6 @@ void Watcher::note_unwatched(SideId id, Nanos since, const Error& why) {
     spdlog::warn("chain {} is not watched: {}", sides_.at(id).name, why.message);
 }
 
-// All the old keys go first, since an interface may have taken the name of another.
 void Watcher::hear_changes(Nanos reordered_since) {
   const Nanos since = std::min(reordered_since, std::exchange(heard_at_, io::monotonic_now())) - kNewsLag;
   std::array<epoll_event, 2> events{};
@@ -264,10 +266,13 @@ void Watcher::hear_changes(Nanos reordered_since) {
   const bool changed = std::ranges::any_of(events, is_news);
   if (gates() != nullptr) gates()->mend(changed);
   loaded_->sampler->mend(changed);
-  if (!changed && !loaded_->hooks->has_work()) return;
+  if (changed || loaded_->hooks->has_work()) resettle(loaded_->hooks->mend(), since);
+}
 
+// All the old keys go first, since an interface may have taken the name of another.
+void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
   std::vector<Spot> spots;
-  for (const Hooks::Hook& hook : loaded_->hooks->mend()) {
+  for (const Hooks::Hook& hook : off) {
     const Result<int>& interface = loaded_->hooks->attached(hook);
     for (const Spot& spot : spots_on(hook)) {
       std::optional<PointKey>& key = claims_.at(spot).key;
@@ -329,6 +334,36 @@ bool Watcher::drain(Sink& sink) {
   }
   tell_unwatched(sink);
   return !loaded_ || loaded_->reader.drain(sink);
+}
+
+std::vector<Hooks::Attachment> Watcher::give_up() {
+  return loaded_ ? loaded_->hooks->give_up() : std::vector<Hooks::Attachment>();
+}
+
+std::set<ChainId> Watcher::take_over(std::vector<Hooks::Attachment> attachments) {
+  options_.succeeds = false;
+  if (attachments.empty()) Hooks::remove_left_by(owner_of(options_));
+  if (loaded_) resettle(loaded_->hooks->take_over(std::move(attachments)), heard_at_);
+  return whole_chains();
+}
+
+// The barrier waits for every program that is running.
+std::set<ChainId> Watcher::drain_last(Sink& sink) {
+  if (!loaded_ || syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) != 0) return {};
+  while (!loaded_->reader.drain(sink)) {
+  }
+  return loaded_->reader.awaits_fragments() ? std::set<ChainId>() : whole_chains();
+}
+
+// Two hooks change hands at two moments.
+std::set<ChainId> Watcher::whole_chains() const {
+  std::set<ChainId> chains;
+  for (const auto& [id, side] : sides_) chains.insert(id.first);
+  for (const auto& [id, side] : sides_) {
+    const bool has_one_hook = std::ranges::adjacent_find(side.spots, std::not_equal_to(), &Spot::hook) == side.spots.end();
+    if (!has_one_hook || unwatched_.contains(id) || bypassed_.contains(id)) chains.erase(id.first);
+  }
+  return chains;
 }
 
 Nanos Watcher::through() const {

@@ -15,6 +15,7 @@ struct WatcherOptions {
   std::string node;
   size_t ring_bytes = 32 << 20;
   Nanos retry_after = 30 * kSecond;  // If its program could not be loaded.
+  bool succeeds = false;  // Another process watches the points, and goes on until take_over().
 };
 
 struct WatcherStats {
@@ -54,6 +55,13 @@ class Watcher {
 
   // A tagger's, once its program is loaded; otherwise null.
   Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }
+
+  // A witness or an exit hands its points to the next process in three steps. Each frame is then in just one of
+  // the two rings. The last two steps return the chains for which that is sure, and whose frames the two have
+  // in order. The first needs an audit that has just passed, and only the last may follow it.
+  std::vector<Hooks::Attachment> give_up();
+  std::set<ChainId> take_over(std::vector<Hooks::Attachment> attachments);
+  std::set<ChainId> drain_last(Sink& sink);
 
   WatcherStats stats() const;
 
@@ -111,6 +119,8 @@ class Watcher {
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes(Nanos reordered_since);
+  void resettle(const std::vector<Hooks::Hook>& off, Nanos since);
+  std::set<ChainId> whole_chains() const;
   void hear_audit(const Auditor::News& news);
   void tell_unwatched(Sink& sink);
 

@@ -15,7 +15,18 @@ struct EventLoop::Parts {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::optional<asio::signal_set> signals;
+  std::optional<asio::signal_set> reload;
 };
+
+namespace {
+
+void await(asio::signal_set& signals, EventLoop::Task task) {
+  signals.async_wait([task = std::move(task)](boost::system::error_code error, int) {
+    if (!error) task();
+  });
+}
+
+}  // namespace
 
 EventLoop::EventLoop() : parts_(std::make_unique<Parts>()) {}
 EventLoop::~EventLoop() = default;
@@ -34,10 +45,9 @@ void EventLoop::after(Nanos delay, Task task) {
 }
 
 void EventLoop::on_stop_signal(Task task) {
-  parts_->signals.emplace(parts_->context, SIGINT, SIGTERM)
-      .async_wait([task = std::move(task)](boost::system::error_code error, int) {
-        if (!error) task();
-      });
+  await(parts_->signals.emplace(parts_->context, SIGINT, SIGTERM), std::move(task));
 }
+
+void EventLoop::on_reload_signal(Task task) { await(parts_->reload.emplace(parts_->context, SIGUSR2), std::move(task)); }
 
 }  // namespace cw::io

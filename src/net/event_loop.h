@@ -31,6 +31,7 @@ class EventLoop {
 
   // Runs `task` when the process gets SIGINT or SIGTERM.
   void on_stop_signal(Task task);
+  void on_reload_signal(Task task);  // Likewise for SIGUSR2.
 
   boost::asio::io_context& context();
 

@@ -52,6 +52,12 @@ class Process {
 
   Status run() {
     loop_.on_stop_signal([this] { loop_.stop(); });
+    if (node_.is_tap()) {
+      loop_.on_reload_signal([this] {
+        loop_.stop();
+        handover_ = service_->step_down();
+      });
+    }
     Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
     if (status) status = keep(runtime_, io::NetRuntime::open(loop_, link_options(node_, data_)));
     if (status) status = check_certificate();
@@ -90,7 +96,8 @@ class Process {
       if (Status read = keep(membership.control, io::read_words(data_.control())); !read) return read;
     }
     if (node_.is_tap()) {
-      return keep(service_, TapNode::open(*runtime_, node_, std::move(membership), options_.linked));
+      return keep(service_, TapNode::open(*runtime_, node_, std::move(membership), options_.linked,
+                                          data_.state(node_.name)));
     }
     if (node_.role == Role::kLedger) return start_ledger(std::move(membership));
     if (node_.role == Role::kGateway) return start_gateway(std::move(membership));
@@ -162,6 +169,7 @@ class Process {
 
   // Each is destroyed before those above it, which it uses. The store is first because tasks left in the
   // loop may hold views of it.
+  std::jthread handover_;
   std::shared_ptr<void> lock_;
   std::unique_ptr<raft::Store> store_;
   io::EventLoop loop_;

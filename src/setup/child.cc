@@ -47,10 +47,10 @@ Child::~Child() {
   thread_.join();
 }
 
-void Child::stop() {
+void Child::stop(int signal) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(stopping_, true)) return;
-  send(SIGTERM);
+  send(signal);
   send(SIGCONT);
   changed_.notify_all();
 }

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <filesystem>
 #include <mutex>
 #include <thread>
@@ -23,7 +24,7 @@ class Child {
   ~Child();
 
   // Asks the program to end for good, and does not wait.
-  void stop();
+  void stop(int signal = SIGTERM);
 
   void kill();
   void restart();

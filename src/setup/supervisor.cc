@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <map>
+#include <ranges>
 
 #include "base/text.h"
 #include "net/http_client.h"
@@ -15,6 +16,8 @@ namespace cw::node {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Nanos kReloadPatience = 10 * kSecond;
 
 std::vector<std::string> command_for(const fs::path& program, const Settings& settings,
                                      const NodeSettings& node) {
@@ -54,8 +57,24 @@ class ProcessSupervisor final : public Supervisor {
   }
 
   void add(const fs::path& program, const Settings& settings, const NodeSettings& node) {
-    auto child = std::make_unique<Child>(command_for(program, settings, node), settings.data.log(node.name));
-    members_.emplace(node.name, Member{node, std::move(child)});
+    data_ = settings.data;
+    Member& member = members_[node.name] = {node, command_for(program, settings, node)};
+    spawn(member);
+  }
+
+  void reload() override {
+    for (const bool taps : {false, true}) {
+      if (taps) std::ignore = wait_ready(kReloadPatience);
+      auto chosen = members_ | std::views::values |
+                    std::views::filter([&](const Member& member) { return member.node.is_tap() == taps; });
+      for (Member& member : chosen) member.child->stop(taps ? SIGUSR2 : SIGTERM);
+      std::vector<std::unique_ptr<Child>> leaving;
+      for (Member& member : chosen) {
+        if (lets_go(member.node)) leaving.push_back(std::move(member.child));
+        member.child.reset();
+        spawn(member);
+      }
+    }
   }
 
   Status wait_ready(Nanos timeout) override {
@@ -91,8 +110,23 @@ class ProcessSupervisor final : public Supervisor {
  private:
   struct Member {
     NodeSettings node;
+    std::vector<std::string> command;
     std::unique_ptr<Child> child;
   };
+
+  void spawn(Member& member) const {
+    member.child = std::make_unique<Child>(member.command, data_.log(member.node.name));
+  }
+
+  // Waits until another process can be that node.
+  bool lets_go(const NodeSettings& node) const {
+    const Nanos deadline = io::monotonic_now() + kReloadPatience;
+    while (!io::lock_file(data_.lock(node.name))) {
+      if (io::monotonic_now() > deadline) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return true;
+  }
 
   Child& child(const std::string& node) const { return *members_.at(node).child; }
 
@@ -104,6 +138,7 @@ class ProcessSupervisor final : public Supervisor {
     return {};
   }
 
+  DataFolder data_;
   std::map<std::string, Member> members_;
 };
 

@@ -30,6 +30,10 @@ class Supervisor {
   // Whether every node keeps failing to start.
   virtual bool all_failing() const = 0;
 
+  // Runs every node anew, from the program as it now is on disk. The taps go last, once the others are ready,
+  // and hand over what they can. No other call may be made meanwhile.
+  virtual void reload() = 0;
+
   // SIGKILL. The node has gone when this returns, and stays down until restart().
   virtual void kill(const std::string& node) = 0;
   virtual void restart(const std::string& node) = 0;

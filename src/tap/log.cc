@@ -1,6 +1,7 @@
 #include "tap/log.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "tap/logs.h"
 #include "tap/run_codec.h"
@@ -36,6 +37,13 @@ void Log::append(Run run, const PackedPackets& packets) {
   open_ = std::move(run);
   close_with(packets);
   touch();
+}
+
+void Log::continue_from(const LogStart& start) {
+  assert(open_run() == 0 && open_.count == 0);
+  start_.log = start.log;
+  start_.since = start.since;
+  first_run_ = first_detailed_ = start.run;
 }
 
 void Log::restore(const Run& run, const PackedPackets& packets, Sum digests) {

@@ -61,6 +61,9 @@ class alignas(kCacheLine) Log {
   // Tagger: adds a whole run, in place of add() and close().
   void append(Run run, const PackedPackets& packets);
 
+  // An empty log becomes another, from that run on.
+  void continue_from(const LogStart& start);
+
   // Adds a run exactly as another log of this role gave it out, with whatever is left of its details.
   void restore(const Run& run, const PackedPackets& packets, Sum digests);
 

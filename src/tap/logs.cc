@@ -31,6 +31,13 @@ Log* Logs::find(LogKey key) {
   return found == logs_.end() ? nullptr : found->second.get();
 }
 
+std::map<ChainId, std::vector<Log*>> Logs::by_chain() const {
+  std::map<ChainId, std::vector<Log*>> chains;
+  for (const auto& [number, log] : logs_) chains[log->key().chain].push_back(log.get());
+  for (auto& [chain, logs] : chains) std::ranges::sort(logs, {}, &Log::key);
+  return chains;
+}
+
 void Logs::retire(LogKey key, Nanos through, Nanos now) {
   const auto found = logs_.find(number_of(key));
   if (found == logs_.end()) return;

@@ -54,6 +54,12 @@ class Logs {
   // Forgets those whose time is up. Returns the chains that they were of.
   std::vector<ChainId> expire(Nanos now);
 
+  // It goes on from another process's logs, on the same clock. That had the packets before about `time`.
+  void continue_boot(uint64_t boot, Nanos time) { boot_ = boot, continued_at_ = time; }
+  Nanos continued_at() const { return continued_at_; }
+
+  std::map<ChainId, std::vector<Log*>> by_chain() const;  // The current ones, in the order of their keys.
+
   LapseLog& lapses() { return lapses_; }
   Role role() const { return role_; }
   uint64_t boot() const { return boot_; }
@@ -75,6 +81,7 @@ class Logs {
   size_t budget_bytes_;
   std::mt19937_64 random_;
   uint64_t boot_;
+  Nanos continued_at_ = kLongAgo;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Log>> logs_;
   std::map<uint64_t, std::vector<Retired>> retired_;
   std::deque<std::pair<Nanos, LogKey>> expiries_;

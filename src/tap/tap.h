@@ -152,6 +152,12 @@ class Tap {
 
   virtual TapStats stats() const;
 
+  // A witness or an exit passes the logs of those chains to the node's next process, if nothing else of
+  // theirs need be remembered. The first has watched its last packet. The second has its chains set, has had
+  // no packet or pull, and misses none after `attached`. It returns how many chains go on with no gap.
+  std::string save_logs(const std::set<ChainId>& chains, Nanos now);
+  size_t continue_logs(std::string_view saved, const std::set<ChainId>& chains, Nanos attached);
+
  protected:
   // Each role adds its own state. Destroying it ends the chain's logs.
   struct Chain {
@@ -205,6 +211,9 @@ class Tap {
 
   // The settings are of the same version, and may list other instances.
   virtual void follow_instances(Chain& /*chain*/, const pb::Chain& /*settings*/) {}
+
+  // Whether packets that are yet to come depend on what it remembers of earlier ones.
+  virtual bool remembers(const Chain& /*chain*/, Nanos /*now*/) const { return false; }
 
   virtual void hear(Chain& /*chain*/, const timing::Report& /*report*/, Nanos /*now*/) {}
 

@@ -150,7 +150,8 @@ void Witness::tick_off(Digest entered, Nanos time) {
 void Witness::suspect(Nanos time) {
   constexpr Nanos kUnseenFor = 1200 * kMillisecond;
   if (needs_ties() || settings_.may_send ||
-      logs_.lapses().last_missed(settings_.chain, Side::kIn) + kUnseenFor > time)
+      std::max(logs_.lapses().last_missed(settings_.chain, Side::kIn), logs_.continued_at()) + kUnseenFor >
+          time)
     return;
   known_.suspected_until = time + kSuspicion;
   if (!known_.ties) known_.ties = std::make_unique<WitnessTies>(settings_.key, 0, time);

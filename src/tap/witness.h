@@ -56,6 +56,11 @@ class Witness {
   void prefetch_state(Side side) const;
   void prefetch_end(Side side) const;
 
+  // Whether what leaves the function from now on may be logged otherwise for what has entered so far.
+  bool remembers(Nanos now) const {
+    return needs_ties() || (known_.extras && known_.extras->may_be_inside(now));
+  }
+
  private:
   using Tied = WitnessTies::Tied;
 

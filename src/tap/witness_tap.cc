@@ -70,4 +70,8 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now)
       });
 }
 
+bool WitnessTap::remembers(const Chain& chain, Nanos now) const {
+  return static_cast<const WitnessChain&>(chain).witness.remembers(now);
+}
+
 }  // namespace cw::tap

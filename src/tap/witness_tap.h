@@ -19,6 +19,7 @@ class WitnessTap : public Tap {
   std::unique_ptr<Chain> begin(const pb::Chain& settings, const Key& key, const Place& place,
                                Nanos now) override;
   void hand_over(Chain& chain) override;
+  bool remembers(const Chain& chain, Nanos now) const override;
 
   Witness::Knowledge handed_over_;  // Until the begin() that follows.
 };

@@ -21,6 +21,8 @@ constexpr size_t kLeastTrain = 4;
 // A full ring takes about this long. If it takes longer, the answer is complete up to an earlier time.
 constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
 
+constexpr Nanos kLongestAudit = 5 * kSecond;
+
 constexpr Nanos kSteerEvery = 20 * kMillisecond;
 
 }  // namespace
@@ -329,6 +331,37 @@ Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   answer->woke = woke_;
   answer->now = io::monotonic_now();  // Times are coded shortest when none is later than this.
   return answer;
+}
+
+void TapPump::close_sockets() {
+  ports_ = {Port{Side::kIn}, Port{Side::kOut}};
+  sockets_.clear();
+}
+
+std::vector<kernel::Hooks::Attachment> TapPump::give_up() {
+  const Nanos start = io::monotonic_now();
+  while (drain_ring(), watcher_->audited_through() < start) {
+    if (io::monotonic_now() > start + kLongestAudit) break;
+    io::wait_readable(fds(), io::monotonic_now() + kMillisecond);
+  }
+  is_audited_ = watcher_->audited_through() >= start;
+  return watcher_->give_up();
+}
+
+void TapPump::take_over(std::vector<kernel::Hooks::Attachment> attachments, const std::function<std::string()>& fetch_logs) {
+  const std::set<ChainId> chains = watcher_->take_over(std::move(attachments));
+  const Nanos attached = io::monotonic_now();
+  const size_t whole = tap_->continue_logs(fetch_logs(), chains, attached);
+  spdlog::info("{} goes on with the logs of {} of its {} chains", node_, whole, tap_->stats().chains);
+}
+
+// The next process could not say how far a sleep may have put their times out.
+std::string TapPump::save_logs() {
+  const std::set<ChainId> chains = watcher_->drain_last(*this);
+  watch_for_sleep();
+  const Nanos now = io::monotonic_now();
+  const bool has_slept = woke_ && now < *woke_ + tap::Logs::kRetiredLife;
+  return is_audited_ && !has_slept ? tap_->save_logs(chains, now) : "";
 }
 
 tap::TapStats TapPump::tap_stats() const {

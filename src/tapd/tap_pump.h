@@ -64,6 +64,14 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void remove_chain(ChainId id);
   Result<tap::PullAnswer> pull(const tap::Pull& pull);
 
+  // The steps of a handover, as in kernel::Watcher. Once the sockets are closed, drain_ring() takes the place
+  // of turn().
+  void close_sockets();
+  bool drain_ring();
+  std::vector<kernel::Hooks::Attachment> give_up();
+  void take_over(std::vector<kernel::Hooks::Attachment> attachments, const std::function<std::string()>& fetch_logs);
+  std::string save_logs();
+
   tap::TapStats tap_stats() const;
   PumpStats stats() const;
 
@@ -106,7 +114,6 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::unique_ptr<Outbox> open_outbox(tap::Side side, size_t lane);
   void steer();
   void watch_for_sleep();
-  bool drain_ring();
   void catch_up_with_ring();
   size_t receive(Port& port);
   bool from_stranger(const io::Datagram& datagram);
@@ -141,6 +148,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::vector<Bytes> leaving_;
 
   bool ring_drained_ = true;
+  bool is_audited_ = false;  // Up to give_up().
   bool in_trains_ = false;  // The batch in hand came in messages that are worth sending on as they are.
   PumpStats stats_;
 };

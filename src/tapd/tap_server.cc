@@ -45,11 +45,14 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
   io::Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (wake.get() < 0)
     return fail(Code::kIo, "cannot make an eventfd: {}", std::system_category().message(errno));
+  std::optional<io::LocalSocket> predecessor = find_predecessor(options.folder);
   auto watcher =
-      kernel::Watcher::open({.role = options.role, .node = options.node, .ring_bytes = options.ring_bytes});
+      kernel::Watcher::open({.role = options.role, .node = options.node, .ring_bytes = options.ring_bytes, .succeeds = predecessor.has_value()});
   if (!watcher) return watcher.error();
-  return std::unique_ptr<TapServer>(
+  std::unique_ptr<TapServer> server(
       new TapServer(runtime, options, std::move(sockets), std::move(*watcher), std::move(wake)));
+  server->predecessor_ = std::move(predecessor);
+  return server;
 }
 
 TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vector<io::UdpSocket> sockets,
@@ -57,6 +60,7 @@ TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vec
     : runtime_(runtime),
       role_(options.role),
       node_(options.node),
+      folder_(options.folder),
       next_hops_(runtime,
                  [this](const std::string& address, const io::Endpoint& endpoint) {
                    post([address, endpoint](TapPump& pump) { pump.set_endpoint(address, endpoint); });
@@ -75,6 +79,21 @@ TapServer::TapServer(Runtime& runtime, const TapServerOptions& options, std::vec
 }
 
 TapServer::~TapServer() {
+  if (thread_.joinable()) stop();
+}
+
+void TapServer::take_over() {
+  if (predecessor_) post([this](TapPump& pump) { succeed(*std::exchange(predecessor_, std::nullopt), pump); });
+}
+
+// A tagger's holds and open blocks cannot be handed over.
+std::jthread TapServer::step_down() {
+  stop();
+  if (role_ == tap::Role::kTagger || pump_->stats().kernel.chains == 0) return {};
+  return await_successor(folder_, std::move(pump_));
+}
+
+void TapServer::stop() {
   post([this](TapPump& /*pump*/) { stopping_ = true; });
   thread_.join();
 }

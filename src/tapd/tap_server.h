@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "os/pacer.h"
+#include "tapd/handover.h"
 #include "tapd/next_hops.h"
 #include "tapd/tap_pump.h"
 
@@ -20,6 +21,7 @@ struct TapServerOptions {
   size_t log_bytes = tap::kDefaultLogBytes;
   size_t ring_bytes = kernel::WatcherOptions().ring_bytes;
   Nanos tick = 0;  // How long packets gather on a busy tap. 0 suits it to the load.
+  std::filesystem::path folder;  // Where it meets the node's last process, and its next. May be empty.
 };
 
 struct TapServerStats {
@@ -49,6 +51,13 @@ class TapServer {
   // Runs `task` once the names that its chains now send to have each been looked up, or have failed to be.
   void after_look_ups(Runtime::Task task) { next_hops_.when_answered(std::move(task)); }
 
+  // Call once its cached chains are set. If the node's last process waits, this takes its points and logs.
+  void take_over();
+
+  // Closes its ports, and keeps watching its points for the node's next process, on the thread that it returns.
+  // Call it once the runtime has stopped. Only destruction may follow.
+  std::jthread step_down();
+
   TapServerStats stats();
   const io::Endpoint& packet_endpoint() const { return endpoints_.front(); }
   const io::Endpoint& return_endpoint() const { return endpoints_.back(); }
@@ -66,12 +75,15 @@ class TapServer {
   bool run_while_asleep(const Job& job);
   void run_and_wait(const Job& job);
 
+  void stop();
   void forward();
   void run_next_job();
 
   Runtime& runtime_;
   const tap::Role role_;
   const std::string node_;
+  const std::filesystem::path folder_;
+  std::optional<io::LocalSocket> predecessor_;
   std::vector<io::Endpoint> endpoints_;
   std::vector<int> fds_;
   NextHops next_hops_;

@@ -101,6 +101,16 @@ TEST_F(SupervisorTest, ACrashedTapComesBackWithItsChainsWhileTheRestIsDown) {
   EXPECT_TRUE(cluster_->wait_ready(kPatient));
 }
 
+TEST_F(SupervisorTest, AReloadGivesEveryNodeANewProcess) {
+  ASSERT_NO_FATAL_FAILURE(start());
+  std::set<pid_t> before{0};
+  for (const NodeSettings& node : settings_.nodes) before.insert(cluster_->pid(node.name));
+  cluster_->reload();
+  ASSERT_TRUE(cluster_->wait_ready(kPatient));
+  for (const NodeSettings& node : settings_.nodes) EXPECT_FALSE(before.contains(cluster_->pid(node.name)));
+  EXPECT_TRUE(eventually([&] { return serves_the_chain("exit-1"); }));
+}
+
 TEST_F(SupervisorTest, KeepsItsDataAcrossRestartsAndServesHttps) {
   NodeSettings& gateway = settings_.nodes.back();
   gateway.api_certificate = gateway.api_key = settings_.data.identity(gateway.name);

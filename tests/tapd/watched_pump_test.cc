@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "tapd/tap_pump.h"
+#include "os/temp_folder.h"
+#include "tapd/handover.h"
 #include "tests/kernel/privilege.h"
 #include "tests/kernel/recording_sink.h"
 
@@ -21,12 +22,7 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
   void SetUp() override {
     InOwnNetwork::SetUp();
     if (IsSkipped() || HasFailure()) return;
-    std::vector<io::UdpSocket> sockets;
-    for (const char* address : {"127.0.0.1:5003", "127.0.0.1:5004"})
-      sockets.push_back(std::move(*io::UdpSocket::open(address)));
-    ASSERT_TRUE(sockets.back().tell_origins());
-    pump.emplace(tap::TapOptions{tap::Role::kWitness, "tap", 1}, std::move(sockets), nullptr,
-                 std::move(*kernel::Watcher::open({.role = tap::Role::kWitness, .node = "tap"})));
+    open(false);
     own.emplace(std::move(*io::UdpSocket::open("127.0.0.1:0")));
 
     chain.set_id(1);
@@ -37,6 +33,47 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
     function.mutable_witness()->set_node("tap");
     function.mutable_witness()->add_points("lo:tx:5001 from 127.0.0.1 to 127.0.0.1 mac 00:00:00:00:00:00");
     function.mutable_witness()->add_return_points("lo:tx:5002");
+  }
+
+  void open(bool succeeds) {
+    std::vector<io::UdpSocket> sockets;
+    for (const char* address : {"127.0.0.1:5003", "127.0.0.1:5004"})
+      sockets.push_back(std::move(*io::UdpSocket::open(address)));
+    ASSERT_TRUE(sockets.back().tell_origins());
+    pump = std::make_unique<TapPump>(
+        tap::TapOptions{tap::Role::kWitness, "tap", succeeds ? 2U : 1U}, std::move(sockets), nullptr,
+        std::move(
+            *kernel::Watcher::open({.role = tap::Role::kWitness, .node = "tap", .succeeds = succeeds})));
+  }
+
+  // Leaves a new pump with the chain set, which has yet to take over.
+  std::jthread step_down() {
+    std::jthread leaving = await_successor(folder.path(), std::move(pump));
+    open(true);
+    EXPECT_TRUE(pump->set_chain(chain));
+    sequence = 0;
+    logged = {};
+    return leaving;
+  }
+
+  void expect_a_whole_handover() {
+    start();
+    std::atomic<size_t> sent = 0;
+    std::jthread traffic([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested() && sent < 30'000; ++sent) {
+        for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(sent));
+        std::this_thread::sleep_for(std::chrono::microseconds(1));
+      }
+    });
+    while (sent < 100) pull();
+    std::jthread leaving = step_down();
+    succeed(*find_predecessor(folder.path()), *pump);
+    leaving.join();
+    traffic = {};
+    for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(sent));
+    start();
+    pull_until_complete();
+    EXPECT_THAT(logged, testing::Each(sent + 1));
   }
 
   void start() {
@@ -74,7 +111,8 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
     while (pull() < now) ASSERT_LT(io::monotonic_now(), now + 60 * kSecond);
   }
 
-  std::optional<TapPump> pump;
+  io::TempFolder folder;
+  std::unique_ptr<TapPump> pump;
   std::optional<io::UdpSocket> own;
   pb::Chain chain;
   uint64_t sequence = 0;
@@ -92,6 +130,28 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
   EXPECT_THAT(logged, testing::ElementsAre(5000, 4995));
   EXPECT_EQ(envelopes.size(), 5);
   EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
+}
+
+TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnce) { expect_a_whole_handover(); }
+
+TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnceUnderClsact) {
+  io::OwnNetwork::run("tc qdisc add dev lo clsact");
+  expect_a_whole_handover();
+}
+
+TEST_F(WatchedPumpTest, ASuccessorThatGetsNoLogsSaysUntilWhenItWasNotWatching) {
+  start();
+  const std::unique_ptr<TapPump> predecessor = std::move(pump);
+  predecessor->close_sockets();
+  open(true);
+  ASSERT_TRUE(pump->set_chain(chain));
+  const Nanos missed = io::monotonic_now();
+  pump->take_over(predecessor->give_up(), [] { return "cut short"; });
+  const tap::PullAnswer answer = *pump->pull({.subscribe = {{.key = {1, 0, Side::kIn}}}});
+  ASSERT_EQ(answer.lapses.size(), 2);
+  EXPECT_EQ(answer.lapses[0].kind, tap::Lapse::Kind::kUnwatched);
+  EXPECT_LE(answer.lapses[0].from, answer.news.at(0).start->since);
+  EXPECT_GE(answer.lapses[0].to, missed);
 }
 
 // The verifier takes an envelope that differs from the last tap's for the link's change.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "base/gate.h"
 #include "control/agent.h"
 #include "net/http.h"
@@ -28,6 +30,10 @@ class Service {
   virtual Status health() = 0;
 
   virtual void report(io::Metrics& metrics) = 0;
+
+  // The runtime has stopped, and another process is about to take the node's place. The thread, if there is
+  // one, hands over to that, and needs nothing of the service.
+  virtual std::jthread step_down() { return {}; }
 };
 
 // For AgentHooks::on_trust.

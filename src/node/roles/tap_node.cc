@@ -18,10 +18,10 @@ control::SaveCache confirming_once_able(TapServer& server, control::SaveCache sa
 }  // namespace
 
 Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const NodeSettings& node,
-                                               Membership membership, LinkedFunction* linked) {
+                                               Membership membership, LinkedFunction* linked, const std::filesystem::path& state) {
   TapServerOptions options{.role = node.role == Role::kTagger ? tap::Role::kTagger : tap::Role::kExit,
                            .node = node.name,
-                           .packet_listen = node.listen_address(node.packet_port)};
+                           .packet_listen = node.listen_address(node.packet_port), .folder = state};
   if (node.role == Role::kWitness) {
     options.role = tap::Role::kWitness;
     options.return_listen =
@@ -64,6 +64,7 @@ void TapNode::set_cached_chains() {
       if (server_->forwards(record.chain()) == is_inline) server_->set_chain(record.chain());
     }
   }
+  server_->take_over();
 }
 
 Status TapNode::health() {

@@ -12,13 +12,14 @@ class TapNode final : public Service {
  public:
   // `linked` is null unless a witness's function is in this process.
   static Result<std::unique_ptr<Service>> open(GatedRuntime& runtime, const NodeSettings& node,
-                                               Membership membership, LinkedFunction* linked);
+                                               Membership membership, LinkedFunction* linked, const std::filesystem::path& state);
 
   TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership);
 
   const control::Agent& agent() const override { return agent_; }
   Status health() override;
   void report(io::Metrics& metrics) override;
+  std::jthread step_down() override { return server_->step_down(); }
 
  private:
   void set_cached_chains();

@@ -1,0 +1,89 @@
+// How a tap's logs pass to the node's next process. They go as the answer to a pull that asked for
+// everything.
+#include "tap/tap.h"
+
+namespace cw::tap {
+namespace {
+
+void save(Log& log, PullAnswer& saved) {
+  log.finish();
+  News& news = saved.news.emplace_back(News{log.key(), log.start_at(log.oldest_run())});
+  for (uint64_t run = log.oldest_run(); run < log.open_run(); ++run) {
+    news.runs.push_back(log.read(run));
+    saved.evidence.push_back(log.answer({log.key(), log.id(), run}));
+  }
+}
+
+struct SavedLog {
+  News* news = nullptr;
+  std::span<const Evidence> evidence;  // For each run.
+
+  void restore(Log& log) const {
+    log.continue_from(*news->start);
+    PackedPackets packets;
+    for (size_t index = 0; Run & run : news->runs) {
+      packets.clear();
+      for (const Detail& packet : evidence[index++].details) packets.add(packet.sighting, packet.connection);
+      run.sightings.clear();
+      log.restore(run, packets, run.sum);
+    }
+  }
+};
+
+std::map<LogKey, SavedLog> logs_in(PullAnswer& saved) {
+  std::map<LogKey, SavedLog> logs;
+  std::span<const Evidence> evidence = saved.evidence;
+  for (News& news : saved.news) {
+    if (!news.start || news.runs.size() > evidence.size()) return {};
+    logs[news.key] = {&news, evidence.first(news.runs.size())};
+    evidence = evidence.subspan(news.runs.size());
+  }
+  return logs;
+}
+
+}  // namespace
+
+std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
+  PullAnswer saved{.boot = logs_.boot(), .now = now};
+  LapseLog::Position lapses;
+  for (const auto& [id, logs] : logs_.by_chain()) {
+    const Chain& chain = *find(id);
+    // Neither the former key nor the names that it gave are passed on.
+    const bool has_new_key = now < chain.overlap_until + Logs::kRetiredLife;
+    if (!chains.contains(id) || chain.removed || has_new_key || remembers(chain, now)) continue;
+    lapses.follow(id);
+    for (Log* log : logs) save(*log, saved);
+  }
+  saved.lapses = logs_.lapses().read(lapses);
+  return encode(saved);
+}
+
+size_t Tap::continue_logs(std::string_view saved, const std::set<ChainId>& chains, Nanos attached) {
+  Result<PullAnswer> answer = decode_pull_answer(saved);
+  if (!answer) answer = PullAnswer();
+  const std::map<LogKey, SavedLog> saved_logs = logs_in(*answer);
+  const auto was_saved = [&](const Log* log) {
+    const auto found = saved_logs.find(log->key());
+    return found != saved_logs.end() &&
+           found->second.news->start->settings_version == log->settings_version();
+  };
+  std::set<ChainId> whole;
+  for (const auto& [id, logs] : logs_.by_chain()) {
+    if (chains.contains(id) && std::ranges::all_of(logs, was_saved)) whole.insert(id);
+    for (Log* log : logs) {
+      if (whole.contains(id)) {
+        saved_logs.at(log->key()).restore(*log);
+      } else if (find(id)->in_kernel) {
+        add_lapse({Lapse::Kind::kUnwatched, log->key().side, log->start_at(0).since, attached, 0, id});
+      }
+    }
+  }
+  if (whole.empty()) return 0;
+  logs_.continue_boot(answer->boot, attached);
+  for (const Lapse& lapse : answer->lapses) {
+    if (lapse.chain == 0 || whole.contains(lapse.chain)) add_lapse(lapse);
+  }
+  return whole.size();
+}
+
+}  // namespace cw::tap

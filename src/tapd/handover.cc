@@ -1,0 +1,67 @@
+#include "tapd/handover.h"
+
+#include "base/wire.h"
+
+namespace cw::node {
+namespace {
+
+using Attachment = kernel::Hooks::Attachment;
+
+constexpr const char* kSocketName = "handover";
+constexpr Nanos kLongestWait = 30 * kSecond;
+
+// Returns whether the socket can be read by then.
+bool drain_until_readable(TapPump& pump, const io::LocalSocket& socket, Nanos deadline) {
+  std::vector<int> fds = pump.fds();
+  fds.insert(fds.begin(), socket.fd());
+  while (io::monotonic_now() < deadline) {
+    if ((io::wait_readable(fds, pump.drain_ring() ? deadline : 0) & 1) != 0) return true;
+  }
+  return false;
+}
+
+void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump) {
+  const Nanos deadline = io::monotonic_now() + kLongestWait;
+  if (!drain_until_readable(*pump, listener, deadline)) return;
+  const std::optional<io::LocalSocket> successor = io::LocalSocket(std::move(listener)).accept();
+  if (!successor || !drain_until_readable(*pump, *successor, deadline) || !successor->receive()) return;
+  for (const Attachment& attachment : pump->give_up()) {
+    std::string bytes;
+    Writer out(bytes);
+    out.varint(attachment.hook);
+    out.varint(attachment.program);
+    if (!successor->send(bytes, attachment.link.get())) return;
+  }
+  if (successor->send("") && successor->receive()) successor->send(pump->save_logs());
+}
+
+std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) {
+  std::vector<Attachment> attachments;
+  predecessor.send("");
+  for (auto message = predecessor.receive(); message && !message->bytes.empty(); message = predecessor.receive()) {
+    Reader in(message->bytes);
+    attachments.push_back({static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()), std::move(message->descriptor)});
+  }
+  return attachments;
+}
+
+}  // namespace
+
+std::jthread await_successor(const std::filesystem::path& folder, std::unique_ptr<TapPump> pump) {
+  pump->close_sockets();
+  std::optional<io::LocalSocket> listener = io::LocalSocket::listen(folder / kSocketName);
+  return listener ? std::jthread(hand_over, std::move(*listener), std::move(pump)) : std::jthread();
+}
+
+std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& folder) {
+  return io::LocalSocket::connect(folder / kSocketName);
+}
+
+void succeed(const io::LocalSocket& predecessor, TapPump& pump) {
+  pump.take_over(ask_for_attachments(predecessor), [&] {
+    std::optional<io::LocalSocket::Message> logs = predecessor.send("") ? predecessor.receive() : std::nullopt;
+    return logs ? std::move(logs->bytes) : "";
+  });
+}
+
+}  // namespace cw::node
