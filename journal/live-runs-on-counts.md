@@ -30,12 +30,11 @@ That weakens rule 5, and we left it.
 ## The outside check
 
 `tests/live_check` first reported 627 to 1,360 violations a run, none of them a false finding or a false `clean`. Most were its own: it knew nothing of sequels, of strays among copies, or of the ledger's new periods. It found N1440.
-It now takes a sequel for a deed of its own or for the second trace of a modification or reroute, and caught all 38 plants. A later run, with a 39th for sequels, missed `hold_packets_longer` and `leave_out_an_incident`. We did not trace that.
+[Later runs](bugs/N1563-live-check-violations-untraced.md), on more cores, traced the rest.
 
 - Under its overlapping faults, 10 to 17% of deeds were told only as sequels in three runs, and 2% in the fourth. We think that is the 33 s after a lost core, in which any extra packet may be a late one.
 - Its packets carry their number in a trailer. Links' envelopes now cover that, so its repeats are copies only across functions.
 - No run was free of violations, since it needs three quiet cores. One whose own links ran late had 132 blocks that it could not match, 4 spells without a verdict and a `false_intact`. That drop was told in the pool's block, and the check had put it in the retry's.
-- Not traced: one open record that began a packet late, four `tap_blind` blocks with no known cause, two policy counts, a few `no_evidence` blocks a run, and three drops of 18 that were told in a stray beside their own `tampered` block.
 
 ## Not settled
 

@@ -1,12 +1,19 @@
-# N1563: the live check's violations on a starved machine are not traced
+# N1563: the live check's violations on a starved machine were not traced
 
-Status: open
-Class: WRONG
+Status: fixed
+Class: TEST
 
-**Found by.** A tester (a model): `tests/live_check --attach mixed --seed 2 --faults all clocks`, at a load of 150, before the check knew the rules of counting.
+**Found by.** A tester (a model): `tests/live_check --attach mixed --seed 2 --faults all clocks`, at a load of 150. It was taken for a wrong answer until it was traced.
 
-**How it showed.** Most of 9,236 violations were lost or late packets. But there were also 63 `false_intact`, 4 `false_tampered` and 3 `shown_unsaved`. Eight later runs by a developer had no false finding, and none was free of violations.
+**Cause.** The check's one thread for all links ran up to 4.3 s late, and stopped at a fixed time with 7,473 packets unread in its own sockets. It took those for packets that taps had lost.
 
-**Cause.** Not traced. The class is the cautious one until it is.
+| In that record | Traced to |
+|---|---|
+| 10 `false_intact` | The packets had passed the exit, and lay unread at the check's receiver. |
+| 53 `false_intact` | Each packet had shared a function with an identical copy that reached the exit, and no class had more vouched for than passed or were blocked. That is the first row of [what counting cannot see](../../docs/deciding.md#what-counting-cannot-see). The functions' queues of 1 to 3 s had put the copies together. |
+| 4 `false_tampered` | True drops: the check's stations never passed those packets on. |
+| 3 `shown_unsaved` | They were read 1.3 s before the outage began. The check dated them by when their packets left, 6 s late, for which no verdict waits. |
 
-**Test.** That command, on a quiet machine.
+**Fix.** The links now run until they have been idle for 3 s.
+
+**Test.** Nine runs with faults and one without, on five cores each of a shared machine. See [the journal](../live-check-on-more-cores.md). None had a false `clean`, `intact` or finding, or a lost verdict. They found [N1700](N1700-fresh-packet-dated-with-backlog.md).

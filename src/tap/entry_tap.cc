@@ -194,6 +194,7 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arr
 void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
                             Nanos arrived, bool pinned) {
   batch_.emplace_back(chain.tagged, chain.next, datagram, packet, came, arrived);
+  if (arrived < came - kStall) tells_waits_until_ = came + kStall;
   if (!regroups_) return;
 
   // One that may wrap another has two pairs of addresses, and its tunnel's fragments show only the outer.
@@ -222,8 +223,8 @@ void EntryTap::send_batch(Nanos now) {
     if (place + kPrefetchLead < batch_.size()) at(place + kPrefetchLead).chain->prefetch_end();
     const Leaving& leaving = at(place);
     tagger_.depart(*leaving.chain, leaving.packet, leaving.came, now);
-    if (leaving.arrived < leaving.came - kStall) [[unlikely]]
-      leaving.chain->note_wait(leaving.came - leaving.arrived);
+    if (leaving.came <= tells_waits_until_) [[unlikely]]
+      leaving.chain->note_wait(std::max<Nanos>(leaving.chain->last_logged() - leaving.arrived, 0));
     outlet().send_dated(leaving.route, leaving.datagram, leaving.chain->last_logged());
   }
   batch_.clear();

@@ -75,6 +75,8 @@ class EntryTap : public Tap, private RunSink {
   Nanos watched_through_ = kForever;
   Nanos next_look_ = kForever;  // At the kernel's packets.
   bool regroups_;
+  // After a stall the short waits count too, since a fresh packet may be logged at one time with the backlog.
+  Nanos tells_waits_until_ = kLongAgo;
   std::optional<Nanos> handed_since_;  // Until the begin() that follows.
   std::vector<Held> held_;             // By ticket.
   std::vector<Ticket> free_tickets_;

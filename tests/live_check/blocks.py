@@ -26,7 +26,7 @@ MOST_TRIES = 300  # For one block of the pool. If they run out, the block is a v
 class Block:
     row: Json
     kind: str  # pool, connection, strays, or open for a record that stands for all of a lost log's other blocks
-    first: float
+    first: float  # When the tagger took them up: the verdict's times, and what it says that they waited.
     last: float
     packets: list[Packet] = field(default_factory=list)
     maybe: list[Packet] = field(
@@ -159,6 +159,12 @@ def lay_out_log(blocks: list[Block], packets: list[Packet], gaps: list[tuple[flo
                 unfit = then
                 break
             choose(before)
+    # In a gap, a pool's block that leaves packets out before it has fitted its count only by chance.
+    for block in pool:
+        if in_gap(block) and not block.follows:
+            taken = {packet for other in blocks if other is not block for packet in other.packets + other.maybe}
+            within = (packets[place] for place in window(packets, block.first, block.last))
+            block.packets, block.maybe = [], [packet for packet in within if packet not in taken]
     for block in blocks:
         block.fits |= in_gap(block) and 0 < block.row["packets"] <= len(block.maybe)
 
@@ -169,8 +175,8 @@ def lay_out(record: Record, chain: Chain, troubles: list[Trouble]) -> Layout:
         Block(
             row,
             "open" if row["range"][1] is None else types.get(row["flow"], "unlisted"),
-            seconds(row["first_time"]),
-            seconds(row["last_time"]),
+            seconds(row["first_time"]) + row.get("waited_us", (0, 0))[0] / 1e6,
+            seconds(row["last_time"]) + row.get("waited_us", (0, 0))[1] / 1e6,
         )
         for row in record.run["verdicts"][chain.name]
     ]

@@ -40,7 +40,8 @@ def matches(block: Block, query: Json) -> bool:
     if "flow" in query:
         return bool(row["flow"] == query["flow"] or block.kind == "open" and query["flow"].startswith(block.log))
     if "since" in query:
-        return bool(row["last_time"] >= query["since"] and row["first_time"] <= query["until"])
+        waited_then = "waited_us" in row and block.last >= seconds(query["since"])
+        return bool((row["last_time"] >= query["since"] or waited_then) and row["first_time"] <= query["until"])
     return not query or block.kind == "open" or names(row, query) or may_be_about(block, query)
 
 

@@ -3,13 +3,14 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
-from blocks import Block, Layout
+from blocks import LONGEST_BLOCK_S, Block, Layout
 from readers import Json
-from record import Record
+from record import Packet, Record
 from tally import Tally
 from topology import Chain
+from trouble import OVERTAKEN_HOLD_S
 
 PROMISED_S = 2.0
 ROUNDING_S = 0.002  # age_ms and elapsed_ms are whole milliseconds.
@@ -31,6 +32,18 @@ def left_at(block: Block) -> float:
     return max(
         packet.left for packet in block.packets if packet.sent <= block.packets[0].sent + 1.5 or block.kind != "open"
     )
+
+
+def decidable_at(block: Block) -> float:
+    """No verdict waits for a packet that a station or a tap has kept past the least limit, nor a record for any."""
+    if block.kind == "open":
+        return block.last
+
+    def last_in_time(packet: Packet) -> float:
+        times = sorted(time for time in (packet.sent, *packet.seen, *packet.passed) if time)
+        return next((time for time, after in pairwise(times) if after - time > OVERTAKEN_HOLD_S), times[-1])
+
+    return max(map(last_in_time, block.packets), default=math.inf)
 
 
 class Reads:
@@ -78,8 +91,7 @@ class Reads:
         """A block that left while only a minority of the ledgers ran has no verdict until a majority does."""
         for since, until in self.record.without_majority():
             for block, left, shown in zip(self.blocks, self.left, self.shown):
-                # A verdict of unknown contents does not wait for its packets to leave.
-                if since < (block.last if block.row.get("contents") == "unknown" else left) < until:
+                if since < min(left, decidable_at(block)) < until:
                     self.tally.counts["blocks_without_majority"] += 1
                     if shown < until:
                         self.tally.broke("shown_unsaved", block)
@@ -132,6 +144,11 @@ class Reads:
         """When a reader first heard that everything up to `time` had its verdict."""
         return next((got for got, horizon in self.horizons if horizon > time), math.inf)
 
+    def stall_end(self, block: Block) -> float:
+        """verdicts.md: a verdict waits for a hop that holds a packet of its own round. Returns when the last left."""
+        packets = (p for p in self.record.packets[self.chain.name] if 0 < p.sent <= block.first + LONGEST_BLOCK_S)
+        return max((p.left for p in packets if p.left - p.sent > PROMISED_S), default=0) if self.chain.stall else 0
+
     def check_delays(self) -> None:
         tally = self.tally
         meddling = sorted(p.done for p in self.record.packets[self.chain.name] if p.done and not p.denied)
@@ -155,9 +172,7 @@ class Reads:
                     and (shown - left <= LONGEST_WAIT_S or not is_steady(self.record, left, shown))
                 ):
                     tally.counts["steady_blocks_late_near_tampering"] += 1
+                elif shown - left > PROMISED_S and shown - self.stall_end(block) <= PROMISED_S:
+                    tally.counts["steady_blocks_late_for_a_stall"] += 1
                 elif shown - left > PROMISED_S:
-                    tally.broke(
-                        "late_in_steady_state" + "_on_a_slow_path" * self.chain.slow,
-                        block,
-                        f"read after {shown - left:.3f} s",
-                    )
+                    tally.broke("late_in_steady_state", block, f"read after {shown - left:.3f} s")

@@ -1,20 +1,32 @@
 """Holds a chain's final list against what was done to its packets."""
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import pairwise, takewhile
+from typing import TypeVar
 
-from blocks import LONGEST_BLOCK_S, Block, Layout
-from record import Packet, Record, connection_of
+from blocks import CLOCK_SLACK_S, LONGEST_BLOCK_S, Block, Layout
+from check_reads import is_steady
+from record import Packet, Record, connection_of, seconds
 from tally import Tally
 from topology import FUNCTIONS, STATIONS, Chain
 from traffic import Action, Connection, Planned
-from trouble import NEAR_S, OVERTAKEN_HOLD_S, Troubles
+from trouble import NEAR_S, OVERTAKEN_HOLD_S, Trouble, Troubles
+
+Seeker = TypeVar("Seeker")
+Choice = TypeVar("Choice")
 
 SAME_COPY_S = 1.5  # verdicts.md: a policy drop may be counted with a copy this close.
 GROUP_S = 4.5  # verdicts.md: a finding among copies waits 4 s at most.
+UNTOLD_WAIT_S = 0.025  # A tagger tells of no shorter wait.
+TRIMMED_RATE = 400  # A slower chain's traces fit in its checkpoint.
+BLOCKED_AFTER_S = 1.2  # verdicts.md: what a function that may drop holds for longer counts as blocked.
+UNLOGGED = ("tap_blind", "tap_overflow", "settings_changed", "tagger_restarted")  # Strays that stand for such packets.
+SHADOW_S = 3.0  # deciding.md
+MEMORY_S = 36.0  # deciding.md: how long a missing or extra packet is remembered.
+STREAM_PAUSE_S = 3.0 + 0.5  # verdicts.md: a pause that ends a stream, and what a run's bounds may add.
 STRAY_SLACK_S = 0.11  # deciding.md: two taps' clocks may be placed 100 ms apart.
 
 
@@ -52,6 +64,26 @@ def near(block: Block, time: float) -> bool:
     return block.first - NEAR_S <= time <= block.last + NEAR_S
 
 
+def holds_doubt_of(stray: Block, block: Block) -> bool:
+    return bool(block.row["findings"]) and stray.first <= block.first and block.last <= stray.last
+
+
+def unmatched(choices: dict[Seeker, list[Choice]]) -> list[Seeker]:
+    """Those that are left over when as many as can have a choice of their own."""
+    owners: dict[Choice, Seeker] = {}
+
+    def place(seeker: Seeker, tried: set[Choice]) -> bool:
+        for choice in sorted(choices[seeker], key=owners.__contains__):
+            if choice not in tried:
+                tried.add(choice)
+                if choice not in owners or place(owners[choice], tried):
+                    owners[choice] = seeker
+                    return True
+        return False
+
+    return [seeker for seeker in choices if not place(seeker, set())]
+
+
 def check_list(layout: Layout, tally: Tally) -> None:
     """One verdict a block, in order, and every packet that passed the tagger in one block or under a record."""
     expected: dict[str, int] = {}
@@ -76,10 +108,15 @@ def check_list(layout: Layout, tally: Tally) -> None:
             tally.broke("block_matches_no_packets", block, f"{len(block.maybe)} were sent then")
         if block.kind in ("pool", "connection") and block.last - block.first > LONGEST_BLOCK_S:
             tally.broke("block_too_long", block)
+        if block.packets and block.kind != "open":
+            first, last = block.packets[0], block.packets[-1]
+            begins_late = seconds(row["first_time"]) > first.sent + UNTOLD_WAIT_S
+            if begins_late or seconds(row["last_time"]) < last.sent - CLOCK_SLACK_S:
+                tally.broke("block_misdated", block, f"it waited {row.get('waited_us')} us", first, last)
         if (
             (row["verdict"] == "tampered") != bool(row["findings"])
             or (row["verdict"] == "unverifiable") != ("reason" in row)
-            or block.last < block.first
+            or row["last_time"] < row["first_time"]
             or not (low <= row["block"] <= high if row["findings"] else low == row["block"] and high in (low, None))
         ):
             tally.broke("verdict_malformed", block, f"range {row['range']}")
@@ -89,7 +126,11 @@ def check_list(layout: Layout, tally: Tally) -> None:
             if other and says_untouched(other):
                 tally.broke("end_of_range_called_untouched", block, f"range {row['range']}", other)
         tally.counts["blocks_with_uncertain_members"] += bool(block.maybe)
-    records = [block for block in layout.blocks if block.kind in ("strays", "open") and not says_untouched(block)]
+    records = [
+        block
+        for block in layout.blocks
+        if block.kind == "open" or block.kind == "strays" and block.row.get("reason") in UNLOGGED
+    ]
     spells: list[list[Packet]] = []
     for packet in layout.skipped:
         if any(
@@ -126,7 +167,7 @@ def check_list(layout: Layout, tally: Tally) -> None:
 class Judge:
     def __init__(self, record: Record, chain: Chain, layout: Layout, troubles: Troubles, tally: Tally) -> None:
         self.chain, self.blocks, self.troubles, self.tally = chain, layout.blocks, troubles, tally
-        self.all_jammed = record.run.get("jam", False)
+        self.record, self.all_jammed = record, record.run.get("jam", False)
         self.inline = {tap for tap in chain.taps if chain.way(record.run["attach"], tap) == "inline"}
         self.home = {packet: block for block in layout.blocks for packet in block.packets}
         self.may_be_home = {packet: block for block in layout.blocks for packet in block.maybe} | self.home
@@ -150,7 +191,8 @@ class Judge:
             packet.plan: packet for packet in record.packets[chain.name] if packet.done
         }
         self.proven: set[Block] = set()
-        self.unreported = list(self.tampered)
+        # A copy's finding may be in more places, so it chooses last.
+        self.unreported = sorted(self.tampered, key=lambda packet: bool(packet.plan.copies))
 
     def as_it_entered(self, block: Block, named: Connection | None) -> Connection | None:
         """A name that the NAT made is wrong, but the rest of its finding is judged. See translate() in wire.cpp."""
@@ -166,7 +208,12 @@ class Judge:
             if claim := min(
                 (claim for claim in self.claims if agrees(claim, packet)),
                 default=None,
-                key=lambda claim: (claim.sequel, abs(claim.block.last - packet.done)),
+                key=lambda claim: (
+                    claim.sequel,
+                    not claim.connection,
+                    claim.block is not self.home.get(packet),
+                    abs(claim.block.last - packet.done),
+                ),
             ):
                 self.claims.remove(claim)
                 self.unreported.remove(packet)
@@ -262,15 +309,40 @@ class Judge:
     def broke(self, name: str, block: Block, *about: Block | Packet | str) -> None:
         self.tally.broke(name + self.setting(block.first, block.last), block, *about)
 
-    def match_rightly_told(self) -> None:
-        self.match(
-            lambda c, p: c.names(p, 1) and bool(c.connection) and self.in_place(c, p), "tamperings_named_exactly"
-        )
-        self.match(lambda c, p: c.names(p) and bool(c.connection) and self.in_place(c, p), "tamperings_named_under_or")
-        self.match(lambda c, p: c.names(p) and self.in_place(c, p), "tamperings_named_without_their_connection")
-        self.match(lambda c, p: c.names(p) and self.in_another_flows_copy(c, p), "tamperings_named_in_a_copys_flow")
-        self.match(lambda c, p: c.names(p) and self.in_a_stray(c, p), "tamperings_named_in_a_stray")
-        self.match(lambda c, p: c.names(p) and self.shares_a_lapse(c, p), "tamperings_named_in_another_flow_of_a_lapse")
+    def right_ways(self) -> dict[str, Callable[[Claim, Packet], bool]]:
+        return {
+            "exactly": lambda c, p: c.names(p, 1) and bool(c.connection) and self.in_place(c, p),
+            "under_or": lambda c, p: c.names(p) and bool(c.connection) and self.in_place(c, p),
+            "without_their_connection": lambda c, p: c.names(p) and self.in_place(c, p),
+            "in_a_copys_flow": lambda c, p: c.names(p) and self.in_another_flows_copy(c, p),
+            "in_a_stray": lambda c, p: c.names(p) and self.in_a_stray(c, p),
+            "in_another_flow_of_a_lapse": lambda c, p: c.names(p) and self.shares_a_lapse(c, p),
+        }
+
+    def match_rightly_told(self) -> list[tuple[Claim, Packet]]:
+        ways = self.right_ways().items()
+        return [pair for way, agrees in ways for pair in self.match(agrees, f"tamperings_named_{way}")]
+
+    def make_room(self, sequels: list[Claim], counted: list[tuple[Claim, Packet]]) -> None:
+        """A nameless finding gives up a deed that a sequel names, if it fits another that is untold."""
+        ways = self.right_ways().values()
+        for claim, packet in counted:
+            if not claim.connection and any(self.about(sequel, packet) for sequel in sequels):
+                untold = (p for p in self.unreported if not any(self.about(sequel, p) for sequel in sequels))
+                if other := next((p for p in untold if any(agrees(claim, p) for agrees in ways)), None):
+                    self.unreported[self.unreported.index(other)] = packet
+
+    def may_be_a_second_trace(self, packet: Packet) -> bool:
+        """verdicts.md: only then may a deed go uncounted. The first trace is its connection's, or is forgotten."""
+        since = max(packet.done - MEMORY_S, self.tally.start + CLOCK_SLACK_S)
+        if self.chain.rate >= TRIMMED_RATE and not is_steady(self.record, since, packet.done + NEAR_S):
+            return True  # handoff.md: it may have moved, with a checkpoint that left traces out.
+        return any(
+            other is not packet
+            and other.plan.connection == packet.plan.connection
+            and -NEAR_S <= packet.done - other.done <= MEMORY_S
+            for other in self.tampered
+        ) or bool(self.troubles.near(packet.done - MEMORY_S, packet.done))
 
     def run(self) -> None:
         tally = self.tally
@@ -280,11 +352,12 @@ class Judge:
         # What is counted must have a deed of its own, so it chooses first.
         sequels = [claim for claim in self.claims if claim.sequel]
         self.claims = [claim for claim in self.claims if not claim.sequel]
-        self.match_rightly_told()
+        self.make_room(sequels, self.match_rightly_told())
         self.claims += sequels
-        untold = len(self.unreported)
-        self.match_rightly_told()
-        tally.counts["tamperings_told_only_as_sequels"] += untold - len(self.unreported)
+        for claim, packet in self.match_rightly_told():
+            tally.counts["tamperings_told_only_as_sequels"] += 1
+            if not self.may_be_a_second_trace(packet):
+                self.broke("tampering_uncounted", claim.block, packet)
         self.take_second_traces()
         self.proven.update(self.may_be_home[packet] for packet in self.tampered if packet in self.may_be_home)
         for claim, packet in self.match(lambda c, p: c.names(p) and self.about(c, p)):
@@ -318,16 +391,37 @@ class Judge:
             self.judge_unreported(packet)
         self.check_blocks()
 
+    def may_hide(self, packet: Packet, trouble: Trouble) -> bool:
+        """Whether that tap's trouble is a gap at the hop where this was done."""
+        station = packet.plan.station
+        last = station + 2 * (packet.tampering == "reroute")
+        beside = self.chain.taps[(station + 1) // 2 : last // 2 + 2]
+        return trouble.loses_log or trouble.tap in (self.chain.taps[0], *beside)
+
     def is_lost_in_a_stream(self, packet: Packet) -> bool:
-        """deciding.md: copies that touch a gap cannot be counted. None from the deed to the gap may be vouched for."""
+        """deciding.md: copies that met a gap cannot be counted until they pause. None of those may be vouched for."""
         original = self.parents.get(packet.plan.parent, packet)
         if original not in self.home or self.home[original].row.get("reason") != "identical_copies":
             return False
-        stream = [copy for copy in self.copies[original.plan.copies] if copy in self.home]
-        for _, copies in groupby(stream, lambda copy: says_untouched(self.home[copy])):
-            if original in (row := list(copies)):
-                return bool(self.troubles.near(row[0].sent, row[-1].sent))
-        return False
+        stream = [copy for copy in self.copies[original.plan.copies] if copy in self.may_be_home]
+        if not stream:
+            return False
+
+        def end_of(copies: list[Packet]) -> Packet:
+            for copy, further in pairwise(copies):
+                if abs(further.sent - copy.sent) > STREAM_PAUSE_S or says_untouched(self.may_be_home[further]):
+                    return copy
+            return copies[-1]
+
+        at = stream.index(original)
+        first, last = end_of(stream[at::-1]), end_of(stream[at:])
+        return bool(self.troubles.near(first.sent, last.sent, lambda trouble: self.may_hide(packet, trouble)))
+
+    def is_in_a_doubled_shadow(self, block: Block) -> bool:
+        """verdicts.md: a busy chain's move just after a lost log excuses extra packets for 3 s more."""
+        return block.row.get("contents") == "unknown" and bool(
+            self.troubles.near(block.first - SHADOW_S, block.first, lambda trouble: trouble.loses_log)
+        )
 
     def judge_unreported(self, packet: Packet) -> None:
         """It may go unnamed only beside a tap's trouble, and if a verdict owns up to that time."""
@@ -336,23 +430,21 @@ class Judge:
         block, troubles = self.home.get(packet), self.troubles.near(
             time, time, lambda t: t.kind != "loss" or t.tap in self.inline
         )
-        station = packet.plan.station
-        beside = (
-            self.chain.taps[(station + 1) // 2 : (station + 1) // 2 + 1]
-            if station % 2
-            else self.chain.taps[station // 2 : station // 2 + 2]
-        )
         if packet.tampering == "inject" and packet.lost and not any(packet.seen):
             self.tally.counts["injections_into_a_dead_tap"] += 1
         elif self.is_lost_in_a_stream(packet):
             self.tally.counts["tamperings_unnamed_in_a_stream_that_met_a_gap"] += 1
+        elif packet.tampering == "inject" and any(
+            self.is_in_a_doubled_shadow(each) and each.row["where"] == packet.where and near(each, time)
+            for each in self.blocks
+            if each.row.get("reason") == "late_or_injected"
+        ):
+            self.tally.counts["injections_unnamed_in_a_doubled_shadow"] += 1
         elif not troubles:
             self.tally.broke("tampering_unnamed", block or self.chain.name, packet)
         elif not block and not any(near(each, time) and each.row.get("contents") == "unknown" for each in self.blocks):
             self.tally.broke("tampering_hidden" + self.setting(time, time), self.chain.name, packet)
-        elif packet.tampering in ("drop", "modify") and not any(
-            t.loses_log or t.tap in beside or t.tap == self.chain.taps[0] for t in troubles
-        ):
+        elif packet.tampering in ("drop", "modify") and not any(self.may_hide(packet, t) for t in troubles):
             self.tally.broke(
                 "excused_by_a_far_tap" + self.setting(time, time),
                 block or self.chain.name,
@@ -368,13 +460,21 @@ class Judge:
             block.kind == "strays" or any(p.plan.copies or p.plan.action == Action.REPLAY for p in packets)
         ):
             return True
+        if reason == "late_or_injected" and self.is_in_a_doubled_shadow(block):
+            return True
+        if reason == "no_evidence" and any(p.tampering and p.plan.copies for p in packets):
+            return True  # verdicts.md: another verdict's finding is about it. That finding is judged by itself.
         if reason == "settings_changed" and block.row["sequence"] == 0 and block.last < self.tally.start:
             return True  # A new chain in the kernel has a record for the time until its tagger attached.
+        if reason == "function_silent" and block.kind == "strays":  # verdicts.md: the doubt of a tampered block.
+            packets = [packet for other in self.blocks if holds_doubt_of(block, other) for packet in other.packets]
         if reason == "function_silent" and any(p.denied or p.passed[1] - p.seen[1] > OVERTAKEN_HOLD_S for p in packets):
             return bool(block.row["where"] == FUNCTIONS[0])
         return bool(self.troubles.near(block.first, block.last))
 
     def check_blocks(self) -> None:
+        counted = []
+        silences = [b for b in self.blocks if b.kind == "strays" and b.row.get("reason") == "function_silent"]
         for block in self.blocks:
             row = block.row
             if row["verdict"] == "clean" and (
@@ -394,33 +494,37 @@ class Judge:
                 and not block.maybe
                 and block.kind != "open"
                 and row.get("reason") != "function_silent"
+                and not any(holds_doubt_of(stray, block) for stray in silences)
                 and (says_untouched(block) or not self.troubles.near(block.first, block.last))
+                and not self.is_in_a_doubled_shadow(block)
             ):
-                self.check_policy_drops(block)
+                counted.append(block)
+        self.check_policy_drops(counted)
 
-    def check_policy_drops(self, block: Block) -> None:
-        denied = [packet for packet in block.packets if packet.denied]
-        self.tally.counts["policy_drops"] += len(denied)
-        if block.row["policy_drops"] == len(denied) and not block.row["policy_sends"]:
-            return
-        rivals = {
-            copy
-            for packet in block.packets
-            for copy in self.copies[packet.plan.copies]
-            if copy.denied and copy in self.home
-        }
-        together = SAME_COPY_S + self.chain.lags[1]  # Copies this close are in the firewall at once.
-        homes = {packet: set(self.twins(packet, max(together, 2 * (packet.left - packet.sent)))) for packet in rivals}
-        doubt = Counter(
-            self.home[packet] is block for packet in rivals if block in homes[packet] and len(homes[packet]) > 1
-        )
-        if not -doubt[True] <= block.row["policy_drops"] - len(denied) <= doubt[False] or block.row["policy_sends"]:
-            self.broke(
-                "policy_count_wrong",
-                block,
-                f"it counts {block.row['policy_drops']} of {len(denied)}",
-                *(p for p in rivals if any(not copy.denied for copy in self.copies[p.plan.copies])),
-            )
+    def stand_ins(self, denied: Packet) -> list[Block | None]:
+        """verdicts.md: the blocks of the later copies that it may be counted with, up to their next pause."""
+        later = [copy for copy in self.copies[denied.plan.copies] if copy.sent >= denied.sent]
+        pause = SAME_COPY_S + self.chain.lags[1]
+        row = takewhile(lambda pair: pair[1].sent - max(pair[0].seen[1:3]) < pause, pairwise(later))
+        return [self.home.get(copy) for _, copy in row]
+
+    def check_policy_drops(self, blocks: list[Block]) -> None:
+        """Each denied packet is counted once, in its own block or a stand-in's. Only `blocks` must be exact."""
+        homes = {p: [self.home.get(p), *self.stand_ins(p)] for p in self.record.packets[self.chain.name] if p.denied}
+        self.tally.counts["policy_drops"] += sum(p.denied for block in blocks for p in block.packets)
+        counts = {block: [(block, each) for each in range(block.row["policy_drops"])] for block in blocks}
+        fitting = {packet: [count for home in its for count in counts.get(home, ())] for packet, its in homes.items()}
+        packets: dict[tuple[Block, int], list[Packet]] = {count: [] for its in counts.values() for count in its}
+        for packet, its in fitting.items():
+            for count in its:
+                packets[count].append(packet)
+        for packet, home in self.home.items():
+            for count in counts.get(home, ()) if packet.passed[1] - packet.seen[1] > BLOCKED_AFTER_S else ():
+                packets[count].append(packet)
+        for packet in unmatched({p: its for p, its in fitting.items() if all(home in counts for home in homes[p])}):
+            self.broke("policy_count_wrong", self.home[packet], "no block counts", packet)
+        for block in {block for block, _ in unmatched(packets)} | {b for b in blocks if b.row["policy_sends"]}:
+            self.broke("policy_count_wrong", block, f"it counts {block.row['policy_drops']}, which is too many")
 
 
 def benign_delays(record: Record, chain: Chain) -> int:

@@ -33,6 +33,7 @@ from topology import (
 
 SYNCED = "user.synced"  # See disk.cpp.
 TAPS = named("tagger") + named("witness") + named("exit")
+FILTERED = [tap for tap in TAPS if not tap.endswith("-2")]  # These attach by tc filters, and the rest by tcx.
 
 
 def shell(*command: str, text: str | None = None) -> None:
@@ -121,7 +122,7 @@ class Cluster:
             "net.ipv6.conf.default.disable_ipv6=1",
             *(f"net.ipv4.conf.{name}.{key}=0" for name in ("all", "eth0") for key in ("send_redirects", "rp_filter")),
         )
-        rules, links, entries, hooks = "", "", "", ""
+        rules, links, entries, hooks, devices = "", "", "", "", ["eth0"]
         for side, station in enumerate(stations_after(tap)):
             port = PORTS["vxlan"] + side
             rules += (
@@ -131,7 +132,7 @@ class Cluster:
             )
             for chain in (*CHAINS, FLOODED):
                 if tap in chain.taps and chain.way(self.attach, tap) == "plain":
-                    name = device(chain, side)
+                    devices.append(name := device(chain, side))
                     links += (
                         f"link add {name} mtu 9100 type vxlan id {chain.vni} "
                         f"dstport {PORTS['plain'] + side} nolearning\nlink set {name} up\n"
@@ -143,6 +144,8 @@ class Cluster:
                     hooks += f"chain {name} {{\ntype filter hook ingress device {name} priority 0\nfwd to {name}\n}}\n"
         self.inside(tap, "ip", "-batch", "-", text=links)
         self.inside(tap, "bridge", "-batch", "-", text=entries)
+        if tap in FILTERED:
+            self.inside(tap, "tc", "-batch", "-", text="".join(f"qdisc add dev {name} clsact\n" for name in devices))
         self.inside(
             tap,
             "nft",

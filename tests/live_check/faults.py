@@ -10,7 +10,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import TAPS, Cluster, wait_until
+from cluster import FILTERED, TAPS, Cluster, wait_until
 from topology import CHAINS, FLOODED, NODES, PORTS, Chain, chain_settings, device, host, named
 
 LEDGERS, VERIFIERS, GATEWAYS = named("ledger"), named("verifier"), named("gateway")
@@ -267,7 +267,7 @@ class Taps(Lane):
             self.hold(*((3, 5) if tap.startswith("witness") else (7, 10)))
 
     def do_remove_filters(self) -> None:
-        tap = self.rng.choice(TAPS)
+        tap = self.rng.choice(FILTERED)
         ways = {chain: chain.way(self.cluster.attach, tap) for chain in CHAINS if tap in chain.taps}
         for name in {device(chain, 0) if way == "plain" else "eth0" for chain, way in ways.items() if way != "inline"}:
             self.cluster.note("unhook", tap)

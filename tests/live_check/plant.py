@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from blocks import Block, lay_out
 from check_reads import is_steady
-from checks import check
+from checks import MAX_DELAY_S, check
 from readers import Json
 from record import Packet, Record, connection_of
 from topology import CHAINS, STATIONS
@@ -27,6 +27,9 @@ class Forgery:
             record.faults,
             record.erased,
         )
+        for packet in self.record.packets[name]:  # A busy host's long holds would be a violation before the plant's.
+            if packet.sent:
+                packet.seen = (min(packet.seen[0], packet.sent + MAX_DELAY_S / 2), *packet.seen[1:])
         self.rows: list[Json] = self.record.run["verdicts"][name]
         self.blocks = lay_out(self.record, self.chain, []).blocks
 
@@ -101,6 +104,39 @@ def miscount_policy_drops(f: Forgery) -> None:
     f.rewrite(f.untouched(), policy_drops=f.untouched().row["policy_drops"] + 1)
 
 
+@plants("policy_count_wrong", "repeats")
+def count_a_blocked_copy_twice(f: Forgery) -> None:
+    first = f.block(
+        lambda b: b.row["policy_drops"] and any(p.denied and p.plan.label == "keepalive" for p in b.packets)
+    )
+    later = f.block(lambda b: b.row["flow"] == first.row["flow"] and b.row["block"] > first.row["block"])
+    f.rewrite(later, policy_drops=later.row["policy_drops"] + 1)
+
+
+@plants("block_misdated")
+def date_a_block_before_its_packets(f: Forgery) -> None:
+    block = f.block(lambda block: block.last - block.first > 0.1)
+    f.rewrite(block, last_time=block.row["first_time"], waited_us=[0, round((block.last - block.first) * 1e6)])
+
+
+@plants("tampering_uncounted")
+def tell_only_sequels(f: Forgery) -> None:
+    for block in f.blocks:
+        if findings := block.row["findings"]:
+            sequels = [each | {"packets": 0, "sequels": each["packets"] + each.get("sequels", 0)} for each in findings]
+            f.rewrite(block, findings=sequels)
+
+
+@plants("tampering_unnamed", "repeats")
+def lose_a_drop_in_a_stream_that_met_no_gap(f: Forgery) -> None:
+    block = f.block(
+        lambda b: b.row["findings"] and any(p.tampering == "drop" and p.plan.label == "keepalive" for p in b.packets)
+    )
+    for other in f.blocks:
+        if other.row["flow"] == block.row["flow"]:
+            f.rewrite(other, verdict="unverifiable", findings=[], reason="identical_copies", contents="unknown")
+
+
 @plants("clean_without_timing", "jammed")
 def call_a_jammed_block_clean(f: Forgery) -> None:
     f.rewrite(
@@ -124,7 +160,8 @@ def report_a_block_twice(f: Forgery) -> None:
 
 @plants("block_skipped_or_repeated", "one-flow")
 def swap_two_blocks(f: Forgery) -> None:
-    f.rows[1:3] = f.rows[2:0:-1]
+    at = f.block(lambda b: b.kind == "pool" == f.blocks[b.row["sequence"] - 1].kind).row["sequence"]
+    f.rows[at - 1], f.rows[at] = f.rows[at], f.rows[at - 1]
     f.renumber()
 
 
@@ -201,6 +238,17 @@ def show_verdicts_with_three_ledgers_dead(f: Forgery) -> None:
     ]
 
 
+@plants("shown_unsaved")
+def show_an_unknown_verdict_with_three_ledgers_dead(f: Forgery) -> None:
+    f.rewrite(block := f.untouched(), verdict="unverifiable", reason="tap_blind", contents="unknown")
+    since = max(packet.left for packet in block.packets) - 1e-5
+    for row in f.rows:
+        row["settings_version"] += row is not block.row  # So that no other counts as shown.
+    f.record.run["events"] = f.record.run["events"] + [
+        [since + at, what, f"ledger-{n}"] for at, what in ((0, "dead"), (6, "start")) for n in (1, 2, 3)
+    ]
+
+
 @plants("behind_for_good")
 def never_catch_up(f: Forgery) -> None:
     next(a for a in reversed(f.record.answers) if a.get("more") is False)["freshness"] = {
@@ -212,7 +260,7 @@ def never_catch_up(f: Forgery) -> None:
 @plants("held_past_max_delay")
 def hold_packets_longer(f: Forgery) -> None:
     for packet in f.record.packets[f.chain.name][::20]:
-        packet.sent -= 0.05 * bool(packet.sent)
+        packet.seen = (packet.seen[0] + 0.09 * bool(packet.seen[0]), *packet.seen[1:])
 
 
 @plants("filler_packets")
@@ -244,7 +292,7 @@ def give_a_drop_a_sequel(f: Forgery) -> None:
     f.rewrite(block, findings=[block.row["findings"][0] | {"sequels": 1}])
 
 
-@plants("told_twice")
+@plants("told_twice", "r3000")
 def tell_a_prompt_reroute_as_a_drop_and_a_stray(f: Forgery) -> None:
     def rerouted(block: Block) -> list[Packet]:
         return [packet for packet in block.packets if packet.tampering == "reroute" and not packet.plan.copies]
@@ -296,7 +344,7 @@ def lose_a_packet_in_the_tagger(f: Forgery) -> None:
 @plants("verdict_without_incident")
 def leave_out_an_incident(f: Forgery) -> None:
     listing = f.record.run["asked"]["incidents"][f.chain.tenant][0]
-    listing.remove(next(each for each in listing if each["chain"] == f.chain.name and each["type"] == "tampering"))
+    listing[:] = [each for each in listing if "modify" not in (found["kind"] for found in each.get("findings", ()))]
 
 
 @plants("filter_wrong")

@@ -105,9 +105,9 @@ def device(chain: Chain, side: int) -> str:
 def points(chain: Chain, attach: str, tap: str, side: int, arrival: bool) -> str:
     way = chain.way(attach, tap)
     vxlan = f"eth0:rx:{PORTS['vxlan'] + side}" + (f" from {HUB} to {host(tap)}" if arrival else "")
-    return json.dumps(
-        {"inline": [], "vxlan": [vxlan], "plain": [f"{device(chain, side)}:{'tx' if arrival else 'rx'}"]}[way]
-    )
+    # A plain device's host sends frames on by an ingress chain, before which a tagger would hold none.
+    plain = f"{device(chain, side)}:{'tx' if arrival or tap.startswith('tagger') else 'rx'}"
+    return json.dumps({"inline": [], "vxlan": [vxlan], "plain": [plain]}[way])
 
 
 def chain_settings(chain: Chain, attach: str, nat: bool, mac_bits: int = 32) -> str:

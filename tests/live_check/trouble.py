@@ -10,6 +10,7 @@ from topology import CHAINS, Chain
 from traffic import Action
 
 RESTART_S = 1.0
+DRAIN_S = 0.05  # No tap empties a full ring between two pauses that are closer.
 NEAR_S = 3.5  # verdicts.md: a hop may hold a packet for 3 s, and 0.5 s more.
 OVERTAKEN_HOLD_S, IN_ORDER_HOLD_S = 0.35, 0.9  # The manual's limits are 0.4 s and 1.1 s.
 ROOMY_BYTES = (
@@ -91,9 +92,12 @@ class Troubles:
             ]
             self.all += [Trouble("unhooked", tap, at, at + 0.2) for at in record.events("unhook", (tap,)) if not inline]
             self.all += [Trouble("overflow", tap, *span) for span in record.spans("flood", "ebb", tap) if inline]
-            for since, until in record.spans("pause", "resume", tap):
+            since = resumed = 0.0
+            for paused, until in record.spans("pause", "resume", tap):
+                since, resumed = paused if paused > resumed + DRAIN_S else since, until
                 if full := filled_at(record, tap, since, until):
-                    self.all.append(Trouble("overflow", tap, full, until + 0.5))
+                    # tap-protocol.md: to make room, a tap only counts the oldest records of a chain that has run out.
+                    self.all.append(Trouble("overflow", tap, full if inline else since, until + 0.5))
         self.all += [
             Trouble("lateness", "", at, at + 1) for at in {int(at) for at in held_too_long(record.packets[chain.name])}
         ]

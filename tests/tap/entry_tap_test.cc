@@ -137,6 +137,19 @@ TEST_F(EntryTapTest, ItsLogStopsBeforeAHeldPacket) {
   EXPECT_LT(news.through.value_or(kForever), now);
 }
 
+TEST_F(EntryTapTest, N1700_APacketThatCameAsAStallEndedIsNotDatedWithTheBacklog) {
+  now += 7 * kSecond;
+  const lab::Frame old = next_datagram();
+  const lab::Frame fresh = next_datagram();
+  const Nanos came = now - 8 * kMillisecond;
+  const Arrival arrivals[] = {{old, now - 6 * kSecond}, {fresh, came}};
+  tap->handle(Side::kIn, arrivals, now);
+  tap->handle(Side::kIn, {}, now += 2 * kSecond);
+  const Closed block = pull_all().runs.back().manifest.round.value().pool.value();
+  EXPECT_EQ(block.first - block.waits.first * kMicrosecond, arrivals[0].time);
+  EXPECT_EQ(block.last - block.waits.last * kMicrosecond, came);
+}
+
 TEST_F(EntryTapTest, DelaysNothingWhilePacketsQueueForIt) {
   turn_for(2 * kSecond, kMillisecond, 5 * kMillisecond);
   EXPECT_EQ(outlet.sent, offered);
