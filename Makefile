@@ -34,7 +34,11 @@ build/unpacked/usr/sbin/rsyslogd: | configure
 	@cd build && apt-get -qq download rsyslog rsyslog-openssl && \
 	  for package in rsyslog*.deb; do dpkg-deb --extract $$package unpacked && rm $$package; done
 
-test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd
+build/oidc/node_modules/oidc-provider: | configure
+	@command -v npm >/dev/null || tools/install-packages javascript
+	npm install --prefix build/oidc --silent --ignore-scripts oidc-provider@8.8.1
+
+test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd build/oidc/node_modules/oidc-provider
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
 

@@ -11,3 +11,14 @@
 | Who words an entry | The state machine, with a case for each command: a new command would be left out, and replicas of two releases could differ. The gateway, by reflection. | The gateway. It leaves out every field of bytes, which is where secrets are. |
 
 **A wrong guess.** An operator who names no tenant means the provider. So `key add --tenant "$UNSET"` would have made a key to every tenant's verdicts. An empty name is now refused.
+
+## Signing in
+
+| Question | Options | Chosen |
+|---|---|---|
+| The library | Iddawc is a whole client, but makes its own connections, which the operator's allowance could not check. cjose only checks signatures, and is what Apache's OpenID module uses. | cjose, with libcurl |
+| Who redeems the code | The page: its policy lets it reach no other host. | A gateway. The browser keeps one secret, from which the state, the nonce and the PKCE verifier follow, so any gateway can finish. |
+| Sessions | A key for each: every sign-in would write to group 0. A token under a MAC. | The second. One user cannot be signed out alone. |
+| Many providers, one page | One tenant's provider could send a visitor on to another's, and be handed the code. | A redirect URI for each tenant, which the page checks |
+
+The test's provider is `oidc-provider`, from npm. The provider's documents are fetched for each sign-in, so a change of its keys needs no handling.

@@ -8,7 +8,7 @@ export const BEHIND_MS = 1970;
 const LONGEST_SILENCE_MS = 1500;
 const RETRY_MS = 500;
 const REQUEST_MS = 5000;
-const REPORT_MS = 30_000;
+const SLOW_REQUEST_MS = 30_000;
 const CROWDED_MS = 60_000;
 const TURN_MS = 200;
 const CONNECTIONS = 6; // A browser's to one host, for all its tabs.
@@ -121,10 +121,20 @@ export const getTiming = (chain, {sequence}, signal) =>
 /** The signed file's text.
  * @type {(chain: Chain, month: string, signal: AbortSignal) => Promise<string>} */
 export async function getReport(chain, month, signal) {
-  const limited = AbortSignal.any([signal, AbortSignal.timeout(REPORT_MS)]);
+  const limited = AbortSignal.any([signal, AbortSignal.timeout(SLOW_REQUEST_MS)]);
   const text = await (await request(pathOf(chain, 'report'), {chain_id: chain.id, month}, limited)).text();
   signal.throwIfAborted();
   return text;
+}
+
+/** @type {(step: Record<string, string>) => Promise<Record<string, string>>} */
+export async function takeSignInStep(step) {
+  const asked = {method: 'POST', body: JSON.stringify(step), signal: AbortSignal.timeout(SLOW_REQUEST_MS)};
+  const answer = await fetch('v1/sessions', asked)
+    .then((response) => response.json())
+    .catch(() => ({error: 'the gateway does not answer'}));
+  if (answer.error) throw new Error(answer.error);
+  return answer;
 }
 
 /** @type {(error: unknown) => string} */

@@ -1,9 +1,10 @@
 // Signing in and out, and choosing the view that the address names.
 
-import {session} from './api.js';
+import {causeOf, session} from './api.js';
 import {openChain} from './chain_view.js';
 import {byId, field, html, mount} from './dom.js';
 import {openOverview} from './overview.js';
+import {goToProvider, returnFromProvider} from './provider.js';
 import {PERIODS, Part, arrival, go, periodOf, route} from './route.js';
 
 const RETAKE_MS = 50; // Sooner than anyone can leave the entry.
@@ -11,6 +12,11 @@ const RETAKE_MS = 50; // Sooner than anyone can leave the entry.
 const view = new Part(new AbortController().signal);
 let update = () => {};
 let refusal = '';
+
+/** @param {unknown} error */
+function failToSignIn(error) {
+  if (session.token === null) byId('sign-in-error').textContent = `Signing in failed: ${causeOf(error)}.`;
+}
 
 function openSignIn() {
   mount('sign-in-view');
@@ -21,6 +27,10 @@ function openSignIn() {
     event.preventDefault();
     session.token = encodeURI(field('token').value.trim()); // A header takes ASCII alone, as does any real token.
     render();
+  });
+  byId('by-provider').addEventListener('submit', (event) => {
+    event.preventDefault();
+    goToProvider(field('tenant').value.trim()).catch(failToSignIn);
   });
   return () => {};
 }
@@ -82,4 +92,9 @@ addEventListener('pagehide', () =>
   }),
 );
 addEventListener('pageshow', render);
+returnFromProvider().then((token) => {
+  if (token === undefined) return;
+  session.token = token;
+  render();
+}, failToSignIn);
 render();

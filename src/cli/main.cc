@@ -22,6 +22,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::cli::add_export_commands(app);
   cw::cli::add_push_commands(app);
   cw::cli::add_key_commands(app);
+  cw::cli::add_sign_in_commands(app);
   cw::cli::add_operator_commands(app);
   return cw::cli::run(app, argc, argv);
 }

@@ -4,8 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "gateway/operator/proto_json.h"
+#include "os/files.h"
 
 namespace cw::cli {
 namespace {
@@ -106,6 +108,16 @@ Text add_text(CLI::App& command, const std::string& name, const std::string& hel
   auto text = std::make_shared<std::string>();
   command.add_option(name, *text, help)->required(!name.starts_with('-'))->check(utf8());
   return text;
+}
+
+Status read_text_file(const std::string& path, std::string& text) {
+  if (path.empty()) return {};
+  const auto read = io::read_file(path);
+  if (!read) return read.error();
+  text = trim(*read);
+  return text.empty() || !node::is_utf8(text)
+             ? fail(Code::kInvalid, "{} is empty, or is not UTF-8 text", path)
+             : Status();
 }
 
 Text add_tenant_option(CLI::App& command) {

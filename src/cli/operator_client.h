@@ -60,6 +60,9 @@ using Text = std::shared_ptr<std::string>;
 // Adds such an option. One without a dash is required.
 Text add_text(CLI::App& command, const std::string& name, const std::string& help);
 
+// Does nothing if `path` is empty.
+Status read_text_file(const std::string& path, std::string& text);
+
 // For the commands that a tenant gives, or the operator in its name.
 Text add_tenant_option(CLI::App& command);
 std::string for_tenant(const std::string& path, const Text& tenant);

@@ -7,7 +7,8 @@ namespace cw::cli {
 void add_chain_commands(CLI::App& app);
 void add_tenant_commands(CLI::App& app);  // Also rotate-operator-token.
 void add_push_commands(CLI::App& app);
-void add_key_commands(CLI::App& app);      // Also audit.
+void add_key_commands(CLI::App& app);  // Also audit.
+void add_sign_in_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);  // node and retention.
 void add_status(CLI::App& app);
 void add_recovery_commands(CLI::App& app);  // backup, restore and write-off.

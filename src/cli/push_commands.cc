@@ -1,10 +1,7 @@
 #include <fmt/ranges.h>
 
-#include "base/text.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
-#include "gateway/operator/proto_json.h"
-#include "os/files.h"
 
 namespace cw::cli {
 namespace {
@@ -25,12 +22,7 @@ Result<int> list(OperatorClient& client, const Text& tenant) {
 }
 
 Result<int> add(OperatorClient& client, const Text& tenant, pb::NewDestination body, const std::string& ca) {
-  if (!ca.empty()) {
-    const auto pem = io::read_file(ca);
-    if (!pem) return pem.error();
-    if (!node::is_utf8(*pem) || trim(*pem).empty()) return fail(Code::kInvalid, "{} is not a PEM file", ca);
-    body.set_ca(std::string(trim(*pem)));
-  }
+  if (Status read = read_text_file(ca, *body.mutable_ca()); !read) return read.error();
   const auto answer = client.ask<pb::ChangeAnswer>("POST", for_tenant("/v1/destinations", tenant), &body);
   if (!answer) return answer.error();
   client.print(*answer, answer->has_secret() ? answer->secret() + "\n"

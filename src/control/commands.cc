@@ -58,6 +58,7 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   tenant->set_withdrawn_at(state.revision() + 1);
   tenant->clear_push();
   tenant->clear_keys();
+  tenant->clear_sign_in();
   state.put(std::move(*tenant));
   return {};
 }
@@ -234,7 +235,7 @@ void await_withdrawal(Edit edit) {
   if (command.has_expel_node() || command.has_expel_server())
     edit.result.mutable_audience()->set_everyone(true);
   if (command.has_rotate_token() || command.has_rotate_operator_token() || command.has_remove_tenant() ||
-      !command.remove().tenants().empty() || command.key().has_withdraw()) {
+      !command.remove().tenants().empty() || command.key().has_withdraw() || command.has_sign_in()) {
     uint64_t last = edit.state.settings().withdrawn_at();
     for (const auto& [name, tenant] : edit.state.tenants()) last = std::max(last, tenant.withdrawn_at());
     edit.result.mutable_audience()->set_withdrawal(last);
@@ -298,6 +299,8 @@ Status dispatch(Edit edit) {
       return change_push(edit, command.push());
     case Command::kKey:
       return change_key(edit, command.key());
+    case Command::kSignIn:
+      return change_sign_in(edit, command.sign_in());
     case Command::kPushed:
       return note_pushed(edit.state, command.pushed());
     case Command::kRestatement:  // The Machine applies it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/restore_stamp.h"
+#include "control/session.h"
 #include "control/token.h"
 
 namespace cw::control {
@@ -93,6 +94,11 @@ std::map<std::string, uint64_t> Directory::withdrawn_since(uint64_t revision) co
 
 // Comparing hashes need not take constant time: what leaks is part of a hash, not of a token.
 std::optional<Principal> Directory::authenticate(std::string_view token, Nanos wall) const {
+  const auto session = open_session(token, [&](const std::string& name) {
+    return tenants_.contains(name) ? &tenants_.at(name).sign_in() : nullptr;
+  });
+  if (session && wall < session->expires())
+    return Principal{false, session->tenant(), session->user(), session->scope(), session->expires(), true};
   const std::string hash = hash_token(token);
   const auto found = tenant_by_hash_.find(hash);
   const std::string tenant = found == tenant_by_hash_.end() ? "" : found->second;

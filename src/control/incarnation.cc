@@ -124,6 +124,7 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
     tenant.set_token_hash(spec.token_hash());
     tenant.clear_push();  // These may have been withdrawn since the backup.
     tenant.clear_keys();
+    tenant.clear_sign_in();
     state.put(std::move(tenant));
   }
 

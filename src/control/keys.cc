@@ -35,4 +35,14 @@ Status change_key(Edit edit, const pb::KeyChange& change) {
   return tenant ? change_key_of(*tenant, edit.state, change) : tenant.error();
 }
 
+Status change_sign_in(Edit edit, const pb::SignInChange& change) {
+  auto tenant = find_tenant(edit.state, change.tenant());
+  if (!tenant) return tenant.error();
+  if (tenant->has_sign_in()) tenant->set_withdrawn_at(edit.state.revision() + 1);
+  tenant->clear_sign_in();
+  if (change.has_provider()) *tenant->mutable_sign_in() = change.provider();
+  edit.state.put(std::move(*tenant));
+  return {};
+}
+
 }  // namespace cw::control

@@ -25,13 +25,13 @@ Result<Scope> parse_scope(std::string_view text) {
 
 Status Principal::has_scope(Scope needed) const {
   if (scope >= needed) return {};
-  return fail(Code::kDenied, "this needs the scope '{}', and key '{}' has '{}'", scope_name(needed), key,
+  return fail(Code::kDenied, "this needs the scope '{}', and {} has '{}'", scope_name(needed), name(),
               scope_name(scope));
 }
 
 std::string Principal::name() const {
   const char* owner = is_operator ? "operator" : "tenant";
-  return key.empty() ? owner : fmt::format("{} key '{}'", owner, key);
+  return key.empty() ? owner : fmt::format("{} {} '{}'", owner, is_user ? "user" : "key", key);
 }
 
 }  // namespace cw::control

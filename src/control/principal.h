@@ -18,6 +18,7 @@ struct Principal {
   std::string key;           // Empty for the operator's token, or a tenant's own.
   Scope scope = pb::AccessKey::ADMIN;
   Nanos expires = kForever;
+  bool is_user = false;  // Who has signed in, and whom `key` names.
 
   bool may_read(const pb::Chain& chain) const { return is_operator || chain.tenant() == tenant; }
   Status has_scope(Scope needed) const;

@@ -29,6 +29,7 @@ uint64_t name_of_boot() {
   return id ? std::hash<std::string>()(*id) : 0;
 }
 
+constexpr size_t kSignInThreads = 8;
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
 // A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
 constexpr int kSideThreadNiceness = 5;
@@ -143,8 +144,10 @@ class Process {
     pulse_.emplace(*runtime_, data_.pulse(node_.name));
     membership.pulse = pulse_->load();
     membership.save_pulse = [this](const std::string& pulse) { pulse_->save(pulse); };
+    side_threads_.emplace(loop_, kSignInThreads);
     auto gateway = std::make_unique<GatewayNode>(
-        *runtime_, std::move(membership), std::bind_front(&push::Courier::deliver, &courier_.emplace(loop_)));
+        *runtime_, std::move(membership), std::bind_front(&push::Courier::deliver, &courier_.emplace(loop_)),
+        verify::SideThreads::Pool{kSignInThreads, std::bind_front(&io::ThreadPool::run, &*side_threads_)});
     const http::Router& router = gateway->router();
     service_ = std::move(gateway);
     http::Server::Options options{.listen = node_.listen_address(node_.api_port)};

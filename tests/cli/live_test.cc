@@ -66,6 +66,7 @@ void run_check(const std::string& script) {
 
 TEST(LiveCluster, AnswersAsItsOpenApiFileSays) { run_check("openapi_check.py"); }
 TEST(LiveCluster, IsReadByTheTenantsCommands) { run_check("commands_check.py"); }
+TEST(LiveCluster, LetsUsersSignInAtTheirProvider) { run_check("sign_in_check.py"); }
 TEST(LiveCluster, IsShownByTheWebPage) { run_check("page_check.py"); }
 
 TEST(ScriptedGateway, IsNotOverstatedByTheCommands) {

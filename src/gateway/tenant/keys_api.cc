@@ -46,8 +46,8 @@ Result<pb::AccessKey> make_key(const Call& call, Nanos wall) {
                                                : parse_expiry(asked.expires(), wall);
   if (!expires) return expires.error();
   if (*expires > call.principal.expires) {
-    return fail(Code::kInvalid, "key '{}' expires at {}, and cannot make one that lasts longer",
-                call.principal.key, format_time(call.principal.expires));
+    return fail(Code::kInvalid, "{} expires at {}, and cannot make one that lasts longer",
+                call.principal.name(), format_time(call.principal.expires));
   }
   pb::AccessKey key;
   key.set_name(asked.name());

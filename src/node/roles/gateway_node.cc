@@ -5,7 +5,8 @@
 
 namespace cw::node {
 
-GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver)
+GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver,
+                         verify::SideThreads::Pool for_sign_ins)
     : runtime_(runtime),
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              {.on_trust = reviewing_peers(runtime), .save = std::move(membership.save)}),
@@ -13,12 +14,14 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Del
       pulse_(runtime, agent_, runtime.identity().incarnation(), membership.pulse,
              std::move(membership.save_pulse)),
       operator_api_(runtime, agent_),
-      tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }) {
+      tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }),
+      sign_in_api_(runtime, agent_.directory(), std::move(for_sign_ins)) {
   tenant_api_.add_routes(router_);
   operator_api_.add_routes(router_);
   standing_api_.add_routes(router_);
   add_push_routes(router_, agent_.directory(), tenant_api_, operator_api_);
   add_key_routes(router_, runtime, agent_.directory(), tenant_api_, operator_api_);
+  sign_in_api_.add_routes(router_, tenant_api_, operator_api_);
   if (deliver)
     pusher_.emplace(runtime, agent_, std::bind_front(&TenantApi::read_news, &tenant_api_),
                     std::move(deliver));

@@ -4,6 +4,7 @@
 #include "access/standing.h"
 #include "control/pulse.h"
 #include "gateway/operator/api.h"
+#include "gateway/sign_in/api.h"
 #include "gateway/tenant/api.h"
 #include "net/http.h"
 #include "node/roles/service.h"
@@ -15,7 +16,8 @@ namespace cw::node {
 class GatewayNode final : public Service {
  public:
   // With no `deliver` it pushes nothing.
-  GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver = {});
+  GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver = {},
+              verify::SideThreads::Pool for_sign_ins = {});
 
   const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }
@@ -30,6 +32,7 @@ class GatewayNode final : public Service {
   control::Pulse pulse_;
   OperatorApi operator_api_;
   TenantApi tenant_api_;
+  SignInApi sign_in_api_;
   StandingApi standing_api_{runtime_, agent_.directory()};
   std::optional<push::Pusher> pusher_;
   http::Router router_;

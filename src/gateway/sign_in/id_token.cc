@@ -1,0 +1,86 @@
+#include "gateway/sign_in/id_token.h"
+
+#include <cjose/cjose.h>
+
+#include "control/principal.h"
+#include "control/spec_rules.h"
+#include "gateway/sign_in/provider.h"
+
+namespace cw::node::sign_in {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kClockErrorSeconds = 60;
+constexpr size_t kMostKeysTried = 32;
+
+// A key set is public, so a symmetric key in it proves nothing.
+std::optional<std::string> signed_by(const std::string& token, const json& key) {
+  if (key.value("kty", "") != "RSA" && key.value("kty", "") != "EC") return std::nullopt;
+  const std::string text = key.dump();
+  const std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> jwk(
+      cjose_jwk_import(text.data(), text.size(), nullptr), cjose_jwk_release);
+  const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> jws(
+      cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release);
+  uint8_t* payload = nullptr;
+  size_t size = 0;
+  if (!jwk || !jws || !cjose_jws_verify(jws.get(), jwk.get(), nullptr) ||
+      !cjose_jws_get_plaintext(jws.get(), &payload, &size, nullptr))
+    return std::nullopt;
+  return std::string(payload, payload + size);
+}
+
+bool holds(const json& claim, const std::string& value) {
+  return claim == value || (claim.is_array() && std::find(claim.begin(), claim.end(), value) != claim.end());
+}
+
+Result<pb::Session> user_of(json claims, const pb::SignIn& settings) {
+  // Some providers let a user type in any address.
+  if (claims.value("email_verified", json()) != true) claims.erase("email");
+  pb::Session session;
+  session.set_user(claims.value("email", claims.at("sub").get<std::string>()));
+  if (Status named = control::check_name("user", session.user()); !named)
+    return Error{Code::kDenied, named.error().message};
+  std::optional<control::Scope> scope;
+  for (const pb::SignIn::Grant& grant : settings.grants()) {
+    const auto granted = control::parse_scope(grant.scope());
+    if (granted && holds(claims.value(grant.claim(), json()), grant.value()))
+      scope = std::max(scope.value_or(*granted), *granted);
+  }
+  if (!scope) return fail(Code::kDenied, "{} is granted no access", session.user());
+  session.set_scope(*scope);
+  return session;
+}
+
+Result<pb::Session> read_claims(const json& claims, const pb::SignIn& settings, const std::string& nonce,
+                                Nanos wall) {
+  const auto refuse = [](const char* cause) {
+    return fail(Code::kDenied, "the provider's ID token {}", cause);
+  };
+  if (claims.at("iss") != settings.issuer()) return refuse("is of another issuer");
+  if (!holds(claims.at("aud"), settings.client_id()) ||
+      claims.value("azp", settings.client_id()) != settings.client_id())
+    return refuse("is for another client");
+  if (claims.value("nonce", "") != nonce) return refuse("is of another sign-in");
+  if (claims.at("exp").get<double>() + kClockErrorSeconds < static_cast<double>(wall) / kSecond)
+    return refuse("has expired");
+  return user_of(claims, settings);
+}
+
+}  // namespace
+
+// The JSON library reports a member that is absent, or of another type, by throwing.
+Result<pb::Session> read_id_token(const std::string& token, const json& keys, const pb::SignIn& settings,
+                                  const std::string& nonce, Nanos wall) {
+  try {
+    for (size_t i = 0; i < std::min(keys.at("keys").size(), kMostKeysTried); ++i) {
+      if (const auto claims = signed_by(token, keys["keys"].at(i)))
+        return read_claims(parse_object(*claims), settings, nonce, wall);
+    }
+    return fail(Code::kDenied, "none of the provider's keys signed its ID token");
+  } catch (const json::exception&) {
+    return fail(Code::kDenied, "the provider's keys or ID token are malformed");
+  }
+}
+
+}  // namespace cw::node::sign_in
