@@ -90,4 +90,13 @@ The point's own `mac` still shows a packet that is addressed to nobody. The gues
 A verifier sees no headers, so taps must tell it each packet's route. A new field would have had to be in every sum, detail and absent list. Bits of the tag would break the field code under `nat`.
 Bits of the envelope are in all of those already. Four of its 38 keyed bits leave 34, above the promised 32; hence the limit of four functions.
 
-A chain's own `select` works in the tap's process. So the kernel still copies the other frames, the tagger's gate may hold them, and two chains cannot yet share a plain point by selector.
+## Sharing a trunk
+
+| Option | Cost |
+|---|---|
+| One slot for the trunk, and the tap's process tries each chain's selectors | A full ring blinds every tenant, and a tagger cannot hold one chain's frames |
+| Whole selectors in the kernel | A loop over all chains for each frame, and a second copy of the selectors' meaning |
+| **A trie of VLANs and prefixes in the kernel, and whole selectors in the process** | Chains cannot be told apart by port alone |
+
+The kernel's *slice* only has to hold all that the chain selects. A frame is looked up by each address, and goes to both chains if they differ: giving it to one would be a `drop` in the other, wherever that has a point of its own.
+A point that is not sliced pays one comparison.

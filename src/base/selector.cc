@@ -24,14 +24,6 @@ Result<uint32_t> parse_number(std::string_view what, std::string_view text, uint
   return fail(Code::kInvalid, "{} must be from {} to {}, not \"{}\"", what, least, most, text);
 }
 
-std::array<uint8_t, 16> first_bits(std::array<uint8_t, 16> address, int bits) {
-  for (uint8_t& byte : address) {
-    byte &= 0xff00 >> std::clamp(bits, 0, 8);
-    bits -= 8;
-  }
-  return address;
-}
-
 Status add_net(End end, std::string_view text, Selector& selector) {
   const size_t slash = text.find('/');
   const Result<IpAddress> address = parse_ip(text.substr(0, slash));
@@ -69,6 +61,14 @@ Status set_once(std::string_view what, std::string_view text, uint32_t most, aut
 }
 
 }  // namespace
+
+std::array<uint8_t, 16> first_bits(std::array<uint8_t, 16> address, int bits) {
+  for (uint8_t& byte : address) {
+    byte &= 0xff00 >> std::clamp(bits, 0, 8);
+    bits -= 8;
+  }
+  return address;
+}
 
 Result<Selector> parse_selector(std::string_view text) {
   std::vector<std::string_view> words = split(text, ' ');

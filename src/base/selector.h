@@ -34,6 +34,8 @@ struct Selector {
   bool fits(const Connection& packet, bool back = false) const;
 };
 
+std::array<uint8_t, 16> first_bits(std::array<uint8_t, 16> address, int bits);  // The rest are 0.
+
 // "tcp port 443", "udp dst net 10.0.0.0/8 dst port 5000-5100", "vlan 7" or "not proto 112".
 Result<Selector> parse_selector(std::string_view text);
 

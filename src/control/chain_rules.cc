@@ -53,18 +53,18 @@ Status check_vni(const ClusterState& state, const pb::Chain& chain) {
 // Two taps of a server may be in different network namespaces, so both may watch an interface of one name.
 Status check_none_given_up(const ClusterState& state, const Place& place, const std::string& server,
                            const std::string& tenant) {
-  for (const auto& [rival, held] : state.rivals_for(server, place.hook, tenant)) {
+  for (const auto& [rival, held] : state.rivals_for(server, place, tenant)) {
     if (!rival->chain().removed() && plain_places_of(*rival).contains(held)) continue;
     return fail(
         Code::kConflict,
         "{} was a point of {}. It is free some seconds after tap '{}' has heard so, or has been removed",
-        held.hook, named(rival->chain()), held.tap);
+        held.hook + format_slice(held.slice), named(rival->chain()), held.tap);
   }
   return {};
 }
 
 // Which chains will watch at each place, once some have been added or changed. A plain point takes every
-// frame, so its place can have no other chain.
+// frame of its slices, so its place can have no other chain.
 class Watchers {
  public:
   Watchers(const ClusterState& state, std::span<const pb::Chain> changed) {
@@ -83,9 +83,11 @@ class Watchers {
   }
 
   const pb::Chain* rival_of(const pb::Chain& chain, const Place& place, bool plain) const {
-    const auto [first, last] = (plain ? all_ : plain_).equal_range(place);
-    const auto rival = std::find_if(first, last, [&](const auto& entry) { return entry.second != &chain; });
-    return rival == last ? nullptr : rival->second;
+    const auto& places = plain ? all_ : plain_;
+    for (const auto& [held, rival] : clashing(places.lower_bound(place.whole()), places.end(), place)) {
+      if (rival != &chain) return rival;
+    }
+    return nullptr;
   }
 
  private:
@@ -109,8 +111,8 @@ Status check_places(const ClusterState& state, const Watchers& watchers, const p
     Status free = check_none_given_up(state, place, find_node(place.tap)->host(), chain.tenant());
     if (!free) return free;
     if (const pb::Chain* rival = watchers.rival_of(chain, place, plain.contains(place))) {
-      return fail(Code::kConflict, "{} of tap '{}' belongs to {}{}", place.hook, place.tap, named(*rival),
-                  rival->removed() ? ", which is still closing" : "");
+      return fail(Code::kConflict, "{} of tap '{}' belongs to {}{}", place.hook + format_slice(place.slice),
+                  place.tap, named(*rival), rival->removed() ? ", which is still closing" : "");
     }
   }
   return {};

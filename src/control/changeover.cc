@@ -106,7 +106,11 @@ void Changeover::keep_inherited(pb::SyncUpdate& update, const Directory& directo
     vnis.insert(record.chain().vni());
     places.merge(plain_places_of(record));
   }
-  const auto is_taken = [&](const Place& place) { return place.tap == tap_ && places.contains(place); };
+  const auto is_taken = [&](const Place& place) {
+    return place.tap == tap_ && std::ranges::any_of(places, [&](const Place& other) {
+             return other.hook == place.hook && other.tap == tap_ && clash(other.slice, place.slice);
+           });
+  };
   const std::set<ChainId> superseded(update.superseded().begin(), update.superseded().end());
   std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
   std::erase_if(running_, [&](const auto& entry) {

@@ -173,16 +173,17 @@ std::vector<const pb::ChainRecord*> ClusterState::chains_releasing(uint32_t vni)
   return records;
 }
 
-ClusterState::Rivals ClusterState::rivals_for(const std::string& server, const std::string& hook,
+ClusterState::Rivals ClusterState::rivals_for(const std::string& server, Place place,
                                               const std::string& tenant) const {
   Rivals rivals;
   const HostId* host = find_in(host_ids_, server);
   if (host == nullptr || by_place_.empty()) return rivals;
   for (auto tap = taps_by_host_.lower_bound({*host, ""}); tap != taps_by_host_.end() && tap->first == *host;
        ++tap) {
-    const Place place{tap->second, hook};
-    for (auto at = by_place_.lower_bound({place, 0}); at != by_place_.end() && at->first == place; ++at) {
-      if (chain(at->second)->chain().tenant() != tenant) rivals.emplace_back(chain(at->second), place);
+    place.tap = tap->second;
+    for (const auto& [held, id] :
+         clashing(by_place_.lower_bound({place.whole(), 0}), by_place_.end(), place)) {
+      if (chain(id)->chain().tenant() != tenant) rivals.emplace_back(chain(id), held);
     }
   }
   return rivals;

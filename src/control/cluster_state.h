@@ -91,9 +91,9 @@ class ClusterState {
 
   std::vector<const pb::ChainRecord*> chains_releasing(uint32_t vni) const;
 
-  // The chains of other tenants that hold this hook on any tap of the server, each with that place.
+  // The chains of other tenants that hold some of its frames on any tap of the server, each with that place.
   using Rivals = std::vector<std::pair<const pb::ChainRecord*, Place>>;
-  Rivals rivals_for(const std::string& server, const std::string& hook, const std::string& tenant) const;
+  Rivals rivals_for(const std::string& server, Place place, const std::string& tenant) const;
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;

@@ -7,12 +7,15 @@ namespace cw::control {
 namespace {
 
 void add_places(const pb::Chain& chain, bool plain_only, Places& places) {
+  const std::set<Slice> slices = slices_of(chain);
+  const std::set whole{Slice()};
   for (const pb::Tap* tap : taps_of(chain)) {
     for (const auto* texts : {&tap->points(), &tap->return_points()}) {
       for (const std::string& text : *texts) {
         const Result<Point> point = parse_point(text);
-        if (point && (point->port == 0 || !plain_only))
-          places.insert({tap->node(), format_point({point->interface, point->direction})});
+        if (!point || (point->port != 0 && plain_only)) continue;
+        for (const Slice& slice : point->port == 0 ? slices : whole)
+          places.insert({tap->node(), format_point({point->interface, point->direction}), slice});
       }
     }
   }
@@ -41,7 +44,7 @@ void hold_places(const pb::ChainRecord& before, pb::ChainRecord& record) {
   for (const Place& place : plain_places_of(before)) {
     if (held.contains(place)) continue;
     pb::ChainRecord::GivenUp& given_up = *record.add_given_up();
-    given_up.set_hook(place.hook);
+    given_up.set_hook(place.hook + format_slice(place.slice));
     given_up.add_taps(place.tap);
   }
 }
@@ -49,7 +52,10 @@ void hold_places(const pb::ChainRecord& before, pb::ChainRecord& record) {
 Places held_places(const pb::ChainRecord& record) {
   Places places = plain_places_of(record);
   for (const pb::ChainRecord::GivenUp& given_up : record.given_up()) {
-    if (!given_up.hook().empty()) places.insert({given_up.taps(0), given_up.hook()});
+    const std::string& text = given_up.hook();
+    const size_t space = text.find(' ');
+    const Slice slice = space == std::string::npos ? Slice() : slice_of(*parse_selector(text.substr(space)));
+    if (!text.empty()) places.insert({given_up.taps(0), text.substr(0, space), slice});
   }
   return places;
 }

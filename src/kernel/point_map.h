@@ -4,20 +4,27 @@
 #include <map>
 #include <set>
 
+#include "base/slice.h"
 #include "kernel/programs/layout.h"
 
 namespace cw::kernel {
 
 // A program's map of points. Wherever there is a VXLAN point, it also has the one that asks for fragments.
+// Wherever there are only slices, it has the one that leads to their map.
 class PointMap {
  public:
-  explicit PointMap(int map) : map_(map) {}
+  PointMap(int map, int slices) : map_(map), slices_(slices) {}
 
-  bool put(const PointKey& key, PointValue value);  // Sets errno if it fails.
-  void erase(const PointKey& key);
+  bool put(const PointKey& key, const Slice& slice, PointValue value);  // Sets errno if it fails.
+  void erase(const PointKey& key, const Slice& slice);
 
  private:
+  bool lead_to_slices(const PointKey& key) const;
+  void erase_plain(const PointKey& key, const Slice& slice);
+
   int map_;
+  int slices_;
+  std::map<uint64_t, std::set<Slice>> plain_;                            // By hook.
   std::map<uint64_t, std::set<std::pair<uint16_t, uint32_t>>> tunnels_;  // By hook, their ports and VNIs.
 };
 

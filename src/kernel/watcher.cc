@@ -94,7 +94,8 @@ Status Watcher::load() {
            .ring_bytes = options_.ring_bytes,
            .clock_offset = clock_offset()};
   const auto could_sample = [&own = **sampler](Nanos time) { return own.has_worked_since(time); };
-  loaded_.emplace(*program, shared, counts, std::move(*sampler), PointMap(program->map("points")),
+  loaded_.emplace(*program, shared, counts, std::move(*sampler),
+                  PointMap(program->map("points"), program->map("slices")),
                   Reader(std::move(*ring), state, static_cast<SlotCounts*>(counts.get()),
                          ZeroLengths::of_this_kernel(), could_sample),
                   std::move(*hooks), std::move(*gates));
@@ -144,15 +145,20 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
   for (const Point& point : points) {
-    side.spots.push_back({{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni});
-    const uint16_t number = side.numbers.try_emplace(side.spots.back(), side.numbers.size()).first->second;
+    Spot spot{{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni};
+    const uint16_t number = side.numbers.try_emplace(spot, side.numbers.size()).first->second;
     loaded_->reader.describe_point(*side.slot, number, point);
-    if (std::ranges::count(old, side.spots.back()) == 0) claim(side.spots.back(), id);
+    for (const Slice& slice : point.port == 0 ? slices_of(settings) : std::set{Slice()}) {
+      spot.slice = slice;
+      side.spots.push_back(spot);
+      if (std::ranges::count(old, spot) == 0) claim(spot, id);
+    }
   }
+  // These come first, since they may have frames that the old ones had.
+  for (const Spot& spot : side.spots) settle_around(spot, now);
   for (const Spot& spot : old) {
     if (std::ranges::count(side.spots, spot) == 0) give_up(spot, id);
   }
-  for (const Spot& spot : side.spots) settle_around(spot, now);
 }
 
 void Watcher::remove_side(SideId id) {
@@ -187,9 +193,14 @@ std::vector<Watcher::Spot> Watcher::spots_on(const Hooks::Hook& hook) const {
 
 // The spot itself is one.
 std::vector<Watcher::Spot> Watcher::overlapping(const Spot& spot) const {
-  if (spot.port == 0) return spots_on(spot.hook);
-  if (const Spot plain{spot.hook}; claims_.contains(plain)) return {plain, spot};
-  return {spot};
+  std::vector<Spot> spots;
+  for (auto each = claims_.lower_bound({spot.hook});
+       each != claims_.end() && each->first.hook == spot.hook && (spot.port == 0 || each->first.port == 0);
+       ++each) {
+    if (clash(each->first.slice, spot.slice)) spots.push_back(each->first);
+  }
+  if (spot.port != 0) spots.push_back(spot);
+  return spots;
 }
 
 void Watcher::settle_around(const Spot& spot, Nanos since) {
@@ -203,13 +214,13 @@ Result<Watcher::SideId> Watcher::choose_holder(const Spot& spot) const {
   if (spot.port == kGenevePort)
     return fail(Code::kInvalid, "port {} is Geneve's, and a point reads only VXLAN; name the Geneve device",
                 spot.port);
-  std::vector<SideId> rivals;
+  std::set<SideId> rivals;
   for (const Spot& each : overlapping(spot))
-    std::ranges::copy(claims_.at(each).sides, std::back_inserter(rivals));
+    std::ranges::copy(claims_.at(each).sides, std::inserter(rivals, rivals.end()));
   const auto is_removed = [this](SideId id) { return sides_.at(id).removed; };
   if (!std::ranges::all_of(rivals, is_removed)) std::erase_if(rivals, is_removed);
-  if (rivals.size() == 1 && std::ranges::count(claims_.at(spot).sides, rivals.front()) > 0)
-    return rivals.front();
+  if (rivals.size() == 1 && std::ranges::count(claims_.at(spot).sides, *rivals.begin()) > 0)
+    return *rivals.begin();
   return fail(Code::kConflict, "another chain has {} too",
               format_point({spot.hook.interface, spot.hook.direction, spot.port}));
 }
@@ -225,15 +236,15 @@ void Watcher::settle(const Spot& spot, Nanos since) {
     const WatchedSide& holder = sides_.at(*claims.holder);
     const PointKey key{static_cast<__u32>(*loaded_->hooks->attached(spot.hook)), spot.vni, spot.port,
                        spot.hook.direction == Point::Direction::kTx};
-    PointValue value{.slot = *holder.slot, .point = holder.numbers.at(spot)};
+    PointValue value{.slot = *holder.slot, .point = holder.numbers.at({spot.hook, spot.port, spot.vni})};
     packet::write_vxlan(value.vxlan, holder.vni);
-    if (loaded_->points.put(key, value)) {
+    if (loaded_->points.put(key, spot.slice, value)) {
       claims.key = key;
     } else {
       claims.holder = failed_to("add a point to the kernel program");
     }
   }
-  if (old && !claims.key) loaded_->points.erase(*old);
+  if (old && !claims.key) loaded_->points.erase(*old, spot.slice);
   for (const SideId& id : claims.sides) {
     if (!claims.holder) note_unwatched(id, since, claims.holder.error());
     if (claims.holder && *claims.holder != id) unwatched_.try_emplace(id, since);
@@ -277,7 +288,7 @@ void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
     for (const Spot& spot : spots_on(hook)) {
       std::optional<PointKey>& key = claims_.at(spot).key;
       if (key && !(interface && key->interface == static_cast<__u32>(*interface))) {
-        loaded_->points.erase(*key);
+        loaded_->points.erase(*key, spot.slice);
         key.reset();
       }
       spots.push_back(spot);
@@ -360,7 +371,8 @@ std::set<ChainId> Watcher::whole_chains() const {
   std::set<ChainId> chains;
   for (const auto& [id, side] : sides_) chains.insert(id.first);
   for (const auto& [id, side] : sides_) {
-    const bool has_one_hook = std::ranges::adjacent_find(side.spots, std::not_equal_to(), &Spot::hook) == side.spots.end();
+    const bool has_one_hook =
+        std::ranges::adjacent_find(side.spots, std::not_equal_to(), &Spot::hook) == side.spots.end();
     if (!has_one_hook || unwatched_.contains(id) || bypassed_.contains(id)) chains.erase(id.first);
   }
   return chains;

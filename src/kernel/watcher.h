@@ -15,7 +15,7 @@ struct WatcherOptions {
   std::string node;
   size_t ring_bytes = 32 << 20;
   Nanos retry_after = 30 * kSecond;  // If its program could not be loaded.
-  bool succeeds = false;  // Another process watches the points, and goes on until take_over().
+  bool succeeds = false;             // Another process watches the points, and goes on until take_over().
 };
 
 struct WatcherStats {
@@ -56,9 +56,9 @@ class Watcher {
   // A tagger's, once its program is loaded; otherwise null.
   Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }
 
-  // A witness or an exit hands its points to the next process in three steps. Each frame is then in just one of
-  // the two rings. The last two steps return the chains for which that is sure, and whose frames the two have
-  // in order. The first needs an audit that has just passed, and only the last may follow it.
+  // A witness or an exit hands its points to the next process in three steps. Each frame is then in just one
+  // of the two rings. The last two steps return the chains for which that is sure, and whose frames the two
+  // have in order. The first needs an audit that has just passed, and only the last may follow it.
   std::vector<Hooks::Attachment> give_up();
   std::set<ChainId> take_over(std::vector<Hooks::Attachment> attachments);
   std::set<ChainId> drain_last(Sink& sink);
@@ -73,6 +73,7 @@ class Watcher {
     Hooks::Hook hook;
     uint16_t port = 0;
     uint32_t vni = 0;
+    Slice slice;
 
     auto operator<=>(const Spot&) const = default;
   };

@@ -34,6 +34,8 @@ struct Digested {
   // Left for a live tap to fill.
   bool has_trailer = false;  // See trailer_of().
   bool has_former = false;
+  uint8_t marks = 0;   // As in base/legs.h,
+  uint8_t denied = 0;  // and in base/permissions.h. Selectors go by the outermost connection.
   Envelope envelope = 0;
   KeyedName former;  // By the chain's key before this one.
 

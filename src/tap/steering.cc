@@ -5,14 +5,20 @@
 namespace cw::tap {
 
 std::unique_ptr<const Steering> Steering::of(const pb::Chain& settings) {
-  const auto is_plain = [](const pb::Function& each) { return !each.routed() && !each.mirror(); };
-  if (settings.select().empty() && !settings.exit_routed() && marked_selectors(settings).empty() &&
-      !has_way_back(settings) && std::ranges::all_of(settings.functions(), is_plain))
+  const auto is_plain = [](const pb::Function& each) {
+    return !each.routed() && !each.mirror() && each.select().empty() &&
+           std::ranges::all_of(each.allow(),
+                               [](const std::string& text) { return bool(parse_permission(text)); });
+  };
+  if (settings.select().empty() && !settings.exit_routed() && !has_way_back(settings) &&
+      std::ranges::all_of(settings.functions(), is_plain))
     return nullptr;
   return std::make_unique<Steering>(settings);
 }
 
-Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), steps_(1) {
+Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), restrictions_(1), steps_(1) {
+  for (const pb::Function& function : settings.functions()) restrictions_.emplace_back(function);
+  restrictions_.emplace_back();
   for (const auto& selectors : marked_selectors(settings)) marked_.emplace_back(selectors);
   const bool has_back = has_way_back(settings);
   used_ = ((1 << marked_.size()) - 1) | (has_back ? kBackMark : 0);

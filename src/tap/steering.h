@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/legs.h"
-#include "base/selector.h"
+#include "base/permissions.h"
 #include "packet/sighting.h"
 
 namespace cw::tap {
@@ -15,13 +15,16 @@ namespace cw::tap {
 // keyed bits. Both ends of an honest link write the same.
 class Steering {
  public:
-  // Null if every packet is the chain's, goes to each function in turn, and is not routed.
+  // Null if the chain has one direction, and no selector, mirror or routed link.
   static std::unique_ptr<const Steering> of(const pb::Chain& settings);
   explicit Steering(const pb::Chain& settings);
 
   bool is_watched(const Connection& packet, bool back) const { return watched_.has(packet, back); }
 
   Marks marks_of(const Connection& packet, bool back) const;
+  Permissions denied(int stage, const Connection& packet, bool back) const {
+    return restrictions_[stage].denied(packet, back);
+  }
   Marks marks_in(Envelope envelope) const { return envelope >> kMarksAt & used_; }
 
   // At which step a tap of this stage (base/stages.h) has the packet.
@@ -47,6 +50,7 @@ class Steering {
 
   Selection watched_;
   std::vector<Selection> marked_;
+  std::vector<Restrictions> restrictions_;  // By stage.
   std::vector<Step> steps_;
   Marks used_ = 0;
 };

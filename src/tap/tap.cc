@@ -272,10 +272,12 @@ void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes
                         const packet::Parsed& parsed, packet::Digested& named) const {
   const Steering* steering = admitted.chain->steering.get();
   if (steering == nullptr) [[likely]] {
+    named.denied = 0;
     namer.finish(datagram, parsed, false, named);
   } else {
     const bool leaves = logs_.role() == Role::kWitness ? side == Side::kOut : logs_.role() == Role::kTagger;
-    const Marks marks = steering->marks_of(parsed.connection, admitted.arrival.back);
+    named.denied = steering->denied(admitted.chain->stage, parsed.connection, admitted.arrival.back);
+    const Marks marks = named.marks = steering->marks_of(parsed.connection, admitted.arrival.back);
     const int end = steering->end_of_link(admitted.chain->stage, leaves, marks);
     namer.finish(datagram, parsed, steering->is_routed_to(end, marks), named);
     named.envelope = steering->marked(named.envelope, end, marks);
@@ -301,8 +303,8 @@ void Tap::add_alias(const Admitted& admitted, Side side, Bytes datagram) {
 
 Log& Tap::log_of(const Admitted& admitted, Side side) {
   const Chain& chain = *admitted.chain;
-  return *logs_.find({chain.id, chain.leg_of(admitted.packet.connection, admitted.arrival.back),
-                      logs_.role() == Role::kWitness ? side : Side::kIn});
+  return *logs_.find(
+      {chain.id, chain.leg_of(admitted.packet), logs_.role() == Role::kWitness ? side : Side::kIn});
 }
 
 std::vector<Log*> Tap::logs_of(const Chain& chain) {

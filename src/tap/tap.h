@@ -172,8 +172,8 @@ class Tap {
           key(key) {}
     virtual ~Chain() = default;
 
-    uint8_t leg_of(const Connection& packet, bool back) const {
-      return legs.size() == 1 ? legs.front() : steering->step_at(stage, steering->marks_of(packet, back)) - 1;
+    uint8_t leg_of(const packet::Digested& packet) const {
+      return legs.size() == 1 ? legs.front() : steering->step_at(stage, packet.marks) - 1;
     }
 
     ChainId id;

@@ -57,7 +57,7 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
   Digest family = 0;
   if (known_.ties) [[unlikely]] {
     known_.ties->stalled_until(handed > time + kLeastStall ? handed : logs_.lapses().last_stall_end());
-    family = known_.ties->enter(frame, packet, std::max(time, handed), denied(packet));
+    family = known_.ties->enter(frame, packet, std::max(time, handed), packet.denied);
     if (!needs_ties() && time > known_.suspected_until) known_.ties.reset();
   }
   if (packet.has_trailer) [[unlikely]]
@@ -87,7 +87,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
     tell_ties_of_lapses();
     tied = known_.ties->leave(frame, packet, time);
   }
-  const Permissions allowed = settings_.allowed & ~denied(packet);
+  const Permissions allowed = settings_.allowed & ~packet.denied;
   const bool is_untied = tied.edits.empty() || tied.edits.front().kind == TieKind::kUnknown;
   if (is_untied && tells_chatter(packet) && extras().has_chatter(frame, time) == Entered::kNo) {
     const bool is_allowed = (allowed & kLinkTalk) != 0;

@@ -26,8 +26,6 @@ class Witness {
     Key key;               // The chain's.
     bool follows = false;  // The function may hold packets from before these logs.
     bool watches = false;  // What the tap misses reaches the function all the same.
-    bool back = false;
-    Restrictions restrictions;
   };
 
   // What is known of the packets inside the function. Its legs share this, since an answer to a packet may
@@ -67,9 +65,6 @@ class Witness {
   bool needs_ties() const { return (settings_.allowed & kPacketPermissions) != 0; }
   bool tells_chatter(const packet::Digested& packet) const {
     return packet.chatter != packet::Chatter::kNone && !settings_.may_send;
-  }
-  Permissions denied(const packet::Digested& packet) const {
-    return settings_.restrictions.denied(packet.connection, settings_.back);
   }
   RecentExtras& extras();
 

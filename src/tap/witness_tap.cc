@@ -9,10 +9,10 @@ struct WitnessTap::WitnessChain : Chain {
     for (const Witness::Settings& leg : own.subspan(1)) more.try_emplace(leg.leg, logs, leg, now, known);
   }
 
-  Witness& witness_of(const Connection& packet, bool back) {
+  Witness& witness_of(const packet::Digested& packet) {
     if (more.empty()) [[likely]]
       return witness;
-    const auto other = more.find(leg_of(packet, back));
+    const auto other = more.find(leg_of(packet));
     return other == more.end() ? witness : other->second;
   }
 
@@ -40,8 +40,7 @@ std::unique_ptr<Tap::Chain> WitnessTap::begin(const pb::Chain& settings, const K
   for (uint8_t index = 0; const Leg& leg : legs_of(settings)) {
     if (leg.function == place.function) {
       own.push_back({settings.id(), settings.version(), index, leg.may_drop, leg.may_send,
-                     permissions_of(function), key, had_a_log(settings) || watches, watches, leg.back,
-                     Restrictions(function)});
+                     permissions_of(function), key, had_a_log(settings) || watches, watches});
     }
     ++index;
   }
@@ -60,7 +59,7 @@ void WitnessTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now)
   for_each_packet<WitnessChain>(
       side, arrivals, [&](WitnessChain& chain, const Arrival& arrival, const auto& packet) {
         const Bytes frame = arrival.datagram.subspan(packet::kVxlanSize);
-        Witness& witness = chain.witness_of(packet.connection, arrival.back);
+        Witness& witness = chain.witness_of(packet);
         if (side == Side::kIn) {
           witness.enter(frame, packet, loggable(arrival.time), watching() ? kLongAgo : now);
         } else {

@@ -110,6 +110,27 @@ TEST(Networks, EveryChangeIsDescribedAndOnlyThoseOfInstancesKeepTheLogs) {
   }
 }
 
+TEST(Networks, ChainsShareAPlainPointOnlyIfTheirSelectorsKeepThemApart) {
+  fleet::Started fleet({.servers = 6}, 0);
+  int chains = 0;
+  const auto add = [&](const std::vector<std::string>& selectors) {
+    pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));
+    spec.set_vni(++chains);
+    spec.set_name(std::to_string(chains));
+    spec.set_tagger_at(0, "trunk:rx");
+    spec.mutable_select()->Add(selectors.begin(), selectors.end());
+    const auto added = fleet.apply(spec);
+    return added ? "" : added.error().message;
+  };
+  EXPECT_EQ(add({"vlan 7"}), "");
+  EXPECT_EQ(add({"vlan 8 net 10.1.0.0/16", "not vrrp"}), "");
+  EXPECT_EQ(add({"tcp vlan 8 net 10.2.0.0/16"}), "");
+  EXPECT_THAT(add({"vlan 8 net 10.1.2.0/24"}),
+              testing::ContainsRegex("trunk:rx vlan 8 net 10.1.2.0/24 .* chain '2'"));
+  EXPECT_THAT(add({"net 10.3.0.0/16"}), HasSubstr("belongs to chain '1'"));
+  EXPECT_THAT(add({"vlan 9", "udp"}), HasSubstr("belongs to chain '1'"));
+}
+
 TEST(Networks, InstancesKeepTheirNumbersAndTheChainItsVersion) {
   fleet::Started fleet({.servers = 6}, 0);
   pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));

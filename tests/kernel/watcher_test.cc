@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <ranges>
 #include <thread>
 
 #include "tests/kernel/watcher_fixture.h"
@@ -449,6 +450,41 @@ TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {
     EXPECT_EQ(watcher->stats().unwatched, 0);
     watcher->remove_chain(2);
   }
+}
+
+TEST_F(WatcherTest, ChainsShareATrunkByVlanAndPrefix) {
+  const auto select = [&](ChainId id, const std::vector<std::string>& selectors) {
+    pb::Chain settings = chain(id);
+    settings.mutable_select()->Add(selectors.begin(), selectors.end());
+    watcher->set_chain(settings);
+  };
+  select(1, {});
+  select(1, {"vlan 7 net 10.1.0.0/16", "vlan 7 net 10.1.2.0/24"});
+  select(2, {"net 10.2.0.0/15", "net 2001:db8::/32"});
+  select(3, {"vlan 8 net 10.1.0.0/16"});
+  std::vector<Packet> expected;
+  const auto pass = [&](const char* from, const char* to, const std::vector<uint8_t>& vlans,
+                        const std::vector<ChainId>& owners) {
+    Packet frame = lab::build_frame({.connection = lab::make_connection(packet::kUdp, from, 9, to, 9)});
+    for (const uint8_t vlan : vlans | std::views::reverse)
+      frame.insert(frame.begin() + 12, {0x81, 0, 0, vlan});
+    send(frame);
+    for (const ChainId owner : owners) expected.push_back(in_vxlan(frame, owner));
+  };
+  pass("10.1.0.1", "192.0.2.1", {}, {});
+  pass("10.1.2.1", "10.1.0.2", {7}, {1});
+  pass("192.0.2.1", "10.1.0.1", {8, 7}, {3});
+  pass("192.0.2.1", "10.1.0.1", {0, 7}, {1});
+  pass("10.3.0.1", "10.1.0.1", {7}, {1, 2});
+  pass("fd00::1", "2001:db8::1", {}, {2});
+  expect_on_both_sides(expected);
+
+  watcher->remove_chain(2);
+  select(3, {"vlan 8"});
+  pass("10.3.0.1", "192.0.2.1", {7}, {});
+  pass("10.3.0.1", "192.0.2.1", {8}, {3});
+  expect_on_both_sides(expected);
+  EXPECT_THAT(sink.lapses, testing::IsEmpty());
 }
 
 TEST_F(WatcherTest, AnAlternativeNameTakesNoPoint) {

@@ -16,6 +16,7 @@ sysctl -qw net.ipv4.ip_forward=1
 
 servers=(s1 s2 s3 s4 s5)
 sender=client
+chain=web
 quiet_router=(net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1
   net.ipv4.conf.{all,default}.{send_redirects,rp_filter}"=0")
 
@@ -231,12 +232,14 @@ apply() {
   cw chain apply --wait chain.toml
 }
 
-read_verdicts() { cw observe web --all --json >verdicts.json 2>observe.log; }
+read_verdicts() { cw observe "$chain" --all --json >verdicts.json 2>observe.log; }
 
 # Seconds since 1970, as `at` gives them for a verdict's time.
 clock() { date +%s.%N; }
 # shellcheck disable=SC2016
 at='def at: (.[:19] + "Z" | fromdate) + ("0" + .[19:-1] | tonumber);'
+
+sound='(.verdict == "clean" or .contents == "intact")'
 
 has_verdict_after() {
   read_verdicts && [[ $(verdicts "$at any(($2) and (.first_time | at) > $1)") == true ]]
@@ -253,24 +256,29 @@ start_traffic() {
   ask "$sender"
   start "$sender" iperf3 --client "$server" --time 900 --bitrate 500K --length 1K --bidir
   start "$sender" ping -nq -i 0.2 "$server"
-  await "a sound block" has_verdict_after "$(clock) + 4" '.verdict == "clean" or .contents == "intact"'
+  await "a sound block" has_verdict_after "$(clock) + 4" "$sound"
 }
 
-# honest WHAT COMMAND...: there has been no finding, and 99% of the packets of that time are clean. No timing can be
-# read on a starved machine, so without PILOT_TIMING an intact block is as good.
+# honest WHAT COMMAND...: that time is covered, and there has been no finding.
 honest() {
+  is_covered "$@"
+  expect "$1: findings" "$(verdicts '[.[].findings[]? | .kind + " " + .where] | unique')" '[]'
+}
+
+# is_covered WHAT COMMAND...: 99% of the packets of that time are clean. No timing can be read on a starved machine,
+# so without PILOT_TIMING an intact block is as good.
+is_covered() {
   local from to share good='.verdict == "clean"'
-  [[ -n ${PILOT_TIMING:-} ]] || good+=' or .contents == "intact"'
+  [[ -n ${PILOT_TIMING:-} ]] || good=$sound
   from=$(clock)
   "${@:2}"
   to=$(clock)
   await "the verdicts" has_verdict_after "$to + 2" '.packets > 0'
-  expect "$1: findings" "$(verdicts '[.[].findings[]? | .kind + " " + .where] | unique')" '[]'
   share=$(verdicts "$at map(select((.last_time | at) > $from and (.first_time | at) < $to))
     | (map(select($good).packets) | add // 0) * 1000 / (map(.packets) | add) | floor")
   ((share >= 990)) || die "$1: only $share packets in 1000 are good: $(verdicts "$at
-    map(select(.reason and (.last_time | at) > $from)) | group_by([.reason, .where])
-    | map([.[0].reason, .[0].where, (map(.packets) | add), (.[0].first_time | at) - $from])")"
+    map(select(.verdict != \"clean\" and (.last_time | at) > $from)) | group_by([.reason, .where])
+    | map([.[0].reason // .[0].findings, .[0].where, (map(.packets) | add), (.[0].first_time | at) - $from])")"
   echo "ok: $1: $share packets in 1000 are good"
 }
 

@@ -33,6 +33,20 @@ struct PointKey {
   __u16 sent = 0;  // 1 for tx.
 };
 
+// A plain point with this slot is shared. Each chain has its value under the prefixes of this key.
+inline constexpr __u32 kTrunkSlot = kMaxSlots;
+struct SliceKey {
+  static constexpr __u16 kAnyVlan = 0xffff;
+  static constexpr __u32 kThroughVlan = 48;
+  static constexpr __u32 kThroughFamily = 64;
+
+  __u32 bits = kThroughFamily + 128;  // Of what follows.
+  __u32 hook = 0;
+  __u16 vlan = 0;
+  __u16 family = 0;
+  __u8 address[16] = {};
+};
+
 // Whose they are.
 struct PointValue {
   __u32 slot = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sample.h"
+#include "trunk.h"
 
 // Finds whose packets a frame has.
 
@@ -30,6 +30,7 @@ inline constexpr __u32 kVxlanSize = 8;
 inline constexpr __u32 kMostInTrain = 1 << 16;
 inline constexpr __u32 kMostHeaders = kLongestFrame / 4;
 inline constexpr __u32 kInFragment = 1U << 31;
+inline constexpr __u32 kSecondOwner = 1U << 31;  // A step past any frame.
 inline constexpr __u8 kFragmentHeader = 44;
 
 // The part of a frame that is one chain's.
@@ -143,12 +144,22 @@ CW_INLINE bool was_seen_before(__sk_buff* frame, bool sent) {
   return bit != nullptr && (read<__u8>(address_of(frame) + *bit / 8) >> *bit % 8 & 1) != 0;
 }
 
+// A frame between two chains' prefixes is of both, and next_match() gives the second.
+CW_INLINE Match begin_on_trunk(Walk& walk, bool sent) {
+  find_owners(walk.frame, hook_key(walk.key.interface, sent));
+  const Owners* found = last_owners();
+  if (found == nullptr || found->first.slot == kTrunkSlot) return {};
+  if (found->second.slot != kTrunkSlot) walk.step = kSecondOwner;
+  return {&found->first, Record::kPlain, 0, walk.frame->len};
+}
+
 // Returns the frame's match, unless it is a train. That sets `walk.step`, and needs next_match().
 CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   walk = {.frame = frame, .key = {.interface = frame->ifindex, .sent = sent}};
   if (was_seen_before(frame, sent)) return {};
   if (const PointValue* point = look_up<PointValue>(&points, walk.key))
-    return {point, Record::kPlain, 0, frame->len};
+    return point->slot != kTrunkSlot ? Match{point, Record::kPlain, 0, frame->len}
+                                     : begin_on_trunk(walk, sent);
 
   const __u32 found = find_udp(frame);
   const __u32 udp = found & ~kInFragment;
@@ -171,7 +182,11 @@ CW_INLINE bool has_ended(const Walk& walk) { return walk.next >= walk.frame->len
 // Passes one datagram of a train. If it ends a stretch of one VNI, returns that stretch's match.
 CW_INLINE Match next_match(Walk& walk) {
   walk.next += walk.step;
-  const __u32 end = has_ended(walk) ? walk.frame->len : walk.next;
+  if (walk.step == kSecondOwner) {
+    const Owners* found = last_owners();
+    return {found != nullptr ? &found->second : nullptr, Record::kPlain, 0, walk.frame->len};
+  }
+  const __u32 end = has_ended(walk) ? current(walk.frame->len) : walk.next;
   const __u32 following = vni_at(walk.frame, end);
   if (following == walk.key.vni) return {};
   const Match match{look_up<PointValue>(&points, walk.key), Record::kDatagrams, walk.stretch,
