@@ -1,34 +1,20 @@
 #include "packet/digester.h"
 
-#include <smmintrin.h>
-
 #include <algorithm>
+#include <cassert>
 
 #include "packet/checksum.h"
+#include "packet/clnh.h"
 #include "packet/layers.h"
 
-// The body is cut into chunks of 256 bytes. Each is compressed to one block by CLNH, an almost
-// XOR-universal hash of one carry-less multiplication for 16 bytes, and those blocks go through
-// CBC-MAC. The length enters the first block, so no input is another's prefix. See journal/digest.md.
+// The body is cut into chunks of 256 bytes. Each is compressed to one block by CLNH, and those blocks go
+// through CBC-MAC. The length enters the first block, so no input is another's prefix. See journal/digest.md.
 namespace cw::packet {
 namespace {
 
-constexpr size_t kBlock = 16;
-
-__m128i load_block(const uint8_t* at) { return _mm_loadu_si128(reinterpret_cast<const __m128i*>(at)); }
-
-// The last `count` bytes of `body`, at most one block, followed by zeros.
-__m128i load_tail(Bytes body, size_t count) {
-  if (body.size() < kBlock) [[unlikely]] {
-    std::array<uint8_t, kBlock> padded{};
-    std::ranges::copy(body, padded.begin());
-    return load_block(padded.data());
-  }
-  // An index past 15 gets its top bit set, which makes the shuffle write a zero.
-  const __m128i places = _mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-  const __m128i indexes = _mm_add_epi8(places, _mm_set1_epi8(0x70 + kBlock - count));
-  return _mm_shuffle_epi8(load_block(&body[body.size() - kBlock]), indexes);
-}
+using clnh::kBlock;
+using clnh::kChunk;
+using clnh::load_block;
 
 // The bits of the first block that honest hops change.
 __m128i mutable_header_bits(uint8_t family) {
@@ -42,22 +28,7 @@ __m128i word_at(size_t offset) {
   return _mm_cmpeq_epi16(_mm_setr_epi16(0, 2, 4, 6, 8, 10, 12, 14), _mm_set1_epi16(offset));
 }
 
-// Adds up 32-bit words in 64-bit lanes, so that no carry is lost.
-class WordSum {
- public:
-  void add(__m128i block) {
-    pairs_ = _mm_add_epi64(pairs_, block);
-    highs_ = _mm_add_epi64(highs_, _mm_srli_epi64(block, 32));
-  }
-  uint64_t total() const {
-    const __m128i lanes = _mm_add_epi64(_mm_sub_epi64(pairs_, _mm_slli_epi64(highs_, 32)), highs_);
-    return lanes[0] + lanes[1];
-  }
-
- private:
-  __m128i pairs_ = _mm_setzero_si128();
-  __m128i highs_ = _mm_setzero_si128();
-};
+[[CW_WIDE, gnu::flatten]] auto run_wide(auto work) { return work(clnh::Wide()); }
 
 Health health_of(const Parsed& packet, uint64_t body_sum) {
   if (packet.connection.family == 0) return Health::kHealthy;
@@ -80,41 +51,42 @@ Digester::Digester(const Key& chain_key) : prf_(chain_key.derive("digest cipher"
   chain_key.expand("digest blocks", {reinterpret_cast<uint8_t*>(block_keys_), sizeof block_keys_});
 }
 
-Digester::Hashed Digester::hash(const Parsed& packet) const {
-  const Bytes body = packet.body;
-  const size_t last = body.empty() ? 0 : (body.size() - 1) / kBlock;
-  const __m128i tail = load_tail(body, body.size() - last * kBlock);
-  const auto term = [&](size_t index, __m128i block) {
-    const __m128i keyed = block ^ block_keys_[index % kChunkBlocks];
-    return _mm_clmulepi64_si128(keyed, keyed, 0x01);
-  };
-  // Swaps a block's term for the one without these bits, which keeps masks out of the loop below.
-  const auto leave_out = [&](size_t index, __m128i bits) {
-    const __m128i block = index == last ? tail : load_block(&body[index * kBlock]);
-    return term(index, block) ^ term(index, _mm_andnot_si128(bits, block));
-  };
+template <bool kSums>
+Digester::Hashed Digester::hash(const Parsed& like, Bytes start, Bytes rest) const {
+  const auto work = [this, &like, start, rest](auto&& hasher) {
+    // Swaps a block's term for the one without these bits, which keeps masks out of the hasher's loop.
+    const auto leave_out = [this](Bytes chunk, size_t index, __m128i bits) {
+      const __m128i block =
+          (index + 1) * kBlock > chunk.size() ? clnh::load_tail(chunk) : load_block(&chunk[index * kBlock]);
+      return clnh::term(block, block_keys_[index]) ^
+             clnh::term(_mm_andnot_si128(bits, block), block_keys_[index]);
+    };
 
-  __m128i state = initial_state_ ^ _mm_set_epi64x(packet.ether_type, body.size());
-  __m128i chunk = leave_out(0, mutable_header_bits(packet.connection.family));
-  WordSum sum;
-  for (size_t first = 0;; first += kChunkBlocks) {
-    const uint8_t* blocks = body.data() + first * kBlock;
-    const size_t whole = std::min(kChunkBlocks, last - first);
-#pragma GCC unroll 2
-    for (size_t index = 0; index < whole; ++index) {
-      const __m128i block = load_block(blocks + index * kBlock);
-      sum.add(block);
-      chunk ^= term(index, block);
+    Bytes chunk = start.first(std::min(kChunk, start.size()));
+    Bytes later = rest.empty() ? start.subspan(chunk.size()) : rest;
+    __m128i state = initial_state_ ^ _mm_set_epi64x(like.ether_type, start.size() + rest.size()) ^
+                    leave_out(chunk, 0, mutable_header_bits(like.connection.family));
+    for (size_t checksum = like.checksum != 0 ? like.checksum : SIZE_MAX;; checksum -= kChunk) {
+      __m128i terms = hasher.hash(block_keys_, chunk);
+      if (checksum < kChunk) terms ^= leave_out(chunk, checksum / kBlock, word_at(checksum % kBlock));
+      state = prf_(state ^ terms);
+      if (later.empty()) return Hashed{state[0] & kDigestMask, kSums ? hasher.word_sum() : 0};
+      chunk = later.first(std::min(kChunk, later.size()));
+      later = later.subspan(chunk.size());
     }
-    if (packet.checksum != 0 && packet.checksum / kBlock - first < kChunkBlocks) {
-      chunk ^= leave_out(packet.checksum / kBlock, word_at(packet.checksum % kBlock));
-    }
-    if (whole < kChunkBlocks) break;
-    state = prf_(state ^ chunk);
-    chunk = _mm_setzero_si128();
-  }
-  sum.add(tail);
-  return {prf_(state ^ chunk ^ term(last, tail))[0] & kDigestMask, sum.total()};
+  };
+  return clnh::Wide::is_supported() ? run_wide(work) : work(clnh::Narrow());
+}
+
+Digest Digester::digest_of(const Parsed& packet, Bytes rest) const {
+  const Bytes start = packet.body;
+  if (rest.empty()) return hash<false>(packet, start, {}).digest;
+  assert(start.size() <= kLongestStart);
+  alignas(kChunk / 4) std::array<uint8_t, kChunk>
+      first;  // NOLINT(*-member-init): all that is read is written.
+  const size_t moved = std::min(kChunk - start.size(), rest.size());
+  std::copy_n(rest.data(), moved, std::copy_n(start.data(), start.size(), first.data()));
+  return hash<false>(packet, Bytes(first).first(start.size() + moved), rest.subspan(moved)).digest;
 }
 
 // CBC-MAC again. The family, in the first block, fixes the number of blocks.
@@ -130,7 +102,7 @@ Tag Digester::tag(const Connection& connection) const {
 }
 
 void Digester::describe(const Parsed& packet, Digested& result) const {
-  const Hashed hashed = hash(packet);
+  const Hashed hashed = hash<true>(packet, packet.body, {});
   result.digest = hashed.digest;
   result.tag = tag(packet.connection);
   result.health = health_of(packet, hashed.word_sum);

@@ -62,6 +62,11 @@ class alignas(64) Digester {
   // One layer of a frame, with that layer's own connection.
   Digested digest(const Parsed& packet) const;
 
+  // Only the digest of one layer. Its body goes on in `rest`, and if that is not empty, has at most
+  // kLongestStart bytes before it.
+  static constexpr size_t kLongestStart = 256;
+  Digest digest_of(const Parsed& packet, Bytes rest = {}) const;
+
   // It leaves out the VLAN, which a function may change.
   Tag tag(const Connection& connection) const;
 
@@ -73,7 +78,9 @@ class alignas(64) Digester {
     uint64_t word_sum;  // Of the whole body, for the checksums.
   };
 
-  Hashed hash(const Parsed& packet) const;
+  // The body is `start` and then `rest`. Unless that is empty, `start` is one whole chunk.
+  template <bool kSums>
+  Hashed hash(const Parsed& like, Bytes start, Bytes rest) const;
   void describe(const Parsed& packet, Digested& result) const;
   void name_innermost(const Parsed& packet, Digested& result) const;
 

@@ -11,9 +11,9 @@ class KeyedHash {
  public:
   explicit KeyedHash(const Digester& digester) : digester_(digester) {}
 
-  uint64_t operator()(Bytes bytes) const { return digester_.digest(Parsed{.body = bytes}).digest; }
+  uint64_t operator()(Bytes bytes) const { return digester_.digest_of({.body = bytes}); }
 
-  uint64_t operator()(const Parsed& packet) const { return digester_.digest(packet).digest; }
+  uint64_t operator()(const Parsed& packet) const { return digester_.digest_of(packet); }
 
   uint64_t operator()(const Connection& connection) const {
     static_assert(std::has_unique_object_representations_v<Connection>);

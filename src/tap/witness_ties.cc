@@ -25,14 +25,14 @@ Digest WitnessTies::enter(Bytes frame, const packet::Digested& packet, Nanos tim
   parsed.link_source = nullptr;
   interior_.forget(time);
   const Digest family =
-      interior_.enter({{copy, copy.get()}, parsed, digester_.digest(parsed).digest, packet, time, denied});
+      interior_.enter({{copy, copy.get()}, parsed, digester_.digest_of(parsed), packet, time, denied});
   return family != packet.digest ? family : 0;
 }
 
 WitnessTies::Tied WitnessTies::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   using packet::operator-;
   const packet::Parsed parsed = packet::parse(frame);
-  const packet::Interior::Tie tie = interior_.leave(parsed, digester_.digest(parsed).digest, time);
+  const packet::Interior::Tie tie = interior_.leave(parsed, digester_.digest_of(parsed), time);
   Tied tied{.untied = tie.stands_for};
   if (tie.entered.empty() && (tie.kind == TieKind::kUnknown || tie.kind == TieKind::kForgotten))
     tied.entered = {packet.digest};

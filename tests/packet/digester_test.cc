@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
+#include "packet/clnh.h"
 #include "tests/packet/frames.h"
 
 namespace cw::test {
@@ -21,6 +23,39 @@ TEST(Prf, IsAes128) {  // FIPS 197, appendix C.1.
   std::ranges::copy(hex("000102030405060708090a0b0c0d0e0f"), key.bytes.begin());
   EXPECT_EQ(Prf(key)({0x7766554433221100, 0xffeeddccbbaa9988}),
             (Prf::Block{0x30047b6ad8e0c469, 0x5ac5b47080b7cdd8}));
+}
+
+Frame noise(size_t size) {
+  Frame bytes(size);
+  std::ranges::generate(bytes, std::mt19937(size));
+  return bytes;
+}
+
+// Manifests hold sums of these digests, under the name aes-1.
+TEST(Digest, IsAsItWasReleased) {
+  uint64_t sum = 0;
+  for (size_t size = 0; size < 2000; ++size) {
+    const Frame payload = noise(size);
+    sum += digest(payload).digest;
+    for (const uint8_t proto : {kTcp, kUdp}) {
+      for (const char* host : {"192.0.2.1", "2001:db8::1"})
+        sum += digest(lab::build_frame({lab::make_connection(proto, host, 1, host, 2), payload})).digest;
+    }
+  }
+  EXPECT_EQ(sum, 0xa83dbb15795d6a9d);
+}
+
+TEST(Clnh, GivesTheSameWithVectorsOfEitherWidth) {
+  if (!clnh::Wide::is_supported()) return;
+  __m128i keys[clnh::kChunk / clnh::kBlock];
+  std::memcpy(keys, noise(1000).data(), sizeof keys);
+  clnh::Narrow narrow;
+  clnh::Wide wide;
+  for (size_t size = 0; size <= clnh::kChunk; ++size) {
+    const __m128i difference = narrow.hash(keys, noise(size)) ^ wide.hash(keys, noise(size));
+    EXPECT_EQ(difference[0] | difference[1], 0) << size;
+    EXPECT_EQ(narrow.word_sum(), wide.word_sum()) << size;
+  }
 }
 
 // Flips every bit of the frame. `free` has a set bit wherever the digest must not notice.
