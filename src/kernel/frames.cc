@@ -209,7 +209,9 @@ Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arr
   for (const Parsed& each : segmenter->layers()) {
     if (!has_sound_checksums(each, &each != &segmenter->layers().back(), record.flags)) segmenter->spoil();
   }
-  cutter_.cut({datagram, arrival.time, arrival.astray}, *segmenter, out);
+  const bool is_plain = segmenter->is_plain_tcp();
+  cutter_.cut({datagram, arrival.time, arrival.astray}, *segmenter, out, is_plain ? 1 : SIZE_MAX);
+  if (is_plain) out.back().merged = &merged_.emplace_back(*segmenter);
   return Outcome::kRead;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "kernel/addressing.h"
 #include "kernel/unfinished.h"
 #include "tap/cutter.h"
@@ -7,7 +9,8 @@
 namespace cw::kernel {
 
 // Turns what an interface had into the VXLAN datagrams that a wire would carry, so that taps agree whatever
-// their offloads. It cuts trains and merged frames, fills in checksums, and puts VLAN tags back.
+// their offloads. It cuts trains and merged frames, fills in checksums, and puts VLAN tags back. Of plain
+// merged TCP it cuts only the first segment, so that the tap digests the others where they lie.
 //
 // What would keep a frame from its receiver shows in its datagrams. A merged frame that cannot be cut becomes
 // one datagram, so that it is an extra packet if a link has made it.
@@ -24,7 +27,10 @@ class Frames {
   // that are not addressed as `ends` says are astray. The datagrams last as long as the record does, and
   // until clear().
   Outcome read(Bytes room, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out);
-  void clear() { cutter_.clear(); }
+  void clear() {
+    cutter_.clear();
+    merged_.clear();
+  }
 
  private:
   Outcome read_plain(const Record& record, const tap::Arrival& arrival, std::vector<tap::Arrival>& out);
@@ -41,6 +47,7 @@ class Frames {
 
   ZeroLengths zero_lengths_;
   tap::Cutter cutter_;
+  std::deque<packet::Segmenter> merged_;
   Bytes sample_;                          // The record's that is being read, if it has one.
   std::span<const uint16_t> sctp_sizes_;  // Likewise.
 };

@@ -143,6 +143,7 @@ Frames::Outcome Reader::take(Bytes room, Sink& sink) {
   const Frames::Outcome outcome = frames_.read(room, point.ends, last_time_, batch_);
   for (size_t index = before; point.back && index < batch_.size(); ++index) batch_[index].back = true;
   if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
+  if (batch_.size() > before && batch_.back().merged != nullptr) taken_ += batch_.back().merged->count() - 1;
   taken_ += outcome != Frames::Outcome::kRead;
   return outcome;
 }

@@ -90,11 +90,17 @@ FieldCode::FieldCode(const Key& chain_key) {
 }
 
 // The fields of a packet that wraps another are the inner one's, so its own stay in the ordinary digest.
-void FieldCode::restate(const Digester& digester, const Parsed& packet, Digested& result) {
+void FieldCode::restate(const Digester& digester, const Parsed& packet, Digested& result, Bytes data) {
   Shift rest{result.digest, Tags::reduce(__int128{keys_.protocol} * (1 << 16 | result.connection.family << 8 |
                                                                      result.connection.proto))};
   if (!may_wrap(packet)) {
-    blanked_.assign(packet.body.begin(), packet.body.end());
+    Bytes headers = packet.body;
+    if (const size_t size = packet.transport + kTcpSize;
+        data.empty() && size <= std::min(headers.size(), Digester::kLongestStart)) {
+      data = headers.subspan(size);
+      headers = headers.first(size);
+    }
+    blanked_.assign(headers.begin(), headers.end());
     const auto blank = [&](size_t at, size_t size) { std::fill_n(&blanked_[at], size, 0); };
     const Connection& ends = packet.connection;
     blank(ends.family == 4 ? 12 : 8, 2 * ends.address_size());
@@ -103,7 +109,7 @@ void FieldCode::restate(const Digester& digester, const Parsed& packet, Digested
     if (has_numbers(packet)) blank(packet.transport + 4, 8);
     Parsed others = packet;
     others.body = blanked_;
-    rest.digest = digester.digest(others).digest;
+    rest.digest = digester.digest_of(others, data);
   }
   const Shift sums = shift_of(fields_of(packet, result.connection), rest);
   result.digest = Digests::mix(sums.digest);

@@ -33,8 +33,9 @@ class FieldCode {
 
   explicit FieldCode(const Key& chain_key);
 
-  // Replaces the digest and tag that `digester` gave for `packet`.
-  void restate(const Digester& digester, const Parsed& packet, Digested& result);
+  // Replaces the digest and tag that `digester` gave for `packet`. If that is only a TCP segment's headers,
+  // `data` is the rest of it.
+  void restate(const Digester& digester, const Parsed& packet, Digested& result, Bytes data = {});
 
   // `rest` is what the difference of the fields does not account for.
   Shift shift_of(const Fields& difference, Shift rest = {0, 0}) const;

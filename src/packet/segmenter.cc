@@ -52,18 +52,22 @@ bool can_cut(const Layers& layers) {
          are_whole(layers);
 }
 
+void resize_ip(const Parsed& layer, uint8_t* copy, size_t size, size_t id_step) {
+  if (layer.connection.family == 4) {
+    store_be16(copy + 2, size);
+    store_be16(copy + 4, load_be16(&layer.body[4]) + id_step);
+  } else {
+    store_be16(copy + 4, size - kIpv6Size);
+  }
+}
+
 // Makes the copy of a layer's headers in `packet` those of a packet of that size, with an IPv4 id that is
 // `id_step` higher.
 void rewrite(Parsed layer, std::span<uint8_t> packet, size_t id_step, bool is_tunnel) {
   uint8_t* start = packet.data();
   if (layer.ether_type == kEtherPppoe) store_be16(start + 4, packet.size() - kPppoeSize);
   if (layer.connection.family == 0) return;
-  if (layer.connection.family == 4) {
-    store_be16(start + 2, packet.size());
-    store_be16(start + 4, load_be16(start + 4) + id_step);
-  } else {
-    store_be16(start + 4, packet.size() - kIpv6Size);
-  }
+  resize_ip(layer, start, packet.size(), id_step);
   layer.body = packet;
   if (layer.connection.proto == kUdp) {
     store_be16(start + layer.transport + 4, packet.size() - layer.transport);
@@ -179,15 +183,34 @@ std::span<uint8_t> Segmenter::write(size_t index, std::span<uint8_t> out) const 
   return out;
 }
 
+bool Segmenter::is_plain_tcp() const {
+  const Parsed& merged = layers_.back();
+  return layers_.size() == 1 && merged.connection.proto == kTcp && !may_wrap(merged) && !spoils_ &&
+         merged.payload <= kLongestPlainHeader && merged.payload + segment_size_ <= UINT16_MAX;
+}
+
+Parsed Segmenter::write_header(size_t index, std::span<uint8_t, kLongestPlainHeader> out) const {
+  Parsed header = layers_.back();
+  assert(header.payload <= out.size());
+  std::copy_n(header.body.data(), header.payload, out.data());
+  resize_ip(header, out.data(), header.payload + piece(index).size(), keeps_id_[0] ? 0 : index);
+  number_segment(index, &out[header.transport]);
+  header.body = out.first(header.payload);
+  return header;
+}
+
+void Segmenter::number_segment(size_t index, uint8_t* tcp) const {
+  const size_t offset = index * segment_size_;
+  store_be32(tcp + 4, load_be32(tcp + 4) + offset);
+  if (index != 0 && !keeps_cwr_) tcp[kTcpFlagsAt] &= ~kTcpCwr;
+  if (offset + segment_size_ < payload_.size()) tcp[kTcpFlagsAt] &= ~(kTcpFin | kTcpPsh);
+}
+
 void Segmenter::write_segment(size_t index, std::span<uint8_t> packet) const {
   const Parsed& merged = layers_.back();
   uint8_t* header = &packet[merged.transport];
   const bool is_tcp = merged.connection.proto == kTcp;
-  if (is_tcp) {
-    store_be32(header + 4, load_be32(header + 4) + index * segment_size_);
-    if (index != 0 && !keeps_cwr_) header[kTcpFlagsAt] &= ~kTcpCwr;
-    if (index + 1 != count()) header[kTcpFlagsAt] &= ~(kTcpFin | kTcpPsh);
-  }
+  if (is_tcp) number_segment(index, header);
   rewrite(merged, packet, keeps_id_[layers_.size() - 1] ? 0 : index, /*is_tunnel=*/false);
   if (spoils_) make_wrong(header + (is_tcp ? 16 : 6));
 }

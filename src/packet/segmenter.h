@@ -57,10 +57,18 @@ class Segmenter {
   // were, but a tunnel without a UDP checksum gets none.
   std::span<uint8_t> write(size_t index, std::span<uint8_t> out) const;
 
+  // Whether the packets are sound TCP segments that nothing wraps. They then differ only in their digests.
+  static constexpr size_t kLongestPlainHeader = 128;
+  bool is_plain_tcp() const;
+
+  // For those: a segment's IP and TCP headers, with any checksums, which it writes to `out`; and its data.
+  Parsed write_header(size_t index, std::span<uint8_t, kLongestPlainHeader> out) const;
+  Bytes piece(size_t index) const;
+
  private:
   Segmenter() = default;
 
-  Bytes piece(size_t index) const;
+  void number_segment(size_t index, uint8_t* tcp) const;
   void write_fragment(size_t index, std::span<uint8_t> packet) const;
   void write_segment(size_t index, std::span<uint8_t> packet) const;
 

@@ -6,8 +6,9 @@ namespace cw::tap {
 
 using packet::kVxlanSize;
 
-void Cutter::cut(const Arrival& merged, const packet::Segmenter& segmenter, std::vector<Arrival>& out) {
-  for (size_t i = 0, count = segmenter.count(); i < count; ++i) {
+void Cutter::cut(const Arrival& merged, const packet::Segmenter& segmenter, std::vector<Arrival>& out,
+                 size_t most) {
+  for (size_t i = 0, count = std::min(most, segmenter.count()); i < count; ++i) {
     // A buffer that keeps its size is not filled with zeros first.
     std::vector<uint8_t>& segment = next_buffer();
     segment.resize(kVxlanSize + segmenter.size(i));

@@ -10,8 +10,9 @@ namespace cw::tap {
 // Holds the datagrams that a tap's driver makes out of those that it got. They last until clear().
 class Cutter {
  public:
-  // Appends the segments of a VXLAN datagram, whose merged frame is the segmenter's.
-  void cut(const Arrival& merged, const packet::Segmenter& segmenter, std::vector<Arrival>& out);
+  // Appends the first `most` segments of a VXLAN datagram, whose merged frame is the segmenter's.
+  void cut(const Arrival& merged, const packet::Segmenter& segmenter, std::vector<Arrival>& out,
+           size_t most = SIZE_MAX);
 
   // An empty buffer to fill.
   std::vector<uint8_t>& make();

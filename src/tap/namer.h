@@ -4,6 +4,7 @@
 
 #include "packet/enveloper.h"
 #include "packet/field_code.h"
+#include "packet/segmenter.h"
 #include "packet/vxlan.h"
 
 namespace cw::tap {
@@ -25,6 +26,15 @@ struct Namer {
     if (field_code) [[unlikely]]
       field_code->restate(digester, parsed, result);
     result.envelope = enveloper.envelope(datagram, parsed, result.health, routed);
+  }
+
+  // Makes `result`, which is of another segment of this plain TCP, that of this one. It copies no data.
+  void name_segment(const packet::Segmenter& merged, size_t index, packet::Digested& result) const {
+    std::array<uint8_t, packet::Segmenter::kLongestPlainHeader> room;
+    const packet::Parsed header = merged.write_header(index, room);
+    if (field_code) [[unlikely]]
+      return field_code->restate(digester, header, result, merged.piece(index));
+    result.digest = digester.digest_of(header, merged.piece(index));
   }
 
   std::unique_ptr<packet::FieldCode> field_code;

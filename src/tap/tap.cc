@@ -268,6 +268,29 @@ void Tap::digest(Admitted& admitted, Side side) {
     add_alias(admitted, side, datagram);
 }
 
+bool Tap::move_to_segment(Admitted& admitted, Side side, size_t index) {
+  Arrival& arrival = admitted.arrival;
+  const packet::Segmenter& merged = *arrival.merged;
+  if (index == merged.count()) return false;
+  const size_t size = packet::kVxlanSize + merged.size(index);
+  ++stats_.packets;
+  stats_.bytes += size;
+  const bool has_two_names = admitted.packet.has_former;
+  if (has_two_names || admitted.chain->reads_tcp()) {
+    const auto vxlan = packet::load<uint64_t>(arrival.datagram.data());
+    segment_.resize(size);
+    packet::store(segment_.data(), vxlan);
+    merged.write(index, std::span(segment_).subspan(packet::kVxlanSize));
+    arrival.datagram = segment_;
+  }
+  if (has_two_names) {
+    digest(admitted, side);
+  } else if (!admitted.skipped) {
+    admitted.chain->namer.name_segment(merged, index, admitted.packet);
+  }
+  return true;
+}
+
 void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes datagram,
                         const packet::Parsed& parsed, packet::Digested& named) const {
   const Steering* steering = admitted.chain->steering.get();

@@ -23,6 +23,9 @@ struct Arrival {
   bool astray = false;         // The headers that it came in may have kept it from its receiver.
   packet::RaisedId raised_id;  // If it was cut out of merged UDP.
   bool back = false;           // As its point says.
+
+  // For watch() only. If set, the datagram is the first segment of this plain TCP, and stands for them all.
+  const packet::Segmenter* merged = nullptr;
 };
 
 // Where a tap's datagrams go.
@@ -172,6 +175,9 @@ class Tap {
           key(key) {}
     virtual ~Chain() = default;
 
+    // Unless it does, a merged frame's segment may come with the bytes of an earlier one.
+    virtual bool reads_tcp() const { return false; }
+
     uint8_t leg_of(const packet::Digested& packet) const {
       return legs.size() == 1 ? legs.front() : steering->step_at(stage, packet.marks) - 1;
     }
@@ -235,12 +241,15 @@ class Tap {
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_state(side);
       for (Admitted& each : group) digest(each, side);
       for (const Admitted& each : group) static_cast<RoleChain*>(each.chain)->prefetch_end(side);
-      for (const Admitted& each : group) {
-        if (each.skipped) [[unlikely]] {
-          send_unlogged(side, each);
-        } else {
-          use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
-        }
+      for (Admitted& each : group) {
+        size_t segments = 0;
+        do {
+          if (each.skipped) [[unlikely]] {
+            send_unlogged(side, each);
+          } else {
+            use(static_cast<RoleChain&>(*each.chain), each.arrival, each.packet);
+          }
+        } while (each.arrival.merged != nullptr && move_to_segment(each, side, ++segments));
       }
     }
   }
@@ -271,6 +280,7 @@ class Tap {
   // Takes up to kGroup from the front of `arrivals`, and returns those that have a chain, not yet digested.
   std::span<Admitted> admit_group(std::span<const Arrival>& arrivals);
   void digest(Admitted& admitted, Side side);
+  bool move_to_segment(Admitted& admitted, Side side, size_t index);  // False past the last.
   void send_unlogged(Side side, const Admitted& admitted);
   std::span<uint8_t> copy_of(Bytes datagram);
   Chain& begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now);
@@ -300,6 +310,7 @@ class Tap {
   std::array<Admitted, kGroup> group_;
   std::vector<std::vector<uint8_t>> finished_;  // Copies, which last until the next handle().
   size_t finished_used_ = 0;
+  std::vector<uint8_t> segment_;
 };
 
 }  // namespace cw::tap

@@ -16,6 +16,7 @@ struct WitnessTap::WitnessChain : Chain {
     return other == more.end() ? witness : other->second;
   }
 
+  bool reads_tcp() const override { return known.ties != nullptr; }
   void prefetch_state(Side side) const { witness.prefetch_state(side); }
   void prefetch_end(Side side) const { witness.prefetch_end(side); }
 

@@ -55,7 +55,8 @@ class FramesTest : public testing::Test {
     outcome = frames.read(room, ends, 0, arrivals);
     std::vector<Packet> logged;
     astray.clear();
-    for (const tap::Arrival& arrival : arrivals) {
+    tap::Cutter cutter;
+    for (const tap::Arrival& arrival : cut_apart(arrivals, cutter)) {
       logged.emplace_back(arrival.datagram.begin() + packet::kVxlanSize, arrival.datagram.end());
       astray.push_back(arrival.astray);
     }

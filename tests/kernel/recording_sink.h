@@ -35,9 +35,18 @@ inline Packet unfragmentable(Packet frame) {
   return frame;
 }
 
+// One arrival for each packet. They last as long as the cutter's buffers.
+inline std::vector<tap::Arrival> cut_apart(std::span<const tap::Arrival> arrivals, tap::Cutter& cutter) {
+  std::vector<tap::Arrival> all;
+  for (const tap::Arrival& arrival : arrivals)
+    arrival.merged != nullptr ? cutter.cut(arrival, *arrival.merged, all) : all.push_back(arrival);
+  return all;
+}
+
 struct RecordingSink : Sink {
   void take(tap::Side side, std::span<const tap::Arrival> arrivals) override {
-    for (const tap::Arrival& arrival : arrivals) {
+    tap::Cutter cutter;
+    for (const tap::Arrival& arrival : cut_apart(arrivals, cutter)) {
       got[static_cast<size_t>(side)].emplace_back(arrival.datagram.begin(), arrival.datagram.end());
       Packet& before = aliases[static_cast<size_t>(side)].emplace_back(got[static_cast<size_t>(side)].back());
       const std::span<uint8_t> frame = std::span(before).subspan(std::min(before.size(), packet::kVxlanSize));
