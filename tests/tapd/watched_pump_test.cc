@@ -48,7 +48,7 @@ class WatchedPumpTest : public kernel::InOwnNetwork {
 
   // Leaves a new pump with the chain set, which has yet to take over.
   std::jthread step_down() {
-    std::jthread leaving = await_successor(folder.path(), std::move(pump));
+    std::jthread leaving = await_successor(folder.path(), std::exchange(pump, nullptr));
     open(true);
     EXPECT_TRUE(pump->set_chain(chain));
     sequence = 0;
@@ -141,7 +141,7 @@ TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnceUnderClsact) {
 
 TEST_F(WatchedPumpTest, ASuccessorThatGetsNoLogsSaysUntilWhenItWasNotWatching) {
   start();
-  const std::unique_ptr<TapPump> predecessor = std::move(pump);
+  const std::unique_ptr<TapPump> predecessor = std::exchange(pump, nullptr);
   predecessor->close_sockets();
   open(true);
   ASSERT_TRUE(pump->set_chain(chain));
