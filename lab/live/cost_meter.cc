@@ -47,6 +47,11 @@ std::string label(const std::string& line, const std::string& name) {
   return line.substr(start, line.find('"', start) - start);
 }
 
+// They share a process.
+std::string kind_of(const node::NodeSettings& node) {
+  return node.is_tap() ? "taps" : std::string(role_name(node.role));
+}
+
 }  // namespace
 
 io::Descriptor time_kernel_programs() { return io::Descriptor(bpf_enable_stats(BPF_STATS_RUN_TIME)); }
@@ -73,7 +78,7 @@ double CostMeter::rise(pid_t pid, const std::string& counter, double value) {
 }
 
 CostMeter::NodeUse& CostMeter::use_of(const node::NodeSettings& node) {
-  return nodes_.try_emplace(node.name, NodeUse{std::string(role_name(node.role))}).first->second;
+  return nodes_.try_emplace(node.name, NodeUse{kind_of(node)}).first->second;
 }
 
 void CostMeter::sample_machine() {
@@ -86,7 +91,7 @@ void CostMeter::sample_cpu(const node::NodeSettings& node, pid_t pid) {
   const auto used = pid != 0 ? cpu_seconds_of(pid) : std::nullopt;
   if (!used) return;
   const double seconds = rise(pid, "cpu", *used);
-  costs_.cpu_seconds[std::string(role_name(node.role))] += seconds;
+  costs_.cpu_seconds[kind_of(node)] += seconds;
   use_of(node).cpu_seconds += seconds;
 }
 
@@ -97,7 +102,7 @@ void CostMeter::sample_programs(const node::NodeSettings& node, pid_t pid) {
     std::map<std::string, std::string> info;
     std::ifstream lines(fmt::format("/proc/{}/fdinfo/{}", pid, file.filename().string()));
     for (std::string name; lines >> name;) lines >> info[name];
-    costs_.cpu_seconds[fmt::format("{}_programs", role_name(node.role))] +=
+    costs_.cpu_seconds["tap_programs"] +=
         rise(pid, "program " + info["prog_id:"], std::strtod(info["run_time_ns:"].c_str(), nullptr)) /
         kSecond;
   }
@@ -108,12 +113,13 @@ void CostMeter::sample_counters(const node::NodeSettings& node, pid_t pid) {
   for (const auto& [name, value] : read_metrics(node)) {
     if (name.starts_with("chainwitness_sent_bytes_total")) {
       costs_.sent_bytes[fmt::format("{}/{}", role_name(node.role), label(name, "kind"))] +=
-          rise(pid, name, value);
+          rise(pid, node.name + name, value);
     }
     if (name.starts_with("chainwitness_wire_bytes_total"))
-      costs_.wire_bytes[label(name, "scope")] += rise(pid, name, value);
-    if (name.starts_with("chainwitness_tap_feed_bytes_total")) costs_.feed_bytes += rise(pid, name, value);
-    if (name == "chainwitness_tap_delayed_total") costs_.held_packets += rise(pid, name, value);
+      costs_.wire_bytes[label(name, "scope")] += rise(pid, node.name + name, value);
+    if (name.starts_with("chainwitness_tap_feed_bytes_total"))
+      costs_.feed_bytes += rise(pid, node.name + name, value);
+    if (name == "chainwitness_tap_delayed_total") costs_.held_packets += rise(pid, node.name + name, value);
     if (name == R"(chainwitness_replica_leading{group="0"})") use_of(node).role = "controller";
   }
 }

@@ -83,7 +83,7 @@ Status Testbed::start_nodes() {
                          [&](const auto& node) { return is_linked(node) == linked; });
     const fs::path program =
         linked ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness-lab") : "";
-    auto supervisor = node::Supervisor::start(part, {.program = program});
+    auto supervisor = node::Supervisor::start(part, {.program = program, .joins_taps = !linked});
     if (!supervisor) return supervisor.error();
     (linked ? linked_functions_ : product_) = std::move(*supervisor);
   }

@@ -83,7 +83,7 @@ found() {
 has_found() { read_verdicts && [[ -n $(found "$1") ]]; }
 
 start_cluster() {
-  start taps "$chainwitness" up cluster.toml
+  start taps "$chainwitness" up cluster.toml --separate-taps
   # shellcheck disable=SC2034
   supervisor=$!
   await "the cluster" chain_is_current

@@ -18,9 +18,29 @@ namespace {
 
 constexpr size_t kLogBytes = 8 << 20;
 
-struct RunFlags {
+struct NodeFlags {
   node::NodeSettings given;  // Holds only what the flags said.
   std::string role;
+
+  // Returns the option of its role.
+  CLI::Option* add_to(CLI::App& command) {
+    command.add_option("name", given.name, "The node's name")->required();
+    auto* by_role = command.add_option(
+        "--role", role, "tagger, witness, exit, verifier, ledger or gateway. No file is then read");
+    command.add_option("--host", given.host, "How other nodes reach it (127.0.0.1)")->needs(by_role);
+    command.add_option("--port", given.port, "TCP: calls from other nodes")
+        ->check(CLI::Range(1, 65533))
+        ->needs(by_role);
+    node::for_each_node_key(
+        [&](const auto& key) { command.add_option(key.flag(), given.*key.field, std::string(key.help)); });
+    return by_role;
+  }
+};
+
+struct RunFlags {
+  NodeFlags first;
+  NodeFlags next;  // While it is being parsed.
+  std::vector<NodeFlags> more;
   std::string settings;
   std::string data_dir;
   std::vector<std::string> control;
@@ -29,26 +49,26 @@ struct RunFlags {
 };
 
 // Settings that hold the node, from the file or, given a role, from flags alone.
-Result<node::Settings> base_settings(const RunFlags& flags) {
-  if (flags.role.empty()) return read_cluster(flags.settings, flags.data_dir);
-  const Result<node::Role> role = node::parse_role(flags.role);
+Result<node::Settings> base_settings(const RunFlags& flags, const NodeFlags& own) {
+  if (own.role.empty()) return read_cluster(flags.settings, flags.data_dir);
+  const Result<node::Role> role = node::parse_role(own.role);
   if (!role) return role.error();
-  const node::NodeSettings& given = flags.given;
+  const node::NodeSettings& given = own.given;
   return node::Settings{
       .data = data_folder(flags.data_dir),
       .nodes = {node::make_node(given.name, *role, given.host.empty() ? "127.0.0.1" : given.host,
                                 given.port ? given.port : node::default_port(*role))}};
 }
 
-Result<node::RunOptions> run_options(const RunFlags& flags) {
-  auto settings = base_settings(flags);
+Result<node::RunOptions> run_options(const RunFlags& flags, const NodeFlags& own) {
+  auto settings = base_settings(flags, own);
   if (!settings) return settings.error();
-  const node::NodeSettings* found = settings->find(flags.given.name);
-  if (!found) return fail(Code::kNotFound, "the settings have no node named \"{}\"", flags.given.name);
+  const node::NodeSettings* found = settings->find(own.given.name);
+  if (!found) return fail(Code::kNotFound, "the settings have no node named \"{}\"", own.given.name);
   node::NodeSettings chosen = *found;
   const node::NodeSettings unset;
   node::for_each_node_key([&](const auto& key) {
-    if (flags.given.*key.field != unset.*key.field) chosen.*key.field = flags.given.*key.field;
+    if (own.given.*key.field != unset.*key.field) chosen.*key.field = own.given.*key.field;
   });
   settings->nodes = {chosen};
   if (!flags.control.empty()) settings->control = flags.control;
@@ -71,16 +91,21 @@ Result<int> run_one(const RunFlags& flags, const FunctionMaker& make_function) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != flags.parent) return fail(Code::kUnavailable, "process {} has gone", flags.parent);
   }
-  auto options = run_options(flags);
-  if (!options) return options.error();
-  Result<std::unique_ptr<node::LinkedFunction>> function;
-  if (make_function && options->node.role == node::Role::kWitness) function = make_function(*options);
-  if (!function) return function.error();
-  options->linked = function->get();
+  std::vector<node::RunOptions> nodes;
+  std::vector<std::unique_ptr<node::LinkedFunction>> functions;
+  for (size_t index = 0; index <= flags.more.size(); ++index) {
+    auto options = run_options(flags, index == 0 ? flags.first : flags.more[index - 1]);
+    if (!options) return options.error();
+    Result<std::unique_ptr<node::LinkedFunction>> function;
+    if (make_function && options->node.role == node::Role::kWitness) function = make_function(*options);
+    if (!function) return function.error();
+    options->linked = functions.emplace_back(std::move(*function)).get();
+    nodes.push_back(std::move(*options));
+  }
   // A tap must forward from a disk that has turned read-only.
   if (const Status logs = flags.log.empty() ? Status() : log_to(flags.log); !logs)
     spdlog::error("logging to standard output: {}", logs.error().message);
-  const Status status = node::run_node(*options);
+  const Status status = node::run_nodes(nodes);
   return status ? Result<int>(0) : status.error();
 }
 
@@ -89,19 +114,13 @@ Result<int> run_one(const RunFlags& flags, const FunctionMaker& make_function) {
 void add_run(CLI::App& app, FunctionMaker make_function) {
   const auto flags = std::make_shared<RunFlags>();
   CLI::App& command = *app.add_subcommand("run", "Run one node, described by the settings file or by flags");
-  command.add_option("name", flags->given.name, "The node's name")->required();
   auto* file = command.add_option("--settings", flags->settings, "The settings file (the data folder's own)");
   add_data_dir(command, flags->data_dir);
-  auto* role = command.add_option("--role", flags->role,
-                                  "tagger, witness, exit, verifier, ledger or gateway. No file is then read");
-  role->excludes(file);
-  command.add_option("--host", flags->given.host, "How other nodes reach it (127.0.0.1)")->needs(role);
-  command.add_option("--port", flags->given.port, "TCP: calls from other nodes")
-      ->check(CLI::Range(1, 65533))
-      ->needs(role);
-  node::for_each_node_key([&](const auto& key) {
-    command.add_option(key.flag(), flags->given.*key.field, std::string(key.help));
-  });
+  flags->first.add_to(command)->excludes(file);
+  command.require_subcommand(0, 0);
+  CLI::App& another = *command.add_subcommand("and", "Another tap for the same process. May be repeated");
+  flags->next.add_to(another);
+  another.immediate_callback()->callback([flags] { flags->more.push_back(std::exchange(flags->next, {})); });
   command.add_option("--control", flags->control, "host:port of a ledger node (those in the data folder)")
       ->delimiter(',')
       ->allow_extra_args(false);

@@ -158,7 +158,8 @@ void print_next_steps(const node::Settings& settings) {
   fmt::print("In another terminal, try:\n{}", commands);
 }
 
-// Blocks the signals that `up` obeys, in this thread and those that it starts, so that they can be waited for.
+// Blocks the signals that `up` obeys, in this thread and those that it starts, so that they can be waited
+// for.
 sigset_t block_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -169,12 +170,12 @@ sigset_t block_signals() {
   return signals;
 }
 
-Result<int> up(ClusterFlags flags, const std::vector<std::string>& hosts) {
+Result<int> up(ClusterFlags flags, const node::Supervisor::Options& options) {
   flags.runs_nodes = true;
   const auto settings = flags.set_up();
   if (!settings) return settings.error();
   const sigset_t signals = block_signals();
-  const auto supervisor = node::Supervisor::start(*settings, {.hosts = hosts});
+  const auto supervisor = node::Supervisor::start(*settings, options);
   if (!supervisor) return supervisor.error();
 
   const auto stops = [&](int signal) {
@@ -213,15 +214,19 @@ void add_up_and_init(CLI::App& app) {
   struct Flags {
     ClusterFlags cluster;
     std::string bundles;
-    std::vector<std::string> hosts;
+    node::Supervisor::Options supervisor{.joins_taps = true};
   };
   const auto flags = std::make_shared<Flags>();
 
   CLI::App& up_command =
       *app.add_subcommand("up", "Run a cluster on this machine, setting it up if it is new");
   flags->cluster.add_to(up_command);
-  up_command.add_option("--host", flags->hosts, "Run only the nodes of this host")->allow_extra_args(false);
-  on_run(up_command, [flags] { return up(flags->cluster, flags->hosts); });
+  up_command.add_option("--host", flags->supervisor.hosts, "Run only the nodes of this host")
+      ->allow_extra_args(false);
+  up_command.add_flag_callback(
+      "--separate-taps", [flags] { flags->supervisor.joins_taps = false; },
+      "Give each tap a process of its own");
+  on_run(up_command, [flags] { return up(flags->cluster, flags->supervisor); });
 
   CLI::App& init_command =
       *app.add_subcommand("init", "Make a cluster's certificates, tokens and seeds, or add new nodes");

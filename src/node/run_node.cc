@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <atomic>
+#include <mutex>
+
 #include "access/identity.h"
 #include "net/http_server.h"
 #include "net/thread_pool.h"
@@ -30,6 +33,7 @@ uint64_t name_of_boot() {
 }
 
 constexpr size_t kSignInThreads = 8;
+constexpr Nanos kRetryStartAfter = 200 * kMillisecond;
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
 // A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
 constexpr int kSideThreadNiceness = 5;
@@ -43,20 +47,28 @@ Status keep(Target& target, Result<Value> result) {
   return {};
 }
 
-class Process {
- public:
-  explicit Process(const RunOptions& options) : options_(options), node_(options.node), data_(options.data) {}
+// A node that is just starting may miss a signal, so the others pass it on.
+struct Ending {
+  std::stop_source stop;
+  std::atomic<bool> steps_down = false;
+};
 
-  ~Process() {
+class RunningNode {
+ public:
+  explicit RunningNode(const RunOptions& options)
+      : options_(options), node_(options.node), data_(options.data) {}
+
+  ~RunningNode() {
     if (runtime_) runtime_->finish_offloaded();
   }
 
-  Status run() {
-    loop_.on_stop_signal([this] { loop_.stop(); });
+  Status run(Ending& ending, const std::function<void()>& on_start) {
+    const std::stop_callback stops(ending.stop.get_token(), [this] { loop_.stop(); });
+    loop_.on_stop_signal([&] { ending.stop.request_stop(); });
     if (node_.is_tap()) {
-      loop_.on_reload_signal([this] {
-        loop_.stop();
-        handover_ = service_->step_down();
+      loop_.on_reload_signal([&] {
+        ending.steps_down = true;
+        ending.stop.request_stop();
       });
     }
     Status status = keep(lock_, io::lock_file(data_.lock(node_.name)));
@@ -67,7 +79,9 @@ class Process {
     if (!status) return status;
     renewer_.emplace(*runtime_, service_->agent(), data_, node_.name);
     spdlog::info("{} {} is running at {}", role_name(node_.role), node_.name, node_.address(node_.port));
+    on_start();
     loop_.run();
+    if (ending.steps_down) handover_ = service_->step_down();
     return outcome_;
   }
 
@@ -188,6 +202,22 @@ class Process {
   std::unique_ptr<http::Server> monitor_server_;
 };
 
+Status run_node(const RunOptions& options, Ending& ending, const std::function<void()>& on_start = [] {}) {
+  std::error_code ignored;
+  if (exists(options.data.unfinished(), ignored) ||
+      !exists(options.data.identity(options.node.name), ignored)) {
+    return fail(Code::kNotFound, "{} is not set up for {}; run `chainwitness init` first",
+                options.data.root.string(), options.node.name);
+  }
+  if (Status dropped = options.node.is_tap() ? Status() : io::drop_tap_privileges(); !dropped) return dropped;
+  if (!options.node.is_tap() && exists(options.data.restored(), ignored)) {
+    return fail(Code::kUnavailable, "a restore of {} was cut short; run `chainwitness init` to finish it",
+                options.data.root.string());
+  }
+  raise_descriptor_limit();
+  return RunningNode(options).run(ending, on_start);
+}
+
 }  // namespace
 
 void raise_descriptor_limit() {
@@ -204,20 +234,33 @@ io::NetRuntime::Options link_options(const NodeSettings& node, const DataFolder&
   return options;
 }
 
-Status run_node(const RunOptions& options) {
-  std::error_code ignored;
-  if (exists(options.data.unfinished(), ignored) ||
-      !exists(options.data.identity(options.node.name), ignored)) {
-    return fail(Code::kNotFound, "{} is not set up for {}; run `chainwitness init` first",
-                options.data.root.string(), options.node.name);
-  }
-  if (Status dropped = options.node.is_tap() ? Status() : io::drop_tap_privileges(); !dropped) return dropped;
-  if (!options.node.is_tap() && exists(options.data.restored(), ignored)) {
-    return fail(Code::kUnavailable, "a restore of {} was cut short; run `chainwitness init` to finish it",
-                options.data.root.string());
-  }
-  raise_descriptor_limit();
-  return Process(options).run();
+// Each has a thread, so that a long pull of one tap holds up no other's.
+Status run_nodes(std::span<const RunOptions> nodes) {
+  Ending ending;
+  if (nodes.size() == 1) return run_node(nodes.front(), ending);
+  if (!std::ranges::all_of(nodes, &NodeSettings::is_tap, &RunOptions::node))
+    return fail(Code::kInvalid, "only taggers, witnesses and exits can share a process");
+  std::mutex mutex;
+  std::map<std::string, Error> failures;
+  const auto keep_trying = [&](const RunOptions& options) {
+    while (!ending.stop.stop_requested()) {
+      const Status ran = run_node(options, ending, [&] {
+        const std::lock_guard lock(mutex);
+        failures.erase(options.node.name);
+      });
+      if (ran) return;
+      std::unique_lock lock(mutex);
+      if (failures.try_emplace(options.node.name, ran.error()).second)
+        spdlog::error("{} cannot start: {}", options.node.name, ran.error().message);
+      if (failures.size() == nodes.size()) ending.stop.request_stop();
+      lock.unlock();
+      std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryStartAfter));
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const RunOptions& options : nodes) threads.emplace_back(keep_trying, std::cref(options));
+  threads.clear();
+  return failures.size() == nodes.size() ? failures.begin()->second : Status();
 }
 
 }  // namespace cw::node

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "net/net_runtime.h"
 #include "setup/settings.h"
 #include "tapd/linked_function.h"
@@ -13,8 +15,9 @@ struct RunOptions {
   LinkedFunction* linked = nullptr;  // For a witness whose function is in this process.
 };
 
-// Runs one node with real sockets and disks, until SIGINT, SIGTERM or a failure that it cannot outlive.
-Status run_node(const RunOptions& options);
+// Runs one node, or several taps, with real sockets and disks, until SIGINT, SIGTERM or a failure that none
+// outlives. While one tap runs, another that cannot start is tried again. SIGUSR2 has taps step down.
+Status run_nodes(std::span<const RunOptions> nodes);
 
 // The parts of that which a stand-in for a node needs too.
 void raise_descriptor_limit();

@@ -19,20 +19,30 @@ namespace fs = std::filesystem;
 
 constexpr Nanos kReloadPatience = 10 * kSecond;
 
+fs::path log_of(const DataFolder& data, std::span<const NodeSettings> nodes) {
+  return data.log(nodes.size() == 1 ? nodes.front().name
+                                    : "taps-" + http::escape(nodes.front().spec().host()));
+}
+
 std::vector<std::string> command_for(const fs::path& program, const Settings& settings,
-                                     const NodeSettings& node) {
-  std::vector<std::string> words{program, "run", node.name};
+                                     std::span<const NodeSettings> nodes) {
+  std::vector<std::string> words{program};
   const auto add = [&](std::string_view flag, const auto& value) {
     words.push_back(fmt::format("{}={}", flag, value));
   };
-  add("--role", role_name(node.role));
-  add("--host", node.host);
-  add("--port", node.port);
-  for_each_changed_key(node, [&](const auto& key, const auto& value) { add(key.flag(), value); });
+  const auto add_node = [&](const char* verb, const NodeSettings& node) {
+    words.insert(words.end(), {verb, node.name});
+    add("--role", role_name(node.role));
+    add("--host", node.host);
+    add("--port", node.port);
+    for_each_changed_key(node, [&](const auto& key, const auto& value) { add(key.flag(), value); });
+  };
+  add_node("run", nodes.front());
   for (const std::string& address : settings.control) add("--control", address);
   add("--data-dir", fs::absolute(settings.data.root).string());
-  add("--log", fs::absolute(settings.data.log(node.name)).string());
+  add("--log", fs::absolute(log_of(settings.data, nodes)).string());
   add("--parent", getpid());
+  for (const NodeSettings& node : nodes.subspan(1)) add_node("and", node);
   return words;
 }
 
@@ -53,24 +63,26 @@ Status ask_health(const NodeSettings& node, pid_t pid) {
 class ProcessSupervisor final : public Supervisor {
  public:
   ~ProcessSupervisor() override {
-    for (auto& [name, member] : members_) member.child->stop();
+    for (Member& member : members_) member.child->stop();
   }
 
-  void add(const fs::path& program, const Settings& settings, const NodeSettings& node) {
+  void add(const fs::path& program, const Settings& settings, const std::vector<NodeSettings>& nodes) {
     data_ = settings.data;
-    Member& member = members_[node.name] = {node, command_for(program, settings, node)};
-    spawn(member);
+    for (const NodeSettings& node : nodes) places_[node.name] = members_.size();
+    spawn(members_.emplace_back(Member{nodes, command_for(program, settings, nodes)}));
   }
 
   void reload() override {
     for (const bool taps : {false, true}) {
       if (taps) std::ignore = wait_ready(kReloadPatience);
-      auto chosen = members_ | std::views::values |
-                    std::views::filter([&](const Member& member) { return member.node.is_tap() == taps; });
+      auto chosen = members_ | std::views::filter([&](const Member& member) {
+                      return member.nodes.front().is_tap() == taps;
+                    });
       for (Member& member : chosen) member.child->stop(taps ? SIGUSR2 : SIGTERM);
       std::vector<std::unique_ptr<Child>> leaving;
       for (Member& member : chosen) {
-        if (lets_go(member.node)) leaving.push_back(std::move(member.child));
+        if (std::ranges::all_of(member.nodes, std::bind_front(&ProcessSupervisor::lets_go, this)))
+          leaving.push_back(std::move(member.child));
         member.child.reset();
         spawn(member);
       }
@@ -79,8 +91,9 @@ class ProcessSupervisor final : public Supervisor {
 
   Status wait_ready(Nanos timeout) override {
     const Nanos deadline = io::monotonic_now() + timeout;
-    for (const auto& [name, member] : members_) {
-      for (Status health; !(health = ask_health(member.node, member.child->pid()));) {
+    for (const auto& [name, place] : places_) {
+      const NodeSettings& node = *std::ranges::find(members_[place].nodes, name, &NodeSettings::name);
+      for (Status health; !(health = ask_health(node, pid(name)));) {
         if (Status running = check_running(); !running) return running;
         if (io::monotonic_now() > deadline) {
           return fail(Code::kUnavailable, "{} is not ready: {}", name, health.error().message);
@@ -92,8 +105,7 @@ class ProcessSupervisor final : public Supervisor {
   }
 
   bool all_failing() const override {
-    return std::ranges::none_of(members_,
-                                [](const auto& named) { return bool(named.second.child->trouble()); });
+    return std::ranges::none_of(members_, [](const Member& member) { return bool(member.child->trouble()); });
   }
 
   void kill(const std::string& node) override { child(node).kill(); }
@@ -103,19 +115,19 @@ class ProcessSupervisor final : public Supervisor {
 
   double cpu_seconds() const override {
     double total = 0;
-    for (const auto& [name, member] : members_) total += member.child->cpu_seconds();
+    for (const Member& member : members_) total += member.child->cpu_seconds();
     return total;
   }
 
  private:
   struct Member {
-    NodeSettings node;
+    std::vector<NodeSettings> nodes;
     std::vector<std::string> command;
     std::unique_ptr<Child> child;
   };
 
   void spawn(Member& member) const {
-    member.child = std::make_unique<Child>(member.command, data_.log(member.node.name));
+    member.child = std::make_unique<Child>(member.command, log_of(data_, member.nodes));
   }
 
   // Waits until another process can be that node.
@@ -128,18 +140,19 @@ class ProcessSupervisor final : public Supervisor {
     return true;
   }
 
-  Child& child(const std::string& node) const { return *members_.at(node).child; }
+  Child& child(const std::string& node) const { return *members_[places_.at(node)].child; }
 
   Status check_running() const {
-    for (const auto& [name, member] : members_) {
-      const Status running = member.child->trouble();
+    for (const auto& [name, place] : places_) {
+      const Status running = members_[place].child->trouble();
       if (!running) return fail(Code::kIo, "{} cannot start. It {}", name, running.error().message);
     }
     return {};
   }
 
   DataFolder data_;
-  std::map<std::string, Member> members_;
+  std::vector<Member> members_;
+  std::map<std::string, size_t> places_;  // Of each node among those.
 };
 
 }  // namespace
@@ -154,10 +167,16 @@ Result<std::unique_ptr<Supervisor>> Supervisor::start(const Settings& settings, 
                                ? fs::read_symlink("/proc/self/exe").replace_filename("chainwitness")
                                : options.program;
   auto supervisor = std::make_unique<ProcessSupervisor>();
+  std::map<std::string, std::vector<NodeSettings>> taps;  // By server.
   for (const NodeSettings& node : settings.nodes) {
-    const bool chosen = options.hosts.empty() || std::ranges::count(options.hosts, node.host) > 0;
-    if (chosen) supervisor->add(program, settings, node);
+    if (!options.hosts.empty() && std::ranges::count(options.hosts, node.host) == 0) continue;
+    if (options.joins_taps && node.is_tap()) {
+      taps[node.spec().host()].push_back(node);
+    } else {
+      supervisor->add(program, settings, {node});
+    }
   }
+  for (const auto& [server, nodes] : taps) supervisor->add(program, settings, nodes);
   return {std::move(supervisor)};
 }
 

@@ -15,6 +15,7 @@ class Supervisor {
   struct Options {
     std::filesystem::path program;   // Empty: the `chainwitness` beside the running program.
     std::vector<std::string> hosts;  // If any, only the nodes on these hosts are run.
+    bool joins_taps = false;  // A server's taps share a process, and so all that is done to one of them.
   };
 
   // The data folder must have been through set_up().

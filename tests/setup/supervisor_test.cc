@@ -101,6 +101,22 @@ TEST_F(SupervisorTest, ACrashedTapComesBackWithItsChainsWhileTheRestIsDown) {
   EXPECT_TRUE(cluster_->wait_ready(kPatient));
 }
 
+TEST_F(SupervisorTest, JoinedTapsShareAProcessThatOneWhichCannotStartDoesNotStop) {
+  ASSERT_TRUE(set_up(settings_));
+  auto taken = io::lock_file(settings_.data.lock("exit-1"));
+  cluster_ = std::move(*Supervisor::start(settings_, {.program = kProgram, .joins_taps = true}));
+  ASSERT_TRUE(eventually([&] { return metrics_of(*settings_.find("tagger-1")).starts_with("#"); }));
+  const pid_t taps = cluster_->pid("tagger-1");
+  taken->reset();
+  cluster_->signal("verifier-1", SIGKILL);
+  ASSERT_TRUE(cluster_->wait_ready(kPatient));
+  for (const NodeSettings& node : settings_.nodes) EXPECT_EQ(cluster_->pid(node.name) == taps, node.is_tap());
+
+  cluster_->reload();
+  EXPECT_TRUE(cluster_->wait_ready(kPatient));
+  EXPECT_NE(cluster_->pid("exit-1"), taps);
+}
+
 TEST_F(SupervisorTest, AReloadGivesEveryNodeANewProcess) {
   ASSERT_NO_FATAL_FAILURE(start());
   std::set<pid_t> before{0};
