@@ -2,6 +2,8 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <sys/eventfd.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -27,8 +29,58 @@ std::vector<HookCounts> one_for_each_cpu() { return std::vector<HookCounts>(libb
 
 }  // namespace
 
-Auditor::Auditor(Program program)
-    : program_(std::move(program)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+// The one thread for all of a process's auditors in a network namespace. To wake costs more than to sample.
+class Auditor::Rounds {
+ public:
+  static std::shared_ptr<Rounds> join(Auditor& auditor) {
+    static std::mutex mutex;
+    static std::map<ino_t, std::weak_ptr<Rounds>> by_space;
+    struct stat space{};
+    stat("/proc/thread-self/ns/net", &space);
+    const std::lock_guard lock(mutex);
+    std::shared_ptr<Rounds> rounds = by_space[space.st_ino].lock();
+    if (!rounds) by_space[space.st_ino] = rounds = std::make_shared<Rounds>();
+    const std::lock_guard own(rounds->mutex_);
+    rounds->auditors_.push_back(&auditor);
+    return rounds;
+  }
+
+  void leave(Auditor& auditor) {
+    const std::lock_guard lock(mutex_);
+    std::erase(auditors_, &auditor);
+  }
+
+  void hurry() { eventfd_write(wake_.get(), 1); }
+
+ private:
+  void run(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "cw-audit");
+    const Netlink::KeptSocket socket;
+    const std::stop_callback wakes(stop, [this] { hurry(); });
+    while (!stop.stop_requested()) {
+      const Nanos before = io::read_clock(CLOCK_THREAD_CPUTIME_ID);
+      const bool in_doubt = audit_all();
+      const Nanos work = io::read_clock(CLOCK_THREAD_CPUTIME_ID) - before;
+      const Nanos rest = std::max(in_doubt ? kSampleInDoubtEvery : kSampleEvery, kRestOverWork * work);
+      eventfd_t ignored = 0;
+      if (io::wait_readable(std::array{wake_.get()}, io::monotonic_now() + rest) != 0)
+        eventfd_read(wake_.get(), &ignored);
+    }
+  }
+
+  bool audit_all() {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::count_if(auditors_, &Auditor::audit_all) > 0;
+  }
+
+  std::mutex mutex_;
+  std::vector<Auditor*> auditors_;
+  io::Descriptor wake_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
+Auditor::Auditor(Program program) : program_(std::move(program)), rounds_(Rounds::join(*this)) {}
+Auditor::~Auditor() { rounds_->leave(*this); }
 
 void Auditor::begin(int interface, Direction direction, std::set<int> shapers, bool by_tcx) {
   const uint32_t key = key_of(interface, direction);
@@ -36,7 +88,7 @@ void Auditor::begin(int interface, Direction direction, std::set<int> shapers, b
   const std::lock_guard lock(mutex_);
   hooks_[key] = std::make_shared<Hook>(Hook{interface, direction, std::move(shapers), io::monotonic_now()});
   if (by_tcx) hooks_[key]->tcx.emplace();
-  if (hooks_.size() == 1) changed_.notify_one();
+  if (hooks_.size() == 1) rounds_->hurry();
 }
 
 void Auditor::end(int interface, Direction direction) {
@@ -53,20 +105,16 @@ Auditor::News Auditor::take_news() {
   return news;
 }
 
-void Auditor::run(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "cw-audit");
-  const Netlink::KeptSocket socket;
+bool Auditor::audit_all() {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !hooks_.empty(); }) && !stop.stop_requested()) {
-    const auto hooks = hooks_;
-    lock.unlock();
-    const Nanos before = io::read_clock(CLOCK_THREAD_CPUTIME_ID);
-    for (const auto& [key, hook] : hooks) audit(*hook);
-    const Nanos work = io::read_clock(CLOCK_THREAD_CPUTIME_ID) - before;
-    lock.lock();
-    const std::chrono::nanoseconds rest(std::max(kSampleEvery, kRestOverWork * work));
-    changed_.wait_for(lock, stop, rest, [] { return false; });
+  const auto hooks = hooks_;
+  lock.unlock();
+  bool in_doubt = false;
+  for (const auto& [key, hook] : hooks) {
+    audit(*hook);
+    in_doubt |= hook->balance && hook->balance->is_in_doubt();
   }
+  return in_doubt;
 }
 
 // If the link has begun to cut frames, it may have done so since it was last described. Another counter

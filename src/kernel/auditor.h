@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
@@ -15,11 +14,13 @@
 namespace cw::kernel {
 
 // Finds the times at which frames got past a program that was attached, as by an earlier filter, tcx, XDP,
-// `bpf_redirect_peer` or PACKET_QDISC_BYPASS. It asks Linux from a thread of its own, since that may have to
+// `bpf_redirect_peer` or PACKET_QDISC_BYPASS. It asks Linux from another thread, since that may have to
 // wait for a lock that all the host's interfaces share.
 class Auditor {
  public:
-  static constexpr Nanos kSampleEvery = 40 * kMillisecond;  // Less often, if there are hundreds of hooks.
+  // Both are longer if there are hundreds of hooks.
+  static constexpr Nanos kSampleEvery = 120 * kMillisecond;
+  static constexpr Nanos kSampleInDoubtEvery = 40 * kMillisecond;
 
   struct Bypass {
     int interface = 0;
@@ -35,6 +36,7 @@ class Auditor {
   };
 
   explicit Auditor(Program program);
+  ~Auditor();
 
   // Audits the hook from now on, with nothing owed. `shapers` may keep or cut its frames.
   void begin(int interface, Point::Direction direction, std::set<int> shapers, bool by_tcx);
@@ -43,6 +45,8 @@ class Auditor {
   News take_news();
 
  private:
+  class Rounds;
+
   // Only `through` is shared between the threads.
   struct Hook {
     int interface = 0;
@@ -58,7 +62,7 @@ class Auditor {
     uint64_t offset = 0;  // Keeps the balance when that changes.
   };
 
-  void run(const std::stop_token& stop);
+  bool audit_all();  // Returns whether a hook is in doubt.
   void audit(Hook& hook);
   void describe(Hook& hook) const;
   HookCounts counts_of(const Hook& hook) const;
@@ -66,10 +70,9 @@ class Auditor {
 
   Program program_;
   std::mutex mutex_;
-  std::condition_variable_any changed_;
   std::map<uint32_t, std::shared_ptr<Hook>> hooks_;
   News news_;
-  std::jthread thread_;
+  std::shared_ptr<Rounds> rounds_;
 };
 
 }  // namespace cw::kernel

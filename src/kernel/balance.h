@@ -36,6 +36,11 @@ class Balance {
   // All time up to this was watched, or has been returned by add().
   Nanos through() const { return through_; }
 
+  // Whether it waits for more samples to decide something.
+  bool is_in_doubt() const {
+    return opening_ < kSamples || doubts_ > 0 || (deficit_ && deficit_->samples > 1);
+  }
+
  private:
   std::optional<Nanos> add_exact(const Sample& sample, const Queued& queued);
   std::optional<Nanos> add_rough(const Sample& sample, const Queued& queued);
