@@ -12,7 +12,13 @@
 The gateway acts on that list before it uses the answer, so no verdict goes to a withdrawn token once its group has heard. That took up to 31 s on a cut-off gateway, and now takes one tick.
 Gateways are trusted, so it makes no difference that the gateway, and not the leader, drops the answer.
 
-**What cannot be had.** A gateway and a verdict group that are both cut off from group 0 hear just what they would if it were down. They go on serving an old token until either hears, or any other
-group that the gateway reaches does. The command names both, and exits 1. Pushes keep the 30 s, since only group 0 knows of destinations. A gateway that restarts has no tokens until group 0 is back.
+**The bound.** At first an answer from any one group renewed a gateway's 30 s. So a gateway that was cut off together with one verdict group served a withdrawn token without end.
+Now it needs answers from half of the verdict groups. Any half shares a group with any majority, so a withdrawal that most groups have logged holds on every gateway within 31 s, however the network is cut.
+The price: when group 0 and most verdict groups are down together, the rest cannot be read after 30 s.
+
+**What cannot be had.** Take two histories. In the first, group 0's machines lose power. In the second they are cut off, with the operator and fewer than half of the verdict groups, and a token is withdrawn there.
+If those few groups are down in the first too, the other side receives the same messages in both. Reads that outlive group 0 and a few verdict groups must serve the token in the first, so they serve it in the second.
+Group 0 could refuse the withdrawal, but then its own side would serve the token too. So it takes it, and the command names the groups that have not heard, and exits 1.
+Pushes keep the 30 s, since only group 0 knows of destinations. A gateway that restarts has no tokens until group 0 is back.
 
 The API's `/healthz` had to change too. It failed without group 0, so a balancer would have taken every gateway away.

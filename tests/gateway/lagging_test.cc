@@ -100,6 +100,18 @@ TEST_F(Lagging, TrustsTheTokensThatItKnowsForThirtySecondsOnlyIfItHearsNoGroup) 
   EXPECT_EQ(get("/v1/signer")->status, 200);
 }
 
+TEST_F(Lagging, RefusesEveryTokenWithin31sOfReachingFewerThanHalfOfTheGroups) {
+  for (const uint32_t group : {3, 4}) directory.set_group(group, {"elsewhere:1"});
+  const auto stream = send("/v1/chains/web/verdicts?follow=true");
+  cut_off_at = gateway(0).now();
+  world.run_for(60 * kSecond);
+  EXPECT_FALSE(stream->ended);
+  directory.set_group(5, {"elsewhere:1"});
+  world.run_for(31 * kSecond);
+  EXPECT_TRUE(stream->ended);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 503);
+}
+
 TEST_F(Lagging, ServesWithoutGroupZeroUntilAVerdictGroupHearsThatTheTokenIsWithdrawn) {
   const auto stream = send("/v1/chains/web/verdicts?follow=true");
   const auto others = send("/v1/chains/web/verdicts?follow=true", "zeta");

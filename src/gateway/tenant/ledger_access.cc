@@ -34,11 +34,15 @@ void LedgerAccess::learn(const google::protobuf::Map<std::string, uint64_t>& wit
   if (is_news && on_withdrawal) on_withdrawal();
 }
 
+// Any half of the groups has one that knows of a withdrawal which most have heard of.
 void LedgerAccess::check_tokens() {
+  const size_t groups = directory_.groups().size() - directory_.groups().count(0);
+  const auto answers = std::make_shared<size_t>(0);
   for (const auto& [id, group] : directory_.groups()) {
     read_now<pb::SummaryList>(id, ledger::kReadSummaries, pb::SummaryQuery(),
-                              [this](const auto& answer, Nanos asked_at) {
-                                if (answer) checked_at_ = std::max(checked_at_, asked_at);
+                              [this, groups, answers, asked_at = runtime_.now()](const auto& answer, Nanos) {
+                                if (answer && 2 * ++*answers >= groups)
+                                  checked_at_ = std::max(checked_at_, asked_at);
                               });
   }
 }

@@ -65,7 +65,8 @@ class LedgerAccess {
   // Runs when a group says so of any, before its answer is used.
   std::function<void()> on_withdrawal;
 
-  // Asks every group which tokens are withdrawn. checked_at() is when the last one that answered was asked.
+  // Asks every group which tokens are withdrawn. checked_at() is when it last did so, and at least half
+  // answered.
   void check_tokens();
   Nanos checked_at() const { return checked_at_; }
 
