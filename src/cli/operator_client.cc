@@ -25,6 +25,13 @@ Error refusal_of(const http::Response& response) {
               response.status);
 }
 
+Result<OperatorClient> OperatorClient::sibling(size_t step) const {
+  auto http = connect();
+  if (!http) return http.error();
+  for (size_t i = 0; i < step; ++i) (*http)->move_on();
+  return OperatorClient(std::move(*http), json_, folder_);
+}
+
 Status OperatorClient::exchange(std::string_view method, const std::string& path,
                                 const google::protobuf::Message* body, google::protobuf::Message& answer) {
   // A change that failed may have taken effect, so only reads go on to the next gateway. One of a node that
@@ -96,6 +103,7 @@ void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient
     auto http = options->gateway.connect();
     if (!http) return http.error();
     OperatorClient client(std::move(*http), options->json, options->gateway.own_folder());
+    client.connect = [options] { return options->gateway.connect(); };
     return action(client);
   });
 }

@@ -13,6 +13,11 @@ class OperatorClient {
   OperatorClient(std::unique_ptr<http::Client> http, bool json, std::optional<node::DataFolder> folder = {})
       : http_(std::move(http)), json_(json), folder_(std::move(folder)) {}
 
+  // For a thread of its own. It begins so many gateways further on. Only a client that on_operator_run() gave
+  // has any.
+  Result<OperatorClient> sibling(size_t step) const;
+  std::function<Result<std::unique_ptr<http::Client>>()> connect;
+
   // As GatewayOptions::own_folder.
   const std::optional<node::DataFolder>& own_folder() const { return folder_; }
 

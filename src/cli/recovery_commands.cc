@@ -3,16 +3,15 @@
 #include <unistd.h>
 
 #include <list>
-#include <random>
 
 #include "access/standing.h"
 #include "base/text.h"
+#include "cli/backup_command.h"
 #include "cli/commands.h"
 #include "cli/data_flags.h"
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 #include "cli/up.h"
-#include "os/clock.h"
 #include "os/files.h"
 #include "setup/recovery/backup_file.h"
 #include "setup/recovery/restore.h"
@@ -23,8 +22,6 @@
 
 namespace cw::cli {
 namespace {
-
-constexpr int kAttemptsAtAGroup = 3;
 
 // The settings of the nodes on this machine.
 struct MachineFlags {
@@ -49,47 +46,6 @@ struct MachineFlags {
     return done ? Result<int>(0) : done.error();
   }
 };
-
-// A new leader does not have the old one's copy, so the group then begins again. It does so under a new name,
-// since the old leader may come back with the rest of its own. A request for the first piece that comes late
-// begins a copy anew too, at a later moment.
-Status copy_group(OperatorClient& client, raft::GroupId group, node::BackupWriter& file) {
-  uint32_t copy = 0;
-  uint64_t moment = 0;
-  int attempts = kAttemptsAtAGroup;
-  for (uint64_t piece = 0;;) {
-    if (piece == 0) copy = std::random_device()();
-    auto chunk = client.ask<raft::pb::Chunk>("GET", fmt::format("backup/{}/{}/{}", group, copy, piece));
-    if (chunk && piece == 0) moment = chunk->position().index();
-    if (chunk && chunk->position().index() != moment)
-      chunk = fail(Code::kUnavailable, "the copy of group {} was begun again", group);
-    if (!chunk && --attempts == 0) return chunk.error();
-    piece = chunk ? piece + 1 : 0;
-    if (!chunk) continue;
-    if (Status added = file.add(group, *chunk); !added || chunk->last()) return added;
-  }
-}
-
-// Group 0 is first, so that a chain which it calls finished has all its verdicts in the backup.
-Result<int> back_up(OperatorClient& client, const std::string& path) {
-  const auto status = client.ask<pb::ClusterStatus>("GET", "status");
-  if (!status) return status.error();
-  pb::BackupSummary summary;
-  const Nanos began = io::wall_now();
-  node::BackupWriter file;
-  if (Status opened = file.open(path, began); !opened) return opened.error();
-  for (const pb::GroupStatus& group : status->groups()) {
-    if (Status copied = copy_group(client, group.id(), file); !copied) return copied.error();
-  }
-  const auto size = file.finish();
-  if (!size) return size.error();
-  summary.set_bytes(*size);
-  summary.set_made_at(format_time(began));
-  client.print(summary, fmt::format("{} holds all that was saved before {} ({} bytes)\nIt holds the chains' "
-                                    "keys too, so keep it secret.\n",
-                                    path, summary.made_at(), *size));
-  return 0;
-}
 
 struct RestoreFlags {
   std::vector<std::filesystem::path> sources;
@@ -219,15 +175,13 @@ void add_recovery_commands(CLI::App& app) {
   const auto path = std::make_shared<std::string>();
   const auto machine = std::make_shared<MachineFlags>();
 
-  CLI::App& backup = *app.add_subcommand("backup", "Copy a running cluster's verdicts and state to one file");
-  backup.add_option("FILE", *path, "The file to create")->required();
-  on_operator_run(backup, [path](OperatorClient& client) { return back_up(client, *path); });
-
+  add_backup_command(app);
   CLI::App& back =
       *app.add_subcommand("restore", "In the set-up folder, found the cluster anew from a backup");
   const auto flags = std::make_shared<RestoreFlags>();
   back.add_option("SOURCE", flags->sources,
-                  "A backup, or a ledger node's store. Of several, each group takes its newest copy");
+                  "A backup and those it builds on, or a ledger node's store. Of several, each group takes "
+                  "its newest copy");
   back.add_flag("--in-place", flags->in_place, "Take the stores that are in the data folder");
   back.add_option("--bundles", flags->bundles, "Also write a data folder for each host into this folder");
   back.add_flag("--force", flags->force,

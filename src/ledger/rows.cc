@@ -15,6 +15,13 @@ RowKey operator/(RowKey key, const Connection& connection) {
   return key;
 }
 
+std::string_view list_of(std::string_view key) {
+  for (const Table table : {Table::kPage, Table::kPageZones, Table::kWindow, Table::kTimes}) {
+    if (key.starts_with(static_cast<char>(table))) return key.substr(0, 1 + sizeof(ChainId));
+  }
+  return {};
+}
+
 uint64_t last_number(std::string_view key) {
   return raft::read_ordered(key.substr(key.size() - sizeof(uint64_t)));
 }

@@ -45,6 +45,10 @@ class RowKey {
 // The number that a key ends with.
 uint64_t last_number(std::string_view key);
 
+// Pages, their zones and their times are lists: a row never changes, is added only at the end and is erased
+// only at the start. Backups count on that. Gives the prefix of the key's list, or nothing if it is in none.
+std::string_view list_of(std::string_view key);
+
 // Reads rows and remembers the first failure, after which rows may be missing. Check status() last.
 class Rows {
  public:

@@ -5,6 +5,13 @@ namespace {
 
 constexpr size_t kMostCopies = 8;
 
+bool are_in_order(const google::protobuf::RepeatedPtrField<pb::Range>& ranges) {
+  std::string_view before;
+  return std::ranges::all_of(ranges, [&](const pb::Range& range) {
+    return std::exchange(before, range.end()) < range.begin() && range.begin() < range.end();
+  });
+}
+
 }  // namespace
 
 Result<pb::Chunk> Copies::read(const Core& core, const pb::ChunkRequest& request, Nanos now) {
@@ -12,8 +19,10 @@ Result<pb::Chunk> Copies::read(const Core& core, const pb::ChunkRequest& request
   if (request.number() == 0) {
     if (!copies_.contains(transfer) && copies_.size() == kMostCopies)
       return fail(Code::kLimit, "{} backups of group {} are under way already", kMostCopies, core.group);
+    if (!are_in_order(request.held())) return fail(Code::kInvalid, "the held ranges are not in order");
     copies_[transfer].sender =
-        std::make_unique<SnapshotSender>(transfer, core.state, core.log, core.limits.message_bytes);
+        std::make_unique<SnapshotSender>(transfer, core.state, core.log, core.limits.message_bytes,
+                                         std::vector(request.held().begin(), request.held().end()));
   }
   const auto found = copies_.find(transfer);
   if (found == copies_.end()) return fail(Code::kNotFound, "the copy of group {} was cut short", core.group);

@@ -4,10 +4,14 @@
 
 namespace cw::raft {
 
+std::string row_sum(std::string_view value);
+
 // Cuts the state, as it was at one index, into chunks. One chunk is in flight at a time.
 class SnapshotSender {
  public:
-  SnapshotSender(uint64_t transfer, const SavedState& state, const Log& log, size_t chunk_bytes);
+  // `held` is as in a ChunkRequest. Its ranges are apart, and none is empty.
+  SnapshotSender(uint64_t transfer, const SavedState& state, const Log& log, size_t chunk_bytes,
+                 std::vector<pb::Range> held = {});
 
   Index index() const { return position_.index(); }
 
@@ -18,11 +22,15 @@ class SnapshotSender {
   void on_ack(const pb::ChunkAck& ack);
 
  private:
+  Status add_rows(const std::string& begin, const std::string& end, size_t& bytes, pb::Chunk& chunk);
+  Result<bool> leave_out(const pb::Range& held, pb::Chunk& chunk) const;
+
   uint64_t transfer_;
   pb::Position position_;
   size_t chunk_bytes_;
   std::unique_ptr<View> store_;
   PrefixView state_;
+  std::vector<pb::Range> held_;
 
   uint64_t number_ = 0;
   std::string first_key_;

@@ -138,6 +138,7 @@ class OpenApi(unittest.TestCase):
         self.call("put", OPERATOR + "/retention", {"retention": "30d"})
         self.call("get", OPERATOR + "/retention")
         self.call("get", OPERATOR + "/backup/{group}/{copy}/{piece}", group=0, copy=7, piece=0)
+        self.call("post", OPERATOR + "/backup/{group}/{copy}/{piece}", {"held": []}, group=1, copy=7, piece=0)
         specs = [node["record"]["spec"] for node in self.call("get", OPERATOR + "/status")["nodes"]]
         gateway = [spec["name"] for spec in specs if spec["role"] == "GATEWAY"][-1]
         node = OPERATOR + "/nodes/{node}"

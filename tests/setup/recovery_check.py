@@ -151,6 +151,20 @@ class Recovery(unittest.TestCase):
         self.assertIn("verdicts_lost", [incident.get("reason") for incident in incidents])
         return verdicts
 
+    def test_backups_of_what_is_new_restore_only_with_their_bases(self) -> None:
+        whole, second, third = (self.folder / name for name in ("whole", "second", "third"))
+        self.run_ok("backup", whole)
+        self.run_ok("backup", second, "--since", whole)
+        kept = self.wait_verdicts()
+        self.run_ok("backup", third, "--since", second)
+        shown = self.wait_verdicts()
+        self.kill(*LEDGERS)
+        self.erase(*LEDGERS)
+        self.assertIn("has only what was new", self.attempt("restore", whole, third).stderr)
+        self.run_ok("restore", second, third, whole)
+        self.change_over(*LEDGERS, *OTHERS)
+        self.check_resumed(kept, shown)
+
     def test_a_backup_restores_every_ledger_twice(self) -> None:
         backup, signer = self.folder / "backup", self.run_ok("signer").strip()
         kept = self.wait_verdicts()

@@ -233,10 +233,9 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
                change.command.mutable_retention()->set_tenant(query(request, "tenant"));
                return read_retention(body, *change.command.mutable_retention());
              }));
-  router.add("GET", route("backup/{group}/{copy}/{piece}"),
-             guarded([this](const Request& request, const Responder& responder) {
-               copy_piece(request, responder);
-             }));
+  for (const char* method : {"GET", "POST"})
+    router.add(method, route("backup/{group}/{copy}/{piece}"),
+               guarded(std::bind_front(&OperatorApi::copy_piece, this)));
   router.add("GET", route("status"),
              reading([this](const Request&, const Responder& responder) { show_status("", responder); }));
   router.add("GET", route("nodes/{node}"),
@@ -369,6 +368,8 @@ void OperatorApi::copy_piece(const Request& request, Responder responder) {
     if (!*number) return responder->respond(response_for(number->error()));
   }
   raft::pb::ChunkRequest asked;
+  if (const Status parsed = request.body.empty() ? Status() : from_json(request.body, asked); !parsed)
+    return responder->respond(response_for(parsed.error()));
   asked.set_transfer(*copy);
   asked.set_number(*piece);
   groups_.set_members(*group, agent_.directory().group_addresses(*group));

@@ -8,7 +8,8 @@ namespace cw::node {
 namespace {
 
 constexpr std::string_view kTitle = "ChainWitness backup ";
-constexpr std::string_view kVersion = "1\n";
+constexpr std::string_view kWhole = "1\n";  // The two versions.
+constexpr std::string_view kIncremental = "2\n";
 constexpr size_t kFrameHead = 8;
 constexpr size_t kLargestChunk = 64 << 20;
 constexpr size_t kSumBytes = 32;
@@ -26,15 +27,15 @@ std::string total_of(const crypto_generichash_state& so_far) {
 
 }  // namespace
 
-Status BackupWriter::open(const std::filesystem::path& path, Nanos made_at) {
+Status BackupWriter::open(const std::filesystem::path& path, Nanos made_at, const std::string& base_sum) {
   Result<io::DraftFile> draft = io::DraftFile::create_new(path);
   if (!draft) return draft.error();
   draft_ = std::move(*draft);
   out_.open(draft_.path(), std::ios::binary);
   crypto_generichash_init(&sum_, nullptr, 0, kSumBytes);
-  std::string head = fmt::format("{}{}", kTitle, kVersion);
+  std::string head = fmt::format("{}{}", kTitle, base_sum.empty() ? kWhole : kIncremental);
   Writer(head).fixed(made_at, sizeof made_at);
-  return write(head);
+  return write(head + base_sum);
 }
 
 Status BackupWriter::add(raft::GroupId group, const raft::pb::Chunk& chunk) {
@@ -67,7 +68,7 @@ Status BackupReader::open(const std::filesystem::path& path) {
                       : fail(Code::kInvalid, "{} must be a file, since it is read twice", path.string());
 }
 
-Result<Nanos> BackupReader::read(const ChunkVisitor& visit) {
+Result<BackupLabel> BackupReader::read(const ChunkVisitor& visit) {
   in_.seekg(0);
   crypto_generichash_state sum;
   crypto_generichash_init(&sum, nullptr, 0, kSumBytes);
@@ -81,11 +82,13 @@ Result<Nanos> BackupReader::read(const ChunkVisitor& visit) {
   const Error damaged = fail(Code::kInvalid, "{} is damaged", path_.string());
   if (take(kTitle.size()) != kTitle)
     return fail(Code::kInvalid, "{} is not a ChainWitness backup", path_.string());
-  if (take(kVersion.size()) != kVersion)
+  const std::string version = take(kWhole.size());
+  if (version != kWhole && version != kIncremental)
     return in_ ? fail(Code::kInvalid, "{} is a backup of a later release, or was copied as text",
                       path_.string())
                : cut_off;
   const auto made_at = static_cast<Nanos>(Reader(take(sizeof(Nanos))).fixed(sizeof(Nanos)));
+  const std::string base_sum = take(version == kWhole ? 0 : kSumBytes);
 
   while (in_) {
     const size_t size = Reader(take(4)).fixed(4);
@@ -101,7 +104,7 @@ Result<Nanos> BackupReader::read(const ChunkVisitor& visit) {
   const std::string expected = total_of(sum);
   const bool same = take(kSumBytes) == expected;
   if (!in_) return cut_off;
-  return same ? Result<Nanos>(made_at) : damaged;
+  return same ? Result<BackupLabel>(BackupLabel{made_at, base_sum, expected}) : damaged;
 }
 
 }  // namespace cw::node

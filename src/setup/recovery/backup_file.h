@@ -12,10 +12,16 @@
 // A backup on disk. docs/backup.md has the format.
 namespace cw::node {
 
+struct BackupLabel {
+  Nanos made_at = 0;     // When it was begun.
+  std::string base_sum;  // Of the backup that has what this one leaves out. Empty if it is whole.
+  std::string sum;
+};
+
 class BackupWriter {
  public:
   // The file has no name until it is finished, and only its owner may read it.
-  Status open(const std::filesystem::path& path, Nanos made_at);
+  Status open(const std::filesystem::path& path, Nanos made_at, const std::string& base_sum = {});
 
   // A chunk numbered 0 begins its group again.
   Status add(raft::GroupId group, const raft::pb::Chunk& chunk);
@@ -39,9 +45,8 @@ class BackupReader {
 
   std::string name() const { return path_.string(); }
 
-  // Gives the time at which the backup was begun. Damage may be found only after `visit` has seen it, so read
-  // once with no visitor first.
-  Result<Nanos> read(const ChunkVisitor& visit = {});
+  // Damage may be found only after `visit` has seen it, so read once with no visitor first.
+  Result<BackupLabel> read(const ChunkVisitor& visit = {});
 
  private:
   std::filesystem::path path_;

@@ -12,13 +12,6 @@ namespace {
 
 using control::kControlGroup;
 
-Status put_rows(const raft::pb::Chunk& chunk, raft::MemoryStore& rows) {
-  if (chunk.number() == 0) rows = raft::MemoryStore();
-  raft::Batch batch;
-  for (const raft::pb::Row& row : chunk.rows()) batch.put(row.key(), row.value());
-  return rows.write(batch);
-}
-
 // One replica in a store.
 struct Replica {
   Replica(raft::Store& store, raft::GroupId id) : group(id), log(store, id, {}), state(store, id) {}
@@ -54,38 +47,36 @@ struct OpenStore {
 
 }  // namespace
 
-// A piece numbered 0 begins its group again.
-Status Salvage::add_backup(BackupReader& backup) {
-  const auto made_at = backup.read();
-  if (!made_at) return made_at.error();
-  Source source{.read = [&backup](const ChunkVisitor& visit) -> Status {
-                  const auto read = backup.read(visit);
-                  return read ? Status() : read.error();
-                },
-                .made_at = *made_at};
-  const auto not_whole = [&](raft::GroupId group) {
-    return fail(Code::kInvalid, "{} has no whole copy of group {}", backup.name(), group);
-  };
-  std::map<raft::GroupId, raft::pb::Chunk> last;
-  Status read = source.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
-    const auto before = last.find(group);
-    const bool follows = before != last.end() && !before->second.last() &&
-                         chunk.number() == before->second.number() + 1 &&
-                         chunk.transfer() == before->second.transfer() &&
-                         chunk.position().index() == before->second.position().index();
-    if (chunk.number() != 0 && !follows) return not_whole(group);
-    raft::pb::Chunk head = chunk;
-    head.clear_rows();
-    last[group] = raft::pb::Chunk(head);  // A copy keeps no room for the rows.
-    return group == kControlGroup ? put_rows(chunk, source.control) : Status();
-  });
-  if (!read) return read;
+Status Salvage::add_backup(BackupReader& reader) {
+  auto checked = Backup::check(reader);
+  if (!checked) return checked.error();
+  Backup& backup = backups_.emplace_back(std::move(*checked));
+  Source source{.read =
+                    [this, &backup](const ChunkVisitor& visit) {
+                      const auto all = with_bases(backup);
+                      return all ? read_with_bases(*all, visit) : all.error();
+                    },
+                .made_at = backup.label.made_at,
+                .control = std::exchange(backup.control, {})};
   std::map<raft::GroupId, Copy> copies;
-  for (raft::GroupId group = 0; group < std::max<size_t>(last.size(), 1); ++group) {
-    if (!last[group].last()) return not_whole(group);
-    copies[group].end = {0, last[group].position().term(), last[group].position().index()};
+  for (const auto& [id, group] : backup.groups)
+    copies[id].end = {0, group.position.term(), group.position.index()};
+  return add(std::move(source), std::move(copies), reader.name(), std::nullopt);
+}
+
+Result<std::vector<const Backup*>> Salvage::with_bases(const Backup& backup) const {
+  std::vector<const Backup*> all{&backup};
+  while (!all.back()->label.base_sum.empty()) {
+    const auto base = std::ranges::find_if(backups_, [&](const Backup& other) {
+      return other.label.sum == all.back()->label.base_sum && other.groups.size() == backup.groups.size();
+    });
+    if (base == backups_.end()) {
+      return fail(Code::kNotFound, "{} has only what was new; name the backup that it was taken --since too",
+                  all.back()->reader->name());
+    }
+    all.push_back(&*base);
   }
-  return add(std::move(source), std::move(copies), backup.name(), std::nullopt);
+  return all;
 }
 
 Status Salvage::add_store(const std::filesystem::path& folder) {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "control/cluster_state.h"
-#include "raft/memory_store.h"
-#include "setup/recovery/backup_file.h"
+#include "setup/recovery/backup.h"
 
 namespace cw::node {
 
@@ -12,8 +12,9 @@ namespace cw::node {
 // its log has, so it lacks nothing that an election would have kept.
 class Salvage {
  public:
-  // Both check what they are given, and refuse a source of another cluster than the ones before.
-  Status add_backup(BackupReader& backup);
+  // Both check what they are given, and refuse a source of another cluster than the ones before. An
+  // incremental backup's bases must be added too, in any order.
+  Status add_backup(BackupReader& reader);
   Status add_store(const std::filesystem::path& folder);
 
   bool has(raft::GroupId group) const { return newest_.contains(group); }
@@ -45,6 +46,9 @@ class Salvage {
   Status add(Source source, std::map<raft::GroupId, Copy> copies, const std::string& name,
              std::optional<uint64_t> incarnation);
 
+  Result<std::vector<const Backup*>> with_bases(const Backup& backup) const;
+
+  std::list<Backup> backups_;
   std::vector<Source> sources_;
   std::map<raft::GroupId, Copy> newest_;
   std::string export_key_;
