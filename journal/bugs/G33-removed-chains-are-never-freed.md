@@ -1,6 +1,6 @@
 # G33: removed chains are never freed
 
-Status: open
+Status: fixed
 
 Class: LATE
 
@@ -10,7 +10,8 @@ Class: LATE
 
 **Cause.** Group 0 keeps a retired chain's record so that its verdicts stay readable, and never hears when they are gone.
 
-**Fix.** None yet. A verdict group would have to report which ended lists retention has wholly erased, with their incidents, and group 0 then drop those records and tell the gateways and ledger nodes.
+**Fix.** A verdict group reports each retired chain of which retention has left nothing, and group 0 cuts the record down to its id. Gateways and ledger nodes drop it, and the group then drops its head.
+The group's own clock decides, so a wrong wall clock frees nothing early. Reads of incidents that reach back to a freed chain still say `expired`.
 Whose each VNI was is [kept apart from the record](../fixed-paths.md) already.
 
-**Test.** `Agent.Open_G33_AChainIsFreedOnceRetentionHasErasedIt`, expected to fail.
+**Test.** `Freeing.Fixed_G33_AChainGoesOnceRetentionHasErasedAllOfItButItsVniIsRemembered`, and `Follow.AFreedChainEndsItsStreamsAndItsIncidentsReadAsExpired`.

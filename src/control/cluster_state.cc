@@ -276,7 +276,7 @@ void ClusterState::put(pb::ChainRecord record) {
 }
 
 void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainRecord& record) const {
-  if (old.chain().key() != record.chain().key()) return record.clear_former_holders();
+  if (old.chain().key() != record.chain().key() || record.freed()) return record.clear_former_holders();
   NodeNames former = tap_names(old.chain());
   former.insert(old.former_holders().begin(), old.former_holders().end());
   former.insert(old.verifier());

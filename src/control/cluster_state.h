@@ -178,6 +178,12 @@ class ClusterState {
 // Where an entry of an audit trail is saved.
 std::string trail_key(const std::string& tenant, uint64_t number);
 
+// Once its group has nothing left of it. `record` may be null.
+inline bool can_be_freed(const pb::ChainRecord* record) {
+  return record != nullptr && record->retired() && !record->freed() && !record->lost() &&
+         record->given_up().empty();
+}
+
 // Keys from this one on are no part of the state: upgrade.h gathers rows there.
 inline constexpr const char* kRestatedKeys = "~";
 

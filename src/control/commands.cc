@@ -197,6 +197,26 @@ void release(ClusterState& state, const Command::Released& released) {
   state.put(std::move(record));
 }
 
+// Its id stays, so that none is used twice. Whose its VNIs were is kept apart from the record.
+void free_chain(ClusterState& state, ChainId id) {
+  const pb::ChainRecord* old = state.chain(id);
+  if (!can_be_freed(old)) return;
+  const pb::TenantRecord* owner = state.tenant(old->chain().tenant());
+  if (owner != nullptr && !old->history().empty() &&
+      old->history().rbegin()->revision() > owner->last_freed().revision()) {
+    pb::TenantRecord tenant = *owner;
+    tenant.mutable_last_freed()->set_revision(old->history().rbegin()->revision());
+    tenant.mutable_last_freed()->set_time(old->history().rbegin()->time());
+    state.put(std::move(tenant));
+  }
+  pb::ChainRecord record;
+  record.mutable_chain()->set_id(id);
+  record.mutable_chain()->set_removed(true);
+  record.set_retired(true);
+  record.set_freed(true);
+  state.put(std::move(record));
+}
+
 void change_group(ClusterState& state, const pb::Group& group) {
   const auto old = state.groups().find(group.id());
   if (old == state.groups().end() || old->second.revision() != group.revision()) return;
@@ -212,6 +232,7 @@ Status decide(Edit edit, const Command::Decisions& decisions) {
   for (const Command::Move& move : decisions.moves()) move_chain(edit, move);
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
   for (const Command::Released& released : decisions.released()) release(state, released);
+  for (const ChainId id : decisions.freed()) free_chain(state, id);
   for (const pb::Group& group : decisions.groups()) change_group(state, group);
   for (const Command::Move& chain : decisions.gone_back()) restart_list(edit, chain);
   for (const std::string& server : decisions.cut_off()) rotate_owed_keys(edit, server);

@@ -35,6 +35,18 @@ void log_decisions(const ClusterState& state, const pb::ControlCommand::Decision
   }
 }
 
+void free_erased_chains(const ClusterState& state, const Roster& roster, Nanos now,
+                        pb::ControlCommand::Decisions& decisions) {
+  for (const auto& [id, group] : state.groups()) {
+    const pb::ReplicaReport* report = leader_of(group, roster, now).report;
+    if (report == nullptr) continue;
+    for (const ChainId chain : report->erased()) {
+      if (can_be_freed(state.chain(chain)) && decisions.freed_size() < kMostChainSteps)
+        decisions.add_freed(chain);
+    }
+  }
+}
+
 size_t count_beginners(const ClusterState& state, const Moves& moves) {
   std::set<std::string_view> beginners;
   for (const auto& move : moves) {
@@ -88,6 +100,7 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   plan_owed_keys(state, roster_, now, decisions);
   if (now >= next_replica_plan_) {
     next_replica_plan_ = now + kReplicaPeriod;
+    free_erased_chains(state, roster_, now, decisions);
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }
   return decisions;

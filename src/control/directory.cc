@@ -20,34 +20,41 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
   for (const pb::TenantRecord& tenant : update.tenants()) put_tenant(tenant);
   for (const pb::ChainRecord& record : update.chains()) {
     const pb::Chain& chain = record.chain();
-    if (record.lost()) {
-      lost_.insert(chain.id());
+    if (record.lost() || record.freed()) {
+      absent_.insert(chain.id());
+      if (record.freed()) erase_chain(chain.id());
       if (record.has_was() && !record.was().has_heir()) last_untold_ = std::max(last_untold_, chain.id());
       continue;
     }
     chains_[chain.id()] = record;
     ids_by_tenant_[chain.tenant()].insert(chain.id());
-    ChainId& newest = newest_by_name_[{chain.name(), chain.tenant()}];
-    newest = std::max(newest, chain.id());
+    ids_by_name_[{chain.name(), chain.tenant()}].insert(chain.id());
   }
   list_restores();
   advance_known_through();
+  absent_.erase(absent_.begin(), absent_.upper_bound(known_through_));
 
   std::vector<pb::Chain> gone;
   if (!update.has_keep()) return gone;
   const std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
   for (const auto& [id, record] : chains_) {
-    if (keep.contains(id)) continue;
-    gone.push_back(record.chain());
-    ids_by_tenant_[record.chain().tenant()].erase(id);
-    const auto newest = newest_by_name_.find({record.chain().name(), record.chain().tenant()});
-    if (newest != newest_by_name_.end() && newest->second == id) newest_by_name_.erase(newest);
+    if (!keep.contains(id)) gone.push_back(record.chain());
   }
   for (const pb::Chain& chain : gone) {
-    chains_.erase(chain.id());
+    erase_chain(chain.id());
     known_through_ = std::min(known_through_, chain.id() - 1);
   }
   return gone;
+}
+
+void Directory::erase_chain(ChainId id) {
+  const auto erased = chains_.extract(id);
+  if (!erased) return;
+  const pb::Chain& chain = erased.mapped().chain();
+  ids_by_tenant_[chain.tenant()].erase(id);
+  const auto named = ids_by_name_.find({chain.name(), chain.tenant()});
+  named->second.erase(id);
+  if (named->second.empty()) ids_by_name_.erase(named);
 }
 
 // A restore of release 0.4.0 left no record but those of the chains that it lost.
@@ -67,7 +74,7 @@ void Directory::advance_known_through() {
       if (known_through_ >= restore.last_chain())
         known_through_ = std::max(known_through_, restore.first_chain() - 1);
     }
-    if (!chains_.contains(known_through_ + 1) && !lost_.contains(known_through_ + 1)) return;
+    if (!chains_.contains(known_through_ + 1) && !absent_.contains(known_through_ + 1)) return;
   }
 }
 
@@ -118,15 +125,15 @@ const pb::ChainRecord* Directory::find_chain(ChainId id) const {
 }
 
 const pb::ChainRecord* Directory::find_chain(const std::string& tenant, const std::string& name) const {
-  const auto found = newest_by_name_.find({name, tenant});
-  return found == newest_by_name_.end() ? nullptr : find_chain(found->second);
+  const auto found = ids_by_name_.find({name, tenant});
+  return found == ids_by_name_.end() ? nullptr : find_chain(*found->second.rbegin());
 }
 
 std::vector<const pb::ChainRecord*> Directory::chains_named(const std::string& name) const {
   std::vector<const pb::ChainRecord*> records;
-  for (auto at = newest_by_name_.lower_bound({name, ""});
-       at != newest_by_name_.end() && at->first.first == name; ++at)
-    records.push_back(find_chain(at->second));
+  for (auto at = ids_by_name_.lower_bound({name, ""}); at != ids_by_name_.end() && at->first.first == name;
+       ++at)
+    records.push_back(find_chain(*at->second.rbegin()));
   return records;
 }
 

@@ -32,7 +32,7 @@ class Directory {
   // It lacks no change up to this revision. Between pages, that is less than revision().
   uint64_t whole_revision() const { return whole_at_.value_or(0); }
 
-  // It has every chain whose id is this or less.
+  // It has every chain whose id is this or less, but for those that are freed.
   ChainId chains_known_through() const { return known_through_; }
 
   // The greatest id of a chain that it holds, or 0.
@@ -91,6 +91,7 @@ class Directory {
 
  private:
   void put_tenant(const pb::TenantRecord& tenant);
+  void erase_chain(ChainId id);
   void list_restores();
   void advance_known_through();
 
@@ -106,12 +107,13 @@ class Directory {
   uint64_t last_withdrawal_ = 0;  // Of a tenant's token.
   std::map<ChainId, pb::ChainRecord> chains_;
   std::vector<pb::Restore> restores_;
-  std::set<ChainId> lost_;   // The ids that restores of release 0.4.0 have lost.
-  ChainId last_untold_ = 0;  // The last of those of whose loss no list tells.
+  // Ids after `known_through_` that are freed, or that restores of release 0.4.0 have lost.
+  std::set<ChainId> absent_;
+  ChainId last_untold_ = 0;  // The last lost one of whose loss no list tells.
   std::map<uint32_t, pb::Group> groups_;
   std::map<std::string, pb::TenantRecord> tenants_;
   std::map<std::string, std::string> tenant_by_hash_;
-  std::map<std::pair<std::string, std::string>, ChainId> newest_by_name_;  // By name, then tenant.
+  std::map<std::pair<std::string, std::string>, std::set<ChainId>> ids_by_name_;  // By name, then tenant.
   std::map<std::string, std::set<ChainId>> ids_by_tenant_;
 };
 

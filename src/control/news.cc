@@ -21,6 +21,8 @@ pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
   brief.set_group(record.group());
   brief.set_verifier(record.verifier());
   brief.set_assignment(record.assignment());
+  brief.set_retired(record.retired());
+  brief.set_freed(record.freed());
   return brief;
 }
 

@@ -121,7 +121,47 @@ void erase_windows(Chains& chains, const pb::LedgerCommand::Tick& tick, Nanos re
   });
 }
 
+bool has_rows(ChainId chain, Table table, Rows& rows) {
+  bool found = false;
+  rows.scan(RowKey(table, chain), RowKey(table, chain).end(), [&](auto, auto) {
+    found = true;
+    return false;
+  });
+  return found;
+}
+
+// A window's row goes last of all that its verdicts had.
+bool is_empty(const ChainList& chain, Rows& rows) {
+  const pb::ChainHead& head = chain.head();
+  return head.oldest_sequence() == chain.next_sequence() && head.hour().verdicts() == 0 &&
+         std::ranges::none_of(std::array{Table::kIncident, Table::kHour, Table::kWindow},
+                              [&](Table table) { return has_rows(chain.id(), table, rows); });
+}
+
 }  // namespace
+
+bool end_lists(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction) {
+  const size_t changes_before = transaction.changes.changes().size();
+  for (const ChainId id : tick.retired()) {
+    const auto chain = chains.find(id);
+    if (chain == chains.end() || chain->second.head().has_retired_at()) continue;
+    chain->second.head().set_retired_at(transaction.meta.clock());
+    chain->second.save(transaction.changes);
+  }
+  for (const ChainId id : tick.freed()) {
+    const auto chain = chains.find(id);
+    if (chain == chains.end() || !chain->second.head().erased()) continue;
+    chains.erase(chain);
+    transaction.changes.erase(RowKey(Table::kHead) / id);
+    for (const Table table : {Table::kStep, Table::kCheckpoint, Table::kTimes}) {
+      transaction.rows.scan(RowKey(table, id), RowKey(table, id).end(), [&](std::string_view key, auto) {
+        transaction.changes.erase(key);
+        return true;
+      });
+    }
+  }
+  return transaction.changes.changes().size() > changes_before;
+}
 
 bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction) {
   const Nanos clock = transaction.meta.clock();
@@ -141,7 +181,11 @@ bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& tr
     const Nanos open_for = clock - chain.head().window_opened();
     const bool closes = chain.has_open_verdicts() && open_for >= std::min(retention, kLongestOpenWindow);
     if (closes) chain.close_window(transaction);
-    if (closes || erased) chain.save(transaction.changes);
+    pb::ChainHead& head = chain.head();
+    const bool ends = head.has_retired_at() && !head.erased() && head.retired_at() <= clock - retention &&
+                      is_empty(chain, transaction.rows);
+    if (ends) head.set_erased(true);
+    if (closes || erased || ends) chain.save(transaction.changes);
   }
   return !budget.left();
 }

@@ -13,4 +13,10 @@ using Chains = std::map<ChainId, ChainList>;
 // windows that have been open too long. It does a bounded amount of work, and returns whether more is due.
 bool expire(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction);
 
+// A removed chain is freed in four steps. A tick tells its group that it is retired. expire() marks it as
+// erased once nothing of it is left, and its leader reports that. Group 0 then forgets it, and a last tick
+// drops its head.
+// Returns whether it did anything, since more may then be waiting.
+bool end_lists(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction);
+
 }  // namespace cw::ledger

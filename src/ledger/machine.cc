@@ -282,7 +282,8 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
     if (incidents.settle_blackouts()) chain->second.save(transaction.changes);
   }
   withdrawals_.add(tick.withdrawn(), transaction.changes);
-  return expire(chains_, tick, transaction);
+  const bool ended = end_lists(chains_, tick, transaction);
+  return expire(chains_, tick, transaction) || ended;
 }
 
 Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Transaction& transaction) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "control/news.h"
 #include "control/protocol.h"
@@ -89,17 +88,6 @@ TEST(Agent, RemovedChainLingersForItsLastVerdictsAndStaysReadable) {
   EXPECT_TRUE(fleet.agent("tagger-0").directory().chains().empty());
   EXPECT_TRUE(fleet.agent("verifier-0").directory().chains().empty());
   EXPECT_NE(fleet.agent("gateway-0").directory().find_chain("acme", "chain-0")->group(), 0);
-}
-
-TEST(Agent, Open_G33_AChainIsFreedOnceRetentionHasErasedIt) {
-  Started fleet({}, 1);
-  pb::ControlCommand command;
-  command.set_set_retention(10 * kSecond);
-  fleet.must(command);
-  command.mutable_remove_chain()->set_name("chain-0");
-  fleet.must(command);
-  fleet.world().run_for(120 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.agent("gateway-0").directory().find_chain(1), nullptr), "");
 }
 
 TEST(Agent, ManyChainsArriveInPages) {

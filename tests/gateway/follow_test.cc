@@ -50,6 +50,30 @@ TEST_F(Follow, ElapsedTimeIncludesTheWaitForATurn) {
               static_cast<double>(world.now() - asked_at) / kMillisecond, 5);
 }
 
+TEST_F(Follow, AFreedChainEndsItsStreamsAndItsIncidentsReadAsExpired) {
+  claim(kWeb);
+  const auto verdicts = get(kFollowWeb);
+  const auto incidents = get("/v1/incidents?follow=true&chain=web");
+  const auto all = get("/v1/incidents?follow=true");
+  pb::SyncUpdate update;
+  update.add_chains()->set_freed(true);
+  update.mutable_chains(0)->mutable_chain()->set_id(kWeb);
+  pb::TenantRecord& owner = *update.add_tenants() = directory.directory().tenants().at("acme");
+  owner.mutable_last_freed()->set_revision(1);
+  owner.mutable_last_freed()->set_time(gateway(0).wall());
+  directory.apply(update);
+  world.run_for(5 * kSecond);
+  EXPECT_TRUE(verdicts->ended && incidents->ended);
+  EXPECT_FALSE(all->ended);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 404);
+
+  const Json page = get("/v1/incidents")->body;
+  EXPECT_EQ(page["expired"], true);
+  EXPECT_EQ(get("/v1/incidents?cursor=" + page["cursor"].get<std::string>())->body["expired"], false);
+  EXPECT_EQ(get("/v1/incidents?since=1s")->body["expired"], false);
+  EXPECT_EQ(get("/v1/incidents", "zeta")->body["expired"], false);
+}
+
 TEST_F(Follow, NamesEachChainWithin2sOfItsStopThoughAnotherIsAlreadyBehind) {
   claim(kWeb);
   const auto stream = send("/v1/follow", "acme", 0, R"({"chains": [{"name": "web"}, {"name": "voice"}]})");

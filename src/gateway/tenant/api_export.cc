@@ -22,6 +22,7 @@ class Export : public std::enable_shared_from_this<Export> {
  public:
   struct Order {
     Share share;
+    std::string tenant;
     ChainRef chain;
     pb::VerdictFilter period;
     Nanos wall_offset = 0;  // From the steady clock, when the period was read.
@@ -100,7 +101,7 @@ class Export : public std::enable_shared_from_this<Export> {
   Json header() const {
     const pb::VerdictFilter& period = order_.period;
     return {{"format", kExportFormat},
-            {"tenant", ledger_.directory().find_chain(order_.chain.id)->chain().tenant()},
+            {"tenant", order_.tenant},
             {"chain", order_.chain.name},
             {"chain_id", order_.chain.id},
             {"since", time_json(period.has_since() ? std::optional(period.since()) : std::nullopt)},
@@ -181,8 +182,9 @@ Status TenantApi::export_verdicts(Call& call) {
   if (places.asked.use_count() > kExportsAtOnce + kExportsWaiting)
     return fail(Code::kLimit, "a tenant may have {} exports waiting on one gateway", kExportsWaiting);
   std::make_shared<Export>(
-      ledger_, Export::Order{call.share(true), *chain, period, runtime_.wall() - runtime_.now(), *secret,
-                             allowed, call.responder, places.asked, places.running})
+      ledger_, Export::Order{call.share(true), directory_.find_chain(chain->id)->chain().tenant(), *chain,
+                             period, runtime_.wall() - runtime_.now(), *secret, allowed, call.responder,
+                             places.asked, places.running})
       ->start();
   return {};
 }

@@ -174,6 +174,8 @@ void Followers::add(const std::shared_ptr<VerdictStream>& stream) {
 void Followers::join_groups(const std::shared_ptr<VerdictStream>& stream,
                             std::vector<VerdictStream::Place*> places) {
   std::erase_if(places, [&](VerdictStream::Place* place) {
+    stream->end_if_freed(place->chain.id);
+    if (stream->closed()) return true;
     place->chain.group = ledger_.directory().find_chain(place->chain.id)->group();
     if (place->chain.group == 0) return false;
     const auto [group, is_new] = groups_.try_emplace(place->chain.group);
@@ -199,6 +201,7 @@ void Followers::begin_round(uint32_t id) {
 void Followers::drop_closed(Group& group) {
   for (auto entry = group.feeds.begin(); entry != group.feeds.end();) {
     std::vector<Follower>& followers = entry->second.followers;
+    for (const Follower& follower : followers) follower.stream->end_if_freed(entry->first);
     std::erase_if(followers, [](const Follower& follower) { return follower.stream->closed(); });
     if (followers.empty()) group.dropped.push_back(entry->first);
     entry = followers.empty() ? group.feeds.erase(entry) : std::next(entry);

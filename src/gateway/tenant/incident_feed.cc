@@ -40,6 +40,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const std::vector<const pb::ChainRecord*> chains = chains_of(directory, query_);
     offer_settings(chains);
     note_restores(directory);
+    if (!query_.chain) note_freed_chains(directory);
     std::map<Source, pb::IncidentQuery> groups;
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
     for (const pb::ChainRecord* record : chains) {
@@ -78,6 +79,18 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
           query_.cursor.at(kSettings) < restore.stamp() && query_.filter.since() <= restore.lost_until();
       uint64_t& position = offers_[kSettings].position;
       position = std::max(position, std::min(restore.stamp(), directory.whole_revision()));
+    }
+  }
+
+  // A chain that has been freed has no list to say that its incidents have expired.
+  void note_freed_chains(const control::Directory& directory) {
+    const auto& tenants = directory.tenants();
+    auto [tenant, end] = query_.tenant.empty() ? std::pair(tenants.begin(), tenants.end())
+                                               : tenants.equal_range(query_.tenant);
+    for (uint64_t& position = offers_[kSettings].position; tenant != end; ++tenant) {
+      const pb::SettingsChange& last = tenant->second.last_freed();
+      page_.expired |= query_.cursor.at(kSettings) < last.revision() && query_.filter.since() <= last.time();
+      position = std::max(position, std::min(last.revision(), directory.whole_revision()));
     }
   }
 
@@ -166,6 +179,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void finish_one() {
     if (--waiting_ > 0) return;
     if (!status_) return done_(status_.error());
+    const auto is_freed = [&](const FeedItem& item) {
+      return ledger_.directory().find_chain(item.chain) == nullptr;
+    };
+    for (auto& [source, offer] : offers_) std::erase_if(offer.items, is_freed);
     while (page_.items.size() < query_.limit && take_next()) {
     }
     std::ranges::sort(page_.items, {}, [](const FeedItem& item) {

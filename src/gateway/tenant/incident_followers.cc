@@ -48,6 +48,9 @@ void IncidentFollowers::add(const std::shared_ptr<IncidentStream>& stream) {
 
 void IncidentFollowers::poll(const std::string& tenant) {
   Poll& poll = polls_.at(tenant);
+  for (const auto& stream : poll.streams) {
+    if (stream->query_.chain) stream->end_if_freed(*stream->query_.chain);
+  }
   std::erase_if(poll.streams, [](const auto& stream) { return stream->closed(); });
   if (poll.streams.empty()) return void(polls_.erase(tenant));
   FeedQuery query;
@@ -177,6 +180,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   FeedQuery& query = stream.query_;
   std::set<ChainId> own;
   if (query.chain) {
+    stream.end_if_freed(*query.chain);
     for (const pb::ChainRecord* record : chains_of(ledger_.directory(), query))
       own.insert(record->chain().id());
   }
@@ -184,7 +188,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
   for (size_t i = 0; i < page.items.size(); ++i) {
     const FeedItem& item = page.items[i];
     if (item.position <= query.cursor.at(item.source) || (query.chain && !own.contains(item.chain)) ||
-        !item.matches(query)) {
+        !item.matches(query) || ledger_.directory().find_chain(item.chain) == nullptr) {
       continue;
     }
     std::string& line = lines[i][stream.share().is_operator() ? 1 : 0];

@@ -64,6 +64,11 @@ void Stream::end(const Error& error) {
   ended_ = true;
 }
 
+void Stream::end_if_freed(ChainId chain) {
+  if (directory().find_chain(chain) == nullptr)
+    end(fail(Code::kUnavailable, "chain {} was removed, and retention has erased all of it", chain));
+}
+
 Nanos Stream::least_current(Nanos now) const {
   return ledger::is_behind(complete_at(), now) ? kForever : complete_at();
 }

@@ -37,6 +37,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // Says why in a last line, or answers with the error if the stream has not begun.
   void end(const Error& error);
 
+  // A reader that asks again finds the chain's heir, or that there is none.
+  void end_if_freed(ChainId chain);
+
   // Writes a status line if one is due, or if the stream has fallen behind or caught up.
   void tick(Nanos now);
 

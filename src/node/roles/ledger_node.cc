@@ -17,11 +17,15 @@ raft::MachineFactory verdict_machines(Runtime& runtime) {
     return std::make_unique<ledger::Machine>(state, ledger::Layout(), [&runtime] { return runtime.now(); });
   };
 }
+constexpr int kMostEndsAtOnce = 500;  // Of chains, in a report or a tick.
 
 void describe(const raft::StateMachine& state, pb::ReplicaReport& report) {
   const auto& machine = dynamic_cast<const ledger::Machine&>(state);
   if (!machine.chains().empty()) report.set_last_chain(machine.chains().rbegin()->first);
   report.set_withdrawal(machine.withdrawals().last());
+  for (const auto& [id, chain] : machine.chains()) {
+    if (chain.head().erased() && report.erased_size() < kMostEndsAtOnce) report.add_erased(id);
+  }
 }
 
 void report_replica(const raft::ReplicaStatus& replica, io::Metrics& metrics) {
@@ -98,6 +102,12 @@ void LedgerNode::give_orders(const ledger::Machine& machine, pb::LedgerCommand::
   tick.set_history(directory.history() == 0 ? kForever : directory.history());
   for (const auto& [id, chain] : machine.chains()) {
     const pb::ChainRecord* record = directory.find_chain(id);
+    if (record != nullptr && record->retired() && !chain.head().has_retired_at() &&
+        tick.retired_size() < kMostEndsAtOnce)
+      tick.add_retired(id);
+    if (record == nullptr && id <= directory.chains_known_through() && chain.head().erased() &&
+        tick.freed_size() < kMostEndsAtOnce)
+      tick.add_freed(id);
     const auto tenant =
         directory.tenants().find(record == nullptr ? chain.head().tenant() : record->chain().tenant());
     if (tenant != directory.tenants().end() && tenant->second.has_retention())

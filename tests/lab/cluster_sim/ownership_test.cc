@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "control/news.h"
 #include "lab/cluster_sim/cluster.h"
 #include "ledger/reads.h"
 
@@ -56,6 +57,46 @@ class Ownership : public FirstChain {
     world_.run_for(2 * kSecond);
   }
 };
+
+using Freeing = FirstChain;
+INSTANTIATE_TEST_SUITE_P(Seeds, Freeing, testing::Values(1, 2));
+
+TEST_P(Freeing, Fixed_G33_AChainGoesOnceRetentionHasErasedAllOfItButItsVniIsRemembered) {
+  world_.run_for(8 * kSecond);
+  cluster_.send_traffic(2 * kSecond);
+  world_.run_for(4 * kSecond);
+  const pb::ChainRecord was = record();
+  const auto keep = [&](Nanos verdicts, Nanos history) {
+    pb::ControlCommand command;
+    command.mutable_retention()->set_retention(verdicts);
+    command.mutable_retention()->set_history(history);
+    cluster_.submit(command);
+  };
+  keep(10 * kSecond, 3600 * kSecond);
+  remove_chain();
+  ASSERT_TRUE(retires_within(60 * kSecond));
+  world_.run_for(50 * kSecond);
+  EXPECT_FALSE(record().freed()) << "its hourly counts are left";
+
+  keep(10 * kSecond, 10 * kSecond);
+  world_.run_for(20 * kSecond);
+  EXPECT_TRUE(record().freed());
+  EXPECT_LT(record().ByteSizeLong(), 20);
+  EXPECT_THAT(cluster_.state()->owner_of_vni(was.chain().vni()), testing::Pointee(std::string(kTenant)));
+  for (const Cluster::Node* node : cluster_.nodes_in(pb::NodeSpec::LEDGER)) {
+    const auto* machine = dynamic_cast<ledger::Machine*>(Cluster::host_of(*node)->machine(was.group()));
+    if (machine == nullptr) continue;
+    EXPECT_FALSE(machine->chains().contains(1));
+    EXPECT_TRUE(machine->state().scan("", "", [](std::string_view key, auto) {
+      EXPECT_FALSE(key.starts_with(ledger::RowKey(static_cast<ledger::Table>(key[0]), 1))) << key[0];
+      return true;
+    }));
+  }
+  control::Directory fresh;
+  fresh.apply(control::news_for(*cluster_.state(), cluster_.nodes_in(pb::NodeSpec::GATEWAY)[0]->spec, 0));
+  EXPECT_EQ(fresh.find_chain(1), nullptr);
+  EXPECT_EQ(fresh.chains_known_through(), cluster_.chains().size());
+}
 
 TEST_P(Ownership, RemovedChainRetiresPromptlyAndWhole) {
   remove_chain();
