@@ -33,5 +33,5 @@ leaders had stopped answering. We take that for a shortage of CPU or disk, but d
 A run of 3,000 servers with no verdicts got about 3 cores, and had not joined after 80 s.
 
 With a load average of 40 to 60, 1,500 servers joined in 9.8 s, added 10,000 chains in 10.2 s, and saved 61,456 verdicts a second. There were 65 needless moves,
-from the time of adding. When a tenth fell silent all their chains were claimed by spares, but **the run had not recovered 90 s later**, when we stopped it. So some
-followed chain stayed behind. We do not know whether the product or the played verifier is at fault. The chains that had moved back home are the first suspects.
+from the time of adding. When a tenth fell silent all their chains were claimed by spares, but **the run had not recovered 90 s later**, when we stopped it.
+Both are [traced and mended](bugs/N1540-crowd-stays-behind.md).
