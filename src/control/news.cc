@@ -9,6 +9,7 @@ namespace cw::control {
 namespace {
 
 constexpr size_t kPageBytes = 512 << 10;
+constexpr size_t kLeastRecordBytes = 256;  // However short, a record takes more than this in memory.
 
 // Chains by the revision at which they last changed for the node.
 using Changes = std::map<uint64_t, ChainId>;
@@ -52,7 +53,7 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
     }
     const pb::ChainRecord& record = *update.add_chains() =
         view_for(*state.chain(next->second), node, chains_at_restart);
-    bytes += record.ByteSizeLong();
+    bytes += std::max(record.ByteSizeLong(), kLeastRecordBytes);
   }
 }
 

@@ -19,12 +19,15 @@ raft::MachineFactory verdict_machines(Runtime& runtime) {
 }
 constexpr int kMostEndsAtOnce = 500;  // Of chains, in a report or a tick.
 
-void describe(const raft::StateMachine& state, pb::ReplicaReport& report) {
+void describe(const control::Directory& directory, const raft::StateMachine& state,
+              pb::ReplicaReport& report) {
   const auto& machine = dynamic_cast<const ledger::Machine&>(state);
   if (!machine.chains().empty()) report.set_last_chain(machine.chains().rbegin()->first);
   report.set_withdrawal(machine.withdrawals().last());
   for (const auto& [id, chain] : machine.chains()) {
-    if (chain.head().erased() && report.erased_size() < kMostEndsAtOnce) report.add_erased(id);
+    if (chain.head().erased() && directory.find_chain(id) != nullptr &&
+        report.erased_size() < kMostEndsAtOnce)
+      report.add_erased(id);
   }
 }
 
@@ -61,7 +64,8 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .identity = runtime.identity(),
              .on_trust = reviewing_peers(runtime),
              .on_update = [this] { runtime_.after(0, [this] { pass_on_withdrawals(); }); },
-             .describe = describe,
+             .describe = [this](const auto& state,
+                                auto& report) { describe(agent().directory(), state, report); },
              .room = [this] { return disk_.room(); }}),
       service_(
           runtime, role_.host(), std::bind_front(&LedgerNode::give_orders, this),
