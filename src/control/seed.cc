@@ -33,14 +33,16 @@ pb::Group lay_out_group(uint32_t id, uint32_t replicas, int weight, std::vector<
 }
 
 // Groups are never split, and a leader fills at about 2,200 servers. This leaves a fleet room to grow, and
-// makes a group's election stop few chains.
-uint32_t groups_for(const pb::ApplySpecs& specs, size_t ledgers) {
+// makes a group's election stop few chains. Each group costs its replicas their own heartbeats and syncs, so
+// a small fleet has only as many as give every ledger node a replica.
+uint32_t groups_for(const pb::ApplySpecs& specs, size_t ledgers, size_t replicas) {
   constexpr size_t kServersInAGroup = 60;
   std::set<std::string_view> servers;
   for (const pb::NodeSpec& node : specs.nodes()) {
     if (is_tap(node.role())) servers.insert(node.host());
   }
-  return std::min<size_t>(std::max(ledgers, servers.size() / kServersInAGroup), kMaxVerdictGroups);
+  return std::min<size_t>(std::max((ledgers + replicas - 1) / replicas, servers.size() / kServersInAGroup),
+                          kMaxVerdictGroups);
 }
 
 // A seed that is too large for one entry keeps only its ledger nodes. The other specs follow in their order.
@@ -94,7 +96,7 @@ Result<pb::ClusterSeed> make_seed(pb::ApplySpecs specs, std::string_view operato
     return fail(Code::kInvalid, "{0} replicas need {0} ledger nodes, and there are {1}", replicas,
                 founders.size());
   }
-  if (verdict_groups == 0) verdict_groups = groups_for(seed.specs(), founders.size());
+  if (verdict_groups == 0) verdict_groups = groups_for(seed.specs(), founders.size(), replicas);
   if (verdict_groups > kMaxVerdictGroups)
     return fail(Code::kLimit, "there are at most {} groups", kMaxVerdictGroups);
   for (uint32_t id = 0; id <= verdict_groups; ++id)
