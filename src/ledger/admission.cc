@@ -1,11 +1,14 @@
 #include "ledger/admission.h"
 
+#include "raft/beat.h"
+
 namespace cw::ledger {
 namespace {
 
 // Each batch of proposals costs every replica a sync and some messages. A quiet server's command is tiny, and
 // a group may serve hundreds, so those that come this soon after a batch wait for each other.
 constexpr Nanos kProposalGap = 12 * kMillisecond;
+constexpr Nanos kUnhurriedGap = 2 * raft::kBeat;
 constexpr size_t kWorthABatch = 64 << 10;
 
 // The window halves while commits take longer than this, and grows while they do not.
@@ -25,10 +28,15 @@ Admission::Admission(Runtime& runtime, Propose propose)
       window_(kLeastWindow),
       shed_alarm_(runtime, [this] { shed(); }) {}
 
-void Admission::add(Proposal proposal) {
+void Admission::add(Proposal proposal) { gather(std::move(proposal), proposed_at_ + kProposalGap); }
+
+void Admission::add_unhurried(Proposal proposal) {
+  gather(std::move(proposal), proposed_at_ - proposed_at_ % kUnhurriedGap + kUnhurriedGap);
+}
+
+void Admission::gather(Proposal proposal, Nanos due) {
   gathered_bytes_ += proposal.command.size();
   gathered_.push_back(std::move(proposal));
-  const Nanos due = proposed_at_ + kProposalGap;
   runtime_.now() >= due || gathered_bytes_ >= kWorthABatch ? propose_gathered() : gather_alarm_.ring_by(due);
 }
 

@@ -27,6 +27,9 @@ class Admission {
   // Proposes it within a few milliseconds.
   void add(Proposal proposal);
 
+  // Proposes it within two beats, together with all others, and in place of a heartbeat.
+  void add_unhurried(Proposal proposal);
+
   // Refuses it with kLimit if its turn has not come within 2 s.
   void add_bulk(const std::string& tenant, Proposal proposal);
 
@@ -36,6 +39,7 @@ class Admission {
     Nanos since = 0;
   };
 
+  void gather(Proposal proposal, Nanos due);
   void propose_gathered();
   void admit_bulk();
   void on_bulk_done(size_t bytes, Nanos took, bool committed);

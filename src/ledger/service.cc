@@ -35,6 +35,14 @@ Result<Answer> with_withdrawals(Result<Answer> answer, const Machine& machine, u
 bool needs_confirming(const google::protobuf::MessageLite& /*query*/) { return true; }
 bool needs_confirming(const pb::PollQuery& query) { return !query.unconfirmed(); }
 
+// Whether its chains are on time, and would still be far from behind.
+bool can_wait(const pb::LedgerCommand& command, const pb::LedgerCommand::Stamp& stamp) {
+  constexpr Nanos kUrgentAge = 1600 * kMillisecond;
+  return !command.bulk() && std::ranges::none_of(command.writes(), &pb::LedgerCommand::Write::has_claim) &&
+         std::ranges::all_of(stamp.lags(),
+                             [](uint32_t lag) { return lag != 0 && lag * kLagUnit <= kUrgentAge; });
+}
+
 }  // namespace
 
 template <typename Query, typename Answer>
@@ -173,6 +181,7 @@ void Service::write(raft::GroupId group, std::string command, Runtime::Reply rep
   *stamped.mutable_stamp() = machine_on_time(group)->stamp(*parsed, runtime_.now());
   stamped.AppendToString(&command);
   Admission::Proposal proposal{group, std::move(command), std::move(reply)};
+  if (can_wait(*parsed, stamped.stamp())) return admission_.add_unhurried(std::move(proposal));
   if (!parsed->bulk() || parsed->writes().empty()) return admission_.add(std::move(proposal));
   admission_.add_bulk(tenant_of_(paying_chain(*parsed)), std::move(proposal));
 }
