@@ -1,5 +1,6 @@
 #include "gateway/tenant/followers.h"
 
+#include "gateway/tenant/limits.h"
 #include "gateway/tenant/lost_time.h"
 #include "gateway/tenant/params.h"
 #include "ledger/filter.h"
@@ -7,7 +8,6 @@
 namespace cw::node::tenant {
 namespace {
 
-constexpr Nanos kPollEvery = 50 * kMillisecond;
 constexpr Nanos kLookForGroupsEvery = 200 * kMillisecond;
 
 // A leader that is asked to confirm that it leads sends a message to every replica. That is needed only now
@@ -249,7 +249,8 @@ void Followers::poll(uint32_t id, ChainId from) {
         if (answer && answer->lost() && part->query.previous() != 0) return poll(id, from);
         if (part->query.end_chain() != 0) return poll(id, part->query.end_chain());
         Runtime& runtime = ledger_.runtime();
-        const Nanos pause = std::max(group.round_began + kPollEvery - runtime.now(), kPollEvery / 2);
+        const Nanos next = group.round_began - group.round_began % kPollEvery + kPollEvery;
+        const Nanos pause = std::max(next - runtime.now(), kPollEvery / 2);
         runtime.after(pause, [this, id] { begin_round(id); });
       });
 }

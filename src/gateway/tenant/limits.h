@@ -63,4 +63,7 @@ inline constexpr size_t kTenantBacklogBytes = 64 << 20;
 // All of a tenant's streams together.
 inline constexpr size_t kTenantStreamBytesPerSecond = 100'000'000;
 
+// Polls and streams' turns keep to multiples of this, so that a quiet gateway wakes once for all of them.
+inline constexpr Nanos kPollEvery = 50 * kMillisecond;
+
 }  // namespace cw::node::tenant

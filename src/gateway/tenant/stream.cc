@@ -11,6 +11,8 @@ namespace {
 constexpr Nanos kTurn = 10 * kMillisecond;
 constexpr uint64_t kTurnsPerTick = 10;
 constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
+constexpr uint64_t kTurnsPerPoll = kPollEvery / kTurn;
+constexpr size_t kFewStreams = 500;  // So many take those turns at once.
 constexpr uint64_t kTicksPerStatus = 4;
 constexpr Nanos kRenewAhead = 100 * kMillisecond;
 
@@ -196,15 +198,19 @@ void Streams::take_turn(uint64_t turn) {
     next_check_ = now + kCheckTokensEvery;
     ledger_.check_tokens();
   }
+  const uint64_t end = streams_.empty()                 ? kTurnsPerTick
+                       : streams_.size() <= kFewStreams ? turn - turn % kTurnsPerPoll + kTurnsPerPoll
+                                                        : turn + 1;
   for (const auto& stream : streams_) {
-    if (stream->turn_ == turn) stream->tick(now);
+    if (turn <= stream->turn_ && stream->turn_ < end) stream->tick(now);
     stream->renew_status(now);
   }
 
   // Turns keep to the clock, so that a busy thread does not stretch the time between statuses.
-  next_turn_ = std::max(next_turn_ + (streams_.empty() ? kTickEvery : kTurn), now - kTickEvery);
+  next_turn_ = std::max(next_turn_ + static_cast<Nanos>(end - turn) * kTurn, now - kTickEvery);
+  if (end == kTurnsPerTick) next_turn_ -= next_turn_ % kPollEvery;
   runtime_.after(std::max<Nanos>(next_turn_ - now, 0),
-                 [this, next = streams_.empty() ? 0 : (turn + 1) % kTurnsPerTick] { take_turn(next); });
+                 [this, next = end % kTurnsPerTick] { take_turn(next); });
 }
 
 void Streams::drop_closed() {
