@@ -8,6 +8,7 @@ namespace cw::control {
 namespace {
 
 constexpr Nanos kTimeout = 500 * kMillisecond;
+constexpr int kWorthABatch = 16;  // Fewer go at every second beat.
 constexpr size_t kUnevenCallers = 100;
 
 // A leader may have been alone for this long. If it outlasted its followers, all their nodes would come to
@@ -38,6 +39,7 @@ bool HeartbeatRelay::in_touch() const { return host_.leads(kControlGroup) || bea
 void HeartbeatRelay::send() {
   raft::after_beats(runtime_, 1, [this] { send(); });
   if (beats_in_touch_ > 0) --beats_in_touch_;
+  if (runtime_.now() / raft::kBeat % 2 == 0 && waiting_.beats_size() < kWorthABatch) return;
   pb::Heartbeats batch = std::exchange(waiting_, {});
   const auto status = host_.status(kControlGroup);
   if (!status || status->leader.empty() || status->recovering) return;
