@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
-#include <map>
 #include <mutex>
 
 #include "os/files.h"
@@ -30,9 +29,20 @@ constexpr std::string_view kTallyKey = "#tally";
 // A file that says what corruption was met, since opening the store again might not meet it.
 constexpr std::string_view kCorruptMark = "CORRUPT";
 
-// Writes wait in memory, up to this much, and reach RocksDB as one. Each has a fixed cost there, and every
-// command rewrites the same few rows.
-constexpr size_t kMostWaitingBytes = 256 << 10;
+using Change = raft::Batch::Change;
+
+// Only the order of the changes to one key matters, so those between two ranges can go by key.
+std::vector<const Change*> in_key_order(const raft::Batch& batch) {
+  std::vector<const Change*> order;
+  order.reserve(batch.changes().size());
+  for (const Change& change : batch.changes()) order.push_back(&change);
+  for (auto first = order.begin(); first != order.end();) {
+    const auto range = std::ranges::find(first, order.end(), raft::Batch::Kind::kEraseRange, &Change::kind);
+    std::ranges::stable_sort(first, range, {}, &Change::key);
+    first = range == order.end() ? range : std::next(range);
+  }
+  return order;
+}
 
 // RocksDB's own log file aborts the process when the disk has no room for a line.
 class NodeLog final : public rocksdb::Logger {
@@ -95,7 +105,6 @@ rocksdb::Options make_options(GapFinder& gaps) {
 class RocksStore final : public raft::Store {
  public:
   explicit RocksStore(fs::path folder) : folder_(std::move(folder)) {}
-  ~RocksStore() override { close(); }
 
   Result<std::optional<std::string>> get(std::string_view key) const override { return get_at(nullptr, key); }
   Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override {
@@ -109,10 +118,7 @@ class RocksStore final : public raft::Store {
 
   Status write(const raft::Batch& batch) override;
   Status sync() override;
-  std::unique_ptr<View> snapshot() const override {
-    (void)settle();  // A failure is lasting.
-    return std::make_unique<Snapshot>(*this);
-  }
+  std::unique_ptr<View> snapshot() const override { return std::make_unique<Snapshot>(*this); }
   Status failure() const override;
   Status reopen() override;
   void reclaim_room();
@@ -141,8 +147,6 @@ class RocksStore final : public raft::Store {
   Result<std::optional<std::string>> get_at(const rocksdb::Snapshot* snapshot, std::string_view key) const;
   Status scan_at(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
                  bool backward, const Visitor& visit) const;
-  Status write_waiting() const;  // With `log_mutex_` held.
-  Status settle() const;
   Status open();
   void close();
   Status set_aside();
@@ -154,13 +158,9 @@ class RocksStore final : public raft::Store {
   fs::path folder_;
   GapFinder gaps_;
   std::unique_ptr<rocksdb::DB> db_;  // Null only while the store has failed.
-  mutable uint64_t serial_ = 0;      // Of the last write.
+  uint64_t serial_ = 0;              // Of the last write.
   // RocksDB aborts the process if a write reaches its log just after a flush of it has failed.
-  mutable std::mutex log_mutex_;
-  // It guards these too. The ranges are erased first, and a key with no value is erased.
-  mutable std::vector<std::pair<std::string, std::string>> waiting_ranges_;
-  mutable std::map<std::string, std::optional<std::string>, std::less<>> waiting_;
-  mutable size_t waiting_bytes_ = 0;
+  std::mutex log_mutex_;
   mutable std::mutex mutex_;
   mutable Error error_;  // Guarded by the mutex.
   mutable std::atomic<bool> failed_ = false;
@@ -169,40 +169,26 @@ class RocksStore final : public raft::Store {
 };
 
 Status RocksStore::write(const raft::Batch& batch) {
-  const std::scoped_lock lock(log_mutex_);
   if (failed_) return failure();
-  for (const auto& [kind, key, value] : batch.changes()) {
-    waiting_bytes_ += key.size() + value.size() + 12;
-    if (kind != raft::Batch::Kind::kEraseRange) {
-      waiting_.insert_or_assign(key, kind == raft::Batch::Kind::kPut ? std::optional(value) : std::nullopt);
-    } else if (key < value) {
-      waiting_.erase(waiting_.lower_bound(key), waiting_.lower_bound(value));
-      waiting_ranges_.emplace_back(key, value);
-    }
+  size_t bytes = 48;
+  for (const Change& change : batch.changes()) bytes += change.key.size() + change.value.size() + 12;
+  rocksdb::WriteBatch changes(bytes);
+  for (const Change* change : in_key_order(batch)) {
+    const auto& [kind, key, value] = *change;
+    const rocksdb::Status added = kind == raft::Batch::Kind::kPut     ? changes.Put(key, value)
+                                  : kind == raft::Batch::Kind::kErase ? changes.Delete(key)
+                                                                      : changes.DeleteRange(key, value);
+    if (!added.ok()) return note(added);
   }
-  return waiting_bytes_ > kMostWaitingBytes ? write_waiting() : Status();
-}
-
-Status RocksStore::write_waiting() const {
-  if (failed_ || waiting_bytes_ == 0) return failure();
-  rocksdb::WriteBatch changes(48 + std::exchange(waiting_bytes_, 0));
-  for (const auto& [begin, end] : std::exchange(waiting_ranges_, {}))
-    (void)note(changes.DeleteRange(begin, end));
-  for (const auto& [key, value] : std::exchange(waiting_, {}))
-    (void)note(value ? changes.Put(key, *value) : changes.Delete(key));
-  (void)note(changes.Merge(kTallyKey, Tally{1, ++serial_}.pack()));
-  return failed_ ? failure() : note(db_->Write({}, &changes));
-}
-
-Status RocksStore::settle() const {
+  if (Status added = note(changes.Merge(kTallyKey, Tally{1, ++serial_}.pack())); !added) return added;
   const std::scoped_lock lock(log_mutex_);
-  return write_waiting();
+  return failed_ ? failure() : note(db_->Write({}, &changes));
 }
 
 Status RocksStore::sync() {
   {
     const std::scoped_lock lock(log_mutex_);
-    if (Status flushed = write_waiting() ? note(db_->FlushWAL(false)) : failure(); !flushed) return flushed;
+    if (Status flushed = failed_ ? failure() : note(db_->FlushWAL(false)); !flushed) return flushed;
   }
   return note(db_->SyncWAL());
 }
@@ -210,7 +196,7 @@ Status RocksStore::sync() {
 // It is only a hint, so a failure changes nothing. A flush begins a new log.
 void RocksStore::reclaim_room() {
   const std::scoped_lock lock(log_mutex_);
-  if (!write_waiting()) return;
+  if (failed_) return;
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
@@ -240,10 +226,6 @@ Status RocksStore::reopen() {
 
 Result<std::optional<std::string>> RocksStore::get_at(const rocksdb::Snapshot* snapshot,
                                                       std::string_view key) const {
-  if (snapshot == nullptr && !failed_) {
-    const std::scoped_lock lock(log_mutex_);
-    if (const auto found = waiting_.find(key); found != waiting_.end()) return found->second;
-  }
   if (failed_) return failure().error();
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
@@ -256,7 +238,7 @@ Result<std::optional<std::string>> RocksStore::get_at(const rocksdb::Snapshot* s
 
 Status RocksStore::scan_at(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
                            bool backward, const Visitor& visit) const {
-  if (Status settled = settle(); !settled) return settled;
+  if (failed_) return failure();
   if (!end.empty() && begin >= end) return {};
   const rocksdb::Slice lower(begin);
   const rocksdb::Slice upper(end);
@@ -290,10 +272,6 @@ Status RocksStore::open() {
 }
 
 void RocksStore::close() {
-  (void)settle();
-  waiting_ranges_.clear();
-  waiting_.clear();
-  waiting_bytes_ = 0;
   scrubber_.reset();
   db_.reset();
 }
