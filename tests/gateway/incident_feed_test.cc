@@ -50,9 +50,9 @@ TEST_F(Feed, PagesForwardAndBackwardWithinTheLimit) {
 }
 
 TEST_F(Feed, FindsByTimeAndById) {
-  const std::string times =
-      fmt::format("since={}&until={}", format_time(kStart + 3 * kSecond), format_time(kStart + 5 * kSecond));
-  EXPECT_THAT(ids(times), ElementsAre("1.1", "2.1", "1.settings.103"));
+  const std::string times = fmt::format("since={}&until={}", format_time(kStart + 12 * kSecond),
+                                        format_time(kStart + 14 * kSecond));
+  EXPECT_THAT(ids(times), ElementsAre("1.4", "2.4", "1.settings.112"));
   EXPECT_THAT(ids("last=9&" + times), SizeIs(3));
   EXPECT_THAT(ids("last=1&id=2.4"), ElementsAre("2.4"));
   EXPECT_TRUE(get("/v1/incidents?id=2.4", "zeta")->body["incidents"].empty());

@@ -12,7 +12,7 @@ constexpr Nanos kTurn = 10 * kMillisecond;
 constexpr uint64_t kTurnsPerTick = 10;
 constexpr Nanos kTickEvery = kTurn * kTurnsPerTick;
 constexpr uint64_t kTurnsPerPoll = kPollEvery / kTurn;
-constexpr size_t kFewStreams = 500;  // So many take those turns at once.
+constexpr size_t kFewStreams = 500;  // So many take those turns at once, unless a status is running out.
 constexpr uint64_t kTicksPerStatus = 4;
 constexpr Nanos kRenewAhead = 100 * kMillisecond;
 
@@ -198,9 +198,13 @@ void Streams::take_turn(uint64_t turn) {
     next_check_ = now + kCheckTokensEvery;
     ledger_.check_tokens();
   }
-  const uint64_t end = streams_.empty()                 ? kTurnsPerTick
-                       : streams_.size() <= kFewStreams ? turn - turn % kTurnsPerPoll + kTurnsPerPoll
-                                                        : turn + 1;
+  const bool is_quiet =
+      streams_.size() <= kFewStreams && std::ranges::none_of(streams_, [&](const auto& stream) {
+        return ledger::is_behind(stream->vouched_, now + kPollEvery + kRenewAhead);
+      });
+  const uint64_t end = streams_.empty() ? kTurnsPerTick
+                       : is_quiet       ? turn - turn % kTurnsPerPoll + kTurnsPerPoll
+                                        : turn + 1;
   for (const auto& stream : streams_) {
     if (turn <= stream->turn_ && stream->turn_ < end) stream->tick(now);
     stream->renew_status(now);
