@@ -51,6 +51,18 @@ void Reader::close_slot(uint32_t slot) {
   closed_.push_back(slot);
 }
 
+std::vector<Reader::Traffic> Reader::take_traffic() {
+  std::vector<Traffic> traffic;
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (slot.lapse.chain == 0 || slot.lapse.side != tap::Side::kIn) continue;
+    const uint64_t packets = slot.read + slot.lost;
+    if (std::exchange(slot.taken, packets) != packets || counts_[index].shed != 0)
+      traffic.push_back({slot.lapse.chain, packets, slot.lost});
+  }
+  return traffic;
+}
+
 bool Reader::drain(Sink& sink) {
   const bool marked_now = !mark_;
   if (marked_now) mark_ = Mark{io::monotonic_now(), ring_.end()};
@@ -115,6 +127,7 @@ void Reader::read(Bytes room, Sink& sink) {
   last_time_ = std::max(last_time_, stamp);
   tell_count(record.slot, record.lost, std::max(last_time_, static_cast<Nanos>(record.lost_by)), sink);
   slot.whole_at = std::max(slot.whole_at, stamp);
+  slot.read += record.packets;
   if (record.form == Record::kFragment)
     return read_fragment(record, room.subspan(sizeof record, record.size), sink);
   if (sheds(record)) {

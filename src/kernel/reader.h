@@ -63,6 +63,15 @@ class Reader {
   // The sink has had every packet that passed up to this time, or its lapse.
   Nanos through() const { return through_; }
 
+  // One chain's packets so far, on their way in.
+  struct Traffic {
+    ChainId chain = 0;
+    uint64_t packets = 0;
+    uint64_t missed = 0;  // Of those.
+  };
+  // Of the chains that are shed, or have had packets since the last call.
+  std::vector<Traffic> take_traffic();
+
   const Stats& stats() const { return stats_; }
 
   bool awaits_fragments() const { return !reassembler_.is_empty(); }
@@ -73,6 +82,8 @@ class Reader {
     uint64_t lost = 0;          // What has been told of its count.
     Nanos whole_at = kLongAgo;  // The count was no higher at this time.
     std::vector<Point> points{1};
+    uint64_t read = 0;   // Packets.
+    uint64_t taken = 0;  // Those and the lost ones, at the last take_traffic().
   };
 
   // The records from `end` on took their places after `time`.

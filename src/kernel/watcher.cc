@@ -129,6 +129,18 @@ void Watcher::remove_chain(ChainId id) {
   for (const Side side : {Side::kIn, Side::kOut}) remove_side({id, side});
 }
 
+std::vector<Reader::Traffic> Watcher::take_traffic() {
+  return loaded_ ? loaded_->reader.take_traffic() : std::vector<Reader::Traffic>();
+}
+
+void Watcher::set_shed(ChainId id, bool shed) {
+  for (auto side = sides_.lower_bound({id, Side::kIn}); side != sides_.end() && side->first.first == id;
+       ++side) {
+    if (const Result<uint32_t>& slot = side->second.slot)
+      static_cast<SlotCounts*>(loaded_->counts.get())[*slot].shed = shed ? 1 : 0;
+  }
+}
+
 void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Point> points,
                        Permissions allowed) {
   if (points.empty()) return remove_side(id);
@@ -165,6 +177,7 @@ void Watcher::remove_side(SideId id) {
   const auto found = sides_.find(id);
   if (found == sides_.end()) return;
   for (const Spot& spot : found->second.spots) give_up(spot, id);
+  set_shed(id.first, false);
   if (found->second.slot) loaded_->reader.close_slot(*found->second.slot);
   if (gates() != nullptr) gates()->remove_chain(id.first);
   sides_.erase(found);

@@ -53,6 +53,10 @@ class Watcher {
   // Can be read when the ring is filling or an interface has changed, and not for each packet.
   int fd() const { return events_.get(); }
 
+  std::vector<Reader::Traffic> take_traffic();
+  // The packets of a chain that is shed are only counted, and told as lapses.
+  void set_shed(ChainId id, bool shed);
+
   // A tagger's, once its program is loaded; otherwise null.
   Gates* gates() const { return loaded_ ? loaded_->gates.get() : nullptr; }
 

@@ -61,6 +61,14 @@ struct TimingReport {
   bool operator==(const TimingReport&) const = default;
 };
 
+// Has a tap in the kernel only count the chain's packets for the next seconds, or watch them again.
+struct ShedOrder {
+  ChainId chain = 0;
+  bool shed = false;
+
+  bool operator==(const ShedOrder&) const = default;
+};
+
 // How a reader has placed the tap's clock on its own. The tap hands it on to a chain's next reader, which
 // learns from those of all the chain's taps whether a clock stood still while nobody was reading.
 struct Placing {
@@ -87,6 +95,7 @@ struct Pull {
   std::vector<ChainId> only;
 
   std::optional<Placing> placing;
+  std::vector<ShedOrder> orders;
 
   bool operator==(const Pull&) const = default;
 };

@@ -8,7 +8,7 @@ namespace cw::tap {
 namespace {
 
 // Bytes after a message's last field are passed over, so a release may add fields there and keep this.
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
 enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2 };
@@ -146,7 +146,7 @@ void write_lapse(Writer& out, const Lapse& lapse, Nanos now) {
 Lapse read_lapse(Reader& in, Nanos now) {
   const uint64_t cause = in.fixed(1);
   Lapse lapse{.kind = static_cast<Lapse::Kind>(cause >> 1), .side = static_cast<Side>(cause & 1)};
-  if (lapse.kind > Lapse::Kind::kRemoved) in.fail();
+  if (lapse.kind > Lapse::Kind::kOverloaded) in.fail();
   lapse.to = read_time(in, now);
   lapse.from = read_time(in, lapse.to);
   lapse.packets = in.varint();
@@ -278,6 +278,10 @@ std::string encode(const Pull& pull) {
   write_list(out, pull.release, [&](const Release& position) { write_position(out, position); });
   write_list(out, pull.questions, [&](const Question& question) { write_question(out, question); });
   write_list(out, pull.reports, [&](const TimingReport& report) { write_report(out, report); });
+  write_list(out, pull.orders, [&](ShedOrder order) {
+    out.varint(order.chain);
+    out.fixed(order.shed ? 1 : 0, 1);
+  });
   write_placing(out, pull.placing);
   ChainId last = 0;
   if (kind == kSomeNews)
@@ -303,6 +307,8 @@ Result<Pull> decode_pull(std::string_view bytes) {
   pull.release = read_list(in, room, [&] { return read_position<Release>(in); });
   pull.questions = read_list(in, room, [&] { return read_question(in); });
   pull.reports = read_list(in, room, [&] { return read_report(in); });
+  pull.orders =
+      read_list(in, room, [&] { return ShedOrder{static_cast<ChainId>(in.varint()), in.fixed(1) != 0}; });
   pull.placing = read_placing(in);
   ChainId last = 0;
   if (kind == kSomeNews) pull.only = read_list(in, room, [&] { return last += in.varint(); });

@@ -204,6 +204,7 @@ struct Lapse {
     kDoubt,       // Others may have done so. It excuses nothing.
     kUnwatched,   // Any number may have done so, whatever `packets` says.
     kRemoved,     // The same, because the chain has been removed.
+    kOverloaded,  // The tap has no time for the chain, so its other taps need spend none. It excuses nothing.
   };
 
   Kind kind = Kind::kOverflow;

@@ -116,6 +116,7 @@ tap::Pull TapLink::next_pull() {
     being_asked_.push_back(asked);
   }
   pull.reports = std::exchange(reports_, {});
+  for (const auto& [chain, shed] : std::exchange(orders_, {})) pull.orders.push_back({chain, shed});
   size_t sums = 0;
   for (const Asked& asked : being_asked_) {
     sums += asked.question.sums;

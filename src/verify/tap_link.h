@@ -78,6 +78,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   // They go with the next pull, which is now if they are `urgent`. If it fails they are lost.
   void report(ChainId chain, std::span<const timing::Report> reports, bool urgent);
 
+  // The same, but only the last for each chain.
+  void order(tap::ShedOrder order) { orders_[order.chain] = order.shed; }
+
   // Has the next poll() fetch this feed's news, or every feed's.
   void hurry(const Feed& feed) { hurried_.push_back(feed.next.key); }
   void sweep() { sweep_wanted_ = true; }
@@ -161,6 +164,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   std::vector<tap::LogKey> being_hurried_;  // By the pull in flight.
   std::map<tap::LogKey, tap::Release> releases_;
   std::vector<tap::TimingReport> reports_;
+  std::map<ChainId, bool> orders_;
   FairQueue<std::string, Asked> questions_;  // By tenant.
   std::vector<Asked> being_asked_;           // Taken from there, and not yet answered.
 

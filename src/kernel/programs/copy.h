@@ -68,6 +68,7 @@ CW_INLINE void note_fill(SlotCounts& counts, Shared& state, __u64 used) {
 // In the ring's second half, a slot may take only as much as it leaves free. So a flood of one chain costs
 // no record to those that send less.
 CW_INLINE bool has_share(SlotCounts& counts, const Shared& state, __u64 used, __u64 room) {
+  if (counts.shed != 0) return false;
   if (used < state.ring_bytes / 2) return true;
   if (counts.crowding + used >= state.ring_bytes) return false;
   counts.crowding += room;

@@ -11,8 +11,10 @@
 // A property of a map, as libbpf reads it from the map's type.
 #define CW_MAP_NUMBER(name, value) int(*name)[value]  // NOLINT(bugprone-macro-parentheses)
 
-// Linux lets only such programs read its memory. See LICENSE.md.
+// Linux lets only such programs read its memory. See LICENSE.md, which does not cover the lab's.
+#ifndef CW_NO_LICENSE
 extern "C" CW_SECTION("license") const char kLicense[] = "Dual BSD/GPL";
+#endif
 
 namespace cw::kernel {
 

@@ -99,6 +99,7 @@ struct SlotCounts {
   __u64 told = 0;       // Of those, how many the reader knows of.
   __u64 crowding = 0;   // The bytes that it has put into the ring's second half,
   __u64 crossings = 0;  // while the shared count was this.
+  __u64 shed = 0;       // Set by the process. Its packets are then only counted as lost.
 };
 
 struct Shared {
