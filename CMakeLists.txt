@@ -82,6 +82,7 @@ target_link_libraries(chainwitness-lab cw_lab)
 
 add_subdirectory(packaging)
 add_subdirectory(src/kernel/programs)
+add_subdirectory(lab/live/programs)
 add_subdirectory(web)
 
 enable_testing()

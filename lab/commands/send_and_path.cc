@@ -64,7 +64,8 @@ struct OneChain {
     const auto& recording = settings.routes[0].recording;
     settings.start = lab_now();
     const Nanos stop = settings.stop = settings.start + (recording ? recording->duration() + 1 : length);
-    runner.start({std::move(settings)}, [](size_t, uint32_t, const Truth&) {});
+    const Status started = runner.start({std::move(settings)}, [](size_t, uint32_t, const Truth&) {});
+    if (!started) return started.error();
     sleep_until(stop + kSecond / 5);
     runner.stop();
     fmt::print("{} {} packets\n", tagger.empty() ? "carried" : "sent", runner.totals(0, counted).sent);

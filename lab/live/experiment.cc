@@ -154,11 +154,10 @@ Status Experiment::start(const Schedule& schedule) {
     part.referee->start(schedule.start, schedule.measured());
     stations.push_back(std::move(part.settings));
   }
-  runner_->start(std::move(stations), [this](size_t station, uint32_t vni, Truth truth) {
+  return runner_->start(std::move(stations), [this](size_t station, uint32_t vni, Truth truth) {
     confidant_(vni, truth);
     parts_[station].referee->post(vni, std::move(truth));
   });
-  return {};
 }
 
 void Experiment::stop_readers() {

@@ -53,6 +53,7 @@ Result<std::unique_ptr<Network>> Network::lay(const Plan& plan, const std::strin
   std::unique_ptr<Network> network(new Network(plan, host));
   if (plan.shape.attach == Attach::kInline) return network;
   if (Status made = network->make_wires(); !made) return made.error();
+  if (Status laid = plan.shape.inline_taggers ? Status() : network->lay_belt(); !laid) return laid.error();
   if (Status joined = plan.shape.has_overlay() ? network->join_other_hosts() : Status(); !joined)
     return joined.error();
   network->in_switch_.emplace(network->wires_->near);
@@ -60,7 +61,7 @@ Result<std::unique_ptr<Network>> Network::lay(const Plan& plan, const std::strin
 }
 
 Status Network::make_wires() {
-  std::vector<Veth> veths;
+  std::vector<Veth> veths{Belt::trigger()};
   std::string addresses;
   for (size_t server = 0; server < plan_.servers.size(); ++server) {
     if (plan_.servers[server].host != host_) continue;
@@ -73,6 +74,25 @@ Status Network::make_wires() {
   if (!laid) return laid.error();
   const Namespace::Visit visit(wires_.emplace(std::move(*laid)).near);
   return run_batch("ip", addresses);
+}
+
+Belt::Device Network::end_of(Wire wire, bool far) const {
+  const Namespace::Visit visit(far ? wires_->far : wires_->near);
+  return {static_cast<int>(if_nametoindex(wire.device().c_str())), far};
+}
+
+Status Network::lay_belt() {
+  Result<std::unique_ptr<Belt>> belt = Belt::lay(*wires_);
+  if (!belt) return belt.error();
+  belt_ = std::move(*belt);
+  for (size_t server = 0; server < plan_.servers.size(); ++server) {
+    if (plan_.servers[server].host != host_) continue;
+    for (Stage stage = 0; stage <= sink_stage(plan_.path.functions.size()); ++stage) {
+      Status done = belt_->listen_at(end_of(Wire::of(server, stage), Wire::is_at_far_end(stage)));
+      if (!done) return done;
+    }
+  }
+  return {};
 }
 
 // A VXLAN device keeps its socket in the namespace from which it was made. It fragments what the machine's
@@ -123,7 +143,9 @@ Result<StageSockets> Network::open(size_t server, Stage stage, bool any_port) co
   auto in = open_at(address, Wire::is_at_far_end(stage));
   if (!in) return in.error();
   StageSockets sockets{std::move(*in)};
+  sockets.belt = belt_.get();
   if (!wires_ || !Wire::is_at_far_end(stage)) return sockets;
+  sockets.reached_by = end_of(Wire::of(server, stage), false);
 
   const bool source = stage == sink_stage(plan_.path.functions.size());
   const Wire wire = source ? Wire{server} : Wire::of(server, stage);
@@ -135,11 +157,10 @@ Result<StageSockets> Network::open(size_t server, Stage stage, bool any_port) co
   }
 
   // Whatever a source or function sends goes up its own wire.
-  const Namespace::Visit visit(wires_->far);
-  const std::string device = wire.device();
-  const uint32_t index = htonl(if_nametoindex(device.c_str()));
+  sockets.sends_by = end_of(wire, true);
+  const uint32_t index = htonl(sockets.sends_by->interface);
   if (setsockopt(sockets.out().sending_fd(), SOL_IP, IP_UNICAST_IF, &index, sizeof index) != 0)
-    return fail(Code::kIo, "cannot send on {}: {}", device, std::generic_category().message(errno));
+    return fail(Code::kIo, "cannot send on {}: {}", wire.device(), std::generic_category().message(errno));
   return sockets;
 }
 

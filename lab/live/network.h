@@ -2,6 +2,7 @@
 
 #include "lab/live/plan.h"
 #include "lab/live/veths.h"
+#include "lab/live/wires.h"
 
 namespace cw::lab {
 
@@ -29,11 +30,14 @@ class Network {
 
   Result<io::UdpSocket> open_at(const HostPort& address, bool far_end) const;
   Status make_wires();
+  Status lay_belt();
+  Belt::Device end_of(Wire wire, bool far) const;
   Status join_other_hosts() const;
 
   const Plan& plan_;
   std::string host_;
   std::optional<Veths> wires_;  // The switch is the near side.
+  std::unique_ptr<Belt> belt_;  // Unless the taggers are inline.
   std::optional<Namespace::Visit> in_switch_;
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 // Rough costs in seconds. A stage with few packets a tick sends them singly, whatever it may do.
 constexpr double kMessageCost = 10e-6;
+constexpr double kBeltCost = 1.8e-6;
 constexpr double kPacketCost = 0.5e-6;
 constexpr double kSourcePacketCost = 1e-6;
 constexpr double kMostTrainsPerSecond = 25'000;
@@ -21,13 +22,14 @@ struct Work {
   Stage stage = 0;
 };
 
-double load_of(const StationSettings& station, Stage stage, bool source) {
+double load_of(const StationSettings& station, Stage stage, bool source, bool by_belt) {
   double singly = 0;
   double in_trains = 0;
   for (const Route& route : station.routes) {
     if (route.stages[stage]) (route.next[stage].singly ? singly : in_trains) += route.rate;
   }
-  return (singly + std::min(in_trains, kMostTrainsPerSecond)) * kMessageCost +
+  return singly * (by_belt ? kBeltCost : kMessageCost) +
+         std::min(in_trains, kMostTrainsPerSecond) * kMessageCost +
          (singly + in_trains) * (source ? kSourcePacketCost : kPacketCost);
 }
 
@@ -49,7 +51,8 @@ void share_out(Duty duty, std::vector<Work> work, size_t threads, std::vector<Sh
 
 }  // namespace
 
-std::vector<ShiftPlan> plan_shifts(std::span<const StationSettings> stations, size_t threads, size_t cores) {
+std::vector<ShiftPlan> plan_shifts(std::span<const StationSettings> stations, size_t threads, size_t cores,
+                                   bool by_belt) {
   std::array<std::vector<Work>, kLoadPerThread.size()> work;
   std::array<double, kLoadPerThread.size()> wanted{};
   for (size_t number = 0; number < stations.size(); ++number) {
@@ -58,7 +61,7 @@ std::vector<ShiftPlan> plan_shifts(std::span<const StationSettings> stations, si
       const auto duty = static_cast<size_t>(stage == sink       ? Duty::kSources
                                             : stage == sink - 1 ? Duty::kLastLinks
                                                                 : Duty::kMiddle);
-      work[duty].push_back({load_of(stations[number], stage, stage == sink), number, stage});
+      work[duty].push_back({load_of(stations[number], stage, stage == sink, by_belt), number, stage});
       wanted[duty] += work[duty].back().load / kLoadPerThread[duty];
     }
   }

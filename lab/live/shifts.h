@@ -15,6 +15,7 @@ struct ShiftPlan {
 
 // Each stage is in one shift. With 0 `threads`, there are as many as the rates call for and `cores` can run.
 // There is always at least one for each duty.
-std::vector<ShiftPlan> plan_shifts(std::span<const StationSettings> stations, size_t threads, size_t cores);
+std::vector<ShiftPlan> plan_shifts(std::span<const StationSettings> stations, size_t threads, size_t cores,
+                                   bool by_belt = false);
 
 }  // namespace cw::lab

@@ -33,6 +33,19 @@ Nanos wall_offset() {
   return offset;
 }
 
+// The family, port and address of an IPv4 endpoint.
+uint64_t number_of(const io::Endpoint& endpoint) {
+  uint64_t number = 0;
+  std::memcpy(&number, &endpoint.address, sizeof number);
+  return number;
+}
+
+bool sends_singly(const StationSettings& station) {
+  return std::ranges::any_of(station.routes, [](const Route& route) {
+    return !route.recording && route.rate > 0 && std::ranges::any_of(route.next, &NextHop::singly);
+  });
+}
+
 }  // namespace
 
 Nanos lab_now() { return wall_offset() + io::monotonic_now(); }
@@ -55,14 +68,20 @@ Result<std::vector<StageSockets>> open_stages(size_t functions,
 void StationRunner::Site::send(Stage from, const NextHop& to, Bytes datagram, uint64_t order) {
   Port& port = ports[from];
   if (!to.singly) return port.trains.add(to.endpoint, datagram, order);
+  if (const auto next = runner->on_belt_.find(number_of(to.endpoint)); next != runner->on_belt_.end()) {
+    ++port.sent_by_belt;
+    return port.hand->add(port.sockets.sends_by.value_or(next->second->sockets.reached_by),
+                          port.sockets.out().local(), to.endpoint, next->second->destination, datagram);
+  }
   port.singles.lend_all();
   port.singles.add(to.endpoint, datagram);
   port.singles.flush();
 }
 
 io::UdpSender::Totals StationRunner::Port::totals() const {
-  return {trains.totals().sent + singles.totals().sent, trains.totals().failed + singles.totals().failed,
-          trains.totals().messages + singles.totals().messages};
+  return {trains.totals().sent + singles.totals().sent + sent_by_belt,
+          trains.totals().failed + singles.totals().failed + (hand != nullptr ? hand->failed() : 0),
+          trains.totals().messages + singles.totals().messages + sent_by_belt};
 }
 
 void StationRunner::Port::receive() {
@@ -72,13 +91,13 @@ void StationRunner::Port::receive() {
     for (const auto& [from, until, messages] : sockets.in.overflows())
       site.station->note_overflow(stage, from + wall_offset(), until + wall_offset());
     if (sockets.in.drained()) break;
-    if (stage != site.sink()) release();  // A backlog then passes through the same memory.
+    if (stage != site.sink() && release()) note_sent();  // A backlog then passes through the same memory.
   }
 }
 
-void StationRunner::Port::release() {
+bool StationRunner::Port::release() {
   const Nanos now = lab_now();
-  if (next_due() > now) return;
+  if (next_due() > now) return false;
   next_release = now + release_every;
   if (stage == site.sink()) {
     site.station->generate(now);
@@ -87,12 +106,22 @@ void StationRunner::Port::release() {
     site.station->release(stage, now);
   }
   trains.flush();
+  return true;
+}
+
+void StationRunner::Port::note_sent() {
+  if (hand != nullptr) hand->flush();
   if (stage != site.sink()) site.station->note_sent(stage, lab_now());
 }
 
 void StationRunner::Port::note_failed_sends() {
   if (std::exchange(failed_sends, totals().failed) != totals().failed)
     site.station->note_failed_send(lab_now());
+}
+
+void StationRunner::Port::note_lost_on_belt(Nanos since) {
+  const uint32_t count = hand != nullptr ? sockets.belt->lost(destination) : 0;
+  if (std::exchange(lost, count) != count) site.station->note_overflow(stage, since, lab_now());
 }
 
 // One thread's ports. It reads them at most once a tick.
@@ -109,6 +138,7 @@ class StationRunner::Shift {
       if (port.punctual) punctual_.push_back(&port);
     }
     events_.resize(ports_.size());
+    hand_ = ports_.front()->hand;
   }
 
   void run(const std::stop_token& stop) {
@@ -117,21 +147,30 @@ class StationRunner::Shift {
     io::raise_priority(duty_ == Duty::kLastLinks ? kLastLinkPriority : kStagePriority);
     while (!stop.stop_requested()) {
       const Nanos asked = lab_now();
-      const std::span<epoll_event> readable = wait(std::min(next_chores_, next_due(ports_)));
+      // A ring wakes nobody, so it is read every tick.
+      const std::span<epoll_event> readable =
+          wait(hand_ != nullptr ? 0 : std::min(next_chores_, next_due(ports_)));
       const Nanos woke = lab_now();
+      if (hand_ != nullptr) read_belt(woke);
       auto event = readable.begin();
       for (size_t i = 0; i < ports_.size(); ++i) {
+        Port& port = *ports_[i];
         const bool received = event != readable.end() && event->data.u64 == i;
         if (received) ports_[(event++)->data.u64]->receive();
-        ports_[i]->read_through = received ? ports_[i]->sockets.in.through() + wall_offset() : asked;
-        if (!ports_[i]->punctual && (received || ports_[i]->next_due() <= woke)) ports_[i]->release();
+        port.read_through = std::min(received ? port.sockets.in.through() + wall_offset() : asked,
+                                     hand_ != nullptr ? belt_through_ : kForever);
+        if (!port.punctual && (received || port.next_due() <= woke)) release(port);
         if (received) keep_time_until(0);
       }
+      note_sent();
       do_chores(woke);
       keep_time_until(woke + tick_);
       sleep_until(woke + tick_);
     }
-    for (Port* port : ports_) port->note_failed_sends();
+    for (Port* port : ports_) {
+      port->note_failed_sends();
+      port->note_lost_on_belt(chores_at_);
+    }
   }
 
  private:
@@ -139,6 +178,33 @@ class StationRunner::Shift {
     Nanos due = kForever;
     for (const Port* port : ports) due = std::min(due, port->next_due());
     return due;
+  }
+
+  void release(Port& port) {
+    if (port.release()) released_.push_back(&port);
+  }
+
+  void note_sent() {
+    for (Port* port : released_) port->note_sent();
+    released_.clear();
+  }
+
+  // Its ports' destinations are numbered in a row.
+  void read_belt(Nanos now) {
+    const Belt::Hand::Take take = [this](uint32_t destination, const io::Datagram& datagram) {
+      ports_[destination - ports_.front()->destination]->arrived.push_back(datagram);
+      belt_through_ = datagram.time + wall_offset();
+    };
+    for (bool drained = false; !drained && belt_through_ < now;) {
+      drained = hand_->receive(take);
+      const Nanos read = lab_now();
+      for (Port* port : ports_) {
+        if (port->arrived.empty()) continue;
+        port->site.station->receive(port->stage, port->arrived, wall_offset(), read);
+        port->arrived.clear();
+      }
+    }
+    belt_through_ = now;
   }
 
   // Returns the ports that can be read, in order.
@@ -157,15 +223,18 @@ class StationRunner::Shift {
       if (due > std::max(time, lab_now())) return;
       sleep_until(due);
       next_fine_tick_ = lab_now() + kFineTick;
-      for (Port* port : punctual_) port->release();
+      for (Port* port : punctual_) release(*port);
+      note_sent();
     } while (lab_now() < time);
   }
 
   void do_chores(Nanos now) {
     if (now < next_chores_) return;
     next_chores_ = now + kChoresEvery;
+    const Nanos last = std::exchange(chores_at_, now);
     for (Port* port : ports_) {
       port->note_failed_sends();
+      port->note_lost_on_belt(last);
       port->site.station->note_read(port->stage, port->read_through);
       if (duty_ != Duty::kSources) continue;
       Site& site = port->site;
@@ -187,18 +256,42 @@ class StationRunner::Shift {
   std::vector<epoll_event> events_;
   Nanos next_fine_tick_ = 0;
   Nanos next_chores_ = 0;
+  Nanos chores_at_ = 0;
+  std::vector<Port*> released_;
+  Belt::Hand* hand_ = nullptr;
+  Nanos belt_through_ = 0;
 };
 
 void StationRunner::add(std::vector<StageSockets> station) {
   Site& site = sites_.emplace_back();
+  site.runner = this;
   site.number = sites_.size() - 1;
   for (StageSockets& sockets : station) site.ports.emplace_back(site, site.ports.size(), std::move(sockets));
 }
 
-void StationRunner::start(std::vector<StationSettings> settings, TruthHandler on_truth) {
+Status StationRunner::share_belt(std::span<const ShiftPlan> shifts) {
+  Belt& belt = *sites_.front().ports.front().sockets.belt;
+  for (const ShiftPlan& shift : shifts) {
+    const Result<Belt::Hand*> hand = belt.add_hand();
+    for (const auto& [station, stage] : shift.stages) {
+      const Result<uint32_t> destination = hand ? belt.add_destination(**hand) : hand.error();
+      if (!destination) return destination.error();
+      Port& port = sites_[station].ports[stage];
+      port.hand = *hand;
+      port.destination = *destination;
+      on_belt_[number_of(port.sockets.in.local())] = &port;
+    }
+  }
+  return {};
+}
+
+Status StationRunner::start(std::vector<StationSettings> settings, TruthHandler on_truth) {
   assert(settings.size() == sites_.size());
   on_truth_ = std::move(on_truth);
-  const std::vector<ShiftPlan> shifts = plan_shifts(settings, options_.threads, usable_cores());
+  const bool by_belt =
+      std::ranges::any_of(settings, sends_singly) && sites_.front().ports.front().sockets.belt != nullptr;
+  const std::vector<ShiftPlan> shifts = plan_shifts(settings, options_.threads, usable_cores(), by_belt);
+  if (Status shared = by_belt ? share_belt(shifts) : Status(); !shared) return shared;
   for (Site& site : sites_) {
     StationSettings& own = settings[site.number];
     Port& source = site.ports[site.sink()];
@@ -224,6 +317,7 @@ void StationRunner::start(std::vector<StationSettings> settings, TruthHandler on
   }
   for (const ShiftPlan& shift : shifts)
     threads_.emplace_back([this, shift](const std::stop_token& stop) { Shift(*this, shift).run(stop); });
+  return {};
 }
 
 double StationRunner::cpu_seconds() {

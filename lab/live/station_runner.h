@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "lab/live/belt.h"
+#include "lab/live/shifts.h"
 #include "lab/station/station.h"
 #include "os/host.h"
 #include "os/udp_sender.h"
@@ -18,6 +20,11 @@ using io::usable_cores;
 struct StageSockets {
   io::UdpSocket in;
   std::optional<io::UdpSocket> other_out;
+
+  // On the lab's own wires. A source or a function sends by its own, and a link by its destination's.
+  Belt* belt = nullptr;
+  std::optional<Belt::Device> sends_by;
+  Belt::Device reached_by;
 
   const io::UdpSocket& out() const { return other_out ? *other_out : in; }
 };
@@ -44,7 +51,7 @@ class StationRunner {
   void add(std::vector<StageSockets> station);
 
   // Takes each station's settings, whose times are lab_now()'s.
-  void start(std::vector<StationSettings> settings, TruthHandler on_truth);
+  Status start(std::vector<StationSettings> settings, TruthHandler on_truth);
 
   // What the threads have used so far, in user and kernel mode. Call it between start() and stop().
   double cpu_seconds();
@@ -70,8 +77,10 @@ class StationRunner {
     io::UdpSender::Totals totals() const;
     Nanos next_due() const { return std::max(site.station->next_due(stage), next_release); }
     void receive();
-    void release();
+    bool release();  // Returns whether anything was due. If so, it has left by note_sent().
+    void note_sent();
     void note_failed_sends();
+    void note_lost_on_belt(Nanos since);
 
     Site& site;
     Stage stage;
@@ -83,6 +92,12 @@ class StationRunner {
     Nanos next_release = 0;
     Nanos read_through = 0;
     uint64_t failed_sends = 0;
+
+    Belt::Hand* hand = nullptr;  // Its thread's, if single packets go by belt.
+    uint32_t destination = 0;
+    uint32_t lost = 0;
+    uint64_t sent_by_belt = 0;
+    std::vector<io::Datagram> arrived;
   };
 
   struct Site final : Station::Outlet {
@@ -92,13 +107,17 @@ class StationRunner {
     size_t number = 0;
     std::deque<Port> ports;  // By stage.
     std::unique_ptr<Station> station;
+    const StationRunner* runner = nullptr;
     Nanos truth_every = 0;
     Nanos next_truth = 0;
   };
 
   class Shift;
 
+  Status share_belt(std::span<const ShiftPlan> shifts);
+
   Options options_;
+  boost::unordered_flat_map<uint64_t, const Port*> on_belt_;  // By address.
   std::deque<Site> sites_;
   TruthHandler on_truth_;
   std::vector<std::jthread> threads_;

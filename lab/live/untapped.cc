@@ -63,10 +63,11 @@ Result<Summary> run_untapped(Shape shape, const Workload& workload, Schedule sch
       }
     } while (lab_now() < time);
   };
-  runner.start(std::move(stations), [&](size_t, uint32_t vni, Truth truth) {
+  const Status started = runner.start(std::move(stations), [&](size_t, uint32_t vni, Truth truth) {
     const std::scoped_lock lock(mutex);
     truths.emplace_back(vni, std::move(truth));
   });
+  if (!started) return started.error();
   CostMeter meter(std::bind_front(&StationRunner::cpu_seconds, &runner));
   count_until(schedule.measured().from);
   meter.sample_machine();
