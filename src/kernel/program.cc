@@ -11,6 +11,7 @@
 
 #include "base/text.h"
 #include "kernel/objects.h"
+#include "kernel/programs/ring_layout.h"
 
 namespace cw::kernel {
 namespace {
@@ -28,13 +29,16 @@ int log_line(libbpf_print_level level, const char* format, va_list arguments) {
 
 }  // namespace
 
-Result<Program> Program::load(std::string_view name, size_t ring_bytes) {
+Result<Program> Program::load(std::string_view name) {
   const Bytes bytes = object_named(name);
   Program program;
   program.object_.reset(bpf_object__open_mem(bytes.data(), bytes.size(), nullptr), bpf_object__close);
   bpf_object* object = program.object_.get();
-  if (object != nullptr &&
-      bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "ring"), ring_bytes) == 0 &&
+  const io::Descriptor pattern = make_banks(1);
+  if (object != nullptr && pattern.get() >= 0 &&
+      bpf_map__set_inner_map_fd(bpf_object__find_map_by_name(object, "memories"), pattern.get()) == 0 &&
+      bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "lanes"), libbpf_num_possible_cpus()) ==
+          0 &&
       bpf_object__load(object) == 0) {
     return program;
   }
@@ -57,6 +61,13 @@ uint32_t Program::id(const char* name) const {
 
 int Program::map(const char* name) const { return bpf_object__find_map_fd_by_name(object_.get(), name); }
 
+io::Descriptor make_banks(size_t count) {
+  const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra),
+                                    .map_flags = BPF_F_MMAPABLE | BPF_F_INNER_MAP};
+  return io::Descriptor(
+      bpf_map_create(BPF_MAP_TYPE_ARRAY, "banks", sizeof(uint32_t), sizeof(Bank), count, &options));
+}
+
 std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset, bool writable) {
   void* start = mmap(nullptr, bytes, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, map, offset);
   if (start == MAP_FAILED) return nullptr;
@@ -64,7 +75,7 @@ std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset, bool writ
 }
 
 Status permitted() {
-  const Result<Program> program = Program::load("watch", getpagesize());
+  const Result<Program> program = Program::load("watch");
   return program ? Status() : program.error();
 }
 

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "os/udp.h"
 
 struct bpf_object;
 
@@ -13,8 +14,8 @@ namespace cw::kernel {
 // its maps, after this has gone.
 class Program {
  public:
-  // `ring_bytes` is a power of two, and a page at least. kDenied if the process lacks the privilege.
-  static Result<Program> load(std::string_view name, size_t ring_bytes);
+  // kDenied if the process lacks the privilege.
+  static Result<Program> load(std::string_view name);
 
   // The descriptors of what the object names so. They last as long as this does.
   int function(const char* name) const;
@@ -25,6 +26,9 @@ class Program {
  private:
   std::shared_ptr<bpf_object> object_;
 };
+
+// A map of so many banks for a ring. Negative, with errno set, on failure.
+io::Descriptor make_banks(size_t count);
 
 // Part of a map, in this process's memory. Null, with errno set, on failure.
 std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset = 0, bool writable = true);

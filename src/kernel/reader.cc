@@ -15,9 +15,9 @@ __u64 current(const __u64& count) { return __atomic_load_n(&count, __ATOMIC_ACQU
 
 }  // namespace
 
-Reader::Reader(Ring ring, Shared& shared, SlotCounts* counts, ZeroLengths zero_lengths,
+Reader::Reader(Ring& ring, Shared& shared, SlotCounts* counts, ZeroLengths zero_lengths,
                CouldSample could_sample)
-    : ring_(std::move(ring)),
+    : ring_(ring),
       shared_(shared),
       counts_(counts),
       could_sample_(std::move(could_sample)),
@@ -64,11 +64,14 @@ std::vector<Reader::Traffic> Reader::take_traffic() {
 }
 
 bool Reader::drain(Sink& sink) {
-  const bool marked_now = !mark_;
-  if (marked_now) mark_ = Mark{io::monotonic_now(), ring_.end()};
+  const bool closes = ring_.is_read();
+  if (closes) {
+    closed_at_ = io::monotonic_now();
+    ring_.close();
+  }
   watch_shares();
   for (taken_ = 0; taken_ + batch_.size() < kBatch; ring_.pop()) {
-    const std::optional<Bytes> bytes = ring_.front(mark_->end);
+    const std::optional<Bytes> bytes = ring_.front();
     if (!bytes) break;
     assert(sizeof(Record) + reinterpret_cast<const Record*>(bytes->data())->size <= bytes->size());
     read(*bytes, sink);
@@ -78,20 +81,20 @@ bool Reader::drain(Sink& sink) {
   frames_.clear();
   joined_.clear();
   ring_.release();
-  if (ring_.position() < mark_->end) return false;
+  if (!ring_.is_read()) return false;
 
   tell_losses(sink);
-  reassembler_.expire(mark_->time);
-  tell_doubts(mark_->time, sink);
-  last_time_ = std::max(last_time_, mark_->time);
-  through_ = std::max(through_, std::exchange(mark_, std::nullopt)->time - kMicrosecond);
+  reassembler_.expire(closed_at_);
+  tell_doubts(closed_at_, sink);
+  last_time_ = std::max(last_time_, closed_at_);
+  through_ = std::max(through_, closed_at_ - kMicrosecond);
   __atomic_store_n(&shared_.asleep, 1, __ATOMIC_RELEASE);
-  return marked_now;
+  return closes;
 }
 
 // programs/copy.h has the rule for a slot's share.
 void Reader::watch_shares() {
-  const uint64_t used = ring_.end() - ring_.position();
+  const uint64_t used = ring_.used();
   const uint64_t little = shared_.ring_bytes / 8;
   if (used < little) flooded_.clear();
   shedding_ = false;

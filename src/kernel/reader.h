@@ -26,7 +26,8 @@ class Sink {
 //
 // An arrival's time is a moment at which its frame was in the program, however long a CPU is held up. A frame
 // is there from when it reads the clock until it has its place in the ring. So its time may be raised, but
-// only to one that was read before it had that place: an earlier record's, or a mark's.
+// only to one that was read before it had that place: that of a closing of the ring, or of a record before
+// that.
 //
 // A flood's records may take seconds to work through, while other chains' pile up behind them. So when one of
 // those is about to run out of room, it only counts the records of chains that have run out already.
@@ -42,9 +43,9 @@ class Reader {
   // Whether the program had the devices of programs/sample.h at this time.
   using CouldSample = std::function<bool(Nanos)>;
 
-  // The maps must outlive it. `counts` has kMaxSlots.
+  // The ring and the maps must outlive it. `counts` has kMaxSlots.
   Reader(
-      Ring ring, Shared& shared, SlotCounts* counts, ZeroLengths zero_lengths = {},
+      Ring& ring, Shared& shared, SlotCounts* counts, ZeroLengths zero_lengths = {},
       CouldSample could_sample = [](Nanos /*time*/) { return true; });
 
   // Nothing if none is free.
@@ -86,12 +87,6 @@ class Reader {
     uint64_t taken = 0;  // Those and the lost ones, at the last take_traffic().
   };
 
-  // The records from `end` on took their places after `time`.
-  struct Mark {
-    Nanos time = 0;
-    uint64_t end = 0;
-  };
-
   void watch_shares();
   bool sheds(const Record& record) const;
   void read(Bytes room, Sink& sink);
@@ -105,13 +100,13 @@ class Reader {
   void tell_loss(const Slot& slot, Nanos from, Nanos to, uint64_t packets, Sink& sink);
   void flush(Sink& sink);
 
-  Ring ring_;
+  Ring& ring_;
   Shared& shared_;
   SlotCounts* counts_;
   CouldSample could_sample_;
   std::vector<Slot> slots_{kFragmentsSlot + 1};
   std::deque<uint32_t> closed_;
-  std::optional<Mark> mark_;  // Until the ring has been read that far.
+  Nanos closed_at_ = kLongAgo;  // Just before the ring last was.
   Nanos through_;
   Nanos counted_at_;   // All losses before this time have been told,
   uint64_t lost_ = 0;  // and the shared count was this.

@@ -1,42 +1,98 @@
 #include "kernel/ring.h"
 
-#include <linux/bpf.h>
-#include <unistd.h>
+#include <cassert>
+#include <utility>
 
-#include <array>
-#include <system_error>
-
-#include "kernel/program.h"
+#include "base/prefetch.h"
+#include "packet/bytes.h"
 
 namespace cw::kernel {
+namespace {
 
-Result<Ring> Ring::map(int ring, size_t size) {
-  const size_t page = getpagesize();
-  const auto parts = std::make_shared<std::array<std::shared_ptr<void>, 2>>();
-  auto& [own, kernels] = *parts;
-  own = map_memory(ring, page);
-  if (own) kernels = map_memory(ring, page + 2 * size, page, /*writable=*/false);
-  if (!kernels) return fail(Code::kIo, "cannot map the ring: {}", std::system_category().message(errno));
-  return Ring({static_cast<uint64_t*>(own.get()), static_cast<const uint64_t*>(kernels.get()),
-               static_cast<const uint8_t*>(kernels.get()) + page, size, parts});
-}
+// Each entry says where the next is, so without this their cache misses would come one after another.
+constexpr size_t kReadAhead = 2048;
 
-Ring::Ring(Memory memory) : memory_(std::move(memory)), position_(*memory_.consumer) {}
+uint64_t current(const __u64& word) { return __atomic_load_n(&word, __ATOMIC_ACQUIRE); }
 
-uint64_t Ring::end() const { return __atomic_load_n(memory_.producer, __ATOMIC_ACQUIRE); }
+uint8_t* contents_of(Entry* entry) { return reinterpret_cast<uint8_t*>(entry + 1); }
 
-std::optional<Bytes> Ring::front(uint64_t end) {
-  for (; position_ < end; pop()) {
-    const uint8_t* start = memory_.data + (position_ & (memory_.size - 1));
-    const uint32_t header = __atomic_load_n(reinterpret_cast<const uint32_t*>(start), __ATOMIC_ACQUIRE);
-    if ((header & BPF_RINGBUF_BUSY_BIT) != 0) break;
-    const uint32_t size = header & ~BPF_RINGBUF_DISCARD_BIT;
-    after_front_ = position_ + BPF_RINGBUF_HDR_SZ + (size + 7) / 8 * 8;
-    if (size == header) return Bytes(start + BPF_RINGBUF_HDR_SZ, size);
+}  // namespace
+
+void Ring::close() {
+  assert(is_read());
+  release();
+  extents_.clear();
+  first_unread_ = 0;
+  was_large_ = std::exchange(is_large_, wants_large_);
+  if (used() == 0 && is_large_ == was_large_) return;
+  const uint64_t flips = RingState::kTurn | (is_large_ != was_large_ ? RingState::kLarge : 0);
+  closed_ = position_of(__atomic_fetch_xor(&state_.head, flips, __ATOMIC_SEQ_CST));
+  for (const Lane& lane : lanes_) {
+    if (const uint64_t steps = current(lane.steps); steps % 2 == 1) writers_.emplace_back(&lane, steps);
   }
-  return std::nullopt;
 }
 
-void Ring::release() { __atomic_store_n(memory_.consumer, position_, __ATOMIC_RELEASE); }
+std::optional<std::span<uint8_t>> Ring::front() {
+  if (!current_) {
+    std::erase_if(writers_, [](const auto& each) { return current(each.first->steps) != each.second; });
+    if (writers_.empty()) list_extents();
+    if (!current_) return std::nullopt;
+  }
+  Entry* entry = extents_[*current_].next;
+  return std::span(contents_of(entry), entry->size);
+}
+
+void Ring::list_extents() {
+  while (listed_ < closed_) {
+    const uint64_t place = listed_ & ((was_large_ ? state_.large_bytes : state_.small_bytes) - 1);
+    Bank& bank = (was_large_ ? large_ : small_)[place / kBankBytes];
+    auto* first = reinterpret_cast<Entry*>(&bank.bytes[place % kBankBytes]);
+    assert(first->size != 0 && first->extent_size > room_for(first->size));
+    extents_.push_back({listed_, first});
+    others_.push(turn_of(extents_.size() - 1));
+    listed_ += first->extent_size;
+  }
+  assert(listed_ == closed_);
+  take_next_turn();
+}
+
+Ring::Turn Ring::turn_of(size_t index) const {
+  return {packet::load<uint64_t>(contents_of(extents_[index].next)), index};
+}
+
+void Ring::take_next_turn() {
+  current_.reset();
+  if (others_.empty()) return;
+  current_ = others_.top().second;
+  others_.pop();
+}
+
+void Ring::pop() {
+  Entry*& next = extents_[*current_].next;
+  const size_t room = room_for(next->size);
+  const uint8_t* ahead = contents_of(next) + std::max(room, kReadAhead);
+  for (size_t at = 0; at < std::min(room, kReadAhead); at += kCacheLine) __builtin_prefetch(ahead + at);
+  next += room / sizeof(Entry);
+  if (next->size != 0) {
+    if (others_.empty() || turn_of(*current_) < others_.top()) return;
+    others_.push(turn_of(*current_));
+  }
+  take_next_turn();
+}
+
+void Ring::release() {
+  while (first_unread_ < extents_.size() && extents_[first_unread_].next->size == 0) ++first_unread_;
+  const uint64_t position = first_unread_ < extents_.size() ? extents_[first_unread_].start : listed_;
+  if (std::exchange(released_, position) != position)
+    __atomic_store_n(&state_.tail, position, __ATOMIC_RELEASE);
+}
+
+uint64_t Ring::used() const { return position_of(current(state_.head)) - released_; }
+
+void Ring::set_large(Bank* banks) {
+  assert(banks == nullptr || banks == large_ || !needs_large());
+  wants_large_ = banks != nullptr;
+  if (wants_large_) large_ = banks;
+}
 
 }  // namespace cw::kernel

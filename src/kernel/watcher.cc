@@ -15,9 +15,6 @@ namespace {
 using tap::Lapse;
 using tap::Side;
 
-// A typical server's pulls empty the ring before it holds this much, so its packets wake no thread.
-constexpr size_t kWakeBytes = 1 << 20;
-
 // The kernel tells of a change just after making it.
 constexpr Nanos kNewsLag = 10 * kMillisecond;
 
@@ -47,7 +44,7 @@ Error failed_to(std::string_view what) {
   return fail(Code::kIo, "cannot {}: {}", what, std::system_category().message(errno));
 }
 
-// A ring that is not empty can always be read, so only its wake-ups count.
+// A bell that has rung can always be read, so only its wake-ups count.
 bool listen_to(int events, int fd) {
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = fd}};
   return epoll_ctl(events, EPOLL_CTL_ADD, fd, &event) == 0;
@@ -68,36 +65,34 @@ Watcher::Watcher(WatcherOptions options, io::Descriptor events)
 
 Status Watcher::load() {
   const bool holds = options_.role == tap::Role::kTagger;
-  const Result<Program> program = Program::load(holds ? "gate" : "watch", options_.ring_bytes);
+  const Result<Program> program = Program::load(holds ? "gate" : "watch");
   if (!program) return program.error();
   Result<std::unique_ptr<Gates>> gates =
       holds ? Gates::open(*program, owner_of(options_)) : std::unique_ptr<Gates>();
   if (!gates) return gates.error();
   Result<std::unique_ptr<Sampler>> sampler = Sampler::open(*program);
   if (!sampler) return sampler.error();
-  Result<Ring> ring = Ring::map(program->map("ring"), options_.ring_bytes);
-  if (!ring) return ring.error();
   const std::shared_ptr<void> shared = map_memory(program->map("shared"), sizeof(Shared));
   const std::shared_ptr<void> counts = map_memory(program->map("slots"), kMaxSlots * sizeof(SlotCounts));
   if (!shared || !counts) return failed_to("map the kernel program's counts");
+  Shared& state = *static_cast<Shared*>(shared.get());
+  state = {.asleep = 1, .clock_offset = clock_offset()};
+  auto memory = RingMemory::open(*program, state, options_.ring_bytes, options_.bulk_ring_bytes);
+  if (!memory) return memory.error();
   heard_at_ = io::monotonic_now();
   auto hooks = Hooks::open(*program, owner_of(options_),
                            holds ? std::bind_front(&Gates::serve_hook, gates->get()) : Hooks::OnHook());
   if (!hooks) return hooks.error();
   if (options_.succeeds) (*hooks)->defer();
-  if (!listen_to(fd(), program->map("ring")) || !listen_to(fd(), (*hooks)->fd()))
+  if (!listen_to(fd(), (*memory)->bell()) || !listen_to(fd(), (*hooks)->fd()))
     return failed_to("wait for the kernel program");
 
-  Shared& state = *static_cast<Shared*>(shared.get());
-  state = {.wake_bytes = std::min(kWakeBytes, options_.ring_bytes / 8),
-           .asleep = 1,
-           .ring_bytes = options_.ring_bytes,
-           .clock_offset = clock_offset()};
+  Ring& ring = (*memory)->ring();
   const auto could_sample = [&own = **sampler](Nanos time) { return own.has_worked_since(time); };
-  loaded_.emplace(*program, shared, counts, std::move(*sampler),
+  loaded_.emplace(*program, shared, counts, std::move(*memory), std::move(*sampler),
                   PointMap(program->map("points"), program->map("slices")),
-                  Reader(std::move(*ring), state, static_cast<SlotCounts*>(counts.get()),
-                         ZeroLengths::of_this_kernel(), could_sample),
+                  Reader(ring, state, static_cast<SlotCounts*>(counts.get()), ZeroLengths::of_this_kernel(),
+                         could_sample),
                   std::move(*hooks), std::move(*gates));
   return {};
 }
@@ -350,6 +345,7 @@ bool Watcher::drain(Sink& sink) {
     for (const auto& [id, settings] : std::exchange(awaiting_load_, {})) set_chain(settings);
   }
   if (loaded_) {
+    loaded_->memory->tend(io::monotonic_now());
     const Auditor::News news = loaded_->hooks->take_audit();
     hear_audit(news);
     hear_changes(news.reordered_since);

@@ -6,6 +6,7 @@
 #include "kernel/hooks.h"
 #include "kernel/point_map.h"
 #include "kernel/reader.h"
+#include "kernel/ring_memory.h"
 #include "kernel/sampler.h"
 
 namespace cw::kernel {
@@ -16,6 +17,7 @@ struct WatcherOptions {
   size_t ring_bytes = 32 << 20;
   Nanos retry_after = 30 * kSecond;  // If its program could not be loaded.
   bool succeeds = false;             // Another process watches the points, and goes on until take_over().
+  size_t bulk_ring_bytes = 8 * ring_bytes;
 };
 
 struct WatcherStats {
@@ -101,6 +103,7 @@ class Watcher {
     Program program;
     std::shared_ptr<void> shared;
     std::shared_ptr<void> counts;
+    std::unique_ptr<RingMemory> memory;
     std::unique_ptr<Sampler> sampler;
     PointMap points;
     Reader reader;

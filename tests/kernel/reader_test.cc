@@ -2,11 +2,11 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
-#include <linux/bpf.h>
 
 #include <random>
 
 #include "os/clock.h"
+#include "tests/kernel/played_ring.h"
 #include "tests/kernel/recording_sink.h"
 
 namespace cw::kernel {
@@ -16,7 +16,6 @@ using tap::Lapse;
 using tap::Side;
 using testing::ElementsAre;
 
-constexpr size_t kRingBytes = 1 << 17;
 constexpr uint32_t kVni = 5;
 constexpr size_t kIpAt = packet::kEthernetSize;
 constexpr size_t kTransportAt = kIpAt + packet::kIpv4Size;
@@ -52,42 +51,23 @@ class ReaderTest : public testing::Test {
     return slot;
   }
 
-  // Returns its position.
-  uint64_t put(uint32_t slot, const Packet& bytes, Record record = {}, uint32_t state = 0,
-               const TrainHead& head = {}) {
-    Packet frame = bytes;
-    if (record.form == Record::kDatagrams)
-      frame.insert(frame.end(), reinterpret_cast<const uint8_t*>(&head),
-                   reinterpret_cast<const uint8_t*>(&head + 1));
+  void put(uint32_t slot, const Packet& bytes, Record record = {}, const TrainHead& head = {}) {
     record.time = record.time != 0 ? record.time : io::monotonic_now();
     record.lost = counts[slot].lost;
     record.slot = slot;
     record.size = bytes.size();
     packet::write_vxlan(record.vxlan, kVni);
-    const uint64_t start = producer;
-    write(start + BPF_RINGBUF_HDR_SZ, &record, sizeof record);
-    write(start + BPF_RINGBUF_HDR_SZ + sizeof record, frame.data(), frame.size());
-    const uint32_t header = (sizeof record + frame.size()) | state;
-    write(start, &header, sizeof header);
-    producer += BPF_RINGBUF_HDR_SZ + (sizeof record + frame.size() + 7) / 8 * 8;
-    return start;
-  }
-
-  void commit(uint64_t position) {
-    const auto header = packet::load<uint32_t>(&data[position % kRingBytes]) & ~BPF_RINGBUF_BUSY_BIT;
-    write(position, &header, sizeof header);
+    const size_t tail_at = sizeof record + (bytes.size() + 7) / 8 * 8;
+    Packet contents(tail_at + (record.form == Record::kDatagrams ? sizeof head : 0));
+    packet::store(contents.data(), record);
+    std::ranges::copy(bytes, contents.begin() + sizeof record);
+    if (record.form == Record::kDatagrams) packet::store(&contents[tail_at], head);
+    played.add_extent({contents});
   }
 
   void lose(uint32_t slot, uint64_t packets) {
     counts[slot].lost += packets;
     shared.lost += packets;
-  }
-
-  void write(uint64_t position, const void* from, size_t size) {
-    for (size_t i = 0; i < size; ++i) {
-      const size_t at = (position + i) % kRingBytes;
-      data[at] = data[at + kRingBytes] = static_cast<const uint8_t*>(from)[i];
-    }
   }
 
   // The story of one frame at a point that names its ends: alone, and then in a train.
@@ -103,17 +83,15 @@ class ReaderTest : public testing::Test {
     record.form = Record::kDatagrams;
     record.segment_size = datagram.size();
     record.flags |= Record::kChecked;
-    put(in, datagram, record, 0, head);
+    put(in, datagram, record, head);
     reader.drain(sink);
     return sink.story;
   }
 
-  uint64_t consumer = 0;
-  uint64_t producer = 0;
-  std::vector<uint8_t> data = std::vector<uint8_t>(2 * kRingBytes);
   Shared shared;
   std::vector<SlotCounts> counts{kMaxSlots};
-  Reader reader{Ring({&consumer, &producer, data.data(), kRingBytes}), shared, counts.data()};
+  PlayedRing played{shared.ring};
+  Reader reader{played.ring, shared, counts.data()};
   RecordingSink sink;
   uint32_t in = open(1, Side::kIn);
   uint32_t out = open(1, Side::kOut);
@@ -121,14 +99,14 @@ class ReaderTest : public testing::Test {
 
 TEST_F(ReaderTest, KeepsTheOrderOfBothSidesAroundTheRingsEnd) {
   std::vector<Packet> sent;
-  for (uint16_t number = 0; producer < 3 * kRingBytes; ++number) {
+  for (uint16_t number = 0; played.ring.released() < 3 * played.ring.capacity(); ++number) {
     const Packet frame = numbered_frame(number, number % 1400);
     put(in, frame);
     put(out, frame);
     sent.push_back(in_vxlan(frame, kVni));
     ASSERT_TRUE(reader.drain(sink));
     ASSERT_TRUE(sink.story.ends_with("io"));
-    ASSERT_EQ(consumer, producer);
+    ASSERT_EQ(played.ring.used(), 0);
   }
   EXPECT_THAT(sink.got, ElementsAre(sent, sent));
 }
@@ -149,28 +127,32 @@ TEST_F(ReaderTest, IsNotCompleteUpToARecordThatIsStillInTheRing) {
 
 TEST_F(ReaderTest, WaitsForARecordThatIsBeingWritten) {
   const Nanos start = io::monotonic_now();
-  const uint64_t unfinished = put(in, numbered_frame(1), {}, BPF_RINGBUF_BUSY_BIT);
+  ++played.lanes[1].steps;
+  put(in, numbered_frame(1));
   put(out, numbered_frame(2));
   EXPECT_FALSE(reader.drain(sink));
   EXPECT_EQ(sink.story, "");
   EXPECT_LE(reader.through(), start);
-  commit(unfinished);
+  ++played.lanes[1].steps;
   reader.drain(sink);
   EXPECT_EQ(sink.story, "io");
 }
 
 TEST_F(ReaderTest, PassesOverADiscardedRecord) {
-  put(in, numbered_frame(1), {}, BPF_RINGBUF_DISCARD_BIT);
+  put(in, numbered_frame(1), {.point = Record::kVoid});
   put(out, numbered_frame(2));
   EXPECT_TRUE(reader.drain(sink));
   EXPECT_EQ(sink.story, "o");
 }
 
 TEST_F(ReaderTest, TimesNeverFall) {
-  put(in, numbered_frame(1), {.time = 2000});
-  put(in, numbered_frame(2), {.time = 1000});
+  const __u64 start = io::monotonic_now() + 3600 * kSecond;
+  put(in, numbered_frame(1), {.time = start + 2});
+  put(in, numbered_frame(2), {.time = start});
   reader.drain(sink);
-  EXPECT_THAT(sink.times, ElementsAre(2000, 2000));
+  put(in, numbered_frame(3), {.time = start + 1});
+  reader.drain(sink);
+  EXPECT_THAT(sink.times, ElementsAre(start, start + 2, start + 2));
 }
 
 TEST_F(ReaderTest, N1520_ARecordThatTookItsPlaceLateIsDatedAfterWhatIsComplete) {
@@ -310,7 +292,7 @@ TEST_F(ReaderTest, AccountsForEveryRecordWhateverItsBytes) {
          .vlan_type = static_cast<uint16_t>(random() % 2 * 0x81),
          .flags = static_cast<uint8_t>(random() % 64),
          .form = form},
-        0, head);
+        head);
     const uint64_t damaged = reader.stats().damaged;
     sink = {};
     ASSERT_TRUE(reader.drain(sink));

@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 
 #include "match.h"
+#include "ring_writer.h"
 
 // Fills the ring that kernel::Reader drains.
 
@@ -22,14 +23,15 @@ struct SharedMap {
   CW_MAP_NUMBER(value_size, sizeof(cw::kernel::Shared));
 };
 
-// The loader gives it its size.
-struct RingMap {
+// Its records say nothing. It is a program's only way to wake a thread.
+struct BellMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_RINGBUF);
+  CW_MAP_NUMBER(max_entries, 4096);
 };
 
 SlotsMap slots CW_SECTION(".maps");
 SharedMap shared CW_SECTION(".maps");
-RingMap ring CW_SECTION(".maps");
+BellMap bell CW_SECTION(".maps");
 
 namespace cw::kernel {
 
@@ -75,81 +77,102 @@ CW_INLINE bool has_share(SlotCounts& counts, const Shared& state, __u64 used, __
   return true;
 }
 
-// Calls `use` with the first of the sizes that is enough, since the kernel reserves only constant ones.
-template <__u64... kRooms, typename Use>
-CW_INLINE void with_room(__u64 size, Use use) {
-  (void)((size <= kRooms && (use.template operator()<kRooms>(), true)) || ...);
+// A match, for a global function. Their arguments are plain structures with no padding, since Linux refuses
+// others.
+struct Part {
+  __u64 time;
+  __u32 at;
+  __u32 size;
+  __u64 form;
+};
+
+CW_INLINE __u32 tail_size_of(__sk_buff* frame, const Match& match, __u32 flags) {
+  if (match.form == Record::kDatagrams) return sizeof(TrainHead);
+  if ((flags & Record::kSampled) == 0) return 0;
+  return frame->gso_size == kUnevenPieces ? sizeof(PieceSizes) : sizeof(Sample);
 }
 
-// Puts the match into the ring and returns true, or counts its packets as lost. Unless `time` is 0, the
-// record has that time, which was read for this frame. Unless it is a fragment, call ask_linux() first.
-CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time = 0) {
-  const __u32 slot = match.point->slot;
-  SlotCounts* counts = look_up<SlotCounts>(&slots, slot);
-  Shared* state = look_up<Shared>(&shared, __u32{0});
-  const Sampling* answer = last_sampling();
-  if (counts == nullptr || state == nullptr || answer == nullptr) return false;
-
-  if (time == 0) time = read_clock();
-  const __u64 used = call<__u64>(BPF_FUNC_ringbuf_query, &ring, BPF_RB_AVAIL_DATA);
-  note_fill(*counts, *state, used);
-  Record* record = nullptr;
-  bool whole = false;
-  __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;
-  if (match.form == Record::kDatagrams) flags &= ~Record::kSampled;
-  const bool sampled = (flags & Record::kSampled) != 0;
-  const __u32 packets = most_packets(frame, match, flags);
-  const __u32 tail_size = match.form == Record::kDatagrams   ? sizeof(TrainHead)
-                          : !sampled                         ? 0
-                          : frame->gso_size == kUnevenPieces ? sizeof(PieceSizes)
-                                                             : sizeof(Sample);
-  __u8* end = nullptr;
-  with_room<128, 256, 448, 640, 1728, 4032, 9216, 16320, 32704, kLongestFrame + sizeof(Sample), 3 << 16,
-            kLongestMerged>(match.size + tail_size, [&]<__u64 kRoom>() __attribute__((always_inline)) {
-    if (!has_share(*counts, *state, used, sizeof(Record) + kRoom)) return;
-    record = call<Record*>(BPF_FUNC_ringbuf_reserve, &ring, sizeof(Record) + kRoom, 0);
-    if (record == nullptr) return;
-    whole = load_at_most<kRoom>(frame, match.at, record + 1, match.size);
-    end = reinterpret_cast<__u8*>(record + 1) + kRoom;
-    // NOLINTNEXTLINE(misc-redundant-expression): it is always false only for the small rooms.
-    if (tail_size == sizeof(PieceSizes) && tail_size < kRoom)
-      call(BPF_FUNC_probe_read_kernel, end - sizeof(PieceSizes), sizeof(PieceSizes), &answer->pieces);
-  });
-  if (record == nullptr || !whole) {
-    if (record != nullptr) call(BPF_FUNC_ringbuf_discard, record, BPF_RB_NO_WAKEUP);
-    __sync_fetch_and_add(&counts->lost, packets);
-    __sync_fetch_and_add(&state->lost, packets);
-    return false;
-  }
-
-  if (match.form == Record::kDatagrams) {
-    TrainHead& head = reinterpret_cast<TrainHead*>(end)[-1];
+// Writes the record's bytes and its tail, which ends where its entry does.
+CW_INLINE bool fill(Record& record, __sk_buff* frame, const Part& part, __u32 tail_size,
+                    const Sampling& answer) {
+  if (!load_at_most<kLongestMerged>(frame, part.at, &record + 1, part.size)) return false;
+  __u64 size = (__u64{part.size} + 7) & ~__u64{7};
+  pin(size);
+  if (tail_size == 0 || size > kLongestMerged) return true;
+  __u8* tail = reinterpret_cast<__u8*>(&record + 1) + size;
+  if (tail_size == sizeof(TrainHead)) {
+    TrainHead& head = *reinterpret_cast<TrainHead*>(tail);
     head.frame_size = frame->len;
-    head.end = match.at + match.size;
+    head.end = part.at + part.size;
     load(frame, 0, head.bytes);
   } else if (tail_size == sizeof(Sample)) {
-    reinterpret_cast<Sample*>(end)[-1] = answer->sample;
+    *reinterpret_cast<Sample*>(tail) = answer.sample;
+  } else {
+    call(BPF_FUNC_probe_read_kernel, tail, sizeof(PieceSizes), &answer.pieces);
   }
-  record->time = time;
-  record->lost = current(counts->lost);
-  record->lost_by = record->lost > current(counts->told) ? read_clock() : 0;
-  record->slot = slot;
-  record->size = match.size;
-  record->segment_size = frame->gso_size;
-  record->packets = packets < 0xffff ? packets : 0xffff;
-  record->vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
-  record->vlan_tag = frame->vlan_tci;
-  record->flags = flags | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
-  record->point = match.point->point;
-  record->form = match.form;
-  record->checksum_start = answer->checksum_start;
-  record->checksum_offset = answer->checksum_offset;
-  __builtin_memcpy(record->vxlan, match.form == Record::kFragment ? match.point->hook : match.point->vxlan,
-                   sizeof record->vxlan);
-  const bool wakes = used > state->wake_bytes && state->asleep != 0;
-  if (wakes) state->asleep = 0;
-  call(BPF_FUNC_ringbuf_submit, record, wakes ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
   return true;
+}
+
+// The kernel checks a global function once.
+extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const PointValue* point,
+                                                   const Part* part) {
+  static_assert(room_for(sizeof(Record) + kLongestMerged + sizeof(PieceSizes)) <= kLongestEntry);
+  if (point == nullptr || part == nullptr) return 0;
+  SlotCounts* counts = look_up<SlotCounts>(&slots, __u32{point->slot});  // Linux 6.1 wants a copy.
+  Shared* state = look_up<Shared>(&shared, __u32{0});
+  const Sampling* answer = last_sampling();
+  if (counts == nullptr || state == nullptr || answer == nullptr) return 0;
+
+  const Match match{point, static_cast<Record::Form>(part->form), part->at, part->size};
+  __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;
+  if (match.form == Record::kDatagrams) flags &= ~Record::kSampled;
+  const __u32 packets = most_packets(frame, match, flags);
+  const __u32 tail_size = tail_size_of(frame, match, flags);
+  const __u64 size = sizeof(Record) + ((__u64{match.size} + 7) & ~__u64{7}) + tail_size;
+  const __u64 used = used_of(state->ring);
+  note_fill(*counts, *state, used);
+  bool whole = false;
+  const auto write = [&](void* place) __attribute__((always_inline)) {
+    Record& record = *static_cast<Record*>(place);
+    record.time = part->time;
+    const __u64 lost = record.lost = current(counts->lost);
+    record.lost_by = lost > current(counts->told) ? read_clock() : 0;
+    record.slot = point->slot;
+    record.size = part->size;
+    record.segment_size = frame->gso_size;
+    record.packets = packets < 0xffff ? packets : 0xffff;
+    record.vlan_type = frame->vlan_present != 0 ? frame->vlan_proto : 0;
+    record.vlan_tag = frame->vlan_tci;
+    record.flags = flags | (frame->pkt_type == PACKET_HOST ? Record::kForHost : 0);
+    record.form = static_cast<Record::Form>(part->form);
+    record.checksum_start = answer->checksum_start;
+    record.checksum_offset = answer->checksum_offset;
+    __builtin_memcpy(
+        record.vxlan,
+        __builtin_assume_aligned(part->form == Record::kFragment ? point->hook : point->vxlan, 4),
+        sizeof record.vxlan);
+    whole = fill(record, frame, *part, tail_size, *answer);
+    record.point = whole ? point->point : Record::kVoid;
+  };
+  if (match.size <= kLongestMerged && has_share(*counts, *state, used, room_for(size)))
+    append(state->ring, size, write);
+  if (!whole) {
+    __sync_fetch_and_add(&counts->lost, packets);
+    __sync_fetch_and_add(&state->lost, packets);
+    return 0;
+  }
+  if (used > state->wake_bytes && state->asleep != 0) {
+    state->asleep = 0;
+    call(BPF_FUNC_ringbuf_output, &bell, &state->asleep, sizeof state->asleep, BPF_RB_FORCE_WAKEUP);
+  }
+  return 1;
+}
+
+// Puts the match into the ring and returns true, or counts its packets as lost. `time` was read for this
+// frame. Unless it is a fragment, call ask_linux() first.
+CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time) {
+  const Part part{time, match.at, match.size, match.form};
+  return copy_part(frame, match.point, &part) != 0;
 }
 
 // For a frame that is no chain's. If it is a fragment, it may still be a part of a chain's datagram.
@@ -159,7 +182,7 @@ extern "C" __attribute__((noinline)) int copy_if_fragment(__sk_buff* frame, __u3
   if ((find_udp(frame) & kInFragment) == 0 || was_seen_before(frame, sent != 0)) return 0;
   const PointKey key{.interface = frame->ifindex, .vni = kFragmentsVni, .sent = sent != 0};
   const Match match{look_up<PointValue>(&points, key), Record::kFragment, 0, frame->len};
-  return match.point != nullptr && copy(frame, match) ? 1 : 0;
+  return match.point != nullptr && copy(frame, match, read_clock()) ? 1 : 0;
 }
 
 }  // namespace cw::kernel

@@ -73,12 +73,6 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
   return 1;
 }
 
-extern "C" __attribute__((noinline)) int log_piece(__sk_buff* frame, const PointValue* point,
-                                                   const Passage* passage, const Piece* piece) {
-  if (point == nullptr || passage == nullptr || piece == nullptr) return 0;
-  return copy(frame, {point, static_cast<Record::Form>(piece->form), piece->at, piece->size}, passage->time);
-}
-
 struct Tour {
   Walk walk;
   Passage passage;
@@ -94,7 +88,7 @@ static CW_INLINE void visit(Tour& tour, const Match& match) {
   if (match.point == nullptr) return;
   if (tour.asked == 0) ask_linux(frame);
   tour.asked = 1;
-  log_piece(frame, match.point, &tour.passage, &piece);
+  copy(frame, match, tour.passage.time);
 }
 
 // The kernel wants a name for each parameter.

@@ -60,7 +60,6 @@ inline constexpr __u64 kLongestDeadlock = 2'000'000;
 // How often a chain's frames are surveyed while none is held.
 inline constexpr __u64 kSurveyEvery = 100'000'000;
 
-CW_INLINE __u32 this_cpu() { return call<__u32>(BPF_FUNC_get_smp_processor_id); }
 CW_INLINE __u64 later(__u64 one, __u64 other) { return one > other ? one : other; }
 CW_INLINE __u64& taken_bits(HoldState& state, bool sent) { return sent ? state.taken[1] : state.taken[0]; }
 CW_INLINE __u64 bit_of(__u32 queue) { return __u64{1} << queue % kMaxQueues; }

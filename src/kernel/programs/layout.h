@@ -1,6 +1,6 @@
 #pragma once
 
-#include <linux/types.h>
+#include "ring_layout.h"
 
 // What the kernel programs and their process agree on. Both compilers read this, so it has plain data only.
 namespace cw::kernel {
@@ -109,10 +109,14 @@ struct Shared {
   __u64 ring_bytes = 0;
   __s64 clock_offset = 0;  // From the kernel's monotonic clock to the process's.
   __u64 crossings = 0;     // Of the ring's middle, up or down. It is odd while the ring is over half full.
+  RingState ring;
 };
 
 // The start of a record in the ring. Its bytes follow, as the interface had them.
 struct Record {
+  static constexpr __u16 kVoid =
+      0xffff;  // As its point: its bytes could not be copied, and it counts as lost.
+
   enum Form : __u8 {
     kPlain,      // A chain's own Ethernet frame.
     kTunnel,     // A frame that carries one VXLAN datagram.

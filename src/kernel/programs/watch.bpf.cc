@@ -5,14 +5,16 @@ using namespace cw::kernel;
 
 struct Tour {
   Walk walk;
-  __u64 asked;  // Linux, about the frame.
+  __u64 time;  // 0 until Linux has been asked about the frame.
 };
 
 static CW_INLINE void copy_if_matched(Tour& tour, const Match& match) {
   if (match.point == nullptr) return;
-  if (tour.asked == 0) ask_linux(tour.walk.frame);
-  tour.asked = 1;
-  copy(tour.walk.frame, match);
+  if (tour.time == 0) {
+    ask_linux(tour.walk.frame);
+    tour.time = read_clock();
+  }
+  copy(tour.walk.frame, match, tour.time);
 }
 
 // The kernel wants a name for each parameter.

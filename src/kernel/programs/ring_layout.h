@@ -1,0 +1,56 @@
+#pragma once
+
+#include <linux/types.h>
+
+// A ring that all CPUs write without a lock. Each takes an extent of it at a time, and fills that alone.
+//
+// The reader closes all extents in one step, by flipping the head's kTurn. Once the CPUs that were then
+// writing have finished, it merges the extents by time. Positions count bytes, and never wrap.
+namespace cw::kernel {
+
+inline constexpr __u32 kRingUnit = 64;  // Extents and entries begin at its multiples.
+inline constexpr __u32 kLongestEntry = (1 << 19) + 4096;
+inline constexpr __u32 kLongestShared = 1 << 15;  // Of an extent with several entries.
+
+// Linux lets a program reach only a constant size, so a ring's memory is in banks. An extent may run on past
+// the end of its bank's positions.
+inline constexpr __u32 kBankBytes = 1 << 23;
+struct Bank {
+  __u8 bytes[kBankBytes + kLongestShared + kLongestEntry + 4096];
+};
+
+// Its contents follow.
+struct Entry {
+  __u32 size;         // Of those, a multiple of 8. 0 after an extent's last entry.
+  __u32 extent_size;  // Only in an extent's first.
+};
+
+__attribute__((always_inline)) constexpr __u64 room_for(__u64 contents) {
+  return (sizeof(Entry) + contents + kRingUnit - 1) & ~__u64{kRingUnit - 1};
+}
+
+struct RingState {
+  static constexpr __u64 kTurn = 1;
+  static constexpr __u64 kLarge = 2;  // New extents are in the second of the ring's two memories.
+
+  alignas(kRingUnit) __u64 head = 0;  // Past every extent, with those two flags.
+  __u64 tail = 0;                     // Past those that have been given back.
+  __u64 small_bytes = 0;              // Powers of two.
+  __u64 large_bytes = 0;
+};
+
+__attribute__((always_inline)) constexpr __u64 position_of(__u64 head) {
+  return head & ~__u64{kRingUnit - 1};
+}
+
+// One CPU's.
+struct alignas(kRingUnit) Lane {
+  __u64 steps = 0;  // Odd from before it reads the head until its entry is written.
+  __u64 end = 0;    // The head, as its latest extent left it.
+  __u32 bank = 0;
+  __u32 at = 0;    // Where in the bank the next entry goes.
+  __u32 size = 0;  // Of the extent,
+  __u32 left = 0;  // and of what is free there.
+};
+
+}  // namespace cw::kernel

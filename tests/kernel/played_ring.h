@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "kernel/ring.h"
+#include "packet/bytes.h"
+
+namespace cw::kernel {
+
+// A ring in ordinary memory, for which the test plays the writers' part.
+struct PlayedRing {
+  explicit PlayedRing(RingState& shared) : state(shared) {
+    state = {.small_bytes = 1 << 17, .large_bytes = 1 << 18};
+  }
+
+  void add_extent(const std::vector<std::vector<uint8_t>>& entries) {
+    uint32_t size = kRingUnit;
+    for (const auto& contents : entries) size += room_for(contents.size());
+    Bank& bank = (state.head & RingState::kLarge) != 0 ? *large : *small;
+    uint8_t* at = &bank.bytes[position_of(state.head) % ring.capacity()];
+    for (const auto& contents : entries) {
+      packet::store(at, Entry{static_cast<uint32_t>(contents.size()), size});
+      std::ranges::copy(contents, at + sizeof(Entry));
+      at += room_for(contents.size());
+    }
+    packet::store(at, Entry{});
+    state.head += size;
+  }
+
+  RingState& state;
+  std::array<Lane, 2> lanes;
+  std::unique_ptr<Bank> small = std::make_unique_for_overwrite<Bank>();
+  std::unique_ptr<Bank> large = std::make_unique_for_overwrite<Bank>();
+  Ring ring{state, lanes, small.get()};
+};
+
+}  // namespace cw::kernel

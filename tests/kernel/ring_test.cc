@@ -1,0 +1,132 @@
+#include "tests/kernel/played_ring.h"
+#include "tests/kernel/watcher_fixture.h"
+
+namespace cw::kernel {
+namespace {
+
+using testing::ElementsAre;
+using Times = std::vector<uint64_t>;
+
+class RingTest : public testing::Test {
+ protected:
+  void add_extent(const Times& times) {
+    std::vector<Packet> entries;
+    for (const uint64_t time : times) packet::store(entries.emplace_back(sizeof time).data(), time);
+    played.add_extent(entries);
+  }
+
+  Times read(size_t most = SIZE_MAX) {
+    Times times;
+    for (; times.size() < most && ring.front(); ring.pop())
+      times.push_back(packet::load<uint64_t>(ring.front()->data()));
+    ring.release();
+    return times;
+  }
+
+  RingState state;
+  PlayedRing played{state};
+  Ring& ring = played.ring;
+};
+
+TEST_F(RingTest, MergesTheClosedExtentsByTime) {
+  add_extent({2, 3, 7});
+  add_extent({1, 5});
+  add_extent({4, 6});
+  ring.close();
+  add_extent({0});
+  EXPECT_THAT(read(), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  ring.close();
+  EXPECT_THAT(read(), ElementsAre(0));
+}
+
+TEST_F(RingTest, GivesBackNoRoomPastAnUnreadEntry) {
+  add_extent({1, 3});
+  add_extent({2});
+  ring.close();
+  read(2);
+  EXPECT_EQ(state.tail, 0);
+  read();
+  EXPECT_EQ(state.tail, position_of(state.head));
+}
+
+TEST_F(RingTest, WaitsOnlyForAnEntryThatWasBegunBeforeItClosed) {
+  add_extent({1});
+  played.lanes[0].steps = 1;
+  ring.close();
+  EXPECT_THAT(read(), ElementsAre());
+  EXPECT_FALSE(ring.is_read());
+  played.lanes[0].steps = 3;
+  EXPECT_THAT(read(), ElementsAre(1));
+}
+
+TEST_F(RingTest, LosesNothingAsItChangesItsMemory) {
+  for (uint64_t time = 0;
+       Bank * large : {played.large.get(), played.large.get(), static_cast<Bank*>(nullptr)}) {
+    add_extent({++time});
+    ring.set_large(large);
+    ring.close();
+    EXPECT_EQ(ring.capacity(), large != nullptr ? state.large_bytes : state.small_bytes);
+    EXPECT_TRUE(ring.needs_large());
+    EXPECT_THAT(read(), ElementsAre(time));
+  }
+  ring.close();
+  EXPECT_FALSE(ring.needs_large());
+}
+
+// The program is attached by hand, so that the test can say what time it is.
+TEST_F(WatcherTest, TheRingGrowsForBulkTrafficAndShrinksAfterItWithoutALoss) {
+  constexpr size_t kSmall = 1 << 20;
+  constexpr size_t kLarge = size_t{2} * kBankBytes;
+  constexpr uint32_t kSlot = 1;
+  const Program program = *Program::load("watch");
+  const std::shared_ptr<void> shared = map_memory(program.map("shared"), sizeof(Shared));
+  const auto memory =
+      std::move(*RingMemory::open(program, *static_cast<Shared*>(shared.get()), kSmall, kLarge));
+  Ring& ring = memory->ring();
+  ASSERT_TRUE(PointMap(program.map("points"), program.map("slices"))
+                  .put({.interface = if_nametoindex("a"), .sent = 1}, {}, {kSlot}));
+  const auto hooks = std::move(*Hooks::open(program, {"other", 2, false}));
+  hooks->add({"a", Point::Direction::kTx});
+
+  uint16_t number = 0;
+  Nanos now = 0;
+  const auto carry = [&](size_t bytes, Nanos each_takes) {
+    for (const uint64_t end = ring.released() + bytes; ring.released() < end; ring.release()) {
+      ++number;
+      const Packet frame = numbered_frame(number, number % 1400);
+      for (int copies = 0; copies < 20; ++copies) send(frame);
+      memory->tend(now += each_takes);
+      ring.close();
+      for (int copies = 0; copies < 20; ++copies, ring.pop())
+        ASSERT_TRUE(std::ranges::equal(ring.front().value().subspan(sizeof(Record), frame.size()), frame));
+    }
+  };
+  carry(3 * kSmall, RingMemory::kBulkLap);
+  EXPECT_EQ(ring.capacity(), kSmall);
+  drain_until([&] { return carry(kSmall, 0), ring.capacity() == kLarge; });
+  carry(kLarge, 0);
+  carry(2 * kSmall, RingMemory::kLargeFor);
+  EXPECT_EQ(ring.capacity(), kSmall);
+  EXPECT_FALSE(ring.needs_large());
+}
+
+TEST_F(WatcherTest, TwoCpusThatRaceTheReaderLoseNoFrameUncounted) {
+  constexpr uint16_t kEach = 30'000;
+  start(1 << 18);
+  watcher->set_chain(chain(1, {"a:tx"}, {}));
+  const auto frame_of = [](uint16_t number) { return numbered_frame(number, number % 1400); };
+  const auto send_from = [&](uint16_t first) {
+    for (int number = first; number < first + kEach; ++number) send(frame_of(number));
+  };
+  const std::array senders{std::jthread(send_from, 0), std::jthread(send_from, kEach)};
+  drain_until([&] { return sink.got[0].size() + sink.unlogged(1) == size_t{2} * kEach; });
+  std::array last{-1, -1};
+  for (const Packet& datagram : sink.got[0]) {
+    const uint16_t number = packet::load_be16(&datagram[packet::kVxlanSize + packet::kEthernetSize + 4]);
+    ASSERT_EQ(datagram, in_vxlan(frame_of(number), 1));
+    ASSERT_LT(std::exchange(last.at(number / kEach), number), number);
+  }
+}
+
+}  // namespace
+}  // namespace cw::kernel
