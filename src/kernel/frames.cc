@@ -91,17 +91,23 @@ void read_train(const Record& record, const Ends& ends, const TrainHead& head, B
 
 }  // namespace
 
-Frames::Outcome Frames::read(Bytes room, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out) {
+Frames::Entry Frames::Entry::in(std::span<uint8_t> room) {
   const Record& record = *reinterpret_cast<const Record*>(room.data());
-  const Bytes bytes = room.subspan(sizeof record, record.size);
-  const Bytes datagram = room.subspan(offsetof(Record, vxlan), kVxlanSize + record.size);
+  assert(sizeof record + record.size <= room.size());
+  return {record, room.subspan(sizeof record, record.size), room.subspan(sizeof record + record.size)};
+}
+
+Frames::Outcome Frames::read(const Entry& entry, const Ends& ends, Nanos time,
+                             std::vector<tap::Arrival>& out) {
+  const auto& [record, bytes, tail] = entry;
+  const Bytes datagram(bytes.data() - kVxlanSize, kVxlanSize + bytes.size());
   sample_ = {};
   sctp_sizes_ = {};
   if (has(record, Record::kSampled) && record.segment_size == kUnevenPieces) {
-    const auto& pieces = *reinterpret_cast<const PieceSizes*>(room.last<sizeof(PieceSizes)>().data());
+    const auto& pieces = *reinterpret_cast<const PieceSizes*>(tail.last<sizeof(PieceSizes)>().data());
     sctp_sizes_ = std::span(pieces.sizes).first(std::min<size_t>(pieces.count, std::size(pieces.sizes)));
   } else if (has(record, Record::kSampled)) {
-    sample_ = room.last(sizeof(Sample));
+    sample_ = tail.last(sizeof(Sample));
   }
   if (record.form == Record::kPlain)
     return read_plain(record, {with_vlan_tag(record, datagram), time, !reaches_plainly(ends, bytes)}, out);
@@ -109,7 +115,7 @@ Frames::Outcome Frames::read(Bytes room, const Ends& ends, Nanos time, std::vect
     return record.segment_size == 0 ? read_tunnel(record, ends, bytes, time, out)
                                     : read_merged_tunnel(record, ends, {datagram, time}, out);
   }
-  read_train(record, ends, packet::load<TrainHead>(room.last<sizeof(TrainHead)>().data()), bytes, time, out);
+  read_train(record, ends, packet::load<TrainHead>(tail.last<sizeof(TrainHead)>().data()), bytes, time, out);
   return Outcome::kRead;
 }
 

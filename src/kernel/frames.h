@@ -21,12 +21,21 @@ class Frames {
     kDamaged,  // Its outer headers are wrong, so whoever receives it will discard it.
   };
 
+  // A record and what follows it. Unless its form is kDatagrams, the bytes lie right behind it.
+  struct Entry {
+    static Entry in(std::span<uint8_t> room);
+
+    const Record& record;
+    std::span<uint8_t> bytes;
+    Bytes tail;
+  };
+
   explicit Frames(ZeroLengths zero_lengths) : zero_lengths_(zero_lengths) {}
 
-  // Appends the datagrams of the record that fills `room`, if they can be read. Its bytes may be any. Those
+  // Appends the datagrams of the record, if they can be read. Its bytes may be any, and may be changed. Those
   // that are not addressed as `ends` says are astray. The datagrams last as long as the record does, and
   // until clear().
-  Outcome read(Bytes room, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out);
+  Outcome read(const Entry& entry, const Ends& ends, Nanos time, std::vector<tap::Arrival>& out);
   void clear() {
     cutter_.clear();
     merged_.clear();

@@ -46,6 +46,11 @@ void Reader::describe_point(uint32_t slot, uint16_t number, const Point& point) 
   all[number] = point;
 }
 
+void Reader::set_shed(uint32_t slot, bool shed) {
+  const __u64 count = shed ? 1 : 0;
+  shared_.shed_slots += count - std::exchange(counts_[slot].shed, count);
+}
+
 void Reader::close_slot(uint32_t slot) {
   slots_[slot].lapse.chain = 0;
   closed_.push_back(slot);
@@ -71,10 +76,10 @@ bool Reader::drain(Sink& sink) {
   }
   watch_shares();
   for (taken_ = 0; taken_ + batch_.size() < kBatch; ring_.pop()) {
-    const std::optional<Bytes> bytes = ring_.front();
-    if (!bytes) break;
-    assert(sizeof(Record) + reinterpret_cast<const Record*>(bytes->data())->size <= bytes->size());
-    read(*bytes, sink);
+    const std::optional<std::span<uint8_t>> room = ring_.front();
+    if (!room) break;
+    const Frames::Entry entry = Frames::Entry::in(*room);
+    entry.record.form == Record::kTrain ? read_train(entry, sink) : read(entry, sink);
   }
   flush(sink);
   tell_doubts(last_time_, sink);
@@ -84,6 +89,7 @@ bool Reader::drain(Sink& sink) {
   if (!ring_.is_read()) return false;
 
   tell_losses(sink);
+  tunnels_.forget_before(closed_at_);
   reassembler_.expire(closed_at_);
   tell_doubts(closed_at_, sink);
   last_time_ = std::max(last_time_, closed_at_);
@@ -122,8 +128,41 @@ bool Reader::sheds(const Record& record) const {
          flooded_.contains(slots_[record.slot].lapse.chain);
 }
 
-void Reader::read(Bytes room, Sink& sink) {
-  const Record& record = *reinterpret_cast<const Record*>(room.data());
+// Makes the records that the program's walk would have.
+void Reader::read_train(const Frames::Entry& train, Sink& sink) {
+  if (train.record.point == Record::kVoid) return;
+  last_time_ = std::max(last_time_, static_cast<Nanos>(train.record.time));
+  const std::span<uint8_t> all = train.bytes;
+  const auto vni_at = [all](size_t at) {
+    return at + packet::kVxlanSize <= all.size()
+               ? vni_in(packet::load<__be32>(&all[at]), packet::load<__be32>(&all[at + 4]))
+               : 0;
+  };
+  const auto hook = packet::load<uint64_t>(train.record.vxlan);
+  PointKey key{static_cast<__u32>(hook >> 1), 0, train.record.point, static_cast<__u16>(hook & 1)};
+  auto head = packet::load<TrainHead>(train.tail.last<sizeof(TrainHead)>().data());
+  Record record = train.record;
+  record.form = Record::kDatagrams;
+  record.lost = record.lost_by = 0;
+  record.time = 0;  // It says nothing of when the slot's count was whole.
+  for (size_t start = 0, end = 0; start < all.size(); start = end) {
+    key.vni = vni_at(start);
+    for (record.packets = 0; end < all.size() && vni_at(end) == key.vni; ++record.packets)
+      end = std::min(end + record.segment_size, all.size());
+    const PointValue* point = tunnels_.find(key, last_time_);
+    if (point == nullptr) continue;
+    record.slot = point->slot;
+    record.point = point->point;
+    record.size = end - start;
+    std::copy_n(point->vxlan, sizeof record.vxlan, record.vxlan);
+    head.end = head.frame_size - (all.size() - end);
+    read({record, all.subspan(start, record.size), {reinterpret_cast<const uint8_t*>(&head), sizeof head}},
+         sink);
+  }
+}
+
+void Reader::read(const Frames::Entry& entry, Sink& sink) {
+  const Record& record = entry.record;
   Slot& slot = slots_[record.slot];
   if ((slot.lapse.chain == 0 && record.slot != kFragmentsSlot) || record.point >= slot.points.size()) return;
   const auto stamp = static_cast<Nanos>(record.time);
@@ -131,11 +170,10 @@ void Reader::read(Bytes room, Sink& sink) {
   tell_count(record.slot, record.lost, std::max(last_time_, static_cast<Nanos>(record.lost_by)), sink);
   slot.whole_at = std::max(slot.whole_at, stamp);
   slot.read += record.packets;
-  if (record.form == Record::kFragment)
-    return read_fragment(record, room.subspan(sizeof record, record.size), sink);
+  if (record.form == Record::kFragment) return read_fragment(record, entry.bytes, sink);
   if (sheds(record)) {
     ++taken_;
-    return tell_loss(slot, stamp, last_time_, record.packets, sink);
+    return tell_loss(slot, last_time_, last_time_, record.packets, sink);
   }
   // With no device, it is not known what packets the frame is, nor how many. Otherwise its sender may have
   // made it so, and must get no excuse.
@@ -146,17 +184,17 @@ void Reader::read(Bytes room, Sink& sink) {
     }
     tell_doubt(slot, stamp, last_time_, sink);
   }
-  take(room, sink);
+  take(entry, sink);
 }
 
-Frames::Outcome Reader::take(Bytes room, Sink& sink) {
-  const Record& record = *reinterpret_cast<const Record*>(room.data());
+Frames::Outcome Reader::take(const Frames::Entry& entry, Sink& sink) {
+  const Record& record = entry.record;
   const Slot& slot = slots_[record.slot];
   if (slot.lapse.side != batch_side_) flush(sink);
   batch_side_ = slot.lapse.side;
   const Point& point = slot.points[record.point];
   const size_t before = batch_.size();
-  const Frames::Outcome outcome = frames_.read(room, point.ends, last_time_, batch_);
+  const Frames::Outcome outcome = frames_.read(entry, point.ends, last_time_, batch_);
   for (size_t index = before; point.back && index < batch_.size(); ++index) batch_[index].back = true;
   if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
   if (batch_.size() > before && batch_.back().merged != nullptr) taken_ += batch_.back().merged->count() - 1;
@@ -182,7 +220,7 @@ void Reader::read_fragment(const Record& record, Bytes frame, Sink& sink) {
   std::vector<uint8_t>& room = joined_.emplace_back(sizeof whole);
   packet::store(room.data(), whole);
   room.insert(room.end(), joined->frame.begin(), joined->frame.end());
-  if (take(room, sink) != Frames::Outcome::kRead || joined->doubtful)
+  if (take(Frames::Entry::in(room), sink) != Frames::Outcome::kRead || joined->doubtful)
     tell_doubt(slot, last_time_, last_time_, sink);
 }
 
@@ -221,6 +259,7 @@ void Reader::tell_losses(Sink& sink) {
       const uint64_t count = current(counts_[index].lost);
       if (count > slots_[index].lost) tell_count(index, count, io::monotonic_now(), sink);
     }
+    __atomic_store_n(&shared_.told, lost, __ATOMIC_RELEASE);
   }
   counted_at_ = start;
 }

@@ -7,6 +7,7 @@
 #include "kernel/frames.h"
 #include "kernel/reassembler.h"
 #include "kernel/ring.h"
+#include "kernel/tunnel_history.h"
 
 namespace cw::kernel {
 
@@ -57,6 +58,10 @@ class Reader {
   // `number` is as its records give it.
   void describe_point(uint32_t slot, uint16_t number, const Point& point);
   void close_slot(uint32_t slot);
+  void set_shed(uint32_t slot, bool shed);
+
+  // It must hear of every change to the program's points.
+  TunnelHistory& tunnels() { return tunnels_; }
 
   // Gives `sink` a batch. Returns whether through() has come up to the start of this call.
   bool drain(Sink& sink);
@@ -89,8 +94,9 @@ class Reader {
 
   void watch_shares();
   bool sheds(const Record& record) const;
-  void read(Bytes room, Sink& sink);
-  Frames::Outcome take(Bytes room, Sink& sink);
+  void read_train(const Frames::Entry& train, Sink& sink);
+  void read(const Frames::Entry& entry, Sink& sink);
+  Frames::Outcome take(const Frames::Entry& entry, Sink& sink);
   void read_fragment(const Record& record, Bytes frame, Sink& sink);
   void tell_doubts(Nanos time, Sink& sink);
   void tell_doubt(const Slot& slot, Nanos from, Nanos to, Sink& sink);
@@ -114,6 +120,7 @@ class Reader {
   std::set<ChainId> flooded_;  // They have run out of room since the ring was last nearly empty.
   bool shedding_ = false;
 
+  TunnelHistory tunnels_;
   Frames frames_;
   Reassembler reassembler_;
   std::vector<std::vector<uint8_t>> joined_;  // Records made of fragments, for as long as the batch.

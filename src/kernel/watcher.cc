@@ -131,8 +131,7 @@ std::vector<Reader::Traffic> Watcher::take_traffic() {
 void Watcher::set_shed(ChainId id, bool shed) {
   for (auto side = sides_.lower_bound({id, Side::kIn}); side != sides_.end() && side->first.first == id;
        ++side) {
-    if (const Result<uint32_t>& slot = side->second.slot)
-      static_cast<SlotCounts*>(loaded_->counts.get())[*slot].shed = shed ? 1 : 0;
+    if (const Result<uint32_t>& slot = side->second.slot) loaded_->reader.set_shed(*slot, shed);
   }
 }
 
@@ -248,15 +247,21 @@ void Watcher::settle(const Spot& spot, Nanos since) {
     packet::write_vxlan(value.vxlan, holder.vni);
     if (loaded_->points.put(key, spot.slice, value)) {
       claims.key = key;
+      loaded_->reader.tunnels().set(key, value, io::monotonic_now());
     } else {
       claims.holder = failed_to("add a point to the kernel program");
     }
   }
-  if (old && !claims.key) loaded_->points.erase(*old, spot.slice);
+  if (old && !claims.key) erase_key(*old, spot.slice);
   for (const SideId& id : claims.sides) {
     if (!claims.holder) note_unwatched(id, since, claims.holder.error());
     if (claims.holder && *claims.holder != id) unwatched_.try_emplace(id, since);
   }
+}
+
+void Watcher::erase_key(const PointKey& key, const Slice& slice) {
+  loaded_->points.erase(key, slice);
+  loaded_->reader.tunnels().set(key, std::nullopt, io::monotonic_now());
 }
 
 Status Watcher::check(SideId id) const {
@@ -296,7 +301,7 @@ void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
     for (const Spot& spot : spots_on(hook)) {
       std::optional<PointKey>& key = claims_.at(spot).key;
       if (key && !(interface && key->interface == static_cast<__u32>(*interface))) {
-        loaded_->points.erase(*key, spot.slice);
+        erase_key(*key, spot.slice);
         key.reset();
       }
       spots.push_back(spot);

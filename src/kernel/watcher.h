@@ -124,6 +124,7 @@ class Watcher {
   void settle_around(const Spot& spot, Nanos since);
   void settle(const Spot& spot, Nanos since);
   Result<SideId> choose_holder(const Spot& spot) const;
+  void erase_key(const PointKey& key, const Slice& slice);
   Status check(SideId id) const;
   void note_unwatched(SideId id, Nanos since, const Error& why);
   void hear_changes(Nanos reordered_since);

@@ -52,7 +52,7 @@ class FramesTest : public testing::Test {
     packet::store(room.data(), record);
     for (const Packet* part : {&frame, &tail}) room.insert(room.end(), part->begin(), part->end());
     std::vector<tap::Arrival> arrivals;
-    outcome = frames.read(room, ends, 0, arrivals);
+    outcome = frames.read(Frames::Entry::in(room), ends, 0, arrivals);
     std::vector<Packet> logged;
     astray.clear();
     tap::Cutter cutter;

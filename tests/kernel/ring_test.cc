@@ -110,6 +110,33 @@ TEST_F(WatcherTest, TheRingGrowsForBulkTrafficAndShrinksAfterItWithoutALoss) {
   EXPECT_FALSE(ring.needs_large());
 }
 
+TEST_F(WatcherTest, ATrainIsSharedOutByThePointsOfItsOwnTime) {
+  for (const bool one_by_one : {false, true}) {
+    start();
+    sink = {};
+    const auto watch = [&](ChainId id, const char* point) { watcher->set_chain(chain(id, {point}, {})); };
+    const auto datagram = [](uint16_t number, ChainId id) { return in_vxlan(numbered_frame(number), id); };
+    const auto send_one = [&](uint16_t number) {
+      Packet train;
+      for (const ChainId id : {1, 2, 2, 3})
+        std::ranges::copy(datagram(number, id), std::back_inserter(train));
+      send_train(train, train.size() / 4);
+    };
+    for (const ChainId id : {1, 2, 9}) watch(id, "a:tx:4789");
+    watcher->set_shed(9, one_by_one);
+    send_one(1);
+    watch(2, "a:tx:4790");
+    watch(3, "a:tx:4789");
+    send_one(2);
+    drain();
+    drain();
+    send_one(3);
+    drain();
+    EXPECT_THAT(sink.got[0], ElementsAre(datagram(1, 1), datagram(1, 2), datagram(1, 2), datagram(2, 1),
+                                         datagram(2, 3), datagram(3, 1), datagram(3, 3)));
+  }
+}
+
 TEST_F(WatcherTest, TwoCpusThatRaceTheReaderLoseNoFrameUncounted) {
   constexpr uint16_t kEach = 30'000;
   start(1 << 18);

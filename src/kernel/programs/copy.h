@@ -87,7 +87,7 @@ struct Part {
 };
 
 CW_INLINE __u32 tail_size_of(__sk_buff* frame, const Match& match, __u32 flags) {
-  if (match.form == Record::kDatagrams) return sizeof(TrainHead);
+  if (match.form == Record::kDatagrams || match.form == Record::kTrain) return sizeof(TrainHead);
   if ((flags & Record::kSampled) == 0) return 0;
   return frame->gso_size == kUnevenPieces ? sizeof(PieceSizes) : sizeof(Sample);
 }
@@ -125,9 +125,9 @@ extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const Point
 
   const Match match{point, static_cast<Record::Form>(part->form), part->at, part->size};
   __u32 flags = match.form == Record::kFragment ? 0 : answer->flags;
-  if (match.form == Record::kDatagrams) flags &= ~Record::kSampled;
   const __u32 packets = most_packets(frame, match, flags);
   const __u32 tail_size = tail_size_of(frame, match, flags);
+  if (tail_size == sizeof(TrainHead)) flags &= ~Record::kSampled;
   const __u64 size = sizeof(Record) + ((__u64{match.size} + 7) & ~__u64{7}) + tail_size;
   const __u64 used = used_of(state->ring);
   note_fill(*counts, *state, used);
@@ -156,6 +156,7 @@ extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const Point
   };
   if (match.size <= kLongestMerged && has_share(*counts, *state, used, room_for(size)))
     append(state->ring, size, write);
+  if (!whole && part->form == Record::kTrain) return 0;
   if (!whole) {
     __sync_fetch_and_add(&counts->lost, packets);
     __sync_fetch_and_add(&state->lost, packets);
@@ -173,6 +174,24 @@ extern "C" __attribute__((noinline)) int copy_part(__sk_buff* frame, const Point
 CW_INLINE bool copy(__sk_buff* frame, const Match& match, __u64 time) {
   const Part part{time, match.at, match.size, match.form};
   return copy_part(frame, match.point, &part) != 0;
+}
+
+// While no chain lacks room, it costs much less to copy a whole train and leave it to the reader to say whose
+// each datagram is. Returns 0, and counts nothing, if each stretch must be copied by itself.
+extern "C" __attribute__((noinline)) int copy_train(__sk_buff* frame, const PointKey* first, __u32 at,
+                                                    __u64 time) {
+  const Shared* state = look_up<Shared>(&shared, __u32{0});
+  if (first == nullptr || state == nullptr || state->lost != state->told || state->shed_slots != 0 ||
+      used_of(state->ring) + frame->len >= state->ring_bytes / 4)
+    return 0;
+  const PointValue* point = look_up<PointValue>(&points, PointKey(*first));
+  const Sampling* answer = last_sampling();
+  if (point == nullptr || answer == nullptr || first->port == 0 || first->port == Record::kVoid) return 0;
+  ask_linux(frame);
+  if ((current(answer->flags) & Record::kUnanswered) != 0) return 0;
+  PointValue all{.slot = kFragmentsSlot, .point = first->port};
+  __builtin_memcpy(all.vxlan, point->hook, sizeof all.vxlan);
+  return copy(frame, {&all, Record::kTrain, at, frame->len - at}, time) ? 1 : 0;
 }
 
 // For a frame that is no chain's. If it is a fragment, it may still be a part of a chain's datagram.

@@ -76,7 +76,8 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
 struct Tour {
   Walk walk;
   Passage passage;
-  __u64 asked;  // Linux, about the frame.
+  __u64 asked;   // Linux, about the frame.
+  __u64 copied;  // All of it.
 };
 
 static CW_INLINE void visit(Tour& tour, const Match& match) {
@@ -85,7 +86,7 @@ static CW_INLINE void visit(Tour& tour, const Match& match) {
   const Piece piece{match.point != nullptr ? match.point->slot : kNoSlot, match.at, match.size,
                     wire_packets(frame, match), match.form};
   decide(frame, &tour.passage, &piece);
-  if (match.point == nullptr) return;
+  if (match.point == nullptr || tour.copied != 0) return;
   if (tour.asked == 0) ask_linux(frame);
   tour.asked = 1;
   copy(frame, match, tour.passage.time);
@@ -105,7 +106,11 @@ static CW_INLINE void tag(__sk_buff* frame, bool sent, Tour& tour) {
   const Match whole = begin_walk(frame, sent, tour.walk);
   if (whole.point == nullptr) copy_if_fragment(frame, sent);
   visit(tour, whole);
-  if (tour.walk.step != 0) call(BPF_FUNC_loop, kMostInTrain, visit_datagram, &tour, 0);
+  if (tour.walk.step != 0) {
+    if (passage.time == 0) passage.time = read_clock();
+    tour.copied = copy_train(frame, &tour.walk.key, tour.walk.next, passage.time);
+    call(BPF_FUNC_loop, kMostInTrain, visit_datagram, &tour, 0);
+  }
   if (passage.opens == 0) return;
   const HoldState* state = hold_state();
   const __u64 longest = passage.mixing != 0 && state != nullptr ? state->mixed_delay : kLongestHold;

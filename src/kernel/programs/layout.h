@@ -47,6 +47,11 @@ struct SliceKey {
   __u8 address[16] = {};
 };
 
+// A datagram's VNI for a key, from its first two words. 0 unless they may be a tunnel's header.
+__attribute__((always_inline)) constexpr __u32 vni_in(__be32 first, __be32 second) {
+  return (__builtin_bswap32(first) & 0x08000000) != 0 ? __builtin_bswap32(second) >> 8 : 0;
+}
+
 // Whose they are.
 struct PointValue {
   __u32 slot = 0;
@@ -109,6 +114,8 @@ struct Shared {
   __u64 ring_bytes = 0;
   __s64 clock_offset = 0;  // From the kernel's monotonic clock to the process's.
   __u64 crossings = 0;     // Of the ring's middle, up or down. It is odd while the ring is over half full.
+  __u64 told = 0;          // Of `lost`, how many the reader knows of.
+  __u64 shed_slots = 0;
   RingState ring;
 };
 
@@ -122,6 +129,7 @@ struct Record {
     kTunnel,     // A frame that carries one VXLAN datagram.
     kDatagrams,  // VXLAN datagrams out of a train, with nothing around them. The record ends in a TrainHead.
     kFragment,   // A frame with an IP fragment. In the place of `vxlan` it has its point's `hook`.
+    kTrain,      // As kDatagrams, but of any chains. It has that `hook` too, and its port as its `point`.
   };
 
   enum Flags : __u8 {

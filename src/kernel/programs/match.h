@@ -117,11 +117,9 @@ extern "C" __attribute__((noinline)) __u32 find_udp(__sk_buff* frame) {
   return (headers.type == kUdp ? headers.at : 0) | headers.fragment;
 }
 
-// 0 unless a VXLAN header is there.
 CW_INLINE __u32 vni_at(__sk_buff* frame, __u32 at) {
   __be32 header[2];
-  if (!load(frame, at, header) || (__builtin_bswap32(header[0]) & 0x08000000) == 0) return 0;
-  return __builtin_bswap32(header[1]) >> 8;
+  return load(frame, at, header) ? vni_in(header[0], header[1]) : 0;
 }
 
 // A sender may write any lengths, so only the kernel's account counts. No helper gives it behind a second

@@ -29,7 +29,8 @@ static CW_INLINE int watch(__sk_buff* frame, bool sent) {
   const Match whole = begin_walk(frame, sent, tour.walk);
   copy_if_matched(tour, whole);
   if (whole.point == nullptr) copy_if_fragment(frame, sent);
-  if (tour.walk.step != 0) call(BPF_FUNC_loop, kMostInTrain, watch_datagram, &tour, 0);
+  if (tour.walk.step != 0 && copy_train(frame, &tour.walk.key, tour.walk.next, read_clock()) == 0)
+    call(BPF_FUNC_loop, kMostInTrain, watch_datagram, &tour, 0);
   return TC_ACT_UNSPEC;
 }
 
