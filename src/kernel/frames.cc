@@ -21,6 +21,15 @@ void finish_as_told(const Record& record, std::span<uint8_t> frame) {
   finish_checksum(frame.subspan(record.checksum_start), record.checksum_offset);
 }
 
+// Whether the card is to finish the tunnel's own checksum, from the right start.
+bool will_finish_rightly(const Record& record, Bytes frame, const Parsed& outer) {
+  return &frame[record.checksum_start] == &outer.body[outer.transport] && outer.body.end() == frame.end() &&
+         outer.transport + record.checksum_offset == outer.checksum && packet::awaits_offload(outer);
+}
+
+// They are an entry's, or a cutter's.
+std::span<uint8_t> writable(Bytes bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
+
 // The kernel gives an account of a merged frame only if IP follows its Ethernet header.
 bool has_account(Bytes frame) {
   const uint16_t type = frame.size() < packet::kEthernetSize ? 0 : packet::load_be16(&frame[12]);
@@ -126,42 +135,39 @@ Frames::Outcome Frames::read_plain(const Record& record, const tap::Arrival& arr
     const Bytes frame = arrival.datagram.subspan(kVxlanSize);
     return add_merged(record, arrival, merged_layer(record, frame), is_of_other_kind(record, untagged), out);
   }
-  tap::Arrival single = arrival;
   if (has(record, Record::kUnfinished)) {
-    const std::span<uint8_t> copy = copy_of(arrival.datagram);
+    const std::span<uint8_t> datagram = writable(arrival.datagram);
     if (record.checksum_start != 0) {
-      finish_as_told(record, copy.last(record.size));
+      finish_as_told(record, datagram.last(record.size));
     } else {
-      finish_checksum(packet::layers_of(packet::parse(copy.subspan(kVxlanSize))), copy);
-      follow_sample(copy.last(record.size));
+      finish_checksum(packet::layers_of(packet::parse(datagram.subspan(kVxlanSize))), datagram);
+      follow_sample(datagram.last(record.size));
     }
-    single.datagram = copy;
   }
-  out.push_back(single);
+  out.push_back(arrival);
   return Outcome::kRead;
 }
 
 Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Bytes frame, Nanos time,
                                     std::vector<tap::Arrival>& out) {
   const bool unfinished = has(record, Record::kUnfinished);
-  const std::span<uint8_t> copy = unfinished ? copy_of(frame) : std::span<uint8_t>();
-  if (unfinished) frame = copy;
   const Parsed outer = packet::parse(frame);
   if (!is_sound(outer)) return Outcome::kDamaged;
   const Bytes datagram = outer.body.subspan(outer.transport + packet::kUdpSize);
+  const bool will_be_right = unfinished && will_finish_rightly(record, frame, outer);
   if (unfinished && record.checksum_start != 0) {
-    finish_as_told(record, copy);
+    if (!will_be_right) finish_as_told(record, writable(frame));
   } else if (unfinished) {
     packet::Layers layers = packet::layers_of(packet::parse(datagram.subspan(kVxlanSize)));
     if (layers.size() == packet::Layers::capacity()) layers.pop_back();
     layers.insert(layers.begin(), outer);
-    finish_checksum(layers, copy);
-    follow_sample(copy);
+    finish_checksum(layers, writable(frame));
+    follow_sample(writable(frame));
   }
   // UDP may take a datagram that it has cut short. So may the sender's own host one that it has not finished.
   const bool cut_short = outer.checksum == 0;
-  const bool spoilt = !cut_short && !has(record, Record::kChecked) && !packet::lacks_checksum(outer) &&
-                      !packet::has_right_transport_checksum(outer);
+  const bool spoilt = !cut_short && !will_be_right && !has(record, Record::kChecked) &&
+                      !packet::lacks_checksum(outer) && !packet::has_right_transport_checksum(outer);
   if (spoilt && !unfinished) return Outcome::kDamaged;
   const bool astray =
       !ends.to.empty() && (cut_short || spoilt || !arrives(ends, record, frame, outer, datagram));
@@ -257,12 +263,6 @@ void Frames::follow_sample(std::span<uint8_t> frame) const {
   constexpr size_t kAddresses = 2 * packet::kLinkAddressSize;
   const size_t end = std::min(sample_.size(), frame.size());
   if (end > kAddresses) std::copy(&sample_[kAddresses], sample_.data() + end, &frame[kAddresses]);
-}
-
-std::span<uint8_t> Frames::copy_of(Bytes bytes) {
-  std::vector<uint8_t>& copy = cutter_.make();
-  copy.assign(bytes.begin(), bytes.end());
-  return copy;
 }
 
 }  // namespace cw::kernel

@@ -52,7 +52,6 @@ class Frames {
   Bytes without_jumbo_option(Bytes datagram);
   Bytes with_vlan_tag(const Record& record, Bytes datagram);
   void follow_sample(std::span<uint8_t> frame) const;
-  std::span<uint8_t> copy_of(Bytes bytes);
 
   ZeroLengths zero_lengths_;
   tap::Cutter cutter_;
