@@ -8,7 +8,7 @@
 #             one: there is no queue program, so the sender's core passes all eight.
 #   ALLOW=1   The firewall translates, with nat, normalize and reject.
 #   CARRIER=1 A second chain, of 400 pings a second, shares the tagger and the exit.
-#   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_16 and tcp_1g. Each runs for SECONDS_EACH.
+#   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_16, tcp_1g and tcp_5g. Each runs for SECONDS_EACH.
 # shellcheck disable=SC2016
 set -euo pipefail
 others=()
@@ -62,6 +62,7 @@ tcp() {
 client_tcp_1() { tcp; }
 client_tcp_16() { tcp --parallel 16; }
 client_tcp_1g() { tcp --bitrate 1G; }
+client_tcp_5g() { tcp --bitrate 5G; }
 client_udp_64() { ./flood "$seconds" "/run/netns/$prefix-client" "$client_core" "/run/netns/$prefix-server" "$server_core"; }
 client_ping() { as_client ping -n -i 0.01 -w "$seconds" "$server" | sed -n 's/.*time=\(.*\) ms.*/\1e3/p' | percentiles; }
 client_dns() {
