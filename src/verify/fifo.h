@@ -5,8 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "verify/prefetch.h"
-
 namespace cw::verify {
 
 // A contiguous queue. Unlike std::deque it holds no memory until used, which matters with several for
@@ -29,17 +27,7 @@ class Fifo {
   const T& back() const { return items_.back(); }
 
   T& push(T item) { return items_.emplace_back(std::move(item)); }
-  T* extend(size_t count) {
-    items_.resize(items_.size() + count);
-    return end() - count;
-  }
   void append(const T* first, const T* last) { items_.insert(items_.end(), first, last); }
-
-  // Makes room for so many more.
-  void expect(size_t count) {
-    if (items_.size() + count > items_.capacity())
-      items_.reserve(std::max(items_.size() + count, 2 * items_.size()));
-  }
 
   void pop(size_t count = 1) {
     head_ += count;
@@ -48,14 +36,6 @@ class Fifo {
     head_ = 0;
     // The next queue to grow then gets memory that is still in the cache.
     if (items_.empty()) items_ = std::vector<T>();
-  }
-
-  // The first items, the last, and the place of the next.
-  void prefetch(size_t most = 1) const {
-    if (empty()) return;
-    prefetch_bytes(begin(), std::min(size(), most) * sizeof(T));
-    prefetch_line(end() - 1);
-    prefetch_line(end());
   }
 
  private:

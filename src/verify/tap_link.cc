@@ -4,6 +4,7 @@
 
 #include "decide/chain.h"
 #include "tap/pull_service.h"
+#include "verify/prefetch.h"
 
 namespace cw::verify {
 namespace {
