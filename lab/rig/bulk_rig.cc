@@ -123,8 +123,9 @@ void BulkRig::count_verdicts() {
     for (const Verdict& verdict : chain.verdicts) {
       Truth& truth = unreported_[id];
       truth.packets -= verdict.packets;
-      truth.blocked -= verdict.policy_drops;
-      bool right = verdict.outcome != Outcome::kUnverifiable || verdict.intact;
+      truth.blocked -= verdict.policy_drops + verdict.silenced;
+      bool right = verdict.outcome != Outcome::kUnverifiable || verdict.intact ||
+                   (verdict.reason == Reason::kFunctionSilent && verdict.silenced > 0);
       for (const Finding& finding : verdict.findings) {
         int64_t& lost = truth.lost[{finding.where, finding.connection.value_or(Connection{})}];
         right &= finding.kind == Kind::kDrop && (lost -= finding.packets) >= 0;
