@@ -64,7 +64,7 @@ void Core::leave(Source source, Nanos until) { state_->log(source).leave(until);
 void Core::add(Source source, std::span<const Sighting> sightings) { state_->log(source).add(sightings); }
 void Core::add(const Gap& gap) { state_->add(gap); }
 void Core::reach(Source source, Nanos through) { state_->log(source).reach(std::min(through, kForever)); }
-void Core::advance(Output& out) { state_->advance(out); }
+void Core::advance(Output& out, size_t sift_from) { state_->advance(out, sift_from); }
 
 Nanos Core::now() const { return state_->now; }
 Place Core::taken(Source source) const { return state_->log(source).taken(); }

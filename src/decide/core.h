@@ -47,11 +47,14 @@ class Core {
   void reach(Source source, Nanos through);
 
   // Decides as far as all sources have reached. Idle time costs nothing, and after kForever all is decided.
-  void advance(Output& out);
+  // If the taggers have sent `sift_from` packets or more, the plain ones are vouched for without being
+  // counted. The rules are the same, but the split of the logs may then move a finding's range by a tick or
+  // so.
+  void advance(Output& out, size_t sift_from = SIZE_MAX);
 
   // All sightings with lo <= now(), and all gaps with from <= now(), have been taken in.
   Nanos now() const;
-  // How many of a source's sightings that is, and how many have been added.
+  // How many of a source's sightings have, which may be a few more, and how many have been added.
   Place taken(Source source) const;
   Place added(Source source) const;
 

@@ -7,8 +7,6 @@
 namespace cw::decide {
 namespace {
 
-constexpr int kMostRouters = 7;  // In one function.
-
 void extend(Nanos& until, Nanos to) { until = std::max(until, to); }
 
 }  // namespace
@@ -120,11 +118,9 @@ void Counter::unfold(uint64_t key, const Single& single) {
 // Does all that leave() would, if it came out unharmed and in time, and no other packet can have. Otherwise
 // it does nothing.
 bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick) {
-  const int fall = single.ttl - exit.ttl;
-  const bool keeps_ttl =
-      kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
-  if (!keeps_ttl || exit.role != Sighting::kWhole || exit.health != Health::kHealthy || exit.unpadded != 0 ||
-      exit.alias != 0 || single.hi + kOvertakenLimit < exit.lo ||
+  if (!allows_fall(single.ttl - exit.ttl) || exit.role != Sighting::kWhole ||
+      exit.health != Health::kHealthy || exit.unpadded != 0 || exit.alias != 0 ||
+      single.hi + kOvertakenLimit < exit.lo ||
       exit.lo <= std::max({shadow_until(), forgot_until_, shed_until_}) || recall_.has(name_of(single.names)))
     return false;
   if (rules_.may_drop) extend(newest_left_, single.lo);

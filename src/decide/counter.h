@@ -67,6 +67,27 @@ class Counter {
   // Keeps at most so many in each list of recalled packets.
   void shed(size_t most);
 
+  // These are for the sieve. The first says whether an exit with the entry's digest is unharmed, and so soon
+  // that no limit can have passed.
+  bool passes_at_once(const Sighting& entry, const Sighting& exit) const {
+    return ((entry.envelope ^ exit.envelope) & rules_.envelope) == 0 && allows_fall(entry.ttl - exit.ttl) &&
+           (exit.unpadded == 0 || exit.unpadded == entry.unpadded) && entry.lo <= exit.hi &&
+           exit.lo <= entry.hi + std::min(rules_.patience, kOvertakenLimit) / 2;
+  }
+  Nanos troubled_until() const {
+    return std::max({shadow_until(), exit_gap_until_, rules_.may_drop ? kLongAgo : shed_until_});
+  }
+  void for_each_inside(const auto& visit) const {
+    for (const auto& [key, copies] : classes_) visit(copies.names.digest);
+    for (const auto& [key, single] : singles_) visit(single.names.digest);
+  }
+  std::array<const Recall*, 3> lists() const { return {&recall_, &expected_, &lost_}; }
+  // Until then a packet that seems to pass may be a forgotten twin, and the packet itself may follow.
+  Nanos recalls_until() const { return rules_.may_drop ? forgot_until_ : kLongAgo; }
+  void recall_passed(const Sighting& entry, Nanos now) {
+    recall_.add(entry.digest, std::max(entry.hi, entry.sent_by), now);
+  }
+
   // Whether several sources send into it, or it sends to several.
   void set_branched(bool is_branched) { is_branched_ = is_branched; }
 
@@ -90,6 +111,8 @@ class Counter {
  private:
   using Classes = boost::unordered_flat_map<uint64_t, Copies>;
 
+  static constexpr int kMostRouters = 7;  // In one function.
+
   // A link asks the function above about an exit only if it reads it this soon, as it does unless a tap
   // stalls.
   static constexpr Nanos kAskedWithin = kSecond;
@@ -105,6 +128,9 @@ class Counter {
   uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
   // It may drop, and a packet that enters it unlogged can only come out once, by the name that it had above.
   bool is_one_to_one() const { return rules_.may_drop && !rules_.may_answer && !rules_.recuts; }
+  bool allows_fall(int fall) const {  // Of a TTL, beyond suspicion.
+    return kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
+  }
   uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
   Lane& lane_of(Source source);
   Half half_of(const Names& names, uint8_t ttl, Seen seen) const;

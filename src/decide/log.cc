@@ -11,11 +11,26 @@ void Log::join(Nanos from) {
 
 // A log is in the order of time, so the bounds before a sighting are as true of it as its own.
 void Log::add(std::span<const Sighting> sightings) {
-  for (Sighting sighting : sightings) {
-    sighting.lo = lo_ = std::max({sighting.lo, lo_, through_ + 1});
-    sighting.hi = hi_ = std::max({sighting.hi, hi_, lo_});
-    sightings_.push_back(sighting);
+  if (sightings.empty()) return;
+  // Runs come one by one, and about as many as before the last tick. Growing for each would copy them all.
+  if (sightings_.back_free_capacity() < sightings.size())
+    sightings_.reserve_back(std::max(2 * sightings_.size() + sightings.size(), usual_ + usual_ / 4));
+  const auto first =
+      sightings_.insert(sightings_.end(), sightings.data(), sightings.data() + sightings.size());
+  Nanos lo = std::max(lo_, through_ + 1);
+  Nanos hi = hi_;
+  for (Sighting& sighting : std::span(first, sightings.size())) {
+    sighting.lo = lo = std::max(sighting.lo, lo);
+    sighting.hi = hi = std::max(sighting.hi, std::max(hi, lo));
   }
+  most_ = std::max(most_, sightings_.size());
+  lo_ = lo;
+  hi_ = hi;
+}
+
+std::span<const Sighting> Log::untaken(Nanos until) const {
+  const std::span all(sightings_.data() + taken_, sightings_.size() - taken_);
+  return {all.begin(), std::ranges::upper_bound(all, until, {}, &Sighting::lo)};
 }
 
 Log::Batch Log::take_entries(Nanos now) {
@@ -31,6 +46,7 @@ Log::Batch Log::read_exits(Nanos now) {
 }
 
 void Log::trim() {
+  if (most_ > 0) usual_ = std::exchange(most_, 0);
   pop(sightings_, read_);
   first_ += read_;
   taken_ -= std::exchange(read_, 0);
@@ -67,6 +83,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
   archive.flags(is_new, leaves);
   if (is_new) archive.time(from_);
   if (leaves) archive.time(until_);
+  archive.number(sifted_, kLastPlace);
   fates.transfer_unread(archive, source_, taken_);
   if (!archive.ok()) return;
   if (archive.reading()) {

@@ -41,13 +41,35 @@ class Log {
   Batch read_exits(Nanos now);
   void trim();
 
+  // Those that are yet to be taken, up to a `lo`, and those that have been taken and not read.
+  std::span<const Sighting> untaken(Nanos until) const;
+  std::span<const Sighting> unread() const { return {sightings_.data(), taken_}; }
+
+  // Among the first `count` that are yet to be taken, lets no hop see those whose index is chosen. They count
+  // as taken, so all before them must be by the end of this advance. A tagger's keep their places.
+  void sift(size_t count, const auto& is_chosen) {
+    Sighting* const all = sightings_.data() + taken_;
+    size_t kept = count;
+    for (size_t at = count; at-- > 0;) {
+      if (source_.point == 0) {
+        all[at].again |= is_chosen(at);
+      } else if (!is_chosen(at)) {
+        all[--kept] = all[at];
+      }
+    }
+    if (source_.point == 0) return;
+    std::move_backward(sightings_.data(), all, all + kept);
+    pop(sightings_, kept);
+    sifted_ += static_cast<Place>(kept);
+  }
+
   // The earliest that an exit can have come which is yet to be read, if that is before `now`.
   Nanos unread_from(Nanos now) const;
   // When the next sighting is due as an entry or an exit.
   Nanos next_due() const;
 
-  Place taken() const { return first_ + taken_; }
-  Place added() const { return first_ + sightings_.size(); }
+  Place taken() const { return sifted_ + first_ + taken_; }
+  Place added() const { return sifted_ + first_ + sightings_.size(); }
   size_t bytes() const { return sightings_.capacity() * sizeof(Sighting); }
 
   void rename(const std::function<void(Names&)>& rename);
@@ -60,9 +82,12 @@ class Log {
   Nanos until_ = kForever;
   Nanos through_;
   Queue<Sighting> sightings_;
-  Place first_ = 0;
+  Place first_ = 0;  // Ids leave out the sifted ones.
+  Place sifted_ = 0;
   size_t read_ = 0;  // Of `sightings_`. It is never more than `taken_`.
   size_t taken_ = 0;
+  size_t most_ = 0;  // That it has held since the last tick, and before that.
+  size_t usual_ = 0;
   Nanos lo_ = kLongAgo;  // The last one's bounds.
   Nanos hi_ = kLongAgo;
 };

@@ -16,6 +16,9 @@ class Recall {
 
   uint32_t find(uint64_t name) const;  // How many.
   bool has(uint64_t name) const { return !counts_.empty() && find(name) > 0; }
+  void for_each(const auto& visit) const {  // Also some names that it no longer has.
+    for (const Item& item : items_) visit(item.name);
+  }
   // Takes the oldest of that name, if there is one.
   bool take(uint64_t name);
   // It must have that name. If all of those entered before `time`, they count as having entered now.

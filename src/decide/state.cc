@@ -71,14 +71,6 @@ void Core::State::add(Gap gap) {
   gaps_.emplace(gap.from, gap);
 }
 
-uint32_t Core::State::hops_entered(int point, const Sighting& sighting) const {
-  if (sighting.again) return 0;
-  uint32_t below = hops_below_[point];
-  if ((sighting.route & below) != 0) return sighting.route & below;
-  while (below != 0 && chain_[point + std::countr_zero(below)].kind == Hop::kMirror) below &= below - 1;
-  return below & -below;
-}
-
 Nanos Core::State::unread_from(Where where) const {
   Nanos from = now;
   for (const auto& [source, log] : sources_at(where.first + 1)) {
@@ -98,9 +90,10 @@ Nanos Core::State::next_work() const {
   return std::max(next, now);
 }
 
-void Core::State::advance(Output& out) {
+void Core::State::advance(Output& out, size_t sift_from) {
   Nanos through = kForever;
   for (const auto& [source, log] : logs) through = std::min(through, log.through());
+  sift(through, sift_from);
   while (now + kTick <= through) {
     // One empty tick forgets all that many would.
     const __int128 idle_ticks = (__int128{std::min(next_work(), through)} - now) / kTick - 2;

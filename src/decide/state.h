@@ -17,7 +17,7 @@ class Core::State {
   Log& log(Source source);
   void join(Source source, Nanos from);
   void add(Gap gap);
-  void advance(Output& out);
+  void advance(Output& out, size_t sift_from);
 
   Nanos told_through() const;
   Place first_beside(Source tagger) const { return teller_.first_beside(tagger); }
@@ -49,14 +49,23 @@ class Core::State {
     Id id = Id::kNone;
   };
 
+  class Sieve;
+
   Where where(int hop, uint8_t instance) const;
   Counter& counter(int hop, uint8_t instance);
   auto sources_at(int point) const;
   bool has_siblings(int point) const;
-  uint32_t hops_entered(int point, const Sighting& sighting) const;
+  uint32_t hops_entered(int point, const Sighting& sighting) const {
+    if (sighting.again) return 0;
+    uint32_t below = hops_below_[point];
+    if ((sighting.route & below) != 0) return sighting.route & below;
+    while (below != 0 && chain_[point + std::countr_zero(below)].kind == Hop::kMirror) below &= below - 1;
+    return below & -below;
+  }
   Nanos unread_from(Where where) const;
   Nanos next_work() const;
 
+  void sift(Nanos through, size_t least);
   void step(Output& out);
   void admit(const Gap& gap, Tick& tick);
   void gather();

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kCoreBytes = 32 << 10;
 constexpr size_t kMostCoreBytes = 768 << 10;
 
+constexpr size_t kWorthSifting = 12;  // Packets. Of fewer, the sieve would have to keep most.
+
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
 Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
   if (saved.settings_version != version || !saved.place.has_points(points)) saved.place = {};
@@ -102,7 +104,7 @@ struct ChainVerifier::Parts {
     for (const auto& entry : entries) deal(*entry);
 
     decide::Output output;
-    core->advance(output);
+    core->advance(output, kWorthSifting);
     if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end);
     std::ranges::copy(recovery.take_unchecked(core->now()), std::back_inserter(output.excused));
     const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead().tagger);

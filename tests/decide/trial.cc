@@ -135,7 +135,7 @@ class Owners {
 
   void collect(Nanos through) {
     Output news;
-    core_.advance(news);
+    core_.advance(news, plan_.sifts ? 1 : SIZE_MAX);
     Output& out = answers_.out;
     for (auto [from, to] : {std::pair(&news.findings, &out.findings), {&news.sequels, &out.sequels}}) {
       for (Finding& finding : *from) {

@@ -33,14 +33,19 @@ constexpr uint64_t kNoPacket = uint64_t{1} << 63;
 
 uint64_t remark_key(size_t hop, Tag tag) { return uint64_t{tag} << 8 | hop; }
 
-decide::Sighting sighting_of(const Trace& trace, Bounds bounds) {
+void describe(const Trace& trace, decide::Sighting& sighting) {
   const Envelope envelope = padded(trace.envelope);
-  decide::Sighting sighting{
-      {trace.digest, trace.digest, envelope & ~kTtlMask, trace.tag}, bounds.lo, bounds.hi};
+  sighting.digest = sighting.family = trace.digest;
+  sighting.envelope = envelope & ~kTtlMask;
+  sighting.connection = sighting.label = trace.tag;
   sighting.ttl = envelope & kTtlMask;
   sighting.health = trace.health;
-  sighting.label = trace.tag;
-  if (envelope != trace.envelope) sighting.unpadded = trace.envelope & kTtlMask;
+  sighting.unpadded = envelope != trace.envelope ? trace.envelope & kTtlMask : 0;
+}
+
+decide::Sighting sighting_of(const Trace& trace, Bounds bounds) {
+  decide::Sighting sighting{{}, bounds.lo, bounds.hi};
+  describe(trace, sighting);
   return sighting;
 }
 
@@ -510,19 +515,22 @@ void Recovery::sight(Source& source, Result result) {
       sightings.push_back(sighting_of({.digest = kNoPacket | uint64_t{source.id.instance} << 56 |
                                                  (sending_[source.id.instance].next + sightings.size())},
                                       whole));
-  } else if (result != Result::kFetched) {
-    for (const Trace& trace : traces) sightings.push_back(sighting_of(trace, whole));
-  } else {
+    return;
+  }
+  sightings.assign(traces.size(), {{}, whole.lo, whole.hi});
+  for (size_t index = 0; index < traces.size(); ++index) describe(traces[index], sightings[index]);
+  if (result == Result::kFetched) {
     const std::span<const Bounds> own = own_bounds(source);
     for (size_t index = 0; index < traces.size(); ++index) {
       const Nanos time =
           run.details.empty() ? run.summary.sightings[index].time : run.details[index].sighting.time;
-      sightings.push_back(
-          sighting_of(traces[index], own.empty() ? bounds_of(source, time, time) : own[index]));
+      const Bounds bounds = own.empty() ? bounds_of(source, time, time) : own[index];
+      sightings[index].lo = bounds.lo;
+      sightings[index].hi = bounds.hi;
       if (!traces[index].delivered()) source.given.remember(run.details[index], whole.hi);
     }
   }
-  if (!steering_ || source.id.point % 2 == 1 || result == Result::kLost) return;
+  if (!steering_ || source.id.point % 2 == 1) return;
   for (size_t index = 0; index < traces.size(); ++index)
     sightings[index].route = route_of(*steering_, source.id.point, traces[index].envelope);
 }
