@@ -15,9 +15,16 @@ Nanos whole(Nanos time, Nanos unit) { return time / unit * unit; }
 
 void put_in_order(Round& round) {
   if (std::exchange(round.in_order, true)) return;
-  std::ranges::sort(round.blocks, {}, [&](const std::unique_ptr<Block>& block) {
-    return std::pair(std::min(block->closed.last, round.last - kFresh), block->flow);
-  });
+  // The keys are copied out, so that a large round's sort stays in the cache.
+  using Keyed = std::pair<std::pair<Nanos, uint64_t>, Block*>;
+  std::vector<Keyed> keyed;
+  keyed.reserve(round.blocks.size());
+  for (std::unique_ptr<Block>& block : round.blocks) {
+    const std::pair key(std::min(block->closed.last, round.last - kFresh), block->flow);
+    keyed.emplace_back(key, block.release());
+  }
+  std::ranges::sort(keyed, {}, &Keyed::first);
+  for (size_t index = 0; index < keyed.size(); ++index) round.blocks[index].reset(keyed[index].second);
   round.indexed = 0;
 }
 
