@@ -89,14 +89,14 @@ std::string Core::save(size_t most_bytes) const {
   const State::Sizes sizes = state_->sizes();
   if (sizes.inside / 2 > most_bytes) return {};
   const size_t old_bytes = sizes.recalled * kRecalledBytes + sizes.halves * kHalfBytes;
-  std::optional<State> smaller;
-  if (old_bytes > most_bytes) {
-    smaller = *state_;
-    smaller->shed(sizes.most_recalled * most_bytes / old_bytes, sizes.halves * most_bytes / old_bytes);
-  }
   std::string bytes = shape_of(state_->chain());
   Archive archive(bytes, now());
-  (smaller ? *smaller : *state_).transfer(archive);
+  if (old_bytes > most_bytes) {
+    state_->save_newest(archive, sizes.most_recalled * most_bytes / old_bytes,
+                        sizes.halves * most_bytes / old_bytes);
+  } else {
+    state_->transfer(archive);
+  }
   return pack(bytes);
 }
 

@@ -66,6 +66,7 @@ class Counter {
   void resolve(Tick& tick);
   // Keeps at most so many in each list of recalled packets.
   void shed(size_t most);
+  Counter shed_copy(size_t most);
 
   // These are for the sieve. The first says whether an exit with the entry's digest is unharmed, and so soon
   // that no limit can have passed.
@@ -85,7 +86,7 @@ class Counter {
   // Until then a packet that seems to pass may be a forgotten twin, and the packet itself may follow.
   Nanos recalls_until() const { return rules_.may_drop ? forgot_until_ : kLongAgo; }
   void recall_passed(const Sighting& entry, Nanos now) {
-    recall_.add(entry.digest, std::max(entry.hi, entry.sent_by), now);
+    recall_.add_unindexed(entry.digest, std::max(entry.hi, entry.sent_by), now);
   }
 
   // Whether several sources send into it, or it sends to several.

@@ -25,12 +25,15 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
   boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_name;
   for (Stranger& stranger : below) {
     if (stranger.at_mirror) continue;
-    if (rules_.may_drop && recall_.has(name_of(stranger.names))) {
-      stranger.clue = Half::kBlocked;
-      stranger.clue_hop = hop_;
-      stranger.lone = false;
-    }
     if (rules_.may_drop || !stranger.near_gap) by_name[name_of(stranger.names)].push_back(&stranger);
+  }
+  if (rules_.may_drop && !by_name.empty())
+    recall_.index([&](uint64_t name) { return by_name.contains(name); });
+  for (Stranger& stranger : below) {
+    if (!rules_.may_drop || stranger.at_mirror || !recall_.has(name_of(stranger.names))) continue;
+    stranger.clue = Half::kBlocked;
+    stranger.clue_hop = hop_;
+    stranger.lone = false;
   }
   const auto connection_of = [&](const Names& names) { return rules_.rewrites ? 0 : names.connection; };
   boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_connection;
@@ -242,6 +245,8 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   if (claims_.capacity() > 8 * std::max(busiest_, claims_.size()) + 32) claims_.shrink_to_fit();
   if (passes_.capacity() > 8 * std::max(busiest_, passes_.size()) + 32) passes_.shrink_to_fit();
 
+  // Until then any exit may be a forgotten packet's, so it need not be asked which one's.
+  if (tick.now + kTick > forgot_until_) recall_.index();
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
   for (Recall* list : {&recall_, &unwell_})
@@ -261,6 +266,14 @@ void Counter::shed(size_t most) {
     shed_until_ = std::max(shed_until_, last + (rules_.may_drop ? kLateLimit : kStallLimit));
   const Nanos last_expected = expected_.shed(most);
   if (last_expected != kLongAgo) opaque_until_ = std::max(opaque_until_, last_expected + kExpectedKept);
+}
+
+Counter Counter::shed_copy(size_t most) {
+  Recall all = std::exchange(recall_, recall_.newest(most));
+  Counter copy = *this;
+  recall_ = std::move(all);
+  copy.shed(most);
+  return copy;
 }
 
 void Counter::look(Outlook& outlook, Nanos now) const {

@@ -14,6 +14,11 @@ class Recall {
   // It entered by `time`, which is rounded up to a tick of the grid that `now` is on.
   void add(uint64_t name, Nanos time, Nanos now);
 
+  // The same at a tenth of the cost, but it cannot be found until index() is called.
+  void add_unindexed(uint64_t name, Nanos time, Nanos now) { append(unindexed_, name, time, now); }
+  void index(const std::function<bool(uint64_t)>& is_wanted = nullptr);
+  size_t indexed() const { return items_.size(); }
+
   uint32_t find(uint64_t name) const;  // How many.
   bool has(uint64_t name) const { return !counts_.empty() && find(name) > 0; }
   void for_each(const auto& visit) const {  // Also some names that it no longer has.
@@ -29,7 +34,10 @@ class Recall {
   // Forgets the oldest of more than `most`, although they still can. Returns when the last of those entered.
   Nanos shed(size_t most);
 
-  size_t size() const { return items_.size(); }
+  // A copy of as much as shed(most) needs.
+  Recall newest(size_t most) const;
+
+  size_t size() const { return items_.size() + unindexed_.size(); }
   size_t bytes() const;
   void rename(const std::function<uint64_t(uint64_t)>& renamed);
   void transfer(Archive& archive, Nanos now);
@@ -46,10 +54,12 @@ class Recall {
     Nanos newest = kLongAgo;
   };
 
+  static void append(Queue<Item>& items, uint64_t name, Nanos time, Nanos now);
   void count(const Item& item);
   void forget(size_t count);
 
   Queue<Item> items_;  // Their times never fall.
+  Queue<Item> unindexed_;
   boost::unordered_flat_map<uint64_t, Count> counts_;
 };
 

@@ -145,7 +145,7 @@ void Core::State::Sieve::spoil_known() {
   for (const auto& [where, counter] : state_->counters_) {
     counter.for_each_inside([&](uint64_t digest) { spoil(digest); });
     for (const Recall* list : counter.lists()) {
-      if (4 * list->size() < passages_.size()) {
+      if (4 * list->indexed() < passages_.size()) {
         list->for_each([&](uint64_t digest) { spoil(digest); });
         continue;
       }

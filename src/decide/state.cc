@@ -315,9 +315,15 @@ void Core::State::tell(Output& out) {
   }
 }
 
-void Core::State::shed(size_t recalled, size_t halves) {
-  for (auto& [where, counter] : counters_) counter.shed(recalled);
+void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves) {
+  std::map<Where, Counter> counters;
+  for (auto& [where, counter] : counters_) counters.emplace(where, counter.shed_copy(recalled));
+  Teller teller = teller_;
   teller_.forget(now, halves);
+  counters_.swap(counters);
+  transfer(archive);
+  counters_.swap(counters);
+  teller_ = std::move(teller);
 }
 
 Core::State::Sizes Core::State::sizes() const {

@@ -26,8 +26,8 @@ class Core::State {
   size_t bytes() const;
   void rename(const std::function<void(Names&)>& rename);
 
-  // Forgets all but so many recalled packets in each list, and so many halves.
-  void shed(size_t recalled, size_t halves);
+  // Saves only so many recalled packets of each list, and so many halves.
+  void save_newest(Archive& archive, size_t recalled, size_t halves);
   struct Sizes {
     size_t inside = 0;
     size_t recalled = 0;
