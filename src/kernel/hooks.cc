@@ -338,6 +338,7 @@ void Hooks::forget_empty_shapers(State& state) const {
 // Returns whether they have changed.
 bool Hooks::set_shapers(State& state, const std::set<int>& shapers) const {
   if (shapers == state.shapers) return false;
+  program_.expect(kShapers);
   const int map = program_.map("shapers");
   for (const int shaper : std::exchange(state.shapers, shapers)) {
     const ShaperKey key{static_cast<__u32>(state.index), static_cast<__u32>(shaper)};

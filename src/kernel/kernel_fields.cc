@@ -51,11 +51,14 @@ Result<ShapedBit> find_shaped_bit() {
 Result<OffloadFields> find_offload_fields() {
   const Result<Types> types = read_types();
   if (!types) return types.error();
-  uint32_t size = 0;
-  const auto bit = [&](const char* name, const char* structure = "sk_buff") {
+  uint32_t start = UINT32_MAX;
+  uint32_t end = 0;
+  const auto merging = offset_in(types->get(), structure_in(types->get(), "skb_shared_info"), "gso_type");
+  const auto bit = [&](const char* name) {
     const uint32_t found =
-        offset_in(types->get(), structure_in(types->get(), structure), name).value_or(UINT32_MAX);
-    size = std::max<uint32_t>(size, found / 8 + sizeof(uint64_t));
+        offset_in(types->get(), structure_in(types->get(), "sk_buff"), name).value_or(UINT32_MAX);
+    start = std::min(start, found / 64 * 8);
+    end = std::max<uint32_t>(end, found / 8 + sizeof(uint64_t));
     return found;
   };
   OffloadFields fields{.summed_bit = bit("ip_summed"),
@@ -67,10 +70,11 @@ Result<OffloadFields> find_offload_fields() {
                        .end = bit("end") / 8,
                        .head = bit("head") / 8,
                        .data = bit("data") / 8,
-                       .merging = bit("gso_type", "skb_shared_info") / 8};
+                       .merging = merging.value_or(0) / 8};
   fields.crc_bit =
       offset_in(types->get(), structure_in(types->get(), "sk_buff"), "csum_not_inet").value_or(0);
-  fields.size = size <= OffloadFields::kMostBytes ? size : 0;
+  fields.start = start;
+  fields.size = merging && end <= OffloadFields::kMostBytes ? end - start : 0;
   return fields;
 }
 

@@ -38,6 +38,7 @@ bool PointMap::put(const PointKey& key, const Slice& slice, PointValue value) {
     if (bpf_map_update_elem(map_, &any_fragment, &fragments, BPF_ANY) != 0) return false;
     tunnels_[hook_of(key)].insert({key.port, key.vni});
   } else {
+    program_.expect(kPlainPoints);
     plain_[hook_of(key)].insert(slice);
   }
   if (slice == Slice()) return bpf_map_update_elem(map_, &key, &value, BPF_ANY) == 0;

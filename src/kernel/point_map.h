@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/slice.h"
-#include "kernel/programs/layout.h"
+#include "kernel/program.h"
 
 namespace cw::kernel {
 
@@ -13,7 +13,7 @@ namespace cw::kernel {
 // Wherever there are only slices, it has the one that leads to their map.
 class PointMap {
  public:
-  PointMap(int map, int slices) : map_(map), slices_(slices) {}
+  explicit PointMap(Program program) : program_(std::move(program)) {}
 
   bool put(const PointKey& key, const Slice& slice, PointValue value);  // Sets errno if it fails.
   void erase(const PointKey& key, const Slice& slice);
@@ -22,8 +22,9 @@ class PointMap {
   bool lead_to_slices(const PointKey& key) const;
   void erase_plain(const PointKey& key, const Slice& slice);
 
-  int map_;
-  int slices_;
+  Program program_;
+  int map_ = program_.map("points");
+  int slices_ = program_.map("slices");
   std::map<uint64_t, std::set<Slice>> plain_;                            // By hook.
   std::map<uint64_t, std::set<std::pair<uint16_t, uint32_t>>> tunnels_;  // By hook, their ports and VNIs.
 };

@@ -11,7 +11,6 @@
 
 #include "base/text.h"
 #include "kernel/objects.h"
-#include "kernel/programs/ring_layout.h"
 
 namespace cw::kernel {
 namespace {
@@ -60,6 +59,11 @@ uint32_t Program::id(const char* name) const {
 }
 
 int Program::map(const char* name) const { return bpf_object__find_map_fd_by_name(object_.get(), name); }
+
+void Program::expect(Kept sort) const {
+  const bool has = true;
+  bpf_map_update_elem(map("kept_sorts"), &sort, &has, BPF_ANY);
+}
 
 io::Descriptor make_banks(size_t count) {
   const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra),

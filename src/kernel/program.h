@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "kernel/programs/layout.h"
 #include "os/udp.h"
 
 struct bpf_object;
@@ -22,6 +23,8 @@ class Program {
   int map(const char* name) const;
 
   uint32_t id(const char* name) const;  // By which the kernel lists that function.
+
+  void expect(Kept sort) const;  // Call it before adding one to its map.
 
  private:
   std::shared_ptr<bpf_object> object_;

@@ -89,8 +89,7 @@ Status Watcher::load() {
 
   Ring& ring = (*memory)->ring();
   const auto could_sample = [&own = **sampler](Nanos time) { return own.has_worked_since(time); };
-  loaded_.emplace(*program, shared, counts, std::move(*memory), std::move(*sampler),
-                  PointMap(program->map("points"), program->map("slices")),
+  loaded_.emplace(*program, shared, counts, std::move(*memory), std::move(*sampler), PointMap(*program),
                   Reader(ring, state, static_cast<SlotCounts*>(counts.get()), ZeroLengths::of_this_kernel(),
                          could_sample),
                   std::move(*hooks), std::move(*gates));

@@ -83,8 +83,7 @@ TEST_F(WatcherTest, TheRingGrowsForBulkTrafficAndShrinksAfterItWithoutALoss) {
   const auto memory =
       std::move(*RingMemory::open(program, *static_cast<Shared*>(shared.get()), kSmall, kLarge));
   Ring& ring = memory->ring();
-  ASSERT_TRUE(PointMap(program.map("points"), program.map("slices"))
-                  .put({.interface = if_nametoindex("a"), .sent = 1}, {}, {kSlot}));
+  ASSERT_TRUE(PointMap(program).put({.interface = if_nametoindex("a"), .sent = 1}, {}, {kSlot}));
   const auto hooks = std::move(*Hooks::open(program, {"other", 2, false}));
   hooks->add({"a", Point::Direction::kTx});
 

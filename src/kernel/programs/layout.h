@@ -25,6 +25,9 @@ enum OwnDevice : __u32 {
   kOwnDevices = kFirstQueue + 2 * kMaxQueues,
 };
 
+// What a program may never have. Until the process says that it has some, a program does not look for them.
+enum Kept : __u32 { kPlainPoints, kShapers, kKeptSorts };
+
 // Which packets. `port` and `vni` are 0 for every frame of the interface.
 struct PointKey {
   __u32 interface = 0;
@@ -73,7 +76,8 @@ using ShapedBit = __u32;
 struct OffloadFields {
   static constexpr __u32 kMostBytes = 256;
 
-  __u32 size = 0;  // Of the part that has them all. 0 if one is missing or too far in.
+  __u32 start = 0;  // Of the part that has them all,
+  __u32 size = 0;   // which is empty if one is missing or too far in.
   __u32 summed_bit = 0;
   __u32 crc_bit = 0;  // 0 in a kernel without SCTP.
   __u32 paged_size = 0;

@@ -20,6 +20,14 @@ struct ShapersMap {
   CW_MAP_NUMBER(value_size, sizeof(cw::kernel::ShapedBit));
 };
 
+struct KeptMap {
+  CW_MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  CW_MAP_NUMBER(max_entries, cw::kernel::kKeptSorts);
+  CW_MAP_NUMBER(key_size, sizeof(cw::kernel::Kept));
+  CW_MAP_NUMBER(value_size, sizeof(bool));
+};
+
+KeptMap kept_sorts CW_SECTION(".maps");
 PointsMap points CW_SECTION(".maps");
 ShapersMap shapers CW_SECTION(".maps");
 
@@ -57,6 +65,11 @@ struct Headers {
   __u32 type = 0;
   __u32 fragment = 0;
 };
+
+CW_INLINE bool may_have(Kept sort) {
+  const bool* has = look_up<bool>(&kept_sorts, sort);
+  return has == nullptr || *has;
+}
 
 CW_INLINE bool is_tag(__u32 type) { return type == 0x8100 || type == 0x88a8; }
 
@@ -137,8 +150,9 @@ extern "C" __attribute__((noinline)) int is_train(__sk_buff* frame, __u32 datagr
 
 // A frame that a shared shaper gave back to a device above this one has met that device's action since.
 CW_INLINE bool was_seen_before(__sk_buff* frame, bool sent) {
-  const auto* bit =
-      sent ? look_up<ShapedBit>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex}) : nullptr;
+  const auto* bit = sent && may_have(kShapers)
+                        ? look_up<ShapedBit>(&shapers, ShaperKey{frame->ifindex, frame->ingress_ifindex})
+                        : nullptr;
   return bit != nullptr && (read<__u8>(address_of(frame) + *bit / 8) >> *bit % 8 & 1) != 0;
 }
 
@@ -155,7 +169,7 @@ CW_INLINE Match begin_on_trunk(Walk& walk, bool sent) {
 CW_INLINE Match begin_walk(__sk_buff* frame, bool sent, Walk& walk) {
   walk = {.frame = frame, .key = {.interface = frame->ifindex, .sent = sent}};
   if (was_seen_before(frame, sent)) return {};
-  if (const PointValue* point = look_up<PointValue>(&points, walk.key))
+  if (const PointValue* point = may_have(kPlainPoints) ? look_up<PointValue>(&points, walk.key) : nullptr)
     return point->slot != kTrunkSlot ? Match{point, Record::kPlain, 0, frame->len}
                                      : begin_on_trunk(walk, sent);
 

@@ -16,7 +16,7 @@ struct Sampling {
   __u16 checksum_start;
   __u16 checksum_offset;
   __u64 address;  // For address_of().
-  __u8 fields[OffloadFields::kMostBytes + sizeof(__u64)];
+  __u8 fields[OffloadFields::kMostBytes * 2];
   __u64 first_size;
   PieceSizes pieces;
   Sample sample;
@@ -46,8 +46,7 @@ namespace cw::kernel {
 CW_INLINE Sampling* last_sampling() { return look_up<Sampling>(&sampling, __u32{0}); }
 
 // As a plain number. The kernel lets a program add to it only once it has lost track of what it is.
-CW_INLINE __u64 address_of(__sk_buff* frame) {
-  Sampling* state = last_sampling();
+CW_INLINE __u64 address_of(__sk_buff* frame, Sampling* state = last_sampling()) {
   if (state == nullptr) return 0;
   state->address = reinterpret_cast<__u64>(frame);
   return current(state->address);
@@ -108,11 +107,12 @@ extern "C" __attribute__((noinline)) int read_fields(__sk_buff* frame) {
   const auto* at = look_up<OffloadFields>(&offload_fields, __u32{0});
   if (state == nullptr || at == nullptr) return 0;
   state->checksum_start = 0;
-  const __u64 address = address_of(frame);
+  const __u64 address = address_of(frame, state);
   __u64 last = __u64{at->size} - 1;
   pin(last);
   if (last >= OffloadFields::kMostBytes ||
-      call(BPF_FUNC_probe_read_kernel, state->fields, last + 1, address) != 0)
+      call(BPF_FUNC_probe_read_kernel, &state->fields[at->start % OffloadFields::kMostBytes], last + 1,
+           address + at->start) != 0)
     return 0;
   const auto bits = [state](__u32 first) __attribute__((always_inline)) {
     return field_in<__u8>(*state, first / 8) >> first % 8;
@@ -143,12 +143,12 @@ extern "C" __attribute__((noinline)) int read_fields(__sk_buff* frame) {
   return state->flags != Record::kUnfinished ? 1 : 0;
 }
 
-// Fills this CPU's Sampling in. Most merged frames need no cutting, and the first device takes those whole.
+// Most merged frames need no cutting, and the first device takes those whole.
 //
 // The kernel checks a global function once.
-extern "C" __attribute__((noinline)) int ask_linux(__sk_buff* frame) {
+extern "C" __attribute__((noinline)) int send_for_cutting(__sk_buff* frame) {
   Sampling* state = last_sampling();
-  if (state == nullptr || read_fields(frame) != 0) return 0;
+  if (state == nullptr) return 0;
   const __u32 flags = offload_flags(frame);
   const bool merged = frame->gso_size != 0;
   state->flags = flags;
@@ -162,6 +162,11 @@ extern "C" __attribute__((noinline)) int ask_linux(__sk_buff* frame) {
   if (pieces == 0) state->flags |= Record::kUnanswered;
   if (merged ? pieces > 1 : current(state->first_size) == frame->len) state->flags |= Record::kSampled;
   return 0;
+}
+
+// Fills this CPU's Sampling in.
+CW_INLINE void ask_linux(__sk_buff* frame) {
+  if (read_fields(frame) == 0) send_for_cutting(frame);
 }
 
 }  // namespace cw::kernel
