@@ -24,12 +24,48 @@ something should cost speed and no answer. Unlike the prototype, this also takes
 
 The byte loop, which GCC 12 makes of `std::ranges::copy`, had gone with [the aliases](ids-that-linux-chooses.md). A segment was still written to a scratch buffer, summed 8 bytes at a time, and copied again.
 To cut a frame of 44 full segments in a loop took 202, 218 and 240 ns a segment, and now takes **117, 112 and 114**. With iperf3 at 1 Gbit/s, the machine's noise hid any difference.
-To digest segments where they lie in the ring was not built.
 
 ## 3. One socket for the audit
 
 Each tap's audit opened and closed a netlink socket for each hook, 25 times a second. Its thread now keeps one. The threads themselves can be shared only once one process serves all of a server's taps.
 
-## Not tried
+## 4 to 10. The rest of a point
 
-Larger rings for bulk servers, one record a train, and per-CPU rings.
+A throwaway test sent frames past a real witness's two points, and then drained its ring into a real tap. These are nanoseconds of CPU for a packet at one point, as medians of 200 rounds.
+The machine was shared, and its speed moved by a third from minute to minute, so the table is one series in which the three builds ran back to back. *Send* has the whole of Linux's path in it.
+
+| | Send: before | After 4 to 7 | After 8 and 9 | Read: before | After 4 to 7 | After 8 and 9 |
+|---|---|---|---|---|---|---|
+| A segment of merged TCP | 214 | 169 | 163 | 306 | **148** | 143 |
+| The same through `nat` | 183 | 171 | 169 | 1,333 | 1,280 | 1,233 |
+| UDP of 64 bytes | 2,369 | 2,317 | 2,352 | 184 | 246 | 229 |
+| UDP of 1,300 bytes | 2,607 | 2,588 | 2,503 | 581 | **324** | **269** |
+| The same in VXLAN | 2,742 | 2,632 | 2,630 | 644 | **371** | **297** |
+| 600 bytes, in a train of 20 chains | 519 | 421 | **173** | 388 | **166** | 157 |
+
+**4. The same digest, with AVX-512.** The plan was a new digest with one AES call, which would have needed a new proof, 2 KB of keys a chain, and the old one kept for manifests. We kept the function.
+CLNH's terms are XORed, so four blocks can be taken at once. A frame of 1,500 bytes went from 179, 176 and 176 ns to 124, 124 and 114; one of 600 from 98 to 86; one of 64 from 45 to between 45 and 54.
+We think that what is left is the six dependent AES calls. A new digest might save 50 ns of a full packet, and nothing of a small one. A test pins the digests to those of the released code.
+
+**5. Segments in place.** The reader cuts out only the first segment of plain merged TCP. The others share its connection, health and envelope, so the tap writes each one's headers and digests its data where it lies.
+With 4, that is the first row. A witness with ties still gets every segment's bytes.
+
+**6. [A ring without a lock](a-ring-without-a-lock.md),** which grows for bulk traffic. It is the second column.
+
+**7. `memchr`.** To look for a TCP checksum of all ones inside a tunnel, each UDP packet went through `memmem`, which took four times what its digest did. That is most of the fall in the last three rows.
+
+**8. One record a train.** In a profile of `bench cluster` at 60,000 packets/s, a train's lookups, walk and records cost seven times its `memcpy`. The earlier prototype copied trains whole, and could then not count losses by chain.
+We copy one whole only while the ring is under a quarter full, no loss is untold and no chain is shed. Otherwise the program walks it as before, so a flood is counted and shared out as it was.
+The reader must then know whose a VNI was when the train passed, and not whose it is now: `TunnelHistory`. A tagger still walks, for its gates. In one run each, the programs went from 0.32 cores to 0.18.
+
+**9. Checksums finished in the ring,** which the reader may now write to. A tunnel's own is not worked out at all if its field starts right.
+
+**10. Fewer lookups.** A program skips the maps of shapers and plain points until its tap has one. In the loop above, with warm caches, that gained nothing. On a typical server, with both builds running at once,
+the programs took 0.057, 0.062 and 0.059 cores against 0.064, 0.064 and 0.067.
+
+## What is left
+
+- A small packet costs the reader about 40 ns more than before. Selectors and legs came in between those builds too, and we did not tell their part from ours.
+- A warm program takes about 390 ns, in seven parts of which none has a sixth. On a typical server it takes over three times that, spread as evenly, which we take for cold caches.
+- Through `nat`, a segment's data is hashed three times, copied twice and compared once, which is under half its cost. The rest is the indexes and families of `src/permit`, in parts of 2% or less.
+  To tie a merged frame once, and not each segment, is the next step. Replacing `FieldCode`'s division of 128 bits gained nothing that we could measure, and was not kept.

@@ -16,12 +16,12 @@ Three pilot runs of three then had false findings, and both runs of the first fi
 | Where a time is raised | To | Why that is such a moment |
 |---|---|---|
 | The ring's reader, a log, a tagger's run | An earlier record's | That was read before the earlier place was taken. **This was the bug.** |
-| The reader, and `Tap::loggable` | What is called complete | That was read before the ring's end, which the record lies behind. |
+| The reader, and `Tap::loggable` | What is called complete | That was read before the ring was closed, and the record came after. |
 | A socket's reader | An earlier datagram's, or a poll's | Linux stamps a datagram before it queues it, and an inline tap sends it on later still. |
 | An inline tagger | The present, less the longest wait | It still has the packet. |
 
 A count of lost frames had the opposite fault: it was read after the time at which its lapse ended. A record with news of losses now has a second time.
 
-With the same spin on both sides of taking the place, three runs of three had no false finding. One was `tap_blind` at a tagger for some seconds. The patch in `Recovery::sight` is gone.
+With the same spin on both sides of taking the place, none of 15 runs had a false finding. In one, a tagger was `no_evidence` and then `tap_blind` for some seconds, as after a restart; its log was not kept. The patch in `Recovery::sight` is gone.
 
 **Tests.** `WatcherTest.N1520_AFrameIsDatedWhileItIsBeingSent` races two CPUs in the real kernel. It failed in 10 runs of 10 before, and no schedule can fail it now. `ReaderTest.N1520_*` play the two other cases.

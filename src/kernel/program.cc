@@ -73,7 +73,8 @@ io::Descriptor make_banks(size_t count) {
 }
 
 std::shared_ptr<void> map_memory(int map, size_t bytes, size_t offset, bool writable) {
-  void* start = mmap(nullptr, bytes, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, map, offset);
+  void* start =
+      mmap(nullptr, bytes, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED | MAP_POPULATE, map, offset);
   if (start == MAP_FAILED) return nullptr;
   return {start, [bytes](void* mapped) { munmap(mapped, bytes); }};
 }

@@ -72,7 +72,7 @@ void Ring::pop() {
   const size_t room = room_for(next->size);
   const uint8_t* ahead = contents_of(next) + std::max(room, kReadAhead);
   for (size_t at = 0; at < std::min(room, kReadAhead); at += kCacheLine) __builtin_prefetch(ahead + at);
-  next += room / sizeof(Entry);
+  next = reinterpret_cast<Entry*>(reinterpret_cast<uint8_t*>(next) + room);
   if (next->size != 0) {
     if (others_.empty() || turn_of(*current_) < others_.top()) return;
     others_.push(turn_of(*current_));
