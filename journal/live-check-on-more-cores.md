@@ -15,6 +15,10 @@ These runs are ours. Each had five cores of a shared machine at a load of 40 to 
 | mixed 1, no faults, 30 s | 7 | 1 late; all 45 plants caught |
 | plain 8 | 0 | 0 |
 | mixed 2, with clocks, again | 6 | 0 |
+| vxlan 5, with clocks, again | 3 | 3 late |
+| inline 6, again | 148,416 | A witness died while it was paused. See below. |
+| inline 6, a third time, 77 s | 11 | 11 late |
+| inline 7, 77 s of pauses, changes and verifiers' deaths | 8 | 7 late. One policy count, which is right by the packets' times, so we take it for the check's layout. |
 
 The late verdicts are [K88](bugs/K88-stall-puts-quiet-chain-behind.md), and their readers were told. Outside the stall most took 2.0 to 2.3 s, and on paths that hold packets up to 4.2 s.
 In plain 4 and 7 every block waited out its MAC: the check's own nftables hook kept the tagger from holding, so that attachment had tested no `clean`. Its tagger now has a `tx` point.
@@ -42,6 +46,8 @@ kept past a limit moves a block's date for `shown_unsaved`. Only a stray that na
 The two missed plants were weak. One added a violation that a busy host had already caused, and the other left out an incident that another overlapped.
 
 ## Left as it is
+
+The witness that died logged nothing, and the kernel logged no fault. We suspect a signal from another process of the shared machine, and could not repeat it. The check now records a dead node's exit status.
 
 Overtaking goes by bytes. In the starved record, a function with a standing queue of 2 s was told to have dropped packets that it held within its limit. We infer that late copies of three streams had taken later ones' places.
 The generator allows that, and the manual now says it. A core could disregard overtakers of a class that it has lately lost, but not those that a replay has moved up.

@@ -115,6 +115,7 @@ export function openChain(name, id, stop) {
       byId('chain-notice'),
       failure && note(`Cannot read this chain: ${failure}. Trying again…`, 'warn'),
       namesakes && !chain && note('You have no such chain.', 'warn'),
+      chain?.staged && note('This chain is staged. Its tenant will never see these verdicts.', 'warn'),
       chain?.removed &&
         html(
           'div',

@@ -111,7 +111,7 @@ async function findIncident(chain, id, stop) {
 async function describeIncident(chain, id, stop) {
   const incident = await findIncident(chain, id, stop);
   const {type, start, end, flow, blocks = 0, packets = 0, findings = []} = incident;
-  const verdict = {tampering: 'tampered', drop: 'tampered', coverage_lost: 'unverifiable'}[
+  const verdict = {tampering: 'tampered', drop: 'tampered', congestion: 'tampered', coverage_lost: 'unverifiable'}[
     /** @type {'drop'} */ (type)
   ];
   const advice = aboutIncident(incident);

@@ -19,6 +19,7 @@ const CHOICES = {
   all: ['All kinds', {}],
   tampering: ['Altered, injected, rerouted', {type: 'tampering'}],
   drop: ['Loss', {type: 'drop'}],
+  congestion: ['Congestion', {type: 'congestion'}],
   blackout: ['Blackouts', {type: 'blackout'}],
   coverage_lost: ['Not verified', {type: 'coverage_lost'}],
   settings_changed: ['Changes of settings', {type: 'settings_changed'}],

@@ -8,7 +8,7 @@ const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [720, 170, 44, 16, 20];
 const LISTED = 20;
 
 /** @type {Record<string, Tone>} */
-const TONES = {critical: 'bad', warning: 'warn', info: 'plain'};
+const TONES = {critical: 'bad', warning: 'warn', info: 'plain', minor: 'plain'};
 
 /** @type {{name: string, tone: Tone, of: (counts: Counts) => number}[]} */
 const PARTS = [

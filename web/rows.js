@@ -11,6 +11,7 @@ const MOST_NAMED = 2;
 export const TYPES = {
   tampering: 'Tampering',
   drop: 'Loss',
+  congestion: 'Congestion',
   blackout: 'Blackout',
   coverage_lost: 'Not verified',
   settings_changed: 'Settings',

@@ -98,7 +98,7 @@ function lately({recent, last_time, freshness}) {
  * @type {(latest: () => Chain, span: Span, stop: AbortSignal) => void} */
 export function summarize(latest, span, stop) {
   const {id, name} = latest();
-  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost'].map(
+  const sets = ['tampering', 'blackout', 'drop', 'coverage_lost', 'congestion'].map(
     (type) => new IncidentSet({chain: name, chain_id: id, type}, span, MOST_OF_A_TYPE, stop, drawSoon),
   );
   const packets = span.to() < Infinity ? lookForPackets(latest(), span, stop) : undefined;
@@ -110,8 +110,8 @@ export function summarize(latest, span, stop) {
   function draw() {
     const chain = latest();
     drawn = sets.every(({loaded}) => loaded);
-    const [tampering, blackouts, drops, unverified] = sets.map(({incidents}) => incidents);
-    const [fewTampering, fewBlackouts, fewDrops, fewUnverified] = sets.map(({cutShort}) => cutShort);
+    const [tampering, blackouts, drops, unverified, congestion] = sets.map(({incidents}) => incidents);
+    const [fewTampering, fewBlackouts, fewDrops, fewUnverified, fewCongested] = sets.map(({cutShort}) => cutShort);
     const doubt =
       unverified.find(({contents}) => contents === 'unknown') ??
       unverified.find(isLastingDoubt);
@@ -123,6 +123,7 @@ export function summarize(latest, span, stop) {
       blackouts.length > 0 && adviceBox(aboutIncident(blackouts[0]), newest(blackouts[0], span)),
       harm('drop', [...drops, ...tampering], span, fewDrops),
       doubt && adviceBox(aboutIncident(doubt), newest(doubt, span)),
+      harm('drop', congestion, span, fewCongested),
     ].filter(Boolean);
     const carried = packets ? packets.found : grewSince(chain, span.from());
     const reads = packets ? [...sets, packets] : sets;

@@ -28,6 +28,7 @@ interface Finding extends Connection {
   kind: Kind;
   packets: number;
   sequels?: number;
+  congestion?: boolean;
   where: string;
   or?: {kind: Kind; where: string}[];
   explained_by?: string[];
@@ -49,6 +50,7 @@ interface Chain {
   functions: (Stage & {name: string; may_drop: boolean; may_send: boolean; allow?: string[]})[];
   exit?: Stage;
   removed: boolean;
+  staged?: boolean;
   freshness: Freshness;
   // These are absent if the ledger did not answer.
   idle_ms?: number;
@@ -84,8 +86,8 @@ interface Verdict extends Connection {
 
 interface Incident {
   id: string;
-  type: 'tampering' | 'drop' | 'blackout' | 'coverage_lost' | 'settings_changed';
-  severity: 'info' | 'warning' | 'critical';
+  type: 'tampering' | 'drop' | 'congestion' | 'blackout' | 'coverage_lost' | 'settings_changed';
+  severity: 'minor' | 'info' | 'warning' | 'critical';
   acknowledged?: {time: string; by: string; note: string};
   tenant?: string;
   chain: string;

@@ -25,6 +25,7 @@ function deed({kind, where}) {
 /** @type {(found: Finding) => string} */
 export const finding = (found) =>
   `${counted(found.packets + (found.sequels ?? 0), 'packet')} ${deed(found)}` +
+  (found.congestion ? ' by congestion' : '') +
   (found.sequels ? ` (${found.sequels} perhaps part of a deed already told)` : '') +
   (found.or?.length ? `, or perhaps ${found.or.map(deed).join(', or ')}` : '') +
   (found.explained_by ? `, which allowing ${found.explained_by.join(' and ')} would explain` : '');
@@ -35,7 +36,7 @@ export const victim = (found) => connection(found) ?? 'several connections';
 /** Sums findings of one kind and place, whatever their connection.
  * @type {(findings: Finding[]) => Finding[]} */
 export const summed = (findings) =>
-  [...Map.groupBy(findings, (found) => JSON.stringify([found.kind, found.where, found.or])).values()].map(
+  [...Map.groupBy(findings, (found) => JSON.stringify([found.kind, found.where, found.or, found.congestion])).values()].map(
     (same) => ({
       ...same[0],
       packets: same.reduce((sum, {packets}) => sum + packets, 0),
@@ -65,12 +66,20 @@ const KINDS = {
   ],
 };
 
+const CONGESTION = {
+  meaning: 'A queue that your provider has declared on that link counted at least as many losses at that time.',
+  action: 'If it keeps happening, send less or ask for more capacity.',
+};
+
 /** The sum of the gravest kind, at its worst place.
  * @type {(findings: Finding[]) => Finding} */
 function gravest(findings) {
   const order = Object.keys(KINDS);
   return summed(findings).sort(
-    (a, b) => order.indexOf(a.kind) - order.indexOf(b.kind) || b.packets - a.packets,
+    (a, b) =>
+      order.indexOf(a.kind) - order.indexOf(b.kind) ||
+      Number(!!a.congestion) - Number(!!b.congestion) ||
+      b.packets - a.packets,
   )[0];
 }
 
@@ -78,6 +87,7 @@ function gravest(findings) {
  * @type {(findings: Finding[], dropRate?: number) => Advice} */
 export function aboutFindings(findings, dropRate) {
   const worst = gravest(findings);
+  if (worst.congestion) return {tone: 'plain', title: finding(worst), ...CONGESTION};
   const [meaning, action] = KINDS[worst.kind];
   /** @type {Advice} */
   const advice = {tone: 'bad', title: finding(worst), meaning, action};

@@ -60,6 +60,8 @@ struct Finding {
   // `packets` has counted, as when a packet that was told as dropped turns up past a function.
   uint32_t sequels = 0;
 
+  bool congestion = false;  // Drops that a declared queue on that link has counted.
+
   bool operator==(const Finding&) const = default;
 };
 

@@ -145,6 +145,7 @@ Finding read_finding(const json& object) {
   }
   for (const json& name : object.value("explained_by", json::array()))
     finding.explained_by |= or_throw(parse_permission(name.get<std::string>()));
+  finding.congestion = object.value("congestion", false);
   finding.sequels = object.value("sequels", 0U);
   return finding;
 }
@@ -257,6 +258,7 @@ void append_json_members(std::string& out, const std::vector<Finding>& findings)
            Quoted{finding.where});
     if (finding.sequels > 0) append(out, R"(,"sequels":)", finding.sequels);
     if (finding.connection) append_json_members(out, *finding.connection);
+    if (finding.congestion) out += R"(,"congestion":true)";
     if (!finding.others.empty()) append_others(out, finding.others);
     if (finding.explained_by != 0)
       append(out, R"(,"explained_by":)", json(permission_names(finding.explained_by)).dump());
@@ -307,6 +309,7 @@ std::string format_findings(const std::vector<Finding>& findings) {
       text += fmt::format(" or {} at {}", name_of(other.kind), other.where);
     text += fmt::format(" ({})",
                         finding.connection ? format_connection(*finding.connection) : "other connections");
+    if (finding.congestion) text += " [congestion]";
     if (finding.sequels > 0) text += fmt::format(" [{} may be part of a deed already told]", finding.sequels);
     if (finding.explained_by != 0)
       text +=

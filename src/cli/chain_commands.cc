@@ -8,6 +8,7 @@
 #include "control/chain_settings.h"
 #include "control/instances.h"
 #include "setup/chain_file.h"
+#include "survey.pb.h"
 
 namespace cw::cli {
 namespace {
@@ -161,6 +162,9 @@ void add_add(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_flag_callback(
       "--exit-routed", [&spec] { spec.set_exit_routed(true); }, "Packets reach the exit through a router");
+  command.add_flag_callback(
+      "--staged", [&spec] { spec.set_staged(true); },
+      "Only the operator sees it, until it is added without this");
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
   command.add_flag("--no-link-talk", flags->no_link_talk,
@@ -233,6 +237,32 @@ void add_list(CLI::App& command) {
   });
 }
 
+std::string describe(const pb::ChainCheck& check) {
+  std::vector<std::vector<std::string>> rows{{"AT", "POINT", "PACKETS"}};
+  for (const pb::ChainCheck::Point& point : check.points())
+    rows.push_back({point.where(), point.point(), std::to_string(point.packets())});
+  std::string text = check.points().empty() ? "" : format_table(rows) + "\n";
+  for (const pb::ChainCheck::Problem& problem : check.problems()) {
+    text += fmt::format("{}: {}\n", problem.where(), problem.what());
+    for (const std::string& line : problem.lines()) text += fmt::format("    {}\n", line);
+  }
+  return check.problems().empty() ? text + "no mistake was seen\n" : text;
+}
+
+void add_check(CLI::App& command) {
+  const auto choice = add_choice(command);
+  const auto length = std::make_shared<std::string>("3s");
+  command.add_option("--for", *length, "How long to watch, from 1s to 20s; default 3s");
+  const auto run = [=](OperatorClient& client) -> Result<int> {
+    const auto check =
+        client.ask<pb::ChainCheck>("GET", choice->path("/check") + "&for=" + http::escape(*length));
+    if (!check) return check.error();
+    client.print(*check, describe(*check));
+    return check->problems().empty() ? 0 : 1;
+  };
+  on_operator_run(command, run, 40 * kSecond);
+}
+
 void add_remove(CLI::App& command) {
   const auto choice = add_choice(command);
   const auto file = add_file_instead(command, "CHAIN");
@@ -295,9 +325,13 @@ void add_chain_commands(CLI::App& app) {
   CLI::App& apply = *chain.add_subcommand("apply", "Add or change the tenants and chains that a file lists");
   const auto path = std::make_shared<std::string>();
   apply.add_option("FILE", *path, "A TOML file of [[tenant]] and [[chain]] tables")->required();
-  on_operator_run(apply, [path, wait = add_wait(apply)](OperatorClient& client) {
-    return apply_file(client, *path, bool(*wait));
+  const CLI::Option* dry_run =
+      apply.add_flag("--dry-run")->description("Print the difference, and change nothing");
+  on_operator_run(apply, [path, dry_run, wait = add_wait(apply)](OperatorClient& client) {
+    return apply_file(client, *path, {.wait = bool(*wait), .dry_run = bool(*dry_run)});
   });
+
+  add_check(*chain.add_subcommand("check", "Watch a chain's traffic, and name the mistakes in its settings"));
 
   add_remove(*chain.add_subcommand("remove", "Stop a chain's traffic; its verdicts stay readable"));
 

@@ -68,7 +68,7 @@ Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe)
   if (!urls) return urls.error();
   auto token = find_token(*this, data);
   if (!token) return token.error();
-  http::Client::Options options{std::move(*urls), std::move(*token), authority};
+  http::Client::Options options{std::move(*urls), std::move(*token), authority, timeout};
   options.probe = std::move(probe);
   if (authority.empty() && (gateways.empty() || named_data_folder(data_dir)))
     options.authority = data.authority();

@@ -15,6 +15,7 @@ struct GatewayOptions {
   std::string token_file;
   std::string authority;
   std::string data_dir;
+  Nanos timeout = http::Client::Options().timeout;
 
   // Adds --gateway, --token-file, --ca and --data-dir. This object must outlive the parsing.
   void add_to(CLI::App& command);

@@ -91,12 +91,13 @@ void OperatorClient::print(const google::protobuf::Message& answer, std::string_
   std::fflush(stdout);
 }
 
-void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action) {
+void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action, Nanos timeout) {
   struct Options {
     GatewayOptions gateway;
     bool json = false;
   };
   const auto options = std::make_shared<Options>();
+  options->gateway.timeout = timeout;
   options->gateway.add_to(command);
   command.add_flag("--json", options->json, "Print the answer as JSON");
   on_run(command, [options, action = std::move(action)]() -> Result<int> {

@@ -52,7 +52,8 @@ class OperatorClient {
 };
 
 // Gives `command` the gateway's options and --json, and runs `action` when it is chosen.
-void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action);
+void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient&)> action,
+                     Nanos timeout = http::Client::Options().timeout);
 
 // The cause of an answer that is not a success.
 Error refusal_of(const http::Response& response);

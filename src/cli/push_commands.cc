@@ -60,7 +60,7 @@ void add_push_commands(CLI::App& app) {
   const Text name = add_text(adding, "NAME", "The destination's name");
   const Text url = add_text(adding, "URL", "https://host[:port]/path or syslog+tls://host[:port]");
   const Text severity =
-      add_text(adding, "--severity", "The least to send: info (the default), warning or critical");
+      add_text(adding, "--severity", "The least to send: minor, info (the default), warning or critical");
   const Text ca =
       add_text(adding, "--receiver-ca", "A PEM file of the receiver's authority, unless it is public");
   on_operator_run(adding, [=, tenant = add_tenant_option(adding)](OperatorClient& client) {

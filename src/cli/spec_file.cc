@@ -36,6 +36,15 @@ std::vector<pb::ApplySpecs> split_into_batches(const pb::ApplySpecs& specs) {
   return batches;
 }
 
+// A dry run's earlier batches have not made their tenants.
+void repeat_tenants(const std::set<std::string>& unmade, pb::ApplySpecs& batch) {
+  std::set<std::string> listed;
+  for (const pb::ChainSpec& chain : batch.chains()) {
+    if (unmade.contains(chain.tenant()) && listed.insert(chain.tenant()).second)
+      batch.add_tenants()->set_name(chain.tenant());
+  }
+}
+
 pb::Removal removal_of(const pb::ApplySpecs& specs) {
   pb::Removal removal;
   for (const pb::TenantSpec& tenant : specs.tenants()) removal.add_tenants(tenant.name());
@@ -50,21 +59,28 @@ pb::Removal removal_of(const pb::ApplySpecs& specs) {
 }  // namespace
 
 // What was done is printed even after a failure, since new tenants' tokens are shown only once.
-Result<int> apply_file(OperatorClient& client, const std::string& path, bool wait) {
+Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOptions options) {
   const auto specs = read_spec_file(path);
   if (!specs) return specs.error();
 
   pb::ChangeAnswer total;
   std::set<std::string> waiting_for;
+  std::set<std::string> new_tenants;
   Result<pb::ChangeAnswer> answer;
   for (pb::ApplySpecs& batch : split_into_batches(*specs)) {
-    batch.set_wait(wait);
+    batch.set_wait(options.wait);
+    batch.set_dry_run(options.dry_run);
+    repeat_tenants(new_tenants, batch);
     answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
     if (!answer) break;
     total.set_added(total.added() + answer->added());
     total.set_changed(total.changed() + answer->changed());
     total.set_unchanged(total.unchanged() + answer->unchanged());
     total.mutable_tokens()->MergeFrom(answer->tokens());
+    total.mutable_differences()->MergeFrom(answer->differences());
+    for (const std::string& tenant : answer->new_tenants()) {
+      if (new_tenants.insert(tenant).second) total.add_new_tenants(tenant);
+    }
     waiting_for.insert(answer->waiting_for().begin(), answer->waiting_for().end());
   }
   total.mutable_waiting_for()->Assign(waiting_for.begin(), waiting_for.end());
@@ -72,8 +88,11 @@ Result<int> apply_file(OperatorClient& client, const std::string& path, bool wai
   for (const pb::NewToken& made : total.tokens()) {
     text += fmt::format("added tenant '{}' with token {}\n", made.tenant(), made.token());
   }
-  text += fmt::format("chains: {} added, {} changed, {} unchanged\n", total.added(), total.changed(),
-                      total.unchanged());
+  for (const std::string& tenant : total.new_tenants()) text += fmt::format("tenant '{}' is new\n", tenant);
+  for (const pb::ChainDifference& difference : total.differences())
+    text += node::write_difference(difference);
+  text += fmt::format("chains: {} added, {} changed, {} unchanged{}\n", total.added(), total.changed(),
+                      total.unchanged(), options.dry_run ? " (a dry run: nothing was done)" : "");
   if (answer || total.ByteSizeLong() > 0) client.print(total, text);
   return answer ? Result<int>(exit_code_of(total)) : node::with_line(answer.error(), path);
 }

@@ -8,7 +8,12 @@
 // take full effect or none, and can be repeated.
 namespace cw::cli {
 
-Result<int> apply_file(OperatorClient& client, const std::string& path, bool wait);
+struct ApplyOptions {
+  bool wait = false;  // These are as in ApplySpecs.
+  bool dry_run = false;
+};
+
+Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOptions options);
 
 enum class Listed : bool { kChains, kTenants };
 

@@ -93,7 +93,10 @@ Status admit_name(const ClusterState& state, const pb::ChainSpec& spec, bool onl
   const pb::ChainRecord* old = state.chain(spec.tenant(), spec.name());
   if (old != nullptr && old->chain().removed())
     return fail(Code::kConflict, "it was just removed, and is still closing; try again shortly");
-  if (old != nullptr && only_new) return fail(Code::kConflict, "it already exists");
+  const bool goes_live = old != nullptr && old->chain().staged() && !spec.staged();
+  if (old != nullptr && only_new && !goes_live) return fail(Code::kConflict, "it already exists");
+  if (old != nullptr && spec.staged() && !old->chain().staged())
+    return fail(Code::kConflict, "it is live, and cannot be hidden from its tenant by `staged`");
   const bool keeps_vni = old != nullptr && old->chain().vni() == spec.vni();
   if (Status free = keeps_vni ? Status() : check_no_former_owner(state, spec); !free) return free;
   const pb::ChainRecord* holder = state.chain_with_vni(spec.vni());
@@ -162,6 +165,25 @@ void save_tenant(Edit edit, const pb::TenantSpec& spec) {
   edit.result.add_new_tenants(spec.name());
 }
 
+void list_differences(Edit edit, const pb::ApplySpecs& specs, std::span<const pb::Chain> chains) {
+  pb::ControlResult& result = edit.result;
+  for (const pb::TenantSpec& tenant : specs.tenants()) {
+    if (edit.state.tenant(tenant.name()) == nullptr) result.add_new_tenants(tenant.name());
+  }
+  for (const pb::Chain& chain : chains) {
+    const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+    const bool is_new = old == nullptr || old->chain().staged() != chain.staged();
+    if (!is_new && describe_change(old->chain(), chain).empty()) {
+      result.set_unchanged(result.unchanged() + 1);
+      continue;
+    }
+    is_new ? result.set_added(result.added() + 1) : result.set_changed(result.changed() + 1);
+    pb::ChainDifference& difference = *result.add_differences();
+    if (old != nullptr) *difference.mutable_before() = spec_of(old->chain());
+    *difference.mutable_after() = spec_of(chain);
+  }
+}
+
 }  // namespace
 
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
@@ -198,11 +220,17 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
   }
 
   // Nothing fails from here on.
+  if (specs.dry_run()) {
+    list_differences(edit, specs, chains);
+    return {};
+  }
   for (const pb::NodeSpec& node : specs.nodes()) save_node(edit, node, find_listed);
   for (const pb::TenantSpec& tenant : specs.tenants()) save_tenant(edit, tenant);
   for (pb::Chain& chain : chains) {
     end_orphan(edit.state, chain.vni());
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+    if (old != nullptr && old->chain().staged() && !chain.staged())
+      end_trial(edit, *std::exchange(old, nullptr));
     save_chain(edit, old, std::move(chain));
   }
   return {};

@@ -167,6 +167,31 @@ void continue_closing(Edit edit, const pb::ControlCommand::Confirmed& confirmed)
   put_changed(edit, std::move(record));
 }
 
+void retire_chain(Edit edit, ChainId id) {
+  ClusterState& state = edit.state;
+  if (!state.closing().contains(id)) return;
+  pb::ChainRecord record = *state.chain(id);
+  record.set_retired(true);
+  if (const auto& ends = edit.command.decisions().list_ends(); ends.contains(id))
+    record.set_list_end(ends.at(id));
+  if (has_inline_tap(record.chain())) {
+    pb::ChainRecord::GivenUp& former = *record.add_given_up();
+    former.set_vni(record.chain().vni());
+    for (const pb::Tap* tap : taps_of(record.chain())) former.add_taps(tap->node());
+  }
+  hold_places(*state.chain(id), record);
+  record.clear_verifier();
+  record.clear_verifier_address();
+  record.mutable_chain()->clear_key();
+  state.put(std::move(record));
+}
+
+void end_trial(Edit edit, const pb::ChainRecord& staged) {
+  const ChainId id = staged.chain().id();
+  begin_closing(edit, staged);
+  retire_chain(edit, id);
+}
+
 Status remove_chain(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
   if (!found) return found.error();

@@ -98,6 +98,8 @@ void describe_stage(const pb::Chain& before, int old_stage, const pb::Chain& aft
   if (const bool routed = is_routed_to(after, stage); routed != is_routed_to(before, old_stage))
     changes.push_back(fmt::format("the link to {} is {} routed", title, routed ? "now" : "no longer"));
   std::vector<const pb::Tap*> gone = taps_at(before, old_stage);
+  if (!std::ranges::equal(gone.front()->queues(), taps_at(after, stage).front()->queues()))
+    changes.push_back(fmt::format("the queues that are declared behind {} changed", title));
   const auto note = [&](const pb::Tap& tap, std::string_view what) {
     changes.push_back(tap.name().empty() ? fmt::format("{} {}", title, what)
                                          : fmt::format("instance '{}' of {} {}", tap.name(), title, what));
@@ -114,6 +116,7 @@ void describe_stage(const pb::Chain& before, int old_stage, const pb::Chain& aft
     gone.erase(old);
     if (was.name() != tap->name()) note(*tap, tap->name().empty() ? "is one instance" : "got its name");
     was.set_name(tap->name());
+    *was.mutable_queues() = tap->queues();
     was.set_instance(tap->instance());
     if (was.SerializeAsString() != tap->SerializeAsString()) note(*tap, "moved");
   }
@@ -198,6 +201,7 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_no_link_talk(spec.has_link_talk() && !spec.link_talk());
   chain.set_egress_address(spec.egress_address());
   chain.set_exit_routed(spec.exit_routed());
+  chain.set_staged(spec.staged());
   *chain.mutable_select() = spec.select();
 
   Status found;
@@ -223,6 +227,10 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   resolve_next(pb::NodeSpec::EXIT, chain.mutable_exit(), chain.mutable_more_exits());
   send_via(spec.exit_via(), *chain.mutable_exit());
   if (!found) return about_chain(spec, found.error());
+  for (stage = 0; stage < exit_stage(chain); ++stage) {
+    for (pb::Tap* tap : mutable_taps_at(chain, stage))
+      *tap->mutable_queues() = stage == 0 ? spec.queues() : spec.functions(stage - 1).queues();
+  }
   return chain;
 }
 
@@ -255,6 +263,8 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   }
   spec.set_exit_via(via_of(chain.exit()));
   spec.set_exit_routed(chain.exit_routed());
+  spec.set_staged(chain.staged());
+  *spec.mutable_queues() = chain.tagger().queues();
   *spec.mutable_select() = chain.select();
   spec.set_egress_address(chain.egress_address());
   spec.set_flows(chain.flows());
@@ -272,6 +282,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
     *added.mutable_instances() = function.instances();
     added.set_routed(function.routed());
     *added.mutable_select() = function.select();
+    *added.mutable_queues() = function.witness().queues();
     added.set_mirror(function.mirror());
     if (list_instances(chain, spec.functions_size(), *added.mutable_witnesses())) continue;
     added.set_witness(function.witness().node());

@@ -170,25 +170,6 @@ void move_chain(Edit edit, const Command::Move& move) {
   state.put(std::move(record));
 }
 
-void retire_chain(Edit edit, ChainId id) {
-  ClusterState& state = edit.state;
-  if (!state.closing().contains(id)) return;
-  pb::ChainRecord record = *state.chain(id);
-  record.set_retired(true);
-  if (const auto& ends = edit.command.decisions().list_ends(); ends.contains(id))
-    record.set_list_end(ends.at(id));
-  if (has_inline_tap(record.chain())) {
-    pb::ChainRecord::GivenUp& former = *record.add_given_up();
-    former.set_vni(record.chain().vni());
-    for (const pb::Tap* tap : taps_of(record.chain())) former.add_taps(tap->node());
-  }
-  hold_places(*state.chain(id), record);
-  record.clear_verifier();
-  record.clear_verifier_address();
-  record.mutable_chain()->clear_key();
-  state.put(std::move(record));
-}
-
 void release(ClusterState& state, const Command::Released& released) {
   const pb::ChainRecord* old = state.chain(released.chain());
   if (old == nullptr || old->revision() != released.revision()) return;
@@ -353,7 +334,8 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
   // Decisions, starts, pulses, reports and registrations are too many to remember, and a repeat of one does
   // no harm.
   const bool may_repeat = !command.has_decisions() && !command.has_starts() && !command.has_seen() &&
-                          !command.has_pushed() && command.apply().nodes().empty();
+                          !command.has_pushed() && command.apply().nodes().empty() &&
+                          !command.apply().dry_run();
   if (const pb::ControlResult* first = may_repeat ? state.answer_to(command.id()) : nullptr) return *first;
 
   pb::ControlResult result;
@@ -362,7 +344,7 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
     result.set_error(done.error().message);
   } else {
     await_withdrawal({state, command, result});
-    if (command.has_author()) add_to_trails(state, command);
+    if (command.has_author() && !command.apply().dry_run()) add_to_trails(state, command);
   }
   result.set_revision(state.revision());
   if (result.has_audience()) {

@@ -43,6 +43,9 @@ void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain);
 void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
 // Takes a closing chain's next step, unless the chain has changed since.
 void continue_closing(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
+void retire_chain(Edit edit, ChainId id);  // If it is closing.
+// Removes and retires it at once. Nobody waits for its last verdicts, and it forwards nothing.
+void end_trial(Edit edit, const pb::ChainRecord& staged);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 Status rotate_key(Edit edit, const pb::ChainName& name);
 void give_new_key(Edit edit, pb::ChainRecord record, std::string why = "key rotated");

@@ -128,12 +128,15 @@ std::string_view needs_kernel(const pb::ChainSpec& chain) {
     if (function.routed()) return "routed";
     if (!function.select().empty()) return "select";
     if (function.mirror()) return "mirror";
+    if (!function.queues().empty()) return "queues";
   }
   if (std::ranges::any_of(chain.tagger_at(), [](const std::string& text) {
         const Result<Point> point = parse_point(text);
         return point && point->back;
       }))
     return "back";
+  if (!chain.queues().empty()) return "queues";
+  if (chain.staged()) return "staged";
   if (!chain.taggers().empty()) return "taggers";
   if (!chain.exits().empty()) return "exits";
   if (!chain.select().empty()) return "select";
@@ -148,6 +151,22 @@ Status check_attachment(const pb::ChainSpec& chain) {
       if (!instance.at().empty() || !instance.enters().empty()) continue;
       return fail(Code::kInvalid, "{} needs every tap in the kernel, and '{}' has no points", setting,
                   instance.node());
+    }
+  }
+  return {};
+}
+
+Status check_queues(const pb::ChainSpec& chain) {
+  constexpr int kMostQueues = 8;
+  for (int stage = 0; stage <= chain.functions_size(); ++stage) {
+    const Texts& queues = stage == 0 ? chain.queues() : chain.functions(stage - 1).queues();
+    if (queues.size() > kMostQueues)
+      return fail(Code::kLimit, "queues lists at most {} interfaces", kMostQueues);
+    if (stage > 0 && chain.functions(stage - 1).mirror() && !queues.empty())
+      return fail(Code::kInvalid, "nothing leaves a mirror, so it takes no queues");
+    for (const std::string& name : queues) {
+      if (const Result<Point> point = parse_point(name + ":tx"); !point || point->interface != name)
+        return fail(Code::kInvalid, "queues: \"{}\" is not an interface's name", name);
     }
   }
   return {};
@@ -487,6 +506,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),
       check_functions(chain),
       check_attachment(chain),
+      check_queues(chain),
       check_ways(chain),
       check_selections(chain),
   });

@@ -258,11 +258,16 @@ void Gates::look_at_gates(News& news) {
   }
 }
 
+std::string_view Gates::obstacle_of(ChainId id) const {
+  const auto chain = chains_.find(id);
+  if (chain == chains_.end() || chain->second.holding != Holding::kNever) return "";
+  return describe(shared(gates_[chain->second.slot].obstacle));
+}
+
 Gates::Stats Gates::stats() const {
   Stats stats{shared(state_->held), shared(state_->flushes), shared(state_->stalls)};
   for (const auto& [id, chain] : chains_) {
-    if (chain.holding == Holding::kNever && stats.unheld++ == 0)
-      stats.obstacle = describe(shared(gates_[chain.slot].obstacle));
+    if (chain.holding == Holding::kNever && stats.unheld++ == 0) stats.obstacle = obstacle_of(id);
   }
   return stats;
 }

@@ -59,6 +59,7 @@ class Gates {
   const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.
 
   News take_news();  // Call it often too. It also finds out which CPUs are saturated.
+  std::string_view obstacle_of(ChainId id) const;  // Empty unless none of its packets can be held.
   Stats stats() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "kernel/survey.h"
 #include "os/clock.h"
 
 namespace cw::kernel {
@@ -196,6 +197,10 @@ Frames::Outcome Reader::take(const Frames::Entry& entry, Sink& sink) {
   const size_t before = batch_.size();
   const Frames::Outcome outcome = frames_.read(entry, point.ends, last_time_, batch_);
   for (size_t index = before; point.back && index < batch_.size(); ++index) batch_[index].back = true;
+  for (Survey* survey : surveys_) {
+    if (survey->chain() == slot.lapse.chain)
+      survey->add(batch_side_, point, record, entry.bytes, std::span(batch_).subspan(before));
+  }
   if (outcome == Frames::Outcome::kDamaged) ++stats_.damaged;
   if (batch_.size() > before && batch_.back().merged != nullptr) taken_ += batch_.back().merged->count() - 1;
   taken_ += outcome != Frames::Outcome::kRead;

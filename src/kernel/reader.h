@@ -11,6 +11,8 @@
 
 namespace cw::kernel {
 
+class Survey;
+
 // Where a tap's driver gets what the kernel saw.
 class Sink {
  public:
@@ -80,6 +82,10 @@ class Reader {
 
   const Stats& stats() const { return stats_; }
 
+  // A survey is shown its chain's records until it is removed.
+  void add_survey(Survey& survey) { surveys_.push_back(&survey); }
+  void remove_survey(Survey& survey) { std::erase(surveys_, &survey); }
+
   bool awaits_fragments() const { return !reassembler_.is_empty(); }
 
  private:
@@ -121,6 +127,7 @@ class Reader {
   bool shedding_ = false;
 
   TunnelHistory tunnels_;
+  std::vector<Survey*> surveys_;
   Frames frames_;
   Reassembler reassembler_;
   std::vector<std::vector<uint8_t>> joined_;  // Records made of fragments, for as long as the batch.

@@ -69,14 +69,25 @@ std::set<int> shapers_of(int interface) {
   return devices;
 }
 
-uint64_t queue_length(int interface) {
-  uint64_t frames = 0;
+static void for_each_root(int interface, const std::function<void(int, const tc_stats&)>& visit) {
   list(RTM_GETQDISC, {.tcm_ifindex = interface}, [&](const tcmsg& place, Bytes discipline) {
     const Bytes counts = value_in(discipline, TCA_STATS);
-    if (place.tcm_ifindex == interface && place.tcm_parent == TC_H_ROOT && counts.size() >= sizeof(tc_stats))
-      frames = load<tc_stats>(counts.data()).qlen;
+    if (place.tcm_parent == TC_H_ROOT && counts.size() >= sizeof(tc_stats))
+      visit(place.tcm_ifindex, load<tc_stats>(counts.data()));
   });
+}
+
+uint64_t queue_length(int interface) {
+  uint64_t frames = 0;
+  for_each_root(interface,
+                [&](int index, const tc_stats& counts) { frames += index == interface ? counts.qlen : 0; });
   return frames;
+}
+
+std::map<int, uint32_t> queue_drops() {
+  std::map<int, uint32_t> drops;
+  for_each_root(0, [&](int index, const tc_stats& counts) { drops[index] = counts.drops; });
+  return drops;
 }
 
 }  // namespace cw::kernel

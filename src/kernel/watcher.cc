@@ -7,6 +7,7 @@
 
 #include <system_error>
 
+#include "base/stages.h"
 #include "kernel/clock_offset.h"
 
 namespace cw::kernel {
@@ -111,6 +112,9 @@ void Watcher::set_chain(const pb::Chain& settings) {
   awaiting_load_.erase(settings.id());
   const std::optional<tap::Place> place = tap::find_place(settings, options_.role, options_.node);
   if (!place) return remove_chain(settings.id());
+  const auto& queues = taps_at(settings, place->stage)[place->listed]->queues();
+  queues_.set_chain(settings.id(), place->stage == 0 ? Side::kIn : Side::kOut,
+                    {queues.begin(), queues.end()});
   const Permissions allowed =
       options_.role == tap::Role::kWitness ? permissions_of(settings.functions(place->function)) : 0;
   for (const Side side : {Side::kIn, Side::kOut})
@@ -120,6 +124,7 @@ void Watcher::set_chain(const pb::Chain& settings) {
 
 void Watcher::remove_chain(ChainId id) {
   awaiting_load_.erase(id);
+  queues_.set_chain(id, Side::kIn, {});
   for (const Side side : {Side::kIn, Side::kOut}) remove_side({id, side});
 }
 
@@ -357,6 +362,7 @@ bool Watcher::drain(Sink& sink) {
     heard_at_ = io::monotonic_now();
   }
   tell_unwatched(sink);
+  for (const Lapse& lapse : queues_.look()) sink.add_lapse(lapse);
   return !loaded_ || loaded_->reader.drain(sink);
 }
 
@@ -394,6 +400,24 @@ std::set<ChainId> Watcher::whole_chains() const {
 Nanos Watcher::through() const {
   if (sides_.empty()) return kForever;
   return loaded_ ? std::min(heard_at_, loaded_->reader.through()) : heard_at_;
+}
+
+void Watcher::begin_survey(Survey& survey) {
+  if (loaded_) loaded_->reader.add_survey(survey);
+}
+
+pb::TapSurvey Watcher::end_survey(Survey& survey) {
+  if (loaded_) loaded_->reader.remove_survey(survey);
+  pb::TapSurvey found = survey.finish(list_interfaces());
+  for (const tap::Side side : {tap::Side::kIn, tap::Side::kOut}) {
+    const SideId id{survey.chain(), side};
+    if (const auto bypass = bypassed_.find(id); bypass != bypassed_.end())
+      found.set_unwatched(bypass->second.second.message);
+    if (const Status watched = sides_.contains(id) ? check(id) : Status(); !watched)
+      found.set_unwatched(watched.error().message);
+  }
+  if (gates() != nullptr) found.set_unheld(std::string(gates()->obstacle_of(survey.chain())));
+  return found;
 }
 
 WatcherStats Watcher::stats() const {

@@ -5,9 +5,11 @@
 #include "kernel/gates.h"
 #include "kernel/hooks.h"
 #include "kernel/point_map.h"
+#include "kernel/queue_watch.h"
 #include "kernel/reader.h"
 #include "kernel/ring_memory.h"
 #include "kernel/sampler.h"
+#include "kernel/survey.h"
 
 namespace cw::kernel {
 
@@ -70,6 +72,10 @@ class Watcher {
   std::set<ChainId> drain_last(Sink& sink);
 
   WatcherStats stats() const;
+
+  // `survey` must last from the one to the other.
+  void begin_survey(Survey& survey);
+  pb::TapSurvey end_survey(Survey& survey);
 
  private:
   using SideId = std::pair<ChainId, tap::Side>;
@@ -136,6 +142,7 @@ class Watcher {
   WatcherOptions options_;
   io::Descriptor events_;
   std::optional<Loaded> loaded_;
+  QueueWatch queues_;
   Status last_load_;
   Nanos next_load_ = kLongAgo;
   std::map<ChainId, pb::Chain> awaiting_load_;

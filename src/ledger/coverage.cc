@@ -26,7 +26,8 @@ void count_coverage(const Verdict& verdict, pb::Coverage& coverage) {
     case Outcome::kTampered:
       coverage.set_tampered(coverage.tampered() + verdict.packets);
       for (const Finding& finding : verdict.findings) {
-        if (finding.kind == Kind::kDrop) coverage.set_dropped(coverage.dropped() + finding.packets);
+        if (finding.kind == Kind::kDrop && !finding.congestion)
+          coverage.set_dropped(coverage.dropped() + finding.packets);
       }
   }
 }

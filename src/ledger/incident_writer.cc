@@ -147,8 +147,8 @@ pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Ve
   auto& open = *head_.mutable_open_incidents();
   for (pb::Incident& incident : open) {
     if (incident.has_kind() && static_cast<Kind>(incident.kind()) == finding.kind &&
-        incident.where() == finding.where && is_near(incident, verdict.last_time) &&
-        !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
+        incident.where() == finding.where && incident.congestion() == finding.congestion &&
+        is_near(incident, verdict.last_time) && !(ordinary && chain_drop_rate(incident) >= kHeavyDropRate))
       return incident;
   }
   if (open.size() >= 2 * kMaxOpenFlowIncidents) close(0);
@@ -157,6 +157,7 @@ pb::Incident& IncidentWriter::incident_of_cause(const Finding& finding, const Ve
   begin(incident, pb::Incident::FLOW_TAMPERED, verdict, sequence);
   incident.set_kind(static_cast<uint32_t>(finding.kind));
   incident.set_where(finding.where);
+  incident.set_congestion(finding.congestion);
   return incident;
 }
 

@@ -14,6 +14,7 @@ bool among(uint32_t types, IncidentType type) { return types == 0 || (types & bi
 IncidentType type_of(const pb::Incident& incident) {
   if (incident.type() == pb::Incident::COVERAGE_LOST) return IncidentType::kCoverageLost;
   if (incident.type() == pb::Incident::BLACKOUT) return IncidentType::kBlackout;
+  if (incident.congestion()) return IncidentType::kCongestion;
   const auto is_drop = [](const auto& finding) { return static_cast<Kind>(finding.kind()) == Kind::kDrop; };
   const bool only_drops = !incident.findings().empty() && std::ranges::all_of(incident.findings(), is_drop);
   return only_drops ? IncidentType::kDrop : IncidentType::kTampering;
@@ -53,6 +54,8 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
       return latest.set_coverage_lost(later(latest.coverage_lost()));
     case IncidentType::kBlackout:
       return latest.set_blackout(later(latest.blackout()));
+    case IncidentType::kCongestion:
+      return latest.set_congestion(later(latest.congestion()));
     case IncidentType::kSettingsChanged:
       return;
   }
@@ -76,6 +79,7 @@ void follow_clock_back(Nanos block_end, pb::LatestIncidents& latest) {
   latest.set_coverage_lost(within(latest.coverage_lost()));
   latest.set_contents_unknown(within(latest.contents_unknown()));
   latest.set_blackout(within(latest.blackout()));
+  latest.set_congestion(within(latest.congestion()));
   latest.set_unsorted(within(latest.unsorted()));
 }
 
@@ -87,7 +91,8 @@ Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
                    latest.set_back_from() != 0 ? latest.set_back_from() : kLongAgo,
                    of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
                    of(IncidentType::kCoverageLost, latest.coverage_lost()),
-                   of(IncidentType::kBlackout, latest.blackout())});
+                   of(IncidentType::kBlackout, latest.blackout()),
+                   of(IncidentType::kCongestion, latest.congestion())});
 }
 
 }  // namespace cw::ledger

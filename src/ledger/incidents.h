@@ -6,7 +6,14 @@
 namespace cw::ledger {
 
 // kDrop is tampering in which nothing else was found. The ledger holds no kSettingsChanged.
-enum class IncidentType : uint8_t { kTampering, kDrop, kCoverageLost, kSettingsChanged, kBlackout };
+enum class IncidentType : uint8_t {
+  kTampering,
+  kDrop,
+  kCoverageLost,
+  kSettingsChanged,
+  kBlackout,
+  kCongestion
+};
 
 // A chain that loses this share of its packets has more than a network's ordinary loss.
 inline constexpr double kHeavyDropRate = 0.001;

@@ -31,7 +31,8 @@ constexpr uint8_t kMixed = 0x04;            // Nothing follows for it.
 constexpr uint8_t kHasExplanations = 0x08;  // Each finding ends with a byte that has all its `explained_by`.
 constexpr uint8_t kHasService = 0x10;
 constexpr uint8_t kHasWaits = 0x20;
-constexpr uint8_t kAllRarerParts = 0x3f;
+constexpr uint8_t kHasCongestion = 0x40;  // A byte for each finding follows the findings.
+constexpr uint8_t kAllRarerParts = 0x7f;
 
 // The byte that holds a reason holds these too.
 constexpr uint8_t kReasonMask = 0x1f;
@@ -56,6 +57,7 @@ uint8_t rarer_parts_of(const Verdict& verdict) {
   return (verdict.trailers != 0 ? kHasTrailers : 0) | (verdict.link_talk != 0 ? kHasLinkTalk : 0) |
          (verdict.mixed ? kMixed : 0) | (verdict.service != 0 ? kHasService : 0) |
          (verdict.waits != Waits() ? kHasWaits : 0) |
+         (std::ranges::any_of(verdict.findings, &Finding::congestion) ? kHasCongestion : 0) |
          (std::ranges::any_of(verdict.findings, needs_room) ? kHasExplanations : 0);
 }
 
@@ -192,6 +194,9 @@ void PageWriter::add(const Verdict& verdict) {
   if ((flags & kHasConnection) != 0) write(out, *verdict.connection);
   if ((flags & kHasFindings) != 0)
     write_findings(out, verdict.findings, (rarer_parts_of(verdict) & kHasExplanations) != 0);
+  if (std::ranges::any_of(verdict.findings, &Finding::congestion)) {
+    for (const Finding& finding : verdict.findings) out.fixed(finding.congestion ? 1 : 0, 1);
+  }
   context_ = {verdict.log,
               verdict.flow,
               verdict.block,
@@ -304,6 +309,8 @@ bool PageReader::next(Verdict& verdict) {
   if ((flags & kHasConnection) != 0) verdict.connection = read_connection(in_);
   verdict.findings.clear();
   if ((flags & kHasFindings) != 0) read_findings(verdict.findings, (rarer & kHasExplanations) != 0);
+  for (Finding& finding : verdict.findings)
+    finding.congestion = (rarer & kHasCongestion) != 0 && in_.fixed(1) != 0;
   return in_.ok();
 }
 

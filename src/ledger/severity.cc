@@ -7,7 +7,7 @@
 namespace cw::ledger {
 namespace {
 
-constexpr auto kNames = std::to_array<std::string_view>({"info", "warning", "critical"});
+constexpr auto kNames = std::to_array<std::string_view>({"minor", "info", "warning", "critical"});
 
 // A tap's restart, or a change of settings, leaves less than this unchecked.
 constexpr Nanos kLongestRoutineGap = 10 * kSecond;
@@ -28,6 +28,8 @@ Severity severity_of(const pb::Incident& incident) {
       return is_long_gap(incident) ? Severity::kWarning : Severity::kInfo;
     case IncidentType::kSettingsChanged:
       return Severity::kInfo;
+    case IncidentType::kCongestion:
+      return Severity::kMinor;
     case IncidentType::kTampering:
     case IncidentType::kBlackout:
       break;

@@ -4,8 +4,8 @@
 
 namespace cw::ledger {
 
-// How soon someone should look at an incident. Honest traffic on a sound cluster raises only kInfo.
-enum class Severity : uint8_t { kInfo, kWarning, kCritical };
+// How soon someone should look at an incident. Honest traffic on a sound cluster raises at most kInfo.
+enum class Severity : uint8_t { kMinor, kInfo, kWarning, kCritical };
 
 Severity severity_of(const pb::Incident& incident);
 

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxSyslogJson = 7900;
 constexpr size_t kCutSummary = 800;  // A byte takes six at most in JSON.
 constexpr int kAuditFacility = 13;
-constexpr auto kSyslogSeverities = std::to_array({6, 4, 2});  // By ledger::Severity.
+constexpr auto kSyslogSeverities = std::to_array({7, 6, 4, 2});  // By ledger::Severity.
 
 const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());  // NOLINT(*-stringview-data-usage)

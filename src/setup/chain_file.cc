@@ -62,6 +62,7 @@ void read_function(io::TomlReader& table, pb::ChainSpec& chain) {
   if (const Status allowed = control::check_allowances(function); !allowed)
     table.reject("allow", allowed.error().message);
   for (std::string& address : table.texts("instances")) function.add_instances(std::move(address));
+  for (std::string& name : table.texts("queues")) function.add_queues(std::move(name));
   for (std::string& point : table.texts("enters")) function.add_enters(std::move(point));
   for (std::string& point : table.texts("leaves")) function.add_leaves(std::move(point));
 }
@@ -85,8 +86,10 @@ pb::ChainSpec read_chain(io::TomlReader& table) {
   read_instances(table, "exits", chain, 1, *chain.mutable_exits());  // It has no functions yet.
   chain.set_tagger(read_node(table, "tagger", chain.taggers()));
   chain.set_exit(read_node(table, "exit", chain.exits()));
+  chain.set_staged(table.flag("staged").value_or(false));
   chain.set_exit_routed(table.flag("exit_routed").value_or(false));
   chain.set_exit_via(table.text("exit_via").value_or(""));
+  for (std::string& name : table.texts("queues")) chain.add_queues(std::move(name));
   for (std::string& point : table.texts("tagger_at")) chain.add_tagger_at(std::move(point));
   for (std::string& point : table.texts("exit_at")) chain.add_exit_at(std::move(point));
   chain.set_egress_address(chain.exit_at().empty() && chain.exits().empty()
@@ -133,9 +136,11 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   write_text(out, "tenant", chain.tenant());
   write_text(out, "name", chain.name());
   out += fmt::format("vni = {}\n", chain.vni());
+  if (chain.staged()) out += "staged = true\n";
   write_text(out, "tagger", chain.tagger());
   write_texts(out, "tagger_at", chain.tagger_at());
   write_instances(out, "taggers", chain.taggers());
+  write_texts(out, "queues", chain.queues());
   write_text(out, "exit", chain.exit());
   write_texts(out, "exit_at", chain.exit_at());
   write_instances(out, "exits", chain.exits());
@@ -161,6 +166,7 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
     write_texts(out, "enters", function.enters());
     write_texts(out, "leaves", function.leaves());
     write_instances(out, "witnesses", function.witnesses());
+    write_texts(out, "queues", function.queues());
     write_texts(out, "select", function.select());
     if (function.mirror()) out += "mirror = true\n";
     if (function.routed()) out += "routed = true\n";
@@ -189,6 +195,39 @@ Error with_line(const Error& error, const std::filesystem::path& path) {
       return {error.code, table.error(error.message).message};
   }
   return error;
+}
+
+// By the longest common subsequence of the lines.
+std::string write_difference(const pb::ChainDifference& difference) {
+  std::string old_text;
+  std::string new_text;
+  if (difference.has_before()) write_chain(old_text, difference.before());
+  write_chain(new_text, difference.after());
+  const auto lines_of = [](const std::string& text) {
+    auto lines = split(text, '\n');
+    std::erase(lines, "");
+    return lines;
+  };
+  const auto before = lines_of(old_text);
+  const auto after = lines_of(new_text);
+  std::vector common(before.size() + 1, std::vector<size_t>(after.size() + 1));
+  for (size_t i = before.size(); i-- > 0;) {
+    for (size_t j = after.size(); j-- > 0;)
+      common[i][j] =
+          before[i] == after[j] ? common[i + 1][j + 1] + 1 : std::max(common[i + 1][j], common[i][j + 1]);
+  }
+  std::string out;
+  for (size_t i = 0, j = 0; i < before.size() || j < after.size();) {
+    if (i < before.size() && j < after.size() && before[i] == after[j]) {
+      out += fmt::format("  {}\n", before[i++]);
+      ++j;
+    } else if (i < before.size() && common[i + 1][j] == common[i][j]) {
+      out += fmt::format("- {}\n", before[i++]);
+    } else {
+      out += fmt::format("+ {}\n", after[j++]);
+    }
+  }
+  return out + "\n";
 }
 
 std::string write_specs(const pb::ApplySpecs& specs) {

@@ -15,4 +15,7 @@ Error with_line(const Error& error, const std::filesystem::path& path);
 // The tables that read_specs reads.
 std::string write_specs(const pb::ApplySpecs& specs);
 
+// The chain's tables, with "-" before each line that goes and "+" before each that comes.
+std::string write_difference(const pb::ChainDifference& difference);
+
 }  // namespace cw::node

@@ -52,7 +52,7 @@ void LapseLog::add(Lapse lapse) {
 
   List& list = lists_[lapse.chain];
   if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed &&
-      lapse.kind != Lapse::Kind::kDoubt) {
+      lapse.kind != Lapse::Kind::kDoubt && lapse.kind != Lapse::Kind::kCongested) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }

@@ -16,6 +16,9 @@ namespace cw::tap {
 
 inline constexpr Method kPull = 1;
 
+inline constexpr Method kSurvey = 7;  // SurveyRequest -> TapSurvey, once that time is over.
+inline constexpr Nanos kLongestSurvey = 20 * kSecond;
+
 struct LogKey {
   ChainId chain = 0;
   uint8_t function = 0;  // Witness only: the function's place in the chain, from 0.

@@ -202,6 +202,8 @@ struct Lapse {
     kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
     kUnlogged,    // `packets` passed `side` in this time, and are in no run.
     kDoubt,       // Others may have done so. It excuses nothing.
+    kCongested,   // The declared queues behind `side` dropped `packets` frames, of anyone's. It excuses
+                  // nothing.
     kUnwatched,   // Any number may have done so, whatever `packets` says.
     kRemoved,     // The same, because the chain has been removed.
     kOverloaded,  // The tap has no time for the chain, so its other taps need spend none. It excuses nothing.

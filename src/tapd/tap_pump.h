@@ -56,6 +56,8 @@ class TapPump : private tap::Outlet, private kernel::Sink {
                          : 0;
   }
 
+  kernel::Watcher* watcher() { return watcher_.get(); }
+
   std::vector<int> fds() const;  // One of these can be read when there is work for a turn.
 
   // Until an address is given here, sending to it fails.

@@ -12,6 +12,8 @@ namespace {
 // Waiting for a core is jitter. This gives a data thread nine times an ordinary thread's weight.
 constexpr int kForwardingPriority = 10;
 
+constexpr size_t kMostSurveys = 16;
+
 constexpr Nanos kJobsAtOnce = 100 * kMicrosecond;
 
 // A tick is jitter to every hop after it. The exit's adds none, since the kernel stamps its packets. The
@@ -96,6 +98,7 @@ std::jthread TapServer::step_down() {
 void TapServer::stop() {
   post([this](TapPump& /*pump*/) { stopping_ = true; });
   thread_.join();
+  for (kernel::Survey& survey : surveys_) pump_->watcher()->end_survey(survey);  // The pump may outlive them.
 }
 
 bool TapServer::forwards(const pb::Chain& settings) const {
@@ -164,6 +167,23 @@ Result<std::string> TapServer::serve_pull(const std::string& request) {
   served_.feed_bytes += feed_bytes;
   served_.other_bytes += request.size() + bytes.size() - feed_bytes;
   return bytes;
+}
+
+void TapServer::survey(const pb::Chain& settings, Nanos length, const Runtime::Reply& reply) {
+  const auto place = tap::find_place(settings, role_, node_);
+  if (!place) return reply(fail(Code::kNotFound, "it has no place in the chain"));
+  const Result<Key> key = Key::from_bytes(settings.key());
+  if (!key) return reply(key.error());
+  if (surveys_.size() == kMostSurveys)
+    return reply(fail(Code::kLimit, "it makes {} checks at once", kMostSurveys));
+  const auto survey = surveys_.emplace(surveys_.end(), settings, *key, *place);
+  post([&survey = *survey](TapPump& pump) { pump.watcher()->begin_survey(survey); });
+  runtime_.after(length, [this, survey, reply] {
+    pb::TapSurvey found;
+    run_and_wait([&](TapPump& pump) { found = pump.watcher()->end_survey(*survey); });
+    surveys_.erase(survey);
+    reply(found.SerializeAsString());
+  });
 }
 
 TapServerStats TapServer::stats() {

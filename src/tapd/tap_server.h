@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <thread>
 
@@ -58,6 +59,9 @@ class TapServer {
   // Call it once the runtime has stopped. Only destruction may follow.
   std::jthread step_down();
 
+  // Watches the chain for that long, and replies with a TapSurvey.
+  void survey(const pb::Chain& settings, Nanos length, const Runtime::Reply& reply);
+
   TapServerStats stats();
   const io::Endpoint& packet_endpoint() const { return endpoints_.front(); }
   const io::Endpoint& return_endpoint() const { return endpoints_.back(); }
@@ -89,6 +93,7 @@ class TapServer {
   NextHops next_hops_;
   std::map<ChainId, pb::Chain> awaiting_names_;
   std::vector<ChainId> gone_;  // Removed, but not yet posted.
+  std::list<kernel::Survey> surveys_;
   TapServerStats served_;
 
   // The data thread lets go of these only while it sleeps for want of packets.

@@ -202,6 +202,8 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   }
   if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
     finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
+  if (found.kind == Kind::kDrop && !Layout::is_function(found.hop))
+    finding.congestion = recovery_.was_lost_in_queue(found.seen);
   // The order of the logs places an injection alike for every owner, which the clocks would not.
   const bool is_placed = found.beside && found.beside->source == assembler_.source() &&
                          found.seen.lo <= recovery_.sent_by(*found.beside) + tap::kMaxRunTime;

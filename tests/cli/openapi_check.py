@@ -113,6 +113,7 @@ class OpenApi(unittest.TestCase):
         self.call("delete", chain + "/functions/{function}", chain="spare", function=function["name"])
         self.call("delete", chain, chain="spare")
         self.call("post", OPERATOR + "/remove", {"chains": [{"tenant": "new", "name": "spare"}]})
+        self.call("get", chain + "/check", chain="calls", **{"for": "1s"})
         self.call("post", chain + "/rotate-key", chain="calls")
         wait_for("the change", lambda: get("/v1/incidents?type=settings_changed&last=1")["incidents"])
         self.call("get", "/v1/incidents", limit=1000)

@@ -124,5 +124,25 @@ TEST_F(Path, ARemovedChainsPointIsKeptFromEveryTapOfItsServerAlone) {
   EXPECT_TRUE(watch("other", "eth1:rx", "tagger-9"));
 }
 
+TEST(Staging, GoingLiveMakesAnotherChainAtOnceAndIsForGood) {
+  Started fleet({}, 0);
+  pb::ChainSpec spec = watched(chain_spec(0, 0));
+  spec.set_staged(true);
+  ASSERT_TRUE(fleet.apply(spec));
+
+  pb::ControlCommand dry;
+  dry.mutable_apply()->set_dry_run(true);
+  *dry.mutable_apply()->add_chains() = watched(chain_spec(0, 0));
+  EXPECT_TRUE(fleet.submit(dry)->differences(0).before().staged());
+  EXPECT_EQ(fleet.state()->chain(2), nullptr);
+
+  EXPECT_EQ(fleet.apply(dry.apply().chains(0))->added(), 1);
+  EXPECT_TRUE(fleet.state()->chain(1)->retired());
+  EXPECT_LT(fleet.time_until_in_step(20 * kSecond), kForever);
+  EXPECT_EQ(fleet.held_by(spec.tagger()), nullptr);
+  EXPECT_NE(fleet.agent(spec.tagger()).directory().find_chain(2), nullptr);
+  EXPECT_EQ(fleet.apply(spec).error().code, Code::kConflict);
+}
+
 }  // namespace
 }  // namespace cw::fleet

@@ -41,6 +41,31 @@ TEST_F(ReusedName, AnIdOrACursorReadsTheOldChainAndNamesTheNew) {
   EXPECT_THAT(get("/v1/incidents?chain=web")->body["incidents"], IsEmpty());
 }
 
+TEST_F(ReusedName, AStagedChainIsTheOperatorsAlone) {
+  pb::SyncUpdate update;
+  *update.add_chains() = *directory.directory().find_chain(kNewWeb);
+  update.mutable_chains(0)->mutable_chain()->set_staged(true);
+  directory.apply(update);
+  const auto stream = get("/v1/incidents?follow=true");
+  save(kNewWeb, {tampered(0, 1)});
+  world.run_for(2 * kSecond);
+
+  const Json answer = get("/v1/chains/web/verdicts")->body;
+  EXPECT_EQ(answer["chain_id"], kWeb);
+  EXPECT_FALSE(answer.contains("replaced_by"));
+  for (const std::string path :
+       {"chains/web/verdicts?", "chains/web/flows?", "chains/web/export?", "incidents?chain=web&"})
+    EXPECT_EQ(get("/v1/" + path + "chain_id=5")->status, 404) << path;
+  EXPECT_THAT(column(get("/v1/chains")->body["chains"], "id"), ElementsAre(kWeb, kVoice));
+  EXPECT_EQ(get("/v1/incidents")->body["incidents"].size(), 1);
+  EXPECT_EQ(stream->lines_with("id").size(), 1);
+  EXPECT_EQ(get("/v1/operator/chains/web/check")->status, 403);
+
+  EXPECT_EQ(get("/v1/chains/web/verdicts?tenant=acme", "root")->body["chain_id"], kNewWeb);
+  EXPECT_EQ(get("/v1/incidents", "root")->body["incidents"].size(), 2);
+  EXPECT_EQ(get("/v1/incidents?tenant=acme&chain=web", "root")->body["incidents"].size(), 1);
+}
+
 TEST_F(ReusedName, AnIdOpensNoChainOfAnotherTenantOrName) {
   EXPECT_EQ(get("/v1/chains/web/verdicts?chain_id=1", "zeta")->status, 404);
   EXPECT_EQ(get("/v1/chains/web/verdicts?chain_id=4")->status, 404);

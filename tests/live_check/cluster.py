@@ -212,7 +212,7 @@ class Cluster:
     def note_crashes(self) -> None:
         for node, process in self.processes.items():
             if process.poll() is not None:
-                self.note("crashed", node)
+                self.note("crashed", f"{node} with {process.returncode}")
 
     @contextmanager
     def down(self, *nodes: str, how: int = signal.SIGKILL) -> Iterator[None]:

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/sim/world.h"
+#include "ledger/severity.h"
 
 namespace cw::push {
 namespace {
@@ -105,7 +106,7 @@ TEST_F(Subscriptions, LeaveAnHeirAllThatWasNotTaken) {
 
 TEST_F(Subscriptions, SendAGrowingIncidentWhenItWorsensAndEveryFiveMinutes) {
   pb::Destination warnings;
-  warnings.set_severity(1);
+  warnings.set_severity(static_cast<uint32_t>(ledger::Severity::kWarning));
   subscribe(warnings);
   for (const auto& [severity, seconds, sent] :
        {std::tuple("info", 10, 0), {"warning", 10, 1}, {"critical", 290, 2}, {"critical", 20, 3}}) {

@@ -346,13 +346,14 @@ void add_incidents(CLI::App& app) {
       ->type_name("FILE")
       ->excludes(cursor);
   options->flags.add(command, "--chain", "Only this chain")->type_name("NAME");
-  options->flags.add(command, "--type",
-                     "Only these, with commas: tampering, drop, blackout, coverage_lost, settings_changed");
+  options->flags.add(
+      command, "--type",
+      "Only these, with commas: tampering, drop, congestion, blackout, coverage_lost, settings_changed");
   options->flags
       .add(command, "--min-drop-rate",
            "Leave out drops while a chain loses less than this share, such as 0.001")
       ->type_name("RATE");
-  options->flags.add(command, "--severity", "Only those of at least this: info, warning or critical");
+  options->flags.add(command, "--severity", "Only those of at least this: minor, info, warning or critical");
   command.add_flag("--unacknowledged", options->unacknowledged, "Leave out those that are acknowledged");
   command.add_flag("--json", options->json, "Print each incident as one line of JSON");
   options->flags.add_chain_id(command);

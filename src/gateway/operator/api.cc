@@ -277,11 +277,14 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
   const bool rotates = change.command.has_rotate_token() || change.command.has_key();
   const bool expels_this = change.command.expel_node() == agent_.self().name() ||
                            change.command.expel_server() == agent_.self().host();
+  const bool is_dry = change.command.apply().dry_run();
+  if (is_dry) change.tokens.clear();
   const std::string secret = change.command.push().add().secret();
   groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
   client_.submit(
-      std::move(change.command), [this, rotates, expels_this, secret, tokens = std::move(change.tokens),
-                                  responder = std::move(responder)](const Result<pb::ControlResult>& result) {
+      std::move(change.command),
+      [this, rotates, expels_this, is_dry, secret, tokens = std::move(change.tokens),
+       responder = std::move(responder)](const Result<pb::ControlResult>& result) {
         if (!result) {
           Error error = result.error();
           if (error.code == Code::kUnavailable) error.message += "; the change may or may not have been made";
@@ -292,6 +295,8 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
         answer.set_changed(result->changed());
         answer.set_unchanged(result->unchanged());
         answer.set_removed(result->removed());
+        *answer.mutable_differences() = result->differences();
+        if (is_dry) *answer.mutable_new_tenants() = result->new_tenants();
         if (!secret.empty()) answer.set_secret(push::format_secret(secret));
         const std::set<std::string> made(result->new_tenants().begin(), result->new_tenants().end());
         for (const auto& [tenant, token] : tokens) {

@@ -56,10 +56,22 @@ std::string freshness_text(Nanos complete_at, Nanos now) {
                      age == ledger::kUnknownAge ? "null" : std::to_string(age));
 }
 
+const pb::ChainRecord* newest_chain(const control::Directory& directory, const std::string& tenant,
+                                    const std::string& name, bool may_be_staged) {
+  const pb::ChainRecord* newest = directory.find_chain(tenant, name);
+  if (newest == nullptr || may_be_staged || !newest->chain().staged()) return newest;
+  newest = nullptr;
+  for (const pb::ChainRecord* record : directory.chains_of(tenant)) {
+    if (record->chain().name() == name && !record->chain().staged()) newest = record;
+  }
+  return newest;
+}
+
 std::optional<ChainId> replacement_of(const control::Directory& directory, ChainId id) {
   const pb::ChainRecord* record = directory.find_chain(id);
   if (record == nullptr) return std::nullopt;
-  const pb::ChainRecord* newest = directory.find_chain(record->chain().tenant(), record->chain().name());
+  const pb::Chain& chain = record->chain();
+  const pb::ChainRecord* newest = newest_chain(directory, chain.tenant(), chain.name(), chain.staged());
   return newest == nullptr || newest == record ? std::nullopt : std::optional(newest->chain().id());
 }
 

@@ -26,6 +26,10 @@ inline Json freshness_json(Nanos complete_at, Nanos now) {
 // The newest chain of this one's name, unless that is itself.
 std::optional<ChainId> replacement_of(const control::Directory& directory, ChainId id);
 
+// As Directory::find_chain. A tenant's own reads pass over staged chains.
+const pb::ChainRecord* newest_chain(const control::Directory& directory, const std::string& tenant,
+                                    const std::string& name, bool may_be_staged);
+
 struct NumberedVerdict {
   uint64_t sequence = 0;
   Verdict verdict;

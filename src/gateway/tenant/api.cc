@@ -60,6 +60,7 @@ void TenantApi::add_routes(http::Router& router) {
   add("GET", "/v1/chains/{chain}/verdicts/{sequence}/timing", &TenantApi::explain_timing);
   add("GET", "/v1/chains/{chain}/export", &TenantApi::export_verdicts);
   add("GET", "/v1/chains/{chain}/report", &TenantApi::make_report);
+  add("GET", "/v1/operator/chains/{chain}/check", &TenantApi::check_chain);
   add("GET", "/v1/signer", &TenantApi::show_signer);
   add("POST", "/v1/follow", &TenantApi::follow_chains);
   add("GET", "/v1/incidents", &TenantApi::list_incidents);
@@ -129,17 +130,18 @@ Status TenantApi::handle(const Endpoint& endpoint, const http::Request& request,
 }
 
 // Another tenant's chain and a chain that does not exist get the same answer.
-Result<ChainRef> TenantApi::find_chain(const std::string& tenant, const std::string& name,
+Result<ChainRef> TenantApi::find_chain(const Call& call, const std::string& tenant, const std::string& name,
                                        std::optional<ChainId> id, std::string_view cursor) const {
   const auto of_cursor = parse_count(cursor.substr(0, cursor.find('.')), 1, UINT32_MAX);
   const pb::ChainRecord* named = directory_.find_chain(id.value_or(of_cursor ? *of_cursor : 0));
   if (named != nullptr && named->chain().name() == name &&
-      (tenant.empty() || named->chain().tenant() == tenant))
+      (tenant.empty() || named->chain().tenant() == tenant) &&
+      (call.principal.is_operator || !named->chain().staged()))
     return ChainRef::of(*named);
   if (id) return fail(Code::kNotFound, "there is no chain named '{}' with the id {}", name, *id);
   if (Status known = streams_.absence_known(); of_cursor && !known) return known.error();
 
-  const pb::ChainRecord* found = directory_.find_chain(tenant, name);
+  const pb::ChainRecord* found = newest_chain(directory_, tenant, name, call.principal.is_operator);
   if (tenant.empty()) {
     const std::vector<const pb::ChainRecord*> all = directory_.chains_named(name);
     if (all.size() > 1)
@@ -157,7 +159,7 @@ Result<ChainRef> TenantApi::placed_chain(Call& call) const {
   const http::Fields& query = call.request.query;
   const std::string& name = call.request.params.at("chain");
   const auto cursor = query.find(query.contains("cursor") ? "cursor" : "before");
-  auto chain = find_chain(call.tenant, name, call.params.count("chain_id", 1, UINT32_MAX),
+  auto chain = find_chain(call, call.tenant, name, call.params.count("chain_id", 1, UINT32_MAX),
                           cursor == query.end() ? "" : cursor->second);
   if (chain && chain->group == 0) return fail(Code::kUnavailable, "chain '{}' has no verifier yet", name);
   return chain;
@@ -173,7 +175,9 @@ Status TenantApi::list_chains(Call& call) {
 
   std::vector<const pb::ChainRecord*> page;
   bool more = false;
-  const std::vector<const pb::ChainRecord*> all = chains_of(directory_, call.tenant);
+  const std::vector<const pb::ChainRecord*> all = call.principal.is_operator && !call.tenant.empty()
+                                                      ? directory_.chains_of(call.tenant)
+                                                      : chains_of(directory_, call.tenant);
   for (const pb::ChainRecord* record : all) {
     const pb::Chain& chain = record->chain();
     if (chain.id() <= after || chain.name().find(part_of_name) == std::string::npos) continue;
@@ -220,12 +224,13 @@ Status TenantApi::list_incidents(Call& call) {
   if (name) {
     // A reader that began by name stays with the name, and so misses nothing of the old chain or the new.
     const ChainId began_with = query.chain.value_or(query.before ? query.before->chain : query.cursor.chain);
-    const auto chain = find_chain(call.tenant, *name, id, std::to_string(began_with));
+    const auto chain = find_chain(call, call.tenant, *name, id, std::to_string(began_with));
     if (!chain) return chain.error();
     if (query.chain && *query.chain != chain->id)
       return fail(Code::kInvalid, "that id is not of an incident of chain '{}'", *name);
     query.heirs = !id && !query.chain;
     query.chain = chain->id;
+    if (directory_.find_chain(chain->id)->chain().staged()) query.tenant.clear();
   }
   query.cursor.chain = query.heirs ? *query.chain : 0;
   const std::vector<const pb::ChainRecord*> read = chains_of(directory_, query);

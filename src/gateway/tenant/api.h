@@ -63,6 +63,7 @@ class TenantApi {
   Status list_verdicts(Call& call);
   Status look_up_connection(Call& call);
   Status explain_timing(Call& call);
+  Status check_chain(Call& call);
   Status export_verdicts(Call& call);
   Status make_report(Call& call);
   Status show_signer(Call& call);
@@ -80,7 +81,7 @@ class TenantApi {
 
   // Of the chains that have had the name: the one with `id`, else the one that `cursor` is of, else the
   // newest.
-  Result<tenant::ChainRef> find_chain(const std::string& tenant, const std::string& name,
+  Result<tenant::ChainRef> find_chain(const Call& call, const std::string& tenant, const std::string& name,
                                       std::optional<ChainId> id, std::string_view cursor = {}) const;
   // The chain that the request's path and parameters name.
   Result<tenant::ChainRef> placed_chain(Call& call) const;

@@ -20,7 +20,7 @@ constexpr int kPagesForEachSearch = 50;
 // What is listed first comes last: changes of settings, and then incidents from the gravest down.
 std::vector<FeedQuery> searches_for(const FeedQuery& month) {
   std::vector<FeedQuery> searches;
-  for (const auto least : {ledger::Severity::kInfo, ledger::Severity::kWarning, ledger::Severity::kCritical})
+  for (const auto least : {ledger::Severity::kMinor, ledger::Severity::kWarning, ledger::Severity::kCritical})
     searches.emplace_back(month).filter.set_least_severity(static_cast<uint32_t>(least));
   const uint32_t changes = bit_of(ledger::IncidentType::kSettingsChanged);
   searches.front().filter.set_types((1U << kIncidentTypes.size()) - 1 - changes);

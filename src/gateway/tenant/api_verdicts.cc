@@ -236,7 +236,7 @@ Status TenantApi::follow_chains(Call& call) {
     }
     const auto id = id_member(entry);
     if (!id) return id.error();
-    const auto chain = find_chain(call.tenant.empty() ? *owner : call.tenant, *name, *id, *cursor);
+    const auto chain = find_chain(call, call.tenant.empty() ? *owner : call.tenant, *name, *id, *cursor);
     if (!chain) return chain.error();
     const auto next = cursor->empty() ? uint64_t{0} : parse_cursor(chain->id, *cursor);
     if (!next) return next.error();

@@ -2,13 +2,19 @@
 
 #include "gateway/tenant/incident_json.h"
 #include "gateway/tenant/limits.h"
+#include "ledger/severity.h"
 
 namespace cw::node::tenant {
 namespace {
 
+bool is_in_feed_of(const std::string& tenant, const pb::Chain& chain) {
+  return tenant.empty() || (chain.tenant() == tenant && !chain.staged());
+}
+
 bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
   const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
-  return !query.filter.has_first_sequence() && query.filter.least_severity() == 0 &&
+  return !query.filter.has_first_sequence() &&
+         query.filter.least_severity() <= static_cast<uint32_t>(ledger::Severity::kInfo) &&
          query.revision.value_or(change.revision()) == change.revision() &&
          matches(query.filter, ledger::IncidentType::kSettingsChanged) && shown >= query.filter.since() &&
          (!query.filter.has_until() || shown <= query.filter.until());
@@ -161,7 +167,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     asked.set_limit(asked.limit() - std::min<uint32_t>(asked.limit(), list.incidents_size()));
     query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
     for (pb::Incident& incident : *list.mutable_incidents()) {
-      if (ledger_.directory().find_chain(incident.chain()) == nullptr) continue;
+      const pb::ChainRecord* record = ledger_.directory().find_chain(incident.chain());
+      if (record == nullptr || !is_in_feed_of(query_.tenant, record->chain())) continue;
       FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident)};
       offer.items.push_back(std::move(item));
     }
@@ -244,8 +251,12 @@ bool FeedItem::matches(const FeedQuery& query) const {
 
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory,
                                               const std::string& tenant) {
-  if (!tenant.empty()) return directory.chains_of(tenant);
   std::vector<const pb::ChainRecord*> all;
+  if (!tenant.empty()) {
+    all = directory.chains_of(tenant);
+    std::erase_if(all, [](const pb::ChainRecord* record) { return record->chain().staged(); });
+    return all;
+  }
   for (const auto& [id, record] : directory.chains()) all.push_back(&record);
   return all;
 }
@@ -253,11 +264,12 @@ std::vector<const pb::ChainRecord*> chains_of(const control::Directory& director
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory, const FeedQuery& query) {
   if (!query.chain) return chains_of(directory, query.tenant);
   const pb::ChainRecord* record = directory.find_chain(*query.chain);
-  if (record == nullptr || (!query.tenant.empty() && record->chain().tenant() != query.tenant)) return {};
+  if (record == nullptr || !is_in_feed_of(query.tenant, record->chain())) return {};
   if (!query.heirs || !replacement_of(directory, *query.chain)) return {record};
   std::vector<const pb::ChainRecord*> line = directory.chains_of(record->chain().tenant());
   std::erase_if(line, [&](const pb::ChainRecord* other) {
-    return other->chain().id() < *query.chain || other->chain().name() != record->chain().name();
+    return other->chain().id() < *query.chain || other->chain().name() != record->chain().name() ||
+           !is_in_feed_of(query.tenant, other->chain());
   });
   return line;
 }

@@ -55,7 +55,8 @@ class IncidentFeed {
   std::function<Nanos()> synced_at_;
 };
 
-// A tenant's chains, or everyone's if `tenant` is empty. Removed ones are included.
+// A tenant's chains, or everyone's if `tenant` is empty. Removed ones are included, and staged ones only in
+// everyone's.
 std::vector<const pb::ChainRecord*> chains_of(const control::Directory& directory, const std::string& tenant);
 
 // Those that a query reads.

@@ -49,6 +49,7 @@ std::string summarize_tampering(const pb::Incident& incident) {
                                : connections.size() > 1 ? "several connections"
                                                         : "connection unknown");
   if (!others.empty()) text += fmt::format("; or perhaps {}", fmt::join(others, ", or "));
+  if (incident.congestion()) return text + "; a full queue there counted them";
   if (std::ranges::none_of(incident.findings(), is_drop)) return text;
   return fmt::format("{}; the chain lately lost {:.3g}% of its packets", text,
                      100 * chain_drop_rate(incident));
@@ -66,6 +67,7 @@ void add_tampering(Json& json, const pb::Incident& incident) {
     findings.push_back({{"kind", name_of(static_cast<Kind>(finding.kind()))},
                         {"packets", finding.packets()},
                         {"where", finding.where()}});
+    if (incident.congestion()) findings.back()["congestion"] = true;
     if (!finding.connection().empty())
       add_connection(findings.back(), ledger::unpack_connection(finding.connection()));
     for (const pb::Incident::Finding& other : finding.others())

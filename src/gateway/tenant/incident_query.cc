@@ -80,7 +80,7 @@ FeedQuery FeedQuery::from(Params& params, const Key& cursor_key, Source last_gro
   params.period(filter);
   filter.set_min_drop_rate(params.get("min_drop_rate", parse_rate).value_or(0));
   filter.set_least_severity(static_cast<uint32_t>(
-      params.get("severity", ledger::parse_severity).value_or(ledger::Severity::kInfo)));
+      params.get("severity", ledger::parse_severity).value_or(ledger::Severity::kMinor)));
   filter.set_unacknowledged(params.flag("unacknowledged"));
   if (const auto id = params.text("id")) {
     if (const Status named = query.name_incident(*id); !named) params.reject(named.error());

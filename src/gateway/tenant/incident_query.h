@@ -7,8 +7,8 @@
 namespace cw::node::tenant {
 
 // The names of ledger::IncidentType.
-inline constexpr auto kIncidentTypes =
-    std::to_array<std::string_view>({"tampering", "drop", "coverage_lost", "settings_changed", "blackout"});
+inline constexpr auto kIncidentTypes = std::to_array<std::string_view>(
+    {"tampering", "drop", "coverage_lost", "settings_changed", "blackout", "congestion"});
 
 std::string incident_id(const pb::Incident& incident);
 

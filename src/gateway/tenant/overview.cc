@@ -34,14 +34,16 @@ Json settings_json(const pb::Chain& chain) {
                          {"allow", std::vector(function.allow().begin(), function.allow().end())}});
     functions.back().update(stage_json(chain, static_cast<int>(functions.size())));
   }
-  return {{"id", chain.id()},
-          {"name", chain.name()},
-          {"tenant", chain.tenant()},
-          {"entry", stage_json(chain, 0)},
-          {"functions", std::move(functions)},
-          {"exit", stage_json(chain, exit_stage(chain))},
-          {"settings_version", chain.version()},
-          {"removed", chain.removed()}};
+  Json json{{"id", chain.id()},
+            {"name", chain.name()},
+            {"tenant", chain.tenant()},
+            {"entry", stage_json(chain, 0)},
+            {"functions", std::move(functions)},
+            {"exit", stage_json(chain, exit_stage(chain))},
+            {"settings_version", chain.version()},
+            {"removed", chain.removed()}};
+  if (chain.staged()) json["staged"] = true;
+  return json;
 }
 
 Json latest_json(const pb::LatestIncidents& latest) {
@@ -52,6 +54,7 @@ Json latest_json(const pb::LatestIncidents& latest) {
   add("tampering", latest.tampering());
   add("drop", latest.drop());
   add("heavy_drop", latest.heavy_drop());
+  add("congestion", latest.congestion());
   add("blackout", latest.blackout());
   add("coverage_lost", latest.coverage_lost());
   add("contents_unknown", latest.contents_unknown());

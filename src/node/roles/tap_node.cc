@@ -52,6 +52,15 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
                   },
               .save = confirming_once_able(*server_, std::move(membership.save))}),
       gate_(runtime, agent_.directory(), [this] { agent_.expect_news(); }) {
+  runtime.serve(tap::kSurvey, [this](const std::string& bytes, const Runtime::Reply& reply) {
+    pb::SurveyRequest request;
+    const pb::ChainRecord* record =
+        request.ParseFromString(bytes) ? agent_.directory().find_chain(request.chain()) : nullptr;
+    if (record == nullptr || record->chain().version() != request.version())
+      return reply(fail(Code::kNotFound, "it does not have these settings"));
+    server_->survey(record->chain(), std::min(request.milliseconds() * kMillisecond, tap::kLongestSurvey),
+                    reply);
+  });
   agent_.start(membership.cache, runtime.identity().incarnation());
   set_cached_chains();
 }

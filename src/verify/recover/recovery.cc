@@ -81,7 +81,8 @@ Recovery::Recovery(const pb::Chain& chain, Options options)
       lets_out_unknown_(may_drop_.size()),
       instances_version_(chain.instances_version()),
       steering_(tap::Steering::of(chain)),
-      gaps_(chain) {
+      gaps_(chain),
+      queue_losses_(chain) {
   for (size_t point = 0; const decide::Hop& hop : shape_of(chain)) {
     may_drop_[point] = hop.rules.may_drop;
     lets_out_unknown_[point++] = hop.rules.may_drop && hop.rules.rewrites;
@@ -135,6 +136,8 @@ void Recovery::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos er
   if (!gaps_.concerns(sources_[index].id, lapse)) return;
   if (lapse.kind == tap::Lapse::Kind::kStall)
     return sources_[index].log.stalls.add(lapse.from + offset - error, lapse.to + offset + error);
+  if (lapse.kind == tap::Lapse::Kind::kCongested)
+    return queue_losses_.add(sources_[index].id, lapse, offset, error);
   gaps_.add(sources_[index].id, lapse, offset, error);
 }
 

@@ -7,6 +7,7 @@
 #include "verify/recover/gaps.h"
 #include "verify/recover/given.h"
 #include "verify/recover/place.h"
+#include "verify/recover/queue_losses.h"
 #include "verify/recover/rebuilder.h"
 #include "verify/recover/renamer.h"
 #include "verify/recover/shape.h"
@@ -170,6 +171,8 @@ class Recovery {
   // What would have allowed the function of that hop to do what it has lately done to this connection, if
   // anything.
   Permissions lacks(size_t hop, Tag tag) const;
+  // Whether a declared queue has counted this missing packet. Ask once for each.
+  bool was_lost_in_queue(const decide::Seen& entry) { return queue_losses_.take(entry, start_); }
   // The true tag of an extra packet of that function's, which the core knows by the connection that it seems
   // to be of.
   Tag left_as(size_t hop, Tag tag) const;
@@ -286,6 +289,7 @@ class Recovery {
   std::map<decide::Source, Nanos> leavers_;  // No packet reached them after this.
   bool seated_ = false;
   Gaps gaps_;
+  QueueLosses queue_losses_;
   Repeats repeats_;  // At the exit.
   packet::RecentTable<Remarked> remarks_{2 * decide::kStallLimit};
   Packets packets_;  // Of the run at hand.

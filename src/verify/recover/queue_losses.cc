@@ -1,0 +1,46 @@
+#include "verify/recover/queue_losses.h"
+
+#include "decide/limits.h"
+#include "verify/recover/shape.h"
+
+namespace cw::recover {
+namespace {
+
+// A queue such as CoDel drops a frame only when its turn comes.
+constexpr Nanos kLongestWait = 200 * kMillisecond;
+
+constexpr size_t kMostCounts = 1024;  // A backlog of 100 s.
+
+}  // namespace
+
+QueueLosses::QueueLosses(const pb::Chain& chain) {
+  for (const SourceTap& source : sources_of(chain)) {
+    if (!source.tap->queues().empty()) nodes_[source.id] = source.tap->node();
+  }
+}
+
+void QueueLosses::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nanos error) {
+  if (!nodes_.contains(source)) return;
+  std::deque<Count>& counts = counts_[nodes_[source]];
+  if (std::ranges::count(counts, lapse.to, &Count::end) > 0) return;
+  if (counts.size() == kMostCounts) counts.pop_front();
+  counts.push_back({lapse.to, lapse.from + offset - error, lapse.to + offset + error, lapse.packets});
+}
+
+bool QueueLosses::take(const decide::Seen& entry, Nanos start) {
+  if (!nodes_.contains(entry.source)) return false;
+  std::deque<Count>& counts = counts_[nodes_[entry.source]];
+  while (!counts.empty() && counts.front().to + 2 * decide::kStallLimit < entry.lo) counts.pop_front();
+  const std::pair frame(entry.connection, entry.lo);
+  Count* oldest = nullptr;
+  for (Count& count : counts) {
+    if (count.from > entry.hi + kLongestWait) break;
+    if (count.to < entry.lo || count.from < start) continue;
+    if (count.taken.contains(frame)) return true;
+    if (oldest == nullptr && count.taken.size() < count.frames) oldest = &count;
+  }
+  if (oldest != nullptr) oldest->taken.insert(frame);
+  return oldest != nullptr;
+}
+
+}  // namespace cw::recover
