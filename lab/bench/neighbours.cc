@@ -45,7 +45,7 @@ struct Mean {
 };
 
 struct Totals {
-  Mean by_packet, by_chain, busy, quiet_with_busy, quiet_alone, carried, held;
+  Mean by_packet, by_chain, busy, quiet_with_busy, quiet_alone, carried, held, held_a_second;
   Histogram call_delay, guest_delay, busy_delay;
   uint64_t blocks = 0;
   uint64_t wrong = 0;
@@ -105,6 +105,7 @@ void run_server(const Options& options, const std::vector<double>& rates, uint64
   totals.wrong += wrong.size();
   const tap::TapStats tagger = rig.tap(0).program<SimTap>()->tap().stats();
   totals.held.add(tagger.delayed, tagger.packets);
+  totals.held_a_second.add(tagger.delayed, options.seconds + 2.0 * kMargin / kSecond);
   totals.blocks += tagger.blocks;
   for (size_t chain = 0; chain < chains.size(); ++chain) {
     Mean& quiet = has_busy ? totals.quiet_with_busy : totals.quiet_alone;
@@ -145,6 +146,7 @@ int run(const Options& options) {
       {"verdict_delay_50pps_p50_ms", millis(totals.call_delay, 0.5)},
       {"verdict_delay_50pps_p99_ms", millis(totals.call_delay, 0.99)},
       {"held_share", totals.held.value()},
+      {"held_a_second", totals.held_a_second.value()},
       {"blocks", totals.blocks},
       {"wrong_verdicts", totals.wrong}};
   fmt::print("{}\n", report.dump(options.json ? -1 : 2));

@@ -133,7 +133,7 @@ class Duel {
     if (const std::optional<uint32_t> noise_us = model_.noise_us()) effort_.set_noise(*noise_us);
 
     traffic_ = meter_.traffic(now - began_, 0);
-    meter_.restart();
+    meter_ = {};
     ends_.emplace(timing::Mac{{random_.bits(), random_.bits()}}, model_, traffic_.packets);
     began_ = now;
     limit_ = last_ + timing::kCarryLimit;

@@ -50,8 +50,9 @@ struct TapProgram {
 lab::SimPath::Settings draw_traffic(sim::Dice& dice, uint32_t index) {
   static constexpr std::array kBusyRates{60.0, 100.0, 200.0};
   static constexpr std::array kQuietRates{0.0, 1.0, 5.0, 20.0};
+  const bool can_carry = index == 0 || dice.chance(0.2);
   lab::SimPath::Settings settings{.seed = dice.next(),
-                                  .rate = index == 0 ? dice.pick(kBusyRates) : dice.pick(kQuietRates),
+                                  .rate = can_carry ? dice.pick(kBusyRates) : dice.pick(kQuietRates),
                                   .flows = static_cast<pb::FlowPolicy>(dice.below(pb::FlowPolicy_ARRAYSIZE))};
   settings.path.reorder = dice.chance(0.3) ? 0.01 : 0;
   settings.path.firewall_drops = dice.chance(0.3) ? 0.1 : 0.01;

@@ -19,7 +19,7 @@ Nemesis::Nemesis(Cluster& cluster, Report& report)
          {&Nemesis::change_weather, &Nemesis::partition, &Nemesis::isolate, &Nemesis::kill, &Nemesis::kill,
           &Nemesis::pause, &Nemesis::pause, &Nemesis::upset_clock, &Nemesis::upset_disk,
           &Nemesis::damage_disk, &Nemesis::damage_cache, &Nemesis::cut_power, &Nemesis::drain,
-          &Nemesis::move_chain, &Nemesis::change_settings}) {
+          &Nemesis::move_chain, &Nemesis::change_settings, &Nemesis::jam}) {
       if (dice_.chance(0.5)) faults_.push_back(fault);
     }
   }
@@ -244,12 +244,23 @@ void Nemesis::change_settings() {
   }
   pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain.spec;
   spec.set_flows(static_cast<pb::FlowPolicy>(dice_.below(pb::FlowPolicy_ARRAYSIZE)));
+  spec.set_carries(static_cast<pb::Carries>(dice_.below(pb::Carries_ARRAYSIZE)));
   if (chain.may_lose_a_function && dice_.chance(0.7))
     spec.mutable_functions()->DeleteSubrange(static_cast<int>(dice_.below(spec.functions_size())), 1);
   cluster_.submit(command);
   std::vector<std::string> functions;
   for (const pb::FunctionSpec& function : spec.functions()) functions.push_back(function.name());
   note("new_settings", fmt::format("{} through {}", spec.name(), fmt::join(functions, " ")));
+}
+
+void Nemesis::jam() {
+  Cluster::Chain& chain = cluster_.chains()[dice_.below(cluster_.chains().size())];
+  const Nanos most = dice_.between(kMillisecond, 60 * kMillisecond);
+  const Nanos time = duration();
+  chain.path.jam(most);
+  later(time, [&chain] { chain.path.jam(0); });
+  note("jam",
+       fmt::format("{} by {} for {}", chain.spec.name(), format_duration(most), format_duration(time)));
 }
 
 }  // namespace cw::cluster_sim

@@ -36,6 +36,7 @@ class Nemesis {
   void drain();
   void move_chain();
   void change_settings();
+  void jam();
 
   Node& victim();
   Nanos duration();

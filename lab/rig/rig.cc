@@ -17,6 +17,7 @@ const pb::Tap& tap_at(const pb::Chain& chain, size_t place) {
 
 Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
     : path(world, given, id), settings(sim_chain(id, path.layout(), given.flows, given.seed)) {
+  settings.set_carries(given.carries);
   if (id == 1) return;
   for (pb::Function& function : *settings.mutable_functions()) {
     pb::Tap& witness = *function.mutable_witness();
@@ -63,15 +64,7 @@ void Rig::add_tap(Chain& owner, size_t place) {
 }
 
 void Rig::pass_on(sim::Process& process, const SimTap::Sent& sent) {
-  Chain& chain = chains_[packet::read_vxlan(sent.datagram).value() - 1];
-  if (chain.jam == 0 || &process != &tap(0)) return chain.path.on_sent(process, sent);
-  chain.jammed_until =
-      std::max(chain.jammed_until, world_.now() + static_cast<Nanos>(chain.path.random().below(chain.jam)));
-  world_.after(chain.jammed_until - world_.now(),
-               [&chain, &process, address = sent.address, logged = sent.logged,
-                datagram = std::vector(sent.datagram.begin(), sent.datagram.end())] {
-                 chain.path.on_sent(process, {tap::Side::kIn, address, datagram, logged});
-               });
+  path(packet::read_vxlan(sent.datagram).value() - 1).on_sent(process, sent);
 }
 
 sim::Process& Rig::add_verifier(const std::string& address, bool second) {

@@ -27,8 +27,7 @@ class Rig {
 
   void stall_firewall(Nanos time) { path().stall_firewall(time); }
 
-  // From now on the chain's first link holds each packet up to this long, at random and in order.
-  void jam(size_t chain, Nanos most) { chains_[chain].jam = most; }
+  void jam(size_t chain, Nanos most) { path(chain).jam(most); }
 
   // From now on the chain's mix sends nothing.
   void silence(size_t chain) { chains_[chain].silent = true; }
@@ -66,8 +65,6 @@ class Rig {
     pb::Chain settings;
     bool moved = false;
     bool silent = false;
-    Nanos jam = 0;
-    Nanos jammed_until = 0;
   };
 
   SimPath& path(size_t chain = 0) { return chains_[chain].path; }

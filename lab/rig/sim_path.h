@@ -31,6 +31,7 @@ class SimPath {
     double rate = 1000;
     Shares shares;
     pb::FlowPolicy flows = pb::FLOWS_AUTO;
+    pb::Carries carries = pb::CARRIES_ALL;
     PathConditions path;
     TamperSettings tamper;
     double repeats = 0;  // The share of packets that their sender sends again, identically, within a second.
@@ -64,6 +65,9 @@ class SimPath {
 
   // The first function keeps what it gets in this time until its end. The history does not show it.
   void stall_firewall(Nanos time) { firewall_wakes_ = world_.now() + time; }
+
+  // From now on the first link holds each packet up to this long, at random and in order.
+  void jam(Nanos most) { jam_ = most; }
 
   // Puts a forged packet on the link after that place.
   void inject(const Offer& offer, uint32_t serial, size_t from);
@@ -154,6 +158,8 @@ class SimPath {
   std::vector<Function> functions_;
   std::vector<Place> taps_;
   Nanos firewall_wakes_ = kLongAgo;
+  Nanos jam_ = 0;
+  Nanos jammed_until_ = kLongAgo;
   double overflow_ = 0;
 
   History history_;

@@ -82,7 +82,11 @@ void SimPath::on_sent(const sim::Process& process, const SimTap::Sent& sent) {
                      false);
   }
   const size_t next = std::ranges::find(taps_, sent.address, &Place::packet_address) - taps_.begin();
-  leave_tap(place, sent.side, next, std::move(flight));
+  if (place > 0 || (jam_ == 0 && jammed_until_ < world_.now()))
+    return leave_tap(place, sent.side, next, std::move(flight));
+  jammed_until_ = std::max(jammed_until_, world_.now() + static_cast<Nanos>(random_.below(jam_ + 1)));
+  world_.after(jammed_until_ - world_.now(),
+               [this, next, flight = std::move(flight)] { leave_tap(0, Side::kIn, next, flight); });
 }
 
 void SimPath::watch(size_t place, Side side, const Flight& flight) {

@@ -51,6 +51,7 @@ struct NewChain {
   std::string flows = "auto";
   std::optional<std::string> max_delay;
   std::optional<uint32_t> mac_bits;
+  std::string carries = "all";
   bool no_link_talk = false;
 };
 
@@ -111,6 +112,9 @@ Result<pb::ChainSpec> spec_from(const NewChain& flags) {
   const auto flows = control::parse_policy(flags.flows);
   if (!flows) return flows.error();
   spec.set_flows(*flows);
+  const auto carries = control::parse_carries(flags.carries);
+  if (!carries) return carries.error();
+  spec.set_carries(*carries);
   if (flags.max_delay) {
     const auto delay = parse_duration(*flags.max_delay);
     if (!delay) return delay.error();
@@ -167,6 +171,8 @@ void add_add(CLI::App& command) {
       "Only the operator sees it, until it is added without this");
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
+  command.add_option("--carries", flags->carries,
+                     "Whose MACs its packets may be held for: all (the default), own or none");
   command.add_flag("--no-link-talk", flags->no_link_talk,
                    "Check the links' own frames, such as IGMP and LLDP, like any others");
   command.add_option("--mac-bits", flags->mac_bits,

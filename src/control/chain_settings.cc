@@ -196,6 +196,7 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_tenant(spec.tenant());
   chain.set_vni(spec.vni());
   chain.set_flows(spec.flows());
+  chain.set_carries(spec.carries());
   chain.set_max_delay_us(spec.has_max_delay_us() ? spec.max_delay_us() : kMaxDelayUs.usual);
   chain.set_mac_bits(spec.has_mac_bits() ? spec.mac_bits() : kMacBits.usual);
   chain.set_no_link_talk(spec.has_link_talk() && !spec.link_talk());
@@ -268,6 +269,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
   *spec.mutable_select() = chain.select();
   spec.set_egress_address(chain.egress_address());
   spec.set_flows(chain.flows());
+  spec.set_carries(chain.carries());
   spec.set_max_delay_us(chain.max_delay_us());
   spec.set_mac_bits(chain.mac_bits());
   if (chain.no_link_talk()) spec.set_link_talk(false);
@@ -303,6 +305,7 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
   compare("max_delay", format_duration(before.max_delay_us() * kMicrosecond),
           format_duration(after.max_delay_us() * kMicrosecond));
   compare("mac_bits", before.mac_bits(), after.mac_bits());
+  compare("carries", carries_name(before.carries()), carries_name(after.carries()));
   compare("link_talk", !before.no_link_talk(), !after.no_link_talk());
   if (!std::ranges::equal(before.select(), after.select()))
     changes.push_back(fmt::format("the chain now watches {}", selection(after.select())));
@@ -316,6 +319,17 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
 
 void set_max_delay(pb::ChainSpec& spec, Nanos delay) {
   spec.set_max_delay_us(std::min<Nanos>(delay / kMicrosecond, UINT32_MAX));
+}
+
+std::string_view carries_name(pb::Carries carries) {
+  return carries == pb::CARRIES_OWN ? "own" : carries == pb::CARRIES_NONE ? "none" : "all";
+}
+
+Result<pb::Carries> parse_carries(std::string_view name) {
+  for (const pb::Carries carries : {pb::CARRIES_ALL, pb::CARRIES_OWN, pb::CARRIES_NONE}) {
+    if (name == carries_name(carries)) return carries;
+  }
+  return fail(Code::kInvalid, "carries must be all, own or none, not '{}'", name);
 }
 
 std::string_view policy_name(pb::FlowPolicy policy) {

@@ -27,6 +27,9 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after);
 // A delay too long for the field is kept as one that check_chain refuses.
 void set_max_delay(pb::ChainSpec& spec, Nanos delay);
 
+std::string_view carries_name(pb::Carries carries);
+Result<pb::Carries> parse_carries(std::string_view name);
+
 std::string_view policy_name(pb::FlowPolicy policy);
 Result<pb::FlowPolicy> parse_policy(std::string_view name);
 

@@ -502,6 +502,7 @@ Status check_chain(const pb::ChainSpec& chain) {
       check_stage(chain, chain.functions_size() + 1),
       check_optional_address("exit_via", chain.exit_via()),
       pb::FlowPolicy_IsValid(chain.flows()) ? Status() : fail(Code::kInvalid, "its flow policy is unknown"),
+      pb::Carries_IsValid(chain.carries()) ? Status() : fail(Code::kInvalid, "what it carries is unknown"),
       check_max_delay(chain),
       check_bounds("mac_bits", chain.has_mac_bits(), chain.mac_bits(), kMacBits),
       check_functions(chain),

@@ -70,6 +70,8 @@ void read_function(io::TomlReader& table, pb::ChainSpec& chain) {
 void read_tuning(io::TomlReader& table, pb::ChainSpec& chain) {
   const auto flows = control::parse_policy(table.text("flows").value_or("auto"));
   flows ? chain.set_flows(*flows) : table.reject("flows", flows.error().message);
+  const auto carries = control::parse_carries(table.text("carries").value_or("all"));
+  carries ? chain.set_carries(*carries) : table.reject("carries", carries.error().message);
   if (const auto delay = table.duration("max_delay")) control::set_max_delay(chain, *delay);
   if (const auto allowed = table.flag("link_talk")) chain.set_link_talk(*allowed);
   if (const auto bits = table.integer("mac_bits", control::kMacBits.least, control::kMacBits.most)) {
@@ -151,6 +153,7 @@ void write_chain(std::string& out, const pb::ChainSpec& chain) {
   write_text(out, "flows", control::policy_name(chain.flows()));
   if (chain.has_max_delay_us())
     write_text(out, "max_delay", format_duration(chain.max_delay_us() * kMicrosecond));
+  if (chain.carries() != pb::CARRIES_ALL) write_text(out, "carries", control::carries_name(chain.carries()));
   if (chain.has_link_talk()) out += fmt::format("link_talk = {}\n", chain.link_talk());
   if (chain.has_mac_bits()) out += fmt::format("mac_bits = {}\n", chain.mac_bits());
   for (const pb::FunctionSpec& function : chain.functions()) {

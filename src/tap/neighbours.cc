@@ -1,34 +1,49 @@
 #include "tap/neighbours.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
 namespace cw::tap {
 namespace {
 
-// Spaced packets a second. A slower chain is quiet: it can carry its own MACs only at times, or slowly.
+using timing::Holding;
+
+// Spaced packets a second. A slower chain is quiet: it can carry a MAC only at times, or slowly.
 constexpr double kQuietRate = 60;
-constexpr double kUsualSeconds = 4;
-constexpr double kShortestSeconds = 0.05;
 
-// A quiet chain is a host only for want of a better, and only to those that are this many times slower.
-constexpr double kLeastHostRate = 25;
-constexpr double kFasterToHost = 2;
+// A quiet chain is the carrier only for want of a better, and only of those that are this many times slower.
+constexpr double kLeastRate = 25;
+constexpr double kFasterToCarry = 2;
 
-// From here up a MAC takes no less time, and the verifier has more packets to keep for a second try.
-constexpr double kBestHostRate = 300;
+constexpr double kBulkRate = 10'000;  // Packets a second.
+constexpr double kCheaperToOust = 1.3;
 
-constexpr Nanos kFoldEvery = 500 * kMillisecond;  // While the host is overdue.
-constexpr Nanos kLead = 2 * kMillisecond;         // For all the guests to end their rounds.
-constexpr Nanos kHostLate = 150 * kMillisecond;   // Then any chain may take its place.
-constexpr Nanos kHostGone = 700 * kMillisecond;   // Then its guests carry their own MACs.
+constexpr Nanos kBeat = 500 * kMillisecond;
+constexpr Nanos kLead = 5 * kMillisecond;  // Of the fold, for all the guests to end their rounds.
 
-// After word that its MAC was confirmed. With one more round, that replaces a jammed host within 2 s.
-constexpr Nanos kTrustedFor = 900 * kMillisecond;
-constexpr uint32_t kJammedCost = 4;  // Sent bits for each that is read.
+constexpr Nanos kLull = 100 * kMillisecond;     // A chain with no packet for so long may have stopped,
+constexpr Nanos kStopped = 300 * kMillisecond;  // and this one has.
+
+// A carrier has failed if it sends this many bits for each that is read, or hears of no success for so long.
+constexpr uint32_t kJammedCost = 4;
+constexpr Nanos kWordDue = 1300 * kMillisecond;
+
+// After so many jammed MACs in a row, every chain that can carries its own. That shows at once which can.
+constexpr int kJammedToDisband = 2;
+
+// Wariness lasts twice as long each time that a failure follows it, so that trying bad chains costs little.
+constexpr Nanos kLeastWary = 8 * kSecond;
+constexpr Nanos kMostWary = 128 * kSecond;
 
 constexpr Nanos kBlockedFor = 3 * kSecond;  // After word that most of a round was.
+
+// In proportion to the packets that are held for a MAC: those that share a spell, over the bits that it
+// gives.
+double cost_of(const Neighbour::Standing& chain) {
+  return chain.packets / chain.spaced / std::log2(chain.spaced / 10);
+}
 
 }  // namespace
 
@@ -42,93 +57,156 @@ std::shared_ptr<Neighbourhoods::Neighbourhood> Neighbourhoods::find(const Key& k
 }
 
 // Seats start anywhere, so that a verifier does not mistake those of a tagger's earlier life.
-Neighbour::Neighbour(Neighbourhoods& all, const pb::Chain& settings, LogId log)
+Neighbour::Neighbour(Neighbourhoods& all, const pb::Chain& settings, LogId log, Ask standing)
     : all_(all),
       key_{std::hash<std::string>()(settings.exit().node()), settings.mac_bits()},
-      id_(settings.id()) {
+      id_(settings.id()),
+      carries_(settings.carries()),
+      standing_(std::move(standing)) {
   if (all_.next_seat_ == 0) all_.next_seat_ = log >> 32;
 }
 
-// A pair's chains go to a new verifier together, so a host takes along its place and the shares that wait.
 void Neighbour::set_reader(uint64_t session) {
-  if (std::exchange(key_.reader, session) == session) return;
-  const auto old = std::exchange(home_, all_.find(key_));
-  if (!old || old->host.chain != id_) return;
-  if (home_->host.due < old->host.due) home_->host = old->host;
-  old->host = {};
-  std::ranges::copy(std::exchange(old->waiting, {}), std::back_inserter(home_->waiting));
+  if (std::exchange(key_.reader, session) != session) move_home();
 }
 
 void Neighbour::set_exit(const std::string& node) {
   const size_t exit = std::hash<std::string>()(node);
-  if (std::exchange(key_.exit, exit) != exit && home_) home_ = all_.find(key_);
+  if (std::exchange(key_.exit, exit) != exit && home_) move_home();
 }
 
-bool Neighbour::has_host(Nanos time) const {
-  return home_ && home_->host.chain != id_ && time < home_->host.due + kHostGone;
-}
-
-bool Neighbour::is_quiet(Nanos time, bool fitful) const {
-  return fitful || usual_rate_ < kQuietRate || time < blocked_until_;
-}
-
-bool Neighbour::is_guest(Nanos time, bool fitful) const {
-  if (!has_host(time)) return false;
-  if (holding_ == timing::Holding::kNever) return true;
-  if (!home_->host.quiet) return holding_ == timing::Holding::kShared || is_quiet(time, fitful);
-  return is_quiet(time, fitful) && home_->host.rate >= kFasterToHost * rate_;
-}
-
-Nanos Neighbour::next_fold(Nanos time, bool fitful) const {
-  if (!is_guest(time, fitful)) return kForever;
-  const Nanos first = home_->host.due - kLead;
-  return time < first ? first : first + ((time - first) / kFoldEvery + 1) * kFoldEvery;
-}
-
-bool Neighbour::end_round(const Ending& ending) {
-  const bool guest = is_guest(ending.time, ending.fitful) || (ending.silent && has_host(ending.time));
-  const bool first = ended_ == kLongAgo;
-  const Nanos since = first ? std::min(ending.began, ending.time) : ended_;
-  const double seconds = std::max(static_cast<double>(ending.time - since) / kSecond, kShortestSeconds);
-  rate_ = ending.spaced / seconds;
-  usual_rate_ += (rate_ - usual_rate_) * (first ? 1 : std::min(seconds / kUsualSeconds, 1.0));
-  ended_ = ending.time;
-  fitful_ = ending.fitful;
-  return guest;
-}
-
-Seat Neighbour::leave(Sum share, Nanos time) {
-  return home_->waiting.emplace_back(all_.next_seat_++, share, time).seat;
-}
-
-void Neighbour::take_guests(Round& round, Nanos time, Nanos next_round_end) {
-  if (!home_ || holding_ == timing::Holding::kNever) return;
-  const auto rank = [&](const Neighbourhoods::Host& host) {
-    const double fit = host.rate < kBestHostRate ? host.rate : kBestHostRate + 1 / host.rate;
-    return std::tuple(time < host.trusted_until, !host.quiet, fit);
-  };
-  const Neighbourhoods::Host self{id_, rate_, is_quiet(time, fitful_), trusted_until_, next_round_end};
-  Neighbourhoods::Host& host = home_->host;
-  const bool vacant = host.chain == id_ || time > host.due + kHostLate;
-  if (rate_ < kLeastHostRate || !(vacant || rank(self) > rank(host))) return;
-
-  host = self;
-  for (const Neighbourhoods::Waiting& guest : std::exchange(home_->waiting, {})) {
-    if (time > guest.since + timing::kCarryLimit) continue;
-    round.guests.push_back(guest.seat);
-    round.shares.push_back(guest.share);
+// A pair's chains go to a new verifier together, so they keep their beat, their carrier and its shares.
+void Neighbour::move_home() {
+  const auto next = all_.find(key_);
+  if (home_ && next.use_count() == 1) {
+    next->beat = home_->beat;
+    next->next_beat = home_->next_beat;
   }
+  if (is_carrier()) {
+    if (next->carrier.chain == nullptr) next->carrier = home_->carrier;
+    std::ranges::copy(std::exchange(home_->shares, {}), std::back_inserter(next->shares));
+  }
+  withdraw();
+  home_ = next;
+  if (is_candidate_) home_->candidates.push_back(this);
+}
+
+void Neighbour::withdraw() {
+  if (is_carrier()) home_->carrier = {};
+  if (is_candidate_) std::erase(home_->candidates, this);
+}
+
+bool Neighbour::is_quiet(const Standing& standing, Nanos time) const {
+  return standing.fitful || standing.spaced < kQuietRate || time < blocked_until_;
+}
+
+void Neighbour::keep_up(Nanos time) {
+  if (!home_) return;
+  if (carries_ == pb::CARRIES_ALL && !std::exchange(is_candidate_, true)) home_->candidates.push_back(this);
+  if (time < home_->next_beat - kLead) return;
+  home_->beat = time < home_->next_beat + kLull ? home_->next_beat : time + kLead;
+  elect(time);
+  home_->next_beat = home_->beat + kBeat;
+  std::erase_if(home_->shares, [&](const Neighbourhoods::Share& share) { return share.expires < time; });
+}
+
+void Neighbour::elect(Nanos time) {
+  Neighbour* const last = std::exchange(home_->carrier, {}).chain;
+  if (home_.use_count() == 1) return;
+  if (last != nullptr && last->unconfirmed_since_ < time - kWordDue) last->fail(time);
+  const bool wary = time < home_->wary_until;
+
+  std::optional<std::tuple<bool, bool, bool, bool, double>> least_faults;
+  std::erase_if(home_->candidates, [&](Neighbour* chain) {
+    const Standing standing = chain->standing_(time);
+    chain->is_candidate_ = time < standing.last + kStopped;
+    chain->has_failed_ &= wary;
+    if (!chain->is_candidate_) return true;
+    if (standing.spaced < kLeastRate || !standing.has_hope || chain->holding_ == Holding::kNever)
+      return false;
+
+    const bool quiet = chain->is_quiet(standing, time);
+    const bool bulk = standing.packets >= kBulkRate || chain->holding_ == Holding::kShared;
+    const bool unready = !standing.is_free || time >= standing.last + kLull || time < chain->blocked_until_;
+    const double cost = (wary && !bulk ? 1 / standing.spaced : cost_of(standing));
+    const std::tuple faults(chain->has_failed_, quiet, bulk, unready,
+                            chain == last ? cost / kCheaperToOust : cost);
+    if (!least_faults || faults < *least_faults) {
+      least_faults = faults;
+      home_->carrier = {chain, standing.spaced, quiet, true};
+    }
+    return false;
+  });
+}
+
+void Neighbour::fail(Nanos time) {
+  has_failed_ = true;
+  unconfirmed_since_ = kForever;
+  if (time >= home_->wary_until) {
+    const bool again = time < home_->wary_until + kLeastWary;
+    home_->wary_for = again ? std::min(2 * home_->wary_for, kMostWary) : kLeastWary;
+  }
+  home_->wary_until = time + home_->wary_for;
+}
+
+bool Neighbour::has_carrier(Nanos time) const {
+  return home_ && home_->carrier.chain != nullptr && !is_carrier() && time < home_->next_beat + kBeat;
+}
+
+// Chains that hold each other's packets stay together, so that at most one of them has spells.
+bool Neighbour::is_guest(Nanos time) const {
+  if (!has_carrier(time)) return false;
+  if (holding_ == Holding::kNever || !may_be_held()) return true;
+  const Standing standing = standing_(time);
+  const bool quiet = is_quiet(standing, time);
+  if (home_->carrier.quiet) return quiet && home_->carrier.rate >= kFasterToCarry * standing.spaced;
+  return quiet || holding_ == Holding::kShared ||
+         (carries_ == pb::CARRIES_OWN && home_->jammed_macs < kJammedToDisband);
+}
+
+Nanos Neighbour::next_fold(Nanos time) const {
+  if (!is_carrier() && !is_guest(time)) return kForever;
+  const Nanos fold = home_->next_beat - kLead;
+  return time < fold ? fold : fold + (home_->next_beat - home_->beat);
+}
+
+Seat Neighbour::leave(Sum share, Nanos last_packet) {
+  unconfirmed_since_ = kForever;
+  return home_->shares.emplace_back(all_.next_seat_++, share, last_packet + timing::kCarryLimit).seat;
+}
+
+void Neighbour::carry(Round& round, Nanos time) {
+  round_ = round.first_number;
+  began_ = time;
+  counts_ = is_carrier();
+  if (!is_carrier()) return;
+  unconfirmed_since_ = std::min(unconfirmed_since_, time);
+  home_->carrier.due &= time < home_->beat;
+  for (Neighbourhoods::Share& share : home_->shares) {
+    if (std::exchange(share.beat, home_->beat) == home_->beat) continue;
+    ++share.folds;
+    share.carrier = id_;
+    share.round = round_;
+    round.guests.push_back(share.seat);
+    round.shares.push_back(share.sum);
+  }
+  std::erase_if(home_->shares, [](const auto& share) { return share.folds == timing::kMostFolds; });
 }
 
 void Neighbour::hear(const timing::Report& report, Nanos now) {
+  if (!home_) return;
   if (report.mostly_blocked) {
     blocked_until_ = now + kBlockedFor;
   } else if (report.confirmed) {
-    trusted_until_ = now + kTrustedFor;
-  } else if (report.final || report.sent_bits > kJammedCost * report.read_bits) {
-    trusted_until_ = kLongAgo;
+    has_failed_ = false;
+    unconfirmed_since_ = report.round < round_ && is_carrier() ? began_ : kForever;
+    if (is_carrier()) home_->jammed_macs = 0;
+    std::erase_if(home_->shares,
+                  [&](const auto& share) { return share.carrier == id_ && share.round == report.round; });
+  } else if (report.sent_bits > kJammedCost * report.read_bits) {
+    fail(now);
+    if (report.round == round_ && std::exchange(counts_, false)) ++home_->jammed_macs;
   }
-  if (home_ && home_->host.chain == id_) home_->host.trusted_until = trusted_until_;
 }
 
 }  // namespace cw::tap

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -7,13 +8,14 @@
 #include "tap/records.h"
 #include "timing/holding.h"
 
-// The tagger's half of folding, by which a busy chain (the host) carries the MACs of quiet ones (its guests).
-// docs/timing.md describes it.
+// The tagger's half of folding, by which one chain (the carrier) carries the MACs of its neighbours (its
+// guests). docs/timing.md describes it.
 //
-// No chain calls another. A guest ends its round just before the host is due to, and leaves its share. The
-// host takes whatever is waiting when its own round ends. So no one chain is relied on, and any may take
-// over.
+// Neighbours end their rounds on one beat. Just before it, at the fold, the carrier is elected and the guests
+// leave their shares. The carrier takes those as its own round ends. No chain ends another's round.
 namespace cw::tap {
+
+class Neighbour;
 
 // One tagger's chains that may fold together: those with the same exit, `mac_bits` and reader. Only a chain's
 // own verifier can be its reader, so no other has any sway over its MACs.
@@ -29,23 +31,35 @@ class Neighbourhoods {
     auto operator<=>(const Key&) const = default;
   };
 
-  struct Host {
-    ChainId chain = 0;
+  struct Carrier {
+    Neighbour* chain = nullptr;
     double rate = 0;
     bool quiet = true;
-    Nanos trusted_until = kLongAgo;
-    Nanos due = kLongAgo;  // Its round ends no sooner.
+    bool due = false;  // It has yet to take the last beat's shares.
   };
 
-  struct Waiting {
-    Seat seat;
-    Sum share;
-    Nanos since;
+  // It is kept until a MAC that has it is confirmed, or it has been in timing::kMostFolds.
+  struct Share {
+    Seat seat = 0;
+    Sum sum = 0;
+    Nanos expires = 0;
+    int folds = 0;
+    // The last of those.
+    Nanos beat = kLongAgo;
+    ChainId carrier = 0;
+    uint64_t round = 0;
   };
 
   struct Neighbourhood {
-    Host host;
-    std::vector<Waiting> waiting;
+    Nanos beat = kLongAgo;  // The last whose fold has come.
+    Nanos next_beat = kLongAgo;
+    Carrier carrier;
+    std::vector<Neighbour*> candidates;  // All that may be elected, and some that have since fallen silent.
+    std::vector<Share> shares;
+
+    int jammed_macs = 0;          // Its carriers' latest, in a row.
+    Nanos wary_until = kLongAgo;  // Until then it shuns those that have failed, and prefers a fast carrier.
+    Nanos wary_for = 0;
   };
 
   std::shared_ptr<Neighbourhood> find(const Key& key);
@@ -57,55 +71,74 @@ class Neighbourhoods {
 // One chain among its neighbours. Times are the log's. Until it has a reader it has none.
 class Neighbour {
  public:
-  // What the chain knows of itself when a round ends.
-  struct Ending {
-    Nanos time = 0;
-    Nanos began = 0;
-    uint32_t spaced = 0;  // Packets, as in timing::Traffic.
-    bool fitful = false;  // The same.
-    bool silent = false;  // It may have no more packets for a while.
+  // What the chain knows of itself.
+  struct Standing {
+    Nanos last = kLongAgo;  // Its last packet.
+    double packets = 0;     // These three are as in timing::Traffic, but over some seconds.
+    double spaced = 0;
+    bool fitful = false;
+    bool has_hope = false;  // These two are as in timing::Sender.
+    bool is_free = false;
   };
+  using Ask = std::function<Standing(Nanos)>;
 
-  Neighbour(Neighbourhoods& all, const pb::Chain& settings, LogId log);
+  Neighbour(Neighbourhoods& all, const pb::Chain& settings, LogId log, Ask standing);
+  Neighbour(const Neighbour&) = delete;
+  Neighbour& operator=(const Neighbour&) = delete;
+  ~Neighbour() { withdraw(); }
 
   // The session in which its verifier pulls the log.
   void set_reader(uint64_t session);
   void set_exit(const std::string& node);  // The first that is listed.
 
-  // A chain that holds no packets is a guest of any host, and never a host. Chains that hold each other's
-  // packets are guests of any host that is not quiet, so that at most one of them has spells.
   void set_holding(timing::Holding holding) { holding_ = holding; }
+  bool may_be_held() const { return carries_ != pb::CARRIES_NONE; }
+
+  // Call it with each round's first packet, at each fold, and before the calls below. It holds any election
+  // that is due.
+  void keep_up(Nanos time);
 
   // Whether another chain is likely to take a share that is left at this time.
-  bool has_host(Nanos time) const;
+  bool has_carrier(Nanos time) const;
+  bool is_guest(Nanos time) const;
+  bool is_carrier() const { return home_ && home_->carrier.chain == this; }
 
-  // When a guest should end the round that is open at `time`; kForever if the chain is no guest.
-  Nanos next_fold(Nanos time, bool fitful) const;
+  // The first after this time; kForever unless the chain is a guest or the carrier.
+  Nanos next_fold(Nanos time) const;
 
-  // Call it as each round ends. If it says that the chain is a guest, call leave(); otherwise the chain may
-  // call take_guests().
-  bool end_round(const Ending& ending);
-  Seat leave(Sum share, Nanos time);
+  // From when the carrier should end its round as soon as it can; kForever if it is not due to.
+  Nanos due() const { return is_carrier() && home_->carrier.due ? home_->beat : kForever; }
 
-  // Adds those that wait to the round's `guests` and `shares`, unless another chain is a better host.
-  void take_guests(Round& round, Nanos time, Nanos next_round_end);
+  // As a round ends, a guest calls the first, and any other chain the second. For the carrier, that adds
+  // those that wait to the round's `guests` and `shares`.
+  Seat leave(Sum share, Nanos last_packet);
+  void carry(Round& round, Nanos time);
 
   void hear(const timing::Report& report, Nanos now);
 
  private:
-  bool is_quiet(Nanos time, bool fitful) const;
-  bool is_guest(Nanos time, bool fitful) const;
+  void move_home();
+  void withdraw();
+  void elect(Nanos time);
+  void fail(Nanos time);
+  bool is_quiet(const Standing& standing, Nanos time) const;
 
   Neighbourhoods& all_;
   Neighbourhoods::Key key_;
   std::shared_ptr<Neighbourhoods::Neighbourhood> home_;
   ChainId id_;
+  pb::Carries carries_;
+  Ask standing_;
   timing::Holding holding_ = timing::Holding::kFree;
-  bool fitful_ = false;
-  double rate_ = 0;        // Spaced packets a second, since the round before the last,
-  double usual_rate_ = 0;  // and over some seconds.
-  Nanos ended_ = kLongAgo;
-  Nanos trusted_until_ = kLongAgo;
+  bool is_candidate_ = false;
+  bool has_failed_ = false;
+
+  // The last MAC that it began to carry.
+  uint64_t round_ = 0;
+  Nanos began_ = kLongAgo;
+  bool counts_ = false;  // It was the carrier, and has heard of no jam since.
+
+  Nanos unconfirmed_since_ = kForever;
   Nanos blocked_until_ = kLongAgo;  // It is quiet at the exit, however busy it is here.
 };
 

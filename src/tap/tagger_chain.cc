@@ -45,7 +45,7 @@ TaggedChain::TaggedChain(TaggerShared& shared, const pb::Chain& settings, LogId 
       id_(settings.id()),
       shortest_round_(kShortestRound + log % kRoundSpread),
       flows_(shared, settings, log),
-      neighbour_(shared.neighbourhoods, settings, log) {}
+      neighbour_(shared.neighbourhoods, settings, log, [this](Nanos time) { return standing(time); }) {}
 
 void TaggedChain::release(Nanos now, std::vector<Ticket>& due) {
   const auto end = std::ranges::upper_bound(queue_, now, {}, &Waiting::until);
@@ -64,6 +64,34 @@ Nanos TaggedChain::shortest_round(Nanos time) const {
   return is_fitful(time) ? kShortestBurstRound : shortest_round_;
 }
 
+// From then on the round ends as soon as the last MAC has been sent.
+Nanos TaggedChain::next_look(Nanos time) const {
+  const bool keeps_beat = fold_ != kForever && !(neighbour_.is_carrier() && is_fitful(time));
+  return std::min(neighbour_.due(), keeps_beat ? kForever : round_first_ + shortest_round(time));
+}
+
+Neighbour::Standing TaggedChain::standing(Nanos time) const {
+  const timing::Traffic usual = meter_.usual(round_first_, time);
+  return {last_, usual.packets, usual.spaced, is_fitful(time), sender_.has_hope(time), sender_.is_free(time)};
+}
+
+// A guest with many flows begins to close them early. Returns whether the fold is newly planned.
+bool TaggedChain::plan_fold(Nanos time) {
+  neighbour_.keep_up(time);
+  if (flows_.closing() || fold_ != kForever) return false;
+  const Nanos early = neighbour_.is_carrier() ? 0 : closing_time();
+  const Nanos fold = neighbour_.next_fold(time + early);
+  if (fold != kForever) fold_ = fold - early;
+  return fold != kForever;
+}
+
+void TaggedChain::meet_fold() {
+  const Nanos fold = std::exchange(fold_, kForever);
+  neighbour_.keep_up(fold);
+  if (neighbour_.is_guest(fold)) round_end_ = std::min(round_end_, fold);
+  if (neighbour_.is_carrier()) plan_fold(fold);
+}
+
 Nanos TaggedChain::block_limit() const {
   const Nanos oldest = std::min(round_first_, flows_.oldest_kept());
   return oldest == kForever ? kForever : oldest + kMaxBlockTime;
@@ -78,9 +106,8 @@ Nanos TaggedChain::log_deadline() const {
   if (flows_.closing()) return floor_;
   const Nanos limit = block_limit();
   if (limit == kForever) return last_ + kFlowExpiry;
-  const Nanos quiet =
-      neighbour_.has_host(last_ + kSilence) && round_end_ == kForever ? kSilence : kQuietLimit;
-  return std::min({round_end_, limit - closing_time(), last_ + quiet});
+  const Nanos quiet = neighbour_.has_carrier(last_ + kSilence) && fold_ == kForever ? kSilence : kQuietLimit;
+  return std::min({round_end_, fold_, limit - closing_time(), last_ + quiet});
 }
 
 // The log's time stands still at a held packet, so that no block's end depends on a hold.
@@ -92,6 +119,7 @@ Nanos TaggedChain::deadline() const {
 // Makes a run ready for a packet that came at `time`.
 bool TaggedChain::prepare(Nanos time, Nanos now) {
   while (time >= block_limit()) close_round(std::max(floor_, block_limit()), now, false);
+  if (time >= fold_) meet_fold();
   const bool ended = time >= round_end_;
   if (ended) close_part(round_end_, now, false);
   if (!run_.empty() && (time >= run_.first_time() + kMaxRunTime || sender_.changes_plan(time))) close_run();
@@ -102,25 +130,22 @@ bool TaggedChain::prepare(Nanos time, Nanos now) {
   if (time > last_ + kPause && last_ != kLongAgo) resumed_ = time;
   if (time > last_ + kSilence && last_ != kLongAgo) woke_ = time;
   idle_ = false;
-  const Nanos next_look = round_first_ + shortest_round(time);
+  nearer |= plan_fold(time);
+  const Nanos look = next_look(time);
   const Nanos latest = block_limit() - closing_time();  // It moves as flows are added.
-  if (!flows_.closing() && round_end_ == kForever) {
-    const Nanos fold = neighbour_.next_fold(time, is_fitful(time));
-    if (fold < latest) round_end_ = fold - fold % kMicrosecond;
-    nearer |= fold < latest;
-  }
   const bool undecided = !flows_.closing() && round_end_ == kForever;
-  if (undecided && (time >= latest || (time >= next_look && sender_.done(time)))) {
+  if (undecided && (time >= latest || (time >= look && sender_.done(time)))) {
     round_end_ = std::min(time + kTrailing, block_limit());
     nearer = true;
   }
   const Nanos run_first = run_.empty() ? time : run_.first_time();
-  quick_until_ = std::min({undecided ? next_look : round_end_, run_first + kMaxRunTime, block_limit()});
+  quick_until_ = std::min({undecided ? look : round_end_, fold_, run_first + kMaxRunTime, block_limit()});
   return nearer;
 }
 
 size_t TaggedChain::tick(Nanos through, Nanos now) {
   const Nanos time = std::max(std::min(through - through % kMicrosecond, oldest_held()), floor_);
+  if (time >= fold_) meet_fold();
   if (time < log_deadline()) return 0;
   const size_t visited = std::min(flows_.size(), kFlowsPerPart);
   if (block_limit() != kForever) {
@@ -148,15 +173,15 @@ void TaggedChain::begin_round(Nanos time, bool all_blocks) {
   flows_.begin_round(keep_none ? kForever : time + wait - kMaxBlockTime);
 }
 
-// Has the MAC of the round that ends carried by a host, or else by this chain, with any guests' folded in.
+// Has the MAC of the round that ends carried by a neighbour, or else by this chain, with any guests' folded
+// in.
 void TaggedChain::carry(const timing::Mac& mac, Round& round, Nanos time, Nanos now) {
-  if (neighbour_.end_round(
-          {time, round_first_, meter_.spaced(), traffic_.fitful, time >= last_ + kSilence})) {
-    round.seat = neighbour_.leave(share_of(flows_.keys(), mac), time);
+  if (neighbour_.is_guest(time) || (time >= last_ + kSilence && neighbour_.has_carrier(time))) {
+    round.seat = neighbour_.leave(share_of(flows_.keys(), mac), last_);
     return;
   }
-  if (sender_.has_hope() && time < last_ + kSilence)
-    neighbour_.take_guests(round, time, time + shortest_round_);
+  if (!neighbour_.may_be_held()) return;
+  if (time < last_ + kSilence) neighbour_.carry(round, time);
   timing::Mac carried = mac;
   if (!round.guests.empty()) {
     round.shares.insert(round.shares.begin(), share_of(flows_.keys(), mac));
@@ -179,11 +204,11 @@ void TaggedChain::close_part(Nanos time, Nanos now, bool all_blocks) {
     }
   }
   if (!flows_.closing()) {
+    meter_.restart(round_first_, time);  // What came between the parts is no part of the next round.
     round_first_ = kForever;
-    meter_.restart();  // What came between the parts is no part of the next round.
   }
   floor_ = time;
-  round_end_ = kForever;
+  round_end_ = fold_ = kForever;
   quick_until_ = kLongAgo;
   if (run.count > 0 || run.manifest.round) write(std::move(run));
 }

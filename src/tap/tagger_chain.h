@@ -96,6 +96,10 @@ class alignas(kCacheLine) TaggedChain {
   Nanos closing_time() const;
   bool is_fitful(Nanos time) const;
   Nanos shortest_round(Nanos time) const;
+  Nanos next_look(Nanos time) const;
+  Neighbour::Standing standing(Nanos time) const;
+  bool plan_fold(Nanos time);
+  void meet_fold();
   void carry(const timing::Mac& mac, Round& round, Nanos time, Nanos now);
   void begin_round(Nanos time, bool all_blocks);
   void close_part(Nanos time, Nanos now, bool all_blocks);
@@ -120,6 +124,7 @@ class alignas(kCacheLine) TaggedChain {
   Nanos woke_ = kLongAgo;         // The same for a silence.
   Nanos round_first_ = kForever;  // The first packet since the last round.
   Nanos round_end_ = kForever;    // Set once the round is ready to close.
+  Nanos fold_ = kForever;         // When it ends the round, if it is a guest then.
   bool idle_ = true;              // It has no flows and holds no memory.
   timing::Traffic traffic_;       // Of the round that is closing.
   Flows flows_;

@@ -46,6 +46,7 @@ class Effort {
   // The last three MACs showed fewer bits than this, or the last six under half of those needed.
   static constexpr uint32_t kBitsOfHope = 4;
   bool hopeless() const { return failures_ >= kFailuresToGiveUp; }
+  void regain_hope() { failures_ = 0; }
 
   double bits() const { return bits_; }
 

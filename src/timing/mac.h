@@ -69,7 +69,10 @@ uint64_t share_of(const Keys& keys, const Mac& round);
 // host's key can tell it from random, even if they know every share.
 Mac folded_mac(const Keys& host, LogId log, uint64_t round, uint64_t shares);
 
-// A verifier may try two folded MACs for a round, so each needs one more bit.
-constexpr double folded_bits(uint32_t mac_bits) { return round_bits(mac_bits) + 1; }
+// A share is in at most this many folded MACs, so that the next can make up for one that fails.
+inline constexpr int kMostFolds = 2;
+
+// A verifier may also try two MACs for each of those, so each needs two more bits.
+constexpr double folded_bits(uint32_t mac_bits) { return round_bits(mac_bits) + 2; }
 
 }  // namespace cw::timing

@@ -20,6 +20,8 @@ constexpr Nanos kWakingGap = 60 * kMillisecond;
 
 constexpr Nanos kVerifierGone = 2 * kSecond;  // After this long with no report, none is waited for.
 
+constexpr Nanos kStale = 4 * kSecond;  // After this long with no MAC, the path gets a new chance.
+
 constexpr double kSurge = 3;  // Times the usual rate.
 constexpr double kLeastFlood = 500;
 constexpr double kFloodPooled = 0.8;
@@ -47,7 +49,11 @@ void Sender::begin(const Mac& mac, uint64_t round, const Traffic& traffic, Nanos
                    Nanos now) {
   assert(arrivals_.cells.empty());
   starved_ = stage_ != Stage::kSent && spaced_ < kFewestPackets ? std::min(starved_ + 1, kStarvedToRest) : 0;
-  if (heard_ == kForever) heard_ = now;
+  if (heard_ == kForever || now > began_ + kStale) {
+    heard_ = now;
+    blocked_ = false;
+    effort_.regain_hope();
+  }
   if (usual_rate_ == 0) usual_rate_ = traffic.packets;
   if (!reports_)
     usual_rate_ = std::min(usual_rate_ * kUsualGrowth, std::max(traffic.packets, usual_rate_ / kUsualGrowth));
@@ -64,7 +70,7 @@ void Sender::begin(const Mac& mac, uint64_t round, const Traffic& traffic, Nanos
   began_ = now;
   spaced_ = unbroken_ = in_unbroken_ = 0;
   wary_ = (doubtful_ && !traffic.fitful) || effort_.is_dear() || may_be_flooded();
-  probing_ = false;
+  probing_ = behind_ = false;
   since_probe_ = effort_.hopeless() ? (since_probe_ + 1) % kProbeEvery : kProbeEvery - 1;
   stage_ = Stage::kResting;
   if (starved_ == kStarvedToRest || blocked_ || (effort_.hopeless() && since_probe_ != 0)) return;
@@ -203,11 +209,15 @@ void Sender::hear_of_current(const Report& report, Nanos now) {
   const bool passable = stage_ == Stage::kResting && report.delivered >= kFewestPackets;
   if (!behind && !passable && !probing_) return;
   probing_ = false;
-  wary_ = true;
+  wary_ = behind_ = true;
   const double left = effort_.cost_of(report) - report.sent_bits;
   const int haste =
       passable ? Effort::kMostHaste : static_cast<int>(std::ceil(std::log2(1 + kCatchUp * left / budget_)));
   send(std::clamp(haste, std::max(haste_, 1), Effort::kMostHaste), now);
+}
+
+bool Sender::has_hope(Nanos time) const {
+  return time > began_ + kStale || (!blocked_ && !effort_.hopeless());
 }
 
 bool Sender::done(Nanos time) const {

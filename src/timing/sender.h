@@ -43,7 +43,10 @@ class Sender {
   void hear(const Report& report, Nanos now);
 
   // For all that it has heard, a MAC that began now could get through.
-  bool has_hope() const { return !blocked_ && !effort_.hopeless(); }
+  bool has_hope(Nanos time) const;
+
+  // For all that it has heard, it has sent enough of this one.
+  bool is_free(Nanos time) const { return done(time) || (!behind_ && spells_.sent_bits() >= budget_); }
 
   // The MAC needs no packet that comes at `time` or later.
   bool done(Nanos time) const;
@@ -95,6 +98,7 @@ class Sender {
   uint32_t unbroken_ = 0;     // Milliseconds in a row that had a packet.
   uint32_t in_unbroken_ = 0;  // Their packets.
   bool probing_ = false;      // It only tries whether a hopeless path has got better.
+  bool behind_ = false;       // A report has said so.
   bool wary_ = false;         // It goes on until it hears that the MAC is confirmed.
 
   Nanos heard_ = kForever;    // The last report; until there is one, the first MAC.

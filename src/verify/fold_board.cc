@@ -2,6 +2,8 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "timing/mac.h"
+
 namespace cw::verify {
 namespace {
 
@@ -51,8 +53,11 @@ void FoldBoard::Desk::publish(tap::Seat seat, const Result& result) const {
   const std::scoped_lock lock(board_->mutex_);
   Entry& entry = board_->entry({pair_, seat});
   if (entry.result.confirmed_at != kForever) return;
-  entry.result = result;
-  if (entry.offered && (result.final || result.share != entry.offered)) board_->woken_.push_back(entry.guest);
+  entry.folds_read += result.final ? 1 : 0;
+  const bool is_last = result.confirmed_at != kForever || entry.folds_read >= timing::kMostFolds;
+  entry.result = {result.share, result.confirmed_at, result.had_carriers || entry.result.had_carriers,
+                  is_last};
+  if (entry.offered && (is_last || result.share != entry.offered)) board_->woken_.push_back(entry.guest);
 }
 
 void FoldBoard::Desk::wake_later() const {

@@ -64,6 +64,7 @@ class FoldBoard {
     ChainId guest = 0;
     std::optional<tap::Sum> offered;
     Result result;
+    int folds_read = 0;
   };
 
   Entry& entry(const Key& key);

@@ -239,6 +239,7 @@ Changes changes_beside_the_path() {
       {[](Spec& s) { s.set_flows(pb::FLOWS_CHAIN); }, "flows set to chain"},
       {[](Spec& s) { s.set_max_delay_us(1500); }, "max_delay set to 1.5ms"},
       {[](Spec& s) { s.set_egress_address("b:1"); }, "egress moved"},
+      {[](Spec& s) { s.set_carries(pb::CARRIES_OWN); }, "carries set to own"},
       {[](Spec& s) { s.set_mac_bits(40); }, "mac_bits set to 40"},
       {[](Spec& s) { s.mutable_functions(0)->set_may_drop(true); }, "function 'firewall' may now drop"},
       {[](Spec& s) { s.mutable_functions(0)->set_may_send(true); }, "function 'firewall' may now send"},

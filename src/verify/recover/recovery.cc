@@ -66,6 +66,7 @@ bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
   rest.set_flows(before.flows());
   rest.set_max_delay_us(before.max_delay_us());
   rest.set_mac_bits(before.mac_bits());
+  rest.set_carries(before.carries());
   return after.version() > before.version() &&
          google::protobuf::util::MessageDifferencer::Equals(before, rest);
 }

@@ -35,6 +35,8 @@ class Folded {
 
   Nanos now() { return rig.ledger().now(); }
 
+  uint64_t held() { return rig.tap(0).program<SimTap>()->tap().stats().delayed; }
+
   void end_after(Nanos time) {
     rig.run_traffic(time);
     to_ = now();
@@ -207,6 +209,31 @@ INSTANTIATE_TEST_SUITE_P(Folding, LostHost,
                          testing::Combine(testing::Values(Mishap::kJammed, Mishap::kSilent,
                                                           Mishap::kWitnessPaused, Mishap::kMoved),
                                           testing::Range(0, 4)));
+
+TEST(Folding, AChainThatCarriesOnlyItsOwnMacsIsAGuestIfItCanBe) {
+  Server settings{.spare_rate = 3000};
+  settings.host.carries = pb::CARRIES_OWN;
+  Folded server(settings);
+  server.end_after(4 * kSecond);
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kClean, true));
+
+  settings.spare_rate = 0;
+  Folded alone(settings);
+  alone.end_after(4 * kSecond);
+  EXPECT_THAT(alone.blocks(kHost), all(Outcome::kClean, false));
+  EXPECT_THAT(alone.blocks(kOtherGuest), all(Outcome::kUnverifiable, false));
+}
+
+TEST(Folding, ChainsThatCarryNoMacsAreNeverHeld) {
+  Server settings;
+  for (Rig::Settings* chain : {&settings.host, &settings.guest, &settings.other_guest})
+    chain->carries = pb::CARRIES_NONE;
+  Folded server(settings);
+  server.end_after(4 * kSecond);
+  EXPECT_EQ(server.held(), 0);
+  EXPECT_THAT(server.blocks(kHost), all(Outcome::kUnverifiable, false));
+  EXPECT_THAT(server.blocks(kHost), testing::Each(testing::Field(&Verdict::intact, true)));
+}
 
 TEST(Folding, AChainOfAnotherVerifierIsNoGuest) {
   Folded server({});
