@@ -19,6 +19,8 @@ constexpr size_t kPrefetchLead = 16;  // Packets.
 // A gate in the kernel gets a new MAC, or stops on one that has been sent, up to this much late.
 constexpr Nanos kLookEvery = 20 * kMillisecond;
 
+constexpr Nanos kMostDisorder = 4 * kMillisecond;  // Among the packets that the kernel has logged.
+
 constexpr Nanos kTickSteps = 128;
 constexpr Nanos kPromptPerLate = 9;  // Turns that are within the measured tick, for each that is not.
 
@@ -143,8 +145,12 @@ void EntryTap::handle(Side side, std::span<const Arrival> arrivals, Nanos now) {
 void EntryTap::log_watched(Side side, std::span<const Arrival> arrivals, Nanos now) {
   for_each_packet<EntryChain>(side, arrivals,
                               [&](EntryChain& chain, const Arrival& arrival, const auto& packet) {
-                                if (arrival.time >= chain.since)
-                                  kernel_tagger_.depart(*chain.tagged, packet, loggable(arrival.time), now);
+                                if (arrival.time < chain.since) return;
+                                const Nanos time = loggable(arrival.time);
+                                // Guests must have met their fold before the carrier ends its round.
+                                while (kernel_tagger_.next_deadline() < time - kMostDisorder)
+                                  kernel_tagger_.tick(time - kMostDisorder, now);
+                                kernel_tagger_.depart(*chain.tagged, packet, time, now);
                               });
 }
 

@@ -160,8 +160,7 @@ bool Neighbour::is_guest(Nanos time) const {
   const Standing standing = standing_(time);
   const bool quiet = is_quiet(standing, time);
   if (home_->carrier.quiet) return quiet && home_->carrier.rate >= kFasterToCarry * standing.spaced;
-  return quiet || holding_ == Holding::kShared ||
-         (carries_ == pb::CARRIES_OWN && home_->jammed_macs < kJammedToDisband);
+  return quiet || holding_ == Holding::kShared || home_->jammed_macs < kJammedToDisband;
 }
 
 Nanos Neighbour::next_fold(Nanos time) const {

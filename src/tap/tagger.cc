@@ -82,9 +82,4 @@ void Tagger::tick(Nanos through, Nanos now) {
   }
 }
 
-Nanos Tagger::next_deadline() const {
-  return std::min(queues_.empty() ? kForever : queues_.front().until,
-                  timers_.empty() ? kForever : timers_.begin()->first);
-}
-
 }  // namespace cw::tap

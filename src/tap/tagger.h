@@ -65,7 +65,10 @@ class Tagger {
   void tick(Nanos now) { tick(now, now); }
 
   // When release() or tick() next has work; kForever if neither ever will.
-  Nanos next_deadline() const;
+  Nanos next_deadline() const {
+    return std::min(queues_.empty() ? kForever : queues_.front().until,
+                    timers_.empty() ? kForever : timers_.begin()->first);
+  }
 
   // Ends the chain's open run, if it has one, as before answering a pull. Not between admit() and depart().
   void close_run(TaggedChain& chain) { chain.close_run(); }
