@@ -20,7 +20,11 @@ constexpr double kFasterToCarry = 2;
 constexpr double kBulkRate = 10'000;  // Packets a second.
 constexpr double kCheaperToOust = 1.3;
 
-constexpr Nanos kBeat = 500 * kMillisecond;
+// Two beats fit in a block. A slow carrier's guests need the time for its MAC.
+constexpr Nanos kBeat = 720 * kMillisecond;
+constexpr Nanos kShortBeat = 480 * kMillisecond;
+constexpr double kSlowRate = 100;
+
 constexpr Nanos kLead = 5 * kMillisecond;  // Of the fold, for all the guests to end their rounds.
 
 constexpr Nanos kLull = 100 * kMillisecond;     // A chain with no packet for so long may have stopped,
@@ -106,7 +110,8 @@ void Neighbour::keep_up(Nanos time) {
   if (time < home_->next_beat - kLead) return;
   home_->beat = time < home_->next_beat + kLull ? home_->next_beat : time + kLead;
   elect(time);
-  home_->next_beat = home_->beat + kBeat;
+  const bool is_calm = !home_->carrier.quiet && home_->carrier.rate >= kSlowRate && time >= home_->wary_until;
+  home_->next_beat = home_->beat + (is_calm ? kBeat : kShortBeat);
   std::erase_if(home_->shares, [&](const Neighbourhoods::Share& share) { return share.expires < time; });
 }
 

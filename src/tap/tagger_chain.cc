@@ -29,6 +29,7 @@ constexpr Nanos kTrailing = 300 * kMicrosecond;
 
 // A block stays open over the end of a round only if it could wait this many times the next round's length.
 constexpr double kRoundMargin = 1.3;
+constexpr Nanos kFoldMargin = 30 * kMillisecond;  // A guest knows that length.
 
 // On a slower chain every block closes with every round, since the chain may stop when one flow does.
 constexpr double kLongBlockRate = 140;
@@ -167,8 +168,10 @@ void TaggedChain::begin_round(Nanos time, bool all_blocks) {
   traffic_ = meter_.traffic(std::max(lasted, kShortestBurstRound), flows_.pooled_packets());
   traffic_.steady = time <= last_ + kPause && resumed_ < time - kSteadyFor;
   traffic_.fitful = is_fitful(time);
-  const Nanos wait =
-      static_cast<Nanos>(kRoundMargin * std::max(shortest_round_, lasted)) + 2 * closing_time();
+  const Nanos length = neighbour_.is_guest(time)
+                           ? neighbour_.next_fold(time + closing_time()) - time + kFoldMargin
+                           : static_cast<Nanos>(kRoundMargin * std::max(shortest_round_, lasted));
+  const Nanos wait = length + 2 * closing_time();
   const bool keep_none = all_blocks || traffic_.spaced < kLongBlockRate;
   flows_.begin_round(keep_none ? kForever : time + wait - kMaxBlockTime);
 }
