@@ -77,7 +77,7 @@ async function describeBlock(chain, cursor, stop) {
       !!verdict.link_talk && fact('Not checked', `${counted(verdict.link_talk, 'frame')} of the links' own talk`),
       !!verdict.policy_changes && fact('By policy', `${counted(verdict.policy_changes, 'packet')} changed`),
       !!verdict.carried_by_neighbour &&
-        fact('Carried by', 'another chain with the same entry and exit, since this one had too few packets'),
+        fact('Carried by', 'another chain with the same entry and exit'),
       verdict.findings.map(findingFact),
     ),
     html('details', {}, html('summary', {}, 'How the timing was checked'), plots),

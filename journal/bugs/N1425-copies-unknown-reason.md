@@ -10,4 +10,4 @@ In 9103000730 with small logs, a copy is `identical_copies` after a witness's ga
 
 **Fix.** None yet.
 
-**Test.** `Simulations.Open_N1425_GiveACopysBlockItsReason`.
+**Test.** `BlockedCopies.Open_N1425_GiveACopysBlockItsReason` plays the first seed's story, since a seed changes with every change of timing.

@@ -95,7 +95,7 @@ Result<int> run_demo(const Workload& workload, const std::string& data_dir) {
 
 void add_demo(CLI::App& app) {
   auto workload = std::make_shared<Workload>(
-      Workload{.rates = {400, 400}, .names = {"dns", "calls"}, .conditions = {.loss = 0}});
+      Workload{.rates = {400, 400}, .names = {"dns", "calls"}, .spared = "calls", .conditions = {.loss = 0}});
   auto data_dir = std::make_shared<std::string>();
   CLI::App& command =
       *app.add_subcommand("demo", "Start a local cluster, tamper with its traffic and show the verdicts");

@@ -99,6 +99,7 @@ pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
   spec.set_name(chain.name);
   spec.set_vni(chain.route.vni);
   spec.set_flows(plan.workload.flows);
+  if (chain.name == plan.workload.spared) spec.set_carries(pb::CARRIES_OWN);
   const bool own_delay = chain.route.spread && plan.workload.spread_max_delay > 0;
   const Nanos max_delay = own_delay ? plan.workload.spread_max_delay : plan.workload.max_delay;
   if (max_delay > 0) spec.set_max_delay_us(max_delay / kMicrosecond);

@@ -64,6 +64,7 @@ struct Workload {
   double max_chain_rate = kMaxChainRate;
   std::vector<double> rates;       // If set, there is one chain for each, in place of the three above.
   std::vector<std::string> names;  // Of the first chains. The rest are numbered.
+  std::string spared;              // The chain of this name carries only its own MACs.
   size_t spread_chains = 0;        // Chains of low rate with each function on another host.
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
   Nanos max_delay = 0;         // 0 leaves the product's default.

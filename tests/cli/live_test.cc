@@ -13,6 +13,7 @@ namespace {
 Workload workload() {
   return {.rates = {500, 300, 0},
           .names = {"calls", "dns", "<img src=x onerror=alert(1)> & \"é\"/+"},
+          .spared = "calls",
           .conditions = {.loss = 0}};
 }
 

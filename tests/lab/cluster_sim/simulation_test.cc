@@ -102,10 +102,6 @@ TEST_F(Simulations, N1424_CountAModificationBehindAFunctionOnce) {
   EXPECT_FALSE(any_shows("false finding", {9003001145}));
 }
 
-TEST_F(Simulations, Open_N1425_GiveACopysBlockItsReason) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shows("unknown", {9006000100})), "");
-}
-
 TEST_F(Simulations, N1426_ListAModificationAmongCopies) {
   EXPECT_THAT(simulate(9106004659, {.small_logs = true}).violations, IsEmpty());
   EXPECT_FALSE(any_shows("false finding", {2773166784002389, 2773166784002622, 2773166784004297}));

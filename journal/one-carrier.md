@@ -1,0 +1,48 @@
+# One carrier a server
+
+[The manual](../docs/timing.md#one-carrier) has the rules. This goes on from [folding](folding.md), where only quiet chains were guests.
+
+## The problem
+
+Every chain of 60 packets/s or more was held for its own MAC, twice a second. An earlier study, not our runs, found 12 to 25% of a typical server's packets held, and 39% of a busy one's.
+Its crude election got 3.7%, but a bulk chain often fell back to its own MAC.
+
+**The floor.** A MAC needs 34 bits. A mark among *n* unmarked packets gives at most log2(*n*) + 1.4 bits, and holds at least one packet. At 500 packets/s that is about 5 marks a MAC,
+so 7 to 10 held packets a second with no noise and no margin. Noise, the margin and the packets behind a mark make it 55.
+
+## Each step
+
+These are simulated, by `bench neighbours --servers 40 --max-chain-rate 3000 --simulated-seconds 20`, so the machine's load plays no part. Each row adds to the one before.
+The cap leaves a server 1,480 packets/s. Held packets hardly grow with the guests' rates, so 55 a second would be 1.3% of a typical server's.
+
+| On the reference path | Held | Held a second | Blocks | Delay at p99, ms | Timely coverage |
+|---|---|---|---|---|---|
+| Before | 14.6% | 215 | 22,848 | 1,212 | 100% |
+| Busy chains are guests too | 4.8% | 71 | 22,873 | 1,179 | 100% |
+| A beat of 720 ms, not 500 | 3.7% | 55 | 18,898 | 1,327 | 100% |
+
+| With `--jitter-us 2000` | Held | Timely coverage | By chain |
+|---|---|---|---|
+| Before | 35% | 98.3% | 93.0% |
+| Busy chains are guests too | 20% | 99.4% | 96.4% |
+| The longer beat | 19% | 99.4% | 96.2% |
+
+The election and the second fold alone, with busy chains still carrying their own, changed nothing measurable on 60 servers: 13.2% held before and 13.5% after, and 98.6% and 98.7% covered at 2 ms.
+Holds of five times the jitter, not four, held 58 a second and gained nothing.
+
+## Choices
+
+- **A fixed beat.** Guests used to aim at the end of their host's round, which moved. A busy guest plans its next fold before the carrier has closed, so it would often miss by a whole round.
+- **720 ms.** Two beats and a margin just fit in a block, so a call has one verdict in 1.44 s. At 760 ms it would have two.
+- **Each share gets two MACs.** One carrier is one point of failure for the server. A second fold needs no message and holds nothing more, but for one more bit in each MAC.
+  It also lets a slow MAC run on while another chain takes the next beat. Two carriers at once would double the holds.
+- **Two failures disband the guests.** A guest sends no MACs, so nothing is known of its path. Trying chains one by one would let a tenant with a hundred jammed chains deny the others for over a minute.
+  When all try at once, one round shows which can. Silence from the verifier only changes the carrier, since more holds would not help it.
+- **In the kernel, guests must be ticked inside a batch.** The carrier's packet ended its round before the timers of quiet guests were looked at, so those waited for the next. We found that by reading.
+
+## What it costs
+
+- The carrier's tenant pays for all, though no more than it paid for itself. `carries` lets a chain opt out.
+- A jammed chain now reads clean if a neighbour can carry it. Its contents are checked as before, but its tenant no longer sees the jam.
+- A guest's block has no timing plot.
+- Verdicts are 115 ms later at p99.
