@@ -40,6 +40,10 @@ constexpr uint64_t kLeastShare = 4;
 // With few to spread, chance may give it less: up to so many standard deviations under an even share.
 constexpr double kMostDeviations = 4;
 
+// A table places a key by its high bits. So one connection's counts lie together, and a packet misses the
+// cache once, not once for each field.
+uint64_t key_in(Tag connection, uint64_t key) { return uint64_t{connection * 0x9e3779b1U} << 32 ^ key >> 24; }
+
 // Manifests hold these hashes, so they may never change.
 uint32_t hash_bytes(Bytes bytes) { return crc32_z(0, bytes.data(), bytes.size()); }
 uint32_t hash_more(uint32_t hash, uint32_t word) {
@@ -146,7 +150,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
   if (in_connections_.size() > kMaxConnectionKeys) in_connections_.clear();
   const auto count = [&](uint64_t key) {
     count_on_link(on_links_, key);
-    ++in_connections_[hash_of(key, tag)];
+    ++in_connections_[key_in(tag, key)];
   };
   if (!links_counted_) ++on_links_[link];
   const auto note_field = [&](size_t field, std::optional<uint32_t> from, std::optional<uint32_t> to,
@@ -214,9 +218,9 @@ uint64_t LinkHabits::count_on_link(Counts& counts, uint64_t key) const {
 
 void LinkHabits::count_choice(const LinkChange& change) {
   const uint64_t chosen = hash_of(change.given, change.exactly);
-  if (++in_connections_[hash_of(change.given, change.tag)] == 1)
+  if (++in_connections_[key_in(change.tag, change.given)] == 1)
     count_on_link(choices_, hash_of(change.given, kConnections));
-  if (++in_connections_[hash_of(change.given, change.exactly, change.tag)] == 1 &&
+  if (++in_connections_[key_in(change.tag, hash_of(change.given, change.exactly))] == 1 &&
       count_on_link(choices_, hash_of(chosen, kConnections)) == 1)
     count_on_link(choices_, hash_of(change.given, kChoices));
   for (size_t end = 0; end < change.hosts.size(); ++end) {
@@ -270,9 +274,9 @@ bool LinkHabits::is_habit(const LinkChange& change) const {
     return is_nearly_all(in_connections_, part, whole);
   };
   const Tag tag = change.tag;
-  return on_link(change.how) && nearly_all_of(hash_of(change.how, tag), hash_of(change.like, tag)) &&
+  return on_link(change.how) && nearly_all_of(key_in(tag, change.how), key_in(tag, change.like)) &&
          (on_link(change.exactly) ||
-          (nearly_all_of(hash_of(change.given, change.exactly, tag), hash_of(change.given, tag)) &&
+          (nearly_all_of(key_in(tag, hash_of(change.given, change.exactly)), key_in(tag, change.given)) &&
            is_usual_choice(change)));
 }
 

@@ -75,6 +75,10 @@ class LinkHabits {
  private:
   using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;
 
+  struct AsItIs : std::identity {
+    using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost's name.
+  };
+
   // What one field held at the end of one link.
   struct Results {
     uint32_t first = 0;
@@ -90,8 +94,8 @@ class LinkHabits {
   Counts on_links_;
   Counts choices_;
   Counts of_hosts_;
-  Counts of_pairs_;        // Of hosts.
-  Counts in_connections_;  // It begins anew when it is full.
+  Counts of_pairs_;                                                       // Of hosts.
+  boost::unordered_flat_map<uint64_t, uint64_t, AsItIs> in_connections_;  // It begins anew when it is full.
 };
 
 }  // namespace cw::verify
