@@ -17,3 +17,24 @@ They are virtual, with Linux 7.3, and allow taps in the kernel. One run, with th
 | Memory | 350 MB a server, with the lab |
 
 So the lab sets the size, a machine must stay under two thirds busy, and the timing channel must bear a host's stolen time.
+
+## The first rehearsal
+
+The programs of 2d68fbe7 or soon after, on 56 machines of 8 cores: 50 with 15 servers each, and 6 for 12 ledger nodes and 6 gateways.
+
+    fleet init --attach kernel --zones 3 --control-hosts 6 --ledgers 12 --gateways 6 --servers 15 --chains 5000 --rate 3125000 --max-chain-rate 60000 \
+        --spread 100 --spread-max-delay 15ms --seconds 170 --lead-in 10s --kill-verifier 50s --kill-leader 75s --down-for 15s --audit
+
+A zone was cut off from second 104 to 124, and a machine lost power at 149.
+
+| For the chains that lost no tap | |
+|---|---|
+| Timely coverage; verdicts within 2 s, outside faults | 91.4%; 98.3% |
+| Coverage by machine | 87 to 99.9% where the host stole under 2% of the time, and 66 to 95% where it stole over 12% |
+| Deeds | 24,636, all told but 15 that a gap excused. No false finding. All 3.5 million verdicts read the same again. |
+| The checker's objections, with the zone's chains | 11 clean blocks had one packet more than the lab could fit, and 100 packets were out of order |
+| Longest behind | 3.1 s, but 58 s on one machine whose lab fell behind and lost 248,000 packets |
+| The zone's own chains | Behind for 32 to 39 s, of which the cut was 20. They had been moved to 8 spares, which could not reach their taps either. |
+| Cores | Product 112, or 0.15 a server. Lab 100. Group 0's leader 0.07, and the busiest ledger node 0.68. |
+
+The control plane was never the limit. Stolen time was, through the timing channel, which held 47% of packets.

@@ -11,6 +11,7 @@ interface Freshness {
 }
 interface Coverage {
   packets: number;
+  clean: number;
   tampered: number;
   unverifiable: number;
   coverage: number | null;

@@ -26,7 +26,9 @@ def scene(rig):
         for role in "tagger", "exit":
             link.call(SYNC, message(f1=1, f2=spec(role), f5=1, **more))
         status = rig.status()
-        said.append(status["health"])
+        # Its taps are dead, so this is true after 2 s, whatever the calls did.
+        only_late = status.get("problems") == ["verifiers whose verdicts are over 2 s late: verifier-b"]
+        said.append("healthy" if only_late else status["health"])
     return (
         set(said) != {"healthy"},
         f"status: {said[0]} ({3 - said.count('healthy')} of 3 not healthy), {status.get('problems', '')}",
