@@ -16,7 +16,7 @@ Two rules keep it small. Today's keys keep their meaning, and each new key sits 
 | Where a permission holds | A selector after its name in `allow`: `"send tcp port 443"` | Built |
 | Both directions | The word `back` in a point | Built |
 | A declared queue | `queues = ["eth0"]` beside a tap's points, for the link that leaves it | Not built |
-| Geneve | A word in a point: `"eth0:rx:6081 geneve from ..."` | Not built |
+| Geneve | Its port, or the word `geneve`, in a point | Built |
 
 A key that is not built is refused as unknown.
 
@@ -100,3 +100,21 @@ Bits of the envelope are in all of those already. Four of its 38 keyed bits leav
 
 The kernel's *slice* only has to hold all that the chain selects. A frame is looked up by each address, and goes to both chains if they differ: giving it to one would be a `drop` in the other, wherever that has a point of its own.
 A point that is not sliced pays one comparison.
+
+## Geneve
+
+The tap's logic takes VXLAN with the chain's VNI, so the reader of the ring copies a Geneve datagram under such a header. That also gave points a `vni` of their own, which OVN and gateway balancers need.
+
+The options were the question. OVN's names the logical port to which a packet goes, so ignoring them lets a link lose a packet behind the point, where a firewall gets the blame or the excuse. Hashing them into the envelope
+works only if both ends of the link are Geneve points. So they are a part of how a packet must be addressed, like the outer IP addresses.
+
+## Ordinary equipment
+
+| Case | Chosen | Not chosen |
+|---|---|---|
+| A cleared "don't fragment" | A part of `normalize`, which may cut packets anyway | |
+| A flushed NAT entry | `flush` takes the 2 s of silence after which a NAT may pick anew down to none | Allowing it with `nat` alone would end the finding for a connection that is translated in two ways |
+| SYNPROXY | The selector `handshake`, with `send` and `drop`. No data can be forged under it. | A model of the proxy's four packets in the witness. It would be narrower, and need state for each SYN of a flood. |
+| A bridge that cuts IPv6 fragments anew | A key of the chain, under which all taps name fragments with the id 0 | An alias would need no key, but leave all those blocks unknown. A key of the link would need two digests for each packet. |
+| A service header's index | Live, it moves from the digest to the envelope, as the TTL has | |
+| That header, and VXLAN on other ports, in files | Only the comparison of captures looks inside | Teaching `layers_of` would change the digests in stored manifests |

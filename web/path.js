@@ -69,7 +69,7 @@ export function drawPath(chain, incidents, bound) {
 
   /** @type {(stops: ReturnType<typeof stopsOf>) => Child} */
   const parts = (stops) =>
-    stops.map(({name, title, role, instances, routed, select}, i) => [
+    stops.map(({name, title, role, instances, routed, select, new_fragment_ids}, i) => [
       i > 0 &&
         part(
           'link',
@@ -86,6 +86,7 @@ export function drawPath(chain, incidents, bound) {
           [
             role,
             select && `only: ${select.join(', ')}`,
+            new_fragment_ids && 'IPv6 fragments may get new ids',
             routed && 'behind a router',
             instances && `instances: ${instances.join(', ')}`,
           ].map((fact) => fact && html('span', {class: 'muted'}, fact)),

@@ -40,6 +40,7 @@ interface Stage {
   routed?: boolean;
   select?: string[];
   mirror?: boolean;
+  new_fragment_ids?: boolean;
   directions?: ('forward' | 'back')[];
 }
 

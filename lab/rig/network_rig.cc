@@ -113,7 +113,7 @@ int NetworkRig::stage_before(int stage, bool back) const {
 }
 
 bool NetworkRig::passes(int stage, const Connection& packet, bool back) const {
-  return !stages_[stage].mirror && stages_[stage].selection.has(packet, back);
+  return !stages_[stage].mirror && stages_[stage].selection.has(packet, {back});
 }
 
 sim::Process& NetworkRig::tap(int stage, int instance) {
@@ -224,7 +224,7 @@ void NetworkRig::leave_tagger(int instance, Bytes datagram) {
 
 void NetworkRig::cross_link(int stage, int from, Flight flight) {
   int next = next_stage(stage, flight.back);
-  if (!stages_[stage].selection.has(flight.connection, flight.back))
+  if (!stages_[stage].selection.has(flight.connection, {flight.back}))
     return cross_link(next, from, std::move(flight));
   const bool is_forged_here =
       flight.deed != nullptr && flight.deed->kind == Kind::kInject && flight.deed->stage == stage;
@@ -258,7 +258,7 @@ void NetworkRig::arrive(int stage, int instance, Flight flight) {
       (flight.deed == nullptr && random_.chance(function.blocks)))
     return;
   if (does(Kind::kModify) ||
-      (!function.proxies.empty() && parse_selector(function.proxies)->fits(flight.connection, flight.back)))
+      (!function.proxies.empty() && parse_selector(function.proxies)->fits(flight.connection, {flight.back})))
     alter_frame(flight.datagram);
   leave_function(stage, instance, std::move(flight));
 }

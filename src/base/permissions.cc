@@ -7,8 +7,8 @@
 namespace cw {
 namespace {
 
-constexpr auto kNames =
-    std::to_array<std::string_view>({"nat", "normalize", "reject", "link_talk", "trailer"});  // By bit.
+constexpr auto kNames = std::to_array<std::string_view>(
+    {"nat", "normalize", "reject", "link_talk", "trailer", "flush"});  // By bit.
 
 }  // namespace
 
@@ -39,6 +39,7 @@ Result<Allowance> parse_allowance(std::string_view text) {
     return fail(Code::kInvalid,
                 "'{0}' needs a selector, as in '{0} tcp port 443'; for all packets use may_{0}", name);
   }
+  if (*permission == kFlush) return fail(Code::kInvalid, "'flush' takes no selector; give that to 'nat'");
   if (const Result<Selector> selector = parse_selector(text.substr(space + 1)); !selector)
     return selector.error();
   return Allowance{*permission, std::string(text.substr(space + 1))};
@@ -68,9 +69,10 @@ Restrictions::Restrictions(const pb::Function& function) {
   }
 }
 
-Permissions Restrictions::denied(const Connection& packet, bool back) const {
+Permissions Restrictions::denied(const Connection& packet, Traits traits) const {
   Permissions denied = 0;
-  for (const auto& [permission, selection] : scopes_) denied |= selection.has(packet, back) ? 0 : permission;
+  for (const auto& [permission, selection] : scopes_)
+    denied |= selection.has(packet, traits) ? 0 : permission;
   return denied;
 }
 

@@ -15,9 +15,10 @@ inline constexpr Permissions kNormalize = 2;
 inline constexpr Permissions kReject = 4;
 inline constexpr Permissions kLinkTalk = 8;
 inline constexpr Permissions kTrailer = 16;
+inline constexpr Permissions kFlush = 32;  // With kNat: it may forget a translation at any time.
 inline constexpr Permissions kRewrites = kNat | kNormalize;
 inline constexpr Permissions kPacketPermissions = kRewrites | kReject;  // Those that concern IP packets.
-inline constexpr Permissions kAllPermissions = kPacketPermissions | kLinkTalk | kTrailer;
+inline constexpr Permissions kAllPermissions = kPacketPermissions | kLinkTalk | kTrailer | kFlush;
 
 // `may_drop` and `may_send`, for some packets.
 inline constexpr Permissions kDrop = 64;
@@ -45,7 +46,7 @@ class Restrictions {
   Restrictions() = default;
   explicit Restrictions(const pb::Function& function);
 
-  Permissions denied(const Connection& packet, bool back) const;
+  Permissions denied(const Connection& packet, Traits traits) const;
 
  private:
   std::vector<std::pair<Permissions, Selection>> scopes_;

@@ -4,11 +4,16 @@
 
 #include <algorithm>
 
+#include "base/selector.h"
+
 namespace cw {
 namespace {
 
 constexpr size_t kLongestName = 15;
 constexpr size_t kMostWords = 256;
+constexpr uint16_t kGenevePort = 6081;
+constexpr uint32_t kLastVni = 0xffffff;
+constexpr size_t kMostOptionDigits = 63 * 8;
 constexpr uint16_t kLastVlan = 4094;
 
 // As Linux has it.
@@ -29,8 +34,10 @@ Result<Point> parse_place(std::string_view text) {
   }
   if (parts[0].size() > kLongestName)
     return fail(Code::kInvalid, "\"{}\": an interface's name has at most {} bytes", text, kLongestName);
-  return Point{std::string(parts[0]), parts[1] == "rx" ? Point::Direction::kRx : Point::Direction::kTx,
-               *port};
+  return Point{std::string(parts[0]),
+               parts[1] == "rx" ? Point::Direction::kRx : Point::Direction::kTx,
+               *port,
+               {.geneve = *port == kGenevePort}};
 }
 
 Result<MacAddress> parse_mac(std::string_view text) {
@@ -50,12 +57,29 @@ Status append(Result<Value> value, std::vector<Value>& list) {
   return {};
 }
 
+Status add_options(std::string_view digits, Ends& ends) {
+  if (!ends.geneve) return fail(Code::kInvalid, "only Geneve has options");
+  if (digits.empty() || digits.size() % 8 != 0 || digits.size() > kMostOptionDigits ||
+      digits.find_first_not_of("0123456789abcdefx") != std::string_view::npos)
+    return fail(Code::kInvalid,
+                "options are 1 to 63 groups of 8 digits from 0 to f, or x for any, with no spaces");
+  ends.options.emplace_back(digits);
+  return {};
+}
+
 Status add_end(std::string_view word, std::string_view value, Point& point) {
   Ends& ends = point.ends;
   if (word == "mac") return append(parse_mac(value), ends.macs);
   if (point.port == 0) return fail(Code::kInvalid, "a plain point takes only back and mac, not \"{}\"", word);
   if (word == "from") return append(parse_ip(value), ends.from);
   if (word == "to") return append(parse_ip(value), ends.to);
+  if (word == "options") return add_options(value, ends);
+  if (word == "vni") {
+    const Result<uint32_t> vni = parse_number("a VNI", value, 0, kLastVni);
+    if (!vni) return vni.error();
+    ends.vni = *vni;
+    return {};
+  }
   if (word == "checksum" && value == "optional") {
     ends.zero_checksum = true;
     return {};
@@ -65,8 +89,9 @@ Status add_end(std::string_view word, std::string_view value, Point& point) {
     return {};
   }
   return fail(Code::kInvalid,
-              "\"{} {}\" is none of back, from IP, to IP, mac ADDRESS, vlan ID and checksum optional", word,
-              value);
+              "\"{} {}\" is none of back, from IP, to IP, mac ADDRESS, vlan ID, vni ID, geneve, options "
+              "DIGITS and checksum optional",
+              word, value);
 }
 
 }  // namespace
@@ -77,6 +102,7 @@ Result<Point> parse_point(std::string_view text) {
   if (words.size() > kMostWords) return fail(Code::kLimit, "a point has at most {} words", kMostWords);
   Result<Point> point = parse_place(words.empty() ? text : words[0]);
   if (point) point->back = std::erase(words, "back") > 0;
+  if (point && point->port != 0) point->ends.geneve |= std::erase(words, "geneve") > 0;
   for (size_t at = 1; point && at < words.size(); at += 2) {
     const Status added = add_end(words[at], at + 1 < words.size() ? words[at + 1] : "", *point);
     if (!added) return fail(Code::kInvalid, "\"{}\": {}", text, added.error().message);
@@ -88,6 +114,9 @@ std::string format_point(const Point& point) {
   std::string text = point.interface + (point.direction == Point::Direction::kRx ? ":rx" : ":tx");
   if (point.port != 0) text += fmt::format(":{}", point.port);
   if (point.back) text += " back";
+  if (point.ends.geneve && point.port != kGenevePort) text += " geneve";
+  if (point.ends.vni) text += fmt::format(" vni {}", *point.ends.vni);
+  for (const std::string& digits : point.ends.options) text += " options " + digits;
   for (const IpAddress& address : point.ends.from) text += " from " + format_ip(address);
   for (const IpAddress& address : point.ends.to) text += " to " + format_ip(address);
   for (const MacAddress& mac : point.ends.macs) text += fmt::format(" mac {:02x}", fmt::join(mac, ":"));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/text.h"
@@ -16,7 +17,14 @@ struct Ends {
   std::vector<MacAddress> macs;  // With none, a VXLAN point's is that of its own interface.
   uint16_t vlan = 0;
   bool zero_checksum = false;  // The receiver takes UDP over IPv6 without a checksum.
+  std::vector<std::string>
+      options;  // Geneve's, in hexadecimal with x for any digit. It must have one such list.
 
+  // These two say which datagrams are the chain's, and so are for points of any kind.
+  bool geneve = false;
+  std::optional<uint32_t> vni;  // If not the chain's.
+
+  bool has_addresses() const { return *this != Ends{.geneve = geneve, .vni = vni}; }
   bool operator==(const Ends&) const = default;
 };
 
@@ -26,7 +34,8 @@ struct Point {
 
   std::string interface;  // In the tap's own network namespace.
   Direction direction = Direction::kRx;
-  uint16_t port = 0;  // The packets are VXLAN to this UDP port. With 0, every Ethernet frame is the chain's.
+  uint16_t port =
+      0;  // The packets are tunnelled to this UDP port. With 0, every Ethernet frame is the chain's.
   Ends ends;
   bool back = false;  // Its packets cross the functions in reverse order.
 };

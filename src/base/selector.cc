@@ -16,14 +16,6 @@ const std::map<std::string_view, std::string_view> kProtocols{
     {"icmp", "1"}, {"tcp", "6"},    {"udp", "17"},   {"gre", "47"},
     {"esp", "50"}, {"icmp6", "58"}, {"vrrp", "112"}, {"sctp", "132"}};
 
-Result<uint32_t> parse_number(std::string_view what, std::string_view text, uint32_t least, uint32_t most) {
-  uint32_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error == std::errc() && end == text.data() + text.size() && number >= least && number <= most)
-    return number;
-  return fail(Code::kInvalid, "{} must be from {} to {}, not \"{}\"", what, least, most, text);
-}
-
 Status add_net(End end, std::string_view text, Selector& selector) {
   const size_t slash = text.find('/');
   const Result<IpAddress> address = parse_ip(text.substr(0, slash));
@@ -62,6 +54,14 @@ Status set_once(std::string_view what, std::string_view text, uint32_t most, aut
 
 }  // namespace
 
+Result<uint32_t> parse_number(std::string_view what, std::string_view text, uint32_t least, uint32_t most) {
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error == std::errc() && end == text.data() + text.size() && number >= least && number <= most)
+    return number;
+  return fail(Code::kInvalid, "{} must be from {} to {}, not \"{}\"", what, least, most, text);
+}
+
 std::array<uint8_t, 16> first_bits(std::array<uint8_t, 16> address, int bits) {
   for (uint8_t& byte : address) {
     byte &= 0xff00 >> std::clamp(bits, 0, 8);
@@ -91,6 +91,8 @@ Result<Selector> parse_selector(std::string_view text) {
       added = add_ports(end, next(), selector);
     } else if (end != End::kEither) {
       added = fail(Code::kInvalid, "net or port must follow src and dst");
+    } else if (word == "handshake") {
+      selector.handshake = true;
     } else if (word == "vlan") {
       added = set_once("VLAN", next(), kLastVlan, selector.vlan);
     } else if (word == "proto" || kProtocols.contains(word)) {
@@ -100,7 +102,7 @@ Result<Selector> parse_selector(std::string_view text) {
       added = fail(
           Code::kInvalid,
           "\"{}\" is none of tcp, udp, icmp, icmp6, sctp, gre, esp, vrrp, proto N, [src|dst] net PREFIX, "
-          "[src|dst] port N[-M] and vlan ID",
+          "[src|dst] port N[-M], handshake and vlan ID",
           word);
     }
   } while (added && at < words.size());
@@ -108,9 +110,9 @@ Result<Selector> parse_selector(std::string_view text) {
   return selector;
 }
 
-bool Selector::fits(const Connection& packet, bool back) const {
-  const auto at = [back](End end, bool source, bool destination) {
-    if (back) std::swap(source, destination);
+bool Selector::fits(const Connection& packet, Traits traits) const {
+  const auto at = [traits](End end, bool source, bool destination) {
+    if (traits.back) std::swap(source, destination);
     return (source && end != End::kDestination) || (destination && end != End::kSource);
   };
   const auto in_net = [&](const Net& net) {
@@ -122,15 +124,16 @@ bool Selector::fits(const Connection& packet, bool back) const {
     const auto has = [&](uint16_t port) { return range.first <= port && port <= range.last; };
     return at(range.end, has(packet.src_port), has(packet.dest_port));
   };
-  return (!protocol || (packet.family != 0 && packet.proto == *protocol)) &&
+  return (!handshake || traits.handshake) &&
+         (!protocol || (packet.family != 0 && packet.proto == *protocol)) &&
          (!vlan || packet.vlans[0] == *vlan) && std::ranges::all_of(ports, in_range) &&
          std::ranges::all_of(nets, in_net);
 }
 
-bool Selection::has(const Connection& packet, bool back) const {
+bool Selection::has(const Connection& packet, Traits traits) const {
   bool is_wanted = std::ranges::all_of(selectors_, &Selector::excepted);
   for (const Selector& selector : selectors_) {
-    if (!selector.fits(packet, back)) continue;
+    if (!selector.fits(packet, traits)) continue;
     if (selector.excepted) return false;
     is_wanted = true;
   }

@@ -8,6 +8,12 @@
 
 namespace cw {
 
+// What a selector knows of a packet besides its connection.
+struct Traits {
+  bool back = false;       // It is on the way back, so source and destination change places.
+  bool handshake = false;  // It is TCP with no data, FIN or RST.
+};
+
 // Some packets, by their headers. All its terms must hold. A fragment has no ports.
 struct Selector {
   enum class End : uint8_t { kEither, kSource, kDestination };
@@ -25,14 +31,17 @@ struct Selector {
   };
 
   bool excepted = false;  // It begins with "not".
+  bool handshake = false;
   std::optional<uint8_t> protocol;
   std::optional<uint16_t> vlan;  // The outermost; 0 for none.
   std::vector<Net> nets;
   std::vector<Ports> ports;
 
-  // Whatever `excepted` says. On the way `back`, source and destination change places.
-  bool fits(const Connection& packet, bool back = false) const;
+  bool fits(const Connection& packet, Traits traits = {}) const;  // Whatever `excepted` says.
 };
+
+// `what` is for the error, such as "a port".
+Result<uint32_t> parse_number(std::string_view what, std::string_view text, uint32_t least, uint32_t most);
 
 std::array<uint8_t, 16> first_bits(std::array<uint8_t, 16> address, int bits);  // The rest are 0.
 
@@ -49,7 +58,7 @@ class Selection {
   }
 
   bool has_all() const { return selectors_.empty(); }
-  bool has(const Connection& packet, bool back = false) const;
+  bool has(const Connection& packet, Traits traits = {}) const;
 
  private:
   std::vector<Selector> selectors_;

@@ -299,7 +299,7 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
            .may_drop = i % 2 == 1 && recording.chain.functions(i / 2).may_drop(),
            .may_send = i % 2 == 1 && recording.chain.functions(i / 2).may_send(),
            .allowed = i % 2 == 1 ? static_cast<Permissions>(permissions_of(recording.chain.functions(i / 2)) &
-                                                            kPacketPermissions)
+                                                            (kPacketPermissions | kFlush))
                                  : Permissions{0},
            .behind_nat = layout.is_behind_nat(i + 1),
            .keeps_ids = (allowed_ & kNormalize) == 0});

@@ -2,7 +2,8 @@
 
 #include <zlib.h>
 
-#include "packet/bytes.h"
+#include "packet/service_header.h"
+#include "packet/vxlan.h"
 
 namespace cw::verify {
 namespace {
@@ -48,6 +49,41 @@ bool ends_inside(const Parsed& packet) {
          (packet.ether_type != packet::kEtherArp || packet.body.size() < kArpSize);
 }
 
+// A service header, or VXLAN on a port of its own. layers_of() must not know these, since manifests name
+// packets by it.
+std::optional<Parsed> look_further(const Parsed& outer) {
+  if (packet::has_service_header(outer)) {
+    const Bytes rest = outer.body.subspan(std::min<size_t>(4 * (outer.body[1] & 0x3f), outer.body.size()));
+    const Bytes whole(rest.data(), rest.size() + outer.zeros);
+    const uint8_t next = outer.body[3];
+    if (next == 0 || next > 3) return std::nullopt;
+    return next == 3 ? packet::parse(whole)
+                     : packet::parse_body(whole, next == 1 ? packet::kEtherIpv4 : packet::kEtherIpv6);
+  }
+  const Bytes payload = outer.body.subspan(outer.payload);
+  if (outer.connection.proto != packet::kUdp || outer.fragment || payload.size() < packet::kVxlanSize ||
+      packet::load_be32(payload.data()) != packet::kVxlanHasVni << 24 || payload[7] != 0)
+    return std::nullopt;
+  const Parsed inner = packet::parse(payload.subspan(packet::kVxlanSize));
+  return inner.cut == outer.cut ? std::optional(inner) : std::nullopt;
+}
+
+packet::Layers all_layers_of(const Parsed& outermost) {
+  packet::Layers layers = packet::layers_of(outermost);
+  while (layers.size() < packet::Layers::capacity()) {
+    std::optional<Parsed> inner = packet::look_inside(layers.back());
+    if (!inner) inner = look_further(layers.back());
+    if (!inner || inner->connection.family == 0) break;
+    layers.push_back(*inner);
+  }
+  return layers;
+}
+
+// For one of those layers that has another inside.
+Wrap wrap_around(const Parsed& layer) {
+  return std::max(wrap_of(layer), layer.connection.family == 0 ? Wrap::kLink : Wrap::kTunnel);
+}
+
 }  // namespace
 
 Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester& digester)
@@ -56,7 +92,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
       clock(frame.time),
       lost_before(frame.lost_before) {
   const Bytes sent = frame.link == Link::kEthernet ? without_check_sequence(bytes) : Bytes(bytes);
-  packet::Layers layers = packet::layers_of(packet::parse(sent, frame.link));
+  packet::Layers layers = all_layers_of(packet::parse(sent, frame.link));
   vitals = Vitals::of(layers.back());
   mend_length(layers, frame.link);
   outer = inner = layers.back();
@@ -65,7 +101,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
   // size.
   bool cut_by_copying = frame.link == Link::kNflog;
   for (auto layer = layers.begin(); layer + 1 != layers.end(); ++layer) {
-    const Wrap wrap = wrap_of(*layer);
+    const Wrap wrap = wrap_around(*layer);
     if (wrap == Wrap::kLink) continue;
     wraps.push_back(wrap_between(layer->connection, wrap));
     wrapping = hash_of(wrapping, wraps.back());

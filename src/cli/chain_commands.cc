@@ -160,7 +160,8 @@ void add_add(CLI::App& command) {
       ->allow_extra_args(false);
   command
       .add_option("--allow", flags->allow,
-                  "NAME=WHAT[,WHAT]: a function may do nat, normalize, reject, link_talk or trailer")
+                  "NAME=WHAT[,WHAT]: a function may do nat, normalize, reject, link_talk, trailer or flush; "
+                  "with a selector, as in \"send tcp port 443\", also drop or send")
       ->allow_extra_args(false);
   command.add_option("--routed", flags->routed, "A function that packets reach through a router")
       ->allow_extra_args(false);
@@ -169,6 +170,11 @@ void add_add(CLI::App& command) {
   command.add_flag_callback(
       "--staged", [&spec] { spec.set_staged(true); },
       "Only the operator sees it, until it is added without this");
+  command.add_flag_callback(
+      "--new-fragment-ids", [&spec] { spec.set_new_fragment_ids(true); },
+      "Any hop may give IPv6 fragments another id");
+  add_list_option(command, "--select", spec.mutable_select(),
+                  "Only these packets are the chain's, as \"vlan 7\"");
   command.add_option("--flows", flags->flows, "auto (the default), connection or chain");
   command.add_option("--max-delay", flags->max_delay, "The longest that a packet is held; default 3ms");
   command.add_option("--carries", flags->carries,
@@ -302,7 +308,8 @@ void add_insert_function(CLI::App& command) {
   command.add_flag_callback(
       "--routed", [function] { function->set_routed(true); }, "Packets reach it through a router");
   add_list_option(command, "--allow", function->mutable_allow(),
-                  "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk or trailer")
+                  "WHAT[,WHAT]: it may do nat, normalize, reject, link_talk, trailer or flush; with a "
+                  "selector also drop or send")
       ->delimiter(',');
   on_operator_run(command, [=](OperatorClient& client) {
     return client.change("POST", chain->path("/functions") + "&before=" + http::escape(*before),

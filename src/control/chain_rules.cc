@@ -90,14 +90,28 @@ class Watchers {
     return nullptr;
   }
 
+  // Points with a `vni` of their own could name another chain's datagrams.
+  Status check_tunnels(const pb::Chain& chain) const {
+    for (const Place& tunnel : tunnels_of(chain)) {
+      const auto [first, last] = tunnels_.equal_range(tunnel);
+      const auto rival = std::find_if(first, last, [&](const auto& entry) { return entry.second != &chain; });
+      if (rival != last)
+        return fail(Code::kConflict, "{} of tap '{}' belongs to {}", tunnel.hook, tunnel.tap,
+                    named(*rival->second));
+    }
+    return {};
+  }
+
  private:
   void add(const pb::Chain& chain) {
+    for (const Place& tunnel : tunnels_of(chain)) tunnels_.emplace(tunnel, &chain);
     for (const Place& place : places_of(chain)) all_.emplace(place, &chain);
     for (const Place& place : plain_places_of(chain)) plain_.emplace(place, &chain);
   }
 
   std::multimap<Place, const pb::Chain*> all_;
   std::multimap<Place, const pb::Chain*> plain_;
+  std::multimap<Place, const pb::Chain*> tunnels_;
 };
 
 Status check_places(const ClusterState& state, const Watchers& watchers, const pb::ChainRecord* old,
@@ -127,6 +141,7 @@ Status admit_chains(const ClusterState& state, std::span<const pb::Chain> chains
     Status admitted = check_path(old, chain);
     if (admitted) admitted = check_vni(state, chain);
     if (admitted) admitted = check_places(state, watchers, old, chain, find_node);
+    if (admitted) admitted = watchers.check_tunnels(chain);
     if (!admitted) return about_chain(spec_of(chain), admitted.error());
   }
   return {};

@@ -132,7 +132,8 @@ void describe_rights(const pb::Function& before, const pb::Function& after,
                                                                {kNormalize, "normalize"},
                                                                {kReject, "reject"},
                                                                {kLinkTalk, "send link talk"},
-                                                               {kTrailer, "add trailers"}});
+                                                               {kTrailer, "add trailers"},
+                                                               {kFlush, "flush translations"}});
   const auto rights_of = [](const pb::Function& function) {
     return permissions_of(function) | (function.may_drop() ? kDrop : 0) | (function.may_send() ? kSend : 0);
   };
@@ -201,6 +202,7 @@ Result<pb::Chain> resolve(const pb::ChainSpec& spec, const FindNode& find_node) 
   chain.set_mac_bits(spec.has_mac_bits() ? spec.mac_bits() : kMacBits.usual);
   chain.set_no_link_talk(spec.has_link_talk() && !spec.link_talk());
   chain.set_egress_address(spec.egress_address());
+  chain.set_new_fragment_ids(spec.new_fragment_ids());
   chain.set_exit_routed(spec.exit_routed());
   chain.set_staged(spec.staged());
   *chain.mutable_select() = spec.select();
@@ -263,6 +265,7 @@ pb::ChainSpec spec_of(const pb::Chain& chain) {
     *spec.mutable_exit_at() = chain.exit().points();
   }
   spec.set_exit_via(via_of(chain.exit()));
+  spec.set_new_fragment_ids(chain.new_fragment_ids());
   spec.set_exit_routed(chain.exit_routed());
   spec.set_staged(chain.staged());
   *spec.mutable_queues() = chain.tagger().queues();
@@ -301,6 +304,7 @@ std::string describe_change(const pb::Chain& before, const pb::Chain& after) {
     if (old_value != new_value) changes.push_back(fmt::format("{} set to {}", setting, new_value));
   };
   compare("vni", before.vni(), after.vni());
+  compare("new_fragment_ids", before.new_fragment_ids(), after.new_fragment_ids());
   compare("flows", policy_name(before.flows()), policy_name(after.flows()));
   compare("max_delay", format_duration(before.max_delay_us() * kMicrosecond),
           format_duration(after.max_delay_us() * kMicrosecond));

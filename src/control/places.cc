@@ -6,22 +6,37 @@
 namespace cw::control {
 namespace {
 
-void add_places(const pb::Chain& chain, bool plain_only, Places& places) {
-  const std::set<Slice> slices = slices_of(chain);
-  const std::set whole{Slice()};
+void for_each_point(const pb::Chain& chain, const auto& visit) {
   for (const pb::Tap* tap : taps_of(chain)) {
     for (const auto* texts : {&tap->points(), &tap->return_points()}) {
       for (const std::string& text : *texts) {
-        const Result<Point> point = parse_point(text);
-        if (!point || (point->port != 0 && plain_only)) continue;
-        for (const Slice& slice : point->port == 0 ? slices : whole)
-          places.insert({tap->node(), format_point({point->interface, point->direction}), slice});
+        if (const Result<Point> point = parse_point(text)) visit(tap->node(), *point);
       }
     }
   }
 }
 
+void add_places(const pb::Chain& chain, bool plain_only, Places& places) {
+  const std::set<Slice> slices = slices_of(chain);
+  const std::set whole{Slice()};
+  for_each_point(chain, [&](const std::string& tap, const Point& point) {
+    if (point.port != 0 && plain_only) return;
+    for (const Slice& slice : point.port == 0 ? slices : whole)
+      places.insert({tap, format_point({point.interface, point.direction}), slice});
+  });
+}
+
 }  // namespace
+
+Places tunnels_of(const pb::Chain& chain) {
+  Places places;
+  for_each_point(chain, [&](const std::string& tap, const Point& point) {
+    const Ends ends{.vni = point.ends.vni.value_or(chain.vni())};
+    if (point.port != 0)
+      places.insert({tap, format_point({point.interface, point.direction, point.port, ends})});
+  });
+  return places;
+}
 
 Places places_of(const pb::Chain& chain) {
   Places places;

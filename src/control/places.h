@@ -36,6 +36,9 @@ using Places = std::set<Place>;
 // Those of all its points.
 Places places_of(const pb::Chain& chain);
 
+// Those of its other points, with the port and the VNI in `hook`.
+Places tunnels_of(const pb::Chain& chain);
+
 // Those of the plain points. A retired chain has none.
 Places plain_places_of(const pb::Chain& chain);
 Places plain_places_of(const pb::ChainRecord& record);

@@ -228,7 +228,7 @@ Status check_ends(const pb::ChainSpec& chain) {
     }
   }
   for (const std::string& text : departures) {
-    if (parse_point(text)->ends != Ends())
+    if (parse_point(text)->ends.has_addresses())
       return fail(Code::kInvalid, "\"{}\": only the points of enters and exit_at take addresses", text);
   }
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "kernel/tunnel.h"
 #include "packet/bytes.h"
 #include "packet/group.h"
-#include "packet/vxlan.h"
 
 namespace cw::kernel {
 namespace {
@@ -67,9 +67,9 @@ bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, cons
          has_usual_headers(ends, outer);
 }
 
-bool is_dropped_for_congestion(const Parsed& outer, Bytes datagram) {
-  if (ecn_of(outer) != kCongested || datagram.size() < packet::kVxlanSize) return false;
-  const Parsed inner = packet::parse(datagram.subspan(packet::kVxlanSize));
+bool is_dropped_for_congestion(const Ends& ends, const Parsed& outer, Bytes datagram) {
+  if (ecn_of(outer) != kCongested) return false;
+  const Parsed inner = Tunnelled(ends, datagram).inner();
   return inner.connection.family != 0 && ecn_of(inner) == 0;
 }
 

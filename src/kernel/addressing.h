@@ -15,6 +15,6 @@ bool reaches_plainly(const Ends& ends, Bytes frame);
 bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, const packet::Parsed& outer);
 
 // A tunnel's end drops a packet that was marked as congested, if it cannot pass the mark on (RFC 6040).
-bool is_dropped_for_congestion(const packet::Parsed& outer, Bytes datagram);
+bool is_dropped_for_congestion(const Ends& ends, const packet::Parsed& outer, Bytes datagram);
 
 }  // namespace cw::kernel

@@ -3,6 +3,7 @@
 #include <array>
 #include <cassert>
 
+#include "kernel/tunnel.h"
 #include "packet/offload.h"
 
 namespace cw::kernel {
@@ -80,8 +81,11 @@ bool is_sound(const Parsed& outer, const Record& record, const TrainHead& head) 
          packet::kEthernetSize + size >= head.end && packet::kEthernetSize + size <= head.frame_size;
 }
 
+// A tap takes only VXLAN with its chain's VNI.
+bool is_foreign(const Ends& ends) { return ends.geneve || ends.vni; }
+
 bool arrives(const Ends& ends, const Record& record, Bytes frame, const Parsed& outer, Bytes datagram) {
-  return reaches_by_tunnel(ends, record, frame, outer) && !is_dropped_for_congestion(outer, datagram);
+  return reaches_by_tunnel(ends, record, frame, outer) && !is_dropped_for_congestion(ends, outer, datagram);
 }
 
 void read_train(const Record& record, const Ends& ends, const TrainHead& head, Bytes datagrams, Nanos time,
@@ -93,7 +97,7 @@ void read_train(const Record& record, const Ends& ends, const TrainHead& head, B
       checked && !(is_sound(outer, record, head) && reaches_by_tunnel(ends, record, head.bytes, outer));
   while (!datagrams.empty()) {
     const Bytes datagram = datagrams.first(std::min<size_t>(record.segment_size, datagrams.size()));
-    out.push_back({datagram, time, astray || (checked && is_dropped_for_congestion(outer, datagram))});
+    out.push_back({datagram, time, astray || (checked && is_dropped_for_congestion(ends, outer, datagram))});
     datagrams = datagrams.subspan(datagram.size());
   }
 }
@@ -124,8 +128,23 @@ Frames::Outcome Frames::read(const Entry& entry, const Ends& ends, Nanos time,
     return record.segment_size == 0 ? read_tunnel(record, ends, bytes, time, out)
                                     : read_merged_tunnel(record, ends, {datagram, time}, out);
   }
+  const auto before = std::ssize(out);
   read_train(record, ends, packet::load<TrainHead>(tail.last<sizeof(TrainHead)>().data()), bytes, time, out);
+  for (auto each = out.begin() + before; is_foreign(ends) && each != out.end();)
+    each = rewrap(record, ends, *each) ? each + 1 : out.erase(each);
   return Outcome::kRead;
+}
+
+bool Frames::rewrap(const Record& record, const Ends& ends, tap::Arrival& arrival) {
+  if (!is_foreign(ends)) return true;
+  const Tunnelled tunnelled(ends, arrival.datagram);
+  if (!tunnelled.is_valid()) return false;
+  std::vector<uint8_t>& copy = cutter_.make();
+  copy.assign(std::begin(record.vxlan), std::end(record.vxlan));
+  tunnelled.write_frame(copy);
+  arrival.datagram = copy;
+  arrival.astray |= tunnelled.is_astray();
+  return true;
 }
 
 Frames::Outcome Frames::read_plain(const Record& record, const tap::Arrival& arrival,
@@ -158,7 +177,7 @@ Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Byte
   if (unfinished && record.checksum_start != 0) {
     if (!will_be_right) finish_as_told(record, writable(frame));
   } else if (unfinished) {
-    packet::Layers layers = packet::layers_of(packet::parse(datagram.subspan(kVxlanSize)));
+    packet::Layers layers = packet::layers_of(Tunnelled(ends, datagram).inner());
     if (layers.size() == packet::Layers::capacity()) layers.pop_back();
     layers.insert(layers.begin(), outer);
     finish_checksum(layers, writable(frame));
@@ -171,7 +190,9 @@ Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Byte
   if (spoilt && !unfinished) return Outcome::kDamaged;
   const bool astray =
       !ends.to.empty() && (cut_short || spoilt || !arrives(ends, record, frame, outer, datagram));
-  out.push_back({datagram, time, astray});
+  tap::Arrival arrival{datagram, time, astray};
+  if (!rewrap(record, ends, arrival)) return Outcome::kDamaged;
+  out.push_back(arrival);
   return Outcome::kRead;
 }
 
@@ -181,15 +202,16 @@ Frames::Outcome Frames::read_merged_tunnel(const Record& record, const Ends& end
   const Bytes frame = whole.datagram.subspan(kVxlanSize);
   const Parsed outer = packet::parse(frame);
   const Bytes datagram = outer.body.subspan(std::min(outer.body.size(), outer.transport + packet::kUdpSize));
-  const Parsed inner = packet::parse(datagram.subspan(std::min(datagram.size(), kVxlanSize)));
+  const Parsed inner = Tunnelled(ends, datagram).inner();
   if (!has_room_for_vxlan(outer) || !states_its_length({outer, inner}, frame, zero_lengths_)) {
     out.push_back(whole);
     return Outcome::kRead;
   }
   const bool other_kind = is_of_other_kind(record, frame);
   const bool sound = has_sound_checksums(outer, /*is_tunnel=*/true, record.flags);
-  const tap::Arrival arrival{datagram, whole.time,
-                             !ends.to.empty() && !(sound && arrives(ends, record, frame, outer, datagram))};
+  tap::Arrival arrival{datagram, whole.time,
+                       !ends.to.empty() && !(sound && arrives(ends, record, frame, outer, datagram))};
+  if (!rewrap(record, ends, arrival)) return Outcome::kDamaged;
   // Unless the packet inside awaits the card, it is the datagram that is cut, and its receiver joins it
   // again.
   if (other_kind && record.segment_size != kUnevenPieces && !packet::awaits_offload(inner)) {

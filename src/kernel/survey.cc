@@ -68,7 +68,9 @@ Survey::Survey(const pb::Chain& settings, const Key& key, const tap::Place& plac
       Tally& tally = tallies_.emplace_back(point);
       tally.found.set_point((leaves ? tap.return_points() : tap.points())[index++]);
       tally.found.set_leaves(leaves);
-      tally.seen.zero_checksum = point.ends.zero_checksum;
+      tally.seen = point.ends;
+      tally.seen.from = tally.seen.to = {};
+      tally.seen.macs = {};
     }
   }
 }

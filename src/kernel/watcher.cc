@@ -19,8 +19,6 @@ using tap::Side;
 // The kernel tells of a change just after making it.
 constexpr Nanos kNewsLag = 10 * kMillisecond;
 
-constexpr uint16_t kGenevePort = 6081;
-
 // Long enough for a health check to see a single bypass.
 constexpr Nanos kBypassIsTrouble = 30 * kSecond;
 
@@ -155,7 +153,12 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
   for (const Point& point : points) {
-    Spot spot{{point.interface, point.direction}, point.port, point.port == 0 ? 0 : side.vni};
+    const uint32_t vni = point.ends.vni.value_or(side.vni);
+    Spot spot{{point.interface, point.direction},
+              point.port,
+              point.port == 0 ? 0
+              : vni == 0      ? kZeroVni
+                              : vni};
     const uint16_t number = side.numbers.try_emplace(spot, side.numbers.size()).first->second;
     loaded_->reader.describe_point(*side.slot, number, point);
     for (const Slice& slice : point.port == 0 ? slices_of(settings) : std::set{Slice()}) {
@@ -222,9 +225,6 @@ void Watcher::settle_around(const Spot& spot, Nanos since) {
 Result<Watcher::SideId> Watcher::choose_holder(const Spot& spot) const {
   if (const Result<int>& interface = loaded_->hooks->attached(spot.hook); !interface)
     return interface.error();
-  if (spot.port == kGenevePort)
-    return fail(Code::kInvalid, "port {} is Geneve's, and a point reads only VXLAN; name the Geneve device",
-                spot.port);
   std::set<SideId> rivals;
   for (const Spot& each : overlapping(spot))
     std::ranges::copy(claims_.at(each).sides, std::inserter(rivals, rivals.end()));

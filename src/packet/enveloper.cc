@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packet/checksum.h"
+#include "packet/service_header.h"
 #include "packet/vxlan.h"
 
 namespace cw::packet {
@@ -67,7 +68,7 @@ Envelope Enveloper::envelope(Bytes datagram, const Parsed& packet, Health health
   const uint64_t damage = health == Health::kSpoilt ? wrong_checksums(packet) : 0;
   const Bytes trailer = trailer_of(datagram, packet);
   Addresses addresses = whole ? load<Addresses>(&datagram[kVxlanSize]) : Addresses();
-  if (routed && packet.connection.family != 0) [[unlikely]]
+  if (routed && (packet.connection.family != 0 || has_service_header(packet))) [[unlikely]]
     hide_hosts(addresses);
   const Header header{
       load<uint64_t>(datagram.data()), load<uint64_t>(addresses.data()),

@@ -69,7 +69,7 @@ void zero_ip_fields(std::span<uint8_t> header, uint8_t family, bool is_quote) {
 
 // `rest` leaves the records out.
 bool has_same_rest(const Shape& entered, const Shape& left) {
-  return entered.rest == left.rest &&
+  return entered.rest == left.rest && (entered.dont_fragment || !left.dont_fragment) &&
          (left.ends.family != 4 || is_recorded_in(entered.own_ip_options, left.own_ip_options));
 }
 
@@ -104,6 +104,10 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
   id = place.id;
   const std::span<uint8_t> ip = append(rest, packet.body.first(packet.transport));
   zero_ip_fields(ip, found.family, is_quote);
+  if (found.family == 4 && !is_quote) {
+    constexpr uint8_t kDontFragment = 0x40;
+    dont_fragment = (std::exchange(ip[6], ip[6] & ~kDontFragment) & kDontFragment) != 0;
+  }
   if (found.family == 6 && packet.fragment) zero(ip, ip.size() - kFragmentIdSize, kFragmentIdSize);
   if (found.family == 6 && !packet.fragment && !is_quote) split_atomic(packet);
   ip_options = packet.body.first(packet.transport).subspan(found.family == 4 ? kIpv4Size : kIpv6Size);
@@ -210,7 +214,7 @@ std::optional<Permissions> needed_for(const Shape& entered, const Shape& left) {
   const bool translated = entered.ends != left.ends || entered.quoted != left.quoted;
   const bool normalized = entered.id != left.id || entered.atomic_id != left.atomic_id ||
                           !entered.same_numbers(left) || !std::ranges::equal(entered.options, left.options) ||
-                          has_new_records(entered, left);
+                          entered.dont_fragment != left.dont_fragment || has_new_records(entered, left);
   return (translated ? kNat : 0) | (normalized ? kNormalize : 0);
 }
 

@@ -12,6 +12,7 @@
 //
 //  - nat: the addresses, the ports and an ICMP echo's id, also where an ICMP error quotes them.
 //  - normalize: the TCP options, the IP id, the sequence numbers, and where segments and fragments are cut.
+//    It may clear "don't fragment".
 //  - reject: to send a reset or an ICMP error that answers the packet.
 namespace cw::packet {
 
@@ -60,7 +61,8 @@ struct Shape : Header {
 
   bool says_unjoined = false;  // It is a "reassembly time exceeded", and quotes a first fragment.
   bool fragment = false;
-  bool follows = false;  // It is a fragment, and not the first.
+  bool follows = false;        // It is a fragment, and not the first.
+  bool dont_fragment = false;  // IPv4's flag; of an error itself, and not of its quote.
   uint16_t window = 0;
   Bytes options;
   Bytes ip_options;                   // Or extension headers.

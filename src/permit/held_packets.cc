@@ -25,6 +25,7 @@ Keyed::Keyed(const Parsed& packet, const KeyedHash& hash)
       opening(follows ? 0 : opening_of(packet)) {
   if (ends.family == 4 && !own_ip_options.empty()) edits = combined(edits, hash(own_ip_options));
   if (atomic_id) edits = combined(edits, *atomic_id);
+  if (dont_fragment) edits = ~edits;
 }
 
 Refusal::Refusal(const Parsed& packet)

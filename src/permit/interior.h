@@ -229,7 +229,7 @@ class Interior {
   Settings settings_;
   const Nanos earlier_until_ = settings_.began + Translations::kTcpMemory;
   Nanos stalled_until_ = kLongAgo;
-  const std::shared_ptr<Translations> table_ = std::make_shared<Translations>(hash_);
+  const std::shared_ptr<Translations> table_ = std::make_shared<Translations>(hash_, allows(kFlush));
   Translations& translations_ = *table_;
   Families families_{kMemory};
   HeldPackets held_;

@@ -93,7 +93,9 @@ Connection Translations::likely_source(const Header& left, Nanos time) const {
 // After a silence a NAT may pick anew.
 Translations::Known Translations::foresee(const Header& packet, Nanos time) const {
   if (packet.opens() && !packet.acks()) return {};
-  const auto is_fresh = [&](const Way* way) { return way != nullptr && time < way->used + kShortestMemory; };
+  const auto is_fresh = [&](const Way* way) {
+    return !may_flush_ && way != nullptr && time < way->used + kShortestMemory;
+  };
   const Way* way = packet.opens() ? nullptr : way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
   const bool is_numbered = packet.ends.proto == kTcp;
   return {.ends = is_fresh(way) || is_fresh(opposite_of(reversed(packet.ends), packet.vlans, time)),
@@ -126,8 +128,9 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
   const Nanos used =
       std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);
   const Connection before = way != nullptr ? way->left : reversed(forward->entered);
-  return time >= used + kShortestMemory && may_be_picked_anew(entered.ends, before, left.ends) ? Fit::kUnsure
-                                                                                               : Fit::kBreaks;
+  return (may_flush_ || time >= used + kShortestMemory) && may_be_picked_anew(entered.ends, before, left.ends)
+             ? Fit::kUnsure
+             : Fit::kBreaks;
 }
 
 // Linux's NAT passes the packets that it finds invalid untranslated. A reset may have any numbers.
@@ -147,8 +150,8 @@ Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* 
   if (packet.ends.proto == kTcp && packet.size == 0 &&
       may_be_late(packet, way->endings | other.endings, after_silence))
     return Fit::kNew;
-  const bool is_sure =
-      !after_silence && way->learned <= time && bytes != nullptr && is_surely_valid(packet, *bytes);
+  const bool is_sure = !may_flush_ && !after_silence && way->learned <= time && bytes != nullptr &&
+                       is_surely_valid(packet, *bytes);
   return is_sure ? Fit::kBreaks : Fit::kUnsure;
 }
 

@@ -53,7 +53,8 @@ class Translations {
     bool ack = false;
   };
 
-  explicit Translations(const KeyedHash& hash) : hash_(hash) {}
+  // A function that `may_flush` needs no silence to forget a connection.
+  explicit Translations(const KeyedHash& hash, bool may_flush = false) : hash_(hash), may_flush_(may_flush) {}
   Translations(const Translations&) = delete;
   Translations& operator=(const Translations&) = delete;
 
@@ -97,6 +98,7 @@ class Translations {
   Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
 
   KeyedHash hash_;
+  bool may_flush_;
   RecentTable<Way> ways_{kTcpMemory};                 // By the connection that enters.
   RecentTable<uint64_t> sources_{kTcpMemory};         // Their keys, by the one that leaves.
   RecentTable<uint64_t> tagged_sources_{kTcpMemory};  // The same without its VLANs, if it has any.

@@ -31,9 +31,9 @@ Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), res
       {.stage = exit, .routed = {settings.exit_routed(), cw::is_routed_to(settings, exit, has_back)}});
 }
 
-Marks Steering::marks_of(const Connection& packet, bool back) const {
-  Marks marks = back ? kBackMark : 0;
-  for (size_t bit = 0; bit < marked_.size(); ++bit) marks |= marked_[bit].has(packet, back) ? 1 << bit : 0;
+Marks Steering::marks_of(const Connection& packet, Traits traits) const {
+  Marks marks = traits.back ? kBackMark : 0;
+  for (size_t bit = 0; bit < marked_.size(); ++bit) marks |= marked_[bit].has(packet, traits) ? 1 << bit : 0;
   return marks & used_;
 }
 

@@ -19,11 +19,11 @@ class Steering {
   static std::unique_ptr<const Steering> of(const pb::Chain& settings);
   explicit Steering(const pb::Chain& settings);
 
-  bool is_watched(const Connection& packet, bool back) const { return watched_.has(packet, back); }
+  bool is_watched(const Connection& packet, Traits traits) const { return watched_.has(packet, traits); }
 
-  Marks marks_of(const Connection& packet, bool back) const;
-  Permissions denied(int stage, const Connection& packet, bool back) const {
-    return restrictions_[stage].denied(packet, back);
+  Marks marks_of(const Connection& packet, Traits traits) const;
+  Permissions denied(int stage, const Connection& packet, Traits traits) const {
+    return restrictions_[stage].denied(packet, traits);
   }
   Marks marks_in(Envelope envelope) const { return envelope >> kMarksAt & used_; }
 

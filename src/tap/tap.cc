@@ -6,6 +6,7 @@
 #include "packet/either_zero.h"
 #include "packet/offload.h"
 #include "packet/segmenter.h"
+#include "packet/service_header.h"
 #include "tap/entry_tap.h"
 #include "tap/exit_tap.h"
 #include "tap/witness_tap.h"
@@ -44,6 +45,13 @@ std::string wiring_of(const pb::Chain& chain, Role role, const Place& place) {
 // No link knows a header whose keyed bits are inverted, so that reads as the link's change.
 Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
   return envelope ^ (arrival.astray ? kHeaderMask : 0);
+}
+
+Traits traits_of(const Arrival& arrival, const packet::Parsed& packet) {
+  const Bytes segment = packet.body.subspan(packet.transport);
+  return {arrival.back, packet.connection.proto == packet::kTcp && !packet.fragment && !packet.cut &&
+                            packet.payload == packet.body.size() && segment.size() >= packet::kTcpSize &&
+                            (segment[packet::kTcpFlagsAt] & (packet::kTcpFin | packet::kTcpRst)) == 0};
 }
 
 bool has_kernel_tap(const pb::Chain& chain) {
@@ -148,6 +156,7 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   }
   if (logs_.role() != Role::kWitness) chain.legs = {0};
   chain.stage = place.stage;
+  chain.new_fragment_ids = settings.new_fragment_ids();
   chain.has_offloads = has_kernel_tap(settings);
   chain.in_kernel = !place.points[0].empty();
   logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
@@ -254,9 +263,21 @@ void Tap::digest(Admitted& admitted, Side side) {
     if (watching_) admitted.arrival.datagram = copy;
     parsed = read();
   }
+  // No digest may cover what honest hops change.
+  const bool gets_new_id =
+      parsed.fragment && parsed.connection.family == 6 && admitted.chain->new_fragment_ids;
+  if (gets_new_id || packet::has_service_header(parsed)) [[unlikely]] {
+    const std::span<uint8_t> copy = copy_of(datagram);
+    uint8_t* const body = &copy[parsed.body.data() - datagram.data()];
+    gets_new_id ? packet::store<uint32_t>(body + parsed.transport - sizeof(uint32_t), 0)
+                : packet::clear_service_counts(body);
+    datagram = copy;
+    parsed = read();
+  }
   admitted.skipped = admitted.chain->link_talk.has(datagram.subspan(packet::kVxlanSize), parsed);
-  admitted.unselected = admitted.chain->steering &&
-                        !admitted.chain->steering->is_watched(parsed.connection, admitted.arrival.back);
+  admitted.unselected =
+      admitted.chain->steering &&
+      !admitted.chain->steering->is_watched(parsed.connection, traits_of(admitted.arrival, parsed));
   admitted.skipped |= admitted.unselected;
   finish_naming(admitted.chain->namer, admitted, side, datagram, parsed, result);
   result.has_trailer = parsed.body.end() != datagram.end() && !packet::trailer_of(datagram, parsed).empty();
@@ -299,12 +320,16 @@ void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes
     namer.finish(datagram, parsed, false, named);
   } else {
     const bool leaves = logs_.role() == Role::kWitness ? side == Side::kOut : logs_.role() == Role::kTagger;
-    named.denied = steering->denied(admitted.chain->stage, parsed.connection, admitted.arrival.back);
-    const Marks marks = named.marks = steering->marks_of(parsed.connection, admitted.arrival.back);
+    const Traits traits = traits_of(admitted.arrival, parsed);
+    named.denied = steering->denied(admitted.chain->stage, parsed.connection, traits);
+    const Marks marks = named.marks = steering->marks_of(parsed.connection, traits);
     const int end = steering->end_of_link(admitted.chain->stage, leaves, marks);
     namer.finish(datagram, parsed, steering->is_routed_to(end, marks), named);
     named.envelope = steering->marked(named.envelope, end, marks);
   }
+  if (packet::has_service_header(parsed)) [[unlikely]]
+    named.envelope |=
+        packet::service_counts(&admitted.arrival.datagram[parsed.body.data() - datagram.data()]);
   named.envelope = as_it_came(named.envelope, admitted.arrival);
 }
 

@@ -189,6 +189,7 @@ class Tap {
     bool in_kernel = false;
     bool removed = false;
     bool has_offloads = false;  // Some tap of the chain may see a packet before a card has finished it.
+    bool new_fragment_ids = false;
     uint8_t stage = 0;
     std::unique_ptr<const Steering> steering;
     Outlet::Route next = 0;

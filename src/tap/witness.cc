@@ -13,7 +13,7 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
       known_(known),
       logs_(logs),
       settings_(settings) {
-  const Permissions allowed = settings.allowed & kPacketPermissions;
+  const Permissions allowed = settings.allowed & (kPacketPermissions | kFlush);
   // A function that may still rewrite as it did must go on in the same way.
   packet::Interior::Tables tables;
   if (known_.ties && (known_.allowed & kRewrites & ~allowed) == 0) tables = known_.ties->tables();

@@ -336,6 +336,20 @@ TEST_F(Captured, FindingsNameTheInnerConnection) {
   }
 }
 
+TEST_F(Captured, LooksInsideAServiceHeaderAndVxlanOnAnyPort) {
+  const Trace exit = tag_and_cross(bulk(call(), 50)());
+  const Connection balancer = lab::make_connection(packet::kUdp, "203.0.113.7", 9, "203.0.113.8", 2001);
+  for (const auto& wrap : {
+           each([](const Frame& frame) { return splice(frame, 12, 2, hex("894f0fc2020100004dff")); }),
+           each([&](const Frame& frame) {
+             return lab::build_frame(
+                 {.connection = balancer, .payload = splice(frame, 0, 0, hex("0800000000032100"))});
+           }),
+       })
+    EXPECT_THAT(verify(wrap(exit)).verdicts,
+                testing::Contains(testing::Field(&Verdict::outcome, Outcome::kClean)));
+}
+
 TEST_F(Captured, TwoVlansConnectionsStayApart) {
   Trace input = bulk(call(), 50)();
   for (size_t i = 0; i < input.size(); ++i)

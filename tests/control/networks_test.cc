@@ -131,6 +131,17 @@ TEST(Networks, ChainsShareAPlainPointOnlyIfTheirSelectorsKeepThemApart) {
   EXPECT_THAT(add({"vlan 9", "udp"}), HasSubstr("belongs to chain '1'"));
 }
 
+TEST(Networks, APointMayNotNameAnotherChainsVni) {
+  fleet::Started fleet({.servers = 6}, 0);
+  pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));
+  spec.set_tagger_at(0, "tep:rx:6081");
+  ASSERT_TRUE(fleet.apply(spec));
+  spec.set_tagger_at(0, fmt::format("tep:rx:6081 vni {}", spec.vni()));
+  spec.set_vni(spec.vni() + 1);
+  spec.set_name("second");
+  EXPECT_THAT(fleet.apply(spec).error().message, HasSubstr(spec.tagger_at(0) + " of tap"));
+}
+
 TEST(Networks, InstancesKeepTheirNumbersAndTheChainItsVersion) {
   fleet::Started fleet({.servers = 6}, 0);
   pb::ChainSpec spec = fleet::watched(fleet::chain_spec(0, 0));

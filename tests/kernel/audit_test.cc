@@ -131,11 +131,6 @@ TEST_F(AuditTest, AFrameThatLeftAnIfbDeviceIsLoggedOrNoticed) {
   drain_until([&] { return !sink.got[1].empty() || unwatched(1, Side::kOut, done, done + 1); });
 }
 
-TEST_F(AuditTest, APointOnGenevesPortIsNotWatched) {
-  watcher->set_chain(chain(1, {"a:tx:6081"}));
-  EXPECT_THAT(watcher->stats().trouble, testing::HasSubstr("Geneve"));
-}
-
 class HonestAuditTest : public AuditTest, public testing::WithParamInterface<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(

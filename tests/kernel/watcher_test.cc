@@ -452,6 +452,24 @@ TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {
   }
 }
 
+TEST_F(WatcherTest, ReadsGeneveAndOtherVnisAsTheChainsVxlan) {
+  const Packet frame = numbered_frame(1);
+  const auto behind = [&](const char* header) { return test::splice(frame, 0, 0, test::hex(header)); };
+  for (const auto& [port, words, header, foreign] : {
+           std::tuple<uint16_t, const char*, const char*, const char*>{
+               6081, "", "02006558000001000102800100010002", "0800000000000100"},
+           {6082, "geneve vni 0", "0000655800000000", "0000655800000100"},
+           {2001, "vni 801", "0800000000032100", "0000655800032100"},
+       }) {
+    watcher->set_chain(
+        chain(1, {fmt::format("a:tx:{} {}", port, words)}, {fmt::format("b:rx:{} {}", port, words)}));
+    sink = {};
+    send(udp_frame(behind(foreign), port));
+    send(udp_frame(behind(header), port));
+    expect_on_both_sides({in_vxlan(frame, 1)});
+  }
+}
+
 TEST_F(WatcherTest, ChainsShareATrunkByVlanAndPrefix) {
   const auto select = [&](ChainId id, const std::vector<std::string>& selectors) {
     pb::Chain settings = chain(id);

@@ -14,6 +14,8 @@ inline constexpr __u32 kLongestMerged = (1 << 19) + 512;  // With BIG TCP.
 inline constexpr __u32 kFragmentsSlot = 0;
 inline constexpr __u32 kFragmentsVni = 1 << 24;
 
+inline constexpr __u32 kZeroVni = 1 << 25;  // In a key, it stands for the VNI 0.
+
 inline constexpr __u32 kMaxQueues = 64;  // In which a tagger holds frames, for each direction.
 
 // The devices of the process, to which its program sends frames.
@@ -50,9 +52,10 @@ struct SliceKey {
   __u8 address[16] = {};
 };
 
-// A datagram's VNI for a key, from its first two words. 0 unless they may be a tunnel's header.
+// A datagram's VNI for a key, from its first two words. 0 unless they may be VXLAN's or Geneve's.
 __attribute__((always_inline)) constexpr __u32 vni_in(__be32 first, __be32 second) {
-  return (__builtin_bswap32(first) & 0x08000000) != 0 ? __builtin_bswap32(second) >> 8 : 0;
+  const __u32 vni = __builtin_bswap32(second) >> 8;
+  return (__builtin_bswap32(first) & 0x0800ffff) != 0 ? vni | ((vni - 1) & kZeroVni) : 0;
 }
 
 // Whose they are.

@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../provider.sh"
 
 build_provider {tagger,exit}:s5
-second_edge
+second_edge fw
 sender=client2
 two_way fw s2 2 7 3
 two_way ips s3 3 12 4
