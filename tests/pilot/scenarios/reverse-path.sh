@@ -26,7 +26,7 @@ exits = [
 ]
 TOML
   two_way_function fw s2 2 && printf 'may_drop = true\nallow = ["nat", "reject"]\n'
-  two_way_function ips s3 3 && firewall_rights
+  two_way_function ips s3 3 && echo 'allow = ["reject", "drop icmp"]'
   two_way_function dpi s4 4
 } | apply
 
@@ -39,10 +39,11 @@ is_refused() {
 }
 start_traffic
 honest "both directions" is_refused
+expect "the answers are allowed" "$(verdicts 'any(.policy_sends > 0) and all(.reason != "late_or_injected")')" true
 
-# A reset that answers nothing.
-inside fw python3 -c "
+# A reset that answers nothing. So early, one of the firewall's could be a packet that it had blocked before.
+inside ips python3 -c "
 import socket, struct
 reset = struct.pack('!HHIIBBHHH', 23, 6090, 1, 1, 0x50, 0x14, 0, 0, 0)
 socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(reset, ('203.0.113.2', 0))"
-is_the_deed "inject fw"
+is_the_deed "inject ips"
