@@ -30,3 +30,4 @@ So does a side with two hooks. They change hands at two moments, so the successo
 The noise was not traced. Four programs were loading on the cores that also played the links.
 
 **Not built: the tagger.** Its open blocks have MACs that are yet to be carried, and frames wait in its queues. So a server's own chains still pay for an upgrade, and the chains that it only witnesses do not.
+With all five taps in one process, the same run had a timely coverage of 74% when they stepped down, and 71% when they were killed. That is 2.6 s against 2.9 s, of which 0.7 s had no tagger.

@@ -34,7 +34,7 @@ struct WatcherStats {
 // becomes a lapse, for as long as it lasts. It loads nothing until a chain has points. For one thread.
 class Watcher {
  public:
-  static constexpr Nanos kLongestDeaf = 600 * kMillisecond;  // Pulls drain it sooner.
+  static constexpr Nanos kLongestDeaf = 200 * kMillisecond;
 
   static Result<std::unique_ptr<Watcher>> open(WatcherOptions options);
 

@@ -20,8 +20,13 @@ constexpr Nanos kLongestWaitToSave = 2 * kSecond;
 // backlog.
 constexpr size_t kMostBacklog = 4'000'000;
 
-// Beside so many packets a poll costs nothing, and smaller answers stay in the cache.
-constexpr double kFastRate = 20'000;
+// A chain this fast fills a run between two polls, so polling it less often would save few bytes.
+constexpr double kFastRate = 2000;
+
+// A chain this fast may have a call, whose verdicts are due within a second. So few blocks get this old that
+// the polls for them cost little.
+constexpr double kCallRate = 40;
+constexpr Nanos kCallAge = 750 * kMillisecond;
 
 // Packets that were between two taps at a poll can hold a chain's verdicts up for several more.
 constexpr Nanos kUnsettledAge = 1200 * kMillisecond;
@@ -545,6 +550,7 @@ void OwnedChain::plan_poll() {
     metered_at_ = now;
   }
   Nanos due = decided_ + (verifier_->backlog() > 0 ? kUnsettledAge : timing::kCarryLimit);
+  if (rate_ >= kCallRate) due = decided_ + kCallAge;
   if (now > decided_ + kHopelessAge) due = now + kSecond;
   // What a tap may have missed before its log began is excused by whole runs, so those are kept short.
   if (rate_ >= kFastRate || now < started_at_ + kStallLimit) due = kLongAgo;

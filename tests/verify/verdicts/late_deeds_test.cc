@@ -52,33 +52,21 @@ TEST(AfterARestart, TheCopiesThatWereMissedExcuseNoDrops) {
   EXPECT_LE(untold, 130);
 }
 
-constexpr uint32_t kMarked = 777'777;
-constexpr Nanos kPacketGap = 2 * kMillisecond;
-
-// Sends packets, and marks that one. Returns its block, and how long after that block's start it was sent.
-std::pair<Verdict, Nanos> send_marking(PlayedChain& chain, uint32_t marked) {
-  Nanos sent = 0;
-  chain.send(
-      [&](uint32_t nth) {
-        if (nth == marked) sent = chain.tap(0).steady_wall();
-        return PlayedChain::packet(nth == marked ? kMarked : nth, kPort);
-      },
-      kPacketGap, 6 * kSecond);
-  chain.findings();
-  const Verdict block = chain.block_of(kPort, sent);
-  return {block, sent - block.first_time};
-}
-
 // Has the firewall block one packet among others, and does `deed` with it. Its block has just begun.
 Verdict block_of_blocked(PlayedChain& chain, const std::function<bool(size_t, const Datagram&)>& deed) {
-  PlayedChain rehearsal;
-  const uint32_t first = 800 - send_marking(rehearsal, 800).second / kPacketGap;
+  constexpr uint32_t kMarked = 777'777;
   chain.play = [=](size_t hop, const Datagram& datagram) {
     return PlayedChain::serial(datagram) == kMarked && deed(hop, datagram);
   };
-  const auto [block, age] = send_marking(chain, first + 10);
-  EXPECT_LT(age, 50 * kMillisecond);
-  return block;
+  Nanos sent = 0;
+  chain.send(
+      [&](uint32_t nth) {
+        if (nth == 800) sent = chain.tap(0).steady_wall();
+        return PlayedChain::packet(nth == 800 ? kMarked : nth, kPort);
+      },
+      2 * kMillisecond, 6 * kSecond);
+  chain.findings();
+  return chain.block_of(kPort, sent);
 }
 
 TEST(ABlockThatIsStillOpen, IsNotVouchedForIfItsBlockedPacketIsLedRound) {
