@@ -63,6 +63,25 @@ The reader must then know whose a VNI was when the train passed, and not whose i
 **10. Fewer lookups.** A program skips the maps of shapers and plain points until its tap has one. In the loop above, with warm caches, that gained nothing. On a typical server, with both builds running at once,
 the programs took 0.057, 0.062 and 0.059 cores against 0.064, 0.064 and 0.067.
 
+## All together
+
+On a quiet machine of 32 cores with Linux 6.18, `bench cluster --rate 300000 --servers 1 --seconds 5` ran in turns. The second build also has one process for all taps, and an early form of the single carrier.
+
+| | Programs, in cores | The taps' processes | Timely coverage |
+|---|---|---|---|
+| Before step 4 | 1.59, 1.67, 1.53 | 1.41, 1.50, 1.38 | 98, 31, 98% |
+| After step 9 | **0.90, 0.94, 0.98** | 1.17, 1.28, 1.18 | 6, 5, 5% |
+
+No verdict was wrong. With that coverage, the figures count toward no target. The fall came with the carrier: on the shared machine, at 60,000 packets/s, one run each gave 85% before these steps, 99.98% after them, and 27% with the carrier too.
+So short a run also has the one-time cost of growing the rings.
+
+**The targets for real clients are not met, as far as we could measure.** `speed.sh` printed nothing on the quiet machine, probably for lack of its packages. On the shared one, at a load over 100:
+
+- UDP of 64 bytes kept 83% of its rate in the one run in which its chain held nothing.
+- TCP kept 15 to 34%. In most runs the bulk chain held 11 to 47% of its packets, and one stream's round trip rose from 0.5 ms to between 4 and 10. Copying took under 4% of each core on the path.
+  In the four runs with nearly no holds it still kept only 21 to 34%, and we did not find why.
+- The first seconds of bulk traffic often overflowed the small ring before the large one was ready. In one run 34,000 lost records spoilt the blocks of 384,000 packets. No later client of a cluster had an overflow.
+
 ## What is left
 
 - A small packet costs the reader about 40 ns more than before. Selectors and legs came in between those builds too, and we did not tell their part from ours.
