@@ -19,6 +19,8 @@ These runs are ours. Each had five cores of a shared machine at a load of 40 to 
 | inline 6, again | 148,416 | A witness died while it was paused. See below. |
 | inline 6, a third time, 77 s | 11 | 11 late |
 | inline 7, 77 s of pauses, changes and verifiers' deaths | 8 | 7 late. One policy count, which is right by the packets' times, so we take it for the check's layout. |
+| mixed 12, after the first speed work | 10 | 10 late |
+| vxlan 13, the same | 0 | 0 |
 
 The late verdicts are [K88](bugs/K88-stall-puts-quiet-chain-behind.md), and their readers were told. Outside the stall most took 2.0 to 2.3 s, and on paths that hold packets up to 4.2 s.
 In plain 4 and 7 every block waited out its MAC: the check's own nftables hook kept the tagger from holding, so that attachment had tested no `clean`. Its tagger now has a `tx` point.

@@ -16,4 +16,4 @@ Class: TEST
 
 **Fix.** The links now run until they have been idle for 3 s.
 
-**Test.** Thirteen runs with faults and one without, on five cores each of a shared machine. See [the journal](../live-check-on-more-cores.md). None had a false `clean`, `intact` or finding, or a lost verdict. They found [N1700](N1700-fresh-packet-dated-with-backlog.md).
+**Test.** Fifteen runs with faults and one without, on five cores each of a shared machine. See [the journal](../live-check-on-more-cores.md). None had a false `clean`, `intact` or finding, or a lost verdict. In one a witness died, which is not traced. They found [N1700](N1700-fresh-packet-dated-with-backlog.md).

@@ -122,6 +122,15 @@ class Claims(Browser):
             self.press(f"{HARMED} button", "Show newer")
         self.see(HARMED, "That is all: 230 blocks")
 
+    def test_congestion_is_shown_below_an_unexplained_drop_and_a_staged_chain_says_so(self) -> None:
+        counted = [{"kind": "drop", "packets": 900, "where": "fw>ids", "congestion": True}]
+        self.incidents = [incident(1, "drop", type="congestion", findings=counted), incident(2, "drop")]
+        self.chains[0]["staged"] = True
+        self.visit("chain=web")
+        self.see("#answer", "by congestion")
+        self.assertRegex(self.texts("#answer")[0], r"(?s)1 packet dropped.*900 packets dropped[^\n]* by congestion")
+        self.see("#chain-notice", "staged")
+
     def test_from_and_to_name_the_sides_in_any_order(self) -> None:
         self.visit("chain=web")
         a, b = CALL["src_ip"], CALL["dest_ip"]
