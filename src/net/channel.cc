@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 
 #include "net/names.h"
+#include "net/thread_pool.h"
 
 namespace cw::io {
 namespace {
@@ -41,7 +42,8 @@ void release(std::string& buffer) { std::string().swap(buffer); }
 
 }  // namespace
 
-void Channel::adopt(Socket accepted) {
+void Channel::adopt(Socket accepted, ThreadPool* greeters) {
+  greeters_ = greeters;
   socket_ = std::move(accepted);
   asio::post(socket_.get_executor(), [self = shared_from_this()] { self->begin(); });
 }
@@ -82,6 +84,7 @@ void Channel::begin() {
 }
 
 void Channel::receive() {
+  if (greeters_ != nullptr) return handshake_aside();
   flush_due_ = true;  // Whatever is sent from here goes out below.
   if (open() || handshake()) {
     std::array<char, kRecordBytes> buffer;
@@ -94,6 +97,10 @@ void Channel::receive() {
       if (!in_openssl && (size < buffer.size() || reads >= kReadsPerTurn)) break;
     }
   }
+  await_bytes();
+}
+
+void Channel::await_bytes() {
   flush(false);
   if (closed()) return;
   socket_.async_wait(Socket::wait_read, [self = shared_from_this()](error_code error) {
@@ -112,6 +119,35 @@ bool Channel::handshake() {
   return true;
 }
 
+void Channel::handshake_aside() {
+  struct Step {
+    std::string output;
+    std::string failure;
+    bool done = false;
+  };
+  const auto step = std::make_shared<Step>();
+  aside_ = true;
+  BIO_set_data(SSL_get_wbio(tls_.get()), &step->output);
+  const auto work = [this, step] {
+    const int result = SSL_do_handshake(tls_.get());
+    step->done = result == 1;
+    if (!step->done) step->failure = tls_failure(result);
+  };
+  greeters_->run(work, [this, alive = shared_from_this(), step] {
+    aside_ = false;
+    BIO_set_data(SSL_get_wbio(tls_.get()), &wire_);
+    if (closed()) return close();
+    wire_ += step->output;
+    if (!step->failure.empty()) {
+      write_some();
+      return lose(step->failure);
+    }
+    if (!step->done) return await_bytes();
+    greeters_ = nullptr;
+    receive();
+  });
+}
+
 size_t Channel::read_some(char* data, size_t size) {
   if (tls_) {
     const int result = SSL_read(tls_.get(), data, size);
@@ -125,19 +161,25 @@ size_t Channel::read_some(char* data, size_t size) {
   return read;
 }
 
-void Channel::handle_tls_failure(int result) {
+// Empty if it only needs more bytes. OpenSSL keeps its errors by thread.
+std::string Channel::tls_failure(int result) const {
   const int cause = errno;
   const int kind = SSL_get_error(tls_.get(), result);
-  if (kind == SSL_ERROR_WANT_READ) return;
+  if (kind == SSL_ERROR_WANT_READ) return {};
   if (kind != SSL_ERROR_SSL) {
     ERR_clear_error();
-    return lose(kind == SSL_ERROR_SYSCALL && cause != 0 ? std::generic_category().message(cause)
-                                                        : kPeerClosed);
+    return kind == SSL_ERROR_SYSCALL && cause != 0 ? std::generic_category().message(cause) : kPeerClosed;
   }
   std::string why = "TLS: " + take_openssl_error();
   if (const long check = SSL_get_verify_result(tls_.get()); check != X509_V_OK) {
     why += fmt::format(" ({})", X509_verify_cert_error_string(check));
   }
+  return why;
+}
+
+void Channel::handle_tls_failure(int result) {
+  const std::string why = tls_failure(result);
+  if (why.empty()) return;
   write_some();  // The alert tells the peer why.
   lose(why);
 }
@@ -202,7 +244,7 @@ void Channel::finish_sending() {
 void Channel::close() {
   state_ = State::kClosed;
   error_code ignored;
-  std::ignore = socket_.close(ignored);
+  if (!aside_) std::ignore = socket_.close(ignored);
 }
 
 void Channel::lose(const std::string& why) {

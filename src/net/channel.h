@@ -11,6 +11,8 @@
 
 namespace cw::io {
 
+class ThreadPool;
+
 // One TCP connection, with or without TLS, under both the node protocol and HTTP. It holds no buffer while
 // idle, and sends all that was queued in one turn of the loop with one write.
 //
@@ -25,7 +27,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
       : context_(context), socket_(context), tls_(std::move(tls)) {}
   virtual ~Channel() = default;
 
-  void adopt(Socket accepted);
+  // With `greeters`, which must outlast its being open, the TLS handshake is worked out on their threads.
+  void adopt(Socket accepted, ThreadPool* greeters = nullptr);
   void connect(const HostPort& peer);
 
   // May be called before the channel is open. The protocol bounds queued().
@@ -64,7 +67,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void begin();
   void receive();
+  void await_bytes();
   bool handshake();
+  void handshake_aside();
+  std::string tls_failure(int result) const;
   size_t read_some(char* data, size_t size);
   void handle_tls_failure(int result);
   void flush(bool waited);
@@ -73,6 +79,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   boost::asio::io_context& context_;
   Socket socket_;
   TlsSession tls_;
+  ThreadPool* greeters_ = nullptr;  // Until the handshake is done.
+  bool aside_ = false;              // One of them is using the session and the socket.
   boost::asio::ip::tcp::endpoint peer_;
   std::string clear_;  // Not yet encrypted, or waiting for `wire_` to empty.
   std::string wire_;   // For the socket, which has taken the first `wire_sent_` bytes.

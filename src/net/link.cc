@@ -60,6 +60,7 @@ void Link::on_open() {
 
 void Link::on_bytes(std::string_view bytes) {
   heard();
+  has_spoken_ = true;
   while (!bytes.empty() && open()) {
     if (header_.size() < Frame::kHeaderBytes) {
       if (!fill(header_, Frame::kHeaderBytes, bytes) || !begin_frame()) break;
@@ -116,7 +117,9 @@ void Link::check(Nanos now, const NetRuntime::Options& limits) {
     return;
   }
   // A ping must be answered even if the calls that prompted it have since timed out.
-  if (now - pinged_at_ > limits.silence_limit / 2) return lose("it has stopped answering");
+  // The caller's handshake ends first, so until a frame comes the peer may still have its own to finish.
+  const Nanos patience = has_spoken_ ? limits.silence_limit / 2 : kHandshakeLimit;
+  if (now - pinged_at_ > patience) return lose("it has stopped answering");
   const bool owed = calls_pending > 0 || last_used_ > last_heard_;
   if (owed && pinged_at_ == kForever && silence > limits.silence_limit / 2) {
     pinged_at_ = now;

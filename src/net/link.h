@@ -75,6 +75,7 @@ class Link : public Channel {
   Frame arriving_;
   size_t body_bytes_ = 0;
 
+  bool has_spoken_ = false;  // The peer, since the handshake.
   Nanos last_heard_;
   Nanos last_used_;
   Nanos pinged_at_ = kForever;

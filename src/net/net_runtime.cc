@@ -49,10 +49,14 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
       : loop_(loop),
         options_(std::move(options)),
         tls_(std::move(tls)),
-        identity_(identity_in(tls_.certificate())) {}
+        identity_(identity_in(tls_.certificate())) {
+    if (options_.handshake_threads > 0)
+      greeters_ = std::make_unique<ThreadPool>(loop, options_.handshake_threads);
+  }
 
   ~TlsRuntime() override {
     finish_offloaded();
+    if (greeters_) greeters_->finish();
     for (const auto& [key, link] : links_) link->close();
   }
 
@@ -145,7 +149,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
 
   void accept(Channel::Socket socket) {
     if (links_.size() - callees_.size() >= options_.max_connections) return refuse("too many connections");
-    add_link(tls_.accept(), {}).adopt(std::move(socket));
+    add_link(tls_.accept(), {}).adopt(std::move(socket), greeters_.get());
   }
 
   void refuse(std::string_view why) {
@@ -276,6 +280,7 @@ class TlsRuntime final : public NetRuntime, Link::Owner {
   std::array<uint64_t, 64> random_{};
   size_t random_left_ = 0;
   std::optional<ThreadPool> worker_;
+  std::unique_ptr<ThreadPool> greeters_;
 };
 
 }  // namespace

@@ -39,6 +39,7 @@ class NetRuntime : public GatedRuntime {
     Nanos silence_limit = 2 * kSecond;  // A peer that owes an answer and ignores pings is dropped.
     size_t max_connections = 64'000;    // Accepted ones.
     Nanos connect_limit = 2 * kSecond;
+    size_t handshake_threads = 0;  // For accepted connections. With none, the loop's thread does that work.
   };
 
   static Result<std::unique_ptr<NetRuntime>> open(EventLoop& loop, const Options& options);

@@ -231,6 +231,8 @@ void raise_descriptor_limit() {
 io::NetRuntime::Options link_options(const NodeSettings& node, const DataFolder& data) {
   io::NetRuntime::Options options{node.listen_address(node.port), data.credentials(node.name)};
   if (node.is_tap()) options.silence_limit = kTapSilenceLimit;
+  // Thousands may call a ledger node at once, and Raft must not wait for their handshakes.
+  if (node.role == Role::kLedger) options.handshake_threads = 2;
   return options;
 }
 
