@@ -133,7 +133,7 @@ void LedgerRole::tick() {
 std::optional<uint64_t> LedgerRole::unowned_chains() const {
   const ClusterState* state = state_on(host_);
   if (state == nullptr || !host_.leads(kControlGroup)) return std::nullopt;
-  return make_status(*state, roster_, /*taps=*/{}, /*node=*/"", runtime_.now(), runtime_.wall())
+  return make_status(*state, roster_, /*taps=*/{}, agent_.self().name(), runtime_.now(), runtime_.wall())
       .unowned_chains();
 }
 

@@ -94,11 +94,18 @@ pb::GroupStatus group_status(const pb::Group& group, const Roster& roster, Nanos
   return status;
 }
 
+// That node, or all if the name is empty.
+auto nodes_named(const ClusterState& state, const std::string& name) {
+  const auto& all = state.nodes();
+  return name.empty() ? std::ranges::subrange(all.begin(), all.end())
+                      : std::ranges::subrange(all.lower_bound(name), all.upper_bound(name));
+}
+
 pb::TapPresence presence(const ClusterState& state, const Roster& roster, const std::string& only,
                          Nanos now) {
   pb::TapPresence taps;
-  for (const auto& [name, node] : state.nodes()) {
-    if (!is_tap(node.spec().role()) || (!only.empty() && name != only)) continue;
+  for (const auto& [name, node] : nodes_named(state, only)) {
+    if (!is_tap(node.spec().role())) continue;
     const Roster::Entry* entry = roster.find(name);
     if (entry == nullptr) continue;
     taps.add_nodes(name);
@@ -147,8 +154,8 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   status.set_tenants(
       std::ranges::count_if(state.tenants(), [](const auto& t) { return !t.second.removed(); }));
   for (const auto& [id, group] : state.groups()) *status.add_groups() = group_status(group, roster, now);
-  for (const auto& [name, record] : state.nodes()) {
-    if (node.empty() || node == name) *status.add_nodes() = node_status(state, roster, taps, record, now);
+  for (const auto& [name, record] : nodes_named(state, node)) {
+    *status.add_nodes() = node_status(state, roster, taps, record, now);
   }
   // A chain that has only just been added has no verdict that is due.
   size_t unowned = std::ranges::count_if(state.unplaced(), [&](ChainId id) {

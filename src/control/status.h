@@ -13,7 +13,7 @@ struct LastWord {
   bool unwatched = false;
   std::string unheld;
 };
-using TapWords = std::map<std::string, LastWord>;
+using TapWords = std::unordered_map<std::string, LastWord>;
 
 // The status of `node`, or of every node if that is empty, as group 0's leader sees it.
 pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, const TapWords& taps,

@@ -385,8 +385,15 @@ void OperatorApi::copy_piece(const Request& request, Responder responder) {
 }
 
 void OperatorApi::show_status(const std::string& node, Responder responder) {
-  client_.status(node, [responder = std::move(responder)](const Result<pb::ClusterStatus>& status) {
-    responder->respond(status ? response_for(*status) : response_for(status.error()));
+  client_.status(node, [this, responder = std::move(responder)](Result<pb::ClusterStatus> status) {
+    if (!status) return responder->respond(response_for(status.error()));
+    // A fleet's is megabytes of JSON, for which the streams must not wait.
+    const auto response = std::make_shared<http::Response>();
+    runtime_.offload(
+        [response, status = std::move(*status)]() mutable {
+          *response = response_for(std::exchange(status, {}));
+        },
+        [response, responder] { responder->respond(std::move(*response)); });
   });
 }
 
