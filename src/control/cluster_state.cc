@@ -56,6 +56,7 @@ Status ClusterState::load(const raft::View& saved) {
   if (!scanned) return scanned;
   if (!readable) return saved.condemn("the cluster's saved state is damaged");
   trust_.set_time(settings_.certificate_time());
+  tenants_revision_ = revision_;
   for (const auto& [name, node] : nodes_) index(node);
   for (const pb::ChainRecord& record : chains_) index(record);
   return {};
@@ -124,7 +125,10 @@ size_t ClusterState::chain_count(const std::string& tenant) const {
   return count == nullptr ? 0 : *count;
 }
 
-const pb::NodeRecord* ClusterState::node(const std::string& name) const { return find_in(nodes_, name); }
+const pb::NodeRecord* ClusterState::node(const std::string& name) const {
+  const auto found = nodes_by_name_.find(name);
+  return found == nodes_by_name_.end() ? nullptr : found->second;
+}
 
 const pb::TenantRecord* ClusterState::tenant(const std::string& name) const {
   return find_in(tenants_, name);
@@ -207,6 +211,14 @@ bool ClusterState::has_taps(HostId host) const {
   return first != taps_by_host_.end() && first->first == host;
 }
 
+std::vector<const std::string*> ClusterState::verifiers_on(HostId host) const {
+  std::vector<const std::string*> names;
+  for (auto at = verifiers_by_host_.lower_bound({host, ""});
+       at != verifiers_by_host_.end() && at->first == host; ++at)
+    names.push_back(&at->second);
+  return names;
+}
+
 std::set<ClusterState::HostId> ClusterState::ledger_hosts() const {
   std::set<HostId> hosts;
   for (const std::string& name : ledgers_) {
@@ -226,14 +238,14 @@ void ClusterState::put(pb::NodeRecord node) {
   const std::string name = node.spec().name();
   ++revision_;
   if (const pb::NodeRecord* old = this->node(name)) unindex(*old);
-  index(node);
   unsaved_.put(key_of(kNode, name), node.SerializeAsString());
-  nodes_[name] = std::move(node);
+  index(nodes_[name] = std::move(node));
 }
 
 void ClusterState::put(pb::TenantRecord tenant) {
   const std::string name = tenant.name();
-  tenant.set_revision(++revision_);
+  tenants_revision_ = ++revision_;
+  tenant.set_revision(revision_);
   unsaved_.put(key_of(kTenant, name), tenant.SerializeAsString());
   tenants_[name] = std::move(tenant);
 }
@@ -288,7 +300,6 @@ void ClusterState::note_former_holders(const pb::ChainRecord& old, pb::ChainReco
 
 void ClusterState::erase_node(const std::string& name) {
   unindex(nodes_.at(name));
-  taps_by_host_.erase({work(name).host, name});
   ++revision_;
   unsaved_.erase(key_of(kNode, name));
   work_.erase(name);
@@ -368,9 +379,12 @@ void ClusterState::index(const pb::NodeRecord& record) {
   Work& work = work_[node.name()];
   work.revision = revision_;
   work.capacity_pps = node.capacity_pps();
-  taps_by_host_.erase({work.host, node.name()});
+  nodes_by_name_[node.name()] = &record;
   work.host = host_ids_.emplace(node.host(), host_ids_.size()).first->second;
   if (is_tap(node.role())) taps_by_host_.emplace(work.host, node.name());
+  if (node.role() == pb::NodeSpec::VERIFIER) verifiers_by_host_.emplace(work.host, node.name());
+  hosts_without_taps_.erase(work.host);
+  if (!has_taps(work.host)) hosts_without_taps_.insert(work.host);
   for (const ChainId id : work.chains) {
     Placing& placing = placings_[index_of(id).value()];
     if (chain(id)->chain().exit().node() == node.name()) placing.host = work.host;
@@ -387,6 +401,12 @@ void ClusterState::index(const pb::NodeRecord& record) {
 }
 
 void ClusterState::unindex(const pb::NodeRecord& record) {
+  const std::string& name = record.spec().name();
+  const HostId host = work(name).host;
+  nodes_by_name_.erase(name);
+  taps_by_host_.erase({host, name});
+  verifiers_by_host_.erase({host, name});
+  if (!has_taps(host)) hosts_without_taps_.insert(host);
   for (const pb::Leftover& leftover : record.leftovers().list())
     former_vnis_.erase({leftover.vni(), leftover.tenant(), record.spec().name()});
 }

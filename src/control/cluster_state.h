@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -40,6 +41,11 @@ class ClusterState {
     PairId pair = 0;
   };
 
+  // An index points to the records, so it cannot be copied.
+  ClusterState() = default;
+  ClusterState(ClusterState&&) = default;
+  ClusterState& operator=(ClusterState&&) = default;
+
   // Reads what flush() wrote. The state must be new.
   Status load(const raft::View& saved);
   void flush(raft::Batch& changes);
@@ -53,6 +59,7 @@ class ClusterState {
   const std::set<std::string>& ledgers() const { return ledgers_; }
   const std::set<std::string>& draining() const { return draining_; }
   const std::map<std::string, pb::TenantRecord>& tenants() const { return tenants_; }
+  uint64_t tenants_revision() const { return tenants_revision_; }  // None has changed since.
   const std::map<uint32_t, pb::Group>& groups() const { return groups_; }
 
   // The stamp of the last restore, or 0: incarnation.h.
@@ -97,6 +104,8 @@ class ClusterState {
 
   const Work& work(const std::string& node) const;
   bool has_taps(HostId host) const;
+  std::vector<const std::string*> verifiers_on(HostId host) const;
+  const std::set<HostId>& hosts_without_taps() const { return hosts_without_taps_; }
   std::set<HostId> ledger_hosts() const;  // Of the ledger nodes that it admits.
   // Whether a verifier there may be given any chain: its server has no taps, or has every key anyway.
   bool is_spare(HostId host, const std::set<HostId>& ledger_hosts) const {
@@ -140,6 +149,7 @@ class ClusterState {
   void touch(const pb::ChainRecord& record, bool taps_too);
 
   uint64_t revision_ = 0;
+  uint64_t tenants_revision_ = 0;
   pb::ClusterSettings settings_;
   Trust trust_;
   std::map<std::string, pb::NodeRecord> nodes_;
@@ -160,9 +170,13 @@ class ClusterState {
   std::map<uint32_t, ChainId> orphans_;
   std::set<FormerVni> former_vnis_;
   std::map<std::string, size_t> chain_counts_;
+  boost::unordered_flat_map<std::string, const pb::NodeRecord*>
+      nodes_by_name_;  // Each sync looks several times.
   std::unordered_map<std::string, Work> work_;
   std::unordered_map<std::string, HostId> host_ids_;
   std::set<std::pair<HostId, std::string>> taps_by_host_;
+  std::set<std::pair<HostId, std::string>> verifiers_by_host_;
+  std::set<HostId> hosts_without_taps_;
   std::vector<Placing> placings_;
   std::set<std::string> verifiers_;
   std::set<std::string> ledgers_;

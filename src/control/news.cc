@@ -27,9 +27,10 @@ pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
   return brief;
 }
 
-pb::ChainRecord view_for(pb::ChainRecord record, const pb::NodeSpec& node, ChainId chains_at_restart) {
+pb::ChainRecord view_for(const pb::ChainRecord& whole, const pb::NodeSpec& node, ChainId chains_at_restart) {
+  if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(whole);
+  pb::ChainRecord record = whole;
   record.clear_former_holders();
-  if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(record);
   if (node.role() == pb::NodeSpec::GATEWAY) {
     record.mutable_chain()->clear_key();
     return record;
@@ -94,6 +95,23 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   add_page(state, changes, since, node, update);
 }
 
+// A tap needs only group 0, and a verifier its chains' groups too. Each of those comes with its chain.
+void add_groups(const ClusterState& state, const pb::NodeSpec& node, uint64_t since, pb::SyncUpdate& update) {
+  std::set<uint32_t> wanted;
+  const auto add_if_new = [&](const pb::Group& group) {
+    if (group.revision() > since) wanted.insert(group.id());
+  };
+  add_if_new(state.groups().at(kControlGroup));
+  if (syncs_with_leader(node.role())) {
+    for (const auto& [id, group] : state.groups()) add_if_new(group);
+  } else if (node.role() == pb::NodeSpec::VERIFIER) {
+    for (const ChainId id : state.work(node.name()).chains)
+      add_if_new(state.groups().at(state.placing(id).group));
+    for (const pb::ChainRecord& record : update.chains()) wanted.insert(record.group());
+  }
+  for (const uint32_t id : wanted) *update.add_groups() = state.groups().at(id);
+}
+
 // What a ledger node passes on to the groups that it leads.
 pb::TenantRecord orders_of(const pb::TenantRecord& tenant) {
   pb::TenantRecord brief;
@@ -105,6 +123,7 @@ pb::TenantRecord orders_of(const pb::TenantRecord& tenant) {
 
 void add_tenants(const ClusterState& state, const pb::NodeSpec& node, uint64_t since,
                  pb::SyncUpdate& update) {
+  if (state.tenants_revision() <= since) return;
   for (const auto& [name, tenant] : state.tenants()) {
     if (tenant.revision() > since && tenant.revision() <= update.revision())
       *update.add_tenants() = node.role() == pb::NodeSpec::GATEWAY ? tenant : orders_of(tenant);
@@ -136,10 +155,7 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   } else {
     add_work(state, node, since, update);
   }
-  for (const auto& [id, group] : state.groups()) {
-    if (id != kControlGroup && is_tap(node.role())) break;
-    if (group.revision() > since) *update.add_groups() = group;
-  }
+  add_groups(state, node, since, update);
   const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
   if (needs_settings) add_tenants(state, node, since, update);
   if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();

@@ -21,12 +21,11 @@ class GroupPicker {
  public:
   explicit GroupPicker(const ClusterState& state) : state_(state) {
     if (state.unplaced().empty()) return;
-    for (const auto& [id, group] : state.groups()) {
-      if (id != kControlGroup) chain_counts_[id] = 0;
-    }
+    by_host_.resize(state.servers(), kControlGroup);
+    chain_counts_.resize(state.groups().size());
     for (const ClusterState::Placing& placing : state.placings()) {
       if (placing.removed || placing.group == kControlGroup) continue;
-      by_host_.try_emplace(placing.host, placing.group);
+      if (by_host_[placing.host] == kControlGroup) by_host_[placing.host] = placing.group;
       ++chain_counts_[placing.group];
     }
   }
@@ -34,25 +33,23 @@ class GroupPicker {
   uint32_t pick(const Bundle& bundle) {
     const ClusterState::Placing& placing = state_.placing(bundle.chains.front());
     if (placing.group != kControlGroup) return placing.group;
-    const auto [entry, is_new] = by_host_.emplace(placing.host, 0);
-    if (is_new) {
-      entry->second =
-          std::ranges::min_element(chain_counts_, {}, [](auto& count) { return count.second; })->first;
-    }
-    chain_counts_[entry->second] += bundle.chains.size();
-    return entry->second;
+    uint32_t& group = by_host_[placing.host];
+    if (group == kControlGroup)
+      group = std::min_element(chain_counts_.begin() + 1, chain_counts_.end()) - chain_counts_.begin();
+    chain_counts_[group] += bundle.chains.size();
+    return group;
   }
 
  private:
   const ClusterState& state_;
-  std::unordered_map<ClusterState::HostId, uint32_t> by_host_;
-  std::map<uint32_t, size_t> chain_counts_;
+  std::vector<uint32_t> by_host_;
+  std::vector<size_t> chain_counts_;  // By group.
 };
 
 class Repairs {
  public:
-  Repairs(const ClusterState& state, const Roster& roster, Nanos now)
-      : state_(state), pool_(state, roster, now), groups_(state) {}
+  Repairs(const ClusterState& state, const Roster& roster, Nanos now, const std::vector<ChainId>& chains)
+      : state_(state), pool_(state, roster, now, chains), groups_(state) {}
 
   // New chains carry nothing yet, so they join their pair however full its verifier is. They may also wait
   // for a home verifier that is still starting.
@@ -138,7 +135,10 @@ Moves plan_repairs(const ClusterState& state, const Roster& roster, const std::s
   for (const std::string& name : dead) to_empty[name] = INFINITY;
   if (to_empty.empty() && state.unplaced().empty()) return {};
 
-  Repairs repairs(state, roster, now);
+  std::vector<ChainId> chains(state.unplaced().begin(), state.unplaced().end());
+  for (const auto& [name, most_pps] : to_empty)
+    std::ranges::copy(state.work(name).chains, std::back_inserter(chains));
+  Repairs repairs(state, roster, now, chains);
   for (const auto& [name, most_pps] : to_empty) repairs.empty(name, most_pps);
   repairs.place_new(arriving);
   return repairs.take();

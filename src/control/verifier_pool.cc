@@ -20,23 +20,45 @@ uint64_t angle_of(const std::string& name) { return std::hash<std::string>()(nam
 
 VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nanos now)
     : state_(state), roster_(roster) {
-  const std::set<ClusterState::HostId> ledger_hosts = state.ledger_hosts();
-  for (const std::string& name : state.verifiers()) {
-    const ClusterState::Work& work = state.work(name);
-    const bool draining = state.draining().contains(name);
+  std::vector<const std::string*> names;
+  for (const std::string& name : state.verifiers()) names.push_back(&name);
+  fill(names, now);
+}
+
+VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nanos now,
+                           const std::vector<ChainId>& chains)
+    : state_(state), roster_(roster) {
+  std::set<ClusterState::HostId> hosts = state.hosts_without_taps();
+  hosts.merge(state.ledger_hosts());
+  for (const ChainId id : chains)
+    hosts.insert({state.placing(id).host, state.placing(id).tagger_host,
+                  state.work(state.chain(id)->verifier()).host});
+  std::vector<const std::string*> names;
+  for (const ClusterState::HostId host : hosts)
+    std::ranges::copy(state.verifiers_on(host), std::back_inserter(names));
+  std::ranges::sort(names, [](const std::string* a, const std::string* b) { return *a < *b; });
+  fill(names, now);
+}
+
+void VerifierPool::fill(const std::vector<const std::string*>& names, Nanos now) {
+  const std::set<ClusterState::HostId> ledger_hosts = state_.ledger_hosts();
+  for (const std::string* listed : names) {
+    const std::string& name = *listed;
+    const ClusterState::Work& work = state_.work(name);
+    const bool draining = state_.draining().contains(name);
     const size_t index = verifiers_.size();
     const Verifier& verifier = verifiers_.emplace_back(Verifier{
         .name = &name,
         .work = &work,
         .capacity = static_cast<double>(work.capacity_pps == 0 ? kDefaultCapacityPps : work.capacity_pps),
-        .open = !draining && roster.steady(name, now),
-        .spare = state.is_spare(work.host, ledger_hosts)});
+        .open = !draining && roster_.steady(name, now),
+        .spare = state_.is_spare(work.host, ledger_hosts)});
     double load = 0;
     for (const ChainId id : work.chains) {
       load += cost(id);
-      if (!verifier.open || !may_hold(verifier, state.placing(id))) continue;
+      if (!verifier.open || !may_hold(verifier, state_.placing(id))) continue;
       const Partner candidate{cost(id), index};
-      Partner& partner = partners_.try_emplace(state.placing(id).pair, candidate).first->second;
+      Partner& partner = partners_.try_emplace(state_.placing(id).pair, candidate).first->second;
       if (candidate.cost < partner.cost) partner = candidate;
     }
     count(verifier, load, std::ssize(work.chains));
@@ -44,7 +66,7 @@ VerifierPool::VerifierPool(const ClusterState& state, const Roster& roster, Nano
       spare_capacity_ += verifier.capacity;
       circle_.emplace_back(angle_of(name), index);
     }
-    if (verifier.open || (!draining && roster.silence(name, now) <= kSilenceLimit)) {
+    if (verifier.open || (!draining && roster_.silence(name, now) <= kSilenceLimit)) {
       by_host_.emplace_back(work.host, index);
     }
   }

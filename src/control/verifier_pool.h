@@ -49,6 +49,9 @@ class VerifierPool {
   using Fits = std::function<bool(const Verifier&)>;
 
   VerifierPool(const ClusterState& state, const Roster& roster, Nanos now);
+  // Only the verifiers that hold these chains, or may. It can move no other chains.
+  VerifierPool(const ClusterState& state, const Roster& roster, Nanos now,
+               const std::vector<ChainId>& chains);
 
   const std::vector<Verifier>& verifiers() const { return verifiers_; }
   const Verifier& find(const std::string& name) const;
@@ -96,6 +99,8 @@ class VerifierPool {
     double cost = 0;
     size_t verifier = 0;
   };
+
+  void fill(const std::vector<const std::string*>& names, Nanos now);  // They are sorted.
 
   // In packets a second. An idle chain counts as a few, so that idle chains are spread too.
   double cost(ChainId chain) const;
