@@ -72,14 +72,20 @@ class Run {
   Status start() {
     Nanos began = lab_now();
     if (Status started = cluster_.start(); !started) return started;
+    // A large fleet's status would itself load the controller.
+    (void)wait_for("the verifiers",
+                   [&] { return std::cmp_greater_equal(scores_.joined().load(), shape_.servers); });
     if (Status whole = wait_until_whole(); !whole) return whole;
     figures_["groups"] = status_.groups_size() - 1;
     note(figures_["join_ms"] = ms_since(began), "ms to join");
 
     began = lab_now();
     if (Status added = cluster_.add_chains(); !added) return added;
-    if (Status claimed = wait_for("claims", [&] { return all_claimed_since(began); }); !claimed)
-      return claimed;
+    note(ms_since(began), "ms to save the chains");
+    if (!wait_for("claims", [&] { return all_claimed_since(began); })) {
+      const auto row = std::ranges::find_if(rows(), [](const auto& each) { return each.claimed_at == 0; });
+      return fail(Code::kUnavailable, "chain {} was never claimed", row - rows().begin() + 1);
+    }
     note(figures_["add_chains_ms"] = ms_since(began), "ms to add the chains");
 
     std::vector<std::unique_ptr<http::Client>> clients;

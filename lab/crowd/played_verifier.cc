@@ -41,6 +41,7 @@ control::AgentHooks PlayedVerifier::hooks() {
     chains_.erase(id);
   };
   hooks.on_group = [this](const pb::Group& group) {
+    if (!std::exchange(joined_, true)) ++stage_.scores.joined();
     groups_.set_members(group.id(), agent_.directory().group_addresses(group.id()));
   };
   hooks.report = [this](pb::NodeReport& report) {

@@ -52,6 +52,7 @@ class PlayedVerifier {
   ledger::Sink sink_;
   std::map<ChainId, Chain> chains_;
   Nanos swept_at_ = kLongAgo;
+  bool joined_ = false;
   control::Agent agent_;
 };
 

@@ -24,6 +24,8 @@ class Scoreboard {
   Scoreboard(const node::DataFolder& data, int chains);
 
   Row& row(uint32_t chain) const { return reinterpret_cast<Row*>(&failed(0) + kMostParts)[chain]; }
+  // How many verifiers have heard from group 0. No chain has the id 0, so it is kept in that row.
+  std::atomic<uint64_t>& joined() const { return row(0).acknowledged; }
   // Whether a fault gives the controller cause to take chains from that part.
   std::atomic<bool>& failed(size_t part) const {
     return static_cast<std::atomic<bool>*>(region_.get_address())[part];
