@@ -16,7 +16,9 @@ TEST(Agent, LearnsOnlyWhatConcernsIt) {
   EXPECT_EQ(tap.find_chain(2)->chain().key().size(), 32);
   EXPECT_TRUE(tap.tenants().empty());
   EXPECT_EQ(tap.groups().size(), 1);
-  EXPECT_EQ(fleet.agent("verifier-1").directory().group_addresses(1).size(), 5);
+  const control::Directory& verifier = fleet.agent("verifier-1").directory();
+  EXPECT_EQ(verifier.group_addresses(fleet.state()->chain(2)->group()).size(), 5);
+  EXPECT_EQ(verifier.groups().size(), 2);
   EXPECT_THAT(fleet.agent("ledger-0").directory().find_chain(1)->chain().key(), ::testing::IsEmpty());
 
   const control::Directory& gateway = fleet.agent("gateway-0").directory();
