@@ -17,6 +17,8 @@ constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
 constexpr double kLeastBudget = 64;
 constexpr double kBudgetShare = 0.01;  // Of all chains.
 
+constexpr size_t kMostSentHome = 2000;  // In one command.
+
 // Such a move lowers the greater of the two loads, and one toward home leaves room, so with steady loads the
 // moves come to an end.
 bool evens_out(const Verifier& from, const Verifier& to, double load) {
@@ -34,6 +36,7 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
   if (now < next_review_) return {};
   next_review_ = now + kReviewPeriod;
   std::erase_if(rescued_at_, [&](const auto& rescued) { return now - rescued.second >= kLongestDoubt; });
+  if (Moves home = send_stranded_home(state, roster, now); !home.empty()) return home;
   auto upheld = complaints_.review(state, roster, now);
   // If the next verifier does no better, the taps are at fault after all. So a chain is tried on one other.
   for (auto& [verifier, chains] : upheld)
@@ -69,6 +72,39 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
     if (round.moves.size() == moves_before && owner.share() > kFull) shed(round, owner);
   }
   return std::move(round.moves);
+}
+
+// When cut-off servers return, their heirs have done nothing for their chains, and would have to fetch every
+// backlog across the network. So those chains go home at once, outside the budget.
+Moves Balancer::send_stranded_home(const ClusterState& state, const Roster& roster, Nanos now) {
+  for (const std::string& name : state.verifiers()) {
+    const Roster::Entry* heard = roster.find(name);
+    if (heard == nullptr) continue;
+    for (const ChainId id : heard->unreached) {
+      const ClusterState::Work& work = state.work(name);
+      if (work.chains.contains(id) && work.host != state.placing(id).host) stranded_at_[id] = now;
+    }
+  }
+  std::erase_if(stranded_at_, [&](const auto& stranded) { return now - stranded.second >= kSettle; });
+  const auto has_returned = [&](const std::string* name) {
+    return roster.steady(*name, now) && !roster.steady(*name, now, kSettle) &&
+           !state.draining().contains(*name) && !doubts_.contains(*name);
+  };
+  Moves moves;
+  for (const auto& [id, time] : stranded_at_) {
+    const ClusterState::Placing& placing = state.placing(id);
+    if (placing.removed || moved_at_.contains(id) ||
+        state.work(state.chain(id)->verifier()).host == placing.host)
+      continue;
+    const std::vector<const std::string*> homes = state.verifiers_on(placing.host);
+    const auto home = std::ranges::find_if(homes, has_returned);
+    if (home == homes.end()) continue;
+    moves.emplace_back().set_chain(id);
+    moves.back().set_verifier(**home);
+    moved_at_[id] = now;
+    if (moves.size() == kMostSentHome) break;
+  }
+  return moves;
 }
 
 void Balancer::rescue(Round& round, const Verifier& owner, const std::vector<ChainId>& chains) {

@@ -31,6 +31,7 @@ class Balancer {
     Moves moves;
   };
 
+  Moves send_stranded_home(const ClusterState& state, const Roster& roster, Nanos now);
   void rescue(Round& round, const Verifier& owner, const std::vector<ChainId>& chains);
   std::vector<Bundle> movable(const Round& round, const Verifier& owner) const;
   void gather(Round& round, const Verifier& owner, bool even_out);
@@ -41,7 +42,9 @@ class Balancer {
   std::unordered_map<std::string, Doubt> doubts_;
   std::unordered_map<ChainId, Nanos> rescued_at_;  // Those whose last move was a rescue.
   std::unordered_map<ChainId, Nanos> moved_at_;    // Those still at rest.
-  double budget_ = 0;                              // In chains. A large bundle may overdraw it.
+  std::map<ChainId, Nanos>
+      stranded_at_;    // When each was last away from home, and out of its verifier's reach.
+  double budget_ = 0;  // In chains. A large bundle may overdraw it.
   Nanos next_review_ = 0;
   Nanos next_balance_ = 0;
 };

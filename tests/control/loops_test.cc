@@ -140,6 +140,24 @@ TEST(Pairs, ThatAreTooMuchForAVerifierKeepTheQuietChainsWithOneThatCanCarryTheir
   EXPECT_EQ(fleet.state()->work("verifier-0").chains, (std::set<ChainId>{1, 13, 17, 21}));
 }
 
+TEST(Budget, DoesNotHoldBackChainsThatTheirHeirsCouldNotReach) {
+  Started fleet({.servers = 30}, 600);
+  const auto for_a_third = [&](void (sim::Process::*act)()) {
+    for (int i = 0; i < 10; ++i) {
+      for (const std::string& node : fleet.nodes_on(fmt::format("server-{}", i)))
+        (fleet.process(node).*act)();
+    }
+  };
+  for_a_third(&sim::Process::pause);
+  fleet.world().run_for(20 * kSecond);
+  ASSERT_EQ(fleet.assignments(), 800);
+  for_a_third(&sim::Process::resume);
+  fleet.world().run_for(2 * kSecond);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(fleet.chains_on(fmt::format("verifier-{}", i)), 20);
+  fleet.world().run_for(40 * kSecond);
+  EXPECT_EQ(fleet.assignments(), 1000);
+}
+
 TEST(Budget, ChainsReturnToManyVerifiersByDegrees) {
   Started fleet({.servers = 40}, 800);
   for (int i = 0; i < 20; ++i) fleet.drain(fmt::format("verifier-{}", i));
