@@ -7,6 +7,9 @@ namespace {
 
 constexpr Nanos kStall = kSecond;  // After a longer gap between ticks, reports may be unread.
 
+// When a zone is lost, thousands look for new leaders at once, and some take 7 s.
+constexpr Nanos kTimeToBeFound = 8 * kSecond;
+
 }  // namespace
 
 SilenceWatch::SilenceWatch(Runtime& runtime, const raft::Host& host) : runtime_(runtime), host_(host) {
@@ -40,7 +43,8 @@ pb::Silences SilenceWatch::answer(const pb::Silences& question) const {
   for (const std::string& server : question.silent()) {
     const auto heard = led.heard_at.find(server);
     if (heard != led.heard_at.end() && is_recent(*heard)) answer.add_reporting(server);
-    if ((heard == led.heard_at.end() ? led.listening_since : heard->second) < now - kConfirmedSilenceLimit)
+    if (heard == led.heard_at.end() ? led.listening_since < now - kTimeToBeFound
+                                    : heard->second < now - kConfirmedSilenceLimit)
       answer.add_silent(server);
   }
   if (answer.silent_size() > std::ranges::count_if(led.heard_at, is_recent)) answer.clear_silent();

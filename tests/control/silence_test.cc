@@ -24,6 +24,13 @@ TEST(Silence, OfManyIsActedOnSoonerIfTheirVerdictLeadersMissThemToo) {
   for (int i = 0; i < 6; ++i) EXPECT_EQ(fleet.chains_on(fmt::format("verifier-{}", i)), 0);
 }
 
+TEST(Silence, IsNotConfirmedSoonByALeaderThatTheyHaveYetToFind) {
+  Started fleet({.servers = 14}, 14);
+  for (int i = 0; i < 6; ++i) fleet.process(fmt::format("verifier-{}", i)).pause();
+  run_reporting(fleet, 6, 14, 3 * kSecond);
+  EXPECT_EQ(fleet.assignments(), 14);
+}
+
 TEST(Silence, IsNotConfirmedByALeaderThatHearsFewServers) {
   Started fleet({.servers = 14}, 14);
   run_reporting(fleet, 0, 14, 3 * kSecond);
