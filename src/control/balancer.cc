@@ -9,6 +9,8 @@ using Verifier = VerifierPool::Verifier;
 
 constexpr Nanos kReviewPeriod = 500 * kMillisecond;
 constexpr Nanos kBalancePeriod = 2 * kSecond;
+constexpr int kChainsInAPeriod =
+    50'000;  // Balancing looks at every chain, so with more it is done less often.
 constexpr Nanos kSettle = 10 * kSecond;  // A verifier must have been up this long to be given more.
 constexpr Nanos kRest = 30 * kSecond;    // A chain that was moved stays put for this long.
 constexpr Nanos kLongestDoubt = 16 * 60 * kSecond;
@@ -45,8 +47,9 @@ Moves Balancer::plan(const ClusterState& state, const Roster& roster, Nanos now)
 
   const bool balancing = now >= next_balance_;
   if (balancing) {
-    next_balance_ = now + kBalancePeriod;
-    const double allowance = std::max(kLeastBudget, kBudgetShare * state.chains_by_name().size());
+    const Nanos periods = 1 + std::ssize(state.chains_by_name()) / kChainsInAPeriod;
+    next_balance_ = now + periods * kBalancePeriod;
+    const double allowance = periods * std::max(kLeastBudget, kBudgetShare * state.chains_by_name().size());
     budget_ = std::min(budget_ + allowance, allowance);
     std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kRest; });
     std::erase_if(doubts_, [&](const auto& doubt) { return now - doubt.second.until >= kLongestDoubt; });

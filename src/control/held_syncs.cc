@@ -11,7 +11,7 @@ void HeldSyncs::answer_or_hold(const pb::SyncRequest& request, SyncAnswer answer
   if (request.at_once() || update.redirected() || !is_empty(update)) return answer(std::move(update));
 
   release(node.name(), true);
-  const Nanos deadline = now + sync_hold(node.role());
+  const Nanos deadline = now + sync_hold(node.role()) + extra_hold(node.role(), update.servers());
   held_[node.name()] = {node, request.revision(), deadline, std::move(answer), request.junior()};
   juniors_ += request.junior() ? 1 : 0;
   by_deadline_.emplace(deadline, node.name());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/runtime.h"
 #include "control.pb.h"
 
@@ -55,6 +57,14 @@ inline bool syncs_with_leader(pb::NodeSpec::Role role) {
 // For the other roles a sync is also a heartbeat.
 inline constexpr Nanos kTapSyncHold = 4 * kSecond;
 inline Nanos sync_hold(pb::NodeSpec::Role role) { return is_tap(role) ? kTapSyncHold : 400 * kMillisecond; }
+
+// Beyond 8,000 servers a verifier's sync is held this much longer, so that a replica gets no more than 4,000
+// a second. Its silence counts from that much later.
+inline Nanos extra_hold(pb::NodeSpec::Role role, size_t servers) {
+  if (role != pb::NodeSpec::VERIFIER) return 0;
+  return std::clamp<Nanos>(static_cast<Nanos>(servers) * 50 * kMicrosecond - sync_hold(role), 0,
+                           850 * kMillisecond);
+}
 
 // The answer to a sync that is to be repeated shortly, at the same place.
 inline pb::SyncUpdate ask_again() {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/protocol.h"
+
 namespace cw::control {
 namespace {
 
@@ -31,7 +33,9 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
   Entry& entry = entries_[node];
   if (entry.heard_at == kLongAgo) entry.first_heard_at = now;
   if (first || entry.heard_at < now - kSilenceLimit) entry.up_since = now;
-  entry.heard_at = now;
+  const Nanos extra = extra_hold(pb::NodeSpec::VERIFIER, state.servers());
+  if (entry.heard_at == kLongAgo || first) entry.is_verifier = state.verifiers().contains(node);
+  entry.heard_at = now + (entry.is_verifier ? extra : 0);
   entry.saved = report.has_saved() ? std::min(revision, report.saved()) : revision;
   entry.revision = revision;
   entry.max_lag_ms = report.max_lag_ms();

@@ -32,7 +32,8 @@ class Roster {
   };
 
   struct Entry {
-    Nanos heard_at = kLongAgo;
+    bool is_verifier = false;
+    Nanos heard_at = kLongAgo;  // With its extra_hold(), so it may be yet to come.
     Nanos up_since = 0;
     Nanos first_heard_at = 0;
     uint64_t revision = 0;  // That its present process follows.

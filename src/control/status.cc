@@ -16,7 +16,7 @@ namespace {
 
 constexpr Nanos kPresenceTimeout = 500 * kMillisecond;
 
-uint32_t in_milliseconds(Nanos duration) { return std::min<Nanos>(duration / kMillisecond, UINT32_MAX); }
+uint32_t in_milliseconds(Nanos duration) { return std::clamp<Nanos>(duration / kMillisecond, 0, UINT32_MAX); }
 
 std::optional<LastWord> last_word(const Roster& roster, const TapWords& taps, const pb::NodeSpec& node,
                                   Nanos now) {

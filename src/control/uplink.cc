@@ -63,9 +63,13 @@ void Uplink::start() {
   direct() ? try_elsewhere("") : move_to_senior(0);
 }
 
+Nanos Uplink::hold() const {
+  return sync_hold(self_.role()) + extra_hold(self_.role(), directory_.servers());
+}
+
 bool Uplink::in_touch() const {
   if (answered_at_ == kLongAgo) return refusal_.empty() && runtime_.now() < started_at_ + kTimeToJoin;
-  return runtime_.now() < answered_at_ + sync_hold(self_.role()) + kAnswerMargin;
+  return runtime_.now() < answered_at_ + hold() + kAnswerMargin;
 }
 
 JuniorSyncs::Route Uplink::route() const {
@@ -124,7 +128,7 @@ void Uplink::on_replicas_answer(const Result<pb::SyncUpdate>& update, Nanos aske
   if (!update) {
     const Nanos waited = runtime_.now() - asked_at;
     if (failures_ > 0 && waited >= kAnswerMargin) search_.timed_out();
-    return try_elsewhere("", failures_ == 0 && waited >= sync_hold(self_.role()) + kAnswerMargin);
+    return try_elsewhere("", failures_ == 0 && waited >= hold() + kAnswerMargin);
   }
   search_.answered();
   if (update->ask_again()) {
@@ -234,7 +238,7 @@ Nanos Uplink::crowd_time() const { return directory_.servers() * kCrowdTimeForEa
 Nanos Uplink::timeout() {
   const bool tap = is_tap(self_.role());
   if (failures_ > 0) return search_.patience() + (tap ? crowd_time() : 0);
-  const Nanos due = sync_hold(self_.role()) + kAnswerMargin;
+  const Nanos due = hold() + kAnswerMargin;
   if (syncs_with_leader(self_.role())) return due;
   const Nanos loyalty =
       tap ? crowd_time() : kVerifiersLoyalty + std::min(crowd_time() * 4 / 3, kVerifiersLoyalty);

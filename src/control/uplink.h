@@ -47,6 +47,7 @@ class Uplink {
 
  private:
   bool direct() const { return senior_ == ways_.seniors.size(); }
+  Nanos hold() const;
   bool in_touch() const;
   JuniorSyncs::Route route() const;
   void sync_after(Nanos pause);
