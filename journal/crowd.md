@@ -35,3 +35,7 @@ A run of 3,000 servers with no verdicts got about 3 cores, and had not joined af
 With a load average of 40 to 60, 1,500 servers joined in 9.8 s, added 10,000 chains in 10.2 s, and saved 61,456 verdicts a second. There were 65 needless moves,
 from the time of adding. When a tenth fell silent all their chains were claimed by spares, but **the run had not recovered 90 s later**, when we stopped it.
 Both are [traced and mended](bugs/N1540-crowd-stays-behind.md).
+
+**A planted loss.** We put every ledger's files back to a copy that was 4 s old, in a run of 1,200 verdicts a second. The bench counted 4,782 lost, and exited 1.
+
+The runs at full size are in [control-at-full-size.md](control-at-full-size.md).
