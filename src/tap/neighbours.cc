@@ -116,7 +116,14 @@ void Neighbour::keep_up(Nanos time) {
 }
 
 void Neighbour::elect(Nanos time) {
-  Neighbour* const last = std::exchange(home_->carrier, {}).chain;
+  Neighbour* const last = home_->carrier.chain;
+  // A successor's spells and its own would hide each other, so it finishes its MAC first.
+  if (last != nullptr && last->holding_ == Holding::kShared) {
+    const Standing standing = last->standing_(time);
+    home_->carrier.due = true;
+    if (!standing.is_free && standing.has_hope && time < standing.last + kStopped) return;
+  }
+  home_->carrier = {};
   if (home_.use_count() == 1) return;
   if (last != nullptr && last->unconfirmed_since_ < time - kWordDue) last->fail(time);
   const bool wary = time < home_->wary_until;
@@ -133,7 +140,10 @@ void Neighbour::elect(Nanos time) {
     const bool quiet = chain->is_quiet(standing, time);
     const bool bulk = standing.packets >= kBulkRate || chain->holding_ == Holding::kShared;
     const bool unready = !standing.is_free || time >= standing.last + kLull || time < chain->blocked_until_;
-    const double cost = (wary && !bulk ? 1 / standing.spaced : cost_of(standing));
+    // Where trains are shared, any chain's spell holds as many packets, and a faster one needs fewer spells.
+    const bool faster_is_better =
+        (wary || chain->holding_ == Holding::kShared) && standing.packets < kBulkRate;
+    const double cost = faster_is_better ? 1 / standing.spaced : cost_of(standing);
     const std::tuple faults(chain->has_failed_, quiet, bulk, unready,
                             chain == last ? cost / kCheaperToOust : cost);
     if (!least_faults || faults < *least_faults) {
@@ -160,7 +170,8 @@ bool Neighbour::has_carrier(Nanos time) const {
 
 // Chains that hold each other's packets stay together, so that at most one of them has spells.
 bool Neighbour::is_guest(Nanos time) const {
-  if (!has_carrier(time)) return false;
+  if (!home_ || is_carrier()) return false;
+  if (!has_carrier(time)) return holding_ == Holding::kShared && standing_(time).spaced < kLeastRate;
   if (holding_ == Holding::kNever || !may_be_held()) return true;
   const Standing standing = standing_(time);
   const bool quiet = is_quiet(standing, time);
