@@ -205,6 +205,24 @@ TEST_P(LostHost, IsReplacedWithinTwoSeconds) {
   EXPECT_THAT(server.blocks(kSpare), all(Outcome::kClean, false));
 }
 
+TEST(Folding, ABusierChainIsAGuestAndIsNotHeld) {
+  Folded server({.spare_rate = 5000});
+  const uint64_t held = server.held();
+  server.end_after(4 * kSecond);
+  EXPECT_THAT(server.blocks(kSpare), all(Outcome::kClean, true));
+  EXPECT_LT(server.held() - held, 6 * 80);
+}
+
+TEST(Folding, ABusyGuestLosesNoBlockWhenItsCarrierIsJammedOrFallsSilent) {
+  for (int phase = 0; phase < 8; ++phase) {
+    Folded server({.spare_rate = 3000});
+    server.rig.run_traffic(phase * 90 * kMillisecond);
+    phase % 2 == 0 ? server.rig.jam(kHost, 50 * kMillisecond) : server.rig.silence(kHost);
+    server.end_after(3 * kSecond);
+    EXPECT_THAT(server.blocks(kSpare), kAllDecided) << phase;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Folding, LostHost,
                          testing::Combine(testing::Values(Mishap::kJammed, Mishap::kSilent,
                                                           Mishap::kWitnessPaused, Mishap::kMoved),
