@@ -46,3 +46,23 @@ Holds of five times the jitter, not four, held 58 a second and gained nothing.
 - A jammed chain now reads clean if a neighbour can carry it. Its contents are checked as before, but its tenant no longer sees the jam.
 - A guest's block has no timing plot.
 - Verdicts are 115 ms later at p99.
+
+## What went wrong
+
+- **A busy server's coverage fell to 5%,** in three runs of three that another developer (a model) made on a quiet machine. The simulator has no shared trains, so it showed nothing.
+  We guessed that successive carriers hid each other's spells, and let each finish first. That gave only 51% and 93% at 60,000 packets/s. A trace showed a carrier of 220 packets/s taking a second for each MAC.
+  Where trains are shared the fastest now carries, and chains too slow for a MAC never try. One run each on a shared machine gave 100% at 60,000 packets/s, with 96 chains and with 480.
+  At 120,000 it gave 86%, under 3.8 ms of jitter. One starved run on the way had one wrong verdict, whose details were not kept.
+- **Holds of 0.4 ms on quiet paths (07587c49) were taken back,** before their gain was measured. With them `Streams.ALapseOfOnePacketExcusesNoMoreThanOne` told 298 of 300 drops, where it needs 299. That is not traced.
+  `Keepalives.MayOvertakeOtherConnections` found no block for a packet, probably since it dates one by when it left the tagger.
+
+## What is missed
+
+These are single runs with kernel taps on a shared machine.
+
+| Aim | Measured | What stands in the way |
+|---|---|---|
+| 1.5% held on a typical server | 6.5%, with 99.999% coverage, over 15 s at 0.6 ms of jitter | Such jitter doubles the simulated holds too. |
+| 0.1% on a busy one | 9 to 17% at 60,000 packets/s | The lab mixes all chains in its trains, and a train is held whole. Any spell then holds the whole server. |
+| A bulk chain is not held | 37% of one stream's packets, beside a chain of 400 pings/s | A starved carrier paused for over 0.3 s, so it counted as quiet for 10 s. A bulk chain should stay the guest of such a one. |
+| A lone bulk chain; a carrier's 1 ms; a lone chain at `tx` | Not built, or not run | |

@@ -10,9 +10,8 @@ namespace {
 // Spaced packets a second. Slower chains need fewer spells with long ones, which can have several lengths.
 constexpr double kFastRate = 400;
 
-constexpr int64_t kGentleHold = 400;
+constexpr int64_t kGentleHold = 1000;
 constexpr double kGentleInNoises = 4;
-constexpr double kSlowGentleInNoises = 12;
 constexpr int64_t kUsualHold = 3000;  // A longer one is used only where the noise calls for it.
 constexpr double kLongestInNoises = 24;
 constexpr int kMostLevels = 7;
@@ -78,10 +77,8 @@ int64_t Effort::longest_hold(const Traffic& traffic, Nanos tick) const {
   // A tagger that is later still has stalled, and shorter holds would only lose the MAC too.
   const int64_t room = (max_delay_ - std::min(tick, max_delay_ / 3)) / kMicrosecond;
   const auto noises = [&](double count) { return static_cast<int64_t>(count * noise_us_); };
-  if (gentle_ && traffic.steady && traffic.spaced >= kSlowRate) {
-    const double clearance = traffic.spaced >= kFastRate ? kGentleInNoises : kSlowGentleInNoises;
-    return std::min(room, std::max(kGentleHold, noises(clearance)));
-  }
+  if (gentle_ && traffic.steady && traffic.spaced >= kFastRate)
+    return std::min(room, std::max(kGentleHold, noises(kGentleInNoises)));
   return std::min(room, std::max(kUsualHold, noises(kLongestInNoises)));
 }
 
