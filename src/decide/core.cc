@@ -9,7 +9,7 @@
 namespace cw::decide {
 namespace {
 
-constexpr char kFormat = 1;
+constexpr char kFormat = 2;
 constexpr size_t kMostUnpackedBytes = 128 << 20;
 
 // So that no other chain's state is taken for this one's.
@@ -72,7 +72,7 @@ Place Core::added(Source source) const { return state_->log(source).added(); }
 Place Core::decided(Source tagger) const { return state_->fates.first_unsettled(tagger); }
 
 bool Core::is_decided(Source tagger, Place place) const {
-  return place < taken(tagger) && state_->fates.ending(id_of(tagger, place)).has_value();
+  return place < state_->fates.end(tagger) && state_->fates.ending(id_of(tagger, place)).has_value();
 }
 
 bool Core::has_drained(Nanos time) const { return state_->has_drained(time); }

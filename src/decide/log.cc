@@ -85,13 +85,15 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
   if (leaves) archive.time(until_);
   archive.number(sifted_, kLastPlace);
   fates.transfer_unread(archive, source_, taken_);
+  size_t ahead = untaken(sifted_until_).size();
+  archive.count(ahead);
   if (!archive.ok()) return;
   if (archive.reading()) {
-    sightings_.resize(taken_);
+    sightings_.resize(taken_ + ahead);
     first_ = fates.end(source_) - static_cast<Place>(taken_);
     through_ = is_new ? std::max(now, from_ - 1) : now;
   }
-  for (size_t i = 0; i < taken_; ++i) {
+  for (size_t i = 0; i < taken_ + ahead; ++i) {
     Sighting& sighting = sightings_[i];
     bool is_tied = sighting.was != 0 || sighting.role != Sighting::kWhole;
     bool is_unwell = sighting.health != Health::kHealthy;
@@ -99,15 +101,23 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     bool is_short = sighting.unpadded != 0;
     bool has_alias = sighting.alias != 0;
     archive.flags(sighting.again, is_tied, is_unwell, has_ttl, is_short, has_alias);
-    archive.names(sighting);
     archive.bounds(sighting.lo, sighting.hi);
+    if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
+    if (archive.reading() && i >= taken_) {
+      archive.require(sighting.lo >= std::max(lo_, now));
+      sifted_until_ = lo_ = sighting.lo;
+    }
+    if (source_.point == 0 && sighting.again) continue;  // It is sifted.
+    archive.names(sighting);
     if (is_tied) archive.name(sighting.was);
     if (is_tied) archive.number(sighting.role, Sighting::kOwn);
     if (is_unwell) archive.number(sighting.health, Health::kSpoilt);
     if (has_ttl) archive.number(sighting.ttl);
     if (is_short) archive.number(sighting.unpadded);
     if (has_alias) archive.name(sighting.alias);
-    if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
+    if (i < taken_) continue;
+    archive.time(sighting.sent_by);
+    for (uint32_t* each : {&sighting.route, &sighting.left_as, &sighting.label}) archive.number(*each);
   }
 }
 

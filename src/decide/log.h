@@ -45,9 +45,10 @@ class Log {
   std::span<const Sighting> untaken(Nanos until) const;
   std::span<const Sighting> unread() const { return {sightings_.data(), taken_}; }
 
-  // Among the first `count` that are yet to be taken, lets no hop see those whose index is chosen. They count
-  // as taken, so all before them must be by the end of this advance. A tagger's keep their places.
-  void sift(size_t count, const auto& is_chosen) {
+  // Among the first `count` that are yet to be taken, lets no hop see those whose index is chosen. A tagger's
+  // keep their places. None is past `until`, and all up to that count as taken from now on.
+  void sift(size_t count, const auto& is_chosen, Nanos until) {
+    sifted_until_ = std::max(sifted_until_, until);
     Sighting* const all = sightings_.data() + taken_;
     size_t kept = count;
     for (size_t at = count; at-- > 0;) {
@@ -68,7 +69,7 @@ class Log {
   // When the next sighting is due as an entry or an exit.
   Nanos next_due() const;
 
-  Place taken() const { return sifted_ + first_ + taken_; }
+  Place taken() const { return sifted_ + first_ + taken_ + untaken(sifted_until_).size(); }
   Place added() const { return sifted_ + first_ + sightings_.size(); }
   size_t bytes() const { return sightings_.capacity() * sizeof(Sighting); }
 
@@ -84,6 +85,7 @@ class Log {
   Queue<Sighting> sightings_;
   Place first_ = 0;  // Ids leave out the sifted ones.
   Place sifted_ = 0;
+  Nanos sifted_until_ = kLongAgo;
   size_t read_ = 0;  // Of `sightings_`. It is never more than `taken_`.
   size_t taken_ = 0;
   size_t most_ = 0;  // That it has held since the last tick, and before that.

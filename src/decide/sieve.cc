@@ -14,7 +14,7 @@ namespace cw::decide {
 
 class Core::State::Sieve {
  public:
-  // The core is about to advance to `until`, and the logs are whole up to `through`.
+  // It takes in the sightings up to `until`. The logs are whole up to `through`.
   void sift(State& state, Nanos until, Nanos through);
 
  private:
@@ -77,11 +77,15 @@ inline void Core::State::Sieve::arrive(Passage& passage, const Sighting& sightin
   passage.hop = !is_plain || sighting.lo <= after_ ? Passage::kOdd
                 : hops == 0                        ? Passage::kLeft
                                                    : source.point + std::countr_zero(hops);
-  passage.kept |= hops == 0 ? sighting.hi > through_ : sighting.lo > until_;
+  passage.kept |= sighting.lo > until_ || (hops == 0 && sighting.hi > through_);
 }
 
 void Core::State::Sieve::begin(Source tagger, std::span<const Sighting> sightings, Index* indices) {
   for (const Sighting& sighting : sightings) {
+    if (sighting.again) {  // It was sifted last time.
+      *indices++ = 0;
+      continue;
+    }
     Index& slot = slot_of(sighting.digest);
     if (slot == 0) {
       slot = passages_.size();
@@ -163,17 +167,17 @@ void Core::State::Sieve::take_out(Source source, Log& log, std::span<const Index
       if (is_sifted(at)) below.recall_passed(entries[at], state_->now);
     }
   }
-  log.sift(indices.size(), is_sifted);
+  log.sift(indices.size(), is_sifted, until_);
 }
 
 void Core::State::Sieve::sift(State& state, Nanos until, Nanos through) {
   state_ = &state;
-  until_ = until;
   through_ = state.gaps_.empty() ? through : std::min(through, state.gaps_.begin()->first - 1);
+  until_ = until = std::min(until, through_);
   after_ = kLongAgo;
   for (const auto& [where, counter] : state.counters_) after_ = std::max(after_, counter.troubled_until());
   for (const auto& [source, gap] : state.unsent_) after_ = std::max(after_, gap.to);
-  if (std::max(after_, state.now) >= std::min(until, through_)) return;
+  if (std::max(after_, state.now) >= until) return;
 
   // A copy counts if it may have come before any sighting that is due.
   Nanos horizon = through_;
@@ -201,15 +205,6 @@ void Core::State::Sieve::sift(State& state, Nanos until, Nanos through) {
     source.point == 0 ? begin(source, sightings, indices) : follow(source, sightings, indices);
   });
   spoil_known();
-  // What is sifted counts as taken, and a saved core says only how many are. So none may follow one that is
-  // not.
-  for_each_log([&](Source source, std::span<const Sighting> sightings, const Index* indices) {
-    bool waits = false;
-    for (size_t at = state.log(source).untaken(until).size(); at < sightings.size(); ++at) {
-      Passage& passage = passages_[indices[at]];
-      waits = passage.kept = waits || !passage.is_sifted();
-    }
-  });
   for_each_log([&](Source source, std::span<const Sighting> sightings, const Index* indices) {
     take_out(source, state.log(source), {indices, sightings.size()});
   });
@@ -217,7 +212,11 @@ void Core::State::Sieve::sift(State& state, Nanos until, Nanos through) {
 
 void Core::State::sift(Nanos through, size_t least) {
   if (through < now + kTick || through == kForever) return;
-  const Nanos until = through - (through - now) % kTick;
+  // It looks past the last tick, or any run across that would keep its packets from being sifted at other
+  // points. But a caller has more to say of the runs of a function that answers, and goes by the core's
+  // present.
+  const bool answers = std::ranges::any_of(chain_, [](const Hop& hop) { return hop.rules.may_answer; });
+  const Nanos until = answers ? through - (through - now) % kTick : through;
   size_t sent = 0;
   for (auto at = logs.begin(); at->first.point == 0; ++at) sent += at->second.untaken(until).size();
   if (sent < least || std::ranges::any_of(chain_, [](const Hop& hop) { return hop.rules.rewrites; })) return;
