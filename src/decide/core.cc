@@ -91,9 +91,9 @@ std::string Core::save(size_t most_bytes) const {
   const size_t old_bytes = sizes.recalled * kRecalledBytes + sizes.halves * kHalfBytes;
   std::string bytes = shape_of(state_->chain());
   Archive archive(bytes, now());
-  if (old_bytes > most_bytes) {
-    state_->save_newest(archive, sizes.most_recalled * most_bytes / old_bytes,
-                        sizes.halves * most_bytes / old_bytes);
+  if (old_bytes > most_bytes || sizes.unindexed * kRecalledBytes > most_bytes / kSparing) {
+    const double share = static_cast<double>(most_bytes) / static_cast<double>(old_bytes);
+    state_->save_newest(archive, sizes.most_recalled * share, sizes.halves * share);
   } else {
     state_->transfer(archive);
   }

@@ -7,6 +7,9 @@
 
 namespace cw::decide {
 
+// A list that cannot be saved nearly whole gets one part in so many of its room.
+inline constexpr size_t kSparing = 8;
+
 // What the hops of a chain share during a tick.
 struct Tick {
   Nanos now = 0;
@@ -105,6 +108,7 @@ class Counter {
   size_t recalled() const {
     return std::max({recall_.size(), expected_.size(), lost_.size(), unwell_.size()});
   }
+  size_t unindexed() const { return recall_.size() - recall_.indexed(); }
   size_t bytes() const;
   void rename(const std::function<void(Names&)>& rename);
   void transfer(Archive& archive, Fates& fates, Nanos now);

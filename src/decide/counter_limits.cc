@@ -268,7 +268,10 @@ void Counter::shed(size_t most) {
   if (last_expected != kLongAgo) opaque_until_ = std::max(opaque_until_, last_expected + kExpectedKept);
 }
 
+// A function's extra packets are excused for 30 s after the last name that is left out, so to save a small
+// part of its names gains little. Those of all that it passes will soon be too many.
 Counter Counter::shed_copy(size_t most) {
+  if (rules_.may_drop && (recall_.size() > 4 * most || unindexed() > most / kSparing)) most /= kSparing;
   Recall all = std::exchange(recall_, recall_.newest(most));
   Counter copy = *this;
   recall_ = std::move(all);

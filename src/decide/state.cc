@@ -330,6 +330,7 @@ Core::State::Sizes Core::State::sizes() const {
   Sizes sizes{.halves = teller_.size()};
   for (const auto& [where, counter] : counters_) {
     sizes.inside += counter.inside();
+    sizes.unindexed += counter.unindexed();
     sizes.recalled += counter.recalled();
     sizes.most_recalled = std::max(sizes.most_recalled, counter.recalled());
   }

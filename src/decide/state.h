@@ -32,6 +32,7 @@ class Core::State {
     size_t inside = 0;
     size_t recalled = 0;
     size_t most_recalled = 0;  // At one hop.
+    size_t unindexed = 0;
     size_t halves = 0;
   };
   Sizes sizes() const;
