@@ -83,7 +83,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
   archive.flags(is_new, leaves);
   if (is_new) archive.time(from_);
   if (leaves) archive.time(until_);
-  archive.number(sifted_, kLastPlace);
+  archive.number(sifted_, source_.point == 0 ? 0 : kLastPlace);
   fates.transfer_unread(archive, source_, taken_);
   size_t ahead = untaken(sifted_until_).size();
   archive.count(ahead);
@@ -104,7 +104,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     archive.bounds(sighting.lo, sighting.hi);
     if (archive.reading()) hi_ = std::max(hi_, sighting.hi);
     if (archive.reading() && i >= taken_) {
-      archive.require(sighting.lo >= std::max(lo_, now));
+      archive.require(sighting.lo >= std::max(lo_, now) && sighting.lo < now + kTick);
       sifted_until_ = lo_ = sighting.lo;
     }
     if (source_.point == 0 && sighting.again) continue;  // It is sifted.
@@ -116,7 +116,9 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     if (is_short) archive.number(sighting.unpadded);
     if (has_alias) archive.name(sighting.alias);
     if (i < taken_) continue;
-    archive.time(sighting.sent_by);
+    sighting.sent_by = std::max(sighting.sent_by, sighting.hi);
+    Nanos hi = sighting.hi;
+    archive.bounds(hi, sighting.sent_by);
     for (uint32_t* each : {&sighting.route, &sighting.left_as, &sighting.label}) archive.number(*each);
   }
 }

@@ -328,7 +328,7 @@ std::string deflated(std::string_view body) {
   uLongf size = packed.size();
   EXPECT_EQ(compress2(packed.data(), &size, reinterpret_cast<const Bytef*>(body.data()), body.size(), 0),
             Z_OK);
-  std::string saved(1, 1);
+  std::string saved(1, 2);
   Writer(saved).varint(body.size());
   Writer(saved).raw(packed.data(), size);
   return saved;
