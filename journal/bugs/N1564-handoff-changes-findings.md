@@ -17,7 +17,7 @@ Class: WRONG
 | An `inject` went to another block, or a stray | Its block was found by time, and with an `or` it had none. | The packet that came out before it says which block: that is log order. Another connection's drop makes no stray. |
 | Strays changed order | One overtook another that waited for a tap to name it. | It waits. |
 
-The first two took failures from 17 of 25 to 8, the last two to 6 of 50, and the third to none of 150.
+The first two took failures from 17 of 25 to 8, the last two to 6 of 50, and the third to none of 100.
 
 **What was tried.** Counting an added reading as marginal: a reviewer (a model) refused that. Comparing with no clocks at all: logs can show that an exit followed an entry, but never that it
 preceded one, so every rule that leaves a reading out needs a clock, and so has an edge. The edges now lie where the reading is impossible for every owner, and matter only to a hop's first such packet in 3 s.
