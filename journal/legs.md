@@ -38,3 +38,8 @@ and combine with lists of instances for free. They also let a firewall drop anyt
 - At an exit of both directions, the core's finding does not say by which link an extra packet came. The simulator found that we named the other link for the likeliest reading only (2 of 300 seeds).
 
 The simulator also found our first rule for routed links on the way back wrong (2 of 15 seeds): it took the flag of the next stage, which may be a mirror, or a function that the packet skips.
+
+## What a proxy costs
+
+Its own packets carry no timing. With 400 DNS queries a second beside 1 Mbit/s through the proxy, two runs on a shared machine read 98.5% and 96.9% clean, and the rest `too_few_carriers`. Twice as many queries gave 98.2% and 99.9%. So its scenario misses the 99% that `make pilot` demands.
+A tagger that chose no carriers among the packets of a `send` selector should mend it, and is untried.

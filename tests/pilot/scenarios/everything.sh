@@ -68,7 +68,7 @@ do_deed() {
 
 cp verdicts.json first.json
 mapfile -t nodes < <(for each in "${supervisors[@]}"; do pgrep -P "$each"; done)
-expect "nodes to kill" ${#nodes[@]} 17
+expect "processes to kill" ${#nodes[@]} 14 # Of 17 nodes, since a server's taps share one.
 for node in "${nodes[@]}"; do
   kill -KILL "$node"
   do_deed
