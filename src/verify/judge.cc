@@ -288,6 +288,11 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
   const bool is_known = !block.guessed && !block.miscounted();
   const Notes* notes = block.notes.get();
   if (notes != nullptr) notes->tell_policy(verdict);
+  // After a lost log, the pool is dealt the packets of every flow whose opening was in it.
+  if (block.packets > block.closed.packets) {
+    verdict.policy_drops = verdict.silenced = 0;
+    verdict.dropped_by.clear();
+  }
   verdict.service = service_to_tell(round, block, verdict);
   if (is_known) block.dark.tell(block.closed, verdict);
   const bool is_confirmed = confirms(round, block);

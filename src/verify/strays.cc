@@ -9,7 +9,7 @@ namespace {
 constexpr Nanos kOneWithFindings = 250 * kMillisecond;
 constexpr Nanos kOneRecord = 500 * kMillisecond;
 
-// Past this a checkpoint has the rest in two.
+// Past this a checkpoint sums the rest: the findings, and the doubts of each reason and place.
 constexpr size_t kMostSaved = 16;
 
 }  // namespace
@@ -63,20 +63,21 @@ Nanos Strays::complete_through() const {
 std::vector<Stray> Strays::save() const {
   std::vector<Stray> saved;
   Stray found;
-  Stray doubted;
+  std::map<std::pair<Reason, std::string>, Stray> doubted;
   for (const auto& [key, waiting] : waiting_) {
     const Stray& stray = waiting.stray;
     if (saved.size() < kMostSaved) {
       saved.push_back(stray);
       continue;
     }
-    Stray& sum = stray.notes.has_findings() ? found : doubted;
+    Verdict told;
+    if (stray.notes.spoil()) stray.notes.tell_doubt(told);
+    Stray& sum = stray.notes.has_findings() ? found : doubted[{told.reason, told.where}];
     sum = {std::min(sum.first, stray.first), std::max(sum.last, stray.last), std::move(sum.notes)};
     sum.notes.add(stray.notes);
   }
-  for (Stray* sum : {&found, &doubted}) {
-    if (sum->first <= sum->last) saved.push_back(std::move(*sum));
-  }
+  if (found.first <= found.last) saved.push_back(std::move(found));
+  for (auto& [cause, sum] : doubted) saved.push_back(std::move(sum));
   return saved;
 }
 

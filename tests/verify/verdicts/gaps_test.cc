@@ -107,6 +107,26 @@ TEST(FirstLog, ThatIsOverrunBeforeAnyoneReadsItIsCoveredFromItsStart) {
   EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
 }
 
+// The verifier goes on from the present, in the middle of a busy call's block.
+TEST(SkippedLog, N1684_LeavesNoOtherFlowsPolicyDropsInThePool) {
+  for (uint32_t restart_at = 6000; restart_at < 7000; restart_at += 200) {
+    Rig rig({.rate = 0});
+    for (uint32_t serial = 0; serial < 10'000; ++serial) {
+      Offer offer = kCall;
+      if (serial % 1000 == 900) offer.src_port = 20'000 + serial;
+      rig.send(offer, serial);
+      rig.world().run_for(500 * kMicrosecond);
+      if (serial != restart_at) continue;
+      rig.verifier().kill();
+      rig.saved().saved.checkpoint = "\3";
+      rig.verifier().start();
+    }
+    rig.finish();
+    for (const Verdict& verdict : rig.verdicts())
+      EXPECT_LE(verdict.policy_drops, verdict.packets) << restart_at;
+  }
+}
+
 // Slow pulls place the tagger's clock only roughly, and an idle chain's strays are dated by it.
 TEST(Strays, TheirTimesHoldTheTrueOneHoweverRoughlyTheClockIsKnown) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {

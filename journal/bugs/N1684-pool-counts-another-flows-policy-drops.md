@@ -1,0 +1,13 @@
+# N1684: after a lost log, a pool's block counted another flow's policy drops
+
+Status: fixed
+
+Class: WRONG
+
+**Found by.** A developer (a model), with `bench overload`, as one `policy_count` just after a skipped backlog.
+
+**Cause.** Read from the code. The pool is dealt the packets of any flow whose block was opened in the lost log. Its verdict is then `unverifiable` and keeps no findings, but it kept the policy drops.
+
+**Fix.** A block that was dealt more packets than its tagger counted tells none.
+
+**Test.** `SkippedLog.N1684_LeavesNoOtherFlowsPolicyDropsInThePool`.
