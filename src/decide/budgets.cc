@@ -21,10 +21,11 @@ bool GapCounts::pay(const Half& half) {
 }
 
 void GapCounts::forget(Nanos time) {
-  std::erase_if(left_, [&](const auto& account) {
-    if (account.first.to < time) forgotten_to_ = std::max(forgotten_to_, account.first.to);
-    return account.first.to < time;
-  });
+  for (auto account = left_.begin(); account != left_.end();) {
+    const auto [hop, extra, to] = account->first;
+    if (to < time) forgotten_to_ = std::max(forgotten_to_, to);
+    account = to < time ? left_.erase(account) : left_.upper_bound({hop, extra, INT64_MAX});
+  }
 }
 
 void GapCounts::transfer(Archive& archive) {
