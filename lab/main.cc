@@ -37,6 +37,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   cw::lab::add_replay(app);
   cw::lab::add_capture(app);
   cw::lab::add_bench_cluster(bench);
+  cw::lab::add_bench_overload(bench);
   cw::lab::add_send_and_path(app);
   cw::lab::add_faults(app);
   cw::lab::add_fleet(app);

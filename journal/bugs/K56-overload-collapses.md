@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** A limit of capacity. [performance.md](../../docs/performance.md) has the runs.
 
-**Fix.** None. This round does no speed work, and its request keeps this as a known issue.
+**Fix.** In part: [whole chains are shed](../shedding.md). That kept 27 and 48% at twice the load where the verifier was short of time, and 2% or less where the taps alone filled the core.
 
-**Test.** None, since no test may check speed. `chainwitness-lab bench` shows it.
+**Test.** `Shedding.K56_*` check the rule on a model. None shows what is left, since no test may check speed. `chainwitness-lab bench overload` does.
 
 **Cost.** None.

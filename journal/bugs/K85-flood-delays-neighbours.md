@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Not traced.
 
-**Fix.** Nothing was tried: the bugs of grade 1 came first.
+**Fix.** In part: [the busiest tenant's chains are shed](../shedding.md). Its neighbours still lose a flood's first seconds, or more.
 
 **Judgement,** by a reviewer (a model) that wrote none of the code. Telling the reader keeps promise 6, but promise 9 is not kept by a warning: "one
 tenant's flood does not delay another's verdicts". It stands. On `beb3ba9` and three cores, the command above gave the neighbours' slowest verdict after 3.64 s,

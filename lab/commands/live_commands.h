@@ -8,6 +8,7 @@ namespace cw::lab {
 void add_demo(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_bench_cluster(CLI::App& bench);
+void add_bench_overload(CLI::App& bench);
 void add_send_and_path(CLI::App& app);
 void add_fleet(CLI::App& app);
 

@@ -15,19 +15,35 @@ constexpr Nanos kKeyPatience = 5 * kSecond;
 // Strays have no packets to show that their verdicts are missing, so they are given this long.
 constexpr Nanos kLeastWait = 2500 * kMillisecond;
 
-Result<Experiment::Reader> reader_for(const Plan& plan, size_t server) {
+Result<Experiment::Reader> reader_for(const Plan& plan, size_t server, const std::string& tenant,
+                                      Follower::Chains chains) {
   const node::DataFolder& data = plan.settings.data;
-  const Result<std::string> token = io::read_trimmed(data.tenant_token(plan.servers[server].tenant));
+  const Result<std::string> token = io::read_trimmed(data.tenant_token(tenant));
   if (!token) return token.error();
   std::vector<std::string> urls = plan.gateway_urls();
   std::ranges::rotate(urls, urls.begin() + server % urls.size());
   auto client = http::Client::open({.urls = urls, .token = *token, .authority = data.authority()});
   if (!client) return client.error();
-  Experiment::Reader reader{std::move(*client)};
+  return Experiment::Reader{std::move(*client), std::move(chains)};
+}
+
+// One for each tenant that has a chain whose home is that server.
+Result<std::vector<Experiment::Reader>> readers_for(const Plan& plan, size_t server) {
+  std::map<std::string, Follower::Chains> by_tenant;
   for (const ChainPlan& chain : plan.chains) {
-    if (chain.servers[0] == server) reader.chains[chain.name] = chain.route.vni;
+    if (chain.servers[0] == server) by_tenant[plan.tenant_of(chain)][chain.name] = chain.route.vni;
   }
-  return reader;
+  std::vector<Experiment::Reader> readers;
+  for (auto& [tenant, chains] : by_tenant) {
+    auto reader = reader_for(plan, server, tenant, std::move(chains));
+    if (!reader) return reader.error();
+    readers.push_back(std::move(*reader));
+  }
+  return readers;
+}
+
+Referee::Group group_of(const Route& route) {
+  return route.spread ? Referee::kSpread : route.flood ? Referee::kFlooding : Referee::kLocal;
 }
 
 // By VNI. Only a tap's saved settings show them.
@@ -65,10 +81,12 @@ Status Experiment::add_host(const Plan& plan, const Network& network, const Clie
     if (!settings) return settings.error();
     auto sockets = network.open_station(index);
     if (!sockets) return sockets.error();
-    auto reader = reader_for(plan, index);
-    if (!reader) return reader.error();
-    if (filter) reader->client = filter(std::move(reader->client));
-    add_station(std::move(*settings), std::move(*sockets), std::move(*reader));
+    auto readers = readers_for(plan, index);
+    if (!readers) return readers.error();
+    for (Reader& reader : *readers) {
+      if (filter) reader.client = filter(std::move(reader.client));
+    }
+    add_station(std::move(*settings), std::move(*sockets), *readers);
     parts_.back().tagger_cache = plan.settings.data.cache(plan.settings.nodes[server.taps.front()].name);
   }
   return {};
@@ -77,21 +95,25 @@ Status Experiment::add_host(const Plan& plan, const Network& network, const Clie
 void Experiment::add_lone_station(StationSettings settings, std::vector<StageSockets> sockets,
                                   const StationRunner::Options& options, Reader reader) {
   runner_.emplace(options);
-  add_station(std::move(settings), std::move(sockets), std::move(reader));
+  add_station(std::move(settings), std::move(sockets), {&reader, 1});
 }
 
-void Experiment::add_station(StationSettings settings, std::vector<StageSockets> sockets, Reader reader) {
+void Experiment::add_station(StationSettings settings, std::vector<StageSockets> sockets,
+                             std::span<Reader> readers) {
   runner_->add(std::move(sockets));
   auto referee = std::make_unique<Referee>(settings.path);
-  for (const auto& [chain, vni] : reader.chains) {
-    referee->add_chain(vni, chain, std::ranges::find(settings.routes, vni, &Route::vni)->spread);
+  for (const Reader& reader : readers) {
+    for (const auto& [chain, vni] : reader.chains)
+      referee->add_chain(vni, chain, group_of(*std::ranges::find(settings.routes, vni, &Route::vni)));
   }
   const auto on_heard = [this, referee = referee.get()](const std::string& chain, Heard heard) {
     if (listener_) listener_(chain, heard);
     referee->post(std::move(heard));
   };
-  if (!reader.chains.empty())
-    followers_.emplace_back(std::move(reader.client), std::move(reader.chains), on_heard);
+  for (Reader& reader : readers) {
+    if (!reader.chains.empty())
+      followers_.emplace_back(std::move(reader.client), std::move(reader.chains), on_heard);
+  }
   parts_.push_back({std::move(settings), std::move(referee)});
 }
 
@@ -177,7 +199,9 @@ Summary Experiment::finish(Nanos patience) {
   Summary summary{.hosts = 1, .host_seconds = static_cast<double>(schedule_.length) / kSecond};
   for (Part& part : parts_) {
     part.referee->finish();
-    summary.add({.local = part.referee->tally(false), .spread = part.referee->tally(true)});
+    summary.add({.local = part.referee->tally(Referee::kLocal),
+                 .spread = part.referee->tally(Referee::kSpread),
+                 .flooding = part.referee->tally(Referee::kFlooding)});
   }
   summary.add(lab_summary(*runner_));
   return summary;

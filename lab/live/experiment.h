@@ -79,7 +79,7 @@ class Experiment {
     std::map<uint32_t, ConnectionIds> ids;  // By VNI.
   };
 
-  void add_station(StationSettings settings, std::vector<StageSockets> sockets, Reader reader);
+  void add_station(StationSettings settings, std::vector<StageSockets> sockets, std::span<Reader> readers);
   static Status learn_tags(Part& part);
   void stop_readers();
 

@@ -95,7 +95,7 @@ std::string stage_address(const Plan& plan, const ChainPlan& chain, Stage stage)
 pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
   const size_t functions = plan.path.functions.size();
   pb::ChainSpec spec;
-  spec.set_tenant(plan.servers[chain.servers[0]].tenant);
+  spec.set_tenant(plan.tenant_of(chain));
   spec.set_name(chain.name);
   spec.set_vni(chain.route.vni);
   spec.set_flows(plan.workload.flows);
@@ -173,6 +173,8 @@ Status add_nodes(Plan& plan) {
   for (size_t host = shape.control_hosts; host < shape.hosts.size(); ++host) {
     for (size_t i = 0; i < shape.servers_on(shape.hosts[host]); ++i) builder.add_server(host);
   }
+  for (const std::string& tenant : std::set(plan.workload.tenants.begin(), plan.workload.tenants.end()))
+    plan.settings.tenants.push_back(tenant);
   if (plan.servers.size() > Wire::kMostServers)
     return fail(Code::kInvalid, "the lab has addresses for {} servers", Wire::kMostServers);
   if (std::max<size_t>(builder.last_port(), shape.first_port + shape.hosts.size()) > kLastPort)
@@ -181,6 +183,11 @@ Status add_nodes(Plan& plan) {
 }
 
 }  // namespace
+
+const std::string& Plan::tenant_of(const ChainPlan& chain) const {
+  const uint32_t vni = chain.route.vni;
+  return vni <= workload.tenants.size() ? workload.tenants[vni - 1] : servers[chain.servers[0]].tenant;
+}
 
 pb::ChainSpec Plan::spec(const ChainPlan& chain) const { return spec_of(*this, chain); }
 

@@ -62,10 +62,11 @@ struct Workload {
   size_t chains = 1;
   double rate = kReferenceChainRate;  // Packets a second, in all.
   double max_chain_rate = kMaxChainRate;
-  std::vector<double> rates;       // If set, there is one chain for each, in place of the three above.
-  std::vector<std::string> names;  // Of the first chains. The rest are numbered.
-  std::string spared;              // The chain of this name carries only its own MACs.
-  size_t spread_chains = 0;        // Chains of low rate with each function on another host.
+  std::vector<double> rates;         // If set, there is one chain for each, in place of the three above.
+  std::vector<std::string> names;    // Of the first chains. The rest are numbered.
+  std::string spared;                // The chain of this name carries only its own MACs.
+  size_t spread_chains = 0;          // Chains of low rate with each function on another host.
+  std::vector<std::string> tenants;  // Of the first chains. The rest are their home servers' tenants'.
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
   Nanos max_delay = 0;         // 0 leaves the product's default.
   Nanos spread_max_delay = 0;  // If not 0, the spread chains have this instead.
@@ -109,6 +110,7 @@ struct Plan {
 
   size_t taps() const { return path.functions.size() + 2; }  // Of a chain, or of a server.
 
+  const std::string& tenant_of(const ChainPlan& chain) const;
   pb::ChainSpec spec(const ChainPlan& chain) const;
 
   // Gives a chain with taps on these servers its points in the kernel, where its stages listen at these

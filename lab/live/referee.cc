@@ -6,16 +6,16 @@ namespace cw::lab {
 
 constexpr Nanos kReadMailEvery = 100 * kMillisecond;
 
-void Referee::add_chain(uint32_t vni, std::string name, bool spread) {
+void Referee::add_chain(uint32_t vni, std::string name, Group group) {
   Chain& chain = chains_[vni];
   chain.name = std::move(name);
-  chain.spread = spread;
+  chain.group = group;
 }
 
 void Referee::start(Nanos start, MeasuredTime measured) {
   start_ = start;
   for (auto& [vni, chain] : chains_) {
-    chain.checker.emplace(chain.name, path_, measured, tallies_[chain.spread], chain.ids);
+    chain.checker.emplace(chain.name, path_, measured, tallies_[chain.group], chain.ids);
     if (counted_ != nullptr) chain.checker->doubt_lapses(*counted_);
   }
   thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -36,7 +36,7 @@ void Referee::post(Heard heard) {
 
 void Referee::hear(Heard& heard) {
   Chain& chain = chains_.at(heard.vni);
-  Tally& tally = tallies_[chain.spread];
+  Tally& tally = tallies_[chain.group];
   if (heard.what == Heard::What::kGarbled) return tally.violation("garbled_answer", heard.problem);
   if (heard.what != Heard::What::kVerdict)
     return chain.checker->add_status(heard.what == Heard::What::kBehind, heard.read);

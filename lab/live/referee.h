@@ -12,10 +12,12 @@ namespace cw::lab {
 // Runs the checkers of one station's chains on a thread of its own, and is their mailbox.
 class Referee {
  public:
+  enum Group : uint8_t { kLocal, kSpread, kFlooding, kGroups };  // Of chains, as in a Summary.
+
   explicit Referee(PathSettings path) : path_(std::move(path)) {}
 
   // Before start().
-  void add_chain(uint32_t vni, std::string name, bool spread);
+  void add_chain(uint32_t vni, std::string name, Group group);
   void set_connection_ids(uint32_t vni, ConnectionIds ids) { chains_.at(vni).ids = std::move(ids); }
 
   void doubt_lapses(const Excuses& counted) { counted_ = &counted; }  // As a ChainChecker does.
@@ -32,12 +34,12 @@ class Referee {
 
   // Call it once nothing more will be posted. The tallies may be read afterwards.
   void finish();
-  const Tally& tally(bool spread) const { return tallies_[spread]; }
+  const Tally& tally(Group group) const { return tallies_[group]; }
 
  private:
   struct Chain {
     std::string name;
-    bool spread = false;
+    Group group = kLocal;
     ConnectionIds ids;
     std::optional<ChainChecker> checker;
     std::optional<uint64_t> next_sequence;
@@ -51,7 +53,7 @@ class Referee {
   const Excuses* counted_ = nullptr;
   Nanos start_ = 0;
   std::map<uint32_t, Chain> chains_;
-  std::array<Tally, 2> tallies_;
+  std::array<Tally, kGroups> tallies_;
   std::atomic<Nanos> complete_through_ = kLongAgo;
 
   std::mutex mutex_;

@@ -124,7 +124,8 @@ double unchecked_cpu_seconds(const Costs& costs) {
 
 void Summary::add(const Summary& other) { *this = sum(*this, other); }
 Tally Summary::all() const {
-  return sum(sum(local, spread), Tally{.violations = severed.violations, .examples = severed.examples});
+  return sum(sum(sum(local, spread), flooding),
+             Tally{.violations = severed.violations, .examples = severed.examples});
 }
 
 bool Summary::right() const {

@@ -27,7 +27,8 @@ struct Summary {
   double host_seconds = 0;  // Of measured time.
   Tally local;              // The chains that have all their hops on one machine.
   Tally spread;
-  Tally severed;  // Spread chains that had a tap on a machine which was lost.
+  Tally severed;   // Spread chains that had a tap on a machine which was lost.
+  Tally flooding;  // Chains that have a flood, which `local` leaves out.
 
   uint64_t shed = 0;
   Histogram lateness;
@@ -48,8 +49,8 @@ struct Summary {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, feed_bytes, most_cpu_seconds,
                                    most_files, held_packets, station_cpu_seconds, lab_cpu_seconds,
                                    machine_cpu_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, shed, lateness,
-                                   link_packets, link_messages, costs, agents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, flooding, shed,
+                                   lateness, link_packets, link_messages, costs, agents)
 
 // The figures of docs/lab.md.
 nlohmann::ordered_json figures_of(const Summary& summary);

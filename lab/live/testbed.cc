@@ -127,6 +127,7 @@ Result<Summary> Testbed::run(Schedule schedule, const Experiment::Listener& list
   if (Status added = experiment.add_host(plan_, *network_); !added) return added.error();
   if (Status current = experiment.wait_current(lab_now() + kStartLimit); !current) return current.error();
   schedule.start = lab_now() + kStartIn;
+  last_schedule_ = schedule;
   if (Status started = experiment.start(schedule); !started) return started.error();
   const Costs costs = measure(schedule.measured(), &experiment);
   Summary summary = experiment.finish();

@@ -35,6 +35,7 @@ class Testbed {
   // Runs the plan's traffic as soon as the readers are current, and checks it. The schedule's start is
   // ignored.
   Result<Summary> run(Schedule schedule, const Experiment::Listener& listener = {}, DeedLog* deeds = nullptr);
+  const Schedule& last_schedule() const { return last_schedule_; }  // With the start that it had.
 
  private:
   Testbed(Plan plan, std::string host) : plan_(std::move(plan)), host_(std::move(host)) {}
@@ -44,6 +45,7 @@ class Testbed {
 
   Plan plan_;
   std::string host_;
+  Schedule last_schedule_;
   std::optional<io::TempFolder> temporary_;
   std::unique_ptr<Network> network_;
   std::vector<node::NodeSettings> nodes_;

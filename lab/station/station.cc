@@ -104,6 +104,10 @@ void Station::send_next(Chain& chain, Nanos now, bool shed) {
     connection = chain.route.connection_ids.of(packet.connection);
   } else {
     const Offer offer = chain.mix.next();
+    if (const auto& flood = chain.route.flood) {
+      const bool is_calm = now < settings_.start + flood->first || now >= settings_.start + flood->second;
+      if (is_calm && connection_id(offer.connection()) % 16 != 0) return;
+    }
     shed_ += shed;
     if (shed) return;
     datagram = make_datagram(chain, offer, chain.recorder.next_serial(), scratch_);

@@ -41,6 +41,9 @@ struct Route {
   Shares shares;
   ConnectionIds connection_ids;
   std::vector<std::pair<Nanos, Tamper>> script;  // Each is done once, this long after the start. In order.
+
+  // If set, it has its rate only between these times after the start, and otherwise a sixteenth of it.
+  std::optional<std::pair<Nanos, Nanos>> flood;
 };
 
 struct StationSettings {

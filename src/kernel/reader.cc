@@ -64,7 +64,7 @@ std::vector<Reader::Traffic> Reader::take_traffic() {
     if (slot.lapse.chain == 0 || slot.lapse.side != tap::Side::kIn) continue;
     const uint64_t packets = slot.read + slot.lost;
     if (std::exchange(slot.taken, packets) != packets || counts_[index].shed != 0)
-      traffic.push_back({slot.lapse.chain, packets, slot.lost});
+      traffic.push_back({slot.lapse.chain, packets, slot.lost, last_time_});
   }
   return traffic;
 }

@@ -76,6 +76,7 @@ class Reader {
     ChainId chain = 0;
     uint64_t packets = 0;
     uint64_t missed = 0;  // Of those.
+    Nanos through = 0;    // How far the ring has been read.
   };
   // Of the chains that are shed, or have had packets since the last call.
   std::vector<Traffic> take_traffic();

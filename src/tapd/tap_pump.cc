@@ -151,6 +151,7 @@ void TapPump::watch_for_sleep() {
 
 bool TapPump::drain_ring() {
   const bool drained = watcher_->drain(*this);
+  shedding_.look(*watcher_, *this, io::monotonic_now());
   if (kernel::Gates* gates = watcher_->gates()) {
     gates->hold_until(io::monotonic_now() + kernel::Gates::kLease);
     const kernel::Gates::News news = gates->take_news();
@@ -284,6 +285,7 @@ void TapPump::report(Side side, const io::UdpSocket::Overflow& overflow) {
 Status TapPump::set_chain(const pb::Chain& settings) {
   catch_up_with_ring();
   if (watcher_ != nullptr) watcher_->set_chain(settings);
+  shedding_.set_chain(settings);
   Port& in = port(Side::kIn);
   in.oldest = io::monotonic_now();
   changing_ = settings.id();
@@ -296,6 +298,7 @@ Status TapPump::set_chain(const pb::Chain& settings) {
 
 void TapPump::remove_chain(ChainId id) {
   if (watcher_ != nullptr) watcher_->remove_chain(id);
+  shedding_.remove_chain(id);
   Port& in = port(Side::kIn);
   in.oldest = io::monotonic_now();
   changing_ = id;
@@ -306,6 +309,7 @@ void TapPump::remove_chain(ChainId id) {
 
 Result<tap::PullAnswer> TapPump::pull(const tap::Pull& pull) {
   for (io::UdpPort& socket : sockets_) socket.sweep();
+  if (watcher_ != nullptr) shedding_.obey(pull.orders, *watcher_, io::monotonic_now());
   Nanos next_turn = 0;
   const auto turn_if_due = [&] {
     const Nanos start = io::monotonic_now();
@@ -348,7 +352,8 @@ std::vector<kernel::Hooks::Attachment> TapPump::give_up() {
   return watcher_->give_up();
 }
 
-void TapPump::take_over(std::vector<kernel::Hooks::Attachment> attachments, const std::function<std::string()>& fetch_logs) {
+void TapPump::take_over(std::vector<kernel::Hooks::Attachment> attachments,
+                        const std::function<std::string()>& fetch_logs) {
   const std::set<ChainId> chains = watcher_->take_over(std::move(attachments));
   const Nanos attached = io::monotonic_now();
   const size_t whole = tap_->continue_logs(fetch_logs(), chains, attached);

@@ -9,6 +9,7 @@
 #include "tap/tap.h"
 #include "tapd/flood_guard.h"
 #include "tapd/function_link.h"
+#include "tapd/kernel_shedding.h"
 #include "tapd/linked_function.h"
 #include "tapd/tenant_lanes.h"
 #include "tapd/unmerger.h"
@@ -71,7 +72,8 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void close_sockets();
   bool drain_ring();
   std::vector<kernel::Hooks::Attachment> give_up();
-  void take_over(std::vector<kernel::Hooks::Attachment> attachments, const std::function<std::string()>& fetch_logs);
+  void take_over(std::vector<kernel::Hooks::Attachment> attachments,
+                 const std::function<std::string()>& fetch_logs);
   std::string save_logs();
 
   tap::TapStats tap_stats() const;
@@ -139,6 +141,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::vector<Way> ways_;  // By route.
   std::vector<tap::Arrival> arrivals_;
   FloodGuard guard_;
+  KernelShedding shedding_;
   Unmerger unmerger_;
   io::SleepWatch sleeps_;
   std::optional<Nanos> woke_;
@@ -151,7 +154,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
 
   bool ring_drained_ = true;
   bool is_audited_ = false;  // Up to give_up().
-  bool in_trains_ = false;  // The batch in hand came in messages that are worth sending on as they are.
+  bool in_trains_ = false;   // The batch in hand came in messages that are worth sending on as they are.
   PumpStats stats_;
 };
 

@@ -318,6 +318,7 @@ bool ChainVerifier::idle() const {
          });
 }
 
+Nanos ChainVerifier::worked_through() const { return parts_->recovery.through(); }
 size_t ChainVerifier::backlog() const { return parts_->recovery.backlog(); }
 
 // The queues have as much again of room to grow.

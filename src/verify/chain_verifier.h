@@ -105,6 +105,7 @@ class ChainVerifier {
   Checkpoint checkpoint();
   bool must_save_checkpoint() const;  // With the mark. Otherwise an older one will do.
   Nanos complete_through() const;     // Every block that left the chain before this has its verdict.
+  Nanos worked_through() const;       // It has worked through all logs this far.
   Nanos found_at() const;             // No finding, told or not, rests on later logs.
   bool idle() const;                  // Nothing is half done, so only new runs can bring a verdict.
   size_t backlog() const;             // Packets read and not yet dealt into blocks.

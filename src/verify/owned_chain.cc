@@ -312,6 +312,7 @@ void OwnedChain::drop_verifier() {
   count_memory(0);
   verifier_.reset();
   unworked_packets_ = 0;
+  worked_through_ = kLongAgo;
   host_.schedule.set_due(settings_.id(), kForever);
   feeds_.unsubscribe();
 }
@@ -404,10 +405,33 @@ void OwnedChain::stir() {
   if (!std::exchange(awake_, true)) host_.wake_after_sweep(settings_.id(), &feeds_.exit());
 }
 
-void OwnedChain::feed_progress(size_t point) {
-  feeds_.read_lapses(point, host_.runtime.now(), [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
-    give([=](ChainVerifier& verifier) { verifier.add(point, lapse, offset, error); });
+// A shed chain has a lapse for each reading of a ring. Those that follow on become one, since the core would
+// keep each count for half a minute.
+std::vector<OwnedChain::PlacedLapse> OwnedChain::take_lapses(size_t point) {
+  using enum tap::Lapse::Kind;
+  std::vector<PlacedLapse> lapses;
+  const Nanos now = host_.runtime.now();
+  feeds_.read_lapses(point, now, [&](const tap::Lapse& lapse, Nanos offset, Nanos error) {
+    if (lapse.kind == kOverloaded) {
+      tap_overloaded_at_ = std::max(tap_overloaded_at_, std::min(lapse.to + offset, now));
+      return;
+    }
+    if (lapse.kind == kUnlogged && feeds_.is_exit(point)) unlogged_packets_ += lapse.packets;
+    PlacedLapse* last = shed_ && lapse.kind == kUnlogged && !lapses.empty() ? &lapses.back() : nullptr;
+    if (last == nullptr || last->lapse.kind != kUnlogged || last->lapse.chain != lapse.chain ||
+        last->offset != offset || lapse.from < last->lapse.from ||
+        lapse.to > last->lapse.from + PollSchedule::kSweepEvery)
+      return lapses.push_back({lapse, offset, error});
+    last->lapse.to = std::max(last->lapse.to, lapse.to);
+    last->lapse.packets += lapse.packets;
+    last->error = std::max(last->error, error);
   });
+  return lapses;
+}
+
+void OwnedChain::feed_progress(size_t point) {
+  for (const PlacedLapse& each : take_lapses(point))
+    give([=](ChainVerifier& verifier) { verifier.add(point, each.lapse, each.offset, each.error); });
   give([point, through = feeds_.through(point), error = feeds_.link(point).clock_error(),
         offset = feeds_.link(point).placed_clock().offset](ChainVerifier& verifier) {
     verifier.progress(point, through, error);
@@ -447,6 +471,8 @@ void OwnedChain::make_heavy() {
 void OwnedChain::step_aside() {
   watch_memory(heavy_->backlog + heavy_->waiting);
   if (heavy_->away) return;
+  // A shed chain's backlog is late already, and would make the others late too.
+  if (shed_ && host_.side_threads.has_waiting()) return stir();
   if (list_->outbox().unsaved_bytes() > kEnoughUnsavedBytes) {
     heavy_->saving_since = std::min(heavy_->saving_since, host_.runtime.now());
     return host_.runtime.now() < heavy_->saving_since + kLongestWaitToSave ? stir() : set_aside();
@@ -491,6 +517,7 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   }
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
+  worked_through_ = verifier_->worked_through();
 
   if (logs_ended_at_ < kForever && !unfinished && verifier_->has_ended()) return take_next_settings();
 
@@ -600,6 +627,32 @@ void OwnedChain::watch_backlog(Nanos now) {
   const bool overworked = (away() || backed_up_ || !reading_) && feeds_.all_give(now);
   if (catch_up_.hopeless(now, decided_through(), overworked)) return skip_backlog("cannot catch up");
   list_->set_wasted(catch_up_.wasted() / kSecond, decided_through());
+}
+
+// What has yet to come from a tap is that tap's to answer for, so the lag counts only up to the slowest.
+std::optional<tap::Shedder::Load> OwnedChain::load() const {
+  if ((resting_ && !shed_) || worked_through_ <= kLongAgo) return std::nullopt;
+  if (!std::ranges::all_of(taps_of(settings_), [](const pb::Tap* tap) { return in_kernel(*tap); }))
+    return std::nullopt;
+  const Nanos offered = feeds_.links_through();
+  const bool keeps_up = idle_ || worked_through_ >= offered;
+  return {{.chain = settings_.id(),
+           .tenant = tenant(),
+           .packets = packets_ + unlogged_packets_,
+           .counted_through = feeds_.through(),
+           .lag = keeps_up ? 0 : offered - worked_through_,
+           .shed_elsewhere = is_shed_by_a_tap()}};
+}
+
+bool OwnedChain::is_shed_by_a_tap() const {
+  return tap_overloaded_at_ + 4 * tap::Shedder::kLookEvery > host_.runtime.now();
+}
+
+void OwnedChain::set_shed(bool by_verifier) {
+  if (resting_ && !shed_) return;
+  const bool was_shed = std::exchange(shed_, by_verifier || is_shed_by_a_tap());
+  for (size_t point = 0; (was_shed || shed_) && point < feeds_.size(); ++point)
+    feeds_.link(point).order({settings_.id(), shed_});
 }
 
 void OwnedChain::skip_backlog(std::string_view why) {

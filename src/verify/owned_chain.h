@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tap/shedder.h"
 #include "verify/catch_up.h"
 #include "verify/chain_feeds.h"
 #include "verify/chain_list.h"
@@ -94,6 +95,13 @@ class OwnedChain final : private TapLink::Reader {
   // Call about twice a second.
   void tend(Nanos now);
 
+  // Nothing if it has no work, or has an inline tap and so cannot be shed.
+  std::optional<tap::Shedder::Load> load() const;
+  // Call it after each load(). All its taps shed the chain if this verifier or one of them has no time for
+  // it.
+  void set_shed(bool by_verifier);
+  bool is_shed() const { return shed_; }
+
   // Lets go of all that it has counted in the host's `memory`, which must be something.
   void give_up_memory();
 
@@ -122,6 +130,12 @@ class OwnedChain final : private TapLink::Reader {
     Nanos saving_since = kForever;  // Its next step waits for the ledger to take the verdicts that it has.
   };
 
+  struct PlacedLapse {
+    tap::Lapse lapse;
+    Nanos offset = 0;
+    Nanos error = 0;
+  };
+
   void on_start(size_t point, const tap::LogStart& start, Nanos offset) override;
   void on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset) override;
   void on_evidence(size_t point, tap::Evidence evidence) override;
@@ -140,6 +154,7 @@ class OwnedChain final : private TapLink::Reader {
   void take_next_settings();
   bool rejects_saved();
   void watch_backlog(Nanos now);
+  bool is_shed_by_a_tap() const;
   void skip_backlog(std::string_view why);
   void set_aside();
   void drop_verifier();
@@ -153,6 +168,7 @@ class OwnedChain final : private TapLink::Reader {
   bool closed() const { return list_ && list_->closed(); }
   bool all_saved() const { return list_ && list_->outbox().empty(); }
   void give(auto input);
+  std::vector<PlacedLapse> take_lapses(size_t point);
   void feed_progress(size_t point);
   void make_heavy();
   bool away() const { return heavy_ && heavy_->away; }
@@ -167,6 +183,7 @@ class OwnedChain final : private TapLink::Reader {
   // A chain rests while it is idle, all its verdicts are saved and all its feeds keep up. Its upkeep then
   // reads only these first members.
   bool resting_ = false;
+  bool shed_ = false;
   Nanos rests_until_ = kLongAgo;
   uint64_t packets_ = 0;
   ChainFeeds feeds_;
@@ -188,6 +205,10 @@ class OwnedChain final : private TapLink::Reader {
   uint64_t unworked_packets_ = 0;  // Read from all points since the last work().
   size_t counted_bytes_ = 0;       // In the host's `memory`.
   uint64_t first_sequence_ = 0;    // Of its verdicts.
+
+  uint64_t unlogged_packets_ = 0;       // At its exits.
+  Nanos worked_through_ = kLongAgo;     // As of `verifier_`'s last step.
+  Nanos tap_overloaded_at_ = kLongAgo;  // When one last said so.
 
   CatchUp catch_up_;
   Nanos decided_ = kLongAgo;     // Unless idle: see decided_through().

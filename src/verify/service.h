@@ -16,6 +16,7 @@ struct VerifierStats : Counters {
   uint64_t chains_behind = 0;  // By more than 2 s.
   Nanos max_lag = 0;           // At most an hour.
   uint64_t open_blocks = 0;
+  uint64_t chains_shed = 0;
   std::vector<std::pair<ChainId, uint64_t>> chain_packets;  // Since each was assigned; idle ones left out.
   std::vector<ChainId> finished;                            // These two are as in OwnedChain, and sorted.
   std::vector<ChainId> unreached;
@@ -52,6 +53,7 @@ class VerifierService {
   void work_woken(std::vector<ChainId> woken);
   void poll(const std::vector<ChainId>& only);
   void tend();
+  void shed_overload();
 
   Runtime& runtime_;
   // Names this process, by when it began on both clocks.
@@ -64,6 +66,7 @@ class VerifierService {
   Alarm fold_alarm_;
   SideThreads side_threads_;
   MemoryShares memory_;
+  tap::Shedder shedder_{1};
   OwnedChain::Host host_;
   std::map<std::string, Link> links_;                                        // By address.
   boost::unordered_flat_map<const TapLink*, std::vector<ChainId>> waiting_;  // For its sweep.

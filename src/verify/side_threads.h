@@ -30,6 +30,8 @@ class SideThreads {
     start_jobs();
   }
 
+  bool has_waiting() const { return !jobs_.empty(); }
+
   // Lets go of something there, since millions of records take long to free.
   void discard(std::shared_ptr<void> object) {
     runtime_.offload([object = std::move(object)]() mutable { object.reset(); }, [] {});

@@ -132,6 +132,38 @@ TEST_F(WatchedPumpTest, ALogThatIsCalledCompleteHasAllThatWaitedInTheRing) {
   EXPECT_EQ(pump->stats().sent + pump->stats().send_failures, 0);
 }
 
+TEST_F(WatchedPumpTest, AShedChainsPacketsAreCountedExactlyAndNotLogged) {
+  start();
+  std::array<uint64_t, 2> counted{};
+  const auto send_and_order = [&](uint16_t packets, bool shed) {
+    for (uint16_t number = 0; number < packets; ++number) {
+      for (const uint16_t port : {kEnters, kLeaves})
+        send(port, kernel::numbered_frame(packets * 100 + number));
+    }
+    for (const Nanos sent = io::monotonic_now();;) {
+      const tap::PullAnswer answer = *pump->pull({.sequence = sequence++, .orders = {{1, shed}}});
+      for (const tap::Lapse& lapse : answer.lapses) counted[static_cast<size_t>(lapse.side)] += lapse.packets;
+      if (answer.through >= sent) return;
+    }
+  };
+  send_and_order(0, true);
+  send_and_order(30, false);
+  EXPECT_THAT(counted, testing::Each(30));
+  for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::Each(1));
+}
+
+TEST_F(WatchedPumpTest, AnOrderToShedEndsByItself) {
+  start();
+  pull({.orders = {{1, true}}});
+  std::this_thread::sleep_for(std::chrono::nanoseconds(KernelShedding::kOrderLasts));
+  pull();
+  for (const uint16_t port : {kEnters, kLeaves}) send(port, kernel::numbered_frame(0));
+  pull_until_complete();
+  EXPECT_THAT(logged, testing::Each(1));
+}
+
 TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnce) { expect_a_whole_handover(); }
 
 TEST_F(WatchedPumpTest, ASuccessorsLogHasEveryPacketOnceUnderClsact) {

@@ -1,0 +1,141 @@
+#include "tap/shedder.h"
+
+#include <gmock/gmock.h>
+
+namespace cw::tap {
+namespace {
+
+using testing::IsEmpty;
+
+// A node that works through its watched chains' packets in the order that they came.
+class Shedding : public testing::Test {
+ protected:
+  struct Chain {
+    std::string tenant;
+    double rate = 0;
+    bool shed_elsewhere = false;
+    double packets = 0;
+    double missed = 0;
+    double timely = 0;  // Watched, and worked on within a second.
+  };
+
+  // One tenant has sixteen chains, by Zipf's law, and two neighbours have one each.
+  void offer(double rate) {
+    chains.resize(18, {"flooder"});
+    for (size_t rank = 1; rank <= 16; ++rank) chains[rank - 1].rate = rate / 3.38 / static_cast<double>(rank);
+    chains[16].tenant = "quiet", chains[16].rate = 600;
+    chains[17].tenant = "lively", chains[17].rate = 20'000;
+  }
+
+  void run(Nanos length) {
+    constexpr double kStep = 0.2;
+    for (const Nanos end = now + length; now < end; now += Shedder::kLookEvery) {
+      const auto is_watched = [&](size_t id) {
+        return !shedder.shed().contains(id) && !chains[id].shed_elsewhere;
+      };
+      double offered = 0;
+      for (size_t id = 0; id < chains.size(); ++id) offered += is_watched(id) ? chains[id].rate * kStep : 0;
+      backlog = std::max(backlog + offered - capacity * kStep, 0.0);
+      const double missed = std::max(backlog - room, 0.0);
+      backlog -= missed;
+      const auto lag = static_cast<Nanos>(backlog / capacity * kSecond);
+      std::vector<Shedder::Load> loads;
+      for (ChainId id = 0; Chain & chain : chains) {
+        const double packets = chain.rate * kStep;
+        chain.packets += packets;
+        chain.missed += is_watched(id) ? packets * missed / offered : packets;
+        chain.timely += is_watched(id) && missed == 0 && lag < kSecond ? packets : 0;
+        loads.push_back({id++, chain.tenant, static_cast<uint64_t>(chain.packets),
+                         static_cast<uint64_t>(chain.missed), now, lag, chain.shed_elsewhere});
+      }
+      shedder.look(now, loads);
+      ever_shed.insert(shedder.shed().begin(), shedder.shed().end());
+    }
+  }
+
+  double timely_share() const {
+    double timely = 0;
+    double packets = 0;
+    for (const Chain& chain : chains) timely += chain.timely, packets += chain.packets;
+    return timely / packets;
+  }
+
+  std::vector<Chain> chains;
+  double capacity = 200'000;
+  double room = 1e9;
+  double backlog = 0;
+  Nanos now = 0;
+  Shedder shedder{1};
+  std::set<ChainId> ever_shed;
+};
+
+TEST_F(Shedding, K56_TwiceTheLoadCostsLittleMoreThanTheExcess) {
+  offer(380'000);
+  run(60 * kSecond);
+  EXPECT_GT(timely_share(), 0.43);
+}
+
+TEST_F(Shedding, K56_SoItDoesIfTheQueueIsTooShortToLag) {
+  offer(380'000);
+  room = 20'000;
+  shedder = Shedder(0.5);
+  run(60 * kSecond);
+  EXPECT_GT(timely_share(), 0.3);
+}
+
+TEST_F(Shedding, K85_TakesOnlyFromTheBusiestTenantThoughAnothersChainIsBusierThanMostOfItsOwn) {
+  offer(380'000);
+  run(60 * kSecond);
+  EXPECT_THAT(ever_shed, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Lt(16))));
+}
+
+TEST_F(Shedding, EndsWithinASpanOfTheFlood) {
+  offer(380'000);
+  run(10 * kSecond);
+  ASSERT_THAT(shedder.shed(), testing::Not(IsEmpty()));
+  offer(20'000);
+  run(Shedder::kShortestSpan);
+  EXPECT_THAT(shedder.shed(), IsEmpty());
+}
+
+TEST_F(Shedding, EndsWhenTheNodeHasItsCoreBack) {
+  offer(380'000);
+  run(10 * kSecond);
+  capacity = 500'000;
+  run(10 * kSecond);
+  EXPECT_THAT(shedder.shed(), IsEmpty());
+}
+
+TEST_F(Shedding, ALoneChainIsWatchedInTurns) {
+  chains = {{"flooder", 400'000}};
+  run(10 * kSecond);
+  const double before = chains[0].timely;
+  run(20 * kSecond);
+  EXPECT_GT(chains[0].timely, before);
+  EXPECT_LT(backlog, 2 * capacity);
+}
+
+TEST_F(Shedding, ABacklogThatShrinksIsWorkedOffWhole) {
+  offer(160'000);
+  run(2 * kSecond);
+  backlog = 5 * capacity;
+  run(60 * kSecond);
+  EXPECT_THAT(ever_shed, IsEmpty());
+}
+
+TEST_F(Shedding, ALightLoadIsNeverShed) {
+  chains = {{"web", 15'000}};
+  capacity = 1000;
+  run(30 * kSecond);
+  EXPECT_THAT(ever_shed, IsEmpty());
+}
+
+TEST_F(Shedding, WhatAnotherNodeHasShedIsNoOverflow) {
+  offer(240'000);
+  chains[0].shed_elsewhere = true;
+  run(30 * kSecond);
+  EXPECT_THAT(ever_shed, IsEmpty());
+}
+
+}  // namespace
+}  // namespace cw::tap
