@@ -48,6 +48,8 @@ void EventLoop::on_stop_signal(Task task) {
   await(parts_->signals.emplace(parts_->context, SIGINT, SIGTERM), std::move(task));
 }
 
-void EventLoop::on_reload_signal(Task task) { await(parts_->reload.emplace(parts_->context, SIGUSR2), std::move(task)); }
+void EventLoop::on_reload_signal(Task task) {
+  await(parts_->reload.emplace(parts_->context, SIGUSR2), std::move(task));
+}
 
 }  // namespace cw::io

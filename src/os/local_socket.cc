@@ -16,7 +16,8 @@ struct Header {
   uint32_t size = 0;
   iovec part{&size, sizeof size};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
 // An address holds only 107 bytes, so it names the folder by a descriptor.
@@ -32,7 +33,8 @@ bool at_path(int (*call)(int, const sockaddr*, socklen_t), int socket, const std
 
 LocalSocket::LocalSocket(int fd) : fd_(fd) {
   const timeval patience{.tv_sec = kPatience / kSecond};
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) setsockopt(fd, SOL_SOCKET, option, &patience, sizeof patience);
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+    setsockopt(fd, SOL_SOCKET, option, &patience, sizeof patience);
 }
 
 std::optional<LocalSocket> LocalSocket::listen(const std::filesystem::path& path) {
@@ -60,7 +62,8 @@ bool LocalSocket::send(std::string_view bytes, int descriptor) const {
   *rights = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(rights), &descriptor, sizeof descriptor);
   if (descriptor < 0) header.message.msg_controllen = 0;
-  if (header.size != bytes.size() || sendmsg(fd(), &header.message, MSG_NOSIGNAL) != sizeof header.size) return false;
+  if (header.size != bytes.size() || sendmsg(fd(), &header.message, MSG_NOSIGNAL) != sizeof header.size)
+    return false;
   while (!bytes.empty()) {
     const ssize_t sent = ::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (sent <= 0) return false;
@@ -71,9 +74,11 @@ bool LocalSocket::send(std::string_view bytes, int descriptor) const {
 
 std::optional<LocalSocket::Message> LocalSocket::receive() const {
   Header header;
-  if (recvmsg(fd(), &header.message, MSG_WAITALL | MSG_CMSG_CLOEXEC) != sizeof header.size) return std::nullopt;
+  if (recvmsg(fd(), &header.message, MSG_WAITALL | MSG_CMSG_CLOEXEC) != sizeof header.size)
+    return std::nullopt;
   int descriptor = -1;
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&header.message)) std::memcpy(&descriptor, CMSG_DATA(rights), sizeof descriptor);
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&header.message))
+    std::memcpy(&descriptor, CMSG_DATA(rights), sizeof descriptor);
   Message message{std::string(header.size, 0), Descriptor(descriptor)};
   for (size_t had = 0; had < header.size;) {
     const ssize_t got = recv(fd(), &message.bytes[had], header.size - had, 0);

@@ -19,7 +19,8 @@ class LocalSocket {
     Descriptor descriptor{-1};
   };
 
-  static std::optional<LocalSocket> listen(const std::filesystem::path& path);  // In place of any that is there.
+  static std::optional<LocalSocket> listen(
+      const std::filesystem::path& path);  // In place of any that is there.
   static std::optional<LocalSocket> connect(const std::filesystem::path& path);
   std::optional<LocalSocket> accept() const;
 

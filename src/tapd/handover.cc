@@ -38,9 +38,11 @@ void hand_over(io::LocalSocket listener, std::unique_ptr<TapPump> pump) {
 std::vector<Attachment> ask_for_attachments(const io::LocalSocket& predecessor) {
   std::vector<Attachment> attachments;
   predecessor.send("");
-  for (auto message = predecessor.receive(); message && !message->bytes.empty(); message = predecessor.receive()) {
+  for (auto message = predecessor.receive(); message && !message->bytes.empty();
+       message = predecessor.receive()) {
     Reader in(message->bytes);
-    attachments.push_back({static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()), std::move(message->descriptor)});
+    attachments.push_back({static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()),
+                           std::move(message->descriptor)});
   }
   return attachments;
 }
@@ -59,7 +61,8 @@ std::optional<io::LocalSocket> find_predecessor(const std::filesystem::path& fol
 
 void succeed(const io::LocalSocket& predecessor, TapPump& pump) {
   pump.take_over(ask_for_attachments(predecessor), [&] {
-    std::optional<io::LocalSocket::Message> logs = predecessor.send("") ? predecessor.receive() : std::nullopt;
+    std::optional<io::LocalSocket::Message> logs =
+        predecessor.send("") ? predecessor.receive() : std::nullopt;
     return logs ? std::move(logs->bytes) : "";
   });
 }

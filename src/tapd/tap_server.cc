@@ -48,8 +48,10 @@ Result<std::unique_ptr<TapServer>> TapServer::open(Runtime& runtime, const TapSe
   if (wake.get() < 0)
     return fail(Code::kIo, "cannot make an eventfd: {}", std::system_category().message(errno));
   std::optional<io::LocalSocket> predecessor = find_predecessor(options.folder);
-  auto watcher =
-      kernel::Watcher::open({.role = options.role, .node = options.node, .ring_bytes = options.ring_bytes, .succeeds = predecessor.has_value()});
+  auto watcher = kernel::Watcher::open({.role = options.role,
+                                        .node = options.node,
+                                        .ring_bytes = options.ring_bytes,
+                                        .succeeds = predecessor.has_value()});
   if (!watcher) return watcher.error();
   std::unique_ptr<TapServer> server(
       new TapServer(runtime, options, std::move(sockets), std::move(*watcher), std::move(wake)));
@@ -85,7 +87,8 @@ TapServer::~TapServer() {
 }
 
 void TapServer::take_over() {
-  if (predecessor_) post([this](TapPump& pump) { succeed(*std::exchange(predecessor_, std::nullopt), pump); });
+  if (predecessor_)
+    post([this](TapPump& pump) { succeed(*std::exchange(predecessor_, std::nullopt), pump); });
 }
 
 // A tagger's holds and open blocks cannot be handed over.

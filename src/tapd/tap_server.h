@@ -21,7 +21,7 @@ struct TapServerOptions {
   LinkedFunction* linked = nullptr;  // Witness only. Must outlive the server.
   size_t log_bytes = tap::kDefaultLogBytes;
   size_t ring_bytes = kernel::WatcherOptions().ring_bytes;
-  Nanos tick = 0;  // How long packets gather on a busy tap. 0 suits it to the load.
+  Nanos tick = 0;                // How long packets gather on a busy tap. 0 suits it to the load.
   std::filesystem::path folder;  // Where it meets the node's last process, and its next. May be empty.
 };
 
@@ -55,8 +55,8 @@ class TapServer {
   // Call once its cached chains are set. If the node's last process waits, this takes its points and logs.
   void take_over();
 
-  // Closes its ports, and keeps watching its points for the node's next process, on the thread that it returns.
-  // Call it once the runtime has stopped. Only destruction may follow.
+  // Closes its ports, and keeps watching its points for the node's next process, on the thread that it
+  // returns. Call it once the runtime has stopped. Only destruction may follow.
   std::jthread step_down();
 
   // Watches the chain for that long, and replies with a TapSurvey.

@@ -18,10 +18,12 @@ control::SaveCache confirming_once_able(TapServer& server, control::SaveCache sa
 }  // namespace
 
 Result<std::unique_ptr<Service>> TapNode::open(GatedRuntime& runtime, const NodeSettings& node,
-                                               Membership membership, LinkedFunction* linked, const std::filesystem::path& state) {
+                                               Membership membership, LinkedFunction* linked,
+                                               const std::filesystem::path& state) {
   TapServerOptions options{.role = node.role == Role::kTagger ? tap::Role::kTagger : tap::Role::kExit,
                            .node = node.name,
-                           .packet_listen = node.listen_address(node.packet_port), .folder = state};
+                           .packet_listen = node.listen_address(node.packet_port),
+                           .folder = state};
   if (node.role == Role::kWitness) {
     options.role = tap::Role::kWitness;
     options.return_listen =

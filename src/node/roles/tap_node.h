@@ -12,7 +12,8 @@ class TapNode final : public Service {
  public:
   // `linked` is null unless a witness's function is in this process.
   static Result<std::unique_ptr<Service>> open(GatedRuntime& runtime, const NodeSettings& node,
-                                               Membership membership, LinkedFunction* linked, const std::filesystem::path& state);
+                                               Membership membership, LinkedFunction* linked,
+                                               const std::filesystem::path& state);
 
   TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membership membership);
 
