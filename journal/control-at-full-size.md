@@ -47,3 +47,16 @@ Single runs of `bench crowd`, on 32 cores of an AMD EPYC VM, with those changes.
 - **A zone that comes back.** In the [rehearsal](fleet-rehearsal.md), a cut-off zone's 1,700 chains went to eight spares, which could not reach their taps either. They were behind for 12 to 18 s after the cut ended,
   while they went home at 32 a second. Now a chain that its heir could not reach goes home as soon as that returns. Leaving such chains where they were was rejected: until an heir has tried, the controller cannot tell
   a dead verifier from a cut-off server sooner than a tap's 5 s. This is tested only in the simulator.
+
+## After those changes
+
+One more run of each. This time the VM's cores waited for their host, for 175 s and 692 s in all, against 29 s and 7 s before. So the two rounds do not compare well.
+
+| Run | Result |
+|---|---|
+| 6,000 servers, with only the zone's fault | Joined in 9.2 s, and added the chains in 29.2 s. 99.93% of verdicts came within 2 s, and none was lost. Current in 3.3 s, all claimed in 10.6 s, and **42 needless moves**. |
+| 25,000 agents | **Joined in 89 s, and group 0 lost its leader** when 21,364 chains had been claimed. The loss of a tenth was not reached. |
+
+So the longer hold has no measured gain, and our guess that heartbeats were the main cost is unproved: one thread stayed full while the others eased.
+The next step is a profile of group 0's leader at that size. Our suspects are the controller's passes over all verifiers, ten times a second, and that it sends each chain twice to each of 66 ledger nodes.
+The 42 moves are not traced. We suspect that the allowance for a crowd of suspects shrinks as the dead are emptied, while a few live ones are still looking for a replica.
