@@ -126,6 +126,7 @@ Veth Belt::trigger() { return {"trigger", "192.0.2.0", "192.0.2.1"}; }
 
 Result<std::unique_ptr<Belt>> Belt::lay(const Veths& wires) {
   std::unique_ptr<Belt> belt(new Belt(wires));
+  // NOLINTNEXTLINE(clang-analyzer-security.PointerSub): they are the ends of one object.
   belt->object_.reset(bpf_object__open_mem(cw_belt_begin, cw_belt_end - cw_belt_begin, nullptr),
                       bpf_object__close);
   bpf_object* object = belt->object_.get();

@@ -51,7 +51,8 @@ TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
 TEST_F(Firewall, N1441_AHeldCopyIsNotTheAlteredFormOfALostOne) {
   constexpr uint64_t kCopies = 400;
   for (uint64_t copy = 1; copy <= kCopies; ++copy) {
-    for (uint8_t point = 0; point < (copy % 2 == 0 ? kPoints : 1); ++point) {
+    const uint8_t points = copy % 2 == 0 ? kPoints : 1;
+    for (uint8_t point = 0; point < points; ++point) {
       const Nanos at = static_cast<Nanos>(copy) * kMillisecond + (point > 0 ? 5 * kSecond : 0);
       add({point}, {{1, 1, copy, kConnection}, at, at});
     }
