@@ -537,3 +537,37 @@ A model that wrote neither change read both, ran nothing, and agrees.
 ## The failover check
 
 A model that read the change agrees that strays and blocks are each compared in their own order, since no promise fixes a stray's place among blocks. Another refused a second change: see [N1564](bugs/N1564-handoff-changes-findings.md).
+
+## The changes after 2efbac66
+
+A model that wrote none of them read them, and ran nothing.
+
+| Objection | Smallest mend |
+|---|---|
+| The simulator's new draws (`can_carry`, `jam`, `carries`) gave every pinned seed another story. K39, N1240, N1242 to N1244, N1401, N1404, N1421, N1422 and N1424 name no other test. | Leave those draws out for pinned seeds. |
+| The live check's plain tagger moved from `rx` to `tx` after two runs with late verdicts. That changes a failing workload, and no plain tagger that cannot hold is left. | Keep one at `rx`. |
+| `is_in_a_doubled_shadow` excuses an injection after any lost log. The manual also needs a busy chain that moved. | Ask for `TRIMMED_RATE`, and add a plant. |
+| `Pilot_everything` now waits for health between kills, and allows findings during them. | Keep the old loop too, with no deeds. |
+| N1480's test lost its `rx` case, where the bug does not show. | Restore it, and demand order there. |
+| N1563 is `fixed`, but a witness's death and one policy count are not traced. | An open entry for them. |
+| N1684's fix clears the pool's policy drops, but not its policy sends. | Clear both. |
+
+| Agreed | Remark |
+|---|---|
+| `Firewall.F58_*`, the scripts of N384, N444, N961 and F38, `Feed.FindsByTimeAndById`, `Calendar.N1560_*`, `Freeing.*`, `Agent.LearnsOnlyWhatConcernsIt`, Geneve's port, `LiveCluster.*` | As strict, or changed on purpose |
+| `Shedding.N1220_*` | A failing limit was replaced, but by a lower one in bytes, which the first bug would still exceed. |
+| lab/check for N1441, N1680 and N1682; the bulk rig; the live check's other changes | Each is bounded by its stated history. |
+| The other changed tests and rigs | They follow interfaces, or only add. |
+| N1560, N1564, N1683 and F58, as WRONG and fixed; N1563 and N1680 to N1682, as TEST | N1681's cause is inferred. N1442 should be TEST, since its verdict was right. |
+| The proof in [reads-without-group-0.md](reads-without-group-0.md) | It holds once reads must outlive group 0 for any length of time. That is our choice, and the old 30 s rule was the other. |
+
+Not read: the replacements for N1425's test and `Pilot_reverse-path`, and the stations' code for N1442 and N1681.
+
+It also read keys, scopes, signing in, `chain check` and the uses of freed chains. It found no route without its scope, and no way into another tenant. It did find these:
+
+| Where | What |
+|---|---|
+| `sign_in/id_token.cc` | Nothing checks `alg`. For HS256, cjose 0.6.2.1 hashes as many bytes from its RSA object as the modulus has. So a tenant's provider can make a gateway read far past that object. |
+| `tenant/api_report.cc` | A chain that is freed during a report is read through a null pointer. |
+| `control/directory.cc` | A backup holds each session key, and so makes `admin` sessions of any length for the live cluster. |
+| `sign_in/api.cc` | Anybody can fill a tenant's 32 places for signing in. |
