@@ -31,8 +31,9 @@ The room then grows, by 27% in 4 s and 160% in 8, until the lag grows again. We 
 | A full ring cuts sooner, and a second cut goes back only to the first | taps | 2% | 41% | 25 s | 1 (N1684) |
 | None | taps | 0% | 0.6% | 22 s | 0 |
 | A tap's lag is that of its last record; one carrier a server | taps | 0.6% | 12% | 13 s | 0 |
+| None: the code as it stands | verifier, and the taps 0.8 s later | **0%** | 0.9% | 14 s | 0 |
 
-No run lost a packet. In the last, the lab's own jitter was 25 ms.
+No run lost a packet. In the last two, the lab's own jitter was 25 and 11 ms, which alone would cost much coverage.
 
 ## What we learnt
 

@@ -13,8 +13,9 @@ That is no use as a benchmark, but it is the hardest live test of counting that 
 | With N1441, N1442 and half of N1680 | 201: 202. 202: 1. 205: 1. 203, 204, 206, 207, 208: none |
 | With N1681 and N1682 | 303: 2. 304: 1. 301, 302, 305: none |
 | With all | 401 to 410: none |
+| Later, with the cheaper lab, on one core | 501: none |
 
-Seeds 103, 104 and the odd ones from 201 had `--strays 10`. Seeds 102, 104 and 206 to 208 had one core. The last ten ran two at a time, each on two of three cores.
+Seeds 103, 104 and the odd ones from 201 had `--strays 10`. Seeds 102, 104 and 206 to 208 had one core. Seeds 401 to 410 ran two at a time, each on two of three cores.
 
 ## Causes
 
