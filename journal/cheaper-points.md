@@ -75,12 +75,20 @@ On a quiet machine of 32 cores with Linux 6.18, `bench cluster --rate 300000 --s
 No verdict was wrong. With that coverage, the figures count toward no target. The fall came with the carrier: on the shared machine, at 60,000 packets/s, one run each gave 85% before these steps, 99.98% after them, and 27% with the carrier too.
 So short a run also has the one-time cost of growing the rings.
 
-**The targets for real clients are not met, as far as we could measure.** `speed.sh` printed nothing on the quiet machine, probably for lack of its packages. On the shared one, at a load over 100:
+The carrier was mended afterwards, and this was not run again.
 
-- UDP of 64 bytes kept 83% of its rate in the one run in which its chain held nothing.
-- TCP kept 15 to 34%. In most runs the bulk chain held 11 to 47% of its packets, and one stream's round trip rose from 0.5 ms to between 4 and 10. Copying took under 4% of each core on the path.
-  In the four runs with nearly no holds it still kept only 21 to 34%, and we did not find why.
-- The first seconds of bulk traffic often overflowed the small ring before the large one was ready. In one run 34,000 lost records spoilt the blocks of 384,000 packets. No later client of a cluster had an overflow.
+**The targets for real clients are not met.** `speed.sh` printed nothing on the quiet machine, probably for lack of its packages. These are from the shared one, with a second chain as the carrier:
+
+| Share of the untapped rate | At a load of 50 | At 70 to 110 | When the bulk chain held 11 to 47% of its own packets |
+|---|---|---|---|
+| TCP, 1 stream | 53, 65, 68% | 24 to 40% | 15 to 24% |
+| TCP, 16 | | 21 to 35% | 14 to 21% |
+| UDP, 64 bytes | | 72, 83, 89, 91, 113% | 62% |
+
+- Copying took at most 8% of a core on the path, at 2.6 Gbit/s, and no core there was full. So TCP is bound by stalls, and not by the points' work. Holds are one cause. The other moves with the machine's load, and we did not find it.
+- The first seconds of bulk traffic often overflowed the small ring before the large one was ready. In one run, 426 lost records spoilt the blocks of 922,000 packets. Later clients were mostly 100% clean.
+- Through `nat` and `normalize`, 5 Gbit/s passed, and were 0, 0 and 88% clean. The witness overflowed, and the verifier could not catch up.
+- Under bulk TCP the audit now and then said that frames got past a program, which cost `tap_blind` time. Nothing was set up to bypass it. We suspect frames that wait in a CPU's backlog at every sample.
 
 ## What is left
 
