@@ -37,9 +37,7 @@ class Balance {
   Nanos through() const { return through_; }
 
   // Whether it waits for more samples to decide something.
-  bool is_in_doubt() const {
-    return opening_ < kSamples || doubts_ > 0 || (deficit_ && deficit_->samples > 1);
-  }
+  bool is_in_doubt() const { return opening_ < kSamples || doubts_ > 0 || deficit_.has_value(); }
 
  private:
   std::optional<Nanos> add_exact(const Sample& sample, const Queued& queued);
