@@ -47,10 +47,9 @@ struct TapProgram {
   node::PullGate gate;
 };
 
-lab::SimPath::Settings draw_traffic(sim::Dice& dice, uint32_t index) {
+lab::SimPath::Settings draw_traffic(sim::Dice& dice, bool can_carry) {
   static constexpr std::array kBusyRates{60.0, 100.0, 200.0};
   static constexpr std::array kQuietRates{0.0, 1.0, 5.0, 20.0};
-  const bool can_carry = index == 0 || dice.chance(0.2);
   lab::SimPath::Settings settings{.seed = dice.next(),
                                   .rate = can_carry ? dice.pick(kBusyRates) : dice.pick(kQuietRates),
                                   .flows = static_cast<pb::FlowPolicy>(dice.below(pb::FlowPolicy_ARRAYSIZE))};
@@ -69,8 +68,9 @@ lab::SimPath::Settings draw_traffic(sim::Dice& dice, uint32_t index) {
 
 }  // namespace
 
-Cluster::Cluster(uint64_t seed, bool small_logs)
-    : world_(seed),
+Cluster::Cluster(uint64_t seed, bool small_logs, bool tries_carriers)
+    : tries_carriers_(tries_carriers),
+      world_(seed),
       replicas_(world_.dice().chance(0.5) ? 3 : 5),
       groups_(world_.add("operator:1")),
       client_(*world_.find("operator:1"), groups_) {
@@ -115,7 +115,7 @@ Cluster::Node& Cluster::add_node(Role::Role role, int number) {
 
 void Cluster::add_chain(uint32_t index) {
   sim::Dice& dice = world_.dice();
-  lab::SimPath::Settings settings = draw_traffic(dice, index);
+  lab::SimPath::Settings settings = draw_traffic(dice, index == 0 || (tries_carriers_ && dice.chance(0.2)));
   // The path's reroutes and strays take every function to be there.
   const bool may_lose_a_function = dice.chance(0.3);
   if (may_lose_a_function) {

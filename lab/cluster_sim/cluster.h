@@ -30,12 +30,13 @@ class Cluster {
     bool may_lose_a_function = false;
   };
 
-  explicit Cluster(uint64_t seed, bool small_logs = false);
+  explicit Cluster(uint64_t seed, bool small_logs = false, bool tries_carriers = false);
 
   sim::World& world() { return world_; }
   std::deque<Node>& nodes() { return nodes_; }
   std::vector<Node*> nodes_in(pb::NodeSpec::Role role);
   std::deque<Chain>& chains() { return chains_; }
+  bool tries_carriers() const { return tries_carriers_; }  // As in Options.
   uint32_t replicas() const { return replicas_; }
   uint64_t evictions();  // From the logs of all the taps, which must be up.
   std::vector<std::string> describe() const;
@@ -64,6 +65,7 @@ class Cluster {
   std::deque<Chain> chains_;
   uint64_t first_tagger_ = 0;  // What the first chain drew.
   uint64_t first_exit_ = 0;
+  bool tries_carriers_;
   sim::World world_;
   uint32_t replicas_;
   raft::Limits limits_;

@@ -19,10 +19,11 @@ Nemesis::Nemesis(Cluster& cluster, Report& report)
          {&Nemesis::change_weather, &Nemesis::partition, &Nemesis::isolate, &Nemesis::kill, &Nemesis::kill,
           &Nemesis::pause, &Nemesis::pause, &Nemesis::upset_clock, &Nemesis::upset_disk,
           &Nemesis::damage_disk, &Nemesis::damage_cache, &Nemesis::cut_power, &Nemesis::drain,
-          &Nemesis::move_chain, &Nemesis::change_settings, &Nemesis::jam}) {
+          &Nemesis::move_chain, &Nemesis::change_settings}) {
       if (dice_.chance(0.5)) faults_.push_back(fault);
     }
   }
+  if (cluster.tries_carriers() && dice_.chance(0.5)) faults_.push_back(&Nemesis::jam);
   while (roles_.empty()) {
     for (const Role::Role role : {Role::TAGGER, Role::WITNESS, Role::EXIT, Role::VERIFIER, Role::VERIFIER,
                                   Role::LEDGER, Role::GATEWAY}) {
@@ -244,7 +245,8 @@ void Nemesis::change_settings() {
   }
   pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain.spec;
   spec.set_flows(static_cast<pb::FlowPolicy>(dice_.below(pb::FlowPolicy_ARRAYSIZE)));
-  spec.set_carries(static_cast<pb::Carries>(dice_.below(pb::Carries_ARRAYSIZE)));
+  if (cluster_.tries_carriers())
+    spec.set_carries(static_cast<pb::Carries>(dice_.below(pb::Carries_ARRAYSIZE)));
   if (chain.may_lose_a_function && dice_.chance(0.7))
     spec.mutable_functions()->DeleteSubrange(static_cast<int>(dice_.below(spec.functions_size())), 1);
   cluster_.submit(command);

@@ -23,7 +23,7 @@ class Simulation {
  public:
   Simulation(uint64_t seed, const Options& options)
       : options_(options),
-        cluster_(seed, options.small_logs),
+        cluster_(seed, options.small_logs, options.tries_carriers),
         world_(cluster_.world()),
         writes_(world_.network(), report_),
         nemesis_(cluster_, report_) {

@@ -8,6 +8,9 @@ struct Options {
   bool list_verdicts = false;
   bool lying_disks = false;  // A planted fault: syncs save nothing.
   bool small_logs = false;   // Every tap's logs hold only a few seconds, and not just those of some seeds.
+
+  // Several chains may be busy, and they may be jammed or opt out. Without it, none of that is drawn.
+  bool tries_carriers = true;
 };
 
 // Runs a whole cluster under traffic, tampering and faults, and checks the promises. A seed always gives the

@@ -33,22 +33,26 @@ TEST_P(Simulations, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
 
+// The seeds below were found with these options, and others would draw them other clusters and faults.
+constexpr Options kPinned{.tries_carriers = false};
+constexpr Options kPinnedWithSmallLogs{.small_logs = true, .tries_carriers = false};
+
 TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
-  EXPECT_THAT(simulate(4005480).violations, IsEmpty());
+  EXPECT_THAT(simulate(4005480, kPinned).violations, IsEmpty());
 }
 
 TEST_F(Simulations, K39_AccuseNobodyWithSmallLogs) {
   const auto accusation = testing::Contains(testing::HasSubstr("false finding"));
   std::vector<std::string> violations;
   for (const uint64_t seed : {7003977, 7005374})
-    std::ranges::copy(simulate(seed, {.small_logs = true}).violations, std::back_inserter(violations));
+    std::ranges::copy(simulate(seed, kPinnedWithSmallLogs).violations, std::back_inserter(violations));
   EXPECT_THAT(violations, testing::Not(accusation));
 }
 
 // Whether any of these seeds has a violation with those words.
 bool any_shows(std::string_view words, std::initializer_list<uint64_t> seeds) {
   return std::ranges::any_of(seeds, [&](uint64_t seed) {
-    return std::ranges::any_of(simulate(seed).violations, [&](const std::string& each) {
+    return std::ranges::any_of(simulate(seed, kPinned).violations, [&](const std::string& each) {
       return each.find(words) != std::string::npos;
     });
   });
@@ -87,7 +91,7 @@ TEST_F(Simulations, N1420_RecordTheUnreadLogsOfAnIdleChain) {
 }
 
 TEST_F(Simulations, N1421_BeginTheRecordOfALogBeforeItsFirstPacket) {
-  EXPECT_THAT(simulate(910000977, {.small_logs = true}).violations, IsEmpty());
+  EXPECT_THAT(simulate(910000977, kPinnedWithSmallLogs).violations, IsEmpty());
 }
 
 TEST_F(Simulations, N1422_VouchForNoRunThatTheLastOwnerLost) {
@@ -103,7 +107,7 @@ TEST_F(Simulations, N1424_CountAModificationBehindAFunctionOnce) {
 }
 
 TEST_F(Simulations, N1426_ListAModificationAmongCopies) {
-  EXPECT_THAT(simulate(9106004659, {.small_logs = true}).violations, IsEmpty());
+  EXPECT_THAT(simulate(9106004659, kPinnedWithSmallLogs).violations, IsEmpty());
   EXPECT_FALSE(any_shows("false finding", {2773166784002389, 2773166784002622, 2773166784004297}));
 }
 
