@@ -420,6 +420,15 @@ TEST_P(PortGatesTest, Open_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder) {
   }
 }
 
+class RxPortGatesTest : public PortGatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, RxPortGatesTest, testing::Values("b:rx:4789"));
+
+TEST_P(RxPortGatesTest, TwoConnectionsThatKeepTradingCpusStayInOrder) {
+  start_behind_bridge();
+  trade_cpus(3 * kSecond);
+  EXPECT_TRUE(both_are_in_order());
+}
+
 class ShapedGatesTest : public GatesTest {
  protected:
   void SetUp() override {
