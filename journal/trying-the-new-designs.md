@@ -25,3 +25,25 @@ These are within the promises, and may surprise a tenant:
 - After a restore, the `verdicts_lost` record of a chain that had no verdict begins in 1970.
 
 Not tried: separate machines and bundles, the package, the web page, and counting the packets that the kernel held when its tagger was killed.
+# Trying the new designs
+
+A tester (a model) that wrote none of them tried these on the real programs, in the networks of `tests/pilot`. Traffic was under 2,000 packets/s but for the TCP that filled a shaper,
+on four cores of a shared machine. Each trial ran once.
+
+| Design | Tried | Result |
+|---|---|---|
+| Staged chains | Both directions, two firewalls, a routed link and a proxy, with the link and the permissions left out | `chain check` named the link, `reject` and `may_drop`, over three checks. For the proxy it offered `nat` and `normalize`, which `apply` refused beside the chain's selector. The manual now warns of that. |
+| | The tenant asked for its chains, flows, hours, verdicts, timing, export, report, incidents, streams, an acknowledgement and its trail, by name, id and cursor, and had a webhook | It saw nothing. The manual had read as if the tenant's trail showed the changes. Going live left about 2 s of blocks of unknown contents. |
+| Reloading taps | A witness, an exit and then four servers at once, under 60 drops and alterations a second | Each of 1,167 deeds was named, and all else was clean. |
+| | The old or the new process killed 20, 150 and 400 ms after the new one began | No false finding. Each deed that was not named lay in a time of unknown contents. For 3 s after such a gap, an alteration reads `drop`, with `modify` under `or`. |
+| | Either process paused for 4 s; a new key before and during it; two chains on a trunk, with fragments, merged frames and blocked packets | No finding. Only the chain with the new key had a gap, as the manual says. A new process that was paused early cost an ordinary restart. |
+| | A firewall with `reject` | Never handed over, as the manual says. With its verifier restarted 6 s later, and again after 6 s more, strays said `tap_blind` for all that time, while most blocks were clean. We did not look for the cause. |
+| One carrier | Three guests of another tenant, with deeds on two; the carrier silent, jammed, tampered with, given a new key and removed; the verifier killed | Every deed was named, on its own chain only. No guest was clean while the carrier was silent or removed, or stood in a full queue. A guest with `carries = "none"` and no carrier says `timing_noise`, though nothing is noisy. |
+| Congestion | Bursts of aimed drops, distinct and identical, beside a full `tbf` | Exactly as many read as congestion as it counted: 663. |
+| | A `tbf` that cuts merged frames | [N1760](bugs/N1760-cutting-shaper-hides-aimed-drops.md) |
+| Keys | 15 requests with each of five lesser keys; a key for another owner or a longer life; expiry in a stream; withdrawal | Nobody was let in. The trail prints a key's expiry in nanoseconds. |
+| Reports | One before a restore, and one after | The first one's signature was checked. Both said why they were incomplete. |
+| `backup --since` | A restore from three files out of order, and from three sets that lacked one | The 8,047 verdicts and both trails came back byte for byte, with an acknowledgement. The staged chain stayed hidden, and the keys were ended. Each short set was refused. |
+| | Changes after the backup | [N1761](bugs/N1761-restore-reuses-audit-numbers.md) |
+
+Not tried: signing in by OpenID Connect, injections and detours during a reload, a reload of a chain with several instances, and retention between two backups.

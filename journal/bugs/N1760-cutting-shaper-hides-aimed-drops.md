@@ -1,0 +1,14 @@
+# N1760: a shaper that cuts merged frames hides aimed drops as congestion
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs.
+
+**How it showed.** A chain declared its own `tbf` (100 Mbit/s, `burst 4k`) in `queues`, and filled it with TCP. A switch on that link dropped 150 chosen datagrams meanwhile.
+All 150 had `"congestion": true`, so they raised no `drop` incident. The queue had counted 651 drops, and 804 packets were put down to it. The blocks were still `tampered`.
+
+**Cause.** `tbf` cuts a merged frame that is larger than its burst, and counts each piece that it drops. `QueueLosses::take` charges one count for all the missing packets
+of a merged frame. The other counts are then left for any drop of that time.
+
+**Test.** `tests/bugs/kernel/cutting_shaper_hides_aimed_drops.py`: 400 packets read as congestion against a count of 350. Sent one by one, it is 218 against 218.
