@@ -1,6 +1,7 @@
 #include "kernel/balance.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace cw::kernel {
 namespace {
@@ -47,6 +48,16 @@ TEST_F(BalanceTest, FramesOnTheirWayOnlyHoldTheTimeBack) {
   run(1, 20, 0);
   EXPECT_EQ(balance.through(), sample.time);
   EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, Open_N1620_ABacklogThatNeverEmptiesIsNoBypass) {
+  run(1, 100, 103);
+  for (int swing = 0; swing < 10; ++swing) {
+    run(1, 100, 104);
+    run(1, 104, 100);
+  }
+  run(1, 3, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(blind, IsEmpty()), "");
 }
 
 TEST_F(BalanceTest, OneUnseenFrameInAFlowIsToldOnceFromTheLastAgreement) {
