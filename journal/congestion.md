@@ -8,7 +8,7 @@ In a pilot (not our run), TCP that filled a shaper raised eight incidents, and t
 | Trace `kfree_skb`, and so learn just which packets a queue dropped | It would close the room that other traffic's losses leave. But it is a second program, on every drop of the machine, with more privilege. |
 | **Label proven drops from the count, after the core has told them** | Chosen. A wrong count can then mislabel a finding, but never remove one. |
 
-A qdisc counts a merged frame as one drop, and a tap logs it as up to 45 packets. A count of packets would so leave nearly all of TCP's losses unexplained. The packets of a frame have one connection and one time in the log, so they share one count.
+A qdisc counts a merged frame as one drop, and a tap logs it as up to 45 packets. A count of packets would so leave nearly all of TCP's losses unexplained. We first let a frame's packets share one count. But a shaper that cuts frames counts each packet, and its spare counts hid aimed drops (N1760). Nothing in a count says which it did, so each packet now takes one, and a shaper that does not cut leaves most of TCP's losses as `drop`.
 
 Which counts are used is not saved in checkpoints. A new owner instead uses none from before its core's start, which errs towards `drop`.
 

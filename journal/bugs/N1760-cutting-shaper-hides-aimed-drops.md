@@ -1,6 +1,6 @@
 # N1760: a shaper that cuts merged frames hides aimed drops as congestion
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -12,3 +12,7 @@ All 150 had `"congestion": true`, so they raised no `drop` incident. The queue h
 of a merged frame. The other counts are then left for any drop of that time.
 
 **Test.** `tests/bugs/kernel/cutting_shaper_hides_aimed_drops.py`: 400 packets read as congestion against a count of 350. Sent one by one, it is 218 against 218.
+
+**Fix.** Each packet takes one count. The script now gives 350 against 350, and `QueueLossesTest.N1760_ExplainsNoMorePacketsThanWereCounted` has the rule.
+
+**Cost.** Where a queue drops a merged frame whole, all but one of its packets read as ordinary drops.

@@ -26,13 +26,13 @@ class QueueLossesTest : public testing::Test {
   QueueLosses losses{chain()};
 };
 
-TEST_F(QueueLossesTest, ExplainsNoMoreFramesThanWereCounted) {
+TEST_F(QueueLossesTest, N1760_ExplainsNoMorePacketsThanWereCounted) {
   losses.add({}, lapse, 0, 0);  // As another leg hears of it.
   EXPECT_TRUE(take(1, 1010));
   EXPECT_TRUE(take(1, 1020));
   EXPECT_FALSE(take(1, 1030));
   EXPECT_FALSE(take(2, 1020));
-  EXPECT_TRUE(take(1, 1020)) << "a further packet of a merged frame";
+  EXPECT_FALSE(take(1, 1020)) << "a further packet of a merged frame";
 }
 
 TEST_F(QueueLossesTest, ExplainsNothingAtAnotherTimeOrPlace) {

@@ -31,16 +31,13 @@ bool QueueLosses::take(const decide::Seen& entry, Nanos start) {
   if (!nodes_.contains(entry.source)) return false;
   std::deque<Count>& counts = counts_[nodes_[entry.source]];
   while (!counts.empty() && counts.front().to + 2 * decide::kStallLimit < entry.lo) counts.pop_front();
-  const std::pair frame(entry.connection, entry.lo);
-  Count* oldest = nullptr;
   for (Count& count : counts) {
     if (count.from > entry.hi + kLongestWait) break;
-    if (count.to < entry.lo || count.from < start) continue;
-    if (count.taken.contains(frame)) return true;
-    if (oldest == nullptr && count.taken.size() < count.frames) oldest = &count;
+    if (count.to < entry.lo || count.from < start || count.left == 0) continue;
+    --count.left;
+    return true;
   }
-  if (oldest != nullptr) oldest->taken.insert(frame);
-  return oldest != nullptr;
+  return false;
 }
 
 }  // namespace cw::recover

@@ -4,7 +4,7 @@ No more packets may read as congestion than the shaper has dropped.
 With --control the same datagrams are sent one by one.
 """
 
-# Open: N1760
+# Fixed: N1760
 
 import json
 import os

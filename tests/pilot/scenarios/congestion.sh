@@ -5,7 +5,8 @@ source "$(dirname "$0")/../provider.sh"
 
 # shellcheck disable=SC2119
 build_provider
-inside s2 tc qdisc add dev vx0 root tbf rate 20mbit burst 64k latency 5ms
+# Two packets exceed its burst, so it cuts every merged frame, and counts each packet that it drops.
+inside s2 tc qdisc add dev vx0 root tbf rate 20mbit burst 1600 latency 5ms
 {
   head_of_chain && one_tagger && one_exit && the_firewall && echo 'queues = ["vx0"]'
   one_function ips s3 3 && one_function dpi s4 4
