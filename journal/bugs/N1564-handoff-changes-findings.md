@@ -1,7 +1,7 @@
 # N1564: under load, a handoff changes a finding's other readings or its block
 
-Status: fixed
-Class: WRONG
+Status: open
+Class: CAUTIOUS
 
 **Found by.** CI, and a developer (a model).
 
@@ -26,5 +26,6 @@ So two clusters that read the same logs can still differ by listing an impossibl
 **What is left.** The test can still meet those edges, since each run's keys move its deeds. In 140 later copies, 20 to 36 at once on three cores, two had one finding differ.
 In one an `inject` gained `or modify`, about 3 s after a packet had been proven missing there. The other was a block too early for that edge, and was not captured.
 Looking back 30 s from an extra packet would end the first, and is right too, since a lost packet may turn up for that long. It has not been tried.
+A second model agreed to the class: a reading is added, and the true deed is listed either way.
 
-**Test.** That one, unchanged.
+**Test.** That one, unchanged. It is not marked as open, since it nearly always passes.
