@@ -141,8 +141,10 @@ void Attribution::add_excused(const decide::Extra& extra) {
   const bool may_be_counted =
       reason == Reason::kTapBlind && (is_among_told || sent < recovery_.doubt_until() ||
                                       (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
+  // What a full core had no room for was logged above, and is counted there.
+  const bool was_logged = extra.cause == decide::kOverCap && !extra.forgot;
   strays_.with_doubt(lo, hi, reason, where).extras +=
-      !may_be_counted && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
+      !may_be_counted && !was_logged && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
 }
 
 // A stray counts packets that are in no block. One that was added above a blind tap is extra again below it.

@@ -83,6 +83,27 @@ TEST_F(Shedding, N1220_CostsLittleMemory) {
   EXPECT_LT(bytes / shed, 1100);
 }
 
+TEST(AFullCore, N1600_CountsEachPacketOnce) {
+  constexpr Nanos kEvery = 5 * kMicrosecond;
+  constexpr Nanos kFlood = 2300 * kMillisecond;
+  PlayedChain chain;
+  chain.play = [&](size_t hop, const Datagram& datagram) {
+    if (hop == kLink) chain.deliver(hop, datagram, 2200 * kMillisecond);
+    return hop == kLink;
+  };
+  chain.send(numbered, kEvery, kFlood);
+  chain.world.run_for(12 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  uint64_t packets = 0;
+  uint64_t unknown = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    packets += verdict.packets;
+    unknown += verdict.reason == Reason::kNoEvidence ? verdict.packets : 0;
+  }
+  EXPECT_GT(unknown, 0);
+  EXPECT_EQ(packets, kFlood / kEvery);
+}
+
 TEST_F(Shedding, ALapseExcusesNoMoreThanItLost) {
   tamper = [](uint32_t nth, const Datagram&) { return nth >= 50'000 && nth < 53'000; };
   flood(chain, numbered);
