@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Class: WRONG
+Class: TEST
 
 **Found by.** A developer (a model), in one starved run.
 

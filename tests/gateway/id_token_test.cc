@@ -84,7 +84,10 @@ TEST_F(IdTokens, NeedTheSignatureOfAPublicKeyOfTheProviders) {
                                    good.substr(0, good.size() - 8), std::string()})
     EXPECT_THAT(read(token), HasSubstr("none of the provider's keys"));
   key = {cjose_jwk_create_oct_random(256, nullptr), cjose_jwk_release};
-  EXPECT_THAT(read(sign(claims, key, "HS256")), HasSubstr("none of the provider's keys"));
+  const std::string symmetric = sign(claims, key, "HS256");
+  EXPECT_THAT(read(symmetric), HasSubstr("none of the provider's keys"));
+  key = {cjose_jwk_create_RSA_random(2048, nullptr, 0, nullptr), cjose_jwk_release};
+  EXPECT_THAT(read(symmetric), HasSubstr("none of the provider's keys"));
 }
 
 }  // namespace

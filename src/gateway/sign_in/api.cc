@@ -67,6 +67,9 @@ Status SignInApi::set_provider(Call& call, OperatorApi& changes) {
   pb::SignIn& settings = *change.command.mutable_sign_in()->mutable_provider();
   if (Status parsed = parse_body(call.request, settings); !parsed) return parsed;
   if (Status checked = check(settings); !checked) return checked;
+  // Strangers can take only half of the places.
+  if (under_way_[call.tenant] >= 2 * kMostUnderWay)
+    return fail(Code::kLimit, "the provider is slow; try again");
   settings.set_secret(std::exchange(*settings.mutable_client_secret(), {}));
   settings.set_session_key(Key::generate().to_bytes());
   return with_provider(
@@ -88,6 +91,8 @@ Status SignInApi::sign_in(const http::Request& request, const Responder& respond
     return fail(Code::kNotFound, "no tenant of that name has an identity provider");
   if (step.code().empty() != step.secret().empty())
     return fail(Code::kInvalid, "a code and a secret go together");
+  if (under_way_[step.tenant()] >= kMostUnderWay)
+    return fail(Code::kLimit, "too many are signing in; try again");
   const pb::SignIn& settings = tenant->second.sign_in();
   const auto ask = [step, settings, wall = runtime_.wall()](const sign_in::Provider& provider) -> Answer {
     if (step.code().empty()) return provider.begin({Key::generate().to_hex(), step.redirect_uri()});
@@ -109,7 +114,6 @@ Status SignInApi::with_provider(const pb::TenantRecord& tenant, const pb::SignIn
       push::Allowance::parse({tenant.push().allowed().begin(), tenant.push().allowed().end()});
   if (!allowance) return allowance.error();
   int& under_way = under_way_[tenant.name()];
-  if (under_way == kMostUnderWay) return fail(Code::kLimit, "too many are signing in; try again");
   ++under_way;
   const auto answer = std::make_shared<Answer>();
   threads_.run(

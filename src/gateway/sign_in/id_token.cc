@@ -14,9 +14,15 @@ using nlohmann::json;
 constexpr double kClockErrorSeconds = 60;
 constexpr size_t kMostKeysTried = 32;
 
-// A key set is public, so a symmetric key in it proves nothing.
+// A key set is public, so a symmetric key in it proves nothing. And the library would take any key for one.
+bool suits(cjose_jws_t* jws, const json& key) {
+  const char* named = cjose_header_get(cjose_jws_get_protected(jws), "alg", nullptr);
+  const std::string_view family = std::string_view(named == nullptr ? "" : named).substr(0, 2);
+  const std::string type = key.value("kty", "");
+  return (type == "RSA" && (family == "RS" || family == "PS")) || (type == "EC" && family == "ES");
+}
+
 std::optional<std::string> signed_by(const std::string& token, const json& key) {
-  if (key.value("kty", "") != "RSA" && key.value("kty", "") != "EC") return std::nullopt;
   const std::string text = key.dump();
   const std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> jwk(
       cjose_jwk_import(text.data(), text.size(), nullptr), cjose_jwk_release);
@@ -24,7 +30,7 @@ std::optional<std::string> signed_by(const std::string& token, const json& key) 
       cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release);
   uint8_t* payload = nullptr;
   size_t size = 0;
-  if (!jwk || !jws || !cjose_jws_verify(jws.get(), jwk.get(), nullptr) ||
+  if (!jwk || !jws || !suits(jws.get(), key) || !cjose_jws_verify(jws.get(), jwk.get(), nullptr) ||
       !cjose_jws_get_plaintext(jws.get(), &payload, &size, nullptr))
     return std::nullopt;
   return std::string(payload, payload + size);

@@ -95,7 +95,10 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
   }
 
   void answer() {
-    const pb::ChainRecord& record = *ledger_.directory().find_chain(order_.chain.id);
+    const pb::ChainRecord* found = ledger_.directory().find_chain(order_.chain.id);
+    if (found == nullptr)
+      return respond(*order_.responder, fail(Code::kNotFound, "the chain's history has expired"));
+    const pb::ChainRecord& record = *found;
     if (record.history_size() == control::kMaxHistory && record.history(0).time() >= order_.month.since)
       notes_.insert(
           fmt::format("only a chain's latest {} changes of settings are kept", control::kMaxHistory));

@@ -1,0 +1,12 @@
+# N1701: two oddities of the live check are not traced, and it no longer has a plain tagger at `rx`
+
+Status: open
+Class: TEST
+
+**Found by.** A developer (a model), in [16 runs](../live-check-on-more-cores.md). A reviewer (a model) asked for this entry. The class follows the developer's guesses, which are not shown.
+
+- A paused witness died with no log line and no kernel fault. Others were ending processes on that machine. Two reruns did not repeat it, and the check now records the exit status.
+- One count of policy drops did not fit. The check may have given a packet to the wrong block.
+- The plain tagger was moved from `rx` to `tx`, since the check's own nftables hook kept it from holding. That changed a workload that had late verdicts. One should be at `rx` again.
+
+**Test.** None.
