@@ -15,14 +15,14 @@ Result<int> list_keys(OperatorClient& client, const Text& tenant) {
   return 0;
 }
 
-Result<int> print_trail(OperatorClient& client, const Text& tenant, uint32_t after) {
+Result<int> print_trail(OperatorClient& client, const Text& tenant, uint64_t after) {
   for (bool more = true; more;) {
     const auto page =
         client.ask<pb::AuditPage>("GET", for_tenant(fmt::format("/v1/audit?after={}", after), tenant));
     if (!page) return page.error();
     for (const pb::AuditEntry& entry : page->entries()) {
       if (entry.number() > after + 1)
-        fmt::print(stderr, "entries before {} are no longer kept\n", entry.number());
+        fmt::print(stderr, "any entries just before {} are gone\n", entry.number());
       client.print(entry, fmt::format("{} {} {}: {} {}\n", entry.number(), entry.time(), entry.by(),
                                       entry.action(), entry.details()));
       after = entry.number();
@@ -65,7 +65,7 @@ void add_key_commands(CLI::App& app) {
   });
 
   CLI::App& audit = *app.add_subcommand("audit", "Print who changed what, oldest first");
-  const auto after = std::make_shared<uint32_t>();
+  const auto after = std::make_shared<uint64_t>();
   audit.add_option("--after", *after, "Only the entries after this number");
   on_operator_run(audit, [=, tenant = add_tenant_option(audit)](OperatorClient& client) {
     return print_trail(client, tenant, *after);

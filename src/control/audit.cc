@@ -43,7 +43,7 @@ Result<pb::AuditPage> read_trail(const raft::Host& host, const pb::AuditQuery& q
   pb::AuditPage page;
   bool whole = true;
   const raft::View& saved = machine_on(host)->saved();
-  const Status read = saved.scan(trail_key(query.tenant(), uint64_t{query.after()} + 1),
+  const Status read = saved.scan(trail_key(query.tenant(), query.after() + 1),
                                  trail_key(query.tenant(), UINT64_MAX), [&](auto, std::string_view row) {
                                    page.set_more(page.entries_size() == kEntriesInAPage);
                                    if (!page.more())
@@ -86,6 +86,16 @@ void add_to_trails(ClusterState& state, const pb::ControlCommand& command) {
   entry.set_details(author.details());
   if (author.of_provider()) state.add_to_trail("", entry);
   if (!author.tenant().empty()) state.add_to_trail(author.tenant(), entry);
+}
+
+void add_restore_to_trails(ClusterState& state, const pb::Restore& restore) {
+  pb::AuditEntry entry;
+  entry.set_time(format_time(restore.lost_until()));
+  entry.set_by("operator");
+  entry.set_action("restore");
+  entry.set_details("any entries since the backup are lost, and every token and key has ended");
+  state.add_to_trail("", entry);
+  for (const auto& [name, tenant] : state.tenants()) state.add_to_trail(name, entry);
 }
 
 void serve_audit(raft::Host& host) {

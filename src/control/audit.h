@@ -14,6 +14,8 @@ void describe_for_audit(pb::ControlCommand& command);
 // For a command that has taken effect.
 void add_to_trails(ClusterState& state, const pb::ControlCommand& command);
 
+void add_restore_to_trails(ClusterState& state, const pb::Restore& restore);
+
 void serve_audit(raft::Host& host);
 
 }  // namespace cw::control

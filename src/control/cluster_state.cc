@@ -346,7 +346,8 @@ std::string trail_key(const std::string& tenant, uint64_t number) {
 }
 
 void ClusterState::add_to_trail(const std::string& tenant, pb::AuditEntry entry) {
-  entry.set_number(++trail_ends_[tenant]);
+  entry.set_number(std::max(trail_ends_[tenant], incarnation()) + 1);
+  trail_ends_[tenant] = entry.number();
   std::string end;
   raft::append_ordered(end, entry.number());
   unsaved_.put(key_of(kTrailEnd, tenant), std::move(end));

@@ -159,7 +159,7 @@ class ClusterState {
   std::map<ChainId, size_t> runs_;  // Where each run of consecutive ids begins in `chains_`.
   std::unordered_map<uint32_t, std::string> vni_owners_;
   std::unordered_map<uint32_t, std::string> vni_courses_;
-  std::unordered_map<std::string, uint32_t> trail_ends_;
+  std::unordered_map<std::string, uint64_t> trail_ends_;
   std::map<uint64_t, pb::AnsweredCommand> answered_;  // In the order of the log.
 
   std::map<uint64_t, ChainId> by_revision_;

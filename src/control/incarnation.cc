@@ -1,6 +1,7 @@
 #include "control/incarnation.h"
 
 #include "base/restore_stamp.h"
+#include "control/audit.h"
 #include "control/edit.h"
 #include "control/limits.h"
 #include "control/protocol.h"
@@ -140,6 +141,7 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
   *settings.mutable_restores() = old.restores();
   *settings.add_restores() = restore;
   state.put(std::move(settings));
+  add_restore_to_trails(state, restore);
   return {};
 }
 

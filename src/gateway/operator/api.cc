@@ -8,6 +8,7 @@
 #include "control/token.h"
 #include "gateway/operator/listings.h"
 #include "gateway/operator/proto_json.h"
+#include "gateway/tenant/answers.h"
 #include "gateway/tenant/params.h"
 #include "push/allowance.h"
 #include "push/message.h"
@@ -320,7 +321,12 @@ void OperatorApi::show_trail(const pb::AuditQuery& query, Responder responder) {
   groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
   raft::call<pb::AuditPage>(groups_, control::kControlGroup, control::kAudit, query,
                             [responder = std::move(responder)](const auto& page) {
-                              responder->respond(page ? response_for(*page) : response_for(page.error()));
+                              if (!page) return responder->respond(response_for(page.error()));
+                              // Protobuf writes 64-bit numbers as strings.
+                              tenant::Json json = tenant::Json::parse(to_json(*page));
+                              for (int i = 0; i < page->entries_size(); ++i)
+                                json["entries"][i]["number"] = page->entries(i).number();
+                              tenant::respond(*responder, json);
                             });
 }
 

@@ -2,7 +2,7 @@
 get the changes made since the restore. With --control the backup has those entries.
 """
 
-# Open: N1761
+# Fixed: N1761
 
 from fleet import CONTROL, main
 
