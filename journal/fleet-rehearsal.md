@@ -38,3 +38,7 @@ A zone was cut off from second 104 to 124, and a machine lost power at 149.
 | Cores | Product 112, or 0.15 a server. Lab 100. Group 0's leader 0.07, and the busiest ledger node 0.68. |
 
 The control plane was never the limit. Stolen time was, through the timing channel, which held 47% of packets.
+
+## The second rehearsal
+
+**The question, written first.** Since then one chain of a server carries the MACs, checkpoints are smaller, and a zone's chains go home at once. Do those hold under real stolen time and a real cut, and how many cores will the full size need?

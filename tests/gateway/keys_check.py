@@ -27,7 +27,8 @@ def scene(f):
 
     def trail(token, *flags):
         entries = [json.loads(line) for line in give(token, "audit", "--json", *flags).stdout.splitlines()]
-        assert all((entry["number"] == n) != (entry["action"] == "restore") for n, entry in enumerate(entries, 1))
+        for n, entry in enumerate(entries, 1):
+            assert (int(entry["number"]) == n) != (entry["action"] == "restore")
         assert not any("hash" in entry["details"] for entry in entries)
         return [(entry["by"], entry["action"]) for entry in entries]
 
