@@ -42,3 +42,20 @@ The control plane was never the limit. Stolen time was, through the timing chann
 ## The second rehearsal
 
 **The question, written first.** Since then one chain of a server carries the MACs, checkpoints are smaller, and a zone's chains go home at once. Do those hold under real stolen time and a real cut, and how many cores will the full size need?
+
+The same command, machines of the same size, and the same faults at seconds 107, 127 and 152.
+
+| For the chains that lost no tap | First | Second |
+|---|---|---|
+| Timely coverage outside faults; the target is 99% | 91.4% | 92.4% |
+| Verdicts within 2 s outside faults; 99.9% | 98.3% | 99.4% |
+| Longest behind, and without the machine whose lab lost the most | 58 s; 3.1 s | 17 s; 4.5 s |
+| The zone's own chains, behind for a cut of 20 s | 32 to 39 s | 23 to 28 s, and 31 to 44 on the three busiest machines |
+| Packets held | 48% | 45% |
+| Cores: product; lab | 112; 100 | 105; 100 |
+| False findings; verdicts that read differently again | 0; 0 | 0; 0 |
+| The checker's other objections, in all chains | 100 reordered, 11 counts | 107 reordered, 66 counts, 76 packets in no block |
+
+**We guessed wrong** that one carrier would end most holding here. Going home at once did work.
+
+**The full size does not fit as it is.** Eight times this is 3,600 cores at 57% busy, and 2,048 can be had. Most machines that were over 65% busy covered under 85%. Sending in trains would cut the lab's share, and makes the product's work easier too.

@@ -571,3 +571,6 @@ It also read keys, scopes, signing in, `chain check` and the uses of freed chain
 | `tenant/api_report.cc` | A chain that is freed during a report is read through a null pointer. |
 | `control/directory.cc` | A backup holds each session key, and so makes `admin` sessions of any length for the live cluster. |
 | `sign_in/api.cc` | Anybody can fill a tenant's 32 places for signing in. |
+
+Another model, which wrote none of them, agreed to the classes of N1564 and N1620, to N1760's changed assertion, and to the new bound of `Shedding.N1220_CostsLittleMemory`.
+Of the review above, the sign-in's algorithm, the report's crash, the doubled shadow, the quick kills and the order at `rx` are mended. The pinned seeds skip the new draws, but any change of messages moves their faults, so they may no longer play their bugs.
