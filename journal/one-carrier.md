@@ -66,3 +66,25 @@ These are single runs with kernel taps on a shared machine.
 | 0.1% on a busy one | 9 to 17% at 60,000 packets/s | The lab mixes all chains in its trains, and a train is held whole. Any spell then holds the whole server. |
 | A bulk chain is not held | 37% of one stream's packets, beside a chain of 400 pings/s | A starved carrier paused for over 0.3 s, so it counted as quiet for 10 s. A bulk chain should stay the guest of such a one. |
 | A lone bulk chain; a carrier's 1 ms; a lone chain at `tx` | Not built, or not run | |
+
+## In the fleet's rehearsal
+
+[The second rehearsal](fleet-rehearsal.md) had one carrier, and reported 45% of packets held. We read its summaries, and made no run of our own.
+
+**Shown.**
+
+- **It was 29%.** With `--cut-off-zone`, `fleet merge` divides all machines' held packets by the packets of the other two zones: 2.0 million a second of 3.1. Without that option it gives 29.4%.
+- **The paths were far noisier than the reference.** The lab measured 7.2 ms of jitter, against a `max_delay` of 3 ms. The best machine had 0.85 ms, and the reference has 0.2.
+- **Holds follow the jitter.** The simulator's 19% at 2 ms fits this table.
+
+| A machine's jitter | Machines | Held |
+|---|---|---|
+| Under 2 ms | 8 | 11 to 20% |
+| 2 to 6 ms | 16 | 16 to 35% |
+| Over 6 ms | 25 | 23 to 55% |
+
+**Guessed.** At such jitter most MACs read under a quarter of their bits, which counts as a failure. Two in a row disband the guests, and then every chain holds for its own MAC, as hard as it may.
+In the simulator at 2 ms, neighbours carry only 45% of packets, against 78%. The taggers count neither failures nor disbandings, so the rehearsal cannot show that.
+
+So the rehearsal neither confirms nor refutes the gain on a quiet path. Disbanding is meant for one jammed chain, and may be wrong where the whole server is noisy. We would count disbandings first,
+and then try to count a MAC as failed only once it is final.
