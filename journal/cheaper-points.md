@@ -75,9 +75,9 @@ On a quiet machine of 32 cores with Linux 6.18, `bench cluster --rate 300000 --s
 No verdict was wrong. With that coverage, the figures count toward no target. The fall came with the carrier: on the shared machine, at 60,000 packets/s, one run each gave 85% before these steps, 99.98% after them, and 27% with the carrier too.
 So short a run also has the one-time cost of growing the rings.
 
-The carrier was mended afterwards, and this was not run again.
+The carrier was mended afterwards; see the next section.
 
-**The targets for real clients are not met.** `speed.sh` printed nothing on the quiet machine, probably for lack of its packages. These are from the shared one, with a second chain as the carrier:
+**The targets for real clients are not met.** These are from the shared machine, with a second chain as the carrier:
 
 | Share of the untapped rate | At a load of 50 | At 70 to 110 | When the bulk chain held 11 to 47% of its own packets |
 |---|---|---|---|
@@ -89,6 +89,28 @@ The carrier was mended afterwards, and this was not run again.
 - The first seconds of bulk traffic often overflowed the small ring before the large one was ready. In one run, 426 lost records spoilt the blocks of 922,000 packets. Later clients were mostly 100% clean.
 - Through `nat` and `normalize`, 5 Gbit/s passed, and were 0, 0 and 88% clean. The witness overflowed, and the verifier could not catch up.
 - Under bulk TCP the audit now and then said that frames got past a program, which cost `tap_blind` time. Nothing was set up to bypass it. We suspect frames that wait in a CPU's backlog at every sample.
+
+## Against the last release
+
+`207f277` and `0f79421` took turns on a quiet machine of 32 cores, three times each, with `bench cluster --seconds 10`. The second has all of this release's changes, and not only those above.
+Its lab is cheaper too, which leaves the machine less loaded.
+
+| | `207f277` | `0f79421` |
+|---|---|---|
+| Typical server: cores | 0.245, 0.273, 0.261 | **0.128, 0.125, 0.127** |
+| Its programs; taps; verifier; ledgers and gateway (medians) | 0.128; 0.090; 0.021; 0.022 | 0.042; 0.050; 0.028; 0.007 |
+| Its packets held | 17, 22, 18% | 4.5, 4.3, 4.4% |
+| Busy server: covered packets/s a core | 61,800, 50,800, 53,500 | **91,800, 101,400, 93,900** |
+| Its timely coverage | 91.1, 89.5, 89.9% | 98.3, 99.5, 99.4% |
+| Its verifier's cores | 0.34, 0.62, 0.51 | 0.86, 0.79, 0.83 |
+| 900,000 packets/s: timely coverage | 26, 31, 35% | **82, 82, 81%** |
+| Wrong verdicts there | 155, 0, 1,055 | 0, 0, 0 |
+
+In the first of those last runs the new lab offered only 863,000 packets/s. The verifier is dearer than it was. `ecedb3d` was not run.
+
+`speed.sh` ran on the new build only; [the manual](../docs/performance.md#real-clients) has all its figures. With a carrier, TCP kept 87, 68 and 87% of its rate with one stream, and 82, 85 and 76% with 16.
+So most of the stalls above were the shared machine's. **But in all twelve TCP runs at most 0.1% was clean,** so those rates count for nothing, and may be flattered by frames that were never copied.
+We printed no reasons. With no second chain, one run held more packets than its tagger logged, so that tagger overflowed or shed. On the shared machine the verifier also fell behind such a chain.
 
 ## What is left
 
