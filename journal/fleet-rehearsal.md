@@ -37,7 +37,7 @@ A zone was cut off from second 104 to 124, and a machine lost power at 149.
 | The zone's own chains | Behind for 32 to 39 s, of which the cut was 20. They had been moved to 8 spares, which could not reach their taps either. |
 | Cores | Product 112, or 0.15 a server. Lab 100. Group 0's leader 0.07, and the busiest ledger node 0.68. |
 
-The control plane was never the limit. Stolen time was, through the timing channel, which held 47% of packets.
+The control plane was never the limit. Stolen time was, through the timing channel, which held 31% of packets.
 
 ## The second rehearsal
 
@@ -51,11 +51,13 @@ The same command, machines of the same size, and the same faults at seconds 107,
 | Verdicts within 2 s outside faults; 99.9% | 98.3% | 99.4% |
 | Longest behind, and without the machine whose lab lost the most | 58 s; 3.1 s | 17 s; 4.5 s |
 | The zone's own chains, behind for a cut of 20 s | 32 to 39 s | 23 to 28 s, and 31 to 44 on the three busiest machines |
-| Packets held | 48% | 45% |
+| Packets held | 31% | 29% |
 | Cores: product; lab | 112; 100 | 105; 100 |
 | False findings; verdicts that read differently again | 0; 0 | 0; 0 |
 | The checker's other objections, in all chains | 100 reordered, 11 counts | 107 reordered, 66 counts, 76 packets in no block |
 
 **We guessed wrong** that one carrier would end most holding here. Going home at once did work.
+
+`fleet merge --cut-off-zone` divides all machines' holds and bytes by two zones' packets, so it overstates them by half. The shares above are corrected.
 
 **The full size does not fit as it is.** Eight times this is 3,600 cores at 57% busy, and 2,048 can be had. Most machines that were over 65% busy covered under 85%. Sending in trains would cut the lab's share, and makes the product's work easier too.

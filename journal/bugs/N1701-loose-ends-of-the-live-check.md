@@ -9,4 +9,6 @@ Class: TEST
 - One count of policy drops did not fit. The check may have given a packet to the wrong block.
 - The plain tagger was moved from `rx` to `tx`, since the check's own nftables hook kept it from holding. That changed a workload that had late verdicts. One should be at `rx` again.
 
+Two more turned up while the carrier was built. With holds of 0.4 ms, which were taken back, `Streams.ALapseOfOnePacketExcusesNoMoreThanOne` told 298 of 300 drops where it needs 299. And one starved `bench cluster` had a wrong verdict, whose record was lost.
+
 **Test.** None.
