@@ -7,7 +7,8 @@ Class: WRONG
 **Found by.** A developer (a model), with `bench overload`, as one `policy_count` just after a skipped backlog.
 
 **Cause.** Read from the code. The pool is dealt the packets of any flow whose block was opened in the lost log. Its verdict is then `unverifiable` and keeps no findings, but it kept the policy drops.
+A reviewer (a model) found that the first fix left `policy_sends`. It also left `policy_changes` (2,004 in a block of 2 packets) and `trailers`.
 
-**Fix.** A block that was dealt more packets than its tagger counted tells none.
+**Fix.** A block that was dealt more packets than its tagger counted tells none of these counts. A sound pool still counts the sends that are of no flow, so those may exceed its packets.
 
-**Test.** `SkippedLog.N1684_LeavesNoOtherFlowsPolicyDropsInThePool`.
+**Test.** `SkippedLog.N1684_*`. None has trailers.

@@ -290,7 +290,8 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
   if (notes != nullptr) notes->tell_policy(verdict);
   // After a lost log, the pool is dealt the packets of every flow whose opening was in it.
   if (block.packets > block.closed.packets) {
-    verdict.policy_drops = verdict.silenced = 0;
+    verdict.policy_drops = verdict.policy_sends = verdict.silenced = 0;
+    verdict.policy_changes = verdict.trailers = 0;
     verdict.dropped_by.clear();
   }
   verdict.service = service_to_tell(round, block, verdict);

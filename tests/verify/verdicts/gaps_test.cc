@@ -108,23 +108,53 @@ TEST(FirstLog, ThatIsOverrunBeforeAnyoneReadsItIsCoveredFromItsStart) {
 }
 
 // The verifier goes on from the present, in the middle of a busy call's block.
+std::vector<Verdict> verdicts_with_a_skip(const PathConditions& path, uint32_t restart_at) {
+  Rig rig({.rate = 0, .path = path});
+  for (uint32_t serial = 0; serial < 10'000; ++serial) {
+    Offer offer = kCall;
+    if (serial % 1000 == 900) offer.src_port = 20'000 + serial;
+    rig.send(offer, serial);
+    rig.world().run_for(500 * kMicrosecond);
+    if (serial != restart_at) continue;
+    rig.verifier().kill();
+    rig.saved().saved.checkpoint = "\3";
+    rig.verifier().start();
+  }
+  rig.finish();
+  return rig.verdicts();
+}
+
 TEST(SkippedLog, N1684_LeavesNoOtherFlowsPolicyDropsInThePool) {
   for (uint32_t restart_at = 6000; restart_at < 7000; restart_at += 200) {
-    Rig rig({.rate = 0});
-    for (uint32_t serial = 0; serial < 10'000; ++serial) {
-      Offer offer = kCall;
-      if (serial % 1000 == 900) offer.src_port = 20'000 + serial;
-      rig.send(offer, serial);
-      rig.world().run_for(500 * kMicrosecond);
-      if (serial != restart_at) continue;
-      rig.verifier().kill();
-      rig.saved().saved.checkpoint = "\3";
-      rig.verifier().start();
-    }
-    rig.finish();
-    for (const Verdict& verdict : rig.verdicts())
+    for (const Verdict& verdict : verdicts_with_a_skip({}, restart_at))
       EXPECT_LE(verdict.policy_drops, verdict.packets) << restart_at;
   }
+}
+
+// A sound pool counts the resets that are of no flow, so only the one that was dealt the call must have none.
+TEST(SkippedLog, N1684_TellsNoPolicySendsInAPoolThatHasAnotherFlowsPackets) {
+  std::vector<uint32_t> in_unknown;
+  uint32_t in_known = 0;
+  for (const Verdict& verdict : verdicts_with_a_skip({.ips_drops = 0.05}, 6000)) {
+    if (verdict.flow != kPoolFlow) continue;
+    if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) {
+      in_unknown.push_back(verdict.policy_sends);
+    } else {
+      in_known += verdict.policy_sends;
+    }
+  }
+  EXPECT_FALSE(in_unknown.empty());
+  EXPECT_THAT(in_unknown, testing::Each(0));
+  EXPECT_GT(in_known, 0);
+}
+
+TEST(SkippedLog, N1684_LeavesNoOtherFlowsPolicyChangesInThePool) {
+  uint32_t shown = 0;
+  for (const Verdict& verdict : verdicts_with_a_skip({.translation = Translation::kAddress}, 6000)) {
+    EXPECT_LE(verdict.policy_changes, verdict.packets);
+    shown += verdict.policy_changes;
+  }
+  EXPECT_GT(shown, 0);
 }
 
 // Slow pulls place the tagger's clock only roughly, and an idle chain's strays are dated by it.
