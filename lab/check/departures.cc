@@ -6,12 +6,13 @@
 namespace cw::lab {
 
 bool Departures::add(const PacketTruth& packet, Nanos unread, bool measured) {
-  earliest_ = std::max(earliest_, packet.sent);
+  last_sent_ = std::max(last_sent_, packet.sent);
+  most_overtaken_ = std::max(most_overtaken_, last_sent_ - packet.sent);
   latest_ = std::max(latest_, packet.departed + unread);
   const uint64_t place = first_place_ + list_.size();
 
   // Which of several copies a function blocked cannot be known.
-  list_.push_back({.earliest = earliest_,
+  list_.push_back({.earliest = packet.sent,
                    .latest = latest_,
                    .connection = packet.connection,
                    .measured = measured,
@@ -31,7 +32,9 @@ bool Departures::add(const PacketTruth& packet, Nanos unread, bool measured) {
 
 void Departures::find(Nanos first, Nanos last, std::vector<Departure*>& found) {
   auto packet = std::ranges::lower_bound(list_, first - kClockSlack, {}, &Departure::latest);
-  for (; packet != list_.end() && packet->may_be_in(first, last); ++packet) found.push_back(&*packet);
+  for (; packet != list_.end() && !ends_search(*packet, last); ++packet) {
+    if (packet->may_be_in(first, last)) found.push_back(&*packet);
+  }
 }
 
 void Departures::find(uint64_t connection, Nanos first, Nanos last, std::vector<Departure*>& found) {
@@ -39,8 +42,8 @@ void Departures::find(uint64_t connection, Nanos first, Nanos last, std::vector<
   if (entry == threads_.end()) return;
   uint64_t& cursor = entry->second.cursor;
   while (at(cursor).latest + kClockSlack < first && at(cursor).to_next != 0) cursor += at(cursor).to_next;
-  for (uint64_t place = cursor; at(place).may_be_in(first, last); place += at(place).to_next) {
-    found.push_back(&at(place));
+  for (uint64_t place = cursor; !ends_search(at(place), last); place += at(place).to_next) {
+    if (at(place).may_be_in(first, last)) found.push_back(&at(place));
     if (at(place).to_next == 0) break;
   }
 }

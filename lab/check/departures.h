@@ -13,8 +13,9 @@ inline constexpr Nanos kClockSlack = 100 * kMicrosecond;
 
 // A packet that left the tagger, and what verdicts have said of it.
 struct Departure {
-  // The tagger's own time for it is unknown, but lies between these two: it cannot have left before it or
-  // any packet ahead of it was sent, nor after the first link read it. Both rise along the list.
+  // The tagger's own time for it is unknown, but lies between these two: it is neither before the packet
+  // was sent, nor after the first link read it. Only `latest` rises along the list, since a kernel tagger
+  // dates a packet as it comes, and others may overtake it on another CPU.
   Nanos earliest = 0;
   Nanos latest = 0;
   uint64_t connection = 0;
@@ -82,11 +83,17 @@ class Departures {
 
   Departure& at(uint64_t place) { return list_[place - first_place_]; }
 
+  // Whether this packet and all behind it were surely sent after `last`.
+  bool ends_search(const Departure& packet, Nanos last) const {
+    return packet.earliest - most_overtaken_ - kClockSlack > last;
+  }
+
   uint64_t flow_mask_;
   std::deque<Departure> list_;
   uint64_t first_place_ = 0;
   uint64_t first_unjudged_ = 0;
-  Nanos earliest_ = kLongAgo;
+  Nanos last_sent_ = kLongAgo;
+  Nanos most_overtaken_ = 0;  // No packet was sent longer than this before one that is ahead of it.
   Nanos latest_ = kLongAgo;
   boost::unordered_flat_map<uint64_t, Thread> threads_;
 };

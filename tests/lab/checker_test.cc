@@ -971,6 +971,40 @@ TEST_F(CheckerTest, CatchesAConnectionOutOfOrder) {
   EXPECT_EQ(check().violations, (Counts{{"connection_reordered", 1}}));
 }
 
+// The sender changes CPU in a spell, and the new CPU's queue opens first.
+TEST_F(CheckerTest, N1685_CountsABlocksLastPacketThatOtherConnectionsOvertookAndNoMore) {
+  const auto overtake = [&](uint32_t packet, uint32_t by) {
+    const auto late = truth_.packets.begin() + packet;
+    late->departed = late[by].departed + kMicrosecond;
+    std::rotate(late, late + 1, late + 1 + by);
+  };
+  overtake(198, 1);  // The call's.
+  overtake(399, 3);  // The pool's.
+  const Tally tally = check();
+  EXPECT_THAT(tally.examples, IsEmpty());
+  EXPECT_EQ(tally.timely, kPackets);
+
+  // The sum of all counts stays right.
+  const std::vector<Verdict> right = verdicts_;
+  for (const auto& [from, to] : {std::pair(298, 198), {198, 298}, {499, 399}}) {
+    verdicts_ = right;
+    --verdict_of(from).packets;
+    ++verdict_of(to).packets;
+    EXPECT_EQ(check().violations, (Counts{{"packet_count", 1}})) << to;
+  }
+
+  verdicts_ = right;
+  verdict_of(198).last_time -= kMillisecond + 2 * kClockSlack;
+  EXPECT_THAT(check().violations, Contains(Key("packet_count"))) << "it ends before that packet was sent";
+}
+
+TEST_F(CheckerTest, N1685_ABlocksLastPacketThatItsOwnConnectionOvertookIsOnlyOutOfOrder) {
+  const auto late = truth_.packets.begin() + 198;
+  late->departed = late[2].departed + kMicrosecond;
+  std::rotate(late, late + 1, late + 3);
+  EXPECT_EQ(check().violations, (Counts{{"connection_reordered", 1}}));
+}
+
 TEST_F(CheckerTest, CatchesStaleDataShownAsCurrent) {
   EXPECT_THAT(check(4 * kSecond).violations, Contains(Key("stale_read")));
 }
