@@ -19,3 +19,6 @@ only a connection's order. When the sender changes CPU, other packets may pass o
 **Fix.** A packet is dated from its own sending. That changes nothing for one that was not overtaken.
 
 **Test.** `CheckerTest.N1685_*`. A count that is one too high beside an overtaken packet is still caught, and so is a block that ends just before that packet was sent.
+
+**A second rehearsal** had 65 `packet_count`, 50 of them on one machine. All 19 that it printed read as above. A `policy_count` in that machine's pool, 8 ms after the printed ones,
+would follow if the checker gave the pool the packets that it denied their blocks; that is reasoned only. Another machine's 76 `block_skipped` came with no `packet_count` at their time, and this does not explain them.
