@@ -56,6 +56,8 @@ The same command, machines of the same size, and the same faults at seconds 107,
 | False findings; verdicts that read differently again | 0; 0 | 0; 0 |
 | The checker's other objections, in all chains | 100 reordered, 11 counts | 107 reordered, 66 counts, 76 packets in no block |
 
+The counts were [the checker's fault](bugs/N1685-checker-misdates-overtaken-packet.md). The reordering is partly ours (N1686), and the 76 packets are not traced (N1601).
+
 **We guessed wrong** that one carrier would end most holding here. Going home at once did work.
 
 `fleet merge --cut-off-zone` divides all machines' holds and bytes by two zones' packets, so it overstates them by half. The shares above are corrected.

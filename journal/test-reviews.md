@@ -574,3 +574,4 @@ It also read keys, scopes, signing in, `chain check` and the uses of freed chain
 
 Another model, which wrote none of them, agreed to the classes of N1564 and N1620, to N1760's changed assertion, and to the new bound of `Shedding.N1220_CostsLittleMemory`.
 Of the review above, the sign-in's algorithm, the report's crash, the doubled shadow, the quick kills and the order at `rx` are mended. The pinned seeds skip the new draws, but any change of messages moves their faults, so they may no longer play their bugs.
+It also agreed to N1686's class, which is N1480's.
