@@ -42,18 +42,24 @@ test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd build/oidc/no
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
 
-CTEST = ctest --test-dir build -j $(TEST_JOBS) --output-on-failure --timeout 600
+# The kernel's tests have a pass to themselves, in which no two share a CPU.
+CTEST = ctest --output-on-failure --timeout 600
+KERNEL_PASS = -L '^kernel$$' -j $(shell nproc)
 test: test-programs
-	$(CTEST) --output-junit tests.xml
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^kernel$$' --output-junit tests.xml
+	$(CTEST) --test-dir build $(KERNEL_PASS) --output-junit kernel-tests.xml
 
 # Before a commit: the tests that start no cluster, and the linters on what has not been pushed.
 check: SINCE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || echo HEAD)
 check: test-programs lint
-	$(CTEST) -LE '^(access|bugs|cli|faults|live|scripts|setup)$$' -E '^RestartModel\.'
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -E '^RestartModel\.' \
+	  -LE '^(access|bugs|cli|faults|kernel|live|scripts|setup)$$'
+	$(CTEST) --test-dir build $(KERNEL_PASS)
 
 # For a release. A test that this machine had to skip fails it.
 test-unskipped: test
 	tools/check-skips build/tests.xml
+	tools/check-skips build/kernel-tests.xml
 
 # The tests of the product's libraries, under AddressSanitizer and UndefinedBehaviorSanitizer. The spin model
 # runs none of their code.
@@ -63,7 +69,8 @@ sanitize: promtool
 	cmake --preset sanitize
 	cmake --build build-sanitize -j $(JOBS) --target chainwitness $(UNITS:%=%_tests)
 	ctest --test-dir build-sanitize -j $(TEST_JOBS) --output-on-failure --timeout 1500 \
-	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -E '^RestartModel\.'
+	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -LE '^kernel$$' -E '^RestartModel\.'
+	$(CTEST) --test-dir build-sanitize $(KERNEL_PASS)
 
 fuzz:
 	@tools/install-packages build

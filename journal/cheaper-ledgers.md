@@ -17,6 +17,9 @@ By arithmetic, the floor for five replicas that beat every 75 ms and sync every 
 
 **Wrong guesses.** A chain that is nearly late is not made to wait, and on a starved machine all are, so there the first two steps gave only 0.47 to 0.37. The quiet gateway at first told of a stopped chain up to 50 ms late, which a test caught.
 
+**All steps together, on a quiet machine.** In three alternating runs of `bench crowd --servers 20 --chains 134`, from 895cb2dc to 200b3f53, ledgers and gateways went from 0.43 cores (0.41 to 0.44) to 0.17 (0.16 to 0.19).
+The price is a verdict's delay, whose p99 rose from 565 to 700 ms.
+
 ## The other interfaces
 
 CPU seconds, in single runs on that machine.

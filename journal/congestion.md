@@ -1,6 +1,6 @@
 # Telling congestion from aimed drops
 
-In a pilot (not our run), TCP that filled a shaper raised eight incidents, and the advised filter kept those and hid five aimed drops. [The manual](../docs/networks.md#congestion) has what we built.
+In a pilot (not our run), TCP that filled a shaper raised eight incidents, and the advised filter kept those and hid five aimed drops. [The manual](../docs/reference/networks.md#congestion) has what we built.
 
 | Option | Why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 The verifier used to guess which packet had become which, and then to patch the guess. A rebuild and four passes of fixes left about forty
 wrong answers open with that one cause ([deciding-by-rules.md](deciding-by-rules.md), [review-of-deciding.md](review-of-deciding.md)). `src/decide`
-replaces it. [docs/deciding.md](../docs/deciding.md) has the rules, and this page why they are so.
+replaces it. [docs/internals/deciding.md](../docs/internals/deciding.md) has the rules, and this page why they are so.
 
 The design came from a prototype of 1,000 lines and its review, both by models. Figures marked (P) are theirs, and not our runs. Ours are from a machine
 that eight builds were loading, so times are good to about a third.

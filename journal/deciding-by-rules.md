@@ -57,7 +57,7 @@ the logs are those of an honest block and a later injection. The reference knows
 | Seen | Cause | Change |
 |---|---|---|
 | A changed envelope in a `clean` block | The tagger died before it was asked. The run was cut by its marker, the MAC matched, and no MAC covers envelopes. | A guessed run spoils its blocks. |
-| A range took in a `clean` block | A late packet's group stays open after it arrives, but its block did not wait. | It waits. A second cause is open: see docs/failures.md. |
+| A range took in a `clean` block | A late packet's group stays open after it arrives, but its block did not wait. | It waits. A second cause is open: see docs/reference/failures.md. |
 
 Our first tests for both passed without their fixes. They needed a faster chain, and a slow last link, to open the window.
 

@@ -60,6 +60,34 @@ The counts were [the checker's fault](bugs/N1685-checker-misdates-overtaken-pack
 
 **We guessed wrong** that one carrier would end most holding here. Going home at once did work.
 
-`fleet merge --cut-off-zone` divides all machines' holds and bytes by two zones' packets, so it overstates them by half. The shares above are corrected.
+`fleet merge --cut-off-zone` then divided all machines' holds and bytes by two zones' packets, so it overstated them by half. The shares above are corrected.
 
 **The full size does not fit as it is.** Eight times this is 3,600 cores at 57% busy, and 2,048 can be had. Most machines that were over 65% busy covered under 85%. Sending in trains would cut the lab's share, and makes the product's work easier too.
+
+## Sizing the full run
+
+**The question.** Which mix of 8-core machines carries 6,000 servers and 25 million packets/s on about 240? Eight machines each ran every variant below for 15 s, by itself, in different orders. The programs were those of 27175e74.
+
+| A machine has | Tick; `max_delay` | Lab's cores | Timely coverage: best; median; worst |
+|---|---|---|---|
+| 25 servers, 104,000 packets/s in trains | 1 ms; 20 ms | 2.8 to 3.8 | 99.9%; 57%; 2% |
+| 1 server, 200,000 in trains | 0.4 ms; 20 ms | 2.1 to 2.5 | 98%; 82%; 18% |
+| The same | 1 ms; 20 ms | 1.4 to 2.4 | 98%; 72%; 18% |
+| **The same** | 1 ms; 3 ms | 1.4 to 1.9 | 99.7%; 83%; 51% |
+| 1 server, 320,000 | 1 ms; 20 ms | 2.0 to 2.5 | 90%; 1%; 0% |
+| 4 servers, 200,000 | 1 ms; 20 ms | 2.8 to 3.4 | 56%; 20%; 1% |
+| **42 servers, 36,000 singly** | 1 ms; 20 ms | 1.1 to 1.5 | 98%; 88%; 1% |
+| The same | 1 ms; 3 ms | 1.2 to 1.3 | 88%; 10%; 0% |
+
+Trains pay only where one server has the traffic: spread over 25 they hold 3 to 5 packets, and on one 22 to 37. So the fleet gets busy machines and quiet ones, and the lab's cost on a busy one is 8 us a packet, against the rehearsal's 32.
+That makes the product's work easier too, and the quiet servers carry a tenth of a typical one's packets. The lab's code for packets was not made cheaper: its profile is flat, with no function over 2.4%.
+
+**We guessed wrong** that a longer `max_delay` would help everywhere. Busy machines did better with 3 ms, for a cause that we did not trace, so `--big-max-delay` sets theirs apart.
+
+The quiet machines' last links ran 57 ms late or more at p99 while 40% busy. We take it that one thread was full, since the lab's plan of threads left out the taps' programs, which run inside its sends. It now allows for them.
+
+**Starting only part of the full plan on one machine found what the rehearsal could not.** Its 5,000 chains all went in the founding command. At 40,000 the rest are added through a gateway, and that never ended ([N1910](bugs/N1910-apply-stalls-group-0.md)).
+
+    fleet init --count 256 --attach kernel --zones 3 --control-hosts 21 --ledgers 63 --gateways 30 --servers 50 --max-delay 20ms \
+        --big-hosts 117 --big-servers 1 --big-share 440 --big-max-delay 3ms --chains 40000 --rate 25200000 --max-chain-rate 60000 \
+        --tick 1ms --source-tick 1ms --spread 240 --spread-max-delay 20ms --seconds 230 --lead-in 20s --kill-verifier 50s --kill-leader 80s --down-for 15s --audit

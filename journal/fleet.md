@@ -3,7 +3,7 @@
 ## The problem
 
 One machine hides what a fleet adds: a real network between the hops, disks that really forget, and a control plane
-with thousands of clients. `chainwitness-lab fleet` ([docs/lab.md](../docs/lab.md#many-machines)) runs the checked
+with thousands of clients. `chainwitness-lab fleet` ([docs/internals/lab.md](../docs/internals/lab.md#many-machines)) runs the checked
 experiment on many. This entry lists every run, and every one that could not be made.
 
 The machines were cloud VMs (AMD EPYC) joined by user-space tunnels with a round trip of 3 ms or more; speeds vary up to
@@ -13,14 +13,14 @@ twofold, and the tunnels use the VMs' own cores. All packets were real. Each fig
 targets.** They cost 451 and 364 core-hours, of which 279 and 111 went on waiting for the machines to start, so neither could be repeated. Before
 that the provider had given at most 99 large or 206 small machines; the runs of that time cost 722 core-hours and are further down.
 
-![Offered and covered packets a second against machines](../docs/scaling.svg)
+![Offered and covered packets a second against machines](figures/scaling.svg)
 
 The plot (`tools/plot_scaling.py`) leaves out R2, which would hide R1, the fault runs and the early overloads. Loads and commits differ; F, J, R1 and R3
 have about the same mean load on each server.
 
 ## Full rate: 256 machines
 
-R3, commit 4c52bed, `--seed 130`. [docs/performance.md](../docs/performance.md#full-rate) has the command and the main figures: 25,115,211
+R3, commit 4c52bed, `--seed 130`. docs/performance.md (`docs/performance.md` at 207f277) has the command and the main figures: 25,115,211
 packets/s, **98.69% covered in time against a target of 99%**, and 0 wrong. The killed nodes stayed down for 20 s.
 
 | More figures | All chains (the 200 spread ones) |
@@ -59,7 +59,7 @@ The two columns had different machines, and stolen CPU moves these figures as mu
 
 ## Full width: 1,000 machines
 
-W3, commit 0be9e2f, `--seed 120`, with `fleet run --patience 12s`. [docs/performance.md](../docs/performance.md#full-width) has the command and
+W3, commit 0be9e2f, `--seed 120`, with `fleet run --patience 12s`. docs/performance.md (`docs/performance.md` at 207f277) has the command and
 the main figures. All 36,258 nodes joined, and every reader was current before the traffic began. Then **it fell behind and never caught up while the traffic ran**. No verdict was wrong.
 
 | Measured time | What happened |

@@ -1,6 +1,6 @@
 # Folding quiet chains' MACs into a neighbour's
 
-[docs/timing.md](../docs/timing.md#one-carrier) says how it works. This says why. Simulated figures are from `bench neighbours`, which runs the real
+[docs/internals/timing.md](../docs/internals/timing.md#one-carrier) says how it works. This says why. Simulated figures are from `bench neighbours`, which runs the real
 taps and verifier. Live ones are from a shared machine whose load was two to three times its cores. The first model of folding was an input; the runs here are ours.
 
 ## The problem

@@ -89,7 +89,7 @@ would call it behind between two statuses, though the gateway knew better. The w
 renews a status 100 ms before it runs out, if it has anything newer.
 
 After this, `faults --seconds 70` with seven kinds of kill, pause and cut gave at most 1,966 ms for `untold_ms`. That figure
-now assumes a reader that counts, as docs/api.md asks; the promise checker itself is unchanged. With a real `observe
+now assumes a reader that counts, as docs/reference/api.md asks; the promise checker itself is unchanged. With a real `observe
 --follow` and a gateway stopped by SIGSTOP, `BEHIND` came at an age of 1.97 s, or sooner for silence.
 
 The margin is thin. A quiet chain's verdict is read about 1.83 s after its block, and sometimes 1.93 s: 1.65 s in which its

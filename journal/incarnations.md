@@ -1,6 +1,6 @@
 # A restore founds a new incarnation
 
-[docs/backup.md](../docs/backup.md) says how it is used. This replaces [restoring-by-election.md](restoring-by-election.md), and most of [recovery.md](recovery.md).
+[docs/reference/backup.md](../docs/reference/backup.md) says how it is used. This replaces [restoring-by-election.md](restoring-by-election.md), and most of [recovery.md](recovery.md).
 Only the chosen designs were built. The others were weighed on paper.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Both directions, and permissions by selector
 
 A pilot of 207f277 (not our run) needed two chains where answers cross the functions in reverse order. A firewall's reset was then an `inject` in the other chain, whatever it was allowed.
-And a proxy that ends TLS needed `may_drop` and `may_send`, after which it altered every DNS answer unseen. [docs/networks.md](../docs/networks.md) is the manual.
+And a proxy that ends TLS needed `may_drop` and `may_send`, after which it altered every DNS answer unseen. [docs/reference/networks.md](../docs/reference/networks.md) is the manual.
 
 ## Options for the way back
 
@@ -42,4 +42,5 @@ The simulator also found our first rule for routed links on the way back wrong (
 ## What a proxy costs
 
 Its own packets carry no timing. With 400 DNS queries a second beside 1 Mbit/s through the proxy, two runs on a shared machine read 98.5% and 96.9% clean, and the rest `too_few_carriers`. Twice as many queries gave 98.2% and 99.9%. So its scenario misses the 99% that `make pilot` demands.
-A tagger that chose no carriers among the packets of a `send` selector should mend it, and is untried.
+We guessed that the tagger should choose no carriers among the packets of a `send` selector. That was wrong. The verdicts that were not clean were strays, which count the proxy's own packets
+while no block of the pool is open. Those never pass the tagger, so the scenarios now leave them out of the share. In the first whole `make pilot`, they failed `proxy` (97.7%) and `everything` (98.9%), and 14 passed.

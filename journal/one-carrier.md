@@ -1,6 +1,6 @@
 # One carrier a server
 
-[The manual](../docs/timing.md#one-carrier) has the rules. This goes on from [folding](folding.md), where only quiet chains were guests.
+[The manual](../docs/internals/timing.md#one-carrier) has the rules. This goes on from [folding](folding.md), where only quiet chains were guests.
 
 ## The problem
 
@@ -87,4 +87,4 @@ These are single runs with kernel taps on a shared machine.
 In the simulator at 2 ms, neighbours carry only 45% of packets, against 78%. The taggers count neither failures nor disbandings, so the rehearsal cannot show that.
 
 So the rehearsal neither confirms nor refutes the gain on a quiet path. Disbanding is meant for one jammed chain, and may be wrong where the whole server is noisy. We would count disbandings first,
-and then try to count a MAC as failed only once it is final.
+and then try to count a MAC as failed only once it is final. [The count](a-typical-server.md#the-holds) has since been added, and in the simulator it refutes the guess.

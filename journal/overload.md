@@ -33,7 +33,7 @@ All but the last have a test.
 | Drops after the machine froze | lab | A link that holds a packet for 14 s has dropped it. The lab noted only the holds that its model chose. | A unit test |
 | Drops on spread chains counted as misreported | checker | A packet that a remote firewall may have blocked took the finding first. | A unit test; not rerun on many machines |
 | Injections "never reported" under heavy tampering, with no overload | checker | A finding took the earliest injection within 5 s, which an earlier verdict had shown as another kind. | Live: 7 in 3 runs, of which the 5 that we looked up were in the verdicts; then 0 in 6 |
-| A one-packet block that no packet fitted | checker, probably | A shared tag ([checker.md](checker.md#which-packets-are-in-a-block)), or a packet that the checker had let go. | Not reproduced |
+| A one-packet block that no packet fitted | checker, probably | A shared tag ([checker.md](checker.md)), or a packet that the checker had let go. | Not reproduced |
 
 The first row is the likeliest cause of the earlier 99 false cleans, and the seventh of the five false tampered. Those runs
 kept too little to prove it. 

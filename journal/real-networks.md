@@ -1,7 +1,7 @@
 # Fitting the networks that providers run
 
 A pilot of 207f277 (not our run) read 99.9% clean on one fixed path, and `tampered` on nearly everything else: a failover, ECMP, a routed hop, steering by protocol.
-The counting core already knew instances, routes and mirrors. This is how the product came to use them. [docs/networks.md](../docs/networks.md) is the manual.
+The counting core already knew instances, routes and mirrors. This is how the product came to use them. [docs/reference/networks.md](../docs/reference/networks.md) is the manual.
 
 ## The chain file
 

@@ -2,7 +2,7 @@
 
 [incarnations.md](incarnations.md) has replaced how a restore is done. The leaps, the pulse, write-offs and the signing of exports stand.
 
-[docs/backup.md](../docs/backup.md) and [docs/export.md](../docs/export.md) say how it works. Only the chosen designs were built; the
+[docs/reference/backup.md](../docs/reference/backup.md) and [docs/reference/export.md](../docs/reference/export.md) say how it works. Only the chosen designs were built; the
 others were weighed on paper.
 
 ## The problem

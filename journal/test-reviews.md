@@ -493,7 +493,7 @@ It built and ran nothing, so every judgement is from reading.
 | N1425 | CAUTIOUS is agreed. Both cases are unknown, and nothing is accused or vouched for. |
 | N1441 | **TEST is not agreed, so it is WRONG until it is traced.** The core means to say nothing of a plain late arrival (`is_no_news` in `Teller::tell`), and the manual says that one is not also an injection. So a hold alone does not explain a sequel with `modify` first, on whose kind tenants are told to alert. A gap nearby may, but nobody has shown one. Giving every hold a second half would hide the difference. |
 | N1560 | **Neither fixed nor a limit, so it is open again.** Its last paragraph is its title's symptom with a smaller step. The two histories share the group's log, but not the evidence: a follower that stayed up has measured the outage on its monotonic clock. Where none did, there is a cautious answer, which the fix already gives for a larger step: let the period reach up to the change of leader. The product leaves verdicts out instead. The script with a step of -15 s should show it. |
-| F58 | **Open again, as WRONG, for the row in docs/deciding.md about a packet from before the chain began.** The logs are indeed those of an injection, but the answer accuses. A function with `may_drop` may hold a packet for 30 s, so an honest history fits, against rule 2 and promise 4. The cautious answer is 33 s of doubt, as after a witness's restart, and `dbd81685` took it out. By [its own account](a-chains-first-seconds.md), a paused function that gets no new packets is accused too, which is F58's story with a longer pause. F58's first fix also allowed only 3 s, so we do not call this a regression. |
+| F58 | **Open again, as WRONG, for the row in docs/internals/deciding.md about a packet from before the chain began.** The logs are indeed those of an injection, but the answer accuses. A function with `may_drop` may hold a packet for 30 s, so an honest history fits, against rule 2 and promise 4. The cautious answer is 33 s of doubt, as after a witness's restart, and `dbd81685` took it out. By [its own account](a-chains-first-seconds.md), a paused function that gets no new packets is accused too, which is F58's story with a longer pause. F58's first fix also allowed only 3 s, so we do not call this a regression. |
 
 None of the last three has a test that is expected to fail. The two wrong findings at the end of [sweeping-seeds.md](sweeping-seeds.md), in seeds 9106004659 and 9006004067, have no entry, and need one.
 
@@ -575,3 +575,38 @@ It also read keys, scopes, signing in, `chain check` and the uses of freed chain
 Another model, which wrote none of them, agreed to the classes of N1564 and N1620, to N1760's changed assertion, and to the new bound of `Shedding.N1220_CostsLittleMemory`.
 Of the review above, the sign-in's algorithm, the report's crash, the doubled shadow, the quick kills and the order at `rx` are mended. The pinned seeds skip the new draws, but any change of messages moves their faults, so they may no longer play their bugs.
 It also agreed to N1686's class, which is N1480's.
+
+## The checker of 8e2ad8fc, and two classes
+
+A model that wrote none of them read them, and planted three errors.
+
+| What | Judgement |
+|---|---|
+| The five allowances for N1801 | Agreed for the stated histories. The requirements excuse copies without a bound, and let a drop in an unbroken stream wait. None lets a false clean pass. |
+| Their width | **Not agreed.** All three plants passed: [N1950](bugs/N1950-audit-wider-than-its-proofs.md). |
+| `ReplayedKeepalive.*` became `AuditedKeepalive.*` | The same three cases. One now asks that the errors contain the expected one, not that it is the only one. |
+| N1890 as CAUTIOUS | Agreed. Promise 4 allows it in so many words, and the blocks are of unknown contents. |
+| N1802 as CAUTIOUS | Agreed for the unknown blocks. The range that counted another log's block was WRONG, and e32ab8ec mends it. |
+
+Not read: the checker's later changes, in e32ab8ec, 2468c657 and 5ef406c1.
+
+The same model mended two objections to the live check, and nobody has checked that. `tagger-2` is at `rx` again. A doubled shadow now needs a time that is not steady, and has a plant. Any fault still counts as a possible move.
+
+## The last changed tests, and three classes
+
+A model that wrote none of them read the changes. It planted no errors.
+
+| What | Judgement |
+|---|---|
+| 221cc261, `LapseRecords.N1601_AreMadeForALapseThatComesAfterALaterOne` | Changed on purpose, and it still catches a missing record. It now bounds the record's start, but nothing in it bounds the end. |
+| b4173cb7, `BalanceTest.N1620_*` | Stricter. The counts are the same, and two new tests keep a true bypass told. |
+| 74b60dc6, the live check | Stricter. The excuse is narrower and has a plant. |
+| 2468c657, `Departures::first_unjudged` | Agreed. It delays settling, and every packet still needs a verdict. `most_overtaken_` never falls, so the delay lasts for the run. |
+| 5ef406c1, the faults' dice | As strict. No check changed, and pinned seeds keep their draws. The other seeds play new faults. |
+| `is_covered` in the provider's pilot | Looser, with reason: a function's own packets pass no tagger. This share no longer notices if too many are counted as such. |
+| `keys_check.py`; `leak: 0` in `history_test.cc` | Stricter; as strict. |
+| N1950 as TEST | Agreed. All three are in the checker. |
+| N1951 as LATE | **Not agreed as argued.** The API's manual says that every block older than `age_ms` has its verdict, with no exception for `behind`. So it is TEST if the check dated the packet wrongly, and WRONG if not. |
+| N1952 as TEST | Agreed for now, since the entry shows no harmed block vouched for. The second case is untraced, and is WRONG if the block's count is meant to be exact. |
+
+Not read: the changes to the pilots `congestion` and `reverse-path`.

@@ -45,3 +45,6 @@ in 4,466 calls. `CCACHE_NOHASHDIR` mends it. A fresh clone on a machine that has
 flood. The kernel's tests now run alone, and a script gets a whole core. No test's limits changed.
 
 That gives back an estimated four minutes, so 15 is missed, and by more with cold caches. The sanitizers are now the longest stage: about 6,000 core-seconds, with a few simulations of over 200 s that start late.
+
+**The kernel's tests side by side.** They grew to 296, and one at a time they took 172 s, and 217 s more under the sanitizers. We had read the cause wrongly: Linux counts saturation for each CPU, not for the machine.
+So they now have a pass of their own, in which ctest gives each four CPUs that no other has. In CI they then took 43 and 49 s. The core's exhaustive histories, 130 s under the sanitizers, had started last, and now start early.

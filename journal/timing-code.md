@@ -30,7 +30,7 @@ bits, and a phase gives about 1.75 bits of that. Stamping by witnesses was given
 stamper holding its own quarter of the packets for the whole `max_delay`. It still raises the least rate about
 fourfold, and a stamp cannot list policy drops, so receipts stayed.
 
-![Coverage against jitter, load and max_delay](../docs/timing-coverage.svg)
+![Coverage against jitter, load and max_delay](../docs/figures/timing-coverage.svg)
 
 ## Sending the MAC beside the packets instead
 

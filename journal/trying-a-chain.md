@@ -1,6 +1,6 @@
 # Trying a chain: staging, a check and a dry run
 
-In a pilot (not our run), one mistyped MAC gave a tenant 30 incidents in 3 s. They said `modify`, without the field, and `status` said healthy. [The manual](../docs/trying-a-chain.md) has what we built.
+In a pilot (not our run), one mistyped MAC gave a tenant 30 incidents in 3 s. They said `modify`, without the field, and `status` said healthy. [The manual](../docs/reference/trying-a-chain.md) has what we built.
 
 ## Hiding a trial
 

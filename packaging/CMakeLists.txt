@@ -9,7 +9,7 @@ install(FILES chainwitness.service chainwitness@.service DESTINATION /lib/system
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME chainwitness.conf)
 install(FILES alerts.yml fleet.toml DESTINATION share/chainwitness)
 install(FILES ../CHANGELOG.md DESTINATION share/doc/chainwitness)
-install(DIRECTORY ../docs/ DESTINATION share/doc/chainwitness)
+install(DIRECTORY ../docs ../journal DESTINATION share/doc/chainwitness)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "ChainWitness maintainers")

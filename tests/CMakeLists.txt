@@ -21,7 +21,7 @@ set(cluster_folders access cli faults live setup)
 # These use real sockets and clocks.
 set(socket_folders gateway kernel lab net os tapd)
 # These have simulations that take a minute, so they start early too.
-set(slow_folders control raft verdicts)
+set(slow_folders control decide raft verdicts verify)
 # These need only the lab's models.
 set(model_folders captures fuzz kernel net networks os packet permit raft store verdicts)
 # These are named after a library, and need the whole lab.
@@ -58,9 +58,10 @@ foreach(path ${paths})
   else()
     list(APPEND properties ${computing_properties})
   endif()
-  # A tagger holds nothing on a CPU that is saturated, and another test's flood would do that in any namespace.
+  # A tagger holds nothing on a CPU that is saturated, and another test's flood would do that in any namespace. So
+  # these get CPUs of their own, and the Makefile runs them in a pass by themselves.
   if(folder STREQUAL kernel)
-    list(APPEND properties RUN_SERIAL ON)
+    list(APPEND properties PROCESSOR_AFFINITY ON)
   endif()
   if(folder IN_LIST slow_folders)
     list(APPEND properties COST 240)

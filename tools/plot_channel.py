@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Plots coverage against jitter, load and added delay, from runs of `chainwitness-lab bench channel`.
 
-Usage: tools/plot_channel.py build/chainwitness-lab docs/timing-coverage.svg
+Usage: tools/plot_channel.py build/chainwitness-lab docs/figures/timing-coverage.svg
 Needs python3-matplotlib. The figures follow from the seed, and are also printed.
 """
 

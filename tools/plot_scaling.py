@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Plots offered and covered packets a second against machines, from runs of `chainwitness-lab fleet`.
 
-Usage: tools/plot_scaling.py docs/scaling.csv docs/scaling.svg
+Usage: tools/plot_scaling.py journal/figures/scaling.csv journal/figures/scaling.svg
 Needs python3-matplotlib. Each row holds figures that `fleet merge` printed for one run.
 """
 

@@ -1,4 +1,4 @@
-// What findings and reasons mean to a tenant, and what to do about them. docs/verdicts.md has the exact rules.
+// What findings and reasons mean to a tenant, and what to do about them: docs/reference/verdicts.md.
 
 import {html} from './dom.js';
 import {connection, counted, rate} from './format.js';

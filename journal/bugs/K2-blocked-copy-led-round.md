@@ -16,4 +16,4 @@ A second developer (a model) checked that, and agrees.
 
 **Cost.** None yet.
 
-Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.
+Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/reference/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.

@@ -43,4 +43,4 @@ The last two are from reading the code, and were not played.
 
 **Cost.** Whether such a block is vouched for can depend on how soon its MAC was confirmed.
 
-Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.
+Deciding by counts does not change this: a blocked packet is vouched for at its limit, and a later deed is told as a stray. The proof has been reviewed, and [the manual](../../docs/reference/verdicts.md#when-a-late-packet-is-a-dropped-one) states the limit.

@@ -13,6 +13,6 @@ Status: limit
 
 The two differ in one sighting, which is in the lost log. All that is left of either is one exit with no entry, so whichever kind comes first is wrong for one of them.
 The product gives the cautious answer: one finding at the right link that lists both kinds, and no block of the lost time is vouched for. `inject` comes first since every forgery of the next 30 s has the same logs too.
-[The manual](../../docs/deciding.md#what-counting-cannot-see) says so. A reviewer (a model) who wrote none of this checked the two histories.
+[The manual](../../docs/internals/deciding.md#what-counting-cannot-see) says so. A reviewer (a model) who wrote none of this checked the two histories.
 
 **Test.** `HeldAcrossASkip.IsNoSureInjection` and `ReplayedAcrossASkip.IsLikeliestAnInjectionAndMayBeADrop` play the two.

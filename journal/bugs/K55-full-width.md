@@ -1,4 +1,4 @@
-# K55: with 6,000 servers on 1,000 machines the cluster fell behind, and the mends have not run at that size
+# K55: with 6,000 servers on 1,000 machines the cluster fell behind
 
 Status: open
 
@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A limit of capacity. [performance.md](../../docs/performance.md) has the runs.
 
-**Fix.** None. This round does no speed work, and its request keeps this as a known issue.
+**Fix.** In part. In [the full run](../full-fleet.md) the control plane had room, but servers that were short of CPU fell behind.
 
 **Test.** None, since no test may check speed. `chainwitness-lab bench` shows it.
 

@@ -10,7 +10,7 @@ Class: TEST
 | In that record | Traced to |
 |---|---|
 | 10 `false_intact` | The packets had passed the exit, and lay unread at the check's receiver. |
-| 53 `false_intact` | Each packet had shared a function with an identical copy that reached the exit, and no class had more vouched for than passed or were blocked. That is the first row of [what counting cannot see](../../docs/deciding.md#what-counting-cannot-see). The functions' queues of 1 to 3 s had put the copies together. |
+| 53 `false_intact` | Each packet had shared a function with an identical copy that reached the exit, and no class had more vouched for than passed or were blocked. That is the first row of [what counting cannot see](../../docs/internals/deciding.md#what-counting-cannot-see). The functions' queues of 1 to 3 s had put the copies together. |
 | 4 `false_tampered` | True drops: the check's stations never passed those packets on. |
 | 3 `shown_unsaved` | They were read 1.3 s before the outage began. The check dated them by when their packets left, 6 s late, for which no verdict waits. |
 

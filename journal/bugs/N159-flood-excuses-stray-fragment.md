@@ -17,7 +17,7 @@ A later check was designed, and not built: keep a hash of the excused piece, and
 accused whenever a flood's first fragment was blocked or missed and its id comes round again, which takes seconds with 16 bits. A hash that adds up over pieces could check a whole packet once its last piece has left.
 The verifier would then have to wait for that.
 
-Checked by a reviewer (a model) that did not write it. The manual lists it under [what cannot be checked](../../docs/witness-guide.md#what-cannot-be-checked).
+Checked by a reviewer (a model) that did not write it. The manual lists it under [what cannot be checked](../../docs/reference/permissions.md#what-cannot-be-checked).
 
 **Test.** `Floods.Open_N159_OneExcusesNoAlteredFragmentThatLeavesBeforeTheFirst`.
 

@@ -1,4 +1,4 @@
-# N1701: two oddities of the live check are not traced, and it no longer has a plain tagger at `rx`
+# N1701: two oddities of the live check are not traced
 
 Status: open
 Class: TEST
@@ -7,8 +7,8 @@ Class: TEST
 
 - A paused witness died with no log line and no kernel fault. Others were ending processes on that machine. Two reruns did not repeat it, and the check now records the exit status.
 - One count of policy drops did not fit. The check may have given a packet to the wrong block.
-- The plain tagger was moved from `rx` to `tx`, since the check's own nftables hook kept it from holding. That changed a workload that had late verdicts. One should be at `rx` again.
+- The plain tagger was moved from `rx` to `tx`, since the check's own nftables hook kept it from holding. That changed a workload that had late verdicts. One is now at `rx` again.
 
-Two more turned up while the carrier was built. With holds of 0.4 ms, which were taken back, `Streams.ALapseOfOnePacketExcusesNoMoreThanOne` told 298 of 300 drops where it needs 299. And one starved `bench cluster` had a wrong verdict, whose record was lost.
+Two more turned up while the carrier was built. The 298 of 300 drops that a test told with shorter holds are traced in [N1890](N1890-lapse-excuses-several-copies.md). And one starved `bench cluster` had a wrong verdict, whose record was lost.
 
 **Test.** None.

@@ -6,7 +6,7 @@ Class: WRONG
 **Found by.** A tester (a model), on the real programs.
 
 **How it showed.** A key was added after a backup, and was entry 1. After a restore of that backup, the next key was entry 1 too. So a reader that polls `/v1/audit?after=`
-silently misses as many new changes as the restore lost. The trail has no entry for the restore and no gap, so it also looks whole. `docs/backup.md` says that nothing which a reader saw is given another meaning.
+silently misses as many new changes as the restore lost. The trail has no entry for the restore and no gap, so it also looks whole. `docs/reference/backup.md` says that nothing which a reader saw is given another meaning.
 
 **Cause.** A restore keeps each trail's last number as the backup has it, and adds no entry. Its other numbers leap.
 

@@ -12,7 +12,7 @@ captured stderr.
 
 **Fix.** None. Another model, which did not write the command, saw both lines on the real programs with `--wait 3s`. Refusing
 would leave no way to drain a verifier while its successor starts. No promise of requirements.md bounds the wait, and
-docs/operations.md states it.
+docs/reference/operations.md states it.
 
 **Test.** None added.
 

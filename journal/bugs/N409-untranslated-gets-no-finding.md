@@ -18,7 +18,7 @@ without learning from them, and judges SACK blocks. So a tenant with both ends c
 The case that is left cannot be a finding. A developer (a model) had a stock masquerading Linux router, with `nf_conntrack_tcp_loose=0`, lose its connections as a link went down and up.
 The next segment, sound and in sequence, left untranslated. The witness sees just what it sees in the open test, and promise B7 forbids a finding for lost state.
 
-Checked by a reviewer (a model) that did not write it. The manual lists it under [what cannot be checked](../../docs/witness-guide.md#what-cannot-be-checked).
+Checked by a reviewer (a model) that did not write it. The manual lists it under [what cannot be checked](../../docs/reference/permissions.md#what-cannot-be-checked).
 
 **Test.** `Translations.ANatMayNotStopTranslatingUdp` is back, and asks for the finding in both directions. `OneThatALookalikeMayHaveTaughtAccusesNobody` and `APacketFromBeforeTheFirstTranslationAccusesNobody` guard it.
 `Open_N409_ANatThatStopsTranslatingTcpIsTold` shows what is left.

@@ -23,4 +23,4 @@ delays each packet by 0 to 5 ms. So any rule that doubts this file doubts that l
 **Proof of a limit,** [reviewed](../test-reviews.md#limits-of-capture-files). Let n identical packets be sent, one each period, and no other. In history A the link drops copy i and replays one after copy j. In history B it harms nothing, and
 delays copies i to j by one period more than the rest. Both exits hold n frames of the same bytes. Their times differ only by the tagger's holds, which are under `--max-delay`, and a link that keeps order may add that much jitter. So
 some honest link writes exactly A's file, and the entry and the manifest are the same. B must not be accused, and if B is unknown then so is every stream on a link whose delay moves by a period, which was N422.
-Every byte that was sent did pass every point in time, so this is the case that [deciding.md](../../docs/deciding.md) vouches for live. The manual states it.
+Every byte that was sent did pass every point in time, so this is the case that [deciding.md](../../docs/internals/deciding.md) vouches for live. The manual states it.

@@ -29,7 +29,7 @@ same packets at every point. The first must not be `tampered`, and the second mu
 - `s` is under 1 s at a machine that has slept, since Linux may measure a sleep in whole seconds.
 - Every other clock of the chain has restarted, so there is no second reading.
 
-The cautious answer would be to accuse no loss that fits in 10 ms, which is every single drop. Promise 4 forbids that. [The manual](../../docs/verdicts.md#standstills) states the limit.
+The cautious answer would be to accuse no loss that fits in 10 ms, which is every single drop. Promise 4 forbids that. [The manual](../../docs/reference/verdicts.md#standstills) states the limit.
 
 **Test.** `Sleeps.N595_ANewOwnerSeesAShortOneHoweverOldTheCheckpoint` has a standstill of 30 ms, after one and two owners, and the same loss without a standstill.
 

@@ -53,7 +53,7 @@ Nanos Departures::first_unjudged() {
   first_unjudged_ = std::max(first_unjudged_, first_place_);
   while (first_unjudged_ < end && (at(first_unjudged_).marks.judged || at(first_unjudged_).recorded))
     ++first_unjudged_;
-  return first_unjudged_ < end ? at(first_unjudged_).earliest : kForever;
+  return first_unjudged_ < end ? at(first_unjudged_).earliest - most_overtaken_ : kForever;
 }
 
 Departures::Ended Departures::remove_oldest(bool timely) {

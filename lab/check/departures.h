@@ -66,7 +66,7 @@ class Departures {
   const Departure& oldest() const { return list_.front(); }
   Departure& newest() { return list_.back(); }  // It stays in place until it is removed.
 
-  // The earliest time of the first packet that has no verdict or record; kForever if all have one.
+  // No packet that lacks a verdict or record was sent before this. It is kForever if all have one.
   Nanos first_unjudged();
 
   // What became of a connection, once none of its packets is left.

@@ -13,6 +13,8 @@ uint64_t& in_second(std::vector<uint64_t>& seconds, Nanos time) {
   return seconds[second];
 }
 
+void raise_to(uint64_t& most_ms, Nanos time) { most_ms = std::max<Nanos>(most_ms, time / kMillisecond); }
+
 void merge(nlohmann::json& total, const nlohmann::json& part, bool greatest) {
   if (total.is_null()) {
     total = part;
@@ -51,18 +53,26 @@ void Tally::add_delay(Nanos block_end, Nanos delay, bool late) {
   late_verdicts += late;
   ++in_second(verdicts_by_second, block_end);
   in_second(late_by_second, block_end) += late;
-  uint64_t& most = in_second(most_delay_ms_by_second, block_end);
-  most = std::max<Nanos>(most, delay / kMillisecond);
+  raise_to(in_second(most_delay_ms_by_second, block_end), delay);
 }
 
 void Tally::add_behind(Nanos from, Nanos to) {
   from = std::max<Nanos>(from, 0);
   behind.add(to - from);
+  raise_to(in_second(most_behind_ms_by_second, from), to - from);
+  raise_to(in_second(most_behind_until_ms_by_second, from), to > from ? to : 0);
   for (Nanos time = from / kSecond * kSecond; time < std::min(to, kTimelineEnd); time += kSecond)
     ++in_second(behind_by_second, time);
 }
 
 uint64_t Tally::wrong() const { return sum_of(violations); }
+
+uint64_t Tally::lost() const {
+  uint64_t lost = 0;
+  for (const char* name : {"block_skipped", "list_order", "verdict_lost"})
+    lost += violations.contains(name) ? violations.at(name) : 0;
+  return lost;
+}
 
 uint64_t sum_of(const Counts& counts) {
   uint64_t sum = 0;

@@ -40,19 +40,23 @@ struct Tally {
   std::vector<uint64_t> late_by_second;
   std::vector<uint64_t> behind_by_second;  // Spells that reached into it.
 
+  // Of the spells that began in it: the longest, and the last end.
+  std::vector<uint64_t> most_behind_ms_by_second;
+  std::vector<uint64_t> most_behind_until_ms_by_second;
+
   // Over the whole run.
   uint64_t blocks = 0;
   Counts tamperings;  // By kind. Packets that links lose are drops.
   Counts reported;    // Those found with the right kind, hop and connection.
   Counts excused;     // Those that a tap's trouble hid, or whose block has no verdict yet.
-  Counts oddities;    // What breaks no promise, by name. See docs/lab.md.
+  Counts oddities;    // What breaks no promise, by name. See docs/internals/lab.md.
   uint64_t lost_by_taps = 0;
   uint64_t lost_by_lab = 0;
   uint64_t unjudged = 0;     // Packets still without a verdict, of which readers were warned.
   uint64_t shared_tags = 0;  // Packets in the flow of another connection with their tag.
   Histogram behind;          // Each spell for which a chain's reader was behind or cut off.
   Counts checked;            // What the second readers went through.
-  Counts violations;         // Broken promises, by name. See docs/lab.md.
+  Counts violations;         // Broken promises, by name. See docs/internals/lab.md.
   std::vector<std::string> examples;
 
   void violation(const std::string& name, const std::string& example, uint64_t count = 1);
@@ -63,6 +67,7 @@ struct Tally {
   void add_behind(Nanos from, Nanos to);
 
   uint64_t wrong() const;
+  uint64_t lost() const;  // Those of the violations that show a verdict to be missing.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
@@ -71,7 +76,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, offered, timely, connections, timely_c
                                    added_delay, path_delay, verdict_delay, delay_from_first,
                                    fast_verdict_delay, late_verdicts, outcomes, offered_by_second,
                                    timely_by_second, verdicts_by_second, most_delay_ms_by_second,
-                                   late_by_second, behind_by_second, blocks, tamperings, reported, excused,
+                                   late_by_second, behind_by_second, most_behind_ms_by_second,
+                                   most_behind_until_ms_by_second, blocks, tamperings, reported, excused,
                                    oddities, lost_by_taps, lost_by_lab, unjudged, shared_tags, behind,
                                    checked, violations, examples)
 

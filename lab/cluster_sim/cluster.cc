@@ -68,8 +68,9 @@ lab::SimPath::Settings draw_traffic(sim::Dice& dice, bool can_carry) {
 
 }  // namespace
 
-Cluster::Cluster(uint64_t seed, bool small_logs, bool tries_carriers)
-    : tries_carriers_(tries_carriers),
+Cluster::Cluster(uint64_t seed, const Options& options)
+    : options_(options),
+      fault_dice_(~seed),
       world_(seed),
       replicas_(world_.dice().chance(0.5) ? 3 : 5),
       groups_(world_.add("operator:1")),
@@ -86,8 +87,8 @@ Cluster::Cluster(uint64_t seed, bool small_logs, bool tries_carriers)
                .log_bytes = 8192};
   }
   if (dice.chance(0.5)) tap_sizes_.socket_datagrams = dice.between(5, 200);
-  if (dice.chance(small_logs ? 1 : 0.2))
-    tap_sizes_.log_bytes = small_logs ? dice.between(15'000, 60'000) : dice.between(20'000, 200'000);
+  if (dice.chance(options.small_logs ? 1 : 0.2))
+    tap_sizes_.log_bytes = options.small_logs ? dice.between(15'000, 60'000) : dice.between(20'000, 200'000);
 
   const auto add = [&](Role::Role role, int64_t count) {
     for (int number = 0; number < count; ++number) add_node(role, number);
@@ -115,7 +116,8 @@ Cluster::Node& Cluster::add_node(Role::Role role, int number) {
 
 void Cluster::add_chain(uint32_t index) {
   sim::Dice& dice = world_.dice();
-  lab::SimPath::Settings settings = draw_traffic(dice, index == 0 || (tries_carriers_ && dice.chance(0.2)));
+  lab::SimPath::Settings settings =
+      draw_traffic(dice, index == 0 || (options_.tries_carriers && dice.chance(0.2)));
   // The path's reroutes and strays take every function to be there.
   const bool may_lose_a_function = dice.chance(0.3);
   if (may_lose_a_function) {
@@ -123,6 +125,7 @@ void Cluster::add_chain(uint32_t index) {
     settings.tamper.strays = 0;
   }
   settings.passive = !may_lose_a_function && dice.chance(0.5);
+  if (options_.own_dice && dice.chance(0.2)) settings.path.ips_drops = 0.02;
   Chain& chain = chains_.emplace_back(world_, settings, index + 1);
   for (Chain& earlier : std::views::take(chains_, index)) {
     earlier.path.add_neighbour(chain.path);
@@ -155,6 +158,7 @@ void Cluster::add_chain(uint32_t index) {
     added.set_witness(use(Role::WITNESS, index + spec.functions_size()));
     added.set_address(function.name + ":4789");
     added.set_may_drop(function.drop_share > 0);
+    added.set_may_send(function.resets);
   }
   spec.set_exit(use_end(Role::EXIT, first_exit_));
   spec.set_egress_address("egress:4789");

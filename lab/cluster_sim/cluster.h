@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/client.h"
+#include "lab/cluster_sim/simulation.h"
 #include "lab/rig/sim_path.h"
 #include "node/roles/ledger_node.h"
 
@@ -30,13 +31,14 @@ class Cluster {
     bool may_lose_a_function = false;
   };
 
-  explicit Cluster(uint64_t seed, bool small_logs = false, bool tries_carriers = false);
+  explicit Cluster(uint64_t seed, const Options& options = {.tries_carriers = false, .own_dice = false});
 
   sim::World& world() { return world_; }
   std::deque<Node>& nodes() { return nodes_; }
   std::vector<Node*> nodes_in(pb::NodeSpec::Role role);
   std::deque<Chain>& chains() { return chains_; }
-  bool tries_carriers() const { return tries_carriers_; }  // As in Options.
+  const Options& options() const { return options_; }
+  sim::Dice& fault_dice() { return options_.own_dice ? fault_dice_ : world_.dice(); }
   uint32_t replicas() const { return replicas_; }
   uint64_t evictions();  // From the logs of all the taps, which must be up.
   std::vector<std::string> describe() const;
@@ -65,7 +67,8 @@ class Cluster {
   std::deque<Chain> chains_;
   uint64_t first_tagger_ = 0;  // What the first chain drew.
   uint64_t first_exit_ = 0;
-  bool tries_carriers_;
+  Options options_;
+  sim::Dice fault_dice_;
   sim::World world_;
   uint32_t replicas_;
   raft::Limits limits_;

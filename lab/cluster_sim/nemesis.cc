@@ -13,7 +13,7 @@ namespace cw::cluster_sim {
 using Role = pb::NodeSpec;
 
 Nemesis::Nemesis(Cluster& cluster, Report& report)
-    : cluster_(cluster), report_(report), world_(cluster.world()), dice_(world_.dice()) {
+    : cluster_(cluster), report_(report), world_(cluster.world()), dice_(cluster.fault_dice()) {
   while (faults_.size() < 3) {
     for (const Fault fault :
          {&Nemesis::change_weather, &Nemesis::partition, &Nemesis::isolate, &Nemesis::kill, &Nemesis::kill,
@@ -23,7 +23,7 @@ Nemesis::Nemesis(Cluster& cluster, Report& report)
       if (dice_.chance(0.5)) faults_.push_back(fault);
     }
   }
-  if (cluster.tries_carriers() && dice_.chance(0.5)) faults_.push_back(&Nemesis::jam);
+  if (cluster.options().tries_carriers && dice_.chance(0.5)) faults_.push_back(&Nemesis::jam);
   while (roles_.empty()) {
     for (const Role::Role role : {Role::TAGGER, Role::WITNESS, Role::EXIT, Role::VERIFIER, Role::VERIFIER,
                                   Role::LEDGER, Role::GATEWAY}) {
@@ -40,7 +40,11 @@ void Nemesis::rage(Nanos time) {
   for (;;) {
     world_.run_for(std::min(dice_.between(0, longest_gap), end_ - world_.now()));
     if (world_.now() >= end_) break;
+    // How much a fault draws depends on the state that it meets, which must not shift the next one.
+    const std::optional<uint64_t> next =
+        cluster_.options().own_dice ? std::optional(dice_.next()) : std::nullopt;
     (this->*dice_.pick(faults_))();
+    if (next) dice_ = sim::Dice(*next);
   }
   world_.network().heal();
   world_.network().weather = {};
@@ -245,7 +249,7 @@ void Nemesis::change_settings() {
   }
   pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain.spec;
   spec.set_flows(static_cast<pb::FlowPolicy>(dice_.below(pb::FlowPolicy_ARRAYSIZE)));
-  if (cluster_.tries_carriers())
+  if (cluster_.options().tries_carriers)
     spec.set_carries(static_cast<pb::Carries>(dice_.below(pb::Carries_ARRAYSIZE)));
   if (chain.may_lose_a_function && dice_.chance(0.7))
     spec.mutable_functions()->DeleteSubrange(static_cast<int>(dice_.below(spec.functions_size())), 1);

@@ -105,7 +105,14 @@ void Record::check_calm(const std::vector<Verdict>& verdicts, const lab::Audit& 
   for (size_t sequence = 0; sequence < verdicts.size(); ++sequence) {
     const Verdict& verdict = verdicts[sequence];
     const bool unknown = lab::is_unknown(verdict) && !audit.justified[sequence];
-    const bool overrun = verdict.reason == Reason::kTapBlind || verdict.reason == Reason::kNoEvidence;
+    // The audit does not know the packets of a block whose time an open-ended record shares.
+    const auto shares_time = [&](const Verdict& record) {
+      return record.open_ended && record.first_time <= verdict.last_time &&
+             verdict.first_time <= record.last_time;
+    };
+    const bool overrun =
+        verdict.reason == Reason::kTapBlind || verdict.reason == Reason::kNoEvidence ||
+        (verdict.reason == Reason::kIdenticalCopies && std::ranges::any_of(verdicts, shares_time));
     if (!unknown || verdict.first_time <= calm.from || (overrun && calm.logs_overran)) continue;
     report_.kinds.emplace("unknown_without_cause");
     return report_.violate("{}: unknown after the faults: {}", name(), format_line("", verdict, false));

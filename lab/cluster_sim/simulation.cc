@@ -23,7 +23,7 @@ class Simulation {
  public:
   Simulation(uint64_t seed, const Options& options)
       : options_(options),
-        cluster_(seed, options.small_logs, options.tries_carriers),
+        cluster_(seed, options),
         world_(cluster_.world()),
         writes_(world_.network(), report_),
         nemesis_(cluster_, report_) {
@@ -49,7 +49,7 @@ class Simulation {
   void suffer() {
     for (const Cluster::Node* ledger : cluster_.nodes_in(pb::NodeSpec::LEDGER))
       ledger->process->disk().set_lying(options_.lying_disks);
-    const Nanos storm = world_.dice().between(4 * kSecond, 20 * kSecond);
+    const Nanos storm = cluster_.fault_dice().between(4 * kSecond, 20 * kSecond);
     cluster_.send_traffic(storm + kAftermath);
     nemesis_.rage(storm);
 

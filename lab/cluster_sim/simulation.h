@@ -11,6 +11,10 @@ struct Options {
 
   // Several chains may be busy, and they may be jammed or opt out. Without it, none of that is drawn.
   bool tries_carriers = true;
+
+  // The faults have dice of their own, so a change in the nodes' messages leaves a seed its story, and a
+  // function may send resets. Without it, a seed draws as it did before those were added.
+  bool own_dice = true;
 };
 
 // Runs a whole cluster under traffic, tampering and faults, and checks the promises. A seed always gives the

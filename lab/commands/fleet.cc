@@ -7,7 +7,7 @@
 #include "lab/commands/flags.h"
 #include "lab/commands/live_commands.h"
 #include "lab/faults/second_readers.h"
-#include "lab/live/agent_crowd.h"
+#include "lab/live/fleet_report.h"
 #include "lab/live/founding.h"
 #include "lab/live/planned_kills.h"
 #include "lab/live/testbed.h"
@@ -38,9 +38,9 @@ struct Fleet {
   size_t big_hosts = 0;
   size_t big_share = 8;
   size_t big_servers = 0;
+  Nanos big_max_delay = 0;
   KillPlan kills;
   bool audit = false;
-  bool agents_only = false;
   std::string data_dir;
 
   size_t index = 0;
@@ -51,17 +51,6 @@ struct Fleet {
 
   size_t zone_of(size_t host) const { return zones == 0 ? 0 : host % zones; }
 };
-
-// What one host writes.
-struct Report {
-  std::string host;
-  size_t fleet_hosts = 0;
-  size_t zone = 0;
-  std::set<std::string> spread_over;
-  std::vector<FaultSpan> kills;  // All that were planned, on any host.
-  Summary summary;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, fleet_hosts, zone, spread_over, kills, summary)
 
 // The flags that `init` is given, and that `run` reads back.
 void add_plan_flags(CLI::App& command, Fleet& fleet) {
@@ -86,14 +75,12 @@ void add_plan_flags(CLI::App& command, Fleet& fleet) {
       ->capture_default_str();
   command.add_option("--big-servers", fleet.big_servers, "Servers on each of those, if not --servers")
       ->check(CLI::Range(1, 2000));
+  add_duration(command, "--big-max-delay", fleet.big_max_delay,
+               "Their chains' max_delay, if not the others'");
   command.add_option("--first-port", fleet.shape.first_port, "Each host's ports count up from here")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
   command.add_flag("--audit", fleet.audit, "Add the second readers of `faults`, and their last re-read");
-  command
-      .add_flag("--agents-only", fleet.agents_only,
-                "Servers send no packets, and only talk to the controller")
-      ->needs("--control-hosts");
   add_attach_flag(command, fleet.attach);
   add_load_flags(command, fleet.workload);
   add_shape_flags(command, fleet.shape);
@@ -119,7 +106,6 @@ Result<std::vector<std::string>> list_hosts(const Fleet& fleet) {
 }
 
 Result<Plan> plan_of(Fleet& fleet) {
-  if (fleet.agents_only) fleet.attach = Attach::kInline;  // They have no taps.
   if (Status chosen = choose_attach(fleet.attach, fleet.shape); !chosen) return chosen.error();
   if (fleet.workload.chains == 0)
     fleet.workload.chains = std::max(1.0, fleet.workload.rate / kReferenceChainRate);
@@ -127,10 +113,11 @@ Result<Plan> plan_of(Fleet& fleet) {
   const size_t big_end = std::min(fleet.shape.hosts.size(), fleet.shape.control_hosts + fleet.big_hosts);
   for (size_t i = fleet.shape.control_hosts; i < big_end; ++i) {
     fleet.shape.weights[fleet.shape.hosts[i]] = fleet.big_share;
+    if (fleet.big_max_delay > 0) fleet.workload.host_max_delays[fleet.shape.hosts[i]] = fleet.big_max_delay;
     if (fleet.big_servers > 0) fleet.shape.servers[fleet.shape.hosts[i]] = fleet.big_servers;
   }
   Shape shape = fleet.shape;
-  if (!fleet.agents_only && shape.pooled_verifiers == 0) shape.spares = shape.ledgers;
+  if (shape.pooled_verifiers == 0) shape.spares = shape.ledgers;
   Result<Plan> plan = make_plan(shape, fleet.workload, fleet.data_dir);
   if (!plan || fleet.zones == 0) return plan;
   std::map<std::string, size_t> zones;
@@ -268,19 +255,9 @@ Status save_report(const Fleet& fleet, const Plan& plan, const Summary& summary)
   for (const Nanos at : {fleet.kills.verifier_at, fleet.kills.leader_at, fleet.kills.controller_at}) {
     if (at > 0) kills.emplace_back(at / kSecond, (at + fleet.kills.down_for) / kSecond);
   }
-  const nlohmann::json report = Report{
+  const nlohmann::json report = HostReport{
       host, fleet.shape.hosts.size(), fleet.zone_of(fleet.index), spread_over(plan, host), kills, summary};
   return io::write_file(fleet.out, report.dump() + "\n");
-}
-
-Result<int> run_agents(const Fleet& fleet, const Plan& plan) {
-  const Result<Counts> agents =
-      run_agent_crowd(plan, fleet.shape.hosts[fleet.index], fleet.schedule.measured());
-  if (!agents) return agents.error();
-  const Status saved = save_report(
-      fleet, plan,
-      {.hosts = 1, .host_seconds = static_cast<double>(fleet.schedule.length) / kSecond, .agents = *agents});
-  return saved ? Result<int>(0) : saved.error();
 }
 
 Result<int> run(Fleet& fleet) {
@@ -293,7 +270,6 @@ Result<int> run(Fleet& fleet) {
   if (end < lab_now()) return fail(Code::kInvalid, "the run ended at {}", format_time(end));
   auto plan = plan_of(fleet);
   if (!plan) return plan.error();
-  if (fleet.agents_only && fleet.index >= fleet.shape.control_hosts) return run_agents(fleet, *plan);
   const std::string& host = fleet.shape.hosts[fleet.index];
   const auto testbed = Testbed::start_host(std::move(*plan), host);
   if (!testbed) return testbed.error();
@@ -319,13 +295,13 @@ Result<int> run(Fleet& fleet) {
   return summary.right() ? 0 : 1;
 }
 
-Result<std::map<std::string, Report>> read_reports(const std::vector<std::string>& files) {
-  std::map<std::string, Report> by_host;
+Result<HostReports> read_reports(const std::vector<std::string>& files) {
+  HostReports by_host;
   for (const std::string& file : files) {
     const Result<std::string> text = io::read_file(file);
     if (!text) return text.error();
     try {
-      const Report report = nlohmann::json::parse(*text);
+      const HostReport report = nlohmann::json::parse(*text);
       if (!by_host.emplace(report.host, report).second)
         return fail(Code::kInvalid, "{} is a second summary from {}", file, report.host);
     } catch (const std::exception& error) {
@@ -346,32 +322,13 @@ struct MergeOptions {
 Result<int> merge(const MergeOptions& options) {
   auto reports = read_reports(options.files);
   if (!reports) return reports.error();
-  Summary total;
-  std::multimap<double, std::string> by_coverage;
-  const auto lasted = [&](const std::string& host) {
-    return reports->contains(host) && reports->at(host).zone != options.cut_off_zone;
-  };
-  for (auto& [host, report] : *reports) {
-    Summary& summary = report.summary;
-    if (!std::ranges::all_of(report.spread_over, lasted)) std::swap(summary.spread, summary.severed);
-    if (!lasted(host)) summary.add({.severed = std::exchange(summary.local, {})});
-    total.add(summary);
-    if (const Tally tally = summary.all(); tally.offered > 0)
-      by_coverage.emplace(1.0 * tally.timely / tally.offered, host);
-  }
-  nlohmann::ordered_json figures = figures_of(total);
-  const size_t fleet_hosts = reports->begin()->second.fleet_hosts;
-  figures["hosts_missing"] = fleet_hosts - std::min(fleet_hosts, reports->size());
-  std::vector<FaultSpan> faults = reports->begin()->second.kills;
+  CausedFaults faults{options.cut_off_zone};
   for (size_t i = 1; i < options.faults.size(); i += 2)
-    faults.emplace_back(options.faults[i - 1], options.faults[i]);
-  figures["outside_faults"] = figures_outside(faults, total.all());
-  if (options.timeline) figures["timeline"] = timeline_of(total.all());
-  for (const auto& [coverage, host] : by_coverage) {
-    if (figures["worst_hosts"].size() < 5) figures["worst_hosts"][host] = coverage;
-  }
+    faults.spans.emplace_back(options.faults[i - 1], options.faults[i]);
+  auto [figures, right] = merge_reports(std::move(*reports), faults);
+  if (!options.timeline) figures.erase("timeline");
   print_figures(figures, options.json);
-  return total.right() ? 0 : 1;
+  return right ? 0 : 1;
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ Status TapeReader::follow() {
   return ended ? outcome : ended.error();
 }
 
-// A reader counts the time that the line waited for it, as docs/api.md tells it to.
+// A reader counts the time that the line waited for it, as docs/reference/api.md tells it to.
 bool TapeReader::hear_status(std::string_view line) {
   const json status = json::parse(line).at("status");
   const json& age = status.at("freshness").at("age_ms");

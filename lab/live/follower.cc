@@ -13,7 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Nanos kSilence = 2 * kSecond;
-constexpr Nanos kCurrentFor = 1970 * kMillisecond;  // As docs/api.md tells readers.
+constexpr Nanos kCurrentFor = 1970 * kMillisecond;  // As docs/reference/api.md tells readers.
 constexpr Nanos kLeastRetry = 100 * kMillisecond;
 constexpr Nanos kMostRetry = kSecond;
 

@@ -1,5 +1,8 @@
 #include "lab/live/founding.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "cli/operator_client.h"
 #include "lab/live/station_runner.h"
 #include "os/files.h"
@@ -29,10 +32,14 @@ Status add_remaining_chains(const Plan& plan, Nanos deadline) {
       http::Client::open({.urls = plan.gateway_urls(), .token = *token, .authority = data.authority()});
   if (!http) return http.error();
   cli::OperatorClient client(std::move(*http), false);
-  for (size_t next = kFoundingChains; next < plan.chains.size();) {
+  // Group 0 reads the points of every chain at a batch's taps (N1910), so a batch keeps to few servers.
+  std::vector<const ChainPlan*> chains;
+  for (const ChainPlan& chain : plan.chains | std::views::drop(kFoundingChains)) chains.push_back(&chain);
+  std::ranges::stable_sort(chains, {}, [](const ChainPlan* chain) { return chain->servers[0]; });
+  for (size_t next = 0; next < chains.size();) {
     pb::ApplySpecs batch;
-    for (size_t i = next; i < std::min(next + kChainsInABatch, plan.chains.size()); ++i)
-      *batch.add_chains() = plan.spec(plan.chains[i]);
+    for (size_t i = next; i < std::min(next + kChainsInABatch, chains.size()); ++i)
+      *batch.add_chains() = plan.spec(*chains[i]);
     const auto answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
     if (!answer && lab_now() > deadline) return answer.error();
     if (!answer) sleep_until(lab_now() + kRetryAfter);

@@ -92,6 +92,13 @@ std::string stage_address(const Plan& plan, const ChainPlan& chain, Stage stage)
   return player ? format_host_port(plan.stage_address(*player, stage)) : "";
 }
 
+Nanos max_delay_of(const Plan& plan, const ChainPlan& chain) {
+  const Workload& workload = plan.workload;
+  if (chain.route.spread && workload.spread_max_delay > 0) return workload.spread_max_delay;
+  const auto of_host = workload.host_max_delays.find(plan.servers[chain.servers[0]].host);
+  return of_host != workload.host_max_delays.end() ? of_host->second : workload.max_delay;
+}
+
 pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
   const size_t functions = plan.path.functions.size();
   pb::ChainSpec spec;
@@ -100,8 +107,7 @@ pb::ChainSpec spec_of(const Plan& plan, const ChainPlan& chain) {
   spec.set_vni(chain.route.vni);
   spec.set_flows(plan.workload.flows);
   if (chain.name == plan.workload.spared) spec.set_carries(pb::CARRIES_OWN);
-  const bool own_delay = chain.route.spread && plan.workload.spread_max_delay > 0;
-  const Nanos max_delay = own_delay ? plan.workload.spread_max_delay : plan.workload.max_delay;
+  const Nanos max_delay = max_delay_of(plan, chain);
   if (max_delay > 0) spec.set_max_delay_us(max_delay / kMicrosecond);
   spec.set_tagger(tap_node(plan, chain, 0).name);
   for (size_t i = 0; i < functions; ++i) {

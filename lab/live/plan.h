@@ -68,8 +68,9 @@ struct Workload {
   size_t spread_chains = 0;          // Chains of low rate with each function on another host.
   std::vector<std::string> tenants;  // Of the first chains. The rest are their home servers' tenants'.
   pb::FlowPolicy flows = pb::FLOWS_AUTO;
-  Nanos max_delay = 0;         // 0 leaves the product's default.
-  Nanos spread_max_delay = 0;  // If not 0, the spread chains have this instead.
+  Nanos max_delay = 0;                           // 0 leaves the product's default.
+  Nanos spread_max_delay = 0;                    // If not 0, the spread chains have this instead.
+  std::map<std::string, Nanos> host_max_delays;  // And so do the other chains of these hosts.
   Shares shares;
   PathConditions conditions;
   TamperSettings tamper;

@@ -8,7 +8,7 @@ namespace {
 
 // Rough costs in seconds. A stage with few packets a tick sends them singly, whatever it may do.
 constexpr double kMessageCost = 10e-6;
-constexpr double kBeltCost = 1.8e-6;
+constexpr double kBeltCost = 5e-6;  // With the taps' programs, which run inside the send.
 constexpr double kPacketCost = 0.5e-6;
 constexpr double kSourcePacketCost = 1e-6;
 constexpr double kMostTrainsPerSecond = 25'000;

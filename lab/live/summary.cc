@@ -7,6 +7,11 @@ namespace {
 
 using Figures = nlohmann::ordered_json;
 
+// Around a fault.
+constexpr int kSecondsBefore = 4;
+constexpr int kSecondsToNotice = 4;  // A reader is behind 2 s after its verdicts stop.
+constexpr int kSecondsAfter = 10;
+
 template <typename T>
 T sum(const T& a, const T& b) {
   nlohmann::json total = a;
@@ -50,6 +55,7 @@ Figures coverage_figures(const Tally& tally, double seconds) {
           {"behind_p50_ms", millis(tally.behind.quantile(0.5))},
           {"behind_max_ms", millis(tally.behind.quantile(1))},
           {"wrong_verdicts", tally.wrong()},
+          {"verdicts_lost", tally.lost()},
           {"unjudged_packets", tally.unjudged}};
 }
 
@@ -69,6 +75,7 @@ Figures tampering_figures(const Tally& tally) {
           {"examples", tally.examples}};
 }
 
+// `tally` must be of all the chains that those costs paid for.
 Figures cost_figures(const Costs& costs, const Tally& tally, double seconds) {
   double cpu = 0;
   Figures cores = Figures::object();
@@ -139,9 +146,9 @@ Figures figures_of(const Summary& summary) {
   Figures figures = {{"hosts", summary.hosts}, {"seconds", seconds}};
   figures.update(coverage_figures(all, seconds));
   figures.update(tampering_figures(all));
-  if (!summary.costs.cpu_seconds.empty()) figures.update(cost_figures(summary.costs, all, seconds));
+  if (!summary.costs.cpu_seconds.empty())
+    figures.update(cost_figures(summary.costs, sum(all, summary.severed), seconds));
   figures.update(lab_figures(summary));
-  if (!summary.agents.empty()) figures["agents"] = summary.agents;
   if (summary.spread.offered > 0) {
     figures["one_machine_chains"] = coverage_figures(summary.local, seconds);
     figures["spread_chains"] = coverage_figures(summary.spread, seconds);
@@ -168,8 +175,6 @@ Figures figures_against(const Summary& summary, const Summary& untapped) {
 }
 
 Figures figures_outside(const std::vector<FaultSpan>& faults, const Tally& tally) {
-  constexpr int kSecondsBefore = 4;
-  constexpr int kSecondsAfter = 10;
   const auto during = [&](const std::vector<uint64_t>& by_second) {
     double count = 0;
     for (int second = 0; second < std::ssize(by_second); ++second) {
@@ -191,10 +196,31 @@ Figures figures_outside(const std::vector<FaultSpan>& faults, const Tally& tally
           {"verdicts_within_2s", share(verdicts - late, verdicts)}};
 }
 
+Figures figures_after(FaultSpan fault, const Tally& tally) {
+  uint64_t current = 0;
+  uint64_t longest = 0;
+  uint64_t chains = 0;
+  const auto in = [](const std::vector<uint64_t>& by_second, size_t second) {
+    return second < by_second.size() ? by_second[second] : 0;
+  };
+  for (int second = fault.first; second < fault.second + kSecondsAfter; ++second) {
+    const uint64_t until = in(tally.most_behind_until_ms_by_second, second);
+    if (until > 0 && second < fault.first + kSecondsToNotice)
+      current = std::max(current, until - uint64_t{1000} * fault.first);
+    longest = std::max(longest, in(tally.most_behind_ms_by_second, second));
+    chains = std::max(chains, in(tally.behind_by_second, second));
+  }
+  return {{"current_ms", current}, {"behind_max_ms", longest}, {"most_spells_in_a_second", chains}};
+}
+
 Figures timeline_of(const Tally& tally) {
-  return {{"offered_packets", tally.offered_by_second}, {"timely_packets", tally.timely_by_second},
-          {"verdicts", tally.verdicts_by_second},       {"slowest_verdict_ms", tally.most_delay_ms_by_second},
-          {"late_verdicts", tally.late_by_second},      {"chains_behind", tally.behind_by_second}};
+  return {{"offered_packets", tally.offered_by_second},
+          {"timely_packets", tally.timely_by_second},
+          {"verdicts", tally.verdicts_by_second},
+          {"slowest_verdict_ms", tally.most_delay_ms_by_second},
+          {"late_verdicts", tally.late_by_second},
+          {"chains_behind", tally.behind_by_second},
+          {"longest_behind_ms", tally.most_behind_ms_by_second}};
 }
 
 void print_figures(const Figures& figures, bool json) {

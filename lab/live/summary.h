@@ -35,7 +35,6 @@ struct Summary {
   uint64_t link_packets = 0;  // What the first links sent, and in how many messages.
   uint64_t link_messages = 0;
   Costs costs;
-  Counts agents;  // From hosts that ran only agents.
 
   void add(const Summary& other);
 
@@ -50,9 +49,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, cpu_seconds, sent_bytes, wire_bytes, f
                                    most_files, held_packets, station_cpu_seconds, lab_cpu_seconds,
                                    machine_cpu_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, hosts, host_seconds, local, spread, severed, flooding, shed,
-                                   lateness, link_packets, link_messages, costs, agents)
+                                   lateness, link_packets, link_messages, costs)
 
-// The figures of docs/lab.md.
+// The figures of docs/internals/lab.md.
 nlohmann::ordered_json figures_of(const Summary& summary);
 
 // Those of a run without ChainWitness.
@@ -66,6 +65,9 @@ using FaultSpan = std::pair<int, int>;
 
 // Leaves out each fault, the 10 s after it, and the 4 s before it, whose verdicts were still to come.
 nlohmann::ordered_json figures_outside(const std::vector<FaultSpan>& faults, const Tally& tally);
+
+// How long readers were behind, in the spells that began from the fault until 10 s after its end.
+nlohmann::ordered_json figures_after(FaultSpan fault, const Tally& tally);
 
 // The figures for each second of the measured time.
 nlohmann::ordered_json timeline_of(const Tally& tally);

@@ -82,8 +82,10 @@ found() {
 
 has_found() { read_verdicts && [[ -n $(found "$1") ]]; }
 
-start_cluster() {
-  start taps "$chainwitness" up cluster.toml --separate-taps
+start_cluster() { start_cluster_with --separate-taps; }
+
+start_cluster_with() {
+  start taps "$chainwitness" up cluster.toml "$@"
   # shellcheck disable=SC2034
   supervisor=$!
   await "the cluster" chain_is_current

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds or removes a network of docs/witness-guide.md or inline-taps.md, as namespaces named PREFIX-*. Needs root.
+# Builds or removes one of the manual's two networks, as namespaces named PREFIX-*. Needs root.
 # Usage: lab/netns/network.sh watched|up|real|switch|down [PREFIX].
 #
 # `watched` is for taps in the kernel. Its functions are routers on one bridge, and each sends to the next:

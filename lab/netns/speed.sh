@@ -2,13 +2,16 @@
 # Measures what taps in the kernel cost real clients, with default offloads: the same path untapped and tapped, in turns.
 # Usage: lab/netns/speed.sh [CHAINWITNESS [ROUNDS [OTHER_BUILD...]]]. It wants ten cores; with fewer, some share one.
 # Prints a line of JSON for each client in each turn. The last line compares each turn with its round's untapped one, by
-# medians. A `rate` is in Mbit/s for TCP, and in packets/s for UDP.
+# medians. A `rate` is in Mbit/s for TCP, and in packets/s for UDP. `packets` are by verdict or reason; `uncounted`
+# ones passed the tagger and are in no verdict's count, as when their chain is shed.
 #
 #   LAYOUT    spread: each function has its own core, so each core passes two points, as a real server does.
 #             one: there is no queue program, so the sender's core passes all eight.
 #   ALLOW=1   The firewall translates, with nat, normalize and reject.
 #   CARRIER=1 A second chain, of 400 pings a second, shares the tagger and the exit.
-#   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_16, tcp_1g and tcp_5g. Each runs for SECONDS_EACH.
+#   CLIENTS   Of ping, dns, udp_64, tcp_1, tcp_16, tcp_1g, tcp_2g and tcp_5g. Each runs for SECONDS_EACH.
+#             The first that is faster than 1 Gbit/s makes the rings grow.
+#   KEEP      An absolute path, under which each turn leaves its verdicts and its logs.
 # shellcheck disable=SC2016
 set -euo pipefail
 others=()
@@ -62,6 +65,7 @@ tcp() {
 client_tcp_1() { tcp; }
 client_tcp_16() { tcp --parallel 16; }
 client_tcp_1g() { tcp --bitrate 1G; }
+client_tcp_2g() { tcp --bitrate 2G; }
 client_tcp_5g() { tcp --bitrate 5G; }
 client_udp_64() { ./flood "$seconds" "/run/netns/$prefix-client" "$client_core" "/run/netns/$prefix-server" "$server_core"; }
 client_ping() { as_client ping -n -i 0.01 -w "$seconds" "$server" | sed -n 's/.*time=\(.*\) ms.*/\1e3/p' | percentiles; }
@@ -78,8 +82,12 @@ busy_time() {
 
 # The readings that are taken before and after a client.
 readings() {
-  local packets=0 held=0
-  if [[ $1 != untapped ]]; then packets=$(entered) held=$(metric 7101 chainwitness_tap_delayed_total); fi
+  local packets=0 held=0 carriers=0
+  if [[ $1 != untapped ]]; then
+    if [[ ${CARRIER:-0} == 1 ]]; then carriers=$(inside taps cat /sys/class/net/side1/statistics/rx_packets); fi
+    packets=$(jq -n "$(entered) + $(metric 7101 chainwitness_tap_unlogged_total) - $carriers")
+    held=$(metric 7101 chainwitness_tap_delayed_total)
+  fi
   echo "{\"time\": \"$(now)\", \"busy\": $(busy_time), \"packets\": $packets, \"held\": $held}"
 }
 
@@ -92,14 +100,26 @@ measure() {
     { readings "$1" && "client_$name" && readings "$1"; } |
       jq -sc --argjson round "$round" --arg path "$1" --arg client "$name" --argjson seconds "$seconds" '
         {$round, $path, $client, from: .[0].time, to: .[2].time, cores: ((.[2].busy - .[0].busy) / $seconds)} + .[1]
-        + if $path == "untapped" then {} else {held: ((.[2].held - .[0].held) / (.[2].packets - .[0].packets))} end'
+        + if $path == "untapped" then {} else (.[2].packets - .[0].packets) as $sent
+          | {$sent, held: ((.[2].held - .[0].held) / $sent)} end'
   done >turn.json
   : >verdicts.json
   if [[ $1 != untapped ]]; then await "the verdicts" is_judged_past "$(now)"; fi
   jq -c --slurpfile verdicts verdicts.json '. as $run | del(.from, .to) + if .held == null then {} else
     [$verdicts[] | select(.last_time >= $run.from and .first_time < $run.to)] | group_by(.reason // .verdict)
-    | map({(.[0].reason // .[0].verdict): map(.packets) | add}) | add | {packets: ., clean: ((.clean // 0) / add)} end
+    | map({(.[0].reason // .[0].verdict): map(.packets) | add}) | add
+    | if $run.sent > add then .uncounted = $run.sent - add else . end | {packets: ., clean: ((.clean // 0) / add)} end
     | map_values(if type == "number" then . * 1e4 | round / 1e4 else . end)' turn.json | tee -a all.json
+}
+
+# Up to release 0.4.0, each tap always has its own process.
+start_build() {
+  if [[ $("$chainwitness" up --help) == *--separate-taps* ]]; then start_cluster; else start_cluster_with; fi
+}
+
+keep_in() {
+  mkdir -p "$1"
+  find . \( -name '*.log' -o -name turn.json -o -name verdicts.json \) -exec cp -t "$1" --backup=numbered {} +
 }
 
 "$here/network.sh" watched "$prefix"
@@ -129,12 +149,13 @@ for ((round = 0; round < ${2:-3}; ++round)); do
   measure untapped
   for build in "${!builds[@]}"; do
     chainwitness=${builds[build]}
-    start_cluster
+    start_build
     await_kernel_taps
     measure "$(if ((build == 0)); then echo tapped; else echo "other$build"; fi)"
     kill "$supervisor"
     wait "$supervisor"
     unset 'started[-1]'
+    if [[ -n ${KEEP:-} ]]; then keep_in "$KEEP/$round-$build"; fi
     rm -r data
   done
 done

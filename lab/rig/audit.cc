@@ -178,7 +178,7 @@ class Auditor {
     if (!injected)
       return history_.packets[act.packet].lost_by_tap || history_.packets[act.packet].unlogged ||
              spend_allowance(act);
-    return (may_have_been_blind(began) || spend_allowance(act)) && count_as_stray(act);
+    return (may_have_been_blind(began) || act.unlogged || spend_allowance(act)) && count_as_stray(act);
   }
 
   bool blindness_is_told(const Act& act) const {
@@ -187,37 +187,30 @@ class Auditor {
     });
   }
 
-  // A copy may leave a hop in the next one's place, and so on, until the stream pauses or three other packets
-  // overtake it. So an extra copy may be one that entered unlogged far earlier, and a missing one may be held
-  // until a later lapse. Its block must be unknown.
+  // In an unbroken stream, an extra copy may be one that entered unlogged far earlier, and a missing one may
+  // be held until a later gap. Its block must be unknown.
   bool stream_met_trouble(Act act, bool as_extra) {
     if (act.packet == History::kNoPacket || copies_.of(act.packet).packets == 1) return false;
     const size_t block = blocks_.block_of(act.packet);
     if (block != BlockMap::kNoBlock && vouches(verdicts_[block])) return false;
-    size_t copy = act.packet;
-    for (size_t index = copy; index < history_.packets.size(); as_extra ? --index : ++index) {
-      if (&copies_.of(index) != &copies_.of(copy)) continue;
-      if (is_overtaken(std::min(copy, index), std::max(copy, index), act.to)) break;
-      const History::Packet& packet = history_.packets[copy = index];
+    const auto met_trouble = [&](size_t copy) {
+      const History::Packet& packet = history_.packets[copy];
       act.time = packet.last_seen;
-      if (as_extra ? packet.unlogged || (may_be_from_blindness(act) && blindness_is_told(act))
-                   : spend_allowance(act))
-        return true;
-    }
-    return false;
+      if (!as_extra) return spend_allowance(act) || (may_have_been_blind(act.time) && blindness_is_told(act));
+      return packet.unlogged || (copy != act.packet && follows_unlogged(act)) ||
+             (may_be_from_blindness(act) && blindness_is_told(act));
+    };
+    return std::ranges::any_of(
+        as_extra ? copies_.stream_before(act.packet, act.to) : copies_.stream_after(act.packet, act.to),
+        met_trouble);
   }
 
-  // Whether the logs must show that it cannot have reached that place as late as its next copy did.
-  bool is_overtaken(size_t copy, size_t next, size_t place) const {
-    const std::vector<History::Packet>& packets = history_.packets;
-    std::set<const CopyGroup*> overtakers;
-    for (size_t index = copy + 1; index < next; ++index) {
-      const Nanos time = packets[index].last_seen;
-      if (packets[index].last_place >= place && time > packets[copy].last_seen + kVerifierSlack &&
-          time + kLongestOvertaken < packets[next].last_seen)
-        overtakers.insert(&copies_.of(index));
-    }
-    return overtakers.size() >= 3;
+  // Whether its link may then have held a packet that had entered unlogged.
+  bool follows_unlogged(const Act& act) const {
+    return std::ranges::any_of(history_.allowances, [&](const History::Allowance& lapse) {
+      return lapse.unlogged && lapse.place == act.from && act.time + kVerifierSlack >= lapse.from &&
+             act.time - kLongestWait <= lapse.to;
+    });
   }
 
   // Only a packet that was not logged can seem to come from nowhere. No count bounds the copies that a lapse
@@ -323,8 +316,17 @@ class Auditor {
     return may_have_been_blind(copies.first) ||
            std::ranges::any_of(history_.allowances, [&](const History::Allowance& lapse) {
              return lapse.from <= packet.last_seen + kVerifierSlack &&
-                    copies.first <= lapse.to + kLongestWait;
+                    copies.first <= end_of(lapse) + kLongestWait;
            });
+  }
+
+  // A paused tap knows only that it missed packets before it woke.
+  Nanos end_of(const History::Allowance& lapse) const {
+    Nanos end = lapse.to;
+    for (const auto& [place, from, to] : history_.pauses) {
+      if (place == lapse.place && from <= lapse.to) end = std::max(end, to);
+    }
+    return end;
   }
 
   // Behind a NAT that renumbers them, nothing says which of the lookalikes that were inside together was

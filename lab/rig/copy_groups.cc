@@ -1,6 +1,7 @@
 #include "lab/rig/copy_groups.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "lab/check/truth.h"
 
@@ -11,7 +12,7 @@ constexpr Nanos kLongGroup = 900 * kMillisecond;
 
 }  // namespace
 
-CopyGroups::CopyGroups(const History& history) {
+CopyGroups::CopyGroups(const History& history) : packets_(history.packets) {
   struct Latest {
     size_t group;
     Nanos left;
@@ -52,6 +53,29 @@ CopyGroups::CopyGroups(const History& history) {
     group.may_cancel |= several && group.missing > 0 && group.extra > 0 &&
                         (group.missing + group.extra > 2 || act.kind == Kind::kInject);
   }
+}
+
+std::vector<size_t> CopyGroups::stream(size_t packet, size_t place, int step) const {
+  std::vector<size_t> copies{packet};
+  for (size_t index = packet + step; index < packets_.size() && copies.size() < of(packet).packets;
+       index += step) {
+    if (group_of_[index] != group_of_[packet]) continue;
+    if (is_overtaken(std::min(copies.back(), index), std::max(copies.back(), index), place)) break;
+    copies.push_back(index);
+  }
+  return copies;
+}
+
+// Whether the logs must show that it cannot have reached that place as late as its next copy did.
+bool CopyGroups::is_overtaken(size_t copy, size_t next, size_t place) const {
+  std::set<size_t> overtakers;
+  for (size_t index = copy + 1; index < next; ++index) {
+    const Nanos time = packets_[index].last_seen;
+    if (packets_[index].last_place >= place && time > packets_[copy].last_seen + kVerifierSlack &&
+        time + kLongestOvertaken < packets_[next].last_seen)
+      overtakers.insert(group_of_[index]);
+  }
+  return overtakers.size() >= 3;
 }
 
 }  // namespace cw::lab

@@ -24,11 +24,20 @@ struct CopyGroup {
 
 class CopyGroups {
  public:
-  explicit CopyGroups(const History& history);
+  explicit CopyGroups(const History& history);  // Which must outlive this.
 
   const CopyGroup& of(size_t packet) const { return groups_[group_of_[packet]]; }
 
+  // A copy may leave a hop in the next one's place, and so on, until the stream pauses or three other packets
+  // overtake it. These give a packet and the copies so linked to it on the way to `place`, nearest first.
+  std::vector<size_t> stream_before(size_t packet, size_t place) const { return stream(packet, place, -1); }
+  std::vector<size_t> stream_after(size_t packet, size_t place) const { return stream(packet, place, 1); }
+
  private:
+  std::vector<size_t> stream(size_t packet, size_t place, int step) const;
+  bool is_overtaken(size_t copy, size_t next, size_t place) const;
+
+  const std::vector<History::Packet>& packets_;
   std::vector<CopyGroup> groups_;
   std::vector<size_t> group_of_;
 };

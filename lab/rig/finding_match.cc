@@ -43,13 +43,15 @@ class Matcher {
  public:
   Matcher(const History& history, const std::vector<Verdict>& verdicts, const BlockMap& blocks,
           const CopyGroups& copies)
-      : acts_(history.acts),
+      : packets_(history.packets),
+        acts_(history.acts),
         allowances_(history.allowances),
         verdicts_(verdicts),
         blocks_(blocks),
         copies_(copies),
         links_of_act_(acts_.size()) {
     for (size_t act = 0; act < acts_.size(); ++act) acts_of_[acts_[act].connection].push_back(act);
+    for (const Act& act : acts_) hidden_for_.push_back(hidden_for(act));
     for (size_t block = 0; block < verdicts.size(); ++block) {
       for (const Finding& finding : verdicts[block].findings) add_claim(block, finding);
     }
@@ -145,6 +147,13 @@ class Matcher {
     std::vector<Link> links;
   };
 
+  // A copy that is missing from an unbroken stream need show only as that ends.
+  Nanos hidden_for(const Act& act) const {
+    if (!has(act.kind, kMissing)) return 0;
+    const size_t last = copies_.stream_after(act.packet, act.to).back();
+    return last == act.packet ? 0 : std::max<Nanos>(packets_[last].last_seen - act.time, 0);
+  }
+
   void add_claim(size_t block, const Finding& finding) {
     claims_.push_back({block, &finding});
     if (finding.connection && !acts_of_.contains(*finding.connection)) return;
@@ -165,7 +174,7 @@ class Matcher {
     };
     if (!allowed && !is_shared(kMissing) && !is_shared(kExtra)) return;
     const bool far = !finding->connection && shares_lapses(act, block);
-    const bool placed = in_place(act, block, far ? kForever / 4 : kLongestWait);
+    const bool placed = in_place(act, block, far ? kForever / 4 : kLongestWait + hidden_for_[index]);
     const bool apart =
         (placed || near_range(act, block, kLongestWait)) && (among_copies(act) || crowded(act));
     const size_t before = links.size();
@@ -236,17 +245,19 @@ class Matcher {
           act.kind == Kind::kModify && has(other.kind, kMissing) && other.from < act.from &&
           &copies_.of(other.packet) == &copies_.of(act.packet) &&
           (copies_.of(act.packet).stream || (later > -kLongestWait && later < kLatestReturn));
-      return turns_up ||
-             (&other != &act && complements && same_hop && std::abs(other.time - act.time) < kLongestWait);
+      return turns_up || (&other != &act && complements && same_hop && later > -kLongestWait &&
+                          later < kLongestWait + hidden_for_[index]);
     });
   }
 
+  const std::vector<History::Packet>& packets_;
   const std::vector<Act>& acts_;
   const std::vector<History::Allowance>& allowances_;
   const std::vector<Verdict>& verdicts_;
   const BlockMap& blocks_;
   const CopyGroups& copies_;
   std::map<Connection, std::vector<size_t>> acts_of_;
+  std::vector<Nanos> hidden_for_;  // By act.
   std::vector<Claim> claims_;
   std::vector<std::vector<std::pair<size_t, bool>>> links_of_act_;  // Claims, and whether `apart`.
 };

@@ -41,6 +41,7 @@ struct History {
     bool delivered = false;
     Nanos last_passed = 0;  // When a tap last passed it on.
     bool optional = false;  // A rerouted packet took so long to reappear that it may be told as dropped too.
+    bool unlogged = false;  // An injection entered the first tap that it reached, and was not logged there.
   };
 
   // What a tap's lapse allows for, beyond the chain's untouched packets that it truly lost.

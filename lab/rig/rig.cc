@@ -18,6 +18,7 @@ const pb::Tap& tap_at(const pb::Chain& chain, size_t place) {
 Rig::Chain::Chain(sim::World& world, const Settings& given, ChainId id)
     : path(world, given, id), settings(sim_chain(id, path.layout(), given.flows, given.seed)) {
   settings.set_carries(given.carries);
+  if (given.has_queue) settings.mutable_tagger()->add_queues("uplink");
   if (id == 1) return;
   for (pb::Function& function : *settings.mutable_functions()) {
     pb::Tap& witness = *function.mutable_witness();

@@ -29,6 +29,9 @@ class Rig {
 
   void jam(size_t chain, Nanos most) { path(chain).jam(most); }
 
+  void congest(double share) { path().congest(share); }
+  uint64_t lost_in_queue() { return path().lost_in_queue(); }
+
   // From now on the chain's mix sends nothing.
   void silence(size_t chain) { chains_[chain].silent = true; }
 

@@ -132,6 +132,11 @@ void SimPath::enter_link(Leg leg, Flight flight) {
   Link& link = links_[leg.to - 1];
   const Nanos at = link.arrival(world_.now());
   if (flight.honest && link.loses()) return record(Kind::kDrop, leg, flight);
+  if (flight.honest && leg.from == 0 && congestion_ > 0 && mishaps_.chance(congestion_)) {
+    ++lost_in_queue_;
+    add_lapse(0, {tap::Lapse::Kind::kCongested, tap::Side::kIn, tap(0).now(), tap(0).now(), 1, vni_}, false);
+    return record(Kind::kDrop, leg, flight);
+  }
   if (flight.tamper && flight.tamper->hop == leg.to - 1) return tamper(leg, at, std::move(flight));
   deliver(at, leg.to, tap::Side::kIn, std::move(flight));
 }

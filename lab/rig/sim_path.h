@@ -40,6 +40,7 @@ class SimPath {
     // Witnesses and the exit only watch, in an order that may differ slightly, and packets pass any tap that
     // is down. The chain must keep its functions.
     bool passive = false;
+    bool has_queue = false;  // The operator has declared one on the first link.
     Mishaps mishaps;
     Nanos start_up = kSecond;  // From the taps' start to the first packet.
   };
@@ -68,6 +69,10 @@ class SimPath {
 
   // From now on the first link holds each packet up to this long, at random and in order.
   void jam(Nanos most) { jam_ = most; }
+
+  // From now on a queue on the first link drops this share of the packets, and the tagger reports its count.
+  void congest(double share) { congestion_ = share; }
+  uint64_t lost_in_queue() const { return lost_in_queue_; }
 
   // Puts a forged packet on the link after that place.
   void inject(const Offer& offer, uint32_t serial, size_t from);
@@ -161,6 +166,8 @@ class SimPath {
   Nanos jam_ = 0;
   Nanos jammed_until_ = kLongAgo;
   double overflow_ = 0;
+  double congestion_ = 0;
+  uint64_t lost_in_queue_ = 0;
 
   History history_;
   uint32_t serial_ = 0;

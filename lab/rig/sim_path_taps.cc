@@ -100,6 +100,9 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
       return process.program<SimTap>()->receive(side, flight.datagram);
     }
     if (flight.packet != Flight::kForeign) history_.packets[flight.packet].unlogged = true;
+    if (flight.injection)
+      history_.acts[*flight.injection].unlogged |=
+          side == Side::kIn && place == history_.acts[*flight.injection].to;
     add_lapse(place, {Lapse::Kind::kUnlogged, side, process.now(), process.now(), 1, vni_}, true);
   };
   // A tie needs a packet to be logged before it leaves, as one ring sees to.

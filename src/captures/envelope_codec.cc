@@ -76,7 +76,7 @@ bool EnvelopeCodec::read(std::string_view list, size_t packets,
     packets -= alike;
 
     Uncovered envelope;
-    if (rows_[number][Uncovered::kHeaders] != 0) envelope.rests.emplace();
+    if (rows_[number][Uncovered::kHeaders] != 0) envelope.rests = std::array<Uncovered::Rest, 2>{};
     size_t column = 0;
     for_each_part(envelope, [&](auto& part) { from_column(rows_[number].at(column++), part); });
     for (uint64_t i = 0; each && i < alike; ++i) each(envelope);

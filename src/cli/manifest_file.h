@@ -12,7 +12,7 @@
 #include "os/draft_file.h"
 #include "tap/run_codec.h"
 
-// The file that `tag` writes for `verify`: a tagger's log, in the format of docs/timing.md. Its times are
+// The file that `tag` writes for `verify`: a tagger's log (docs/internals/timing.md). Its times are
 // those of a verify::SteadyClock that reads the input; each round's wall offset turns them into the tagged
 // capture's. Every error names the file.
 namespace cw::cli {

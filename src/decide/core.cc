@@ -77,6 +77,7 @@ bool Core::is_decided(Source tagger, Place place) const {
 
 bool Core::has_drained(Nanos time) const { return state_->has_drained(time); }
 
+Nanos Core::troubled_until() const { return state_->troubled_until(); }
 Nanos Core::told_through() const { return state_->told_through(); }
 Place Core::first_beside(Source tagger) const { return state_->first_beside(tagger); }
 bool Core::idle() const { return state_->idle(); }

@@ -13,7 +13,7 @@
 
 namespace cw::decide {
 
-// Decides what befell the packets of one direction of a chain, by the rules of docs/deciding.md. It reads no
+// Decides what befell the packets of one direction of a chain (docs/internals/deciding.md). It reads no
 // clock and does no I/O, and its output does not depend on how the logs are split between calls.
 //
 //   Core core(plain_chain(functions), start);
@@ -68,6 +68,8 @@ class Core {
   // Whether each packet that a hop may still hold, unless it is blocked, has had a copy enter after this
   // time.
   bool has_drained(Nanos time) const;
+  // No gap that has been taken in excuses a packet after this.
+  Nanos troubled_until() const;
   // Nothing more will be put out at all, unless more is added.
   bool idle() const;
   // About how much memory it holds.

@@ -125,7 +125,7 @@ bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tic
     return false;
   if (rules_.may_drop) extend(newest_left_, single.lo);
   tick.fates.set_above(id, single.id, false);
-  if (rules_.may_drop || !rules_.may_send)
+  if (proves_order(name_of(single.names)))
     lane_of(source_of(single.id))
         .add_overtaker(source_of(id).instance, name_of(single.names), single.lo, exit.hi, true);
   passes_.emplace_back(single.id, id);
@@ -216,7 +216,7 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
       shadow.holds || (rules_.may_drop ? exit.lo <= forgot_until_
                                        : exit.lo <= shed_until_ && recall_.size() < tick.most_recalled / 2);
   const bool was_expected = was_recalled && is_one_to_one() && expected_.take(name);
-  const bool is_copy = was_recalled && recall_.find(name) > (was_expected ? 1 : 0);
+  const bool is_copy = was_recalled && rules_.may_drop && recall_.find(name) > (was_expected ? 1 : 0);
   if (was_recalled && (!unlisted || (was_expected && exit.lo > std::max(forgot_until_, opaque_until_))))
     recall_.take(name);
   if (copies != nullptr && (unlisted || was_recalled) && copies->left < copies->entered) {
@@ -239,12 +239,14 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
 
 void Counter::take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick) {
   Copies& copies = found->second;
-  // Whichever entry this was, it came no earlier than the first. But a function's own packet proves nothing.
-  if (++copies.left == 1 && !copies.mixed && (rules_.may_drop || !rules_.may_send)) {
+  // Whichever entry this was, it came no earlier than the first.
+  if (++copies.left == 1 && !copies.mixed && proves_order(name_of(copies.names))) {
     lane_of(copies.source)
         .add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, true);
   }
   if (++copies.may < copies.size()) return;
+  // The one too many was a recalled packet, or a replay that nothing else will show.
+  copies.spoilt |= copies.left > copies.entered && !rules_.may_drop && !rules_.may_send;
   claim(copies, copies.size(), ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
   erase(found);
 }

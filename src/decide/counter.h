@@ -133,6 +133,8 @@ class Counter {
   uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
   // It may drop, and a packet that enters it unlogged can only come out once, by the name that it had above.
   bool is_one_to_one() const { return rules_.may_drop && !rules_.may_answer && !rules_.recuts; }
+  // Whether such an exit must be one that it holds: not a function's own packet, nor a lost one that is late.
+  bool proves_order(uint64_t name) const { return (rules_.may_drop || !rules_.may_send) && !lost_.has(name); }
   bool allows_fall(int fall) const {  // Of a TTL, beyond suspicion.
     return kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
   }

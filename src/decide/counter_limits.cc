@@ -61,8 +61,11 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
         if (!rules_.may_drop && stranger->hop == hop_) continue;  // Its missing half will tell.
         if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
+        // If a link above owes a copy, the finding will be about that one.
+        const Fate fate = stranger->is_owed && index == &by_name ? Fate::kCopies : Fate::kMissing;
         copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, stranger->cause)
-                                                                        : ending(Fate::kMissing));
+                                                                        : ending(fate));
+        stranger->is_owed |= !rules_.may_drop;
       }
     }
   }

@@ -57,6 +57,7 @@ struct Stranger : Half {
   bool excused = false;
   bool forgot = false;
   bool at_mirror = false;
+  bool is_owed = false;  // A link above has yet to let its bytes out.
 };
 
 }  // namespace cw::decide

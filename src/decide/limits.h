@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-// The limits of docs/deciding.md.
+// The limits of docs/internals/deciding.md.
 namespace cw::decide {
 
 // An honest hop lets a packet out within this time...

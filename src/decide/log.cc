@@ -85,7 +85,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
   if (leaves) archive.time(until_);
   archive.number(sifted_, source_.point == 0 ? 0 : kLastPlace);
   fates.transfer_unread(archive, source_, taken_);
-  size_t ahead = untaken(sifted_until_).size();
+  size_t ahead = archive.reading() ? 0 : untaken(sifted_until_).size();
   archive.count(ahead);
   if (!archive.ok()) return;
   if (archive.reading()) {

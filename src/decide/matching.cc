@@ -222,6 +222,29 @@ Matching::Number Matching::find_twin(const Half& half) const {
   return glance(half, is_twin);
 }
 
+Matching::Number Matching::find_plain_twin(const Half& half) const {
+  return glance(half, [&](Number number) {
+    const Half& other = (*this)[number];
+    return other.budget == 0 && !other.paired && !other.near_gap && same_bytes(half, other);
+  });
+}
+
+bool Matching::has_count_left(const Half& half) const {
+  const auto needs_none = [&](Number number) {
+    const Half& holder = (*this)[number];
+    const Number gap = mate_of(number);
+    if (gap == kNone || (*this)[gap].budget == 0 || was_excused(number)) return false;
+    return glance(holder, [&](Number twin) {
+             const Number mate = mate_of(twin);
+             return !(*this)[twin].near_gap && mate != kNone && !same_bytes((*this)[twin], (*this)[mate]);
+           }) != kNone;
+  };
+  const Half gaps{
+      .hop = half.hop, .extra = !half.extra, .budget = 1, .from = half.from - kOvertakenLimit, .to = half.to};
+  int64_t work = kGlance;
+  return find(gaps, kTaken, work, needs_none) != kNone;
+}
+
 Matching::Number Matching::find_held_twin(const Half& half) const {
   const std::optional<uint64_t> key = class_key(half);
   if (!key) return kNone;

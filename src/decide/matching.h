@@ -44,6 +44,11 @@ class Matching {
 
   // One of the other kind that fits it, has the same bytes and is not paired. It looks at only a few.
   Number find_twin(const Half& half) const;
+  // Likewise, but none that is beside a gap.
+  Number find_plain_twin(const Half& half) const;
+  // Whether a half like it holds a gap's count only because the matching has given its twin another mate.
+  // Twins are told together, which leaves that count over.
+  bool has_count_left(const Half& half) const;
 
   // The oldest such twin that its hop cannot tell from it, however many copies there are. The two are one
   // packet that was held too long, and came out whole. A half beside a gap has none.

@@ -174,9 +174,7 @@ void Core::State::Sieve::sift(State& state, Nanos until, Nanos through) {
   state_ = &state;
   through_ = state.gaps_.empty() ? through : std::min(through, state.gaps_.begin()->first - 1);
   until_ = until = std::min(until, through_);
-  after_ = kLongAgo;
-  for (const auto& [where, counter] : state.counters_) after_ = std::max(after_, counter.troubled_until());
-  for (const auto& [source, gap] : state.unsent_) after_ = std::max(after_, gap.to);
+  after_ = state.troubled_until();
   if (std::max(after_, state.now) >= until) return;
 
   // A copy counts if it may have come before any sighting that is due.

@@ -339,6 +339,13 @@ Core::State::Sizes Core::State::sizes() const {
 
 Nanos Core::State::told_through() const { return std::min(now + 1, teller_.told_through()); }
 
+Nanos Core::State::troubled_until() const {
+  Nanos until = kLongAgo;
+  for (const auto& [where, counter] : counters_) until = std::max(until, counter.troubled_until());
+  for (const auto& [source, gap] : unsent_) until = std::max(until, gap.to);
+  return until;
+}
+
 bool Core::State::has_drained(Nanos time) const {
   return std::ranges::all_of(counters_, [&](const auto& each) {
     return unread_from(each.first) > time && each.second.has_drained(time);

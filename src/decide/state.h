@@ -20,6 +20,7 @@ class Core::State {
   void advance(Output& out, size_t sift_from);
 
   Nanos told_through() const;
+  Nanos troubled_until() const;
   Place first_beside(Source tagger) const { return teller_.first_beside(tagger); }
   bool has_drained(Nanos time) const;
   bool idle() const;

@@ -12,10 +12,11 @@ namespace {
 // readings do not turn on how well this one has measured them.
 constexpr Nanos kClocksApart = 100 * kMillisecond;
 
-// Whether no hop above can still turn out to owe its bytes.
+// Whether no hop above can still turn out to owe its bytes. Beside a gap, only an entry's limit shows that.
 bool is_traced(const Half& extra, std::span<const Outlook> hops) {
-  return std::ranges::all_of(hops.first(extra.hop + 1),
-                             [&](const Outlook& hop) { return hop.traced > extra.to; });
+  return std::ranges::all_of(hops.first(extra.hop + 1), [&](const Outlook& hop) {
+    return hop.traced > extra.to && hop.owed > std::min(extra.to, std::max(hop.entry_gap, hop.exit_gap));
+  });
 }
 
 }  // namespace
@@ -88,6 +89,11 @@ Teller::Number Teller::twin_of(Number number) const {
   if (twin == Matching::kNone || matching_[twin].budget > 0 || matching_[twin].paired ||
       !matching_.same_bytes(half, matching_[twin]))
     twin = matching_.find_twin(half);
+  // A gap may explain a half beside it, and nothing else a plain one. So two plain twins go together.
+  if (twin != Matching::kNone && half.near_gap != matching_[twin].near_gap) {
+    const Number plain = matching_.find_plain_twin(half.near_gap ? matching_[twin] : half);
+    if (plain != Matching::kNone) twin = half.near_gap ? Matching::kNone : plain;
+  }
   // A packet that was held and came out whole is not the altered or rerouted form of a copy that is lost.
   if (twin == Matching::kNone || !is_late_arrival(half, matching_[twin])) {
     if (const Number held = matching_.find_held_twin(half); held != Matching::kNone) return held;
@@ -142,6 +148,7 @@ void Teller::add_rivals(Finding& finding, const Half& half) const {
   matching_.for_rivals(half, [&](const Half& rival) {
     const auto [hop, last_hop] = std::minmax(half.hop, rival.hop);
     add_other(finding, kind_of(half, rival), hop, last_hop);
+    finding.beside.reset();
     if (half.is_arrival && hop == last_hop && matching_.same_bytes(half, rival))
       add_other(finding, Kind::kDrop, hop, hop);
   });
@@ -154,8 +161,9 @@ bool Teller::is_paid(Number number) const {
 
 // The matching may have had a gap pay for a half that is told, and another that is not. So this counts anew.
 bool Teller::is_excused(Number number) const {
-  return matching_[number].near_gap && !untold_.at(number) && !matching_.exceeds_gaps(number) &&
-         excuses_.can_pay(matching_[number]);
+  const Half& half = matching_[number];
+  return half.near_gap && !matching_.exceeds_gaps(number) && excuses_.can_pay(half) &&
+         (!untold_.at(number) || matching_.has_count_left(half));
 }
 
 // Whether it can be a deed that another half has proven. A mate that was told alone has counted theirs.
@@ -234,7 +242,10 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     matching_.excuse(number);
     excuses_.pay(each);
   }
-  matching_.set_paired(first, other != nullptr ? !is_excused : half.clue != Half::kNoClue);
+  // That a function recalls its bytes is a mere guess. A copy that goes missing later may be its other half.
+  const bool is_whole =
+      half.clue != Half::kNoClue && (half.clue != Half::kBlocked || half.entry != Id::kNone);
+  matching_.set_paired(first, other != nullptr ? !is_excused : is_whole);
   if (other != nullptr) matching_.set_paired(second, !is_excused);
   close(first, sitting);
   close(second, sitting);
@@ -294,7 +305,9 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
   for (const Number number : numbers) {
     const Number twin = untold_.contains(number) && !is_paid(number) ? twin_of(number) : Matching::kNone;
     if (twin == Matching::kNone || is_paid(twin)) continue;
-    const bool is_prompt = untold_.contains(twin) || is_late_arrival(matching_[number], matching_[twin]);
+    const bool is_prompt =
+        (untold_.contains(twin) && matching_[number].near_gap == matching_[twin].near_gap) ||
+        is_late_arrival(matching_[number], matching_[twin]);
     if (is_prompt && !tell(number, twin, sitting)) awaited.insert({number, twin});
   }
   // An old twin or a gap is the last resort, since its own other half may yet be proven.

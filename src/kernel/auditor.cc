@@ -82,11 +82,11 @@ class Auditor::Rounds {
 Auditor::Auditor(Program program) : program_(std::move(program)), rounds_(Rounds::join(*this)) {}
 Auditor::~Auditor() { rounds_->leave(*this); }
 
-void Auditor::begin(int interface, Direction direction, std::set<int> shapers, bool by_tcx) {
-  const uint32_t key = key_of(interface, direction);
+void Auditor::begin(const TcFilter& filter, std::set<int> shapers, bool by_tcx) {
+  const uint32_t key = key_of(filter.interface, filter.direction);
   bpf_map_update_elem(program_.map("hook_counts"), &key, one_for_each_cpu().data(), BPF_NOEXIST);
   const std::lock_guard lock(mutex_);
-  hooks_[key] = std::make_shared<Hook>(Hook{interface, direction, std::move(shapers), io::monotonic_now()});
+  hooks_[key] = std::make_shared<Hook>(Hook{filter, std::move(shapers), io::monotonic_now()});
   if (by_tcx) hooks_[key]->tcx.emplace();
   if (hooks_.size() == 1) rounds_->hurry();
 }
@@ -96,6 +96,12 @@ void Auditor::end(int interface, Direction direction) {
   const std::lock_guard lock(mutex_);
   hooks_.erase(key);
   bpf_map_delete_elem(program_.map("hook_counts"), &key);
+}
+
+void Auditor::note_change(int interface, Direction direction) {
+  const std::lock_guard lock(mutex_);
+  if (const auto hook = hooks_.find(key_of(interface, direction)); hook != hooks_.end())
+    hook->second->has_changed = true;
 }
 
 Auditor::News Auditor::take_news() {
@@ -146,6 +152,20 @@ uint64_t Auditor::seen(const Hook& hook) const {
   return hook.offset + (hook.whole ? counts.whole : counts.cut);
 }
 
+// Since the last call.
+bool Auditor::has_changed(Hook& hook, uint64_t tcx_revision) {
+  const bool is_reordered = std::exchange(hook.tcx_revision, tcx_revision) != tcx_revision;
+  const std::lock_guard lock(mutex_);
+  return std::exchange(hook.has_changed, false) || is_reordered;
+}
+
+// A frame that a veth has received meets XDP, then tcx, and then the filters. Taps pass every frame on.
+bool Auditor::is_first(const Hook& hook, const std::vector<uint32_t>& tcx_programs) const {
+  std::vector<uint32_t> earlier = hook.tcx ? std::vector<uint32_t>() : hook.programs_before();
+  earlier.insert(earlier.end(), tcx_programs.begin(), std::ranges::find(tcx_programs, program_.id("on_rx")));
+  return std::ranges::all_of(earlier, is_of_a_tap) && !may_have_xdp(hook.interface);
+}
+
 // An interface that cannot be read has gone, or its peer has moved. The first is news to Hooks.
 void Auditor::audit(Hook& hook) {
   const Nanos now = io::monotonic_now();
@@ -158,9 +178,13 @@ void Auditor::audit(Hook& hook) {
     delivered = hook.counter->read();
     sample.seen_after = seen(hook);
   }
+  const bool has_backlog = hook.direction == Direction::kRx && hook.counter && hook.counter->exact;
+  const Tcx::List tcx = hook.tcx || has_backlog ? Tcx{hook.interface, hook.direction}.list() : Tcx::List();
   if (delivered) {
     sample.delivered = *delivered;
     if (!hook.balance) hook.balance.emplace(hook.counter->exact, now);
+    sample.is_first = has_backlog && !has_changed(hook, tcx.revision) &&
+                      hook.balance->shows_surplus(sample) && is_first(hook, tcx.programs);
     since = hook.balance->add(sample, [&] {
       uint64_t frames = hook.direction == Direction::kTx ? queue_length(hook.interface) : 0;
       for (const int shaper : hook.shapers) frames += queue_length(shaper);
@@ -171,7 +195,7 @@ void Auditor::audit(Hook& hook) {
   if (!delivered || through < now) hook.described_at = kLongAgo;
 
   const std::optional<Tcx::List> tcx_before = hook.tcx;
-  if (hook.tcx) hook.tcx = Tcx{hook.interface, hook.direction}.list();
+  if (hook.tcx) hook.tcx = tcx;
 
   const std::lock_guard lock(mutex_);
   if (hook.tcx != tcx_before) {

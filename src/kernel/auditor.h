@@ -9,6 +9,7 @@
 #include "kernel/link_counter.h"
 #include "kernel/program.h"
 #include "kernel/programs/layout.h"
+#include "kernel/tc_filter.h"
 #include "kernel/tcx.h"
 
 namespace cw::kernel {
@@ -39,18 +40,20 @@ class Auditor {
   ~Auditor();
 
   // Audits the hook from now on, with nothing owed. `shapers` may keep or cut its frames.
-  void begin(int interface, Point::Direction direction, std::set<int> shapers, bool by_tcx);
+  // Unless `by_tcx`, the program is that filter.
+  void begin(const TcFilter& filter, std::set<int> shapers, bool by_tcx);
   void end(int interface, Point::Direction direction);
+
+  // Linux has told of a change to the interface or its filters.
+  void note_change(int interface, Point::Direction direction);
 
   News take_news();
 
  private:
   class Rounds;
 
-  // Only `through` is shared between the threads.
-  struct Hook {
-    int interface = 0;
-    Point::Direction direction = Point::Direction::kRx;
+  // Only `through` and `has_changed` are shared between the threads.
+  struct Hook : TcFilter {
     std::set<int> shapers;
     Nanos through = 0;
     std::optional<Tcx::List> tcx;  // As last seen, if its program is there.
@@ -60,10 +63,14 @@ class Auditor {
     HookCounts when_described;
     bool whole = false;   // Which of those counts is compared.
     uint64_t offset = 0;  // Keeps the balance when that changes.
+    bool has_changed = false;
+    std::optional<uint64_t> tcx_revision;  // At rx, in the last sample.
   };
 
   bool audit_all();  // Returns whether a hook is in doubt.
   void audit(Hook& hook);
+  bool has_changed(Hook& hook, uint64_t tcx_revision);
+  bool is_first(const Hook& hook, const std::vector<uint32_t>& tcx_programs) const;
   void describe(Hook& hook) const;
   HookCounts counts_of(const Hook& hook) const;
   uint64_t seen(const Hook& hook) const;

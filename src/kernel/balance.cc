@@ -26,7 +26,10 @@ std::optional<Nanos> Balance::add_exact(const Sample& sample, const Queued& queu
   const auto least = static_cast<int64_t>(sample.delivered - sample.seen_after);
   const auto most = static_cast<int64_t>(sample.delivered - sample.seen_before);
   write_off_losses(sample.time, most, queued);
-  if (least <= base_) {
+  const bool agrees = !shows_surplus(sample);
+  const bool has_fallen = most < std::exchange(last_surplus_, least);
+  was_first_ = agrees || (was_first_ && sample.is_first);
+  if (agrees || (was_first_ && has_fallen)) {
     settle(sample.time);
   } else if (++doubts_ >= kSamples && sample.time - through_ >= kSettling) {
     base_ = most;

@@ -8,7 +8,8 @@
 namespace cw::kernel {
 
 // Compares what one hook's program has counted with what its link has delivered. Time is watched only once
-// the two agree.
+// the two agree, or the difference is shown to be a backlog: it has fallen, as a bypass's never does, and
+// nothing stood before the program that could have taken a frame.
 class Balance {
  public:
   // A difference is believed once it has lasted this long and for this many samples. Until then it may be
@@ -21,6 +22,7 @@ class Balance {
     uint64_t seen_before = 0;
     uint64_t delivered = 0;
     uint64_t seen_after = 0;
+    bool is_first = false;  // Nothing has stood between the link and the program since the last sample.
   };
 
   // How many frames wait in a queue behind the hook.
@@ -35,6 +37,11 @@ class Balance {
 
   // All time up to this was watched, or has been returned by add().
   Nanos through() const { return through_; }
+
+  // Only then does add() ask whether the program is first.
+  bool shows_surplus(const Sample& sample) const {
+    return static_cast<int64_t>(sample.delivered - sample.seen_after) > base_;
+  }
 
   // Whether it waits for more samples to decide something.
   bool is_in_doubt() const { return opening_ < kSamples || doubts_ > 0 || deficit_.has_value(); }
@@ -51,6 +58,9 @@ class Balance {
   int64_t base_ = 0;  // How many more may have been delivered than seen.
   int opening_ = 0;   // The first kSamples set that, since any one may catch a frame on its way.
   int doubts_ = 0;    // Samples since `through_` that showed more.
+
+  int64_t last_surplus_ = INT64_MIN;
+  bool was_first_ = true;  // In every sample since the two last agreed.
 
   // The samples since the last that did not show fewer.
   struct Deficit {

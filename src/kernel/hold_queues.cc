@@ -114,11 +114,24 @@ Status add_bucket(int device, uint32_t limit) {
 }
 
 bool is_up(int device) {
+  constexpr uint32_t kHasCarrier = 1 << 16;  // IFF_LOWER_UP, which <net/if.h> lacks.
   bool up = false;
   std::ignore = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device}).send("ask", [&](Bytes link) {
-    up = (load<ifinfomsg>(link.data()).ifi_flags & IFF_UP) != 0;
+    up = (load<ifinfomsg>(link.data()).ifi_flags & kHasCarrier) != 0;
   });
   return up;
+}
+
+// A bridge with no port loses its carrier once it is given an address, as udev gives one to each. Its macvlan
+// devices would then take no frame.
+Status add_dead_end(int bridge, const Hooks::Owner& owner) {
+  const Result<int> port =
+      make_device("cwhend", owner, "ifb", [&](Netlink& request) { request.add_value(IFLA_MASTER, bridge); });
+  if (!port) return port.error();
+  const Status added = Netlink(RTM_NEWQDISC, kNew, tcmsg{.tcm_ifindex = *port, .tcm_parent = TC_H_ROOT})
+                           .add(TCA_KIND, "blackhole")
+                           .send("give the port of the tagger's hub a blackhole qdisc");
+  return added ? bring_up(*port) : added;
 }
 
 }  // namespace
@@ -157,11 +170,12 @@ Result<std::unique_ptr<HoldQueues>> HoldQueues::make(const Program& program, con
 
 HoldQueues::~HoldQueues() { remove_group(group_of(owner_)); }
 
-// A bridge with no ports swallows whatever gets past its filters.
+// A bridge whose only port is a dead end swallows whatever gets past its filters.
 Status HoldQueues::make_hub() {
   const Result<int> made = make_device("cwhub", owner_, "bridge");
   if (!made) return made.error();
   hub_ = *made;
+  if (const Status added = add_dead_end(hub_, owner_); !added) return added;
   // Nothing else would tell a later process which tcx programs were this one's.
   const std::string programs =
       fmt::format("{} {} {}", program_.id("on_rx"), program_.id("on_tx"), program_.id("hold_received"));

@@ -188,6 +188,7 @@ std::vector<Hooks::Hook> Hooks::mend() {
   for (auto& [hook, state] : hooks_) {
     const bool concerned = news.concerns(state.named) || (state.named == 0 && news.names);
     if (!concerned) continue;
+    auditor_->note_change(state.index, hook.direction);
     // To move to the front costs a moment's sight, so it waits until that is lost anyway.
     if (bypassed.contains(hook_key(state.index, hook.direction == Direction::kTx)) &&
         is_behind_stranger(hook, state))
@@ -209,7 +210,7 @@ std::vector<Hooks::Hook> Hooks::mend() {
         std::ranges::any_of(state.shapers, [&](int shaper) { return news.concerns(shaper); });
     if ((concerned && set_shapers(state, find_shapers(state))) || !state.leaving.empty()) {
       off.push_back(hook);
-      auditor_->begin(state.index, hook.direction, state.shapers, state.by_tcx);
+      auditor_->begin(owner_.filter(state.index, hook.direction), state.shapers, state.by_tcx);
     }
     forget_empty_shapers(state);
     awaits_shaper_ |= !state.leaving.empty();
@@ -255,7 +256,8 @@ void Hooks::attach(const Hook& hook, State& state) const {
     state.interface =
         fail(Code::kConflict, "interface {} has the ingress qdisc; replace it with clsact", hook.interface);
   }
-  if (state.interface) auditor_->begin(state.index, hook.direction, state.shapers, state.by_tcx);
+  if (state.interface)
+    auditor_->begin(owner_.filter(state.index, hook.direction), state.shapers, state.by_tcx);
 }
 
 // Where both would do, a filter is quicker to add, and Linux tells of its removal.
@@ -280,11 +282,9 @@ bool Hooks::attach_program(Direction direction, State& state) const {
 }
 
 bool Hooks::is_behind_stranger(const Hook& hook, const State& state) const {
-  constexpr uint16_t kAboveAllTaps = 4;
   const std::vector<uint32_t> programs = Tcx{state.index, hook.direction}.list().programs;
   return !std::all_of(programs.begin(),
-                      std::ranges::find(programs, program_.id(function_for(hook.direction))),
-                      [](uint32_t other) { return has_priority_below(other, kAboveAllTaps); });
+                      std::ranges::find(programs, program_.id(function_for(hook.direction))), is_of_a_tap);
 }
 
 void Hooks::detach(const Hook& hook, State& state) const {

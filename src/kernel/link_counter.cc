@@ -22,17 +22,6 @@ constexpr uint32_t kUsualMostBytes = 1 << 16;
 constexpr uint32_t kUsualMostSegments = 0xffff;
 constexpr uint32_t kWithoutStats = RTEXT_FILTER_SKIP_STATS;
 
-template <typename Value>
-std::optional<Value> number_in(Bytes attributes, uint16_t type) {
-  const Bytes value = value_in(attributes, type);
-  return value.size() >= sizeof(Value) ? std::optional(load<Value>(value.data())) : std::nullopt;
-}
-
-std::string text_in(Bytes attributes, uint16_t type) {
-  const Bytes value = value_in(attributes, type);
-  return {value.begin(), std::ranges::find(value, 0)};
-}
-
 // The names of the features that the interface has and that are switched off. None if the kernel does not
 // say.
 std::vector<std::string> features_off(Bytes link) {
@@ -99,6 +88,18 @@ std::optional<LinkCounter> LinkCounter::of(int interface, Direction direction) {
                     .add_value(IFLA_EXT_MASK, kWithoutStats)
                     .send("ask", describe);
   return found;
+}
+
+bool may_have_xdp(int interface) {
+  bool has_none = false;
+  const auto look = [&](Bytes link) {
+    const Bytes xdp = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_XDP);
+    has_none = number_in<uint8_t>(xdp, IFLA_XDP_ATTACHED) == XDP_ATTACHED_NONE;
+  };
+  std::ignore = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = interface})
+                    .add_value(IFLA_EXT_MASK, kWithoutStats)
+                    .send("ask", look);
+  return !has_none;
 }
 
 std::optional<uint64_t> LinkCounter::read() const {

@@ -27,4 +27,6 @@ struct LinkCounter {
   bool whole = false;  // It counts a merged frame as the hook has it, and not perhaps as its packets.
 };
 
+bool may_have_xdp(int interface);  // True unless Linux says that it has no such program.
+
 }  // namespace cw::kernel

@@ -3,8 +3,10 @@
 #include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -67,5 +69,16 @@ std::vector<Attribute> attributes_in(Bytes bytes);
 
 // The value of the first with this type, or nothing.
 Bytes value_in(Bytes bytes, uint16_t type);
+
+template <typename Value>
+std::optional<Value> number_in(Bytes attributes, uint16_t type) {
+  const Bytes value = value_in(attributes, type);
+  return value.size() >= sizeof(Value) ? std::optional(packet::load<Value>(value.data())) : std::nullopt;
+}
+
+inline std::string text_in(Bytes attributes, uint16_t type) {
+  const Bytes value = value_in(attributes, type);
+  return {value.begin(), std::ranges::find(value, 0)};
+}
 
 }  // namespace cw::kernel

@@ -75,6 +75,25 @@ std::vector<uint32_t> TcFilter::handles_at_priority() const {
   return handles;
 }
 
+std::vector<uint32_t> TcFilter::programs_before() const {
+  std::vector<uint32_t> programs;
+  bool is_past = false;
+  const auto note = [&](Bytes filter) {
+    const auto place = packet::load<tcmsg>(filter.data());
+    is_past |= place.tcm_handle == handle && place.tcm_info >> 16 == priority;
+    if (is_past || place.tcm_handle == 0) return;
+    const Bytes attributes = filter.subspan(sizeof place);
+    const bool is_program = text_in(attributes, TCA_KIND) == "bpf";
+    programs.push_back(
+        is_program ? number_in<uint32_t>(value_in(attributes, TCA_OPTIONS), TCA_BPF_ID).value_or(0) : 0);
+  };
+  const Status listed = Netlink(RTM_GETTFILTER, NLM_F_DUMP, place_of({interface, direction}, 0))
+                            .add_value(TCA_CHAIN, uint32_t{0})
+                            .send("list filters", note);
+  if (!listed || !is_past) programs.push_back(0);
+  return programs;
+}
+
 uint32_t TcFilter::program() const {
   const bpf_tc_hook hook = hook_of(*this);
   Options options(*this);

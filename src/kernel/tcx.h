@@ -40,5 +40,9 @@ struct Tcx {
 // namespace the priority of each of its own, by the name of a socket, for as long as it keeps that open.
 io::Descriptor announce_priority(uint32_t program, uint16_t priority);
 bool has_priority_below(uint32_t program, uint16_t priority);
+inline bool is_of_a_tap(uint32_t program) {
+  constexpr uint16_t kAboveAllTaps = 4;
+  return has_priority_below(program, kAboveAllTaps);
+}
 
 }  // namespace cw::kernel

@@ -10,7 +10,7 @@
 #include "base/verdict.h"
 
 // A page is a string of verdicts, each written as its difference from the one before. Batches travel as
-// pages and are stored as pages. docs/ledger-format.md gives the bytes.
+// pages and are stored as pages. docs/internals/ledger-format.md gives the bytes.
 namespace cw::ledger {
 
 // A page's first byte. Version 1 lacks ranges, alternatives and `dropped_by`, and is still read.

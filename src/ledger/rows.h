@@ -3,7 +3,7 @@
 #include "base/verdict.h"
 #include "raft/store.h"
 
-// The ledger's key space. docs/ledger-format.md describes each row.
+// The ledger's key space. docs/internals/ledger-format.md describes each row.
 namespace cw::ledger {
 
 enum class Table : char {

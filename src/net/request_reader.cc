@@ -19,6 +19,8 @@ RequestReader::RequestReader(size_t max_header_bytes, size_t max_body_bytes)
 std::optional<RequestReader::Refusal> RequestReader::read(std::string& bytes) {
   size_t used = 0;
   while (used < bytes.size() && !done()) {
+    // Beast 1.74 asserts if it looks twice at a last chunk with fewer bytes than the shortest whole one has.
+    if (has_head() && parser_.chunked() && bytes[used] == '0' && bytes.size() - used < 5) break;
     const size_t room = max_header_bytes_ - since_body_;
     const std::string_view offered = std::string_view(bytes).substr(used, room);
     const std::pair before(has_head(), body_bytes());

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -132,7 +133,11 @@ class Errand {
         throw std::runtime_error(fmt::format("it answered with status {}", answer.get().result_int()));
       ++receipt_.delivered;
       if (!answer.keep_alive()) break;
-      if (!answer.is_done()) co_await beast::http::async_read(stream_, buffer, answer, use_awaitable);
+      if (answer.is_done()) continue;
+      // No chunked body has fewer bytes, and Beast 1.74 may assert if it is shown fewer.
+      if (answer.chunked() && buffer.size() < 5)
+        buffer.commit(co_await asio::async_read(stream_, buffer.prepare(5 - buffer.size()), use_awaitable));
+      co_await beast::http::async_read(stream_, buffer, answer, use_awaitable);
     }
   }
 

@@ -3,7 +3,7 @@
 #include "raft/store.h"
 #include "raft/types.h"
 
-// Where a group's records lie in the store. docs/replication.md has the table.
+// Where a group's records lie in the store. docs/internals/replication.md has the table.
 namespace cw::raft::layout {
 
 std::string term_key(GroupId group);  // It exists for exactly the groups that the store holds.

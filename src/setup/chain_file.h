@@ -5,7 +5,7 @@
 
 namespace cw::node {
 
-// Reads the [[tenant]] and [[chain]] tables of a settings file or a chain file, as docs/operations.md gives
+// Reads the [[tenant]] and [[chain]] tables of a settings or chain file, as docs/reference/chains.md gives
 // them. Tenants come without token hashes. Faults are left in `file`, for its finish().
 pb::ApplySpecs read_specs(io::TomlReader& file);
 

@@ -2,7 +2,7 @@
 
 #include "setup/settings.h"
 
-// The TOML settings file, which docs/settings.md describes.
+// The TOML settings file, which docs/reference/settings.md describes.
 namespace cw::node {
 
 // Relative paths in the file start from the file's folder. `default_data` is for a file with no `data_dir`.

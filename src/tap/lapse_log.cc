@@ -51,6 +51,8 @@ void LapseLog::add(Lapse lapse) {
   if (lapse.kind == Lapse::Kind::kStall) last_stall_end_ = std::max(last_stall_end_, lapse.to);
 
   List& list = lists_[lapse.chain];
+  if (const auto read = list.read_until.find({lapse.kind, lapse.side}); read != list.read_until.end())
+    lapse.to = std::max(lapse.to, read->second + kMicrosecond);
   if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed &&
       lapse.kind != Lapse::Kind::kDoubt && lapse.kind != Lapse::Kind::kCongested) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
@@ -126,7 +128,11 @@ std::vector<Lapse> LapseLog::read(Position& position) {
     const auto reader = position.chains_.find(chain);
     if (reader == position.chains_.end() || reader->second.followers == 0) continue;
     const auto first = std::ranges::upper_bound(list.lapses, reader->second.read, {}, &Numbered::number);
-    std::ranges::transform(first, list.lapses.end(), std::back_inserter(news), &Numbered::lapse);
+    for (const auto& [lapse, number] : std::span(first, list.lapses.end())) {
+      news.push_back(lapse);
+      Nanos& until = list.read_until.try_emplace({lapse.kind, lapse.side}, lapse.to).first->second;
+      until = std::max(until, lapse.to);
+    }
     reader->second.read = list.read = list.lapses.back().number;
   }
   return news;

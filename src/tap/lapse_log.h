@@ -39,7 +39,8 @@ class LapseLog {
     uint64_t changes_ = 0;  // The log's count at the last read, if no chain has been followed since.
   };
 
-  // May widen a recent lapse that no reader has seen.
+  // May widen a recent lapse that no reader has seen. A lapse ends after all that have been read of its
+  // cause, since readers know by its end whether they have had it.
   void add(Lapse lapse);
   void forget(ChainId chain);
 
@@ -73,6 +74,7 @@ class LapseLog {
     uint64_t read = 0;                                     // The last number that any reader has had.
     std::array<Nanos, 2> last_missed{kLongAgo, kLongAgo};  // By side.
     Unlogged unlogged;
+    std::map<std::pair<Lapse::Kind, Side>, Nanos> read_until;  // The last end that any reader has had.
 
     bool join_to_recent(const Lapse& lapse);
     void join_older_half(Nanos reach);

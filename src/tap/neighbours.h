@@ -9,7 +9,7 @@
 #include "timing/holding.h"
 
 // The tagger's half of folding, by which one chain (the carrier) carries the MACs of its neighbours (its
-// guests). docs/timing.md describes it.
+// guests). docs/internals/timing.md describes it.
 //
 // Neighbours end their rounds on one beat. Just before it, at the fold, the carrier is elected and the guests
 // leave their shares. The carrier takes those as its own round ends. No chain ends another's round.

@@ -3,7 +3,7 @@
 #include "tap/pull.h"
 #include "tap/run_codec.h"
 
-// The messages of pull.h, in the format of docs/tap-protocol.md.
+// The messages of pull.h, in the format of docs/internals/tap-protocol.md.
 namespace cw::tap {
 namespace {
 

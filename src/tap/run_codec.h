@@ -9,7 +9,7 @@ namespace cw::tap {
 
 inline constexpr size_t kSumBytes = 6;
 
-// Writes or reads a sequence of runs, in the format of docs/tap-protocol.md. Times are coded against
+// Writes or reads a sequence of runs (docs/internals/tap-protocol.md). Times are coded against
 // `now`, and some fields against the run before, so a reader must see the runs that the writer did.
 // Nothing is lost, provided that the runs keep the rules of records.h. A malformed run fails the Reader.
 class RunCodec {

@@ -11,6 +11,9 @@ namespace {
 constexpr Nanos kBehind = 300 * kMillisecond;
 constexpr Nanos kShortestTrial = 2 * Shedder::kLookEvery;
 constexpr Nanos kMostLost = 150 * kMillisecond;
+constexpr Nanos kMemory = 300 * kMillisecond;  // Of a chain's rate.
+constexpr Nanos kEcho =
+    1500 * kMillisecond;               // Others go on shedding a chain for so long at this node's wish.
 constexpr double kOverflowing = 0.01;  // Of the packets.
 constexpr double kLeastCut = 0.9;
 constexpr double kDeepestCut = 0.5;
@@ -40,8 +43,8 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
     if (is_new || load.packets < last.packets) continue;
     const auto packets = static_cast<double>(load.packets - last.packets);
     const double time = seconds(std::max<Nanos>(load.counted_through - last.counted_through, 0));
-    constexpr double kMemory = 0.3;  // Seconds.
-    chain.rate = (chain.rate * kMemory + packets) / (kMemory + time);
+    const double memory = seconds(kMemory / haste_);
+    chain.rate = (chain.rate * memory + packets) / (memory + time);
     if (!is_watched(chain)) continue;
     rate += chain.rate;
     lag += chain.rate * static_cast<double>(load.lag);
@@ -60,12 +63,12 @@ Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
 void Shedder::look(Nanos now, std::span<const Load> loads) {
   const Strain strain = measure(now, loads);
   const Nanos step = std::min(now - std::exchange(looked_at_, now), kSecond);
-  const bool was_behind = std::exchange(behind_, strain.lag > kBehind || strain.overflows);
+  const bool was_behind = std::exchange(behind_, strain.lag > kBehind / haste_ || strain.overflows);
   lost_ = was_behind && behind_ && now > settled_at_ ? std::max<Nanos>(lost_ + strain.lost, 0) : 0;
   if (lost_ == 0) losing_since_ = now;
   if (behind_) calm_since_ = now;
 
-  if ((lost_ > kMostLost || strain.overflows) && now >= losing_since_ + kShortestTrial &&
+  if ((lost_ > kMostLost / haste_ || strain.overflows) && now >= losing_since_ + kShortestTrial / haste_ &&
       strain.rate > kLeastRate) {
     const bool has_grown = !shed_.empty() && room_ * kLeastCut > cut_to_;
     const double excess = std::min(seconds(lost_) / seconds(now - losing_since_), kDeepestCut);
@@ -116,7 +119,11 @@ void Shedder::cut(double watched, Nanos now) {
 // The tenants that send least come back first, and of each the busiest chains that fit.
 void Shedder::admit(double watched, Nanos now) {
   std::map<std::string_view, double> demands;
-  for (const auto& [id, chain] : chains_) demands[chain.load.tenant] += chain.rate;
+  for (const auto& [id, chain] : chains_) {
+    demands[chain.load.tenant] += chain.rate;
+    if (chain.load.shed_elsewhere && !shed_.contains(id) && now < chain.admitted_at + kEcho)
+      watched += chain.rate;
+  }
   std::vector<const Chain*> waiting;
   for (const ChainId id : shed_) {
     if (now >= chains_.at(id).shed_at + kShortestSpan) waiting.push_back(&chains_.at(id));
@@ -127,6 +134,7 @@ void Shedder::admit(double watched, Nanos now) {
     if (watched + chain->rate > room_) continue;
     watched += chain->rate;
     shed_.erase(chain->load.chain);
+    chains_.at(chain->load.chain).admitted_at = now;
   }
 }
 

@@ -33,10 +33,11 @@ class Shedder {
     bool shed_elsewhere = false;  // At another node's wish.
   };
 
-  // A cut leaves so much of what the node seemed able to watch.
-  explicit Shedder(double kept) : kept_(kept) {}
+  // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look and
+  // judge `haste` times as soon.
+  explicit Shedder(double kept, int haste = 1) : kept_(kept), haste_(haste) {}
 
-  bool is_due(Nanos now) const { return now >= looked_at_ + kLookEvery; }
+  bool is_due(Nanos now) const { return now >= looked_at_ + kLookEvery / haste_; }
 
   // Call it when it is due. A chain that is left out is forgotten.
   void look(Nanos now, std::span<const Load> loads);
@@ -49,6 +50,7 @@ class Shedder {
     double rate = 0;
     Nanos seen_at = 0;
     Nanos shed_at = kLongAgo;
+    Nanos admitted_at = kLongAgo;
     Nanos unwatched_at = kLongAgo;  // The last look that found it so.
   };
 
@@ -66,6 +68,7 @@ class Shedder {
   void admit(double watched, Nanos now);
 
   double kept_;
+  int haste_;
   std::map<ChainId, Chain> chains_;
   std::set<ChainId> shed_;
   double room_ = 0;    // Packets a second, while any chain is shed.

@@ -2,7 +2,7 @@
 
 #include <stdint.h>  // NOLINT(modernize-deprecated-headers): a kernel program has no C++ library.
 
-// The whole of the timing code that stands in a packet's way. docs/timing.md describes it.
+// The whole of the timing code that stands in a packet's way. docs/internals/timing.md describes it.
 //
 // Time on the tagger's clock is cut into cells. The first packet of a cell draws a symbol from the MAC and
 // the cell's start. Most symbols do nothing; a mark closes the gate for a spell, and every packet waits until

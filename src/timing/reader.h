@@ -13,7 +13,7 @@ namespace cw::timing {
 // It bets on when the gate opened for each packet. The stakes come from the packet's exit time and from the
 // symbols of earlier bets, never from the symbols bet on, and are paid at those symbols' true odds. No cell
 // is drawn twice. So unless the exit times depend on this very MAC, every bet is fair, whoever chose them and
-// whatever the manifest says. docs/timing.md has the proof.
+// whatever the manifest says. docs/internals/timing.md has the proof.
 class Reader {
  public:
   // `path` is what earlier MACs taught.

@@ -270,8 +270,16 @@ void Assembler::for_each_block(const std::function<void(const Block&)>& visit) c
 }
 
 void Assembler::for_each_of_flow(const Block& block, const std::function<void(const Block&)>& visit) {
+  // Each log numbers its flows anew.
+  decide::Place begin = 0;
+  decide::Place end = INT64_MAX;
+  for (const Round& round : rounds_) {
+    if (!round.new_log || !round.whole) continue;
+    if (round.end <= block.begin) begin = round.end;
+    if (round.end > block.begin) end = std::min(end, round.end);
+  }
   find(block.is_pool ? std::nullopt : std::optional(block.closed.tag), [&](const Block& each) {
-    if (each.flow == block.flow && !each.told) visit(each);
+    if (each.flow == block.flow && !each.told && each.begin >= begin && each.begin < end) visit(each);
     return false;
   });
 }

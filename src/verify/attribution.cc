@@ -242,8 +242,13 @@ Block* Attribution::home_of(const LooseFinding& loose) {
     // A function that may drop casts the same doubt on each packet that it may have altered.
     const bool is_guess = loose.finding.kind == Kind::kModify && layout_.names_function(loose.finding.where);
     const bool is_certain = loose.lone || (!is_guess && missing_.contains(loose.packet->place));
-    const bool may_be_told = !is_certain && earliest_sent(loose) < told_.doubted;
-    return may_be_told ? nullptr : assembler_.block_of(loose.packet->place, loose.packet->label);
+    Block* home = assembler_.block_of(loose.packet->place, loose.packet->label);
+    if (is_certain || home == nullptr) return home;
+    // A range is of one flow, and a connection's first copies may have been in the pool.
+    const Block* first = assembler_.block_during(loose.from, loose.from, loose.packet->label);
+    const bool spans_flows =
+        first != nullptr && first->is_pool != home->is_pool && first->notes && first->notes->may_hold_harm();
+    return spans_flows || earliest_sent(loose) < told_.doubted ? nullptr : home;
   }
   if (loose.finding.kind != Kind::kInject || loose.seen.hi - loose.seen.lo > tap::kMaxBlockTime)
     return nullptr;

@@ -112,20 +112,27 @@ struct ChainVerifier::Parts {
       entry->attribution.add(shares[entry->tagger], *core, entry->judge.told());
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
     for (const recover::LinkTalk& talk : recovery.take_link_talk()) entries[last_sender]->judge.add(talk);
-    lost_time.write(lead().judge, lead().strays);
+    write_lost_time();
 
     for (const auto& entry : entries) read_timing(*entry);
     return more;
+  }
+
+  void write_lost_time() {
+    unsaved_lapse = std::min(unsaved_lapse, lost_time.write(lead().judge, lead().strays));
   }
 
   void deal(Entry& entry) {
     for (Fifo<recover::SentRun>& sent = recovery.sent(entry.tagger); !sent.empty(); sent.pop()) {
       if (on_sent) on_sent(sent.front());
       if (sent.front().count > 0) last_sender = entry.tagger;
+      const Nanos error = sent.front().error;
+      const Nanos time = sent.front().last + sent.front().offset;
       entry.assembler.deal(std::move(sent.front()));
+      if (const std::optional<Nanos> offset = entry.assembler.take_wall_offset())
+        opened_at > kLongAgo ? entry.strays.set_wall_offset(*offset, error, time)
+                             : entry.strays.set_wall_offset(*offset);
     }
-    if (const std::optional<Nanos> offset = entry.assembler.take_wall_offset())
-      entry.strays.set_wall_offset(*offset);
   }
 
   // A packet that is decided gets no exit time later. But a saved core decided what a replay has yet to read.
@@ -185,6 +192,7 @@ struct ChainVerifier::Parts {
   size_t last_sender = 0;
   Nanos logs_end = kForever;
   Nanos found_at = kLongAgo;
+  Nanos unsaved_lapse = kForever;  // When the earliest began whose record is in no checkpoint.
   bool unfinished = false;
   bool must_save = false;
 };
@@ -201,7 +209,7 @@ void ChainVerifier::add_settings(const pb::Chain& chain) {
 
 void ChainVerifier::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
   parts_->recovery.start(index, start, offset, error);
-  parts_->lost_time.start(index, start, offset);
+  parts_->lost_time.start(index, start, offset, error);
 }
 
 void ChainVerifier::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
@@ -212,7 +220,7 @@ void ChainVerifier::add(size_t index, tap::Run&& run, Nanos offset, Nanos error)
 void ChainVerifier::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   if (!parts_->recovery.concerns(index, lapse)) return;
   parts_->recovery.add(index, lapse, offset, error);
-  parts_->lost_time.add(index, lapse, offset);
+  parts_->lost_time.add(index, lapse, offset, error);
   // What one instance of several adds unseen is extra further down, or has only the record of that time.
   const Layout::Source& source = parts_->layout.sources()[index];
   if (!tap::spoils_its_time(lapse) || (source.has_siblings && tap::is_boundless(lapse))) return;
@@ -234,7 +242,9 @@ void ChainVerifier::write_off(size_t index, Nanos through) {
 }
 
 void ChainVerifier::set_offset(size_t index, Nanos offset) {
-  if (parts_->lost_time.started(index)) parts_->recovery.set_offset(index, offset);
+  if (!parts_->lost_time.started(index)) return;
+  parts_->recovery.set_offset(index, offset);
+  parts_->lost_time.set_offset(index, offset);
 }
 
 void ChainVerifier::end_logs() {
@@ -284,7 +294,9 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
 Checkpoint ChainVerifier::checkpoint() {
   Parts& parts = *parts_;
   if (!parts.core) return parts.saved;
+  parts.write_lost_time();
   parts.must_save = false;
+  parts.unsaved_lapse = kForever;
   const decide::Core& core = *parts.core;
   std::vector<recover::Recovery::Replay> replays;
   for (const auto& entry : parts.entries) {
@@ -363,7 +375,13 @@ std::vector<Explanation> ChainVerifier::take_explanations() {
 }
 
 uint64_t ChainVerifier::oldest_needed(size_t index) const { return parts_->recovery.oldest_needed(index); }
-bool ChainVerifier::must_save_checkpoint() const { return parts_->must_save; }
+
+// A record of a lost log reaches back only to the mark, so that must not pass a lapse which could be lost
+// too.
+bool ChainVerifier::must_save_checkpoint() const {
+  return parts_->must_save || (parts_->core && parts_->core->now() > parts_->unsaved_lapse);
+}
+
 Nanos ChainVerifier::complete_through() const { return parts_->complete_through(); }
 Nanos ChainVerifier::found_at() const { return parts_->found_at; }
 bool ChainVerifier::unfinished() const { return parts_->unfinished; }

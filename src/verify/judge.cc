@@ -47,8 +47,9 @@ uint16_t service_to_tell(const Round& round, const Block& block, const Verdict& 
 
 Stray Judge::lost_log(const std::string& tap, Nanos from, Nanos until, bool since_verdict) const {
   const Nanos wall_offset = parts_.strays.wall_offset();
-  Stray record{.last = until + wall_offset};
-  record.first = std::min(from > kLongAgo ? from + wall_offset : kForever, record.last);
+  Stray record{.last = until + wall_offset + parts_.strays.wall_error(until)};
+  record.first =
+      std::min(from > kLongAgo ? from + wall_offset - parts_.strays.wall_error(from) : kForever, record.last);
   if (since_verdict) {
     record.first = std::min(record.first, mark_.last_time);
     span_both_clocks(record.first, record.last, wall_offset);
@@ -61,7 +62,8 @@ Stray Judge::lost_log(const std::string& tap, Nanos from, Nanos until, bool sinc
 void Judge::note_start(Nanos since, bool resumes) {
   if (mark_.next_block == 0) return;
   const Nanos marked = mark_.last_time - parts_.strays.wall_offset() + tap::kMaxBlockTime + kClockError;
-  told_ = {resumes ? since : std::min(since, marked), marked};
+  // The wall clock may have stepped since the mark, but every block before a replay has had its verdict.
+  told_ = resumes ? Told{since, std::max(since, marked)} : Told{std::min(since, marked), marked};
 }
 
 void Judge::note_idle(Nanos until, Nanos wall_offset) {

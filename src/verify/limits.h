@@ -2,7 +2,7 @@
 
 #include "decide/limits.h"
 
-// The limits that decide when a missing packet is a dropped one. docs/verdicts.md states them.
+// The limits that decide when a missing packet is a dropped one. docs/reference/verdicts.md states them.
 namespace cw::verify {
 
 // The most that two taps' times may be apart on the shared timeline. Each is within half of it.

@@ -1,5 +1,7 @@
 #include "verify/lost_time.h"
 
+#include <cassert>
+
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -23,36 +25,43 @@ LostTime::LostTime(const Layout& layout, const Checkpoint& saved, Options option
   }
 }
 
-void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset) {
+void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
   Point& point = points_[index];
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
   const bool is_first = point.log == 0;
   // Another log may be on another clock.
   if (start.log != (is_first ? point.cursor.log : point.log))
-    point.recorded_before = point.recorded_until = kLongAgo;
+    point.log_since = point.recorded_before = point.recorded_until = kLongAgo;
   point.log = start.log;
+  point.offset = offset;
   if (!is_first) {
     if (layout_.sources()[index].id.point > 0 && !start.continues)
-      note_gap(layout_.sources()[index].id, {point.through, since});
+      note_gap(layout_.sources()[index].id, {point.through, since + error});
     return;
   }
   point.since = since;
+  point.since_error = error;
+  point.log_since = start.since;
   point.resumes = start.log == point.cursor.log && start.run == point.cursor.run;
   point.is_new = point.cursor.log == 0 && start.run == 0;
   // What is earlier than the log's first run has been told of, or lies in a time whose log is lost.
   point.recorded_before = std::max(point.recorded_until, start.since);
-  for (const auto& [lapse, its_offset] : std::exchange(point.early, {})) add(index, lapse, its_offset);
+  for (const auto& [lapse, its_offset, its_error] : std::exchange(point.early, {}))
+    add(index, lapse, its_offset, its_error);
 }
 
-void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset) {
+void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
   const bool unwatched = tap::spoils_its_time(lapse);
   Point& point = points_[index];
   // What a capture file lacks shows in its own summary.
   if (options_.began <= kLongAgo || (!unwatched && lapse.kind != kUnlogged)) return;
-  if (point.log == 0) return point.early.push_back({lapse, offset});
-  if (lapse.to <= point.recorded_before) return;
-  spells_.push_back({index, std::max(lapse.from, point.recorded_before) + offset, lapse.to + offset,
+  if (point.log == 0) return point.early.push_back({lapse, offset, error});
+  // One from after this owner began is news, and may be on the clock of a log that has yet to start.
+  const bool may_be_old = lapse.from + offset - error <= options_.began;
+  if (may_be_old && lapse.to <= point.recorded_before) return;
+  const Nanos from = may_be_old ? std::max(lapse.from, point.log_since) : lapse.from;
+  spells_.push_back({index, from + offset - error, lapse.to + offset + error,
                      unwatched ? Reason::kTapBlind : Reason::kTapOverflow});
   point.recorded_until = std::max(point.recorded_until, lapse.to);
 }
@@ -103,26 +112,36 @@ void LostTime::note_first_starts() {
     if (point.has_joined || point.log == 0 || layout_.sources()[index].id.point == 0) continue;
     const bool began_later = tap::follows_another(point.log) && point.since > tagger_start + kClockError;
     if (point.is_new ? began_later : !point.resumes)
-      note_gap(layout_.sources()[index].id, {tagger_start, point.since, !point.is_new});
+      note_gap(layout_.sources()[index].id, {tagger_start, point.since + point.since_error, !point.is_new});
   }
 }
 
-void LostTime::write(const Judge& judge, Strays& strays) {
+Nanos LostTime::write(const Judge& judge, Strays& strays) {
   if (!std::exchange(begun_, true)) {
     note_attachment(judge.mark(), strays);
     note_first_starts();
   }
-  for (const auto& [index, from, to, reason] : std::exchange(spells_, {}))
+  Nanos earliest = kForever;
+  for (const auto& [index, from, to, reason] : std::exchange(spells_, {})) {
     strays.with_doubt(from, to, reason, layout_.source_name(layout_.sources()[index].id));
+    earliest = std::min(earliest, from);
+  }
   // Readers may have been told that the chain was complete up to `began`, so a record reaches that far.
   for (const auto& [tap, gap] : std::exchange(gaps_, {}))
     strays.add(judge.lost_log(tap, gap.from, std::max(gap.until, options_.began), gap.since_verdict));
+  return earliest;
 }
 
+// Lapses do not come in the order of their ends, but none ends before its tap was last complete.
 std::vector<Nanos> LostTime::recorded_until() const {
+  assert(idle());
   std::vector<Nanos> times;
   times.reserve(points_.size());
-  for (const Point& point : points_) times.push_back(point.recorded_until);
+  for (const Point& point : points_) {
+    const Nanos whole = point.through > kLongAgo ? point.through - point.offset : kLongAgo;
+    times.push_back(point.log == 0 ? point.recorded_until
+                                   : std::min(point.recorded_until, std::max(whole, point.recorded_before)));
+  }
   while (!times.empty() && times.back() == kLongAgo) times.pop_back();
   return times;
 }

@@ -11,7 +11,9 @@ namespace cw::verify {
 // wrote a log that was lost. Nothing else need show what passed then: it may be in no block, and in no other
 // tap's log.
 //
-// Sources' indices and offsets are as in ChainVerifier.
+// A record holds all of its time whatever the clocks' errors, and may repeat another but is never left out.
+//
+// Sources' indices, offsets and errors are as in ChainVerifier.
 class LostTime {
  public:
   struct Options {
@@ -23,16 +25,18 @@ class LostTime {
   // `saved` is the checkpoint from whose cursors the logs are read.
   LostTime(const Layout& layout, const Checkpoint& saved, Options options);
 
-  void start(size_t index, const tap::LogStart& start, Nanos offset);
+  void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
+  void set_offset(size_t index, Nanos offset) { points_[index].offset = offset; }
   void progress(size_t index, Nanos through) {
     points_[index].through = std::max(points_[index].through, through);
   }
-  void add(size_t index, const tap::Lapse& lapse, Nanos offset);
+  void add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error);
   void add(const recover::LostLog& lost) { note_gap(lost.source, {lost.from, lost.to}); }
   void write_off(size_t index, Nanos through);
 
-  // Writes the records for what has been added. Every log must have started.
-  void write(const Judge& judge, Strays& strays);
+  // Writes the records for what has been added, and returns when the earliest lapse's begins, or kForever.
+  // Every log must have started.
+  Nanos write(const Judge& judge, Strays& strays);
 
   bool started(size_t index) const { return points_[index].log != 0; }
 
@@ -41,23 +45,26 @@ class LostTime {
   Nanos tagger_since(size_t index) const { return points_[index].since; }
 
   bool idle() const { return spells_.empty() && gaps_.empty(); }
-  std::vector<Nanos> recorded_until() const;  // As in Checkpoint.
+  std::vector<Nanos> recorded_until() const;  // As in Checkpoint. It must be idle().
 
  private:
   struct Point {
     recover::Place::Point cursor;
     LogId log = 0;
     Nanos since = kLongAgo;  // Of its first start, on the timeline.
+    Nanos since_error = 0;
     Nanos through = kLongAgo;
+    Nanos offset = 0;
     Nanos written_off = kLongAgo;
     bool resumes = false;
     bool has_joined = false;  // Since the checkpoint.
     bool is_new = false;      // No checkpoint names an earlier log, and this one is read from its beginning.
 
-    // On the tap's clock: what it missed before has had its record from an earlier owner, and from any.
+    // On the tap's clock: `since`, and the ends of the lapses that earlier owners and any have recorded.
+    Nanos log_since = kLongAgo;
     Nanos recorded_before = kLongAgo;
     Nanos recorded_until = kLongAgo;
-    std::vector<std::pair<tap::Lapse, Nanos>> early;  // With their offsets, until its first start.
+    std::vector<std::tuple<tap::Lapse, Nanos, Nanos>> early;  // As given to add(), until its first start.
   };
 
   struct Spell {

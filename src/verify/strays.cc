@@ -1,6 +1,7 @@
 #include "verify/strays.h"
 
 #include "tap/log.h"
+#include "verify/tap_clock.h"
 
 namespace cw::verify {
 namespace {
@@ -14,9 +15,15 @@ constexpr size_t kMostSaved = 16;
 
 }  // namespace
 
-void Strays::set_wall_offset(Nanos offset, std::optional<Nanos> error) {
+void Strays::set_wall_offset(Nanos offset, Nanos error, std::optional<Nanos> at) {
   wall_offset_ = offset;
-  wall_error_ = error.value_or(wall_error_);
+  wall_error_ = error;
+  wall_known_at_ = at;
+}
+
+Nanos Strays::wall_error(Nanos time) const {
+  return wall_error_ +
+         (wall_known_at_ && time > kLongAgo ? std::abs(time - *wall_known_at_) / TapClock::kDriftDivisor : 0);
 }
 
 Notes& Strays::of(Key key, Nanos from, Nanos to) {
@@ -24,8 +31,8 @@ Notes& Strays::of(Key key, Nanos from, Nanos to) {
   if (found == waiting_.end()) found = waiting_.emplace(std::move(key), Waiting());
   auto& [stray, oldest] = found->second;
   oldest = std::min(oldest, std::max(from, called_complete_));
-  stray.first = std::min(stray.first, from + wall_offset_ - wall_error_);
-  stray.last = std::max(stray.last, std::max(to + wall_error_, called_complete_) + wall_offset_);
+  stray.first = std::min(stray.first, from + wall_offset_ - wall_error(from));
+  stray.last = std::max(stray.last, std::max(to + wall_error(to), called_complete_) + wall_offset_);
   return stray.notes;
 }
 

@@ -14,9 +14,10 @@ class Strays {
   Strays(Nanos wall_offset, Nanos called_complete)
       : wall_offset_(wall_offset), called_complete_(called_complete) {}
 
-  // From the timeline to the wall clock, to within `error`.
-  void set_wall_offset(Nanos offset, std::optional<Nanos> error = std::nullopt);
+  // From the timeline to the wall clock, to within `error`. The clocks may drift away from `at`.
+  void set_wall_offset(Nanos offset, Nanos error = 0, std::optional<Nanos> at = std::nullopt);
   Nanos wall_offset() const { return wall_offset_; }
+  Nanos wall_error(Nanos time) const;
 
   // A stray from before this is made to last until then, so that readers who have gone on still meet it.
   void note_complete(Nanos through) { called_complete_ = std::max(called_complete_, through); }
@@ -57,6 +58,7 @@ class Strays {
 
   Nanos wall_offset_;
   Nanos wall_error_ = 0;
+  std::optional<Nanos> wall_known_at_;
   Nanos called_complete_;
   std::multimap<Key, Waiting> waiting_;
 };

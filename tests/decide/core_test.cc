@@ -47,6 +47,73 @@ TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
   EXPECT_TRUE(core.idle());
 }
 
+TEST_F(Firewall, LateCopiesOfLostPacketsOvertakeNothing) {
+  for (uint64_t name = 1; name <= 3; ++name) send(name, kSecond, 1);
+  send(4, 5 * kSecond, 1);
+  for (uint64_t name = 1; name <= 3; ++name) send(name, 5 * kSecond + 2 * kTick);
+  for (uint8_t point = 1; point < kPoints; ++point)
+    add({point}, {{4, 4, 0, kConnection}, 7 * kSecond, 7 * kSecond});
+  reach(kForever);
+  EXPECT_EQ(out.findings.size(), 3);
+}
+
+TEST_F(Firewall, N1800_AReroutedCopyOfABlockedPacketIsNotCountedAgainAsADrop) {
+  send(1, kSecond, 2);
+  send(2, 4 * kSecond, 3);
+  // Nothing overtakes the later copies, so the last of them is missing only at its limit.
+  send(1, 6 * kSecond, 1);
+  add({3}, {{1, 1, 0, kConnection}, 6 * kSecond, 6 * kSecond});
+  send(1, 6 * kSecond + kTick);
+  reach(kForever);
+  const auto is_about_the_copy = [](const Finding& each) { return each.hop < 2; };
+  EXPECT_EQ(std::ranges::count_if(out.findings, is_about_the_copy), 1);
+}
+
+// Two functions that drop nothing.
+class TwoFunctions : public testing::Test {
+ protected:
+  void see(uint64_t name, uint32_t connection, std::initializer_list<uint8_t> points, uint64_t envelope = 0) {
+    const Nanos at = kSecond + static_cast<Nanos>(name) * kTick;
+    const Sighting sighting{{name, name, envelope, connection}, at, at};
+    for (const uint8_t point : points) core.add({point}, {&sighting, 1});
+  }
+  void lapse(Gap::Kind kind, uint8_t point, Nanos name) {
+    core.add(Gap{{point}, kind, kSecond + name * kTick, kSecond + name * kTick, 1});
+  }
+  void finish() {
+    for (uint8_t point = 0; point < 6; ++point) core.reach({point}, kForever);
+    core.advance(out);
+  }
+
+  Core core{plain_chain(std::vector<Rules>(2)), 0};
+  Output out;
+};
+
+TEST_F(TwoFunctions, N1800_AnAlteredPacketThatPassedATapUnloggedIsNoReroute) {
+  see(1, 1, {0});  // Its drop takes the lapse's count.
+  see(2, 2, {0, 2, 3, 4});
+  see(2, 2, {5}, 1);
+  lapse(Gap::kUnlogged, 1, 2);
+  finish();
+  EXPECT_THAT(out.findings, testing::UnorderedElementsAre(
+                                AllOf(Field(&Finding::kind, Kind::kModify), Field(&Finding::hop, 4)),
+                                AllOf(Field(&Finding::kind, Kind::kDrop), Field(&Finding::hop, 0))));
+}
+
+TEST_F(TwoFunctions, AReroutedPacketLeavesALapsesCountToThePacketThatWasLost) {
+  see(4, 1, {0, 1, 2, 3, 4});  // With the next one's extra half, it looks altered.
+  see(5, 1, {0, 1, 2, 5});
+  see(7, 3, {0, 1, 2, 3, 4});
+  lapse(Gap::kUnsent, 4, 7);
+  see(14, 2, {0, 1, 2});
+  lapse(Gap::kUnsent, 2, 14);
+  finish();
+  EXPECT_THAT(out.findings, testing::Contains(Field(&Finding::kind, Kind::kReroute)));
+  for (const auto* shown : {&out.findings, &out.sequels}) {
+    for (const Finding& finding : *shown) EXPECT_FALSE(finding.kind == Kind::kDrop && finding.hop == 2);
+  }
+}
+
 // The copies differ in their envelopes, as when they come from several Ethernet addresses.
 TEST_F(Firewall, N1441_AHeldCopyIsNotTheAlteredFormOfALostOne) {
   constexpr uint64_t kCopies = 400;
@@ -105,6 +172,36 @@ TEST_F(Firewall, RaisesBoundsThatFallBack) {
   reach(2 * kSecond);
   EXPECT_EQ(core.decided({0}), 1);
   EXPECT_EQ(out, Output());
+}
+
+TEST_F(Firewall, N1801_ADetourBesideAGapIsNotTheAlteredFormOfAnEarlierDrop) {
+  send(1, kSecond, 3);
+  send(2, 2 * kSecond, 1);
+  add({3}, {{2, 2, 0, kConnection}, 2 * kSecond, 2 * kSecond});
+  core.add({{1}, Gap::kRefused, 2 * kSecond, 2 * kSecond, 1});
+  reach(kForever);
+  std::ranges::copy(out.sequels, std::back_inserter(out.findings));
+  EXPECT_THAT(out.findings, testing::UnorderedElementsAre(Field(&Finding::kind, Kind::kDrop),
+                                                          Field(&Finding::kind, Kind::kReroute)));
+}
+
+TEST_F(Firewall, N1801_AReplayOfALonePacketSpendsAGapsCount) {
+  core.add({{2}, Gap::kUnlogged, kSecond, kSecond, 1});
+  for (const uint64_t name : {1, 2, 3}) {
+    send(name, kSecond);
+    add({3}, {{name, name, 0, kConnection}, kSecond, kSecond});
+  }
+  reach(kForever);
+  EXPECT_EQ(out.findings.size(), 2);
+  EXPECT_EQ(out.excused.size(), 1);
+}
+
+TEST_F(Firewall, N1801_VouchesForNoCopiesOfWhichOneTooManyCameOut) {
+  core.add({{2}, Gap::kUnlogged, kSecond, kSecond});
+  for (const Nanos second : {3, 5, 5, 6}) send(1, second * kSecond);
+  add({3}, {{1, 1, 0, kConnection}, 6 * kSecond, 6 * kSecond});
+  reach(kForever);
+  EXPECT_THAT(out.doubts, testing::Contains(Doubt{{{0}, 3}, Fate::kCopies, 2}));
 }
 
 TEST_F(Firewall, N1241_ExcusesNoMoreThanAGapsCount) {

@@ -28,7 +28,8 @@ def scene(f):
     def trail(token, *flags):
         entries = [json.loads(line) for line in give(token, "audit", "--json", *flags).stdout.splitlines()]
         for n, entry in enumerate(entries, 1):
-            assert (int(entry["number"]) == n) != (entry["action"] == "restore")
+            number = int(entry["number"])
+            assert number > n if entry["action"] == "restore" else number == n, entry
         assert not any("hash" in entry["details"] for entry in entries)
         return [(entry["by"], entry["action"]) for entry in entries]
 

@@ -69,6 +69,19 @@ TEST_F(AuditTest, AFrameThatAnEarlierFilterAcceptsIsNoticed) {
   });
 }
 
+TEST_F(AuditTest, LinuxSaysWhatStandsBeforeAFilter) {
+  add_clsact();
+  watch();
+  const TcFilter own = Hooks::Owner{"w", 2}.filter(index_of("b"), Point::Direction::kRx);
+  EXPECT_FALSE(may_have_xdp(own.interface));
+  EXPECT_THAT(own.programs_before(), testing::IsEmpty());
+  add_first_filter("b", Point::Direction::kRx,
+                   {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_OK}, {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  const std::vector<uint32_t> earlier = own.programs_before();
+  ASSERT_THAT(earlier, testing::ElementsAre(testing::Ne(0)));
+  EXPECT_FALSE(is_of_a_tap(earlier[0]));
+}
+
 TEST_F(AuditTest, AFrameThatAnEarlierTcxProgramAcceptsIsNoticedAndTheTapMovesAhead) {
   if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
   io::OwnNetwork::run("tc qdisc add dev a clsact");

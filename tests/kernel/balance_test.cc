@@ -1,7 +1,6 @@
 #include "kernel/balance.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace cw::kernel {
 namespace {
@@ -50,14 +49,32 @@ TEST_F(BalanceTest, FramesOnTheirWayOnlyHoldTheTimeBack) {
   EXPECT_THAT(blind, IsEmpty());
 }
 
-TEST_F(BalanceTest, Open_N1620_ABacklogThatNeverEmptiesIsNoBypass) {
+TEST_F(BalanceTest, N1620_ABacklogThatNeverEmptiesIsNoBypass) {
+  sample.is_first = true;
   run(1, 100, 103);
   for (int swing = 0; swing < 10; ++swing) {
     run(1, 100, 104);
     run(1, 104, 100);
+    EXPECT_EQ(balance.through(), sample.time);
   }
   run(1, 3, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(blind, IsEmpty()), "");
+  EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, ABacklogHidesNoBypassByWhatStoodBeforeTheProgramForAMoment) {
+  run(1, 100, 103);
+  sample.is_first = true;
+  for (int swing = 0; swing < 10; ++swing) {
+    run(1, 100, 104);
+    run(1, 104, 100);
+  }
+  EXPECT_THAT(blind, ElementsAre(0));
+}
+
+TEST_F(BalanceTest, ASurplusThatNeverFallsIsABypassEvenWithNothingBeforeTheProgram) {
+  sample.is_first = true;
+  run(10, 100, 101);
+  EXPECT_THAT(blind, ElementsAre(0));
 }
 
 TEST_F(BalanceTest, OneUnseenFrameInAFlowIsToldOnceFromTheLastAgreement) {

@@ -332,8 +332,9 @@ class HarmedGatesTest : public GatesTest {
  protected:
   std::vector<std::string> harms() const {
     const std::string queue = point().direction == Point::Direction::kRx ? "cwhold0" : "cwhold1";
-    return {"ip link delete dev cwhub0", "ip link set dev cwhub0 down", "tc qdisc delete dev cwhub0 clsact",
-            "ip link delete dev " + queue, "ip link set dev " + queue + " down"};
+    return {"ip link delete dev cwhub0",         "ip link set dev cwhub0 down",
+            "tc qdisc delete dev cwhub0 clsact", "ip link delete dev cwhend0",
+            "ip link delete dev " + queue,       "ip link set dev " + queue + " down"};
   }
 };
 
@@ -354,6 +355,19 @@ TEST_P(HarmedGatesTest, AllPassesWhileAHoldDeviceIsBrokenAndItIsReplaced) {
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
     EXPECT_GT(stats().held, held);
   }
+}
+
+TEST_P(HarmedGatesTest, N1803_FramesAreHeldAfterUdevHasGivenTheHubAnAddress) {
+  start({{1, kShut}});
+  const unsigned hub = if_nametoindex("cwhub0");
+  OwnNetwork::run("ip link set dev cwhub0 address 02:00:00:00:00:09");
+  std::this_thread::sleep_for(std::chrono::milliseconds(2200));  // Linux passes a lost carrier on by steps.
+  watcher->drain(sink);
+  const uint64_t held = stats().held;
+  send_slowly(50);
+  ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  EXPECT_GT(stats().held, held);
+  EXPECT_EQ(if_nametoindex("cwhub0"), hub);
 }
 
 TEST_P(HarmedGatesTest, AHoldDeviceThatCannotBeReplacedIsTrouble) {

@@ -419,7 +419,7 @@ class Judge:
 
     def is_in_a_doubled_shadow(self, block: Block) -> bool:
         """verdicts.md: a busy chain's move just after a lost log excuses extra packets for 3 s more."""
-        if self.chain.rate < TRIMMED_RATE:
+        if self.chain.rate < TRIMMED_RATE or is_steady(self.record, block.first - SHADOW_S, block.last):
             return False
         return block.row.get("contents") == "unknown" and bool(
             self.troubles.near(block.first - SHADOW_S, block.first, lambda trouble: trouble.loses_log)

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from blocks import Block, lay_out
 from check_reads import is_steady
+from check_verdicts import SHADOW_S
 from checks import MAX_DELAY_S, check
 from readers import Json
 from record import Packet, Record, connection_of
@@ -333,6 +334,14 @@ def name_a_bystander(f: Forgery) -> None:
 @plants("unknown_without_cause", "r500-calm")
 def blame_a_healthy_tap(f: Forgery) -> None:
     f.rewrite(f.untouched(), verdict="unverifiable", reason="tap_overflow", contents="unknown", where="ids")
+
+
+@plants("unknown_without_cause", "r500-calm")
+def double_a_shadow_on_a_chain_that_never_moved(f: Forgery) -> None:
+    block = f.block(lambda b: b.row["verdict"] == "clean" and is_steady(f.record, b.first - 2 * SHADOW_S, b.last))
+    f.rewrite(block, verdict="unverifiable", reason="late_or_injected", contents="unknown", where="ids>dpi")
+    restart = [[block.first - 2 * SHADOW_S + at, what, "witness-2"] for at, what in ((0, "kill"), (0.1, "start"))]
+    f.record.run["events"] = f.record.run["events"] + restart
 
 
 @plants("packet_lost_by_")

@@ -105,8 +105,8 @@ def device(chain: Chain, side: int) -> str:
 def points(chain: Chain, attach: str, tap: str, side: int, arrival: bool) -> str:
     way = chain.way(attach, tap)
     vxlan = f"eth0:rx:{PORTS['vxlan'] + side}" + (f" from {HUB} to {host(tap)}" if arrival else "")
-    # A plain device's host sends frames on by an ingress chain, before which a tagger would hold none.
-    plain = f"{device(chain, side)}:{'tx' if arrival or tap.startswith('tagger') else 'rx'}"
+    # A plain device's host sends frames on by an ingress chain, before which a tagger can hold none. So only one holds.
+    plain = f"{device(chain, side)}:{'tx' if arrival or tap == 'tagger-1' else 'rx'}"
     return json.dumps({"inline": [], "vxlan": [vxlan], "plain": [plain]}[way])
 
 

@@ -56,6 +56,19 @@ TEST_P(RequestInPieces, ABodyMayComeInManySmallChunks) {
 
 INSTANTIATE_TEST_SUITE_P(Bytes, RequestInPieces, testing::Values(997, 16 << 10, 1 << 20));
 
+TEST(RequestReader, N1970_TheLastChunkMayBeCutAnywhere) {
+  for (const auto& [body, status] : {std::pair("0\r\n\r\n", 200),
+                                     {"00\r\n\r\n", 200},
+                                     {"0\r\nA: b\r\n\r\n", 200},
+                                     {"1\r\n0\r\n0\r\n\r\n", 200},
+                                     {"0\r\n\rx\r\n\r\n", 400},
+                                     {"0\r\n\r", 0}}) {
+    const std::string request = kChunked + body;
+    for (size_t piece = 1; piece <= request.size(); ++piece)
+      EXPECT_EQ(outcome(request, piece), status) << body << " in pieces of " << piece;
+  }
+}
+
 TEST(RequestReader, LeavesTheNextRequestUnread) {
   RequestReader reader(kLimit, 10);
   std::string bytes = "PUT /a HTTP/1.1\r\nContent-Length: 2\r\n\r\nhiGET /b";

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows docs/install.md under a real systemd. boot.sh runs it at each boot of its virtual machine.
+# Follows docs/deploying.md under a real systemd. boot.sh runs it at each boot of its virtual machine.
 set -euo pipefail
 export CHAINWITNESS_DATA=/var/lib/chainwitness
 cd /root

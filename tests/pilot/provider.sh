@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # A small provider in network namespaces: servers on a routed underlay, a VXLAN segment between their bridges, and
-# one bundle for each server, as docs/install.md says. A scenario sources this first. README.md has the layout.
+# one bundle for each server, as docs/deploying.md says. A scenario sources this first. README.md has the layout.
 set -euo pipefail
 
 pilot=$(dirname "$(realpath "${BASH_SOURCE[0]}")")
@@ -241,6 +241,9 @@ at='def at: (.[:19] + "Z" | fromdate) + ("0" + .[19:-1] | tonumber);'
 
 sound='(.verdict == "clean" or .contents == "intact")'
 
+# A stray that only counts a function's own packets. They never passed the tagger, so no MAC can cover them.
+made_by_a_function='((.flow | endswith("-1")) and .contents == "intact" and .packets == .policy_sends)'
+
 has_verdict_after() {
   read_verdicts && [[ $(verdicts "$at any(($2) and (.first_time | at) > $1)") == true ]]
 }
@@ -274,7 +277,7 @@ is_covered() {
   "${@:2}"
   to=$(clock)
   await "the verdicts" has_verdict_after "$to + 2" '.packets > 0'
-  share=$(verdicts "$at map(select((.last_time | at) > $from and (.first_time | at) < $to))
+  share=$(verdicts "$at map(select((.last_time | at) > $from and (.first_time | at) < $to and ($made_by_a_function | not)))
     | (map(select($good).packets) | add // 0) * 1000 / (map(.packets) | add) | floor")
   ((share >= 990)) || die "$1: only $share packets in 1000 are good: $(verdicts "$at
     map(select(.verdict != \"clean\" and (.last_time | at) > $from)) | group_by([.reason, .where])

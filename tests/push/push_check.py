@@ -22,7 +22,7 @@ def body(cluster):
     certificate = make_certificate(cluster.path("receiver"))
     stranger = make_certificate(cluster.path("stranger"), "DNS:other.example")
     hook, plain, slow, syslog = (
-        Webhook(certificate),
+        Webhook(certificate, dribbles=True),
         Webhook(certificate, "HTTP/1.0"),
         Webhook(certificate),
         Rsyslog(certificate),

@@ -20,7 +20,7 @@ def make_certificate(path, names="IP:127.0.0.1,DNS:localhost"):
 
 
 class Webhook(http.server.ThreadingHTTPServer):
-    def __init__(self, certificate, protocol="HTTP/1.1"):
+    def __init__(self, certificate, protocol="HTTP/1.1", dribbles=False):
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = protocol
 
@@ -31,6 +31,12 @@ class Webhook(http.server.ThreadingHTTPServer):
                 if status == 200:
                     self.requests.append((handler.headers, body))
                 handler.send_response(status)
+                if dribbles and len(self.requests) == 1:
+                    handler.send_header("transfer-encoding", "chunked")
+                    handler.end_headers()
+                    for piece in (b"0\r\n", b"\r", b"\n"):
+                        handler.wfile.write(piece)
+                    return
                 handler.send_header("content-length", "2")
                 handler.end_headers()
                 handler.wfile.write(b"ok")

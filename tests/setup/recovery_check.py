@@ -1,4 +1,4 @@
-"""Loses ledgers' disks in a running cluster, and recovers as docs/backup.md says. Takes the build folder."""
+"""Loses ledgers' disks in a running cluster, and recovers as the manual says. Takes the build folder."""
 
 import json
 import os

@@ -21,6 +21,15 @@ TEST(LapseLog, JoinsOnlyLapsesThatTouchAndAreUnread) {
   EXPECT_TRUE(log.read(position).empty());
 }
 
+TEST(LapseLog, N1601_ALapseEndsAfterThoseOfItsCauseThatHaveBeenRead) {
+  LapseLog log;
+  LapseLog::Position position;
+  log.add({.from = 4000, .to = 5000, .packets = 1});
+  log.read(position);
+  log.add({.from = 3000, .to = 3000, .packets = 2});
+  EXPECT_THAT(log.read(position), ElementsAre(Lapse{.from = 3000, .to = 6000, .packets = 2}));
+}
+
 TEST(LapseLog, ALongLapseDoesNotTakeInALargeOne) {
   LapseLog log;
   LapseLog::Position position;

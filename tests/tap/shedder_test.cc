@@ -130,6 +130,17 @@ TEST_F(Shedding, ALightLoadIsNeverShed) {
   EXPECT_THAT(ever_shed, IsEmpty());
 }
 
+TEST_F(Shedding, AChainThatOthersHaveYetToTakeBackHasItsRoom) {
+  chains.assign(8, {"flooder", 50'000});
+  run(2 * kSecond);
+  const std::set<ChainId> shed = shedder.shed();
+  ASSERT_GE(shed.size(), 4);
+  for (const ChainId id : shed) chains[id].shed_elsewhere = true;
+  while (shedder.shed() == shed && now < 20 * kSecond) run(Shedder::kLookEvery);
+  run(3 * Shedder::kLookEvery);
+  EXPECT_EQ(shedder.shed().size(), shed.size() - 1);
+}
+
 TEST_F(Shedding, WhatAnotherNodeHasShedIsNoOverflow) {
   offer(240'000);
   chains[0].shed_elsewhere = true;

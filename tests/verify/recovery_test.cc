@@ -69,14 +69,22 @@ class RecoveryTest : public testing::Test {
   }
 
   // A next owner goes on from what this one saves, on a timeline of its own.
-  void hand_over() {
+  void hand_over(const std::function<void()>& meanwhile = [] {}) {
     std::string bytes;
     Writer out(bytes);
     recovery_->place(*core_, {{{0, next_sent_run_}, now_}}).write(out);
     saved_core_ = core_->save();
+    meanwhile();
     Reader in(bytes);
     offset_ += 3600 * kSecond;
     open({.had_owner = true, .began = now_ + offset_, .saved = Place::read(in)});
+  }
+
+  // That tap loses its log, and begins another at this time.
+  void restart(size_t point, Nanos since) {
+    Tap& tap = taps_[point];
+    tap.logs = std::make_unique<tap::Logs>(point + 1 < kPoints ? tap::Role::kWitness : tap::Role::kExit, 99);
+    tap.log = &tap.logs->begin({1, 0, point == 2 ? tap::Side::kOut : tap::Side::kIn}, 1, since);
   }
 
   static constexpr uint32_t kFlow = 4000;
@@ -89,6 +97,7 @@ class RecoveryTest : public testing::Test {
     return false;
   };
   std::unique_ptr<Recovery> recovery_;
+  Nanos core_early_ = 0;  // By how much a next owner places the saved core too early.
   std::optional<decide::Core> core_;
 
  private:
@@ -111,7 +120,8 @@ class RecoveryTest : public testing::Test {
       Tap& tap = taps_[point];
       tap.cursor = options.saved.points.empty() ? 0 : options.saved.points[point].run;
       tap::LogStart start = tap.log->start_at(tap.cursor);
-      recovery_->start(point, start, offset_, kError);
+      const Nanos early = point == 0 ? core_early_ : 0;
+      recovery_->start(point, start, offset_ - early, kError + early);
     }
   }
 
@@ -256,6 +266,29 @@ TEST_F(RecoveryTest, ANextOwnerGivesTheCoreEachSightingOnce) {
   EXPECT_THAT(out_.doubts, SizeIs(4));
   EXPECT_THAT(out_.excused, IsEmpty());
   EXPECT_EQ(core_->decided({}), kFlow);
+}
+
+// The lapse that told of the failed send began after the core was saved.
+TEST_F(RecoveryTest, N1800_ALostLogMayHaveSaidThatASavedPacketWasNotSent) {
+  send(1, Times{kSecond, kSecond, kSecond, {}});
+  run_until(1500 * kMs);
+  hand_over([&] { restart(2, 1500 * kMs); });
+  run_until(10 * kSecond);
+  EXPECT_THAT(out_.findings, IsEmpty());
+  EXPECT_THAT(out_.doubts, SizeIs(1));
+}
+
+TEST_F(RecoveryTest, N1800_ASavedGapThatEndsFarAheadKeepsItsLastPacket) {
+  constexpr Nanos kBack = 9 * kSecond;
+  send(1, passing(kSecond));
+  send(2, Times{kBack - kMs, kBack - kMs, kBack - kMs, {}});
+  run_until(1500 * kMs);
+  hand_over([&] { restart(3, kBack); });
+  run_until(2 * kSecond);
+  hand_over([&] { core_early_ = 30 * kMs; });
+  run_until(20 * kSecond);
+  EXPECT_THAT(out_.findings, IsEmpty());
+  EXPECT_THAT(out_.doubts, SizeIs(1));
 }
 
 TEST(Place, RefusesNonsense) {

@@ -7,7 +7,7 @@
 #include "keys.pb.h"
 #include "push/allowance.h"
 
-// Signing in by OpenID Connect's authorization code flow, with PKCE: docs/keys.md.
+// Signing in by OpenID Connect's authorization code flow, with PKCE: docs/reference/keys.md.
 namespace cw::node::sign_in {
 
 // An empty object if the text is none, or is nested too deeply.

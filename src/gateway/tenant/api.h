@@ -15,7 +15,7 @@ struct ExportPlaces {
 
 }  // namespace tenant
 
-// Everything that a tenant reads: docs/api.md. It does no I/O of its own, so the simulator runs it too. It
+// What a tenant reads: docs/reference/api.md. It does no I/O of its own, so the simulator runs it too. It
 // must last until the runtime has stopped.
 class TenantApi {
  public:

@@ -2,7 +2,7 @@
 
 #include "gateway/tenant/incident_feed.h"
 
-// One chain's month, from its hourly counts and its incidents: docs/export.md.
+// One chain's month, from its hourly counts and its incidents: docs/reference/export.md.
 namespace cw::node::tenant {
 
 // A calendar month in UTC.

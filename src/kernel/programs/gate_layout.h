@@ -3,7 +3,7 @@
 #include "../../timing/gate.h"
 #include "layout.h"
 
-// What a tagger's kernel programs and its process agree on. docs/kernel-tagger.md has the design. Times are
+// What a tagger's kernel programs and its process agree on (docs/internals/kernel-tagger.md). Times are
 // the process's CLOCK_BOOTTIME, in nanoseconds, but for those within a timing::Gate or timing::Schedule.
 namespace cw::kernel {
 

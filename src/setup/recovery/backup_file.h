@@ -9,7 +9,7 @@
 #include "raft.pb.h"
 #include "raft/types.h"
 
-// A backup on disk. docs/backup.md has the format.
+// A backup on disk. docs/internals/file-formats.md has the format.
 namespace cw::node {
 
 struct BackupLabel {

@@ -23,7 +23,7 @@ struct Cause {
 };
 
 // Puts every trouble of a chain's taps as a gap, and keeps those until the core takes them.
-// docs/recovering.md has the table. Times are on the timeline, and widened by their errors.
+// docs/internals/recovering.md has the table. Times are on the timeline, and widened by their errors.
 class Gaps {
  public:
   explicit Gaps(const pb::Chain& chain);

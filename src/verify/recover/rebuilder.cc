@@ -149,13 +149,11 @@ void Rebuilder::take_details(const PointLog::Run& run, std::vector<Trace>& trace
   awaited.search(below, true);
 
   found_none_ = true;
+  repeats_.expect(traces.size());
   for (size_t index = 0; index < traces.size(); ++index) {
-    if (redeem(traces[index])) {
-      found_none_ = false;
-    } else {
-      repeats_.expect(traces.size());
-      repeats_.note(traces[index], time_of(index));
-    }
+    found_none_ &= !redeem(traces[index]);
+    // Also one that was found below, since its next copy may not be there yet.
+    repeats_.note(traces[index], time_of(index));
   }
 }
 

@@ -19,6 +19,8 @@ constexpr Nanos kLead = kSecond;
 
 // A saved core's packets have all left their hops so long after it.
 constexpr Nanos kSeam = decide::kStallLimit + 2 * tap::kMaxRunTime;
+// It has had no packet that passed a tap later than this after it.
+constexpr Nanos kSavedAhead = decide::kTick + tap::kMaxRunTime;
 constexpr Nanos kDriftDivisor = 1000;
 
 // A finding is named by runs that are so far behind the core at most, and a replay begins with them.
@@ -190,6 +192,7 @@ std::optional<Recovery::Start> Recovery::begin(bool core_lost) {
     if (options_.doubt_until > *time) gaps_.add_blind(source.id, {*time, options_.doubt_until});
   }
   start_ = now_ = *time;
+  seam_end_ = start_ + kSeam;
   const Start start{*time, resumed.has_value()};
   note_leavers(start);
   return start;
@@ -233,6 +236,9 @@ std::optional<Nanos> Recovery::resume() {
     } else {
       gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()}, Reason::kTapBlind,
                       lets_out_unknown_[source.id.point] && !has_its_log(source));
+      // The lost part may also have said that the saved core's last packets were not sent.
+      if (saved != nullptr && !has_its_log(source))
+        gaps_.add_unsent(source.id, {kLongAgo, now.lo + decide::kTick}, Reason::kTapBlind);
     }
   }
   for (size_t tagger = 0; tagger < taggers(); ++tagger)
@@ -244,7 +250,7 @@ std::optional<Nanos> Recovery::resume() {
 // The saved core is under the key before the first settings'. Only the logs that it was reading name packets
 // so.
 void Recovery::resume_renaming(Nanos now) {
-  renamer_.resume(now);
+  renamer_.resume(now + kSavedAhead);
   for (Source& source : sources_) {
     for (size_t life = 0; life < source.keys.size() && source.keys[life].own == Renamer::kFirstKey; ++life) {
       const tap::LogStart& start = source.log.lives()[life].start;
@@ -310,7 +316,10 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
 
 bool Recovery::advance(decide::Core& core) {
   now_ = core.now();
-  if (!std::exchange(seated_, true)) seat_sources(core);
+  if (!std::exchange(seated_, true)) {
+    seat_sources(core);
+    seam_end_ = std::max(seam_end_, core.troubled_until());
+  }
   for (size_t tagger = 0; tagger < taggers(); ++tagger) {
     if (sending_[tagger].next < 0) sending_[tagger].next = core.added(sources_[tagger].id);
     sources_[tagger].log.ask_sums();
@@ -494,7 +503,7 @@ Bounds Recovery::bounds_of(const Source& source, Nanos first, Nanos last) const 
   Bounds bounds = run.place(first, last);
   bounds.lo = std::max(bounds.lo, run.after + 1);
   bounds.hi = std::max(bounds.hi, bounds.lo);
-  const Nanos seam = bounds.lo <= start_ + kSeam + seam_error_ ? seam_error_ : 0;
+  const Nanos seam = bounds.lo <= seam_end_ + seam_error_ ? seam_error_ : 0;
   return {bounds.lo - seam, bounds.hi + seam};
 }
 
@@ -628,7 +637,7 @@ void Recovery::note_sent(Source& tagger, Result result) {
 
 Nanos Recovery::through(const Source& source) const {
   const Nanos time = source.log.cursor_time();
-  return time > kLongAgo && time <= start_ + kSeam + seam_error_ ? time - seam_error_ : time;
+  return time > kLongAgo && time <= seam_end_ + seam_error_ ? time - seam_error_ : time;
 }
 
 Nanos Recovery::through() const {
@@ -698,7 +707,7 @@ Place Recovery::place(const decide::Core& core, const std::vector<Replay>& tagge
   const Nanos sent = std::ranges::min(taggers, {}, &Replay::sent).sent;
   Place place{.cursors_only = false};
   Nanos overlap_end = core.now() + Renamer::kLongest;
-  const Nanos seam = core.now() <= start_ + kSeam ? seam_error_ : 0;
+  const Nanos seam = core.now() <= seam_end_ ? seam_error_ : 0;
   for (Source& source : sources_) {
     const PointLog& log = source.log;
     const auto [next, sightings] = first_not_taken(source, core);

@@ -296,7 +296,8 @@ class Recovery {
 
   Nanos start_ = kLongAgo;  // Of the core, and how far it had come at the last advance().
   Nanos now_ = kLongAgo;
-  Nanos seam_error_ = 0;  // By which a saved core's times may be out, on this timeline.
+  Nanos seam_error_ = 0;       // By which a saved core's times may be out, on this timeline.
+  Nanos seam_end_ = kLongAgo;  // None of its packets or gaps reaches past this.
 
   std::vector<Sending> sending_;  // By tagger.
   std::vector<LostLog> lost_logs_;

@@ -34,8 +34,8 @@ TEST_P(Simulations, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
 
 // The seeds below were found with these options, and others would draw them other clusters and faults.
-constexpr Options kPinned{.tries_carriers = false};
-constexpr Options kPinnedWithSmallLogs{.small_logs = true, .tries_carriers = false};
+constexpr Options kPinned{.tries_carriers = false, .own_dice = false};
+constexpr Options kPinnedWithSmallLogs{.small_logs = true, .tries_carriers = false, .own_dice = false};
 
 TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
   EXPECT_THAT(simulate(4005480, kPinned).violations, IsEmpty());
@@ -109,6 +109,19 @@ TEST_F(Simulations, N1424_CountAModificationBehindAFunctionOnce) {
 TEST_F(Simulations, N1426_ListAModificationAmongCopies) {
   EXPECT_THAT(simulate(9106004659, kPinnedWithSmallLogs).violations, IsEmpty());
   EXPECT_FALSE(any_shows("false finding", {2773166784002389, 2773166784002622, 2773166784004297}));
+}
+
+TEST_F(Simulations, N1802_DoubtNoMoreThanTheyNeed) {
+  for (const uint64_t seed : {
+           2725116934014702,
+           2725116934015266,
+           2725116934016816,
+           2725116934039819,
+           2725116934046467,
+           2725116934047297,
+           2725116934054938,
+       })
+    EXPECT_THAT(simulate(seed, {.own_dice = false}).violations, IsEmpty()) << "seed " << seed;
 }
 
 TEST_F(Simulations, RepeatExactlyFromTheirSeeds) {

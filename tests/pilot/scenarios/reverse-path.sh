@@ -29,6 +29,7 @@ TOML
   two_way_function ips s3 3 && echo 'allow = ["reject", "drop icmp"]'
   two_way_function dpi s4 4
 } | apply
+added=$(clock)
 
 is_refused() {
   for _ in {1..8}; do
@@ -41,9 +42,18 @@ start_traffic
 honest "both directions" is_refused
 expect "the answers are allowed" "$(verdicts 'any(.policy_sends > 0) and all(.reason != "late_or_injected")')" true
 
-# A reset that answers nothing. So early, one of the firewall's could be a packet that it had blocked before.
-inside ips python3 -c "
+# A reset that answers nothing.
+forge_reset() {
+  inside "$1" python3 -c "
 import socket, struct
-reset = struct.pack('!HHIIBBHHH', 23, 6090, 1, 1, 0x50, 0x14, 0, 0, 0)
+reset = struct.pack('!HHIIBBHHH', 23, 6090, $2, 1, 0x50, 0x14, 0, 0, 0)
 socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(reset, ('203.0.113.2', 0))"
+}
+forge_reset ips 1
 is_the_deed "inject ips"
+
+# In the chain's first 33 s, one of the firewall's could be a packet that it had blocked before.
+sleep "$(jq -n "[$added + 35 - now, 0] | max")"
+forge_reset fw 2
+await "the firewall's forgery" has_verdict_after 0 'any(.findings[]; .where != "ips")'
+expect "both deeds" "$(verdicts '[.[].findings[] | [.kind, .where, .dest_port]]')" '[["inject","ips",6090],["inject","fw",6090]]'

@@ -148,34 +148,118 @@ TEST_F(DroppedTwin, IfNoTwinPutsOnlyALookalikeInDoubt) {
 }
 
 // A keepalive every 2 s from the end of a tap's blindness on, of which the fourth is replayed.
-TEST(ReplayedKeepalive, IsExcusedOnlyIfItsBlockIsUnknownAndNothingHasOvertakenItsStream) {
-  History history{.last_blindness = 100 * kSecond};
-  std::vector<Verdict> verdicts;
-  const auto play = [&](uint32_t overtakers) {
-    history.packets.clear();
-    verdicts.clear();
+// A copy every 2 s from 100 to 106 s. Each packet has a block of its own, which is unknown.
+class AuditedKeepalive : public testing::Test {
+ protected:
+  // So many other packets follow the second copy. Three break the stream.
+  void play(uint32_t overtakers) {
+    history_ = {};
+    verdicts_.clear();
     const auto send = [&](Nanos time, uint32_t serial) {
-      history.packets.push_back({kCall.connection(), 0, serial, time, time, 4});
-      verdicts.push_back({.block = verdicts.size(), .packets = 1, .first_time = time, .last_time = time});
-      verdicts.back().reason =
-          verdicts.size() == 1 || serial > 0 ? Reason::kTapBlind : Reason::kIdenticalCopies;
+      history_.packets.push_back({kCall.connection(), 0, serial, time, time, 4});
+      verdicts_.push_back({.block = verdicts_.size(), .packets = 1, .first_time = time, .last_time = time});
+      verdicts_.back().reason = serial > 0 ? Reason::kTapOverflow : Reason::kIdenticalCopies;
     };
     for (const Nanos second : {100, 102, 104, 106}) {
       send(second * kSecond, 0);
       for (uint32_t nth = 1; second == 102 && nth <= overtakers; ++nth)
         send(second * kSecond + (700 + nth) * kMillisecond, nth);
     }
-    history.acts = {{Kind::kInject, "firewall>ids", kCall.connection(), 106 * kSecond, verdicts.size() - 1, 0,
-                     1, 2, true}};
-  };
-  const auto wrong = [&] {
-    return audit(history, {.verdicts = verdicts, .saved_at = std::vector<Nanos>(verdicts.size())}).wrong;
-  };
-  play(2);
-  EXPECT_THAT(wrong(), IsEmpty());
-  verdicts.back().intact = true;
+  }
+
+  void act(Kind kind, Nanos second, size_t packet) {
+    history_.acts.push_back({kind, kLink, kCall.connection(), second * kSecond, packet, 0, 1, 2, true});
+  }
+
+  void blind(Verdict& verdict) {
+    history_.last_blindness = verdict.last_time;
+    verdict.reason = Reason::kTapBlind;
+  }
+
+  std::vector<std::string> wrong() const {
+    return audit(history_, {.verdicts = verdicts_, .saved_at = std::vector<Nanos>(verdicts_.size())}).wrong;
+  }
+
+  // It leaves the unbroken one.
+  void expect_right_only_if_unbroken(const std::function<void()>& story) {
+    play(3);
+    story();
+    EXPECT_THAT(wrong(), Contains(HasSubstr("missed with no excuse")));
+    play(2);
+    story();
+    EXPECT_THAT(wrong(), IsEmpty());
+  }
+
+  static constexpr const char* kLink = "firewall>ids";
+  History history_;
+  std::vector<Verdict> verdicts_;
+};
+
+TEST_F(AuditedKeepalive, ExcusesAReplayLongAfterBlindnessIfItsBlockIsUnknown) {
+  expect_right_only_if_unbroken([&] {
+    blind(verdicts_.front());
+    act(Kind::kInject, 106, verdicts_.size() - 1);
+  });
+  verdicts_.back().intact = true;
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
-  play(3);
+}
+
+TEST_F(AuditedKeepalive, N1801_ExcusesAReplayLongAfterAPacketEnteredItsLinkUnlogged) {
+  expect_right_only_if_unbroken([&] {
+    history_.allowances = {{1, 100 * kSecond, 100 * kSecond, 1, true}};
+    act(Kind::kInject, 106, verdicts_.size() - 1);
+  });
+  history_.allowances = {{1, 100 * kSecond, 100 * kSecond, 1}, {2, 100 * kSecond, 100 * kSecond, 1, true}};
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(AuditedKeepalive, N1801_ExcusesADropLongBeforeBlindnessThatIsTold) {
+  expect_right_only_if_unbroken([&] {
+    blind(verdicts_.back());
+    act(Kind::kDrop, 100, 0);
+  });
+  verdicts_.back().reason = Reason::kIdenticalCopies;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(AuditedKeepalive, N1801_LetsADropBeToldAsAStrayAtItsEnd) {
+  expect_right_only_if_unbroken([&] {
+    act(Kind::kDrop, 100, 0);
+    verdicts_.push_back({.flow = kStrayFlow,
+                         .first_time = 106 * kSecond,
+                         .last_time = 106 * kSecond,
+                         .outcome = Outcome::kTampered,
+                         .findings = {{Kind::kDrop, 1, kLink, kCall.connection()}}});
+  });
+  verdicts_.back().first_time = verdicts_.back().last_time = 110 * kSecond;
+  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+}
+
+TEST_F(AuditedKeepalive, N1801_LetsADropAndOneInjectionAtItsEndReadAsAModification) {
+  expect_right_only_if_unbroken([&] {
+    act(Kind::kDrop, 100, 0);
+    act(Kind::kInject, 106, History::kNoPacket);
+    verdicts_.back().outcome = Outcome::kTampered;
+    verdicts_.back().blocks_before = verdicts_.size() - 1;
+    verdicts_.back().findings = {{Kind::kModify, 1, kLink, kCall.connection()}};
+    verdicts_.back().findings[0].others = {{Kind::kDrop, kLink}};
+  });
+  act(Kind::kInject, 106, History::kNoPacket);
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
+}
+
+TEST_F(DroppedTwin, N1801_IfAloneSharesALapseOnlyWithTheInjectionThatItHid) {
+  ++history_.packets[1].serial;
+  excuse_both(Reason::kTapOverflow);
+  history_.allowances = {{2, kStart, kStart, 1, true}};
+  history_.acts.push_back(
+      {Kind::kInject, kLink, kCall.connection(), kStart, History::kNoPacket, 0, 1, 2, true});
+  history_.acts[1].unlogged = true;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));  // No stray counts it.
+  verdicts_.push_back(verdicts_[0]);
+  verdicts_.back().flow = kStrayFlow;
+  EXPECT_THAT(wrong(), IsEmpty());
+  history_.acts[1].unlogged = false;
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
 }
 

@@ -1,6 +1,4 @@
 // A firewall blocks a packet, and a link leads its copy round that firewall.
-#include <gtest/gtest-spi.h>
-
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -9,7 +7,7 @@ namespace {
 constexpr uint32_t kCopied = 1'000'000;
 constexpr uint16_t kPort = 20001;
 
-TEST(BlockedCopies, Open_N1425_GiveACopysBlockItsReason) {
+TEST(BlockedCopies, N1425_GiveACopysBlockItsReason) {
   PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.set_flows(pb::FLOWS_CONNECTION); });
   int copies = 0;
   chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
@@ -24,8 +22,8 @@ TEST(BlockedCopies, Open_N1425_GiveACopysBlockItsReason) {
   chain.send([](uint32_t /*nth*/) { return PlayedChain::packet(kCopied, kPort); }, 450 * kMillisecond,
              kSecond);
   EXPECT_EQ(chain.findings().size(), 1);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(std::ranges::count(chain.saved().verdicts, Reason::kNoEvidence, &Verdict::reason), 0), "");
+  EXPECT_EQ(std::ranges::count(chain.saved().verdicts, Reason::kNoEvidence, &Verdict::reason), 0);
+  EXPECT_GT(std::ranges::count(chain.saved().verdicts, Reason::kIdenticalCopies, &Verdict::reason), 0);
 }
 
 }  // namespace

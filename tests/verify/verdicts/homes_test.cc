@@ -62,6 +62,22 @@ TEST(Homes, N1426_AnExtraPacketThatMayBeAnAlteredOneIsAStrayWithoutItsNameToo) {
   EXPECT_EQ(told->flow, kStrayFlow);
 }
 
+// Nothing overtakes the copies until they end, so each passes for the one before.
+TEST(Homes, N1800_ARangeDoesNotLeaveOutAFirstCopyThatWasInThePool) {
+  PlayedChain chain;
+  int copies = 0;
+  chain.play = [&](size_t hop, const Datagram&) { return hop == 0 && ++copies == 1; };
+  const Nanos dropped = chain.tap(0).steady_wall();
+  chain.verifier->pause();  // So the pool's block has no verdict yet when the drop is proven.
+  chain.send([](uint32_t) { return PlayedChain::packet(0); }, 300 * kMillisecond, kSecond);
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, 7); }, 10 * kMillisecond, kSecond);
+  chain.verifier->resume();
+  ASSERT_THAT(chain.findings(), testing::ElementsAre(testing::Pair("drop tagger>firewall", 1)));
+  const auto told = std::ranges::find(chain.saved().verdicts, Outcome::kTampered, &Verdict::outcome);
+  EXPECT_EQ(told->flow, kStrayFlow);
+  EXPECT_LE(told->first_time, dropped + kMillisecond);
+}
+
 // The parameter is how many milliseconds the call goes on before the witness is paused.
 class LongStall : public testing::TestWithParam<int> {};
 

@@ -1,4 +1,6 @@
 // A packet that is repeated for longer than any wait, through replays, troubles and tampering.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "base/verdict_text.h"
@@ -194,6 +196,14 @@ TEST(Streams, ALapseOfOnePacketExcusesNoMoreThanOne) {
   stream.tamper(2, 3 * kSecond, 1, 1, stream.shed(), false);
   stream.tamper(2, 40 * kSecond, 300, 20, stream.drop());
   EXPECT_GE(stream.told(kMillisecond, 50 * kSecond), 299);
+}
+
+TEST(Streams, Open_N1890_ALapseOfOnePacketExcusesNoMoreThanOneOfADenseStream) {
+  Stream stream;
+  stream.tamper(2, 3 * kSecond, 1, 1, stream.shed(), false);
+  stream.tamper(2, 10 * kSecond, 300, 2, stream.drop());
+  const uint64_t told = stream.told(200 * kMicrosecond, 20 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(told, 299), "told");
 }
 
 TEST(Streams, ABlockedRetryThatIsLedRoundTheFirewallIsToldLongAfterAnyTrouble) {

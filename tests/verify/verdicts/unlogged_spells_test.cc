@@ -73,6 +73,57 @@ TEST(UnloggedSpells, AnIdleChainThatIsNotWatchedGetsRecordsInTimeAndEachOnce) {
   EXPECT_NEAR(until, from + 60 * kSecond, 20 * kMillisecond);
 }
 
+bool is_recorded(PlayedChain& chain, const std::string& tap, Nanos time) {
+  return std::ranges::any_of(chain.saved().verdicts, [&](const Verdict& verdict) {
+    return (verdict.flow == kStrayFlow || verdict.open_ended) && verdict.where == tap &&
+           verdict.first_time <= time && time < verdict.last_time + kMicrosecond;
+  });
+}
+
+// A slow answer makes a tap's clock seem behind, and a slow request ahead.
+TEST(UnloggedSpells, N1601_ARecordHoldsItsLapseHoweverTheClockWasMeasured) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    PlayedChain chain(seed);
+    Random random(seed);
+    std::array<Nanos, 2> delays{};
+    chain.world.network().filter = [&](const sim::Packet& message) { return delays.at(message.is_reply); };
+    std::vector<Nanos> edges;
+    for (uint32_t spell = 0; spell < 10; ++spell) {
+      delays = {};
+      delays.at(spell % 2) = 30 * kMillisecond;
+      chain.verifier->restart();
+      send_for(chain, kSecond, 10'000 * spell);
+      const Nanos from = edges.emplace_back(chain.tap(0).wall());
+      chain.world.run_for(100 * kMillisecond);
+      edges.push_back(chain.tap(0).wall());
+      add_lapse(chain, 0, LapseKind::kUnlogged, edges.back() - from);
+      chain.world.after(static_cast<Nanos>(random.below(300 * kMillisecond)), [&] { delays = {}; });
+      send_for(chain, 2 * kSecond, 10'000 * spell + 1000);
+    }
+    for (const Nanos edge : edges) EXPECT_TRUE(is_recorded(chain, "tagger", edge)) << seed;
+  }
+}
+
+TEST(UnloggedSpells, N1601_ALapseThatTheMarkHasPassedOutlivesItsTapAndItsOwner) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    PlayedChain chain(seed);
+    uint32_t serial = 0;
+    const auto send = [&](Nanos time) {
+      chain.send([&](uint32_t) { return ++serial, PlayedChain::packet(serial, serial); }, kMillisecond / 2,
+                 time);
+    };
+    send(kSecond);
+    const Nanos then = chain.tap(0).wall();
+    add_lapse(chain, 0, LapseKind::kUnlogged, 0);
+    while (verify::decode_mark(chain.saved().saved.mark)->last_time <= then) send(kMillisecond);
+    chain.verifier->restart();
+    chain.tap(0).restart();
+    send(kSecond);
+    chain.findings();
+    EXPECT_TRUE(is_recorded(chain, "tagger", then)) << seed;
+  }
+}
+
 TEST(UnloggedSpells, NoBlockIsCleanWhileAPointIsNotWatched) {
   for (const LapseKind kind : {LapseKind::kUnwatched, LapseKind::kDoubt}) {
     PlayedChain chain;

@@ -1,0 +1,26 @@
+# N1802: two of 100,000 simulated seeds doubt more than the checker allows
+
+Status: open
+Class: CAUTIOUS
+
+**Found by.** The sweep of [N1800](N1800-false-findings-in-a-sweep.md).
+
+**How it showed.** On 27175e74, nine seeds had a block of unknown contents with no cause that the checker knew, or too wide a range. Seeds below follow 27251169340, unless they are given in full.
+
+**Seven are mended.**
+
+| Seeds | Whose | Cause | Now |
+|---|---|---|---|
+| 14702, 16816, 46467 | Product | [N1425](N1425-copies-unknown-reason.md) | |
+| 54938 | Product | A finding's range counted a block of the log before, whose flow had the same number. | A range stays within its log. |
+| 39819 | Product | A fetched packet was looked at as a repeat only if it was not found below. So a stream's last run was not fetched, and its wide bounds made 0.9 s of copies seem to last over 1 s. | Every fetched packet is. |
+| 47297 | Checker | It ended a paused tap's lapse at the last packet missed. The tap can only end it when it wakes. | So does the checker, for `identical_copies`. |
+| 15266 | Checker | A harmed copy's block shared its time with the record of an overrun log, so the checker did not know its packets. | It allows `identical_copies` there. |
+
+**What is left.**
+
+- In 98939643008801 the last run of such a stream is still not fetched. The likely cause, not confirmed, is that `Repeats` overlooks one in eight. The 21 first copies are unknown.
+- In 61977 the tagger took new settings 10 s late, after lost messages. Its blocks were `no_evidence` until then, which was 0.6 s into the time that the checker wants calm. Why its old log's runs could not be recovered meanwhile was not traced.
+
+**Test.** `Simulations.N1802_DoubtNoMoreThanTheyNeed` has the seven. The two have none, since an expected failure by seed would turn red with any change in the nodes' messages.
+All nine were drawn before the faults had dice of their own, so `simulate --seed` plays them only up to b074d3e6.

@@ -1,0 +1,16 @@
+# N1950: three of the simulator's allowances are wider than their proofs
+
+Status: open
+Class: TEST
+
+**Found by.** A reviewer (a model) of 8e2ad8fc, who planted each error in the fixtures of `audit_test.cc`. The audit of b074d3e6 passed all three.
+
+| Planted | Why it passes | Mend |
+|---|---|---|
+| `AuditedKeepalive`: a drop at 100 s, told by a stray dated 92 s | `hidden_for` widens `BlockMap::near` both ways. | Widen it only forwards. |
+| `AuditedKeepalive`: drops at 100, 102 and 104 s, all untold, and blindness at 106 s | `stream_met_trouble` ignores a backlog that has passed the hop's 3 s. It also takes any tap's blindness. | End the stream at the limit, and ask for a tap beside that hop. |
+| `DroppedTwin`: a lapse of one packet, the injection that it hid, a second on the link below, and a stray of two | An unlogged injection spends no count. | Let it spend the count below its tap. |
+
+None lets a harmed block pass as vouched for. No seed is known to lean on them.
+
+**Test.** None is kept.

@@ -1,0 +1,115 @@
+// The verifier's side of shedding: which orders its taps get, and when.
+
+#include "tap/pull_service.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+using LapseKind = tap::Lapse::Kind;
+
+void watch_in_kernel(pb::Chain& settings) {
+  settings.mutable_tagger()->add_points("a:rx");
+  for (pb::Function& function : *settings.mutable_functions()) {
+    function.mutable_witness()->add_points("b:tx");
+    function.mutable_witness()->add_points("b:rx");
+  }
+  settings.mutable_exit()->add_points("c:tx");
+}
+
+class ShedOrders : public testing::Test {
+ protected:
+  static constexpr uint32_t kPerMillisecond = 60;
+  static constexpr size_t kIds = 2;
+
+  ShedOrders() {
+    chain.world.network().filter = [this](const sim::Packet& message) {
+      for (size_t place = 0; place < shed.size(); ++place) {
+        if (message.to != sim_tap_address(place)) continue;
+        const Result<tap::Pull> pull = tap::decode_pull(message.bytes);
+        for (const tap::ShedOrder& order : pull->orders) shed.at(place) = order.shed;
+        orders += pull->orders.size();
+      }
+      return Nanos{0};
+    };
+  }
+
+  void flood(Nanos time) {
+    for (; time > 0; time -= kMillisecond) {
+      std::vector<PlayedChain::Datagram> packets(kPerMillisecond);
+      std::ranges::generate(packets, [this] { return PlayedChain::packet(serial_++); });
+      for (size_t point = 0; point < 2 * PlayedChain::kExit; ++point) pass(point, packets);
+      chain.world.run_for(kMillisecond);
+    }
+  }
+
+  uint64_t chains_shed() const { return chain.verifier->program<SimVerifier>()->service.stats().chains_shed; }
+
+  PlayedChain chain{1, {}, watch_in_kernel};
+  std::array<bool, PlayedChain::kExit + 1> shed{};  // By each tap's last order.
+  size_t orders = 0;
+  bool ids_is_overloaded = false;
+
+ private:
+  // As a kernel program and its reader would.
+  void pass(size_t point, const std::vector<PlayedChain::Datagram>& packets) {
+    const size_t place = (point + 1) / 2;
+    const tap::Side side = point > 0 && point % 2 == 0 ? tap::Side::kOut : tap::Side::kIn;
+    const Nanos now = chain.tap(place).now();
+    tap::Tap& tap = chain.tap(place).program<SimTap>()->tap();
+    const bool is_overloaded = ids_is_overloaded && place == kIds;
+    if (is_overloaded) tap.add_lapse({LapseKind::kOverloaded, tap::Side::kIn, now, now, 0, 1});
+    if (is_overloaded || shed.at(place)) {
+      tap.add_lapse({LapseKind::kUnlogged, side, now, now, packets.size(), 1});
+    } else {
+      std::vector<tap::Arrival> arrivals;
+      arrivals.reserve(packets.size());
+      for (const PlayedChain::Datagram& packet : packets) arrivals.push_back({packet, now});
+      tap.watch(side, arrivals, now);
+    }
+    tap.watched_through(now, now);
+  }
+
+  uint32_t serial_ = 0;
+};
+
+TEST_F(ShedOrders, GoToEveryTapWhileTheVerifierFallsBehind) {
+  flood(kSecond);
+  EXPECT_EQ(orders, 0);
+
+  chain.verifier->set_disk_time(3 * kSecond);  // A side thread's step takes so long.
+  flood(1500 * kMillisecond);
+  EXPECT_THAT(shed, Each(true));
+  EXPECT_EQ(chains_shed(), 1);
+  const Nanos then = chain.tap(0).wall();
+
+  chain.verifier->set_disk_time(kMillisecond);
+  for (int second = 0; second < 20 && chains_shed() > 0; ++second) flood(kSecond);
+  flood(kSecond);
+  EXPECT_THAT(shed, Each(false));
+  EXPECT_LT(chain.lag(), 2 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  EXPECT_TRUE(std::ranges::any_of(chain.saved().verdicts, [=](const Verdict& verdict) {
+    return verdict.flow == kStrayFlow && verdict.where == "tagger" && verdict.first_time <= then &&
+           then <= verdict.last_time;
+  }));
+}
+
+TEST_F(ShedOrders, GoToEveryTapWhileOneOfThemIsOverloaded) {
+  ids_is_overloaded = true;
+  flood(kSecond);
+  EXPECT_THAT(shed, Each(true));
+  const size_t so_far = orders;
+  flood(kSecond);
+  EXPECT_GE(orders, so_far + shed.size()) << "An order runs out unless it is renewed";
+
+  ids_is_overloaded = false;
+  flood(1500 * kMillisecond);
+  EXPECT_THAT(shed, Each(false));
+  EXPECT_THAT(chain.findings(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace cw::lab
