@@ -42,18 +42,20 @@ test-programs: configure promtool build/unpacked/usr/sbin/rsyslogd build/oidc/no
 	@tools/install-packages test
 	cmake --build build -j $(JOBS)
 
-# The kernel's tests have a pass to themselves, in which no two share a CPU.
+# The kernel's tests have a pass to themselves, in which no two share a CPU. So have the scripts of open bugs, some of
+# which flood the machine.
 CTEST = ctest --output-on-failure --timeout 600
 KERNEL_PASS = -L '^kernel$$' -j $(shell nproc)
 test: test-programs
-	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^kernel$$' --output-junit tests.xml
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -LE '^(finds|kernel)$$' --output-junit tests.xml
 	$(CTEST) --test-dir build $(KERNEL_PASS) --output-junit kernel-tests.xml
+	$(CTEST) --test-dir build -j $(TEST_JOBS) -L '^finds$$' --output-junit open-bugs.xml
 
 # Before a commit: the tests that start no cluster, and the linters on what has not been pushed.
 check: SINCE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || echo HEAD)
 check: test-programs lint
 	$(CTEST) --test-dir build -j $(TEST_JOBS) -E '^RestartModel\.' \
-	  -LE '^(access|bugs|cli|faults|kernel|live|scripts|setup)$$'
+	  -LE '^(access|bugs|cli|faults|finds|kernel|live|scripts|setup)$$'
 	$(CTEST) --test-dir build $(KERNEL_PASS)
 
 # For a release. A test that this machine had to skip fails it.

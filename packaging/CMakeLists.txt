@@ -8,7 +8,7 @@ install(TARGETS chainwitness chainwitness-lab DESTINATION bin)
 install(FILES chainwitness.service chainwitness@.service DESTINATION /lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME chainwitness.conf)
 install(FILES alerts.yml fleet.toml DESTINATION share/chainwitness)
-install(FILES ../CHANGELOG.md DESTINATION share/doc/chainwitness)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/chainwitness)
 install(DIRECTORY ../docs ../journal DESTINATION share/doc/chainwitness)
 
 set(CPACK_GENERATOR DEB)

@@ -107,10 +107,11 @@ foreach(script ${scenarios})
 endforeach()
 
 # See bugs/README.md.
-file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py)
+file(GLOB bug_scripts CONFIGURE_DEPENDS bugs/*/*.py finds/*/*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${bug_scripts})
 foreach(script ${bug_scripts})
   cmake_path(GET script STEM stem)
+  string(REGEX REPLACE ".*/(bugs|finds)/[^/]*/[^/]*$" "\\1" label ${script})
   file(STRINGS ${script} marks REGEX "^# (Open|Fixed): ")
   file(STRINGS ${script} needs_cores REGEX "^# Needs: cores")
   foreach(mark ${marks})
@@ -118,7 +119,7 @@ foreach(script ${bug_scripts})
     list(POP_FRONT flags state id)
     string(JOIN "" name ${state}_${id}_${stem} ${flags})
     cluster_script(${name} ${CMAKE_CURRENT_SOURCE_DIR}/bugs/expect.sh ${state} ${script} ${flags})
-    set_tests_properties(${name} PROPERTIES LABELS bugs ENVIRONMENT
+    set_tests_properties(${name} PROPERTIES LABELS ${label} ENVIRONMENT
       "CHAINWITNESS=${CMAKE_BINARY_DIR}/chainwitness;CHAINWITNESS_LAB=${CMAKE_BINARY_DIR}/chainwitness-lab")
     if(NOT needs_cores)
       set_tests_properties(${name} PROPERTIES ${waiting_properties})

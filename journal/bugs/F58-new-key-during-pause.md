@@ -1,6 +1,6 @@
-# F58: a new key, or a new chain in the kernel, while a function paused gave false `inject`
+# F58: A function that may drop can inject with no finding for a kernel chain's first 33 s.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs. The figures are from its runs.
@@ -19,3 +19,5 @@ exists.
 
 **What was left.** A reviewer (a model) [found](../test-reviews.md) that a function with `may_drop` was still accused if it held a packet from before its chain for over 3 s.
 It now gets [33 s of doubt](../a-chains-first-seconds.md). The test is `Firewall.F58_MayLetOutWhatIsOlderThanItsChainForAsLongAsItMayHoldAPacket`.
+
+**Reopened.** This entry was "a new key, or a new chain in the kernel, while a function paused gave false `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for a kernel chain's first 33 s. The price of its fix.

@@ -1,6 +1,7 @@
-# F80: a tap's first attachment to an interface without `clsact` drops what it is sending, and other chains read `drop`
+# F80: Before Linux 6.6 a tap's first attachment drops packets, and other tenants' chains read drop.
 
-Status: limit
+Status: open
+Class: HARM
 
 **Found by.** A tester (a model), in the first check of `9bb1a7a`.
 
@@ -24,3 +25,5 @@ The guide says to add `clsact` as the interface is made, which loses nothing.
 **Test.** `WatcherTest.Fixed_F80_TheFirstAttachmentLosesNoPacket`: 100 first attachments to a veth that sends without a pause. Adding `clsact` lost packets in 44 of 60.
 
 **Review.** A model that wrote none of it read `qdisc_graft` in that source, and agrees that this is a limit before Linux 6.6.
+
+**Reopened.** This entry was "a tap's first attachment to an interface without `clsact` drops what it is sending, and other chains read `drop`", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Before Linux 6.6 a tap's first attachment drops packets, and other tenants' chains read `drop`. **Fixable.** Refuse a point on a running interface without `clsact` unless the operator forces it. Linux forces the loss only on whoever adds the qdisc, and promise 4 forbids that ChainWitness's own losses read as tampering.

@@ -1,6 +1,6 @@
-# G17: a scan of an idle tenant raises a blackout
+# G17: A short blackout of a pooled chain whose connections all go to different servers may raise no incident.
 
-Status: fixed
+Status: open
 
 Class: WRONG
 
@@ -22,3 +22,5 @@ Class: WRONG
 pooled chain whose every connection goes to another server may go untold. Its blocks still count the drops.
 
 **Test.** `tests/bugs/clients/scan_raises_blackout.py`, and `NewBlackouts.AScanIsNoneUntilAServiceThatPassedIsBlocked`.
+
+**Reopened.** This entry was "a scan of an idle tenant raises a blackout", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A short blackout of a pooled chain whose connections all go to different servers may raise no incident. Blocks still count the drops.

@@ -1,6 +1,7 @@
-# G5: under plain overload, the lab reported wrong verdicts
+# G5: Two overloaded runs ended with 128,709 and 982 packets that had no verdict, and nobody checked that one came.
 
-Status: fixed
+Status: open
+Class: LATE
 
 Nearly all were the checker's own: see [true-fates.md](../true-fates.md) and `RandomHistories.G5_RightVerdictsPass`. The rest were the old verifier's, where its taps' rings overflowed, and went with [deciding by counts](../deciding-by-counts.md).
 
@@ -16,3 +17,5 @@ We ran that on 12 cores of a machine that others kept busy, so the lab could not
 93007 and 93009 exited 1 all the same: 128,709 and 982 packets still had no verdict when the bench stopped waiting. Verdicts were taking over 20 s by then. We did not check that they came later.
 
 With rings of 1 MiB, `--rate 300000 --servers 2` on four cores gave the old verifier 15 to 828 wrong verdicts a run. Two runs of the new one had none, with 664,000 and 716,000 packets in `tap_overflow` blocks.
+
+**Reopened.** This entry was "under plain overload, the lab reported wrong verdicts", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two overloaded runs ended with 128,709 and 982 packets that had no verdict, and nobody checked that one came. If none did, promise 2 is broken.

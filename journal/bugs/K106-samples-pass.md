@@ -1,6 +1,7 @@
 # K106: the suite's seeds and histories are a sample that passes, and larger samples fail
 
 Status: open
+Class: TEST
 
 **Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of it.
 

@@ -1,6 +1,7 @@
 # K110: an inline tap's handling of a host that is out of socket memory has never been run, nor have live faults together with steps of a tagger's clock
 
 Status: open
+Class: TEST
 
 **Found by.** The project's own records, as a test in doubt. The judgement is a reviewer's (a model) that wrote none of the product.
 

@@ -1,6 +1,7 @@
-# K23: overloaded inline taps once gave a false `tampered`, and told real losses in a later block
+# K23: False findings under overload were closed untraced, after both the verifier and the checker were replaced.
 
-Status: fixed
+Status: open
+Class: TEST
 
 **Found by.** The project's own documents admitted it.
 
@@ -44,3 +45,5 @@ Nor had the first report's command, on 12 busy cores, where the lab offered only
 **Test.** `OverloadedLabTest` and `Stations.TellWhereTheyLostTheirOwnInjectionButNotWhereATapDid`. None can be expected to fail, since no fault of the product's is known.
 
 **Cost.** None.
+
+**Reopened.** This entry was "overloaded inline taps once gave a false `tampered`, and told real losses in a later block", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: False findings under overload were closed untraced, after both the verifier and the checker were replaced. K19 and K20 were closed on one run of each command.

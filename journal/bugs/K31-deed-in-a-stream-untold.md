@@ -1,6 +1,7 @@
 # K31: After a tap's restart or a new key, deeds in an unbroken stream of identical packets can go without a finding, about as many as it sends in 0.7 s plus the chain's delay, in blocks of unknown contents
 
 Status: open
+Class: CLEAN
 
 **Found by.** The project's own list of known wrong answers.
 

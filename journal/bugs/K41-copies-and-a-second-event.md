@@ -1,6 +1,7 @@
-# K41: Among identical packets, tampering that meets a second event is rarely told twice or wrongly, or otherwise after a change of verifier
+# K41: Two small histories still fail the reference, each with a deed that has no finding of its own.
 
-Status: fixed
+Status: open
+Class: TEST
 
 **Found by.** The project's own list of known wrong answers.
 
@@ -15,3 +16,5 @@ of unknown contents without cause.
 **Fix.** Those histories were of the verifier that paired packets. For the present one see [naming-deeds.md](../naming-deeds.md), which also explains the two of 200,000 that the reference still objects to.
 
 **Test.** `verify_tests`, and `OneHistory.N1221_*`.
+
+**Reopened.** This entry was "Among identical packets, tampering that meets a second event is rarely told twice or wrongly, or otherwise after a change of verifier", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two small histories still fail the reference, each with a deed that has no finding of its own. The journal blames the reference, which was left. Nothing harmed is vouched for.

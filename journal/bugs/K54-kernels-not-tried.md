@@ -1,6 +1,7 @@
-# K54: the manual promises Linux 6.1 or later, but today's kernel programs have been loaded only on 6.18 and 7.3
+# K54: The kernel tests have run on no kernel between 6.1 and 7.3, and with Linux's default backlog only under emulation.
 
-Status: fixed
+Status: open
+Class: TEST
 
 **Found by.** The project's own documents.
 
@@ -11,3 +12,5 @@ Status: fixed
 **Fix.** The kernel tests have run on Debian's 6.1.197. [What they found](../holding-in-the-kernel.md#debian-12s-kernel) is mended or stated. Kernels between that and 7.3 have not been tried with today's programs.
 
 **Test.** `make test-kernel`.
+
+**Reopened.** This entry was "the manual promises Linux 6.1 or later, but today's kernel programs have been loaded only on 6.18 and 7.3", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: The kernel tests have run on no kernel between 6.1 and 7.3, and with Linux's default backlog only under emulation.

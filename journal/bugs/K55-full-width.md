@@ -1,6 +1,7 @@
 # K55: with 6,000 servers on 1,000 machines the cluster fell behind
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own benchmarks.
 

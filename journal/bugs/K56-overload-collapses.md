@@ -1,6 +1,7 @@
 # K56: an overloaded server loses nearly all its coverage, not only the excess
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own benchmarks.
 

@@ -1,6 +1,7 @@
 # K57: Under faults, blocks are rarely of unknown contents, or readers behind, for too long afterwards
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own list of known wrong answers.
 

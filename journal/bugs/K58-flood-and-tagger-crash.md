@@ -1,6 +1,7 @@
 # K58: a flood and a tagger's crash together can cost a chain its whole backlog, as `tap_blind`
 
 Status: open
+Class: CAUTIOUS
 
 **Found by.** The project's own documents admitted it.
 

@@ -1,6 +1,7 @@
 # K59: a verifier can outgrow `memory_mib`
 
 Status: open
+Class: CRASH
 
 **Found by.** The project's own documents admitted it.
 

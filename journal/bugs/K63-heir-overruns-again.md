@@ -1,6 +1,7 @@
 # K63: when a failover overruns the taps' logs, the heir falls behind and loses much more than the gap
 
 Status: open
+Class: CAUTIOUS
 
 **Found by.** The project's own documents admitted it.
 

@@ -1,6 +1,7 @@
-# K67: a node that is cut off from group 0 goes on serving an expelled server, and a gateway takes a withdrawn token for 31 s
+# K67: A cut-off tap or ledger node goes on accepting an expelled server.
 
-Status: fixed
+Status: open
+Class: SECURITY
 
 **Found by.** The project's own documents admitted it.
 
@@ -18,3 +19,5 @@ verifier. So a lease breaks that promise, and no lease breaks this one. Passing 
 **Fix.** See [taking trust away](../taking-trust-away.md).
 
 **Test.** `tests/bugs/operator/withdrawal_goes_unconfirmed.py` and `OperatorApi.K67_*`.
+
+**Reopened.** This entry was "a node that is cut off from group 0 goes on serving an expelled server, and a gateway takes a withdrawn token for 31 s", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A cut-off tap or ledger node goes on accepting an expelled server. The fix only names such nodes. Promise 10 says "refused everywhere".

@@ -1,6 +1,7 @@
 # K78: an inline tagger that wakes later than usual holds packets past `max_delay`
 
 Status: open
+Class: HARM
 
 **Found by.** The project's own documents.
 

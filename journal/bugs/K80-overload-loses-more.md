@@ -1,6 +1,7 @@
-# K80: an overloaded inline tap loses far more than the excess
+# K80: An overloaded inline tap loses about 40% of packets, far more than the excess.
 
-Status: not a bug
+Status: open
+Class: HARM
 
 **Found by.** The project's own documents.
 
@@ -18,3 +19,5 @@ left is speed. Other tenants' losses are K81, and false findings K23.
 **Test.** `FloodGuardTest.AnOverloadedTapTellsAllThatItShedsAndSparesOtherTenants`, at the same load as the test that it replaces.
 
 **Cost.** None.
+
+**Reopened.** This entry was "an overloaded inline tap loses far more than the excess", with the status "not a bug". A model that reviewed 27175e74 found this left, in its own words and figures: An overloaded inline tap loses about 40% of packets, far more than the excess. Marked "not a bug". Not traced.

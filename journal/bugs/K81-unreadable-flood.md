@@ -1,6 +1,7 @@
-# K81: a flood that an inline tap cannot even read costs other tenants packets
+# K81: Past 255 tenants or 500 runs of VNIs, an inline tap's tenants share a socket, so one's flood drops another's packets.
 
-Status: fixed
+Status: open
+Class: HARM
 
 **Found by.** The project's own documents.
 
@@ -18,3 +19,5 @@ flood, and a neighbour's block that lacks packets must wait for them, and is the
 **Fix.** [A queue for each tenant](../tenant-queues.md).
 
 **Test.** `tests/bugs/operator/flood_costs_neighbour_packets.py`, and `TwoTenants.K81_AFloodTooFastToReadCostsOnlyItsOwnPackets`, on real sockets, for each role.
+
+**Reopened.** This entry was "a flood that an inline tap cannot even read costs other tenants packets", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Past 255 tenants or 500 runs of VNIs, an inline tap's tenants share a socket, so one's flood drops another's packets. Never tried on a card that merges.

@@ -1,6 +1,7 @@
 # K85: one tenant's flood can delay another's verdicts to between 2 and 3.6 s
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own documents admitted it.
 

@@ -1,6 +1,7 @@
-# K87: chains that a fault did not touch can get their verdicts seconds late
+# K87: Under overlapping faults a chain was once behind for 57 s, and that run was never repeated.
 
-Status: not a bug
+Status: open
+Class: LATE
 
 **Found by.** The project's own documents admitted it.
 
@@ -21,3 +22,5 @@ For `move` it was 2,854, but `move_chains` in the lab marks no chain as touched,
 **Test.** `Planted.AStaleReadShownAsCurrentIsCaught` shows that `faults` fails a run in which a reader is not told.
 
 **Cost.** None.
+
+**Reopened.** This entry was "chains that a fault did not touch can get their verdicts seconds late", with the status "not a bug". A model that reviewed 27175e74 found this left, in its own words and figures: Under overlapping faults a chain was once behind for 57 s, and that run was never repeated. Marked "not a bug".

@@ -1,6 +1,7 @@
 # K88: a short stall of its verifier puts a quiet chain's readers behind, and about one verdict in 10,000 takes over 2 s with no fault
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own documents admitted it.
 

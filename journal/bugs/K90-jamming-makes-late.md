@@ -1,6 +1,7 @@
 # K90: Jamming together with tampering makes a chain's verdicts late
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own documents.
 

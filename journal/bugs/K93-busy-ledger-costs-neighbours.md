@@ -1,6 +1,7 @@
 # K93: a busy ledger node, or another tenant's heavy chain, can make a tenant read as behind for moments
 
 Status: open
+Class: LATE
 
 **Found by.** The project's own earlier checks; it was on the list of known bugs.
 

@@ -1,6 +1,7 @@
-# N1034: a lost chain's id is given again before its taps are heard
+# N1034: Two restores without the set-up folder can give a chain id again, at odds of n in 4 million for n ids.
 
-Status: fixed
+Status: open
+Class: WRONG
 
 A restore now founds a new incarnation ([incarnations.md](../incarnations.md)), and `tests/bugs/operator/restore_reuses_id_before_tap_is_heard.py` and `Incarnations.GiveNoIdOrVersionTwiceFromOneBackupWhateverTheClockSays` pass. What follows is about the design before that.
 
@@ -19,3 +20,5 @@ Waiting for every tap was rejected, since one dead server would stop all new cha
 **Cost.** Up to 1,000 empty records after a restore, even when no id was in doubt. They count against the limit of chains ever added.
 An id can still be given again if absent taps alone know of more than 1,000 later ids. That takes so many chains since the backup, or a second such loss of disks after an earlier skip, with the same backup.
 It remains for a server that joined after the backup: [N1124](N1124-restore-reuses-id-of-later-servers-chain.md).
+
+**Reopened.** This entry was "a lost chain's id is given again before its taps are heard", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two restores without the set-up folder can give a chain id again, at odds of n in 4 million for n ids.

@@ -1,6 +1,7 @@
-# N1051: bytes that a function adds after the IP packet read clean
+# N1051: In capture files a function may still append any trailer and read clean.
 
-Status: fixed
+Status: open
+Class: CLEAN
 
 Ended by [no-silent-exemptions.md](../no-silent-exemptions.md). Test: `function_appends_trailer_clean.py`. What follows is from before that.
 
@@ -17,3 +18,5 @@ A router must lower the TTL and rewrite Ethernet headers, but needs no trailer. 
 Left to try: give the length bits of its own in the envelope, and let no function raise it. That changes the taps' protocol, and a function that honestly adds a trailer would need a permission.
 
 **Test.** `tests/bugs/verdicts/function_appends_trailer_clean.py`, expected to fail. It uses inline taps. Kernel taps were not tried, nor were capture files, whose manual allows the same.
+
+**Reopened.** This entry was "bytes that a function adds after the IP packet read clean", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files a function may still append any trailer and read clean. Mended only for live chains.

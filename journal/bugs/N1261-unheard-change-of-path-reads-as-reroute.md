@@ -1,6 +1,6 @@
-# N1261: a function that is removed while its server is cut off from the ledgers reads as `reroute`
+# N1261: A verifier that is cut off just before a change of path accuses by the old settings for up to 1.4 s.
 
-Status: fixed
+Status: open
 
 Class: WRONG
 
@@ -13,3 +13,5 @@ Class: WRONG
 **Fix.** A verifier accuses only within a lease on its settings: [settings-lease.md](../settings-lease.md).
 
 **Test.** `tests/bugs/kernel/removed_function_reads_as_reroute.py`, and the two `CutOff` tests.
+
+**Reopened.** This entry was "a function that is removed while its server is cut off from the ledgers reads as `reroute`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A verifier that is cut off just before a change of path accuses by the old settings for up to 1.4 s. The manual now asks for a wait of 2 s.

@@ -1,6 +1,6 @@
-# N1391: before Linux 6.5, a local flood whose CPU keeps `ksoftirqd` waiting loses packets after a hold
+# N1391: Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets.
 
-Status: limit
+Status: open
 Class: LOSS
 
 **Found by.** A developer (a model), on Linux 6.1 under emulation. A reviewer (a model) filed it, and ran nothing there.
@@ -41,3 +41,5 @@ The tagger does what it can: a spell lets go of 512 packets at most, and none be
 
 **Review.** A model that wrote none of it found step 3 in that source, did not repeat the runs, and agrees that this is a limit before Linux 6.5. It is a close call, since the package could make `ksoftirqd` real-time.
 But then any flood would starve every task of that CPU, tenants' machines too. That trades one loss for another, so it must stay the operator's choice.
+
+**Reopened.** This entry was "before Linux 6.5, a local flood whose CPU keeps `ksoftirqd` waiting loses packets after a hold", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets. **Fixable.** Hold nothing on such a kernel unless `ksoftirqd` is real-time, and say so in `status`: that is the project's own rule for holds. The proof shows only that clean would be lost, and Debian 12 has 6.1.

@@ -1,6 +1,6 @@
-# N1520: on a starved machine, a record's late time may accuse honest traffic
+# N1520: In 1 of 15 runs with the fix, a tagger read no_evidence and tap_blind for seconds, with no known cause.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A developer (a model), on the real programs at a load of 100. Honest traffic before two exits read as `drop` and `inject` in 2 of 2 runs. Another traced it.
@@ -25,3 +25,5 @@ A count of lost frames had the opposite fault: it was read after the time at whi
 With the same spin on both sides of taking the place, none of 15 runs had a false finding. In one, a tagger was `no_evidence` and then `tap_blind` for some seconds, as after a restart; its log was not kept. The patch in `Recovery::sight` is gone.
 
 **Tests.** `WatcherTest.N1520_AFrameIsDatedWhileItIsBeingSent` races two CPUs in the real kernel. It failed in 10 runs of 10 before, and no schedule can fail it now. `ReaderTest.N1520_*` play the two other cases.
+
+**Reopened.** This entry was "on a starved machine, a record's late time may accuse honest traffic", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: In 1 of 15 runs with the fix, a tagger read `no_evidence` and `tap_blind` for seconds, with no known cause.

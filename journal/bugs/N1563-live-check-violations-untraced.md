@@ -1,6 +1,6 @@
-# N1563: the live check's violations on a starved machine were not traced
+# N1563: Only 3 of 16 runs of the live check were free of violations, even after it was mended and they were judged again.
 
-Status: fixed
+Status: open
 Class: TEST
 
 **Found by.** A tester (a model): `tests/live_check --attach mixed --seed 2 --faults all clocks`, at a load of 150. It was taken for a wrong answer until it was traced.
@@ -17,3 +17,5 @@ Class: TEST
 **Fix.** The links now run until they have been idle for 3 s.
 
 **Test.** Fifteen runs with faults and one without, on five cores each of a shared machine. See [the journal](../live-check-on-more-cores.md). None had a false `clean`, `intact` or finding, or a lost verdict. In one a witness died, which is not traced. They found [N1700](N1700-fresh-packet-dated-with-backlog.md).
+
+**Reopened.** This entry was "the live check's violations on a starved machine were not traced", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Only 3 of 16 runs of the live check were free of violations, even after it was mended and they were judged again. Most that are left are K88.

@@ -1,6 +1,6 @@
-# N1760: a shaper that cuts merged frames hides aimed drops as congestion
+# N1760: Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -16,3 +16,5 @@ of a merged frame. The other counts are then left for any drop of that time.
 **Fix.** Each packet takes one count. The script now gives 350 against 350, and `QueueLossesTest.N1760_ExplainsNoMorePacketsThanWereCounted` has the rule.
 
 **Cost.** Where a queue drops a merged frame whole, all but one of its packets read as ordinary drops.
+
+**Reopened.** This entry was "a shaper that cuts merged frames hides aimed drops as congestion", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default. Since the fix, a queue that drops merged frames whole leaves honest congestion as `drop`.

@@ -1,6 +1,7 @@
-# N380: one fragment lost before the chain got a stock firewall accused
+# N380: An honest function that answers a lost fragment after more than 260 s is accused.
 
-Status: fixed
+Status: open
+Class: WRONG
 
 **Found by.** A tester (a model).
 
@@ -20,3 +21,5 @@ An earlier try kept only the header. With that, each lost fragment would have ma
 
 **Since.** This entry admitted two more accusations. The one after a flood of other fragments was mended as [N406](N406-late-error-after-fragment-flood.md). The other was of a function that waits over 90 s, and RFC 1122 recommends up to 120 s.
 The witness now waits 260 s, which also covers a timer that is set from the TTL. The first test has waits of 120 and 255 s. `reject` permits no later answer, as the manual says.
+
+**Reopened.** This entry was "one fragment lost before the chain got a stock firewall accused", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: An honest function that answers a lost fragment after more than 260 s is accused. Its reviewer: "not a limit of the evidence".

@@ -1,6 +1,7 @@
-# N387: a blocked packet that comes out after its witness's restart can read `inject`
+# N387: A function that may drop can inject with no finding for 33 s after its witness restarts, or after a second new key.
 
-Status: fixed
+Status: open
+Class: CLEAN
 
 The core remembers what was blocked, and excuses what a restarted witness cannot tie: [new-keys.md](../new-keys.md). Tests: `HeldPackets.N387_*` and `held_packet_still_reads_inject.py`. What follows is from before that.
 
@@ -20,3 +21,5 @@ Keeping all records for 30 s had been tried before. It stops at 65,536, counts a
 **Test.** `HeldPackets.Open_N387_*` and `tests/bugs/verdicts/held_packet_still_reads_inject.py`.
 
 **Cost.** None yet.
+
+**Reopened.** This entry was "a blocked packet that comes out after its witness's restart can read `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for 33 s after its witness restarts, or after a second new key. The brief allows 3 s.

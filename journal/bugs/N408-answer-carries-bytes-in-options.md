@@ -1,6 +1,7 @@
-# N408: a function can still send a few bytes of its own in an answer's options
+# N408: A function with reject can still put bytes of its own in an answer's route, timestamp, signature or multipath option.
 
-Status: fixed
+Status: open
+Class: CLEAN
 
 **Found by.** A developer (a model), as a limit of the fix of N384.
 
@@ -15,3 +16,5 @@ choose TCP options anyway. A late error about a fragment is in doubt unless its 
 **Test.** `Errors.AnAnswerCarriesNoBytesOfItsOwnInAnExtensionHeader`, `NorInTcpOptions` and `NorInIpOptionsThatAreNotItsToFillIn`.
 
 **Cost.** 32 bytes more for each packet that a witness holds.
+
+**Reopened.** This entry was "a function can still send a few bytes of its own in an answer's options", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function with `reject` can still put bytes of its own in an answer's route, timestamp, signature or multipath option. The dropped packet must have had one as long.

@@ -1,6 +1,7 @@
-# N526: a new key leaves about a second without a clean verdict, where the manual says half
+# N526: A new key still leaves up to 1 s with no clean verdict, where its fix claims half a second.
 
-Status: fixed
+Status: open
+Class: CAUTIOUS
 
 Ended by [new-keys.md](../new-keys.md). Test: `Changes.ANewKeyOpensNoGapBehindASlowLink`. What follows is from before that.
 
@@ -25,3 +26,5 @@ until its blocks are decided, which changes the taps' protocol. See [settings-ch
 **Test.** `tests/bugs/clients/new_key_costs_a_second.py`, expected to fail.
 
 **Cost.** None.
+
+**Reopened.** This entry was "a new key leaves about a second without a clean verdict, where the manual says half", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A new key still leaves up to 1 s with no clean verdict, where its fix claims half a second. **Marked fixed, but its script is still `Open`,** and the known issues omit it.

@@ -1,6 +1,7 @@
-# N580: in capture files of nothing but identical packets, a drop and a replay can cancel
+# N580: In capture files of nothing but copies, a drop and a replay cancel and are vouched for, however far apart.
 
-Status: limit
+Status: open
+Class: CLEAN
 
 **Found by.** A developer (a model), with a tester's random traffic, while fixing N570.
 
@@ -24,3 +25,5 @@ delays each packet by 0 to 5 ms. So any rule that doubts this file doubts that l
 delays copies i to j by one period more than the rest. Both exits hold n frames of the same bytes. Their times differ only by the tagger's holds, which are under `--max-delay`, and a link that keeps order may add that much jitter. So
 some honest link writes exactly A's file, and the entry and the manifest are the same. B must not be accused, and if B is unknown then so is every stream on a link whose delay moves by a period, which was N422.
 Every byte that was sent did pass every point in time, so this is the case that [deciding.md](../../docs/internals/deciding.md) vouches for live. The manual states it.
+
+**Reopened.** This entry was "in capture files of nothing but identical packets, a drop and a replay can cancel", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files of nothing but copies, a drop and a replay cancel and are vouched for, however far apart. **Should answer unknown,** as the brief says of such streams. The files are equal, which rules out an accusation and not doubt. The reason given is lost coverage (N422). Z22, D32.

@@ -1,6 +1,7 @@
-# N595: a new owner misses a short standstill of a tap's clock
+# N595: Packets that a machine misses in a short, unseen standstill read drop.
 
-Status: limit
+Status: open
+Class: WRONG
 
 **Found by.** A developer (a model), while fixing [N379](N379-unaware-suspend-accuses.md). It has not been shown on the real programs.
 
@@ -34,3 +35,5 @@ The cautious answer would be to accuse no loss that fits in 10 ms, which is ever
 **Test.** `Sleeps.N595_ANewOwnerSeesAShortOneHoweverOldTheCheckpoint` has a standstill of 30 ms, after one and two owners, and the same loss without a standstill.
 
 **Review.** A model that wrote neither the code nor the proof agrees. The part that the first review found unforced is cured and tested. Each case that is left has a second history, within what the promises let clocks do, with the same readings.
+
+**Reopened.** This entry was "a new owner misses a short standstill of a tap's clock", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Packets that a machine misses in a short, unseen standstill read `drop`. **Should answer unknown** where the verifier knows that it cannot tell: just after a known sleep, and when every other clock has restarted. Under 10 ms, and within drift, it is a true limit.

@@ -1,6 +1,7 @@
 # N642: a flood at a kernel tap that is paused, or a burst that just fits its ring, can cost another tenant's bulky chain records
 
 Status: open
+Class: CAUTIOUS
 
 **Found by.** A developer (a model), as what is left of [N541](N541-flood-costs-a-bulky-chain.md).
 

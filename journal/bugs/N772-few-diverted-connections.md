@@ -1,6 +1,7 @@
-# N772: in capture files, four connections that a link sends to a strange receiver read clean
+# N772: In capture files, a link that sends an eighth or more of the connections to a stranger reads clean.
 
-Status: limit
+Status: open
+Class: CLEAN
 
 **Found by.** A tester (a model). The last release has it too.
 
@@ -18,3 +19,5 @@ the pairs of hosts if it has those pairs whole. On a link that is seen to split 
 **What is left is a limit,** and there the proof holds. A router that spreads connections over two next hops by a hash, and a link that sends the same connections to a stranger, write the same files: the receiver's link address is all that differs from
 the entry, and nothing in a capture says whose that is. To doubt an even spread is to doubt every ordinary multipath router. The bytes were compared and are whole, and the packets did reach the next capture.
 `verify` names the habit (`not judged: ... packets have another receiver on the link`), and the manual states the threshold.
+
+**Reopened.** This entry was "in capture files, four connections that a link sends to a strange receiver read clean", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files, a link that sends an eighth or more of the connections to a stranger reads clean. **Should answer unknown** for a second receiver, unless the user names it. The title is stale: its four connections are now unknown (D31).

@@ -1,6 +1,7 @@
-# N851: if the verifiers' clocks go back with the tagger's in a power cut, the record of the lost log covers none of its blocks
+# N851: If all clocks step back while the ledger is down too, a lost log's record may be dated too short.
 
-Status: fixed
+Status: open
+Class: WRONG
 
 **Found by.** A developer (a model), on the real programs. It is the remainder that [N594](N594-reboot-with-step-back-shrinks-record.md) names.
 
@@ -15,3 +16,5 @@ Ten other mixes of steps, forward and back, by 3 s to an hour, of the tagger, th
 If the ledger was down too, the record's dates may still be short, but they are only labels: the record is in every period since the chain was last complete.
 
 **Test.** `tests/bugs/verdicts/reboot_with_step_back_shrinks_record.py --verifiers-too`.
+
+**Reopened.** This entry was "if the verifiers' clocks go back with the tagger's in a power cut, the record of the lost log covers none of its blocks", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: If all clocks step back while the ledger is down too, a lost log's record may be dated too short.

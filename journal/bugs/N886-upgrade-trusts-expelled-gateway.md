@@ -1,6 +1,7 @@
-# N886: a gateway that an earlier release expelled is still sent the operator's token
+# N886: A gateway that is named by --gateway gets the operator's token even if it was expelled.
 
-Status: fixed
+Status: open
+Class: SECURITY
 
 **Found by.** A tester (a model), on the real programs.
 
@@ -15,3 +16,5 @@ A whole fix needs gateways to prove that they are still admitted before a client
 **Fix.** See [taking trust away](../taking-trust-away.md).
 
 **Test.** `tests/bugs/operator/upgrade_trusts_expelled_gateway.py --no-mark`, also with `--relay`.
+
+**Reopened.** This entry was "a gateway that an earlier release expelled is still sent the operator's token", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A gateway that is named by `--gateway` gets the operator's token even if it was expelled.

@@ -1,6 +1,7 @@
-# N915: the same as N914, with the cluster unreachable
+# N915: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.
 
-Status: fixed
+Status: open
+Class: SECURITY
 
 **Found by.** A tester (a model) foresaw it, and a developer (a model) ran it.
 
@@ -13,3 +14,5 @@ Status: fixed
 **Fix.** [An inline path never changes](../fixed-paths.md).
 
 **Test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py` and `Commands.N915_AVniNeverGoesToAnotherTenant`.
+
+**Reopened.** This entry was "the same as N914, with the cluster unreachable", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.

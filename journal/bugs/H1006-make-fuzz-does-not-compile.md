@@ -1,0 +1,13 @@
+# H1006: make fuzz does not compile.
+
+Status: open
+Class: OTHER
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+docs/install.md: "Fuzzes the packet and message parsers." clang 19 stops at src/captures/envelope_codec.cc:79, "no matching member function for call to 'emplace'".
+`envelope.rests = std::array<Uncovered::Rest, 2>{};` mends it, and is the only change needed. Build the fuzzer in CI.
+
+**H1007 to H1009 come from a build with that line changed, and were not shown on the real programs.** Each input failed again when replayed. To repeat one, put its input in a file in a new folder, and run `build-fuzz/fuzzer TARGET FOLDER -runs=0`.
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# H1202: An open incident's panel covers the warning that it is behind, and keeps its old counts.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+- **Steps.** Drop 20 packets and open that incident. Pause the gateway, drop 300 more, and resume.
+- **Expected.** "Behind", then 320
+- **Seen.** No warning is in view, and the panel stays at 20 and `info` where the API has 320 and `warning`
+- **Cause.** `describeIncident` (web/detail.js) reads once, and the dialog covers `#freshness`
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# H1212: A jammed, steady chain's blocks are explained as too quiet, with the advice to do nothing.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+- **Steps.** Jam a lone chain of one steady UDP stream, 30 packets/s (`chainwitness-lab path --jam 10ms`), and open a block
+- **Expected.** "Timing was disturbed"
+- **Seen.** For 759 of 1,200 packets: "Too quiet to confirm", "What to do: Nothing", and that 25 a second is enough. One said "No packet followed".
+- **Cause.** src/verify/spell_carry.cc decides by bits sent; web/words.js leaves out the jitter; web/plots.js takes no carriers for no packets
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# H1217: A block's headline counts the harm on one hop alone.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+- **Steps.** Alter 2 packets of a block on one link and 3 on another
+- **Expected.** Both in the headline
+- **Seen.** "3 packets altered between ids and dpi"
+- **Cause.** `aboutEachKind` (web/words.js)
+
+**Test.** None yet.

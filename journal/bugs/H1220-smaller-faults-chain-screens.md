@@ -1,0 +1,11 @@
+# H1220: Smaller faults of the chain screens.
+
+Status: open
+Class: OTHER
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+after a restart, chains that never had a packet say "Some packets could not be checked". A "To" time in 2999 waits for ever, and times before
+1970 silently show the last hour. A refused search adds "There may be more". The "Unconfirmed" pill breaks in two at 1280 px, and an IPv6 port on a phone.
+
+**Test.** None yet.

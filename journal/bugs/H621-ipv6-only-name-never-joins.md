@@ -1,0 +1,14 @@
+# H621: Nodes whose host name has only an IPv6 address listen on IPv4 alone, so the cluster never forms.
+
+Status: open
+Class: OTHER
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+- **Promise:** settings.md: `listen` is by default "all addresses".
+- **What happens:** nodes bind 0.0.0.0, and the cluster never forms. With `listen` set to the IPv6 address it works.
+- **Cause:** `make_node` (src/setup/settings.cc) chooses the family by a colon in `host`.
+- **Runs:** 3 of 3. 207f277 has it.
+- **Fix:** listen on both families for a name, or say so in the manual.
+
+**Test.** `tests/finds/operators/ipv6_only_name_never_joins.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# H708: An acknowledged incident that still grows is pushed again each time a gateway stops or starts.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+- **Promise:** push.md: "It comes again when its severity rises, and every five minutes while it grows, unless it is acknowledged."
+- **What happens:** one gateway's restart sends an acknowledged, growing incident twice more, 22 and 27 s after the first time.
+- **Cause:** `Subscription::is_due` goes by `told_`, which a new owner lacks.
+- **Runs:** 3 of 3. Control passed. **Fix:** save `told_` with the progress, or skip an acknowledged incident that began before the cursor.
+
+**Test.** `tests/finds/clients/acknowledged_pages_again.py`, which is expected to fail.

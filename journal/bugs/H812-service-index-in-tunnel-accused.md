@@ -1,0 +1,10 @@
+# H812: In capture files, a function that lowers the service index is accused if the Network Service Header is in Geneve or GRE.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+networks.md: "Any function may set the index and the header's TTL." In Geneve or GRE, all 300 packets are modify. Cause: `Dissected::add_tunnel` digests all up to the inner IP header. Fix: call `clear_service_counts` on that copy.
+
+**Test.** `tests/finds/field/service_index_in_tunnel_accused.py`, which is expected to fail.

@@ -1,0 +1,11 @@
+# H814: A Linux router with reject is accused of injecting each traceroute answer that carries an ICMP extension.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+With `icmp_errors_extension_mask`, Linux adds its interface to each "time exceeded". Each is an inject, despite `reject`. In files, an extension with MPLS labels is too. The script needs a kernel that has the setting.
+Cause: `quotes_data` (permit/quotable.h) allows only zeros after a quote. Fix: end the quote at the length that RFC 4884 gives, and doubt or allow a well-formed extension.
+
+**Test.** `tests/finds/field/extended_icmp_error_accused.py`, which is expected to fail.

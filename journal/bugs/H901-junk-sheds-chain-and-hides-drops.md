@@ -1,0 +1,19 @@
+# H901: A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5).
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+**Promise.** Promise 4: "flooding a tap ... hides nothing". The manual admits this only of "A tenant's own flood".
+
+**What happens.** A link, which is trusted with nothing, injects 100,000 packets of 64 bytes a second into a chain that carries 1,000. No tap logs that it is overloaded.
+The verifier orders all taps to shed the chain, and none of 18 drops on another link is told. Under a fifth of the junk is. In one run of `checker/storm.py`, 50,000 a second hid 21 of 25 drops.
+
+**Cause.** Each extra packet is a node in several ordered sets of `decide::Matching`, which a profile showed to take most of the time. The verifier falls behind at a rate far below its capacity, and `VerifierService::shed_overload` sheds the chain.
+
+**Runs.** 2 of 2. The control passed. **A regression:** in one run 207f277 told all 18 drops, and all the junk.
+
+**Fix.** Past a budget, only count a hop's extra packets that match nothing, and keep watching the tagger's packets.
+
+**Test.** `tests/finds/stress/junk_sheds_chain_and_hides_drops.py`, which is expected to fail.

@@ -1,0 +1,23 @@
+# H907: After one burst of a second, a busy chain that was wholly watched is shed again and again for good, and its drops go untold.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+**Promise.** docs/operations.md, Overload: a server sheds when it "gets more packets than it can watch", and a chain "comes back when there seems to be room".
+
+**What happens.** A chain of three functions carries 300,000 packets/s, all clean, for under half a core of its verifier. One burst of 1 s gets it shed.
+From then on it comes back for about 1.2 s in every 9, and is shed again. That was still so a minute later, when the run ended. None of 15 drops made from 40 s after the burst was told.
+A neighbour's flood can start it too: in one run a chain of 250,000 packets/s was still in this cycle 13 s after the other tenant's flood had ended.
+
+**Cause,** from reading. Shedding is a gap. `Sieve::sift` (decide/sieve.cc) sifts nothing until `Counter::troubled_until`, the end of that gap's shadow, so the first second back is counted packet by packet, at several times the cost.
+`Shedder::look` (tap/shedder.cc) sees the lag grow within that second, and sheds again, which makes the next gap.
+
+**Runs.** 2 of 2 that reached the burst, and the control passed once. **The script is not reliable.** In five later runs, at 180,000 to 300,000 packets/s, the steady load was not wholly watched even before the burst, so they exited 2.
+The three of them that printed why had been shed. In a sixth, a control at 180,000, the chain was shed with no burst and lost all 15 drops, though it had needed 29% of a core. So something smaller can start it; what did was not traced.
+207f277 was not shed in one run, but told 1,895 drops in all for the 15, which was not traced.
+
+**Fix.** Let a returning chain's lag grow for as long as its shadow lasts before judging it, or sift in a shadow whose packets are doubted anyway.
+
+**Test.** `tests/finds/stress/one_burst_sheds_chain_for_good.py`, which is expected to fail.

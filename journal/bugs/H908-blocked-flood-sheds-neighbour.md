@@ -1,0 +1,21 @@
+# H908: When one tenant's firewalls block a flood, the verifier sheds another, smaller tenant's chain, whose drops then go untold.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+
+**Promise.** docs/operations.md, Overload: it sheds "those of the busiest tenant first", and only "A tenant's own flood can so hide what is done to its chains". Promises 4 and 9.
+
+**What happens.** The verifier has one core. Tenant b sends 180,000 packets/s. Tenant a gets 1.5 million a second, which its firewalls block, as firewalls do.
+The verifier sheds b for 28 s, and none of b's 15 drops is told.
+
+**Cause.** `OwnedChain::load` (verify/owned_chain.cc) counts only the exit's sightings and the exit's lapses. What a function blocks or a link drops costs the verifier most, and counts as no load.
+So `Shedder::cut` takes b for the busiest tenant.
+
+**Runs.** 2 of 2, and the control, with a tiny flood, passed. With b at 120,000 it showed in 2 of 3, and in 0 of 2 when a's firewalls passed the same flood.
+With b at 250,000 it was shed whether they passed it or not, and once with the tiny flood too, while two other runs shared the cores. 207f277 was not run.
+
+**Fix.** Count a chain's load at its busiest point, or by the time that its steps take.
+
+**Test.** `tests/finds/stress/blocked_flood_sheds_neighbour.py`, which is expected to fail.

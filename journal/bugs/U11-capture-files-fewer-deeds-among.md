@@ -1,0 +1,12 @@
+# U11: In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+
+In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277: 109, from 138. The rest are unknown.
+
+**How to see it.** `random_lookalikes.py`, 1,200 chains
+
+**Test.** None yet.

@@ -1,0 +1,12 @@
+# U18: Two starved live runs each had one wrong verdict about a drop that was never traced.
+
+Status: open
+Class: WRONG
+
+**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+
+Two starved live runs each had one wrong verdict about a drop that was never traced. The last eleven runs had none.
+
+**How to see it.** `bench cluster --rate 16800 --chains 27 --servers 4 --repeats 0.01 --seed 202` on two cores; 205 with `--strays 10`
+
+**Test.** None yet.

@@ -1,0 +1,12 @@
+# U23: A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a max_delay of 3, and a shared train holds other tenants' packets, even with carries = "none".
+
+Status: open
+Class: HARM
+
+**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+
+A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a `max_delay` of 3, and a shared train holds other tenants' packets, even with `carries = "none"`. The figure includes the lab's sending. Not traced.
+
+**How to see it.** `bench cluster --attach kernel --rate 300000 --servers 1`; no test
+
+**Test.** None yet.

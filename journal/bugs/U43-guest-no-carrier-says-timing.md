@@ -1,0 +1,12 @@
+# U43: A guest with no carrier says timing_noise though nothing is noisy, and the trail prints a key's expiry in nanoseconds.
+
+Status: open
+Class: OTHER
+
+**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+
+A guest with no carrier says `timing_noise` though nothing is noisy, and the trail prints a key's expiry in nanoseconds.
+
+**How to see it.** no test
+
+**Test.** None yet.

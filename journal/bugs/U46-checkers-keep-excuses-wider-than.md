@@ -1,0 +1,12 @@
+# U46: The checkers keep excuses that are wider than their proofs or the brief.
+
+Status: open
+Class: TEST
+
+**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+
+The checkers keep excuses that are wider than their proofs or the brief. See the last table.
+
+**How to see it.** read
+
+**Test.** None yet.

@@ -1,0 +1,12 @@
+# U6: Frames that get past a kernel tap go unnoticed in a hook's first 0.2 s, behind a shaper's deficit, or on a real card unless a whole flow is unseen.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
+
+Frames that get past a kernel tap go unnoticed in a hook's first 0.2 s, behind a shaper's deficit, or on a real card unless a whole flow is unseen. They can then read clean, or accuse. No card was run.
+
+**How to see it.** no test
+
+**Test.** None yet.
