@@ -1,0 +1,14 @@
+# N2043: A backup that was taken while a ledger server was expelled is refused after that server's admission, and the error does not say why.
+
+Status: open
+Class: OTHER
+
+**Found by.** A tester (a model), on the real programs.
+
+**How it showed.** backup.md: a restore needs the backup and the settings, "and nothing else". With three ledger nodes in the settings, `restore` said `3 replicas need 3
+ledger nodes, and there are 2`, with `--force` too. It names neither the server nor its expulsion, and `server admit` needs a running cluster. It showed in 2 of 2 runs on
+2904ccd1, and 1 of 1 on 27175e74. The control passed once on each.
+
+**Cause.** Only read. `leave_out_expelled` goes by the backup, and the set-up folder does not record admissions. The list of those left out is printed only on success.
+
+**Test.** `tests/finds/operators/restore_refuses_readmitted_ledger.py`, which is expected to fail.
