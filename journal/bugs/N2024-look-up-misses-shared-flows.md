@@ -1,0 +1,16 @@
+# N2024: A connection that is in two VLANs is looked up as pooled, and most of its blocks, unknown ones too, are in no search for it
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 2904ccd1.
+
+**How it showed.** api.md: a look-up gives the connection's own flow's verdicts, or else the pool's. With the same addresses and ports in two VLANs, it said
+`pooled`, and lacked the blocks of 4,904 to 5,366 of the 6,400 packets. So did a search by address. 3 of 3 runs; the control passed. In one more run, with
+`flows = "connection"` and a witness's restart, both showed the two tampered blocks, whose findings name the connection, and neither showed the two of unknown
+contents.
+
+**Cause.** Only read. It is what [F64](F64-two-vlans-share-a-flow.md)'s fix left. A block that holds two connections with one tag names neither, and ends its
+flow. Such a flow is not the pool, is not in the index of connections, and fails `matches_address`.
+
+**Test.** `tests/finds/clients/look_up_misses_shared_flows.py`, which is expected to fail.
