@@ -1,0 +1,17 @@
+# N2000: Once a restarted witness's excuse has ended, the link below can replay all that it passed in the last 3 s, with no finding and no doubt.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of 2904ccd1.
+
+**How it showed.** verdicts.md lets a tap that was down excuse extra packets "for 3 s more", and makes each a stray that "keeps the block of its time from being clean".
+A witness in the kernel restarts. 3.8 s after its new log began, the link below sends 200 packets again, which it had passed 1.3 to 2.3 s earlier. All 200 leave the chain a second time.
+There is no finding, no stray and no verdict of unknown contents, and the blocks of that time are clean. No function may drop, so it is not H102 or H114, and no cap is reached, as in N1830.
+It showed in 3 runs of 3. With no restart, all 200 were told (1 run).
+
+**Cause.** Only read. In a shadow, `Counter::take_none` recalls each packet that passes, in case its exit was an unlogged twin's. A link keeps those names for 3 s from their entry, or until 400 ms
+after proven overtakers, of which a shadow has none. After the shadow, a copy has `was_recalled` and no class, so `Counter::leave` reaches its last branch, which only notes `last_recalled_`.
+The number of exits then exceeds the logged entries, so it is at least an excused stranger. By the code, every gap with a shadow does this, at links and at functions without `may_drop`: also a chain's start, and a new permission.
+
+**Test.** `tests/finds/history/link_replays_after_restart_read_clean.py`, which is expected to fail.
