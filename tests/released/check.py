@@ -57,6 +57,14 @@ class Released(unittest.TestCase):
                     old.pop("summary", None)  # It is not stored, but worded from them.
                 self.assertEqual(as_then(new, old), old, words)
 
+    def expect_trust(self, cluster: Deployment, answers: Any) -> None:
+        for words, then in answers.get("trust", []):
+            for destination in then[0].get("destinations", []):
+                destination.pop("error", None)  # Of the last try.
+            self.assertEqual(as_then(objects(cluster.run(*words, "--json")), then), then, words)
+        if "trust" in answers:
+            self.assertIn("token", cluster.attempt("chains", "--token-file", "ended.token").stderr)
+
     def expect_new_verdicts(self, cluster: Deployment) -> None:
         def verdicts() -> list[Any]:
             token = "chainwitness-data/tenants/globex.token"
@@ -90,25 +98,36 @@ class Released(unittest.TestCase):
                 with cluster.running():
                     cluster.wait_current("web")
                     self.expect_stored(cluster, answers)
+                    self.expect_trust(cluster, answers)
                     self.expect_new_verdicts(cluster)
 
-    def test_a_backup_restores_whole_and_its_signer_stays(self) -> None:
-        for cluster, answers in self.releases("backup.cwb"):
-            for store in cluster.folder.glob("chainwitness-data/state/ledger-*"):
-                shutil.rmtree(store)
-            cluster.run("restore", "backup.cwb", "--settings", "cluster.toml")
+    def expect_restored(self, holding: str, *sources: str) -> None:
+        for cluster, answers in self.releases(holding):
+            for state in cluster.folder.glob("chainwitness-data/state/ledger-*"):
+                shutil.move(state, cluster.folder)
+            cluster.run("restore", *sources, "--settings", "cluster.toml")
             with cluster.running():
                 cluster.wait_current("web")
                 self.expect_stored(cluster, answers)
                 self.expect_new_verdicts(cluster)
                 self.assertEqual(cluster.run("signer").strip(), answers["export"][0][-1])
 
-    def test_an_export_is_still_valid(self) -> None:
-        for cluster, answers in self.releases("export.jsonl"):
-            words, then = answers["export"]
-            now = cluster.attempt(*words)
-            self.assertEqual(now.stdout.splitlines()[0], then.splitlines()[0])
-            self.assertEqual(now.returncode, 3 if "INCOMPLETE" in now.stdout else 0)
+    def test_a_backup_restores_whole_and_its_signer_stays(self) -> None:
+        self.expect_restored("backup.cwb", "backup.cwb")
+
+    def test_an_incremental_backup_restores_whole(self) -> None:
+        self.expect_restored("increment.cwb", "increment.cwb", "base.cwb")
+
+    def test_stores_restore_whole_beside_an_older_backup(self) -> None:
+        self.expect_restored("base.cwb", "base.cwb", "ledger-1/store", "ledger-2/store")
+
+    def test_exports_and_reports_are_still_valid(self) -> None:
+        for kind in "export", "report":
+            for cluster, answers in self.releases(f"{kind}.jsonl"):
+                words, then = answers[kind]
+                now = cluster.attempt(*words)
+                self.assertEqual(now.stdout.splitlines()[0], then.splitlines()[0])
+                self.assertEqual(now.returncode, 3 if "INCOMPLETE" in now.stdout else 0)
 
     def test_taps_forward_from_their_caches_with_no_cluster(self) -> None:
         for cluster, _ in self.releases():

@@ -7,14 +7,20 @@ Run it once for each release, with that release's programs:
 The traffic is made up, and the keys and tokens in an archive guard nothing else.
 """
 
+import contextlib
 import json
 import shutil
+import ssl
+import subprocess
 import sys
 import tarfile
 import tempfile
+import threading
 import time
+from functools import partial
+from http.server import HTTPServer, SimpleHTTPRequestHandler
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 from deployment import HOST, Deployment, objects
 
@@ -64,6 +70,56 @@ def live_a_little(cluster: Deployment) -> None:
     time.sleep(6)  # For the last verdicts.
 
 
+@contextlib.contextmanager
+def provider(folder: Path) -> Iterator[None]:
+    """As much of an identity provider as `sign-in set` asks for."""
+    words = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=provider -keyout provider.key"
+    words += f" -out provider.crt -addext subjectAltName=IP:{HOST}"
+    subprocess.run(words.split(), cwd=folder, check=True, capture_output=True)
+    (folder / ".well-known").mkdir()
+    places = dict.fromkeys(["issuer", "authorization_endpoint"], f"https://{HOST}:9952")
+    (folder / ".well-known/openid-configuration").write_text(json.dumps(places))
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(folder / "provider.crt", folder / "provider.key")
+    (folder / "provider.key").unlink()
+    with HTTPServer((HOST, 9952), partial(SimpleHTTPRequestHandler, directory=folder)) as server:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield
+        server.shutdown()
+
+
+def give_out_trust(cluster: Deployment) -> list[list[str]]:
+    """Returns the commands that show it. A restore ends it all."""
+    acme = ["--tenant", "acme"]
+    for name, scope, owner in ("pager", "respond", acme), ("robot", "chains", []), ("ended", "read", acme):
+        token = cluster.run("key", "add", name, "--scope", scope, "--expires", "never", *owner)
+        (cluster.folder / f"{name}.token").write_text(token)
+    cluster.run("key", "withdraw", "ended", *acme)
+    cluster.run("push", "allow", "acme", HOST)
+    cluster.run("push", "add", "hook", f"https://{HOST}:9950/cw", "--severity", "warning", *acme)
+    cluster.run("push", "add", "siem", f"syslog+tls://{HOST}:9951", *acme)
+    (cluster.folder / "secret").write_text("made up")
+    client = [f"https://{HOST}:9952", "page", "--secret-file", "secret", "--provider-ca", "provider.crt"]
+    with provider(cluster.folder):
+        cluster.run("sign-in", "set", *client, *acme, "--grant", "read:groups=network")
+    return [
+        ["key", "list"],
+        ["key", "list", *acme],
+        ["push", "list", *acme],
+        ["sign-in", "show", *acme],
+        ["observe", "old", "--all", "--token-file", "pager.token"],
+        ["tenant", "list", "--token-file", "robot.token"],
+    ]
+
+
+def respond(cluster: Deployment) -> None:
+    incidents = objects(cluster.run("incidents", "--all", "--chain", "web", "--json"))
+    cluster.run("acknowledge", next(one["id"] for one in incidents if one["type"] == "tampering"), ODD_NAME)
+    cluster.run("retention", "30000d", "--tenant", "acme")
+    cluster.run("retention", "--history", "20000d")
+
+
 def questions(cluster: Deployment) -> list[list[str]]:
     """Between them they use each of the ledger's indexes, and each kind of token."""
     tampered = objects(cluster.run("observe", "web", "--verdict", "tampered", "--json"))[0]
@@ -87,6 +143,10 @@ def questions(cluster: Deployment) -> list[list[str]]:
         ["incidents", "--all", "--chain", ODD_NAME],
         ["tenant", "list"],
         ["retention"],
+        ["retention", "--tenant", "acme"],
+        ["hours", "old"],
+        ["audit"],
+        ["audit", "--tenant", "acme"],
     ]
 
 
@@ -106,10 +166,15 @@ def restore_once(cluster: Deployment) -> None:
     cluster.run("restore", "--in-place", "--settings", "cluster.toml")
 
 
-def export(cluster: Deployment) -> list[str]:
-    """Returns the command that checks it."""
-    cluster.run("export", "web", "--out", "export.jsonl")
-    return ["check-export", "export.jsonl", "--signer", cluster.run("signer").strip()]
+def sign(cluster: Deployment, kind: str, *more: str) -> list[Any]:
+    """Saves an export or a report. Returns the command that checks it, and what that says."""
+    cluster.run(kind, "web", "--out", f"{kind}.jsonl", *more)
+    check = ["check-export", f"{kind}.jsonl", "--signer", cluster.run("signer").strip()]
+    return [check, cluster.attempt(*check).stdout]
+
+
+def ask(cluster: Deployment, commands: list[list[str]]) -> list[Any]:
+    return [[words, objects(cluster.run(*words, "--json"))] for words in commands]
 
 
 def record(cluster: Deployment) -> dict[str, Any]:
@@ -118,18 +183,23 @@ def record(cluster: Deployment) -> dict[str, Any]:
     restore_once(cluster)
     with cluster.running():
         live_a_little(cluster)
+        cluster.run("backup", "base.cwb")
+        trust = give_out_trust(cluster)
+        respond(cluster)
     with cluster.running():  # A restart leaves RocksDB with tables as well as a log.
         cluster.wait_current("web")
         cluster.send(101, 3)
         time.sleep(6)
-        check_export = export(cluster)
         answers = {
-            "export": [check_export, cluster.attempt(*check_export).stdout],
+            "export": sign(cluster, "export"),
+            "report": sign(cluster, "report", "--month", time.strftime("%Y-%m", time.gmtime())),
             "verify": [verify, objects(cluster.run(*verify))],
             "chains": cluster.run("chain", "list", "--toml"),
-            "reads": [[words, objects(cluster.run(*words, "--json"))] for words in questions(cluster)],
+            "reads": ask(cluster, questions(cluster)),
+            "trust": ask(cluster, trust),
         }
         cluster.run("backup", "backup.cwb")
+        cluster.run("backup", "increment.cwb", "--since", "base.cwb")
         return answers
 
 
