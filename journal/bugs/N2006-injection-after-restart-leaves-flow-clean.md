@@ -1,0 +1,15 @@
+# N2006: For half a minute after a tap's restart, packets that are injected into a connection leave all its blocks clean, and are told only as strays.
+
+Status: open
+Class: WRONG
+
+**Found by.** A tester (a model), on the real programs of 2904ccd1.
+
+**How it showed.** verdicts.md makes an injected packet a stray "unless its connection's block or the pool's was open then", or "Just after a tap's own losses". From 20 to 25 s after the tagger restarted, the last link
+injects 30 packets into a call. All are told, as strays. Every block of the call's flow is `clean` or `intact` (3 runs of 3). Without the restart, 10 of its 18 blocks are not (1 run).
+This may be what [N1811](N1811-injection-leaves-its-block-under-overload.md) saw, and it needs no overload.
+
+**Cause.** Only read. For 30 s after a gap on any hop above, `Readings::of_extra` lists a slow `reroute` or a held packet under `or`. `Attribution::home_of` gives no block to a lone injection that has other readings, and does not
+doubt the open block either. An extra packet that is only *excused* does keep that block from being clean.
+
+**Test.** `tests/finds/core/injection_after_restart_leaves_flow_clean.py`, which is expected to fail.
