@@ -50,8 +50,9 @@ void PullGate::inspect(const pb::Identity& caller, const std::string& request, R
 Result<PullGate::Session*> PullGate::session_for(const pb::Identity& caller, const tap::Pull& pull) {
   const Nanos now = runtime_.now();
   if (pull.sequence == 0 && !sessions_.contains(pull.session)) {
-    const auto is_callers = [&](const auto& chain) { return is_verifier_of(caller, chain.second); };
-    if (std::ranges::none_of(directory_.chains(), is_callers)) {
+    const auto is_callers = [&](const auto& chain) { return owns(caller, chain.first); };
+    if (std::ranges::none_of(directory_.chains(), is_callers) &&
+        std::ranges::none_of(directory_.left(), is_callers)) {
       expect_news_();
       return fail(Code::kDenied, "server '{}' verifies none of this tap's chains", caller.server());
     }
@@ -84,7 +85,7 @@ Status PullGate::hold_to_own_chains(const pb::Identity& caller, Session& session
   }
   const bool revised = std::exchange(session.revision, directory_.revision()) != directory_.revision();
   const auto was_moved = [&](const tap::LogKey& key) {
-    return directory_.find_chain(key.chain) != nullptr && is_anothers(key.chain);
+    return directory_.reader_of(key.chain) != nullptr && is_anothers(key.chain);
   };
   if (revised && std::ranges::any_of(session.granted, was_moved)) {
     return fail(Code::kConflict, "a chain of this session has moved to another verifier");
@@ -124,8 +125,8 @@ void PullGate::look_for_silence() {
 }
 
 bool PullGate::owns(const pb::Identity& caller, ChainId chain) const {
-  const pb::ChainRecord* record = directory_.find_chain(chain);
-  return record != nullptr && is_verifier_of(caller, *record);
+  const std::string* reader = directory_.reader_of(chain);
+  return reader != nullptr && find_node(caller, *reader, pb::NodeSpec::VERIFIER) != nullptr;
 }
 
 }  // namespace cw::node

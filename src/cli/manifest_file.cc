@@ -53,6 +53,7 @@ Result<ManifestWriter> ManifestWriter::create(const io::DraftFile& file, const M
 
   pb::Chain settings = header.chain;
   settings.clear_key();
+  settings.clear_former_key();
   std::string record = key_check(key);
   Writer out(record);
   out.fixed(header.log, sizeof header.log);

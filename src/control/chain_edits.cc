@@ -2,6 +2,7 @@
 
 #include "base/key.h"
 #include "control/chain_settings.h"
+#include "control/earlier.h"
 #include "control/edit.h"
 #include "control/instances.h"
 #include "control/limits.h"
@@ -18,6 +19,7 @@ std::string new_key(Edit edit, const pb::Chain& chain) {
 void put_changed(Edit edit, pb::ChainRecord record) {
   const pb::ChainRecord* old = edit.state.chain(record.chain().id());
   if (old != nullptr) hold_places(*old, record);
+  if (old != nullptr) keep_earlier(*old, record, edit.command.time());
   record.set_changed_at(edit.state.revision() + 1);
   edit.state.put(std::move(record));
 }
@@ -131,7 +133,9 @@ void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   chain.set_instances_version(record.chain().instances_version());
   chain.set_key(record.chain().key());
   chain.set_added_at(record.chain().added_at());
-  number_instances(record.chain(), chain);
+  chain.set_former_key(record.chain().former_key());
+  chain.set_changed_at(record.chain().changed_at());
+  number_instances(record, chain);
   if (only_instances_differ(record.chain(), chain)) {
     chain.set_instances_version(chain.instances_version() + 1);
   } else {
@@ -180,6 +184,7 @@ void retire_chain(Edit edit, ChainId id) {
     for (const pb::Tap* tap : taps_of(record.chain())) former.add_taps(tap->node());
   }
   hold_places(*state.chain(id), record);
+  forget_earlier(record);
   record.clear_verifier();
   record.clear_verifier_address();
   record.mutable_chain()->clear_key();

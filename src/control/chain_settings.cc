@@ -248,6 +248,7 @@ pb::Chain readdressed(pb::Chain chain, const FindNode& find_node) {
     for (pb::Tap* tap : mutable_taps_at(chain, stage)) readdress(*tap);
   }
   chain.clear_key();
+  chain.clear_former_key();
   return chain;
 }
 

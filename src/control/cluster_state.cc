@@ -2,6 +2,7 @@
 
 #include <cassert>
 
+#include "control/earlier.h"
 #include "control/protocol.h"
 
 namespace cw::control {
@@ -274,8 +275,9 @@ void ClusterState::put(pb::ChainRecord record) {
     append_chain(id);
   } else {
     const pb::ChainRecord& old = *chain(id);
-    concerns_taps =
-        old.changed_at() != record.changed_at() || record.retired() || old.verifier() != record.verifier();
+    concerns_taps = old.changed_at() != record.changed_at() || record.retired() ||
+                    old.verifier() != record.verifier() ||
+                    old.chain().former_key() != record.chain().former_key();
     if (old.lost() && old.chain().vni() != 0) touch_all();
     if (concerns_taps) note_former_holders(old, record);
     touch(old, concerns_taps);
@@ -429,6 +431,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
   ++chain_counts_[chain.tenant()];
   if (chain.removed()) closing_.insert(chain.id());
   for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.insert(chain.id());
+  for (const std::string& tap : former_taps(record)) work_[tap].left.insert(chain.id());
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).insert(chain.id());
 }
 
@@ -445,6 +448,7 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   --chain_counts_[chain.tenant()];
   closing_.erase(chain.id());
   for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.erase(chain.id());
+  for (const std::string& tap : former_taps(record)) work_[tap].left.erase(chain.id());
   (record.verifier().empty() ? unplaced_ : work_[record.verifier()].chains).erase(chain.id());
 }
 
@@ -457,6 +461,7 @@ void ClusterState::touch(const pb::ChainRecord& record, bool taps_too) {
   if (!record.verifier().empty()) touch_node(record.verifier(), true);
   if (record.retired()) return;
   for (const std::string& tap : tap_names(record.chain())) touch_node(tap, taps_too);
+  for (const std::string& tap : former_taps(record)) touch_node(tap, taps_too);
 }
 
 }  // namespace cw::control

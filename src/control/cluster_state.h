@@ -30,6 +30,7 @@ class ClusterState {
     uint64_t revision = 0;  // No later change concerns the node.
     HostId host = 0;        // These two repeat its spec, for speed.
     uint32_t capacity_pps = 0;
+    std::set<ChainId> left;  // As in former_taps().
   };
 
   // What placement needs of a chain. It looks over every chain often, and records are slow to walk.

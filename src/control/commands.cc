@@ -5,6 +5,7 @@
 #include "base/key.h"
 #include "base/text.h"
 #include "control/audit.h"
+#include "control/earlier.h"
 #include "control/edit.h"
 #include "control/keys.h"
 #include "control/protocol.h"
@@ -210,6 +211,7 @@ void change_group(ClusterState& state, const pb::Group& group) {
 Status decide(Edit edit, const Command::Decisions& decisions) {
   ClusterState& state = edit.state;
   for (const Command::Confirmed& confirmed : decisions.confirmed()) continue_closing(edit, confirmed);
+  for (const Command::Confirmed& chain : decisions.caught_up()) note_caught_up(state, chain);
   for (const Command::Move& move : decisions.moves()) move_chain(edit, move);
   for (const ChainId id : decisions.retired()) retire_chain(edit, id);
   for (const Command::Released& released : decisions.released()) release(state, released);

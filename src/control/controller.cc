@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/commands.h"
+#include "control/earlier.h"
 #include "control/expulsion_plan.h"
 #include "control/machine.h"
 #include "control/placement.h"
@@ -100,6 +101,7 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   plan_owed_keys(state, roster_, now, decisions);
   if (now >= next_replica_plan_) {
     next_replica_plan_ = now + kReplicaPeriod;
+    plan_caught_up(state, roster_, decisions);
     free_erased_chains(state, roster_, now, decisions);
     for (pb::Group& group : plan_replicas(state, roster_, now)) *decisions.add_groups() = std::move(group);
   }

@@ -36,6 +36,7 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
 
   std::vector<pb::Chain> gone;
   if (!update.has_keep()) return gone;
+  left_ = {update.left().begin(), update.left().end()};
   const std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
   for (const auto& [id, record] : chains_) {
     if (!keep.contains(id)) gone.push_back(record.chain());
@@ -45,6 +46,12 @@ std::vector<pb::Chain> Directory::apply(const pb::SyncUpdate& update) {
     known_through_ = std::min(known_through_, chain.id() - 1);
   }
   return gone;
+}
+
+const std::string* Directory::reader_of(ChainId id) const {
+  if (const pb::ChainRecord* record = find_chain(id)) return &record->verifier();
+  const auto found = left_.find(id);
+  return found != left_.end() ? &found->second : nullptr;
 }
 
 void Directory::erase_chain(ChainId id) {

@@ -56,6 +56,11 @@ class Directory {
 
   const pb::ChainRecord* find_chain(ChainId id) const;
 
+  // For a tap: the verifier that may read its logs of this chain, which it may have left. Null if it knows of
+  // none.
+  const std::string* reader_of(ChainId id) const;
+  const std::map<ChainId, std::string>& left() const { return left_; }
+
   // The tenant's newest chain of that name, which may have been removed.
   const pb::ChainRecord* find_chain(const std::string& tenant, const std::string& name) const;
 
@@ -106,6 +111,7 @@ class Directory {
   std::set<std::string> short_of_room_;
   uint64_t last_withdrawal_ = 0;  // Of a tenant's token.
   std::map<ChainId, pb::ChainRecord> chains_;
+  std::map<ChainId, std::string> left_;
   std::vector<pb::Restore> restores_;
   // Ids after `known_through_` that are freed, or that restores of release 0.4.0 have lost.
   std::set<ChainId> absent_;

@@ -3,7 +3,10 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <cassert>
+#include <map>
+#include <ranges>
 #include <set>
+#include <span>
 
 #include "base/legs.h"
 #include "base/point.h"
@@ -58,6 +61,25 @@ bool keeps_its_taps(const pb::Chain& before, const pb::Chain& after, int stage) 
   return keeps_one;
 }
 
+// The node that last had each number of the stage. `past` is newest first, and goes back as far as leaves
+// enough numbers free.
+std::map<uint32_t, std::string> number_holders(std::span<const pb::Chain* const> past, const pb::Chain& chain,
+                                               int stage) {
+  std::map<uint32_t, std::string> holders;
+  const auto stays = [&](const pb::Tap* tap) {
+    return find_tap(*past.front(), stage, tap->node()) != nullptr;
+  };
+  for (const pb::Chain* before : past) {
+    if (exit_stage(*before) != exit_stage(chain) || std::ranges::none_of(taps_at(chain, stage), stays)) break;
+    std::map<uint32_t, std::string> more = holders;
+    for (const pb::Tap* tap : taps_at(*before, stage)) more.emplace(tap->instance(), tap->node());
+    if (more.size() + std::ranges::count_if(taps_at(chain, stage), std::not_fn(stays)) > kInstanceNumbers)
+      break;
+    holders = std::move(more);
+  }
+  return holders;
+}
+
 }  // namespace
 
 std::vector<pb::InstanceSpec> instances_at(const pb::ChainSpec& spec, int stage) {
@@ -79,19 +101,16 @@ std::vector<pb::InstanceSpec> instances_at(const pb::ChainSpec& spec, int stage)
   return {one};
 }
 
-void number_instances(const pb::Chain& before, pb::Chain& chain) {
+void number_instances(const pb::ChainRecord& record, pb::Chain& chain) {
+  std::vector<const pb::Chain*> past{&record.chain()};
+  for (const pb::Chain& earlier : record.earlier() | std::views::reverse) past.push_back(&earlier);
   for (int stage = 1; stage <= exit_stage(chain); ++stage) {
-    const auto former = [&](const pb::Tap* tap) {
-      return exit_stage(before) == exit_stage(chain) ? find_tap(before, stage, tap->node()) : nullptr;
-    };
-    std::set<uint32_t> used;
-    if (std::ranges::any_of(taps_at(chain, stage), former)) {
-      for (const pb::Tap* tap : taps_at(before, stage)) used.insert(tap->instance());
-    }
+    std::map<uint32_t, std::string> holders = number_holders(past, chain, stage);
     uint32_t next = 0;
     for (pb::Tap* tap : mutable_taps_at(chain, stage)) {
-      while (used.contains(next)) ++next;
-      tap->set_instance(former(tap) != nullptr ? former(tap)->instance() : next++);
+      const auto own = std::ranges::find(holders, tap->node(), [](const auto& each) { return each.second; });
+      while (holders.contains(next)) ++next;
+      tap->set_instance(own != holders.end() ? own->first : next++);
       assert(tap->instance() < kInstanceNumbers);
     }
   }

@@ -31,8 +31,10 @@ pb::ChainRecord view_for(const pb::ChainRecord& whole, const pb::NodeSpec& node,
   if (node.role() == pb::NodeSpec::LEDGER) return assignment_of(whole);
   pb::ChainRecord record = whole;
   record.clear_former_holders();
+  if (node.role() != pb::NodeSpec::VERIFIER) record.clear_earlier();
   if (node.role() == pb::NodeSpec::GATEWAY) {
     record.mutable_chain()->clear_key();
+    record.mutable_chain()->clear_former_key();
     return record;
   }
   record.mutable_chain()->set_remembered(record.chain().id() <= chains_at_restart);
@@ -91,6 +93,7 @@ void add_work(const ClusterState& state, const pb::NodeSpec& node, uint64_t sinc
   for (const auto& [vni, id] : state.orphans()) {
     if (is_tap(node.role())) keep.add_ids(id);
   }
+  for (const ChainId id : work.left) (*update.mutable_left())[id] = state.chain(id)->verifier();
   *update.mutable_keep() = std::move(keep);
   add_page(state, changes, since, node, update);
 }

@@ -51,6 +51,7 @@ Roster::Entry& Roster::note(const ClusterState& state, const std::string& node, 
     entry.finished[report.finished(i)] = i < report.list_ends_size() ? report.list_ends(i) : 0;
   entry.unreached.assign(report.unreached().begin(), report.unreached().end());
   entry.gone_back.assign(report.gone_back().begin(), report.gone_back().end());
+  entry.caught_up.assign(report.caught_up().begin(), report.caught_up().end());
   const size_t reporter = std::hash<std::string>()(node);
   for (const auto& load : report.loads()) {
     const pb::ChainRecord* chain = state.chain(load.chain());

@@ -50,6 +50,7 @@ class Roster {
     std::map<ChainId, uint64_t> finished;  // With the ends of their lists.
     std::vector<ChainId> unreached;        // As in NodeReport, and sorted.
     std::vector<ChainId> gone_back;
+    std::vector<ChainId> caught_up;
   };
 
   void hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now);

@@ -32,7 +32,8 @@ void trim_report(const ClusterState& state, pb::SyncRequest& request) {
   if (node.role() != pb::NodeSpec::LEDGER) report.clear_replicas();
   const int most =
       node.role() == pb::NodeSpec::VERIFIER ? state.work(node.name()).chains.size() + kLatelyMoved : 0;
-  for (auto* chains : {report.mutable_finished(), report.mutable_unreached(), report.mutable_gone_back()})
+  for (auto* chains : {report.mutable_finished(), report.mutable_unreached(), report.mutable_gone_back(),
+                       report.mutable_caught_up()})
     chains->Truncate(std::min(chains->size(), most));
   report.mutable_list_ends()->Resize(report.finished_size(), 0);
   if (report.loads_size() > most) report.mutable_loads()->DeleteSubrange(most, report.loads_size() - most);

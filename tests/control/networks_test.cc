@@ -105,8 +105,21 @@ TEST(Networks, EveryChangeIsDescribedAndOnlyThoseOfInstancesKeepTheLogs) {
        }) {
     pb::Chain after = resolved(read(kFile, from, to)->chains(0));
     EXPECT_EQ(describe_change(before, after), description);
-    number_instances(before, after);
+    pb::ChainRecord record;
+    *record.mutable_chain() = before;
+    number_instances(record, after);
     EXPECT_EQ(only_instances_differ(before, after), keeps_logs) << description;
+  }
+}
+
+TEST(Networks, AnInstanceThatHasLeftKeepsItsNumberWhileItsLogMayBeRead) {
+  pb::ChainRecord record;
+  *record.mutable_chain() = *record.add_earlier() = resolved(read(kFile)->chains(0));
+  record.mutable_chain()->mutable_functions(0)->clear_more_witnesses();
+  for (const auto& [node, number] : {std::pair("witness-2", 1), {"witness-4", 2}}) {
+    pb::Chain after = resolved(read(kFile, "witness-2", node)->chains(0));
+    number_instances(record, after);
+    EXPECT_EQ(after.functions(0).more_witnesses(0).instance(), number) << node;
   }
 }
 
@@ -167,7 +180,7 @@ TEST(Networks, InstancesKeepTheirNumbersAndTheChainItsVersion) {
   };
   EXPECT_THAT(list({1, 0}), ElementsAre(1, 0));
   EXPECT_THAT(list({2, 1}), ElementsAre(2, 1));
-  EXPECT_THAT(list({3, 2}), ElementsAre(0, 2));
+  EXPECT_THAT(list({3, 2}), ElementsAre(3, 2));  // These verifiers never catch up.
   EXPECT_EQ(fleet.held_by(spec.tagger())->instances_version(), 3);
   EXPECT_EQ(fleet.held_by(fleet::chain_spec(0, 0).exit()), nullptr);
 }
