@@ -42,6 +42,7 @@ void read_in_full(std::string_view line, ListedVerdict& listed, VerdictList& lis
   listed.state = verdict.outcome == Outcome::kTampered ? ListedVerdict::kTampered : ListedVerdict::kUnknown;
   for (const Finding& finding : verdict.findings)
     list.totals.findings[{finding.kind, finding.where}] += finding.packets;
+  if (!verdict.findings.empty()) list.findings[listed.digest] = format_findings(verdict.findings);
   list.open_ended |= verdict.open_ended;
 }
 

@@ -12,6 +12,11 @@ constexpr std::array kStateNames = {"clean", "intact", "tampered", "unknown"};
 
 uint64_t name_of(const ListedVerdict& verdict) { return uint64_t{verdict.flow} << 32 | verdict.block; }
 
+std::string_view describe(const ListedVerdict& verdict, const VerdictList& list) {
+  const auto findings = list.findings.find(verdict.digest);
+  return findings != list.findings.end() ? findings->second.c_str() : kStateNames[verdict.state];
+}
+
 // `expected` is null if the reference has no such block.
 uint64_t Differences::* classify(const ListedVerdict* expected, const ListedVerdict& got) {
   if (expected != nullptr && *expected == got) return &Differences::same;
@@ -50,8 +55,8 @@ void Differences::add(const std::string& chain, const VerdictList& reference, co
     }
     const auto place = unmatched.find(name_of(got));
     const ListedVerdict* expected = place == unmatched.end() ? nullptr : &reference.verdicts[place->second];
-    count(classify(expected, got), got, expected != nullptr ? kStateNames[expected->state] : "absent",
-          kStateNames[got.state]);
+    count(classify(expected, got), got, expected != nullptr ? describe(*expected, reference) : "absent",
+          describe(got, run));
     if (expected == nullptr) continue;
     if (got.state != ListedVerdict::kUnknown) {
       const size_t before = std::exchange(last_places.at(got.flow == kStrayFlow ? 1 : 0), place->second);
@@ -65,8 +70,8 @@ void Differences::add(const std::string& chain, const VerdictList& reference, co
   reordered_chains += reordered ? 1 : 0;
   for (const auto& [name, place] : unmatched) {
     const ListedVerdict& missing = reference.verdicts[place];
-    count(run.open_ended ? &Differences::blinded : &Differences::skipped, missing, kStateNames[missing.state],
-          "absent");
+    count(run.open_ended ? &Differences::blinded : &Differences::skipped, missing,
+          describe(missing, reference), "absent");
   }
 }
 
