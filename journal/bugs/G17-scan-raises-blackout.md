@@ -24,3 +24,5 @@ pooled chain whose every connection goes to another server may go untold. Its bl
 **Test.** `tests/bugs/clients/scan_raises_blackout.py`, and `NewBlackouts.AScanIsNoneUntilAServiceThatPassedIsBlocked`.
 
 **Reopened.** This entry was "a scan of an idle tenant raises a blackout", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A short blackout of a pooled chain whose connections all go to different servers may raise no incident. Blocks still count the drops.
+
+**Test of what is open.** `tests/bugs/clients/blackout_of_many_servers_untold.py`, which is expected to fail. No `blackout` is raised. Only about 40 of its 150 blocked packets count as policy drops.

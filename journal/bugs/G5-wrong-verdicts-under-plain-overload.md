@@ -19,3 +19,5 @@ We ran that on 12 cores of a machine that others kept busy, so the lab could not
 With rings of 1 MiB, `--rate 300000 --servers 2` on four cores gave the old verifier 15 to 828 wrong verdicts a run. Two runs of the new one had none, with 664,000 and 716,000 packets in `tap_overflow` blocks.
 
 **Reopened.** This entry was "under plain overload, the lab reported wrong verdicts", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two overloaded runs ended with 128,709 and 982 packets that had no verdict, and nobody checked that one came. If none did, promise 2 is broken.
+
+**Test of what is open.** None. It is a gap in checking, with no fault known. To close it, run those commands on a starved machine and wait for the last verdict. They take 12 cores.

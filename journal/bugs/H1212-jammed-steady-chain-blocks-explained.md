@@ -10,4 +10,4 @@ Class: WRONG
 - **Seen.** For 759 of 1,200 packets: "Too quiet to confirm", "What to do: Nothing", and that 25 a second is enough. One said "No packet followed".
 - **Cause.** src/verify/spell_carry.cc decides by bits sent; web/words.js leaves out the jitter; web/plots.js takes no carriers for no packets
 
-**Test.** None yet.
+**Test.** `tests/bugs/clients/jammed_stream_reads_too_quiet.py`, which is expected to fail. It reads the reason from the API, which gave it for 761 of 1,200 packets, and for 26 with no jam.

@@ -7,4 +7,4 @@ Class: WRONG
 
 Two translating functions stand in a row, and the first blocks two datagrams. The second gets 1 modify here, and up to 953 in honest random chains. Cause A: blocked packets are not swept, so they stop the loop. Fix: as H819.
 
-**Test.** None yet.
+**Test.** `tests/finds/field/policy_drops_accuse_next_nat.py`, which is expected to fail. It takes TCP beside the blocked datagrams. Among datagrams alone we saw no finding.

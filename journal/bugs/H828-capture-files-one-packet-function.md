@@ -7,4 +7,4 @@ Class: WRONG
 
 A function with `nat,normalize` repeats one ACK. That is 1 inject and 1 modify, both on a connection that began 3.5 s later. Cause B: the copy takes the next connection's ACK, and so on to the end. Fix: as H829.
 
-**Test.** None yet.
+**Test.** `tests/finds/field/repeated_ack_blamed_on_later_connection.py`, which is expected to fail.

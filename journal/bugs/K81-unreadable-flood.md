@@ -21,3 +21,5 @@ flood, and a neighbour's block that lacks packets must wait for them, and is the
 **Test.** `tests/bugs/operator/flood_costs_neighbour_packets.py`, and `TwoTenants.K81_AFloodTooFastToReadCostsOnlyItsOwnPackets`, on real sockets, for each role.
 
 **Reopened.** This entry was "a flood that an inline tap cannot even read costs other tenants packets", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Past 255 tenants or 500 runs of VNIs, an inline tap's tenants share a socket, so one's flood drops another's packets. Never tried on a card that merges.
+
+**Test of what is open.** `tests/bugs/operator/flood_among_many_tenants_costs_packets.py`, which is expected to fail. With 260 tenants, 79 of the neighbour's 900 packets arrived. With two, all did.

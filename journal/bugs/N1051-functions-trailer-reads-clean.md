@@ -20,3 +20,5 @@ Left to try: give the length bits of its own in the envelope, and let no functio
 **Test.** `tests/bugs/verdicts/function_appends_trailer_clean.py`, expected to fail. It uses inline taps. Kernel taps were not tried, nor were capture files, whose manual allows the same.
 
 **Reopened.** This entry was "bytes that a function adds after the IP packet read clean", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files a function may still append any trailer and read clean. Mended only for live chains.
+
+**Test of what is open.** `tests/finds/field/functions_trailer_reads_clean.py`, which is expected to fail. We saw 20 or 60 bytes on one packet read clean, and 20, 60 or 200 on every packet. 200 bytes on one packet are `not_captured`.

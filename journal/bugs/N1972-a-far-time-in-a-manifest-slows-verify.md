@@ -11,4 +11,4 @@ We infer that a far time in the manifest placed a captured packet so loosely. A 
 
 **Mend.** Not made. `next_work` could skip to the next sighting that is due when every busy hop waits for one.
 
-**Test.** None.
+**Test.** None of its own, since the fuzzer's input was not kept. The test of [H1004](H1004-manifest-time-hangs-verify.md) shows a far time in a manifest keeping the same loop busy.

@@ -23,3 +23,5 @@ An earlier try kept only the header. With that, each lost fragment would have ma
 The witness now waits 260 s, which also covers a timer that is set from the TTL. The first test has waits of 120 and 255 s. `reject` permits no later answer, as the manual says.
 
 **Reopened.** This entry was "one fragment lost before the chain got a stock firewall accused", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: An honest function that answers a lost fragment after more than 260 s is accused. Its reviewer: "not a limit of the evidence".
+
+**Test of what is open.** `tests/finds/field/late_fragment_error_accused.py`, which is expected to fail. It uses capture files, so it need not wait the 270 s.

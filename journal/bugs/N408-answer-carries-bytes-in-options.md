@@ -18,3 +18,5 @@ choose TCP options anyway. A late error about a fragment is in doubt unless its 
 **Cost.** 32 bytes more for each packet that a witness holds.
 
 **Reopened.** This entry was "a function can still send a few bytes of its own in an answer's options", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function with `reject` can still put bytes of its own in an answer's route, timestamp, signature or multipath option. The dropped packet must have had one as long.
+
+**Test of what is open.** `tests/finds/field/answer_carries_bytes_in_an_option.py`, which is expected to fail. It plays a reset's signature option, in capture files.

@@ -21,3 +21,5 @@ the entry, and nothing in a capture says whose that is. To doubt an even spread 
 `verify` names the habit (`not judged: ... packets have another receiver on the link`), and the manual states the threshold.
 
 **Reopened.** This entry was "in capture files, four connections that a link sends to a strange receiver read clean", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files, a link that sends an eighth or more of the connections to a stranger reads clean. **Should answer unknown** for a second receiver, unless the user names it. The title is stale: its four connections are now unknown (D31).
+
+**Test of what is open.** `tests/finds/field/many_diverted_connections_read_clean.py`, which is expected to fail. It diverts 20 of 100 connections.

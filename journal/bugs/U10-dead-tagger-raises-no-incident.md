@@ -9,4 +9,4 @@ A dead tagger raises no incident until it is back, so nothing is pushed while pa
 
 **How to see it.** no test
 
-**Test.** None yet.
+**Test.** `tests/bugs/clients/dead_tagger_raises_no_incident.py`, which is expected to fail. Its tagger is inline, so it shows the missing incident, and not packets that pass meanwhile.

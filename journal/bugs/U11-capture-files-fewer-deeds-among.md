@@ -9,4 +9,4 @@ In capture files, fewer deeds among a NAT's lookalikes are found than at 207f277
 
 **How to see it.** `random_lookalikes.py`, 1,200 chains
 
-**Test.** None yet.
+**Test.** `tests/bugs/captures/random_lookalikes.py --links --find --seeds 35 35`, which is expected to fail. That deed was unknown in 20 of 20 runs, and 207f277 found it in 20 of 20.

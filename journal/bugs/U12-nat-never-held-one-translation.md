@@ -9,4 +9,4 @@ A NAT is never held to one translation for a connection that sends only lookalik
 
 **How to see it.** no test
 
-**Test.** None yet.
+**Test.** `tests/finds/field/nat_splits_connection_of_lookalikes.py`, which is expected to fail. With the connections' keepalives 5 ms apart, one that leaves from another's port is clean. At 50 ms it is unknown, but two connections can still trade ports and read clean.

@@ -9,4 +9,4 @@ A search by date misses verdicts if the tagger's and the leader's clocks were bo
 
 **How to see it.** no test
 
-**Test.** None yet.
+**Test.** `tests/bugs/clients/two_wrong_clocks_hide_a_date.py`, which is expected to fail.

@@ -9,4 +9,4 @@ On 750 servers, outside faults, timely coverage was 92.4% and 0.6% of verdicts t
 
 **How to see it.** the `fleet` command in the source
 
-**Test.** None yet.
+**Test.** None can run on one machine. It took 750 servers on cloud hosts that stole time, and no test may check speed.

@@ -9,4 +9,4 @@ Honest capture files with holds have fewer clean packets than at 207f277: 75,400
 
 **How to see it.** `random_holds.py`
 
-**Test.** None yet.
+**Test.** `tests/bugs/captures/random_holds.py --mostly-clean --seeds 24 24`, which is expected to fail. In 20 taggings, 444 to 965 of that link's 1,500 packets were clean. With 207f277, 1,111 to 1,484 were.

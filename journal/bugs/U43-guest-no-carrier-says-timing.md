@@ -9,4 +9,4 @@ A guest with no carrier says `timing_noise` though nothing is noisy, and the tra
 
 **How to see it.** no test
 
-**Test.** None yet.
+**Test.** `tests/bugs/clients/trail_prints_expiry_in_nanoseconds.py`, which is expected to fail. No test shows the guest's reason.

@@ -9,4 +9,4 @@ The checkers keep excuses that are wider than their proofs or the brief. See the
 
 **How to see it.** read
 
-**Test.** None yet.
+**Test.** None can be expected to fail: it is a gap in checking, with no known fault of the product's behind it.

@@ -9,4 +9,4 @@ Several fixes have no test in CI: N1201's second half, N1684's trailers, N892's 
 
 **How to see it.** no test
 
-**Test.** None yet.
+**Test.** None can be expected to fail: the tests that are missing would pass.

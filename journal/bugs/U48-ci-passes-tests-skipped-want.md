@@ -9,4 +9,4 @@ CI passes with tests skipped for want of root, SCTP, BIG TCP, Linux 6.6 or the s
 
 **How to see it.** `git grep GTEST_SKIP`
 
-**Test.** None yet.
+**Test.** None can be expected to fail: it is a gap in CI, and no fault of the product's.

@@ -6,11 +6,13 @@ No honest NAT may be accused, and a harmed packet's block may be neither clean n
 --links: the deed is a drop on the link before or after, or a packet sent to another port.
 --firewall: one before the NAT blocks 5% of the packets.
 --most N: no chain's findings may count more packets.
+--find: each deed must have a finding.
 Control: each packet has its own IP id.
 """
 # Fixed: N840 --seeds 1601 1638
 # Fixed: N840 --firewall --seeds 1735 1748
 # Fixed: N954 --links --seeds 821 821 --most 60
+# Open: U11 --links --find --seeds 35 35
 import collections
 import random
 import sys
@@ -106,7 +108,7 @@ def check():
         counts[outcome] += 1
         if outcome in ("accused", "vouched for") or "--each" in sys.argv:
             print(f"seed {seed}: {outcome}: {story}: {done}")
-    return counts["vouched for"] + counts["accused"] > 0, dict(counts)
+    return counts["vouched for"] + counts["accused"] + counts["unknown"] * ("--find" in sys.argv) > 0, dict(counts)
 
 
 main(check)

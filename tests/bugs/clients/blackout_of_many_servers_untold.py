@@ -1,0 +1,36 @@
+"""A firewall lets nothing through for 5 s, on a chain whose every connection goes to another server. No `blackout`.
+
+Control: all go to one server.
+"""
+# Open: G17
+# Shows: by timing
+
+import time
+
+from harness import CONTROL, DROP, get, main, packet, read_all, send, wait_for
+from testbed.script import wait
+from testbed.traffic import checksum
+
+
+def query(number):
+    data = bytearray(packet(100, number, port=20000 + number, act=DROP * (90 <= number < 240)))
+    if not CONTROL:
+        data[40:42] = (2 + number).to_bytes(2, "big")
+        data[32:34] = checksum(bytes(data[22:32] + data[34:42]))
+    return data
+
+
+def body(cluster):
+    def total(member):
+        return sum(each[member] for each in read_all(token, "/v1/chains/web/verdicts"))
+
+    token = cluster.add_tenant("a")
+    cluster.add_chain("a", "web", 100, "--may-drop", "fw")
+    time.sleep(3)
+    send(query, 30, 11)
+    wait_for(lambda: total("packets") == 330, 20, "the verdicts")
+    told = wait(lambda: get(token, "/v1/incidents?type=blackout")["incidents"], 8)
+    return not told, f"{total('policy_drops')} packets blocked; {len(told)} blackouts told"
+
+
+main(body, gateways=1)

@@ -1,0 +1,38 @@
+"""A packet is altered while the tagger's and the ledgers' clocks are an hour slow. A search of that date misses it.
+
+All clocks have been put right by then. Control: only the tagger's was slow. Needs libfaketime.
+"""
+# Open: U20
+# Shows: by timing
+
+import time
+
+from clocks import restart_on_clock, set_clock
+from harness import CONTROL, MODIFY, get, main, packet, read_all, send, stamp, wait_for
+
+VERDICTS = "/v1/chains/web/verdicts?verdict=tampered"
+
+
+def body(cluster):
+    ledgers = [node for node in cluster.nodes if node.startswith("ledger") and not CONTROL]
+    restart_on_clock(cluster, ["tagger-1", *ledgers], -3600)
+    token = cluster.add_tenant("a")
+    cluster.add_chain("a", "web", 100)
+    time.sleep(6)
+    since = stamp(time.time() - 1)
+    send(lambda n: packet(100, n, act=MODIFY * (n == 300)), 300, 2)
+    until = stamp(time.time() + 1)
+    wait_for(lambda: read_all(token, VERDICTS), 20, "the verdict")
+    send(lambda n: packet(100, 1000 + n), 100, 8)
+    set_clock(cluster, 0)
+    send(lambda n: packet(100, 2000 + n), 100, 8)
+
+    def current():
+        answer = get(token, f"{VERDICTS}&since={since}&until={until}")
+        return not answer["freshness"]["behind"] and answer
+
+    answer = wait_for(current, 30, "a current answer")
+    return not answer["verdicts"], f"a search of its true date gives {len(answer.pop('verdicts'))} verdicts: {answer}"
+
+
+main(body, gateways=1)
