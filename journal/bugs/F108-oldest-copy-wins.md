@@ -15,3 +15,5 @@ Status: fixed
 `Schedule.RestoredDisksElectTheBestLogWhateverTheirClocks`. Both of the tester's scripts pass.
 
 **Cost.** A fast clock still lengthens the span of the `verdicts_lost` record. A slow one is no longer refused.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `test_stores_restore_all_that_was_shown_though_one_is_old` in `tests/setup/recovery_check.py`, and `RestoreTest.OneThatWasKilledAmongItsRenamesIsFinishedByTheNextSetUp`.

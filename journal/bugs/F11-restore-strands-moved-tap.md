@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `Recovery.ARunningTapThatMovedAfterTheCopyKeepsItsName`. The tester's script passes.
 
 **Cost.** None.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `Incarnations.SendPacketsToWhereTheSettingsHaveATap`.

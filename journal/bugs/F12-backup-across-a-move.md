@@ -17,3 +17,5 @@ The tester's script passes.
 
 **Cost.** No replica moves until every group has been heard. If group 0 was not restored, a member that it no longer lists still
 leaves, and must be written off.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `Incarnations.HaveTheNodesOfTheSettingsAndTheTapsThatChainsName`.

@@ -19,3 +19,5 @@ renewal after a restore takes that from a clock that has gone back. The enrolmen
 
 **Cost.** A removed ledger node that is given a new bundle can open connections before it is admitted. It holds the authority's
 key anyway. The comparison is between the clocks of the set-up machine and a gateway.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `Incarnations.KeepOutWhoeverTheBackupHadExpelled` and `tests/bugs/operator/restore_with_newer_member.py`.

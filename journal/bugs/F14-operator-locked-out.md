@@ -16,3 +16,5 @@ nothing.
 tester's script passes.
 
 **Cost.** One new command.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `Incarnations.ShareNoTokenOrKeyButTheOneThatSignsExports`.

@@ -16,3 +16,5 @@ next heartbeat, so the last verdicts were only in their logs.
 
 **Cost.** A new key in the store, two fields in a vote, and a new ledger command. After a restore, claims wait until group 0 has
 heard from their group, which took under a second.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `test_stores_restore_all_that_was_shown_though_one_is_old` in `tests/setup/recovery_check.py`.

@@ -19,3 +19,5 @@ script passes in both forms.
 
 **Cost.** One election in each of that machine's groups. To go back in time, every ledger machine must now really be restored
 before any starts.
+
+**Since** [a restore founds a new incarnation](../incarnations.md), that code and its tests are gone. The case is now guarded by `tests/bugs/operator/restore_overrules_running_members.py`.

@@ -1,4 +1,4 @@
-# K10: `verify` on captures misses what a link does to all traffic and, without `--entry`, changes to uncovered fields on the first link
+# K10: In capture files, what a link does to all its traffic's TTLs, marks or tags reads clean, and is only named as `not judged`.
 
 
 Status: limit

@@ -1,6 +1,6 @@
-# K12: If most ledger disks are put back from copies without `restore --in-place`, and no running node remembers more, sequence numbers are used again and the loss may never be told
+# K12: If most ledger disks are put back from copies with no `restore`, sequence numbers may be used again, old tokens work, and the loss may never be told.
 
-Status: not a bug
+Status: limit
 
 **Found by.** A model that read the manual's own list of limits.
 
@@ -27,3 +27,5 @@ case cannot be told from a power cut. The expected-to-fail test, which rolled ba
 **Test.** `Restores.AVerifierNoticesPlainCopiesOfItsGroupAlone`. The removed case is back as `Restores.K12_*`, which asks what can be had: all that the copies hold is kept, and each block whose verdict was lost is judged again or has a record.
 
 **Cost.** A verifier keeps a number for each chain that it has had.
+
+**A limit.** Its status was "not a bug". It is listed as a limit so that operators meet it, and [the manual](../../docs/reference/backup.md#copies-of-the-files) states it.

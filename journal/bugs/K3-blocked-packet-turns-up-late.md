@@ -1,4 +1,4 @@
-# K3: A packet that was counted as blocked and is tampered with over 100 ms later is told as a stray, and its block may stay clean
+# K3: A packet that was counted as blocked and is tampered with later is told as a stray, and its block may stay clean.
 
 Status: limit
 

@@ -1,6 +1,6 @@
-# K64: with no spare verifier, an edge server gets another's keys when that one's verifier fails
+# K64: A stolen spare verifier may be given any chain's key, and a stolen ledger node has the authority's key.
 
-Status: fixed
+Status: limit
 
 **Found by.** The project's own documents admitted it.
 
@@ -23,3 +23,6 @@ that a server's "own chains" grow so, and the brief does not say that verifiers 
 **Fix.** See [taking trust away](../taking-trust-away.md).
 
 **Test.** `Claims.K64_AnEdgeServerNeverGetsAnothersKey`.
+
+**What is left is a limit.** This entry was "with no spare verifier, an edge server gets another's keys when that one's verifier fails", which is fixed. The title now has what remains. Some verifier must get a dead one's keys, and ledger nodes renew the others' certificates. Their own never expire. [The manual](../../docs/security.md) says what each theft gives.
+A model that reviewed 27175e74 classed it as a limit, from reading. A second read that the manual states it. It is a choice, and nobody has proved that no better answer exists.

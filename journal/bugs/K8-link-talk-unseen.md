@@ -1,6 +1,6 @@
-# K8: on a chain with a plain point, a link may inject, drop or alter IGMP, MLD, LLDP and the like unseen, and ARP too if the points have a `mac`
+# K8: A link can forge, alter or drop ARP and other link talk with no finding, unless the chain has `link_talk = false`.
 
-Status: fixed
+Status: limit
 
 Ended by [no-silent-exemptions.md](../no-silent-exemptions.md). Tests: `link_talk_is_unseen.py` and `LinkTalk.K8_*`. What follows is from before that.
 
@@ -20,3 +20,6 @@ do the same. The change was not kept.
 **Test.** `tests/bugs/kernel/link_talk_is_unseen.py`.
 
 **Cost.** None.
+
+**What is left is a limit.** This entry was "on a chain with a plain point, a link may inject, drop or alter IGMP, MLD, LLDP and the like unseen, and ARP too if the points have a `mac`", which is fixed. The title now has what remains. With that as the default, honest bridges would be accused, as above. [The manual](../../docs/reference/taps.md#link-talk) states it.
+A model that reviewed 27175e74 classed it as a limit, from reading. A second read that the manual states it. It is a choice, and nobody has proved that no better answer exists.

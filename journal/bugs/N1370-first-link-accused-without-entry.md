@@ -1,6 +1,6 @@
-# N1370: without `--entry`, a first link that reorders before a pause was accused of drops
+# N1370: Without `--entry`, `verify` tells of no drop or change on the first link. The block is unknown.
 
-Status: fixed
+Status: limit
 
 Class: WRONG
 
@@ -15,3 +15,6 @@ Class: WRONG
 **Test.** `tests/bugs/captures/random_holds.py --seeds 1 100`.
 
 **Cost.** A run's last packet that is held too long was a drop, in 9 of 107 such links. It is now unknown like the other 98.
+
+**What is left is a limit.** This entry was "without `--entry`, a first link that reorders before a pause was accused of drops", which is fixed. The title now has what remains. [The manual](../../docs/reference/captures.md#clocks) states it. An injection is still told there, and wrongly in [N2220](N2220-reordering-link-accused-without-entry.md).
+A model that reviewed 27175e74 classed it as a limit, from reading. A second read that the manual states it. It is a choice, and nobody has proved that no better answer exists.

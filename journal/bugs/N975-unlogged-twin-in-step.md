@@ -1,4 +1,4 @@
-# N975: an unlogged copy can still hide a logged one's drop
+# N975: A dropped packet's block can stay clean if a firewall held it and its unlogged twin until they counted as blocked.
 
 Status: limit
 
