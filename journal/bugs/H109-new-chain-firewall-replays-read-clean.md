@@ -1,13 +1,14 @@
 # H109: In a kernel chain's first 33 s, a firewall can replay packets without limit, and every block reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise.** deciding.md: such an injection is "Unknown for the chain's first 33 s".
-- **Seen.** Taps in the kernel, no fault and no change. 500 extra copies leave the chain, and every block is clean.
-- **Cause and fix.** As H102; `Counter::add_entry_gap` starts the forgetting.
-- **Runs.** 3 of 3. 207f277 tells all 500.
+**How it showed.** Taps in the kernel, no fault and no change. 500 extra copies leave the chain, and every block is clean.
 
-**Test.** `tests/finds/core/new_chain_firewall_replays_read_clean.py`, which is expected to fail.
+**Cause.** A function's blocked packets were in one list with those that it had passed while an unlogged twin might be inside. An exit that matched either fell through `Counter::leave`, and was put out nowhere.
+
+**Fix.** [No exit vanishes](../no-exit-vanishes.md): only a logged entry that has paid for no exit can pay for one. Any other is told, or is an excused stray that keeps its block from being clean. These replays now read `late_or_injected`, since they may be older than the chain (F58).
+
+**Test.** `Excuses.H102_H109_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

@@ -1,13 +1,14 @@
 # H205: While the exit of the way back is dead, drops on the last link of the way forward are never told.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise:** promise 4, "A tap's own trouble excuses only what it can explain"; networks.md excuses "A packet that may have gone to it".
-- **Seen:** on the manual's two-way chain with `exit[west]` dead, none of 10 forward drops before `exit[east]` is told. It lasts while that exit is down.
-- **Cause:** both directions end in one hop, and `Counter::add_exit_gap` (decide/counter.cc) has one `exit_gap_until_` for it. `Hop::barred` is used only for deadlines.
-- **Fix:** keep the exit gap for each lane, and pass over barred ones. Or give each direction its own last hop.
+**How it showed.** on the manual's two-way chain with `exit[west]` dead, none of 10 forward drops before `exit[east]` is told. It lasts while that exit is down.
 
-**Test.** `tests/finds/networks/dead_exit_excuses_other_direction.py`, which is expected to fail.
+**Cause.** Both directions end in one hop, which kept one end for all its exits' gaps.
+
+**Fix.** [A gap has a route](../a-gap-has-a-route.md): a gap excuses only packets that can be sent to its instance.
+
+**Test.** `Excuses.H205_*` and `WayBack.H205_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

@@ -1,13 +1,16 @@
 # H214: Beside a selective function, a plain link on the way back may lower the TTL and forge Ethernet addresses, and reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise:** networks.md, "On the way back the same links are routed"; promise 3.
-- **Seen:** beside the manual's routed, TCP-only IPS, a plain bridge lowers UDP answers' TTL by 7 and forges their Ethernet source. All is `clean`. Forward, the same deed is a `modify`.
-- **Cause:** `is_routed_to` (base/legs.cc) answers for a stage on the way back, and says yes if any packet's link to it is routed.
-- **Fix:** decide it by the packet's marks, and bind the TTL into the keyed bits on the plain link, as `Steering::marked` does for the last hop.
+**How it showed.** beside the manual's routed, TCP-only IPS, a plain bridge lowers UDP answers' TTL by 7 and forges their Ethernet source. All is `clean`. Forward, the same deed is a `modify`.
 
-**Test.** `tests/finds/networks/way_back_takes_bridge_for_router.py`, which is expected to fail.
+**Cause.** On the way back, a stage's link counted as routed if it was for any packet.
+
+**Fix.** It goes by the packet's marks. Where only other packets' links to a step are routed, the keyed bits hold the TTL.
+
+**Cost.** Such a chain's taps must be of one release.
+
+**Test.** `Steering.H214_*`, and `WayBack.H214_*` for honest traffic. The tester's script passed on the real programs, with and without its trigger (one run each).

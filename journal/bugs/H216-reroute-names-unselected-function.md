@@ -1,13 +1,14 @@
 # H216: Findings beside a selective function name it, though the packet must not cross it.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise:** verdicts.md, `where` is "The functions skipped"; promises.md, `wrong_finding`.
-- **Seen:** with a TCP-only proxy after the firewall, a UDP bypass is `reroute fw,proxy`, and a UDP injection is at `proxy>ips`. Five of the ten findings lack the truth under `or` too.
-- **Cause:** `Layout::where` and `sender_name` do not know the packet's marks.
-- **Fix:** carry the marks in the finding, and name only legs that get the packet.
+**How it showed.** with a TCP-only proxy after the firewall, a UDP bypass is `reroute fw,proxy`, and a UDP injection is at `proxy>ips`. Five of the ten findings lack the truth under `or` too.
 
-**Test.** `tests/finds/networks/reroute_names_unselected_function.py`, which is expected to fail.
+**Cause.** A finding did not carry its packet's marks, so its place was named as if every function selected it.
+
+**Fix.** It carries the envelope, and only functions that select the packet are named.
+
+**Test.** `Selectors.H216_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

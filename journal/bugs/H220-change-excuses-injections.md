@@ -1,13 +1,16 @@
 # H220: On a chain under a minute old, adding an instance lets the old firewall's injections go without a finding for 12 s.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise:** "These changes leave no gap"; verdicts.md's three causes of `late_or_injected`.
-- **Seen:** on a chain that is 43 s old, a firewall with `may_drop` forges packets, which are told. For 12 s after an instance is added they read `late_or_injected`. Taking one away did the same, and so did a plain `node drain` (one run each).
-- **Cause:** not traced. All three resume from a checkpoint. A drain did it at ages of 37 s and 43 s, and not at 60 s or 80 s, so it seems bound to young chains.
-- **Fix:** find why a resumed core forgets; the chain's first gap is the likely source.
+**How it showed.** on a chain that is 43 s old, a firewall with `may_drop` forges packets, which are told. For 12 s after an instance is added they read `late_or_injected`. Taking one away did the same, and so did a plain `node drain` (one run each).
 
-**Test.** `tests/finds/networks/change_excuses_injections.py`, which is expected to fail.
+**Cause.** Names for which there was no room were replaced by a time, 30 s after the last, in which any extra packet of that function was excused. A young kernel chain recalls all that passed in its first 33 s, which is more than a checkpoint holds. A change of instances starts from the checkpoint.
+
+**Fix.** They go into a Bloom filter, and only a packet that is in it is excused. [No exit vanishes](../no-exit-vanishes.md) has the options, and U7 what filters cannot do.
+
+**Cost.** A checkpoint grows by 3 bytes for each such name, up to 256 KiB. About 1 forgery in 20,000 is mistaken for one of them, and is doubted instead of told.
+
+**Test.** `Excuses.H111_H115_H220_H311_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

@@ -1,13 +1,14 @@
 # H305: A pause of one tagger excuses drops of packets that the chain's other tagger logged.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise:** promise 4: "A tap's own trouble excuses only what it can explain". networks.md: "the chain goes on without it".
-- **What happens:** tagger 2 is paused for 8 s. 31 to 38 of 119 dropped packets, all logged by tagger 1, get no finding. They are those of the 3 s before tagger 2 returns. A cut does the same.
-- **Cause:** `Recovery::lose_run` adds an unbounded `kUnsent` gap for each run that was written off. It excuses any missing packet on the first link, whichever tagger sent it.
-- **Fix:** let that gap excuse only its own source's packets.
+**How it showed.** tagger 2 is paused for 8 s. 31 to 38 of 119 dropped packets, all logged by tagger 1, get no finding. They are those of the 3 s before tagger 2 returns. A cut does the same.
 
-**Test.** `tests/finds/history/paused_tagger_hides_siblings_drops.py`, which is expected to fail.
+**Cause.** The gap for a run that could not be recovered excused any missing packet on the first link.
+
+**Fix.** [A gap has a route](../a-gap-has-a-route.md): what a source did not send excuses only its own packets.
+
+**Test.** `Excuses.H305_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

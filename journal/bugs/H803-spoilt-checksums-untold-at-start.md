@@ -1,12 +1,14 @@
 # H803: In a chain's first 33 s, a function that may drop can turn good checksums bad with no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-verdicts.md: `modify` is "Also a good checksum turned bad"; `late_or_injected` is for "An extra packet that may be an old one". Five seconds into a chain, a function with `may_drop` spoils 200 IP checksums. There is no finding:
-200 read `late_or_injected` and 200 `tap_blind`, with no tap blind. At 40 s they are 200 modify. It is F58's excuse reaching a modification. Cause: `Counter::add_stranger` (decide/counter.cc) gives a harmed exit the excuse of
-a forgotten packet, though its healthy entry is inside. Fix: no such excuse for an exit that is `harmed`.
+**How it showed.** Five seconds into a chain, a function with `may_drop` spoilt 200 IP checksums. There was no finding: 200 read `late_or_injected`, and 200 `tap_blind` with no tap blind. At 40 s they were 200 `modify`.
 
-**Test.** `tests/finds/field/spoilt_checksums_untold_at_start.py`, which is expected to fail.
+**Cause.** An exit that was the harmed form of a packet inside got the excuse of a forgotten packet.
+
+**Fix.** It gets none. An honest function would now be accused only if it held a spoilt twin from before the chain began for over 3 s, and let it go while it held the healthy one.
+
+**Test.** `Excuses.H803_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

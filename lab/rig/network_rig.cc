@@ -240,7 +240,10 @@ void NetworkRig::cross_link(int stage, int from, Flight flight) {
     }
     if (deed->kind == Kind::kModify && !deed->inside) alter_frame(flight.datagram);
   }
-  if (is_routed_to(settings_, stage, flight.back)) route(flight.datagram, 0xff);
+  // Forward, this link leads to the stage that an answer comes from.
+  int end = flight.back && !stages_[stage].mirror ? stage_before(stage, true) : stage;
+  while (end != stage && !passes(end, flight.connection, true)) end = stage_before(end, true);
+  if (stages_[end == 0 ? last_stage() : end].routed) route(flight.datagram, 0xff);
   const LinkSettings way{.delay = (50 + 30 * to) * kMicrosecond, .jitter = 80 * kMicrosecond};
   const int arm = to + (flight.back ? kMostInstances : 0);
   Link& link = stages_[stage].links.try_emplace(arm, way, scramble(stage, arm)).first->second;

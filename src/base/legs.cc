@@ -18,14 +18,17 @@ std::array<Texts, 3> lists_of(const pb::Function& function) {
           selectors_for(function, kSend)};
 }
 
+Marks mark_of(const Texts& list, const std::vector<Texts>& marked) {
+  return list.empty() ? 0 : 1 << (std::ranges::find(marked, list) - marked.begin());
+}
+
 void add_legs(const pb::Chain& chain, int index, bool back, const std::vector<Texts>& marked,
               std::vector<Leg>& legs) {
   const pb::Function& function = chain.functions(index);
   if (!faces(function.witness(), back)) return;
   std::array<Marks, 3> marks{};
-  std::ranges::transform(lists_of(function), marks.begin(), [&](const Texts& list) {
-    return list.empty() ? 0 : 1 << (std::ranges::find(marked, list) - marked.begin());
-  });
+  std::ranges::transform(lists_of(function), marks.begin(),
+                         [&](const Texts& list) { return mark_of(list, marked); });
   const auto [selected, drop, send] = marks;
   for (Marks some = 0; some <= (drop | send); ++some) {
     if ((some & ~(drop | send)) != 0) continue;
@@ -66,14 +69,22 @@ bool has_way_back(const pb::Chain& chain) {
   return std::ranges::any_of(taps_at(chain, 0), [](const pb::Tap* tap) { return faces(*tap, true); });
 }
 
-bool is_routed_to(const pb::Chain& chain, int stage, bool back) {
+bool is_routed_for(const pb::Chain& chain, int stage, Marks packet) {
   const int exit = exit_stage(chain);
-  if (!back || (stage < exit && chain.functions(stage - 1).mirror())) return is_routed_to(chain, stage);
+  if ((packet & kBackMark) == 0 || (stage < exit && chain.functions(stage - 1).mirror()))
+    return is_routed_to(chain, stage);
+  const std::vector<Texts> marked = marked_selectors(chain);
   for (const pb::Function& next : chain.functions() | std::views::drop(stage % exit)) {
-    if (next.routed() || (!next.mirror() && next.select().empty() && faces(next.witness(), true)))
-      return next.routed();
+    if ((mark_of(lists_of(next).front(), marked) & ~packet) != 0) continue;
+    if (next.routed() || (!next.mirror() && faces(next.witness(), true))) return next.routed();
   }
   return chain.exit_routed();
+}
+
+bool is_routed_to(const pb::Chain& chain, int stage, bool back) {
+  return std::ranges::any_of(std::views::iota(0, 1 << marked_selectors(chain).size()), [&](int marks) {
+    return is_routed_for(chain, stage, marks | (back ? kBackMark : 0));
+  });
 }
 
 }  // namespace cw

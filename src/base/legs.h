@@ -40,6 +40,8 @@ bool faces(const pb::Tap& tap, bool back);
 bool has_way_back(const pb::Chain& chain);
 
 // On the way back, the link to a stage is routed if one is by which forward packets leave that place.
+bool is_routed_for(const pb::Chain& chain, int stage, Marks packet);
+// Whether it is for any packet of that direction.
 bool is_routed_to(const pb::Chain& chain, int stage, bool back);
 
 }  // namespace cw

@@ -26,6 +26,11 @@ void Archive::near(uint64_t& value, uint64_t base) {
   }
 }
 
+void Archive::word(uint64_t& word) {
+  if (reading()) word = in_.fixed(sizeof word);
+  if (!reading()) Writer(*out_).fixed(word, sizeof word);
+}
+
 void Archive::offset(Nanos& time, Nanos base) {
   using Wide = __int128;
   uint64_t difference = static_cast<int64_t>(std::clamp<Wide>(Wide{time} - base, kLongAgo, kForever));
@@ -63,8 +68,7 @@ size_t Archive::shared(uint64_t& word, Dictionary& dictionary) {
   require(number <= known);
   if (!ok()) number = known;
   if (number == known) {
-    if (reading()) word = in_.fixed(sizeof word);
-    if (!reading()) Writer(*out_).fixed(word, sizeof word);
+    this->word(word);
     dictionary.words.push_back(word);
   }
   word = dictionary.words[number];

@@ -13,9 +13,14 @@ namespace cw::decide {
 // The bytes may be anybody's: a value out of range fails the archive, which then reads zeros.
 class Archive {
  public:
-  Archive(std::string& out, Nanos now) : out_(&out), in_({}), now_(now), lo_(now), hi_(now) {}
-  Archive(std::string_view in, Nanos now) : in_(in), now_(now), lo_(now), hi_(now) {}
+  static constexpr int kFormat = 3;
+  static constexpr int kOldestFormat = 2;  // That can be read.
 
+  Archive(std::string& out, Nanos now) : out_(&out), in_({}), now_(now), lo_(now), hi_(now) {}
+  Archive(std::string_view in, Nanos now, int format)
+      : in_(in), format_(format), now_(now), lo_(now), hi_(now) {}
+
+  int format() const { return format_; }
   bool reading() const { return out_ == nullptr; }
   bool ok() const { return in_.ok(); }
   bool done() const { return in_.done(); }
@@ -46,6 +51,9 @@ class Archive {
 
   // A number as its difference from `base`.
   void near(uint64_t& value, uint64_t base);
+
+  // Eight bytes that no coding would shorten.
+  void word(uint64_t& word);
 
   // Any time, such as how far a gap reaches.
   void time(Nanos& time);
@@ -88,6 +96,7 @@ class Archive {
 
   std::string* out_ = nullptr;
   Reader in_;
+  int format_ = kFormat;
   Nanos now_;
   Nanos lo_;
   Nanos hi_;

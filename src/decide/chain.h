@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "decide/input.h"
 #include "decide/limits.h"
 
 // The shape of a chain.
@@ -20,11 +21,16 @@ struct Rules {
   bool recuts =
       false;  // It may cut and join packets, so one that is unlogged may be any number of its connection.
 
+  bool keeps_addresses = false;  // With `rewrites`. Only a piece without ports gets another connection.
+
   uint64_t envelope = ~uint64_t{0};  // The bits of the envelope that it must keep.
+  uint64_t may_mark = 0;             // Others of them. It must keep these too, or set them all if any is set.
   uint8_t ttl_fall = 0;              // By how much it may lower the TTL. With kAnyTtl it may set any.
 
   // With `may_drop`: a packet that it has held this long counts as blocked. At most kStallLimit.
   Nanos patience = kStallLimit;
+
+  bool translates() const { return rewrites && !keeps_addresses; }
 };
 
 // Points are numbered from the tagger, 0. Hop h is all that leads to point h + 1.
@@ -39,8 +45,12 @@ struct Hop {
   Rules rules;
   std::vector<int> from;  // The points that send into it, none past h. If empty, point h alone.
 
-  // Pairs of one of those points and an instance below that it never sends to, and so does not wait for.
-  std::vector<std::pair<uint8_t, uint8_t>> barred;
+  // Pairs of a source above a link and an instance below that it never sends to. It does not wait for that
+  // instance, and neither's gaps excuse the other's packets.
+  std::vector<std::pair<Source, uint8_t>> barred;
+
+  // The other hops that are the same function, for other packets. It is not silent while any lets one out.
+  std::vector<int> legs;
 };
 
 inline constexpr size_t kMostHops = 32;

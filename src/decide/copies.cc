@@ -85,10 +85,13 @@ void Claim::transfer(Archive& archive, Fates& fates, size_t hops) {
   bool is_steep = steep.has_value();
   bool has_ending = ending.fate != Fate::kVouched || ending.dies;
   archive.flags(is_steep, has_ending, has_copies);
-  archive.require(!entries.empty());
+  archive.require(!entries.empty() || (is_steep && exits.size() == 1 && source_of(exits.front()).point > 0));
   if (has_ending) ending.transfer(archive, hops);
   if (!is_steep || !archive.ok()) return;
-  if (!steep) steep = Seen{source_of(entries.front())};
+  if (!steep) {
+    steep = Seen{source_of(entries.empty() ? exits.front() : entries.front())};
+    steep->source.point -= entries.empty();
+  }
   archive.number(steep->connection);
   archive.bounds(steep->lo, steep->hi);
 }

@@ -87,7 +87,8 @@ struct Single {
   uint8_t ttl = 0;
 };
 
-// These entries are vouched for if all these exits are.
+// These entries are vouched for if all these exits are. With none, it follows a blocked packet that came out
+// steep.
 struct Claim {
   Few<Id> entries;
   Few<Id> exits;

@@ -9,7 +9,6 @@
 namespace cw::decide {
 namespace {
 
-constexpr char kFormat = 2;
 constexpr size_t kMostUnpackedBytes = 128 << 20;
 
 // So that no other chain's state is taken for this one's.
@@ -25,7 +24,7 @@ std::string shape_of(const Chain& chain) {
 // The packets of a run take the same few bytes at every point, so deflating leaves little more than their
 // names.
 std::string pack(std::string_view unpacked) {
-  std::string bytes(1, kFormat);
+  std::string bytes(1, Archive::kFormat);
   Writer(bytes).varint(unpacked.size());
   const size_t start = bytes.size();
   uLongf size = compressBound(unpacked.size());
@@ -40,7 +39,9 @@ std::string pack(std::string_view unpacked) {
 
 Result<std::string> unpack(std::string_view bytes) {
   Reader reader(bytes);
-  if (reader.fixed(1) != kFormat) return fail(Code::kInvalid, "the saved counts are of an unknown format");
+  const uint64_t format = reader.fixed(1);
+  if (format < Archive::kOldestFormat || format > Archive::kFormat)
+    return fail(Code::kInvalid, "the saved counts are of an unknown format");
   uLongf size = reader.varint();
   if (size > kMostUnpackedBytes) return fail(Code::kLimit, "the saved counts are too large");
   std::string unpacked(size, 0);
@@ -80,11 +81,12 @@ bool Core::has_drained(Nanos time) const { return state_->has_drained(time); }
 Nanos Core::troubled_until() const { return state_->troubled_until(); }
 Nanos Core::told_through() const { return state_->told_through(); }
 Place Core::first_beside(Source tagger) const { return state_->first_beside(tagger); }
+bool Core::has_filters() const { return state_->sizes().filter_bytes > 0; }
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }
 
-std::string Core::save(size_t most_bytes) const {
+std::string Core::save(size_t most_bytes, size_t filter_bytes) const {
   constexpr size_t kRecalledBytes = 10;
   constexpr size_t kHalfBytes = 20;
   const State::Sizes sizes = state_->sizes();
@@ -92,9 +94,11 @@ std::string Core::save(size_t most_bytes) const {
   const size_t old_bytes = sizes.recalled * kRecalledBytes + sizes.halves * kHalfBytes;
   std::string bytes = shape_of(state_->chain());
   Archive archive(bytes, now());
-  if (old_bytes > most_bytes || sizes.unindexed * kRecalledBytes > most_bytes / kSparing) {
-    const double share = static_cast<double>(most_bytes) / static_cast<double>(old_bytes);
-    state_->save_newest(archive, sizes.most_recalled * share, sizes.halves * share);
+  if (old_bytes > most_bytes || sizes.unindexed * kRecalledBytes > most_bytes / kSparing ||
+      sizes.filter_bytes > filter_bytes) {
+    const double share = static_cast<double>(std::min(most_bytes, kSparing * old_bytes)) /
+                         static_cast<double>(std::max<size_t>(old_bytes, 1));
+    state_->save_newest(archive, sizes.most_recalled * share, sizes.halves * share, filter_bytes);
   } else {
     state_->transfer(archive);
   }
@@ -108,7 +112,7 @@ Result<Core> Core::load(const Chain& chain, Nanos now, std::string_view bytes, C
   if (!unpacked->starts_with(shape))
     return fail(Code::kInvalid, "the saved counts are of a chain with other settings");
   Core core(chain, now, caps);
-  Archive archive(std::string_view(*unpacked).substr(shape.size()), now);
+  Archive archive(std::string_view(*unpacked).substr(shape.size()), now, bytes.front());
   core.state_->transfer(archive);
   if (!archive.ok() || !archive.done()) return fail(Code::kInvalid, "the saved counts are malformed");
   core.state_->fates.trim();

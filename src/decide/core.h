@@ -78,9 +78,9 @@ class Core {
   // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
   // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one
   // would. Blocked, missing and extra packets get about `most_bytes`, and older ones are left out as if the
-  // caps were lower. Each packet inside the chain takes 20 to 30 bytes more. If there are over twice
-  // `most_bytes` of those, the result is empty.
-  std::string save(size_t most_bytes = SIZE_MAX) const;
+  // caps were lower. The filters of all names that were left out get `filter_bytes`. Each packet inside the
+  // chain takes 20 to 30 bytes more. If there are over twice `most_bytes` of those, the result is empty.
+  std::string save(size_t most_bytes = SIZE_MAX, size_t filter_bytes = SIZE_MAX) const;
   // `now` is the saved core's now(), on the caller's timeline. Refuses bytes that no core of this chain
   // saved.
   static Result<Core> load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps = {});
@@ -89,6 +89,8 @@ class Core {
   // core holds, added or taken in. It maps each field by itself, and leaves alone one that it does not know,
   // such as 0. A sighting's `was` is renamed as a family.
   void rename(const std::function<void(Names&)>& rename);
+  // Whether it holds names in filters. Those cannot be renamed, and would then excuse any extra packet.
+  bool has_filters() const;
 
  private:
   class State;

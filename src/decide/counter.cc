@@ -46,7 +46,7 @@ Nanos Counter::shadow_until() const {
 
 // A gap's count is so many halves that can make up for those of the other kind.
 void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
-  if (gap.from - kStallLimit > std::max(shadow_until(), exit_gap_until_)) gaps_from_ = gap.from;
+  if (gap.from - kStallLimit > std::max(shadow_until(), exit_gaps_.widest().until)) gaps_from_ = gap.from;
   if (!gap.is_start) extend(hiding_until_, reach);
   if (gap.count == Gap::kUnbounded || gap.count == 0) return;
   // A datagram's later fragments have no ports, and so are of another connection.
@@ -57,20 +57,26 @@ void Counter::note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick) {
 void Counter::add_entry_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, false, gap.to + kStallLimit, tick);
   lane_of(gap.source).shadow.add(gap);
+  unlogged_.add(gap);
   // Nobody knows what a function had blocked before its chain was watched.
   if (gap.forgot || (gap.is_start && rules_.may_drop)) forget(gap);
 }
 
 void Counter::forget(const Gap& gap) {
-  extend(forgot_until_, gap.to + kStallLimit + kLateLimit);
+  extend(forgot_all_until_, gap.to + kStallLimit + kLateLimit);
+  extend(forgot_until_, forgot_all_until_);
   forgot_cause_ = gap.cause;
 }
 
 void Counter::add_exit_gap(const Gap& gap, Tick& tick) {
   note_gap(gap, true, gap.to, tick);
-  if (gap.to >= exit_gap_until_) exit_gap_cause_ = gap.cause;
-  extend(exit_gap_until_, gap.to);
-  if (gap.count == Gap::kUnbounded) extend(unbounded_exit_gap_until_, gap.to);
+  exit_gaps_.add(gap, tick.now);
+}
+
+ExitGaps::Reach Counter::gaps_of(const Copies& copies) const {
+  if (copies.mixed || copies.born > exit_gaps_.widest().until) return exit_gaps_.widest();
+  return exit_gaps_.of(hop_, copies.source, kind_ == Hop::kFunction ? kForever : copies.entries.back().hi,
+                       barred_);
 }
 
 void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
@@ -93,7 +99,10 @@ void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
   --tick.room;
   ++inside_;
   tick.fates.hold(id);
-  if (lost_.has(name_of(entry))) lost_.renew(name_of(entry), tick.now + kStallLimit - kLateLimit, tick.now);
+  if (const uint64_t name = name_of(entry); lost_.has(name) || displaced_.has(name)) {
+    if (displaced_.find(name) >= lost_.find(name)) displaced_.take(name);
+    displaced_.add(name, std::max(entry.hi, entry.sent_by), tick.now);
+  }
   busiest_ = std::max(busiest_, inside_);
   lane_of(source_of(id));
   const uint64_t key = key_of(name_of(entry), entry.envelope, entry.ttl);
@@ -107,7 +116,9 @@ void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
     unfold(key, twin->second);
     singles_.erase(twin);
   }
-  classes_[key].add(entry, id, rules_.ttl_fall != Rules::kAnyTtl);
+  Copies& copies = classes_[key];
+  copies.add(entry, id, rules_.ttl_fall != Rules::kAnyTtl);
+  copies.spoilt |= ((copies.names.envelope ^ entry.envelope) & rules_.may_mark) != 0;
 }
 
 void Counter::unfold(uint64_t key, const Single& single) {
@@ -118,10 +129,11 @@ void Counter::unfold(uint64_t key, const Single& single) {
 // Does all that leave() would, if it came out unharmed and in time, and no other packet can have. Otherwise
 // it does nothing.
 bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick) {
-  if (!allows_fall(single.ttl - exit.ttl) || exit.role != Sighting::kWhole ||
-      exit.health != Health::kHealthy || exit.unpadded != 0 || exit.alias != 0 ||
-      single.hi + kOvertakenLimit < exit.lo ||
-      exit.lo <= std::max({shadow_until(), forgot_until_, shed_until_}) || recall_.has(name_of(single.names)))
+  if (!allows_fall(single.ttl - exit.ttl) || !allows_mark(single.names, exit) ||
+      exit.role != Sighting::kWhole || exit.health != Health::kHealthy || exit.unpadded != 0 ||
+      exit.alias != 0 || single.hi + kOvertakenLimit < exit.lo ||
+      exit.lo <= std::max(shadow_until(), forgot_until_) || recall_.has(name_of(single.names)) ||
+      forgotten_.may_have(name_of(single.names), exit.lo))
     return false;
   if (rules_.may_drop) extend(newest_left_, single.lo);
   tick.fates.set_above(id, single.id, false);
@@ -134,17 +146,18 @@ bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tic
 }
 
 bool Counter::is_harmed(const Copies& copies, const Sighting& exit) const {
-  if (is_harm(copies.health, exit.health)) return true;
+  if (is_harm(copies.health, exit.health) || (!copies.spoilt && !allows_mark(copies.names, exit)))
+    return true;
   if (kind_ != Hop::kFunction && !copies.spoilt && exit.unpadded != 0 && exit.unpadded != copies.unpadded)
     return true;
   return rules_.ttl_fall != Rules::kAnyTtl &&
          (exit.ttl > copies.most_ttl || exit.ttl + rules_.ttl_fall < copies.least_ttl);
 }
 
-Counter::Excuse Counter::shadow_over(const Sighting& exit, const Tick& tick) const {
+Counter::Excuse Counter::shadow_over(const Sighting& exit, uint8_t instance, const Tick& tick) const {
   Excuse excuse;
   for (const Lane& lane : lanes_) {
-    if (exit.lo > lane.shadow.until()) continue;
+    if (exit.lo > lane.shadow.until() || is_barred(barred_, lane.source(), instance)) continue;
     const bool is_foreign = kind_ == Hop::kLink && exit.lo > opaque_until_ &&
                             exit.lo + kAskedWithin > tick.now && !tick.may_have_passed(lane.source(), exit);
     if (is_foreign && tick.is_watched(lane.source())) continue;
@@ -180,9 +193,10 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   const auto found = classes_.find(key);
   bool harmed = found != classes_.end() && is_harmed(found->second, exit);
   Copies* copies = found == classes_.end() || harmed ? nullptr : &found->second;
-  const Excuse shadow = shadow_over(exit, tick);
+  const Excuse shadow = shadow_over(exit, source_of(id).instance, tick);
   const bool was_recalled = recall_.has(name);
-  if (was_recalled && exit.health != Health::kHealthy && unwell_.has(name)) harmed = false;
+  if (was_recalled && copies == nullptr && kind_ == Hop::kFunction)
+    harmed = (harmed || owed_.has(name)) && is_harm(recall_.condition(name).health, exit.health);
   if (rules_.may_drop) {
     if (copies != nullptr && !was_recalled) extend(newest_left_, copies->born);
     if (copies == nullptr ? was_recalled : copies->entries.back().hi + kOvertakenLimit < exit.lo)
@@ -201,27 +215,31 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   }
   if (exit.role == Sighting::kPiece && !harmed) return;
 
+  const bool is_paid = !harmed && pay(copies, name, exit, id, tick.now);
   if (copies != nullptr) {
-    // The fewest owed: an entry that may have left unlogged needs no exit, and leaves this one to the next.
-    uint32_t& must = copies->must;
-    while (must < copies->size() && copies->entries[must].lo <= exit_gap_until_) ++must;
-    if (must < copies->size()) ++must;
     // While a tap stalls no limit passes, but nor may a packet be vouched for that is known to be late.
     const bool may_be_held = copies->may < copies->size() && !rules_.may_drop;
     copies->spoilt |= may_be_held && copies->entries[copies->may].hi + kStallLimit + kTick < exit.lo;
   }
 
+  // If the link above has named all that entered unlogged, a lone packet has no twin.
+  const bool is_all_named = is_one_to_one() && exit.lo > std::max(forgot_until_, opaque_until_);
+  const bool has_no_twin = is_all_named && kind_ == Hop::kFunction && !rules_.rewrites && !was_recalled &&
+                           copies != nullptr && copies->entered == 1;
   // The most held: an exit that may be of a packet that is not on the list takes none that is.
-  const bool unlisted =
-      shadow.holds || (rules_.may_drop ? exit.lo <= forgot_until_
-                                       : exit.lo <= shed_until_ && recall_.size() < tick.most_recalled / 2);
+  const bool unlisted = (shadow.holds && !has_no_twin) || (rules_.may_drop && exit.lo <= forgot_until_) ||
+                        forgotten_.may_have(name, exit.lo);
   const bool was_expected = was_recalled && is_one_to_one() && expected_.take(name);
   const bool is_copy = was_recalled && rules_.may_drop && recall_.find(name) > (was_expected ? 1 : 0);
-  if (was_recalled && (!unlisted || (was_expected && exit.lo > std::max(forgot_until_, opaque_until_))))
+  // A function that has let out a spoilt copy may still hold the packet itself.
+  if (was_recalled && !(harmed && rules_.may_drop) && (!unlisted || (was_expected && is_all_named)))
     recall_.take(name);
   if (copies != nullptr && (unlisted || was_recalled) && copies->left < copies->entered) {
+    if (!is_paid) add_stranger(exit, id, copies, false, {.by_twin = true}, tick);
     take_none(found, exit, id, was_recalled, tick);
   } else if (copies != nullptr && !unlisted && !was_recalled && copies->may < copies->size()) {
+    if (!is_paid) add_stranger(exit, id, copies, false, {.by_twin = true}, tick);
+    if (shadow.holds) lane_of(copies->source).shadow.add_overtaker(copies->born, exit.hi, true);
     take_oldest(found, exit, id, tick);
   } else if (was_recalled && harmed && kind_ != Hop::kFunction) {
     // The recalled one may have been like that when it entered.
@@ -232,9 +250,40 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
         exit, id, copies, harmed,
         {shadow.holds, shadow.unbounded || copies != nullptr || is_copy, shadow.cause, shadow.is_foreign},
         tick);
-  } else if (!rules_.may_drop) {
-    last_recalled_ = exit.hi;
+  } else if (!is_paid) {
+    if (!rules_.may_drop) last_recalled_ = exit.hi;
+    add_stranger(exit, id, copies, false, {.by_twin = true}, tick);
   }
+  assert(is_paid || (rules_.may_send ? tick.out.sent.back().seen : tick.strangers.back().seen).hi == exit.hi);
+}
+
+// Moves the mark of the fewest owed. Returns whether an entry that was logged is left to pay for the exit.
+bool Counter::pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Nanos now) {
+  const bool takes_entry = copies != nullptr && copies->must < copies->size();
+  if (takes_entry) {
+    // An entry that may have left unlogged needs no exit, and leaves this one to the next.
+    const Nanos hidden = gaps_of(*copies).until;
+    for (uint32_t& must = copies->must; must + 1 < copies->size() && copies->entries[must].lo <= hidden;
+         ++must) {
+      if (rules_.may_drop) owed_.add(name, copies->entries[must].hi, now);
+    }
+    ++copies->must;
+  }
+  if (!rules_.may_drop) return copies != nullptr && copies->left < copies->entered;
+  if (takes_entry) return true;
+  if (!owed_.take(name)) return false;
+  if (!recall_.has(name)) return true;
+  const Recall::Condition entered = recall_.condition(name);
+  if (copies == nullptr && entered.health == Health::kHealthy && !allows_fall(entered.ttl - exit.ttl)) {
+    const Source above{static_cast<uint8_t>(hop_), source_of(id).instance};
+    claims_.push_back({.exits = {id}, .steep = Seen{above, exit.connection, exit.lo, exit.hi}});
+  }
+  return true;
+}
+
+void Counter::note_exits_of(const Counter& leg) {
+  if (!rules_.may_drop) return;
+  extend(last_exit_, leg.last_exit_);
 }
 
 void Counter::take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick) {
@@ -268,8 +317,9 @@ void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bo
   if (++copies.left == 1 && !copies.mixed && !was_recalled) {
     Lane& lane = lane_of(copies.source);
     const bool is_own = rules_.may_send && !rules_.may_drop;
-    lane.shadow.add_overtaker(copies.born, exit.hi,
-                              !is_branched_ && !is_own && exit.lo > std::max(forgot_until_, shed_until_));
+    lane.shadow.add_overtaker(
+        copies.born, exit.hi,
+        !is_branched_ && !is_own && exit.lo > std::max(forgot_until_, forgotten_.until()));
     if (!copies.early && !is_own)
       lane.add_overtaker(source_of(id).instance, name_of(copies.names), copies.born, exit.hi, false);
   }
@@ -280,9 +330,7 @@ void Counter::take_none(Classes::iterator found, const Sighting& exit, Id id, bo
 }
 
 void Counter::recall(const Copies& copies, Nanos entered, Nanos now) {
-  recall_.add(name_of(copies.names), entered, now);
-  if (copies.health != Health::kHealthy && kind_ == Hop::kFunction)
-    unwell_.add(name_of(copies.names), entered, now);
+  recall_.add(name_of(copies.names), entered, now).worsen({copies.least_ttl, copies.health});
 }
 
 void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bool harmed, Excuse shadow,
@@ -303,18 +351,42 @@ void Counter::add_stranger(const Sighting& exit, Id id, const Copies* copies, bo
   stranger.at_mirror = kind_ == Hop::kMirror;
   stranger.near_gap = shadow.holds;
   stranger.is_foreign = shadow.is_foreign;
-  stranger.was_lost = !harmed && !shadow.holds && lost_.take(name_of(stranger.names));
+  for (Recall* list : {&lost_, &displaced_})
+    stranger.was_lost |= !harmed && !shadow.holds && list->take(name_of(stranger.names));
   stranger.excused =
       shadow.holds && (shadow.unbounded || is_further_part(exit.connection, exit.hi, tick.now));
   stranger.cause = shadow.cause;
-  // Only a function that may drop can let a forgotten packet go honestly.
-  stranger.may_be_late = exit.lo <= forgot_until_;
-  if (!stranger.excused && (exit.lo <= shed_until_ || (stranger.may_be_late && rules_.may_drop))) {
-    stranger.excused = stranger.forgot = true;
-    stranger.cause = exit.lo <= shed_until_ ? kOverCap : forgot_cause_;
-  }
+  stranger.may_be_late = exit.lo <= forgot_all_until_ && !(harmed && rules_.may_drop);
+  if (!stranger.excused) excuse_as_old(stranger, exit, shadow.by_twin, tick);
   last_stranger_ = exit.hi;
   tick.strangers.push_back(stranger);
+}
+
+// Only a function that may drop can let a forgotten packet go honestly. One that is the harmed form of a
+// packet that it holds is not that.
+void Counter::excuse_as_old(Stranger& stranger, const Sighting& exit, bool by_twin, Tick& tick) {
+  const auto excuse = [&](Cause cause) {
+    stranger.excused = true;
+    stranger.forgot = rules_.may_drop;
+    stranger.cause = cause;
+  };
+  const uint64_t name = name_of(stranger.names);
+  if (by_twin) return excuse(kByTwin);
+  if (forgotten_.may_have(name, exit.lo) || (exit.alias != 0 && forgotten_.may_have(exit.alias, exit.lo)))
+    return excuse(kOverCap);
+  if (!rules_.may_drop || stranger.harmed || exit.lo > forgot_until_) return;
+  if (exit.lo <= forgot_all_until_ || recall_.has(name)) return excuse(forgot_cause_);
+
+  // It must have passed both taps above unlogged. Once their counts are spent, it may be any that spent them.
+  Unlogged& above = tick.unlogged_into(hop_ - 1);
+  if (unlogged_.empty() || above.empty()) {
+    stranger.lone = stranger.named = false;
+    stranger.near_gap &= !unlogged_.empty();
+    return;
+  }
+  unlogged_.take();
+  above.take();
+  excuse(forgot_cause_);
 }
 
 // For a packet that is missing or extra beside a gap. The first of each connection takes the gap's count.
@@ -354,12 +426,13 @@ void Counter::erase(Classes::iterator found) {
 // Functions could share the work of killing a packet, so that none takes it from healthy to dead. A steep
 // fall of its TTL is therefore an alteration, if the packet dies further down.
 void Counter::tell_killed(Claim& claim, Tick& tick) {
-  const uint64_t name = static_cast<uint64_t>(claim.entries.front());
+  const Id entry = claim.entries.empty() ? Id::kNone : claim.entries.front();
+  const uint64_t name = static_cast<uint64_t>(entry);
   Half half = half_of({name, name}, 0, *claim.steep);
   half.from = half.seen.lo;
   half.to = tick.now;
-  half.lone = half.named = claim.entries.size() == 1;
-  half.entry = claim.entries.front();
+  half.lone = half.named = claim.entries.size() <= 1;
+  half.entry = entry;
   tick.teller.add(half, tick.fates);
   half.extra = half.harmed = true;
   half.entry = Id::kNone;
@@ -402,10 +475,11 @@ void Counter::resolve(Tick& tick) {
 
 void Counter::credit(const std::function<void(const Copies&, Nanos)>& expect) {
   std::vector<std::pair<const Copies::Entry*, const Copies*>> credits;
-  unfold_if([&](const Single& single) { return single.lo <= exit_gap_until_; });
+  unfold_if([&](const Single& single) { return single.lo <= exit_gaps_.widest().until; });
   for (auto& [key, copies] : classes_) {
     uint32_t& next = copies.credited;
-    for (; next < copies.size() && copies.entries[next].lo <= exit_gap_until_; ++next) {
+    for (const Nanos until = gaps_of(copies).until; next < copies.size() && copies.entries[next].lo <= until;
+         ++next) {
       credits.emplace_back(&copies.entries[next], &copies);
     }
   }
@@ -420,24 +494,28 @@ void Counter::credit_again() {
 void Counter::expect(const Copies& copies, Nanos by, bool is_watched, Nanos now) {
   if (is_one_to_one()) expected_.add(name_of(copies.names), std::min(now, entry_gap_end()), now);
   if (rules_.may_drop) return recall(copies, by, now);
-  if (is_watched) return expected_.add(name_of(copies.names), by, now);
-  extend(opaque_until_, by + 2 * kStallLimit);
+  if (!is_watched) return extend(opaque_until_, by + 2 * kStallLimit);
+  expected_.add(name_of(copies.names), by, now);
 }
 
-void Counter::expect_any(Nanos until) {
+void Counter::expect_any(Nanos until, Unlogged& above) {
   extend(opaque_until_, until + kStallLimit);
-  if (!rules_.may_drop || until + kLateLimit <= forgot_until_) return;
+  if (!rules_.may_drop) return;
+  for (Unlogged* each : {&unlogged_, &above}) each->keep_until(until + kLateLimit);
+  if (!is_one_to_one()) extend(forgot_all_until_, until + kLateLimit);
+  if (until + kLateLimit <= forgot_until_) return;
   forgot_until_ = until + kLateLimit;
   forgot_cause_ = lanes_.front().shadow.cause();
 }
 
 bool Counter::may_pass_on(const Sighting& packet) const {
   if (rules_.may_send || rules_.may_answer || rules_.rewrites) return true;
-  const auto knows = [this](uint64_t name) {
-    return holds(name) || recall_.has(name) || expected_.has(name);
+  const auto knows = [&](uint64_t name) {
+    return holds(name) || recall_.has(name) || expected_.has(name) ||
+           forgotten_.may_have(name, packet.lo - kStallLimit);
   };
-  return packet.lo <= std::max({opaque_until_, forgot_until_ + kStallLimit, shed_until_ + kStallLimit}) ||
-         knows(packet.digest) || (packet.alias != 0 && knows(packet.alias));
+  return packet.lo <= std::max(opaque_until_, forgot_until_ + kStallLimit) || knows(packet.digest) ||
+         (packet.alias != 0 && knows(packet.alias));
 }
 
 }  // namespace cw::decide

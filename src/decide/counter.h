@@ -2,6 +2,8 @@
 
 #include "decide/copies.h"
 #include "decide/deadlines.h"
+#include "decide/forgotten.h"
+#include "decide/gaps.h"
 #include "decide/recall.h"
 #include "decide/teller.h"
 
@@ -18,11 +20,11 @@ struct Tick {
   Output& out;
   std::vector<Stranger>& strangers;  // This tick's.
   int64_t room = 0;                  // For how many more packets inside.
-  size_t most_recalled = 0;          // At a hop without `may_drop`.
   // Whether that packet can be one that this source let pass unlogged, and whether a link may be held to
   // that.
   std::function<bool(Source, const Sighting&)> may_have_passed;
   std::function<bool(Source)> is_watched;
+  std::function<Unlogged&(int link)> unlogged_into;
   Id last_exit = Id::kNone;  // Of the hop that is being counted.
 };
 
@@ -32,6 +34,9 @@ struct Tick {
 // can have entered, so if one was lost the hop has added another. That alone vouches. An entry that is
 // overdue although every exit took the oldest, or an exit with none left to take, fits no honest history.
 // That alone accuses.
+//
+// Every exit is paid for by one entry that was logged, or is put out: as the function's own, or as a
+// stranger. What is recalled or forgotten can excuse a stranger, but never hides one.
 //
 // In each tick the calls come in the order in which they are declared.
 class Counter {
@@ -48,14 +53,17 @@ class Counter {
   void enter(const Sighting& entry, Id id, Tick& tick);
   void leave(const Sighting& exit, Id id, Tick& tick);
 
+  void note_exits_of(const Counter& leg);
+
   // Calls `expect` once for each entry that may leave unlogged, with its class and its `hi`.
   void credit(const std::function<void(const Copies&, Nanos)>& expect);
   void credit_again();
   // A function may get that packet unlogged. Unless `is_watched`, the link below does not ask what it may
   // pass on.
   void expect(const Copies& copies, Nanos by, bool is_watched, Nanos now);
-  // Packets that are not known may have entered unlogged until then.
-  void expect_any(Nanos until);
+  // Packets that are not known may have entered unlogged until then. They are among those of the link above.
+  void expect_any(Nanos until, Unlogged& above);
+  Unlogged& unlogged() { return unlogged_; }
   bool may_pass_on(const Sighting& packet) const;
 
   // Marks the classes that this tick's strangers may have come from. `own` are those of this instance.
@@ -69,23 +77,27 @@ class Counter {
   void resolve(Tick& tick);
   // Keeps at most so many in each list of recalled packets.
   void shed(size_t most);
-  Counter shed_copy(size_t most);
+  // The same for a copy, whose filters have so many bits for each of filtered(most) names.
+  Counter shed_copy(size_t most, double bits);
+  size_t filtered(size_t most) const;
+  size_t filter_bytes() const { return forgotten_.bytes(); }
 
   // These are for the sieve. The first says whether an exit with the entry's digest is unharmed, and so soon
   // that no limit can have passed.
   bool passes_at_once(const Sighting& entry, const Sighting& exit) const {
-    return ((entry.envelope ^ exit.envelope) & rules_.envelope) == 0 && allows_fall(entry.ttl - exit.ttl) &&
-           (exit.unpadded == 0 || exit.unpadded == entry.unpadded) && entry.lo <= exit.hi &&
-           exit.lo <= entry.hi + std::min(rules_.patience, kOvertakenLimit) / 2;
+    return ((entry.envelope ^ exit.envelope) & rules_.envelope) == 0 && allows_mark(entry, exit) &&
+           allows_fall(entry.ttl - exit.ttl) && (exit.unpadded == 0 || exit.unpadded == entry.unpadded) &&
+           entry.lo <= exit.hi && exit.lo <= entry.hi + std::min(rules_.patience, kOvertakenLimit) / 2;
   }
   Nanos troubled_until() const {
-    return std::max({shadow_until(), exit_gap_until_, rules_.may_drop ? kLongAgo : shed_until_});
+    return std::max(
+        {shadow_until(), exit_gaps_.widest().until, rules_.may_drop ? kLongAgo : forgotten_.until()});
   }
   void for_each_inside(const auto& visit) const {
     for (const auto& [key, copies] : classes_) visit(copies.names.digest);
     for (const auto& [key, single] : singles_) visit(single.names.digest);
   }
-  std::array<const Recall*, 3> lists() const { return {&recall_, &expected_, &lost_}; }
+  std::array<const Recall*, 4> lists() const { return {&recall_, &expected_, &lost_, &displaced_}; }
   // Until then a packet that seems to pass may be a forgotten twin, and the packet itself may follow.
   Nanos recalls_until() const { return rules_.may_drop ? forgot_until_ : kLongAgo; }
   void recall_passed(const Sighting& entry, Nanos now) {
@@ -106,7 +118,7 @@ class Counter {
   bool has_drained(Nanos time) const;  // As in Core.
   size_t inside() const { return inside_; }
   size_t recalled() const {
-    return std::max({recall_.size(), expected_.size(), lost_.size(), unwell_.size()});
+    return std::max({recall_.size(), expected_.size(), lost_.size(), owed_.size(), displaced_.size()});
   }
   size_t unindexed() const { return recall_.size() - recall_.indexed(); }
   size_t bytes() const;
@@ -128,6 +140,7 @@ class Counter {
     bool unbounded = false;
     Cause cause = 0;
     bool is_foreign = false;
+    bool by_twin = false;  // No shadow holds, but a recalled copy may be inside.
   };
 
   uint64_t name_of(const Names& names) const { return rules_.rewrites ? names.family : names.digest; }
@@ -137,6 +150,11 @@ class Counter {
   bool proves_order(uint64_t name) const { return (rules_.may_drop || !rules_.may_send) && !lost_.has(name); }
   bool allows_fall(int fall) const {  // Of a TTL, beyond suspicion.
     return kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
+  }
+  bool allows_mark(const Names& entry, const Names& exit) const {
+    const uint64_t before = entry.envelope & rules_.may_mark;
+    const uint64_t after = exit.envelope & rules_.may_mark;
+    return after == before || (before != 0 && after == rules_.may_mark);
   }
   uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
   Lane& lane_of(Source source);
@@ -159,8 +177,11 @@ class Counter {
   Nanos first_single() const;
   bool holds(uint64_t key) const { return singles_.contains(key) || classes_.contains(key); }
 
+  ExitGaps::Reach gaps_of(const Copies& copies) const;
   bool is_harmed(const Copies& copies, const Sighting& exit) const;
-  Excuse shadow_over(const Sighting& exit, const Tick& tick) const;
+  bool pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Nanos now);
+  void excuse_as_old(Stranger& stranger, const Sighting& exit, bool by_twin, Tick& tick);
+  Excuse shadow_over(const Sighting& exit, uint8_t instance, const Tick& tick) const;
   void take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick);
   void take_none(Classes::iterator found, const Sighting& exit, Id id, bool was_recalled, Tick& tick);
   void recall(const Copies& copies, Nanos entered, Nanos now);
@@ -181,6 +202,10 @@ class Counter {
   void expire(Copies& copies, Limits limits, Nanos bound, bool is_watched, Tick& tick);
   void expire_kept(Copies& copies, Limits limits, Tick& tick);
   void give_up_hidden(Copies& copies, Limits limits, Tick& tick);
+  size_t room_in_copy(size_t most) const;
+  Nanos longest_hold() const { return rules_.may_drop ? kLateLimit : kStallLimit; }
+  void transfer_gaps(Archive& archive);
+  void transfer_lists(Archive& archive, Nanos now);
   bool was_silent_on(const Copies::Entry& entry) const;
   bool give_clue(Copies& copies, uint32_t index, Tick& tick);
   Ending ending(Fate fate, Cause cause = 0) const { return {fate, static_cast<uint8_t>(hop_), cause}; }
@@ -215,20 +240,22 @@ class Counter {
   Recall recall_;
   // What a function may pass on unlogged. With `may_drop`, only while a gap's count can still pay for it.
   Recall expected_;
-  // What was proven missing. If it comes out while a copy is inside, it takes that one's place, and so on.
+  // With `may_drop`: the entries that have paid for no exit. Each can for as long as it may be held itself.
+  Recall owed_;
+  // What was proven missing. If it comes out while a copy is inside, it takes that one's place, and so on...
   Recall lost_;
-  Recall unwell_;  // What was not healthy as it entered a function.
+  Recall displaced_;  // ...so as many of the newest copies may be inside, until they are overdue.
   // With `recuts`: the connections that have lately had a packet missing or extra beside a gap.
   Recall parted_;
 
   Nanos gaps_from_ = kLongAgo;
   Nanos hiding_until_ = kLongAgo;  // As in Outlook.
-  Nanos exit_gap_until_ = kLongAgo;
-  Nanos unbounded_exit_gap_until_ = kLongAgo;
-  Cause exit_gap_cause_ = 0;
-  Nanos forgot_until_ = kLongAgo;  // Until then a packet may come out that a gap has made it forget...
+  ExitGaps exit_gaps_;
+  Unlogged unlogged_;
+  Nanos forgot_until_ = kLongAgo;      // Until then a packet may come out whose name a gap has hidden...
+  Nanos forgot_all_until_ = kLongAgo;  // ...and until then any number of them.
   Cause forgot_cause_ = 0;
-  Nanos shed_until_ = kLongAgo;    // ...or that it had no room for.
+  Forgotten forgotten_;            // What `recall_` had no room for.
   Nanos opaque_until_ = kLongAgo;  // Until then it may pass on what it does not expect.
 };
 

@@ -27,10 +27,8 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
     if (stranger.at_mirror) continue;
     if (rules_.may_drop || !stranger.near_gap) by_name[name_of(stranger.names)].push_back(&stranger);
   }
-  if (rules_.may_drop && !by_name.empty())
-    recall_.index([&](uint64_t name) { return by_name.contains(name); });
   for (Stranger& stranger : below) {
-    if (!rules_.may_drop || stranger.at_mirror || !recall_.has(name_of(stranger.names))) continue;
+    if (!rules_.may_drop || stranger.at_mirror || !owed_.has(name_of(stranger.names))) continue;
     stranger.clue = Half::kBlocked;
     stranger.clue_hop = hop_;
     stranger.lone = false;
@@ -38,6 +36,10 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
   const auto connection_of = [&](const Names& names) { return rules_.rewrites ? 0 : names.connection; };
   boost::unordered_flat_map<uint64_t, std::vector<Stranger*>> by_connection;
   for (Stranger& stranger : own) {
+    if (stranger.harmed && owed_.has(name_of(stranger.names))) {
+      stranger.clue = Half::kAltered;
+      stranger.clue_hop = hop_;
+    }
     if (rules_.may_drop) by_connection[connection_of(stranger.names)] = {&stranger};
     if (!rules_.may_drop) by_name[name_of(stranger.names)].push_back(&stranger);
   }
@@ -47,9 +49,11 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
   });
 
   boost::unordered_flat_set<const Stranger*> owed;
-  const Nanos gaps_until = std::max(shadow_until(), exit_gap_until_);
+  const Nanos shadow = shadow_until();
   for (auto& [key, copies] : classes_) {
-    if (!rules_.may_drop && (copies.left >= copies.entered || copies.born <= gaps_until)) continue;
+    if (!rules_.may_drop &&
+        (copies.left >= copies.entered || copies.born <= std::max(shadow, gaps_of(copies).until)))
+      continue;
     for (const auto& [index, name] :
          {std::pair(&by_name, name_of(copies.names)), {&by_connection, connection_of(copies.names)}}) {
       const auto found = index->find(name);
@@ -59,11 +63,15 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
         if (index == &by_name && !owed.insert(stranger).second)
           stranger->lone = false;                                 // In several envelopes.
         if (!rules_.may_drop && stranger->hop == hop_) continue;  // Its missing half will tell.
+        // It may be an altered fragment, which has no ports.
+        stranger->lone &=
+            rules_.translates() || index == &by_name || stranger->names.connection == copies.names.connection;
         if (copies.suspects++ == 0) copies.suspect_from = stranger->to;
         copies.suspect_until = std::max(copies.suspect_until, stranger->to);
         // If a link above owes a copy, the finding will be about that one.
         const Fate fate = stranger->is_owed && index == &by_name ? Fate::kCopies : Fate::kMissing;
-        copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, stranger->cause)
+        const Cause cause = stranger->forgot ? kMayBeOld : stranger->cause;
+        copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, cause)
                                                                         : ending(fate));
         stranger->is_owed |= !rules_.may_drop;
       }
@@ -105,8 +113,9 @@ Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound, Nanos now)
       limits.led_round = kLongAgo;
   }
   // One that was long inside when the gap began is on a slow hop, and may well come out after it.
-  if (exit_gap_until_ + kOvertakenLimit < bound && copies.born + kOvertakenLimit >= gaps_from_) {
-    limits.hidden.entered = std::max(limits.hidden.entered, unbounded_exit_gap_until_ + kOvertakenLimit);
+  const ExitGaps::Reach gaps = gaps_of(copies);
+  if (gaps.until + kOvertakenLimit < bound && copies.born + kOvertakenLimit >= gaps_from_) {
+    limits.hidden.entered = std::max(limits.hidden.entered, gaps.unbounded_until + kOvertakenLimit);
   }
   return limits;
 }
@@ -114,15 +123,16 @@ Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound, Nanos now)
 bool Counter::has_work(const Copies& copies, Limits limits) const {
   if (copies.may > 0 || copies.is_past(0, limits.overdue)) return true;
   if (copies.open == copies.size()) return false;
-  if (copies.is_past(copies.open, limits.hidden) && copies.entries[copies.open].lo <= exit_gap_until_)
+  if (copies.is_past(copies.open, limits.hidden) && copies.entries[copies.open].lo <= gaps_of(copies).until)
     return true;
   return copies.suspects > 0 && copies.suspect_from < limits.led_round;
 }
 
 void Counter::give_up_hidden(Copies& copies, Limits limits, Tick& tick) {
   uint32_t end = copies.open;
-  while (copies.is_past(end, limits.hidden) && copies.entries[end].lo <= exit_gap_until_) ++end;
-  claim(copies, end, ending(Fate::kGap, exit_gap_cause_), tick);
+  const ExitGaps::Reach gaps = gaps_of(copies);
+  while (copies.is_past(end, limits.hidden) && copies.entries[end].lo <= gaps.until) ++end;
+  claim(copies, end, ending(Fate::kGap, gaps.cause), tick);
 }
 
 // Limits never fall along a class, so no other way of giving exits to entries leaves fewer overdue.
@@ -132,7 +142,8 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     while (copies.is_past(past, cutoff)) ++past;
     return past;
   };
-  const auto in_gap = [&](uint32_t index) { return copies.entries[index].lo <= exit_gap_until_; };
+  const ExitGaps::Reach gaps = gaps_of(copies);
+  const auto in_gap = [&](uint32_t index) { return copies.entries[index].lo <= gaps.until; };
   const Ending lost = ending(copies.entered == 1 ? Fate::kMissing : Fate::kCopies);
   const uint32_t overdue = count(limits.overdue);
 
@@ -152,7 +163,7 @@ void Counter::expire(Copies& copies, Limits limits, Nanos bound, bool is_watched
     copies.traced -= half.paired;
     if (half.near_gap) half.to = tick.now;
     // Copies that touch a gap cannot be counted against it.
-    if (half.near_gap && (copies.left > 0 || half.seen.lo <= unbounded_exit_gap_until_)) continue;
+    if (half.near_gap && (copies.left > 0 || half.seen.lo <= gaps.unbounded_until)) continue;
     if (half.near_gap && is_further_part(half.seen.connection, tick.now, tick.now)) continue;
     half.near_gap &= !half.paired || !half.lone;  // It is known to have been led round.
     if (!half.near_gap) lost_.add(name_of(copies.names), half.to, tick.now);
@@ -177,12 +188,13 @@ bool Counter::was_silent_on(const Copies::Entry& entry) const {
 
 // A function that may drop owes nothing. An entry with no cut rests on every exit that may have been it.
 void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
+  const ExitGaps::Reach gaps = gaps_of(copies);
   uint32_t due = 0;
   for (; copies.is_past(due, limits.overdue); ++due) {
     const Copies::Entry& entry = copies.entries[due];
     Ending fate;
-    if (entry.lo <= exit_gap_until_) {
-      fate = ending(Fate::kGap, exit_gap_cause_);
+    if (entry.lo <= gaps.until) {
+      fate = ending(Fate::kGap, gaps.cause);
     } else if (copies.suspects > 0 && entry.lo <= copies.suspect_until) {
       fate = copies.suspicion;
       if (due >= copies.must) give_clue(copies, due, tick);
@@ -192,6 +204,7 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
       tick.teller.add_blocked(hop_, entry.id, tick.fates);
     }
     if (due >= copies.may) recall(copies, entry.hi, tick.now);
+    if (due >= copies.must) owed_.add(name_of(copies.names), entry.hi, tick.now);
     if (fate.fate == Fate::kVouched) continue;
     claim(copies, due, ending(copies.spoilt ? Fate::kCopies : Fate::kVouched), tick);
     claim(copies, due + 1, fate, tick);
@@ -204,7 +217,7 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
 
 // Of the singles, those that any of limits_of()'s cutoffs may cover.
 void Counter::unfold_due(Nanos bound) {
-  Cutoff cutoff{std::max(bound - rules_.patience, unbounded_exit_gap_until_ + kOvertakenLimit)};
+  Cutoff cutoff{std::max(bound - rules_.patience, exit_gaps_.widest().unbounded_until + kOvertakenLimit)};
   for (const Lane& lane : lanes_) cutoff.overtaken = std::max(cutoff.overtaken, lane.likely_overdue());
   if (!cutoff.covers(singles_from_, singles_from_)) return;
   singles_from_ = kForever;
@@ -252,40 +265,59 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   if (tick.now + kTick > forgot_until_) recall_.index();
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
-  for (Recall* list : {&recall_, &unwell_})
-    list->expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)
+  recall_.expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)
                                  : all_overdue - below);
   expected_.expire(rules_.may_drop ? tick.now + 3 * kTick - kStallLimit
                                    : bound - kExpectedKept - kAskedWithin);
+  forgotten_.expire(bound - below);
+  owed_.expire(bound - kBlockedKept);
   lost_.expire(bound - kLateLimit);
+  displaced_.expire(all_overdue);
   parted_.expire(bound - kStallLimit);
 }
 
 void Counter::shed(size_t most) {
-  lost_.shed(most);
-  unwell_.shed(most);
-  const Nanos last = recall_.shed(most);
-  if (last != kLongAgo)
-    shed_until_ = std::max(shed_until_, last + (rules_.may_drop ? kLateLimit : kStallLimit));
-  const Nanos last_expected = expected_.shed(most);
-  if (last_expected != kLongAgo) opaque_until_ = std::max(opaque_until_, last_expected + kExpectedKept);
+  constexpr size_t kLeastFiltered = 1024;
+  recall_.for_oldest(most, [&](uint64_t name, Nanos entered) {
+    if (!forgotten_.is_open()) forgotten_.open(std::max(most, kLeastFiltered));
+    forgotten_.add(name, entered + longest_hold());
+  });
+  expected_.for_oldest(
+      most, [&](uint64_t, Nanos by) { opaque_until_ = std::max(opaque_until_, by + kExpectedKept); });
+  for (Recall* list : {&recall_, &expected_, &owed_, &lost_, &displaced_}) list->shed(most);
 }
 
-// A function's extra packets are excused for 30 s after the last name that is left out, so to save a small
-// part of its names gains little. Those of all that it passes will soon be too many.
-Counter Counter::shed_copy(size_t most) {
-  if (rules_.may_drop && (recall_.size() > 4 * most || unindexed() > most / kSparing)) most /= kSparing;
-  Recall all = std::exchange(recall_, recall_.newest(most));
+// A small part of a function's names gains little over its filter. Those of all that it passes will soon be
+// too many.
+size_t Counter::room_in_copy(size_t most) const {
+  return rules_.may_drop && (recall_.size() > 4 * most || unindexed() > most / kSparing) ? most / kSparing
+                                                                                         : most;
+}
+
+size_t Counter::filtered(size_t most) const {
+  return forgotten_.size() + recall_.size() - std::min(recall_.size(), room_in_copy(most));
+}
+
+Counter Counter::shed_copy(size_t most, double bits) {
+  most = room_in_copy(most);
+  Recall recalled = std::exchange(recall_, recall_.newest(most));
+  Recall owed = std::exchange(owed_, owed_.newest(most));
+  Forgotten forgotten = std::exchange(forgotten_, forgotten_.shrunk(std::min(bits, 2 * Forgotten::kBits)));
   Counter copy = *this;
-  recall_ = std::move(all);
+  recall_ = std::move(recalled);
+  owed_ = std::move(owed);
+  forgotten_ = std::move(forgotten);
+  if (recall_.size() > most) copy.forgotten_.open(recall_.size() - most, std::min(bits, Forgotten::kBits));
+  recall_.for_oldest(
+      most, [&](uint64_t name, Nanos entered) { copy.forgotten_.add(name, entered + longest_hold()); });
   copy.shed(most);
   return copy;
 }
 
 void Counter::look(Outlook& outlook, Nanos now) const {
-  const Nanos excuses_until = std::max(shed_until_, rules_.may_drop ? forgot_until_ : kLongAgo);
+  const Nanos excuses_until = std::max(forgotten_.until(), rules_.may_drop ? forgot_until_ : kLongAgo);
   outlook.entry_gap = std::max({outlook.entry_gap, shadow_until(), excuses_until});
-  outlook.exit_gap = std::max(outlook.exit_gap, exit_gap_until_);
+  outlook.exit_gap = std::max(outlook.exit_gap, exit_gaps_.widest().until);
   outlook.hiding = std::max(outlook.hiding, hiding_until_);
   outlook.last_missing = std::max(outlook.last_missing, last_missing_);
   outlook.last_stranger = std::max(outlook.last_stranger, last_stranger_);

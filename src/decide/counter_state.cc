@@ -7,9 +7,10 @@ namespace cw::decide {
 
 bool Counter::is_blank(Nanos bound) const {
   // A finding's `or` list looks back this far.
-  const Nanos marks = std::max({shadow_until(), exit_gap_until_, forgot_until_, shed_until_, opaque_until_,
-                                last_detour_, last_missing_, last_stranger_, last_recalled_});
-  return idle() && claims_.empty() && passes_.empty() && recalled() == 0 && marks + kLateLimit < bound;
+  const Nanos marks = std::max({shadow_until(), exit_gaps_.widest().until, forgot_until_, forgotten_.until(),
+                                opaque_until_, last_detour_, last_missing_, last_stranger_, last_recalled_});
+  return idle() && claims_.empty() && passes_.empty() && recalled() == 0 &&
+         std::max(marks + kLateLimit, unlogged_.until()) < bound;
 }
 
 Nanos Counter::first_single() const {
@@ -35,7 +36,7 @@ size_t Counter::bytes() const {
          (inside_ - singles_.size()) * sizeof(Copies::Entry) +
          singles_.bucket_count() * sizeof(*singles_.begin()) + passes_.capacity() * sizeof(passes_[0]) +
          claims_.capacity() * sizeof(Claim) + recall_.bytes() + expected_.bytes() + lost_.bytes() +
-         unwell_.bytes() + parted_.bytes();
+         owed_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
 }
 
 void Counter::rename(const std::function<void(Names&)>& rename) {
@@ -52,33 +53,67 @@ void Counter::rename(const std::function<void(Names&)>& rename) {
     classes_.emplace(key, std::move(copies));
   }
   const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
-  for (Recall* list : {&recall_, &expected_, &lost_, &unwell_}) list->rename(new_name);
+  for (Recall* list : {&recall_, &expected_, &lost_, &owed_, &displaced_}) list->rename(new_name);
+  forgotten_.lose_names();
   parted_.rename(
       [&](uint64_t tag) { return renamed({.connection = static_cast<uint32_t>(tag)}).connection; });
   for (Lane& lane : lanes_) lane.rename(new_name);
 }
 
+void Counter::transfer_gaps(Archive& archive) {
+  bool has_gaps = gaps_from_ != kLongAgo || opaque_until_ != kLongAgo || forgotten_.until() != kLongAgo ||
+                  forgot_until_ != kLongAgo;
+  archive.flags(has_gaps);
+  if (!has_gaps) return;
+  if (archive.format() > 2) {
+    for (Nanos* time : {&gaps_from_, &hiding_until_, &forgot_until_, &forgot_all_until_, &opaque_until_})
+      archive.time(*time);
+    archive.number(forgot_cause_);
+    exit_gaps_.transfer(archive);
+    unlogged_.transfer(archive);
+    return forgotten_.transfer(archive);
+  }
+  ExitGaps::Reach exits;
+  Nanos shed_until = kLongAgo;
+  for (Nanos* time : {&gaps_from_, &hiding_until_, &exits.until, &exits.unbounded_until, &forgot_until_,
+                      &shed_until, &opaque_until_})
+    archive.time(*time);
+  archive.number(exits.cause);
+  archive.number(forgot_cause_);
+  exit_gaps_.add_unplaced(exits);
+  forgotten_.add_any(shed_until);
+  forgot_all_until_ = forgot_until_;
+}
+
+void Counter::transfer_lists(Archive& archive, Nanos now) {
+  for (Recall* list : {&recall_, &expected_, &lost_}) list->transfer(archive, now);
+  if (archive.format() > 2) {
+    if (kind_ == Hop::kFunction) recall_.transfer_conditions(archive);
+    (rules_.may_drop ? owed_ : displaced_).transfer(archive, now);
+  } else {
+    // It said only which were not healthy, and not which of them had been blocked.
+    Recall unwell;
+    unwell.transfer(archive, now);
+    recall_.for_each([&](uint64_t name) {
+      recall_.condition(name) = {0, unwell.has(name) ? Health::kSpoilt : Health::kHealthy};
+    });
+    if (rules_.may_drop) owed_ = recall_;
+  }
+  if (rules_.recuts) parted_.transfer(archive, now);
+}
+
 void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {
   for (const auto& [entry, exit] : std::exchange(passes_, {})) claims_.push_back({{entry}, {exit}});
-  bool has_gaps = gaps_from_ != kLongAgo || opaque_until_ != kLongAgo || shed_until_ != kLongAgo;
-  archive.flags(has_gaps);
-  if (has_gaps) {
-    for (Nanos* time : {&gaps_from_, &hiding_until_, &exit_gap_until_, &unbounded_exit_gap_until_,
-                        &forgot_until_, &shed_until_, &opaque_until_}) {
-      archive.time(*time);
-    }
-    archive.number(exit_gap_cause_);
-    archive.number(forgot_cause_);
-  }
+  transfer_gaps(archive);
   if (rules_.may_drop) archive.time(last_slow_exit_);
   if (rules_.may_drop) archive.time(newest_left_);
   for (Nanos* time : {&last_exit_, &last_detour_, &last_missing_, &last_stranger_, &last_recalled_})
     archive.time(*time);
   archive.list(lanes_, [&](Lane& lane) {
-    lane.transfer(archive, !idle() || (!rules_.may_drop && recall_.size() > 0));
+    lane.transfer(archive, !idle() || (!rules_.may_drop && recall_.size() + displaced_.size() > 0));
   });
-  for (Recall* list : {&recall_, &expected_, &lost_, &unwell_}) list->transfer(archive, now);
-  if (rules_.recuts) parted_.transfer(archive, now);
+  if (archive.format() == 2 && shadow_until() != kLongAgo) unlogged_.add({.to = shadow_until()});
+  transfer_lists(archive, now);
   archive.list(claims_, [&](Claim& claim) {
     claim.transfer(archive, fates, hops_);
     // So no claim rests on itself.

@@ -76,9 +76,9 @@ void Lane::add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, b
   (proven ? way->proven : way->likely).add(name, entered, left);
 }
 
-void Lane::advance(Nanos bound, std::span<const uint8_t> instances,
-                   std::span<const std::pair<uint8_t, uint8_t>> barred) {
-  overdue_ = overtaken_ = instances.empty() ? kLongAgo : kForever;
+void Lane::advance(Nanos bound, std::span<const uint8_t> instances, Barred barred) {
+  const auto is_closed = [&](uint8_t instance) { return is_barred(barred, source_, instance); };
+  overdue_ = overtaken_ = std::ranges::all_of(instances, is_closed) ? kLongAgo : kForever;
   likely_overdue_ = kLongAgo;
   for (Way& way : ways_) {
     way.proven.advance(bound);
@@ -86,7 +86,7 @@ void Lane::advance(Nanos bound, std::span<const uint8_t> instances,
     likely_overdue_ = std::max({likely_overdue_, way.proven.passed(), way.likely.passed()});
   }
   for (const uint8_t instance : instances) {
-    if (std::ranges::count(barred, std::pair(source_.point, instance)) > 0) continue;
+    if (is_closed(instance)) continue;
     const auto way = std::ranges::find(ways_, instance, &Way::to);
     overdue_ = std::min(overdue_, way == ways_.end() ? kLongAgo : way->proven.passed());
     overtaken_ = std::min(overtaken_, way == ways_.end() ? kLongAgo : way->proven.overtaken());

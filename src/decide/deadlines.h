@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <span>
@@ -9,6 +10,12 @@
 #include "decide/limits.h"
 
 namespace cw::decide {
+
+// As in Hop.
+using Barred = std::span<const std::pair<Source, uint8_t>>;
+inline bool is_barred(Barred barred, Source from, uint8_t to) {
+  return std::ranges::count(barred, std::pair(from, to)) > 0;
+}
 
 // The entries of one source that have had their time.
 struct Cutoff {
@@ -101,8 +108,7 @@ class Lane {
   // It is `proven` if it cannot be a copy that entered unlogged.
   void add_overtaker(uint8_t to, uint64_t name, Nanos entered, Nanos left, bool proven);
   // Ends a tick. `instances` are those at which a packet may yet come out, but for Hop::barred.
-  void advance(Nanos bound, std::span<const uint8_t> instances,
-               std::span<const std::pair<uint8_t, uint8_t>> barred = {});
+  void advance(Nanos bound, std::span<const uint8_t> instances, Barred barred);
 
   // A packet that entered before this has been overtaken for too long.
   Nanos overdue() const { return overdue_; }

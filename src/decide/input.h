@@ -71,6 +71,10 @@ struct Sighting : Names {
 using Cause = uint16_t;
 inline constexpr Cause kOverCap = 0xffff;  // The core's own: see Caps.
 inline constexpr Cause kByAlias = 0xfffe;  // Likewise: see Sighting::alias.
+// More of a class have left a hop than entered it. Each copy since some gap may have left in the next one's
+// place.
+inline constexpr Cause kByTwin = 0xfffd;
+inline constexpr Cause kMayBeOld = 0xfffc;  // An Extra that has `forgot` may be its altered form.
 
 // A time in which one source's log is not the whole truth about up to `count` packets.
 //
@@ -98,6 +102,10 @@ struct Gap {
   // that takes the place of its twin is then as good as that, so the shadow keeps no packet from being
   // vouched for.
   bool is_start = false;
+
+  // No packet that entered the link above before this can have been sent to the source, so the gap excuses
+  // none.
+  Nanos listed = kLongAgo;
 };
 
 }  // namespace cw::decide

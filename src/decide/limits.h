@@ -30,10 +30,9 @@ inline constexpr Nanos kTick = 50 * kMillisecond;
 
 // What one core may hold. Past a cap it says less, and nothing false. The defaults come to about 200 MB.
 struct Caps {
-  size_t inside = 400'000;  // Packets that are inside hops. More are of unknown fate, as in a gap.
-  size_t recalled =
-      300'000;              // Packets in one list of those that may yet come out. More excuse extra packets.
-  size_t halves = 100'000;  // Missing and extra packets of the last 36 s. More make findings into sequels.
+  size_t inside = 400'000;    // Packets that are inside hops. More are of unknown fate, as in a gap.
+  size_t recalled = 300'000;  // Packets in one list of those that may yet come out. More go into a filter.
+  size_t halves = 100'000;    // Missing and extra packets of the last 36 s. More make findings into sequels.
 };
 
 }  // namespace cw::decide

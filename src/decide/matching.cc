@@ -17,7 +17,8 @@ constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;
 }  // namespace
 
 Matching::Matching(const Chain& chain) : work_(kMostWork) {
-  for (const Hop& hop : chain) shapes_.push_back({hop.from.front(), hop.rules.rewrites, hop.kind});
+  for (const Hop& hop : chain)
+    shapes_.push_back({hop.from.front(), hop.rules.rewrites, hop.rules.translates(), hop.kind});
 }
 
 bool Matching::same_bytes(const Half& a, const Half& b) const {
@@ -37,7 +38,7 @@ bool Matching::fit(const Half& a, const Half& b) const {
   const bool has_mirror = shapes_[a.hop].kind == Hop::kMirror || shapes_[b.hop].kind == Hop::kMirror;
   const bool reaches = same_hop || (!has_mirror && (extra.hop > missing.hop || is_skipped));
   if (reaches && same_bytes(a, b)) return extra.from <= missing.to + kLateLimit;
-  return same_hop && (shapes_[a.hop].rewrites || a.names.connection == b.names.connection) &&
+  return same_hop && (shapes_[a.hop].translates || a.names.connection == b.names.connection) &&
          extra.from <= missing.to;
 }
 
@@ -54,7 +55,7 @@ void Matching::for_keys(const Half& half, Each each) const {
   if (half.near_gap) each(gaps);
   each(Key{half.names.digest, kLateLimit});
   if (half.names.family != half.names.digest) each(Key{half.names.family, kLateLimit});
-  each(Key{hop - (shapes_[half.hop].rewrites ? 0 : half.names.connection)});
+  each(Key{hop - (shapes_[half.hop].translates ? 0 : half.names.connection)});
 }
 
 // The first half on a shelf that fits and is accepted. Each one looked at takes one from `work`, down to -1.
@@ -229,6 +230,28 @@ Matching::Number Matching::find_plain_twin(const Half& half) const {
   });
 }
 
+Matching::Number Matching::find_mirrored(const Half& half) const {
+  if (half.budget > 0 || half.near_gap || std::ranges::count(shapes_, Hop::kMirror, &Shape::kind) == 0)
+    return kNone;
+  const auto copies = [&](int mirror, int link) {
+    return shapes_[mirror].kind == Hop::kMirror && shapes_[link].kind == Hop::kLink &&
+           shapes_[mirror].top == shapes_[link].top;
+  };
+  for (const Shelf shelf : {kFree, kTaken}) {
+    const Listing last{half.names.digest, half.extra, shelf, kForever};
+    auto at = std::make_reverse_iterator(index_.lower_bound(last));
+    for (int64_t work = kGlance; work > 0 && at != index_.rend(); --work, ++at) {
+      if (at->key != last.key || at->extra != last.extra || at->shelf != shelf) break;
+      const Half& other = (*this)[at->number];
+      const bool is_same = half.extra ? other.seen.hi + kStallLimit >= half.seen.lo : other.seen == half.seen;
+      if (is_same && !other.mirrored && !other.near_gap &&
+          (copies(half.hop, other.hop) || copies(other.hop, half.hop)))
+        return at->number;
+    }
+  }
+  return kNone;
+}
+
 bool Matching::has_count_left(const Half& half) const {
   const auto needs_none = [&](Number number) {
     const Half& holder = (*this)[number];
@@ -331,7 +354,7 @@ void Matching::transfer(Archive& archive) {
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
                   half.may_be_late, half.paired, half.is_foreign, half.is_arrival, node.is_unproven,
-                  is_excused);
+                  is_excused, half.mirrored, half.is_echo);
     if (is_excused) excuse(number);
     archive.number(half.hop, last_hop);
     archive.time(half.from);

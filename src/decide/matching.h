@@ -56,6 +56,10 @@ class Matching {
   // It has been told together with another half, or with a clue.
   void set_paired(Number number, bool paired);
 
+  // A deed ahead of a mirror leaves the same half on its link and on the mirror's. This finds the other of
+  // the two, unless that is `mirrored` already.
+  Number find_mirrored(const Half& half) const;
+
   // Visits a few of the halves that fit it, of each sort.
   void for_rivals(const Half& half, const std::function<void(const Half&)>& visit) const;
 
@@ -107,6 +111,7 @@ class Matching {
   struct Shape {
     int top = 0;  // The first hop at which a packet that is missing here can turn up.
     bool rewrites = false;
+    bool translates = false;
     Hop::Kind kind = Hop::kLink;
   };
 

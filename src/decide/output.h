@@ -75,6 +75,7 @@ struct Finding {
   Seen seen;       // The entry that is missing if one is known, and else the exit that is extra.
   Nanos from = 0;  // The range: the deed was done between these times.
   Nanos to = 0;
+  std::optional<uint64_t> envelope;  // The packet's, if `seen` is at an end of a link.
 
   bool operator==(const Finding&) const = default;
 };
@@ -92,7 +93,7 @@ struct Extra {
   int hop = 0;
   Seen seen;
   Cause cause = 0;      // If it is excused: by which gap...
-  bool forgot = false;  // ...and whether only because that gap forgot what was blocked or lost.
+  bool forgot = false;  // ...and whether only because it may be an old one, which a function has let go.
 
   bool operator==(const Extra&) const = default;
 };

@@ -14,38 +14,42 @@ void Recall::append(Queue<Item>& items, uint64_t name, Nanos time, Nanos now) {
   items.push_back({name, time + (past > 0 ? kTick - past : -past)});
 }
 
-void Recall::add(uint64_t name, Nanos time, Nanos now) {
+Recall::Condition& Recall::add(uint64_t name, Nanos time, Nanos now) {
   append(items_, name, time, now);
-  count(items_.back());
+  return count(items_.back()).condition;
 }
 
-void Recall::index(const std::function<bool(uint64_t)>& is_wanted) {
+void Recall::index() {
   if (unindexed_.empty()) return;
   const size_t before = items_.size();
-  const auto rest = std::ranges::remove_if(unindexed_, [&](const Item& item) {
-    if (is_wanted && !is_wanted(item.name)) return false;
-    count(items_.emplace_back(item));
-    return true;
-  });
-  unindexed_.erase(rest.begin(), rest.end());
+  for (const Item& item : std::exchange(unindexed_, {})) count(items_.emplace_back(item));
   std::ranges::inplace_merge(items_, items_.begin() + before, {}, &Item::time);
 }
 
+// How many of the unindexed ones, which go first, and how many of the others.
+std::pair<size_t, size_t> Recall::excess(size_t most) const {
+  const size_t all = size() - std::min(size(), most);
+  const size_t unindexed = std::min(all, unindexed_.size());
+  return {unindexed, all - unindexed};
+}
+
 Recall Recall::newest(size_t most) const {
+  const auto [unindexed, indexed] = excess(most);
   Recall copy;
-  for (const auto list : {&Recall::items_, &Recall::unindexed_}) {
-    const Queue<Item>& all = this->*list;
-    (copy.*list).assign(all.end() - std::min(all.size(), most + 1), all.end());
-  }
+  copy.unindexed_.assign(unindexed_.begin() + unindexed, unindexed_.end());
+  copy.items_.assign(items_.begin() + indexed, items_.end());
   for (const Item& item : copy.items_) copy.count(item);
-  for (auto& [name, count] : copy.counts_) count.taken = count.items - std::min(count.items, find(name));
+  for (auto& [name, count] : copy.counts_) {
+    count.taken = count.items - std::min(count.items, find(name));
+    count.condition = counts_.at(name).condition;
+  }
   return copy;
 }
 
-void Recall::count(const Item& item) {
+Recall::Count& Recall::count(const Item& item) {
   Count& count = counts_[item.name];
   ++count.items;
-  count.newest = std::max(count.newest, item.time);
+  return count;
 }
 
 uint32_t Recall::find(uint64_t name) const {
@@ -57,15 +61,6 @@ bool Recall::take(uint64_t name) {
   if (!has(name)) return false;
   ++counts_[name].taken;
   return true;
-}
-
-void Recall::renew(uint64_t name, Nanos time, Nanos now) {
-  assert(has(name));
-  if (counts_[name].newest >= time) return;
-  for (uint32_t left = find(name); left > 0; --left) {
-    take(name);
-    add(name, now, now);
-  }
 }
 
 void Recall::forget(size_t count) {
@@ -85,15 +80,11 @@ void Recall::expire(Nanos time) {
   pop(unindexed_, std::ranges::lower_bound(unindexed_, time, {}, &Item::time) - unindexed_.begin());
 }
 
-Nanos Recall::shed(size_t most) {
-  if (size() <= most) return kLongAgo;
-  const size_t unindexed = std::min(size() - most, unindexed_.size());
-  Nanos last = unindexed > 0 ? unindexed_[unindexed - 1].time : kLongAgo;
+void Recall::shed(size_t most) {
+  if (size() <= most) return;
+  const auto [unindexed, indexed] = excess(most);
   pop(unindexed_, unindexed);
-  const size_t count = size() - most;
-  if (count > 0) last = std::max(last, items_[count - 1].time);
-  forget(count);
-  return last;
+  forget(indexed);
 }
 
 size_t Recall::bytes() const {
@@ -106,7 +97,8 @@ void Recall::rename(const std::function<uint64_t(uint64_t)>& renamed) {
   for (Item& item : items_) item.name = renamed(item.name);
   for (const auto& [name, count] : std::exchange(counts_, {})) {
     Count& sum = counts_[renamed(name)];
-    sum = {sum.items + count.items, sum.taken + count.taken, std::max(sum.newest, count.newest)};
+    sum = {sum.items + count.items, sum.taken + count.taken, sum.condition};
+    sum.condition.worsen(count.condition);
   }
 }
 
@@ -131,6 +123,13 @@ void Recall::transfer(Archive& archive, Nanos now) {
     archive.require(count.items > 0);
     archive.number(count.taken, count.items);
   });
+}
+
+void Recall::transfer_conditions(Archive& archive) {
+  for (const Item& item : items_) {
+    archive.number(condition(item.name).ttl);
+    archive.number(condition(item.name).health, Health::kSpoilt);
+  }
 }
 
 }  // namespace cw::decide

@@ -11,12 +11,20 @@ namespace cw::decide {
 // Counts the packets, by name, that may yet come out of a hop although it owes none of them.
 class Recall {
  public:
+  // The worst state in which a packet of some name entered.
+  struct Condition {
+    uint8_t ttl = UINT8_MAX;
+    Health health = Health::kHealthy;
+
+    void worsen(Condition other) { *this = {std::min(ttl, other.ttl), std::max(health, other.health)}; }
+  };
+
   // It entered by `time`, which is rounded up to a tick of the grid that `now` is on.
-  void add(uint64_t name, Nanos time, Nanos now);
+  Condition& add(uint64_t name, Nanos time, Nanos now);
 
   // The same at a tenth of the cost, but it cannot be found until index() is called.
   void add_unindexed(uint64_t name, Nanos time, Nanos now) { append(unindexed_, name, time, now); }
-  void index(const std::function<bool(uint64_t)>& is_wanted = nullptr);
+  void index();
   size_t indexed() const { return items_.size(); }
 
   uint32_t find(uint64_t name) const;  // How many.
@@ -26,21 +34,27 @@ class Recall {
   }
   // Takes the oldest of that name, if there is one.
   bool take(uint64_t name);
-  // It must have that name. If all of those entered before `time`, they count as having entered now.
-  void renew(uint64_t name, Nanos time, Nanos now);
+  // It must have that name.
+  Condition& condition(uint64_t name) { return counts_.at(name).condition; }
 
   // Forgets those that entered before `time`, which can no longer come out.
   void expire(Nanos time);
-  // Forgets the oldest of more than `most`, although they still can. Returns when the last of those entered.
-  Nanos shed(size_t most);
-
-  // A copy of as much as shed(most) needs.
+  // Forgets the oldest of more than `most`, although they still can.
+  void shed(size_t most);
+  // Visits the name and time of each that shed(most) would forget.
+  void for_oldest(size_t most, const auto& visit) const {
+    const auto [unindexed, indexed] = excess(most);
+    for (size_t i = 0; i < unindexed; ++i) visit(unindexed_[i].name, unindexed_[i].time);
+    for (size_t i = 0; i < indexed; ++i) visit(items_[i].name, items_[i].time);
+  }
+  // A copy of what shed(most) would leave.
   Recall newest(size_t most) const;
 
   size_t size() const { return items_.size() + unindexed_.size(); }
   size_t bytes() const;
   void rename(const std::function<uint64_t(uint64_t)>& renamed);
   void transfer(Archive& archive, Nanos now);
+  void transfer_conditions(Archive& archive);  // Call it after transfer().
 
  private:
   struct Item {
@@ -51,11 +65,12 @@ class Recall {
   struct Count {
     uint32_t items = 0;
     uint32_t taken = 0;
-    Nanos newest = kLongAgo;
+    Condition condition;
   };
 
   static void append(Queue<Item>& items, uint64_t name, Nanos time, Nanos now);
-  void count(const Item& item);
+  Count& count(const Item& item);
+  std::pair<size_t, size_t> excess(size_t most) const;
   void forget(size_t count);
 
   Queue<Item> items_;  // Their times never fall.

@@ -124,7 +124,7 @@ void Core::State::Sieve::follow(Source source, std::span<const Sighting> sightin
     arrive(passage, exit, source);
   }
   for (const Way& way : ways) keep(way);
-  if (counter.may_drop()) passages_[last_due].kept = true;
+  if (counter.may_drop() || !state_->chain_[hop].legs.empty()) passages_[last_due].kept = true;
 }
 
 // Only those that are the newest at the end of a tick set a limit.

@@ -52,6 +52,12 @@ bool Core::State::has_siblings(int point) const {
                                [&](const Log& log) { return log.is_member(now); }) > 1;
 }
 
+bool Core::State::sends_into(Source source, int hop) const {
+  return std::ranges::any_of(sources_at(hop + 1) | std::views::keys, [&](Source below) {
+    return !is_barred(chain_[hop].barred, source, below.instance);
+  });
+}
+
 Log& Core::State::log(Source source) {
   assert(logs.contains(source));
   return logs.at(source);
@@ -104,7 +110,7 @@ void Core::State::advance(Output& out, size_t sift_from) {
 
 void Core::State::step(Output& out) {
   now += kTick;
-  Tick tick{now, fates, teller_, out, strangers_, static_cast<int64_t>(caps_.inside), caps_.inside};
+  Tick tick{now, fates, teller_, out, strangers_, static_cast<int64_t>(caps_.inside)};
   // What passed one blind instance of several was seen on its way there, so the link below need not excuse
   // more.
   tick.may_have_passed = [this](Source source, const Sighting& packet) {
@@ -112,6 +118,7 @@ void Core::State::step(Output& out) {
     return counter(source.point - 1, source.instance).may_pass_on(packet);
   };
   tick.is_watched = [this](Source source) { return has_siblings(source.point); };
+  tick.unlogged_into = [this](int link) -> Unlogged& { return counter(link, 0).unlogged(); };
   for (const auto& [where, counter] : counters_) tick.room -= static_cast<int64_t>(counter.inside());
 
   for (; !gaps_.empty() && gaps_.begin()->first <= now; gaps_.erase(gaps_.begin()))
@@ -119,6 +126,7 @@ void Core::State::step(Output& out) {
   gather();
   for (auto& [where, counter] : counters_) {
     count(where, counter, tick);
+    share_exits(where, counter);
     warn_function_below(where.first, counter);
   }
   for (const Log::Batch& batch : entries_) {
@@ -153,7 +161,7 @@ void Core::State::admit(const Gap& gap, Tick& tick) {
         has_siblings(point) && hop.entry_gap_end() < unread_from({index - 1, 0}) - kTick) {
       counter(index - 1, instance).credit_again();
     }
-    if (gap.kind == Gap::kUnlogged) hop.add_entry_gap(gap, tick);
+    if (gap.kind == Gap::kUnlogged && sends_into(gap.source, index)) hop.add_entry_gap(gap, tick);
     if (gap.kind == Gap::kUnsent) hop.add_exit_gap(gap, tick);
   }
   if (gap.kind != Gap::kUnsent || hops_below_[point] != 0) return;
@@ -244,6 +252,13 @@ void Core::State::mark_replays(std::span<Stranger> strangers) const {
     stranger.is_replay = !stranger.harmed && passed[stranger.names.digest] > 0;
 }
 
+void Core::State::share_exits(Where where, const Counter& counter) {
+  for (const int leg : chain_[where.first].legs) {
+    if (const auto other = counters_.find({leg, where.second}); other != counters_.end())
+      other->second.note_exits_of(counter);
+  }
+}
+
 // What enters a function unlogged is known from the link above, unless that has a gap at its top too.
 void Core::State::warn_function_below(int link, Counter& counter) {
   const int hop = link + 1;
@@ -255,7 +270,7 @@ void Core::State::warn_function_below(int link, Counter& counter) {
     if (function.entry_gap_end() < unread) continue;
     blind.push_back(&function);
     if (counter.shadow_until() >= unread)
-      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit);
+      function.expect_any(std::max(function.entry_gap_end(), unread) + kStallLimit, counter.unlogged());
   }
   if (blind.empty()) return;
   const bool is_watched = has_siblings(hop + 1);
@@ -315,9 +330,12 @@ void Core::State::tell(Output& out) {
   }
 }
 
-void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves) {
+void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves, size_t filter_bytes) {
+  size_t filtered = 1;
+  for (const auto& [where, counter] : counters_) filtered += counter.filtered(recalled);
+  const double bits = 8 * static_cast<double>(filter_bytes) / static_cast<double>(filtered);
   std::map<Where, Counter> counters;
-  for (auto& [where, counter] : counters_) counters.emplace(where, counter.shed_copy(recalled));
+  for (auto& [where, counter] : counters_) counters.emplace(where, counter.shed_copy(recalled, bits));
   Teller teller = teller_;
   teller_.forget(now, halves);
   counters_.swap(counters);
@@ -331,6 +349,7 @@ Core::State::Sizes Core::State::sizes() const {
   for (const auto& [where, counter] : counters_) {
     sizes.inside += counter.inside();
     sizes.unindexed += counter.unindexed();
+    sizes.filter_bytes += counter.filter_bytes();
     sizes.recalled += counter.recalled();
     sizes.most_recalled = std::max(sizes.most_recalled, counter.recalled());
   }
@@ -408,6 +427,7 @@ void Core::State::transfer(Archive& archive) {
     archive.number(gap.count);
     archive.number(gap.cause);
     archive.flags(gap.forgot, gap.is_start);
+    if (archive.format() > 2) archive.time(gap.listed);
     archive.require(logs.contains(gap.source));
     if (archive.reading() && archive.ok()) add(gap);
   });

@@ -28,13 +28,14 @@ class Core::State {
   void rename(const std::function<void(Names&)>& rename);
 
   // Saves only so many recalled packets of each list, and so many halves.
-  void save_newest(Archive& archive, size_t recalled, size_t halves);
+  void save_newest(Archive& archive, size_t recalled, size_t halves, size_t filter_bytes);
   struct Sizes {
     size_t inside = 0;
     size_t recalled = 0;
     size_t most_recalled = 0;  // At one hop.
     size_t unindexed = 0;
     size_t halves = 0;
+    size_t filter_bytes = 0;
   };
   Sizes sizes() const;
   void transfer(Archive& archive);
@@ -57,6 +58,7 @@ class Core::State {
   Counter& counter(int hop, uint8_t instance);
   auto sources_at(int point) const;
   bool has_siblings(int point) const;
+  bool sends_into(Source source, int hop) const;
   uint32_t hops_entered(int point, const Sighting& sighting) const {
     if (sighting.again) return 0;
     uint32_t below = hops_below_[point];
@@ -73,6 +75,7 @@ class Core::State {
   void gather();
   void count(Where where, Counter& counter, Tick& tick);
   void mark_replays(std::span<Stranger> strangers) const;
+  void share_exits(Where where, const Counter& counter);
   void warn_function_below(int link, Counter& counter);
   void trace_strangers(Output& out);
   void sweep(Tick& tick);

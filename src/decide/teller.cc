@@ -37,12 +37,23 @@ void Teller::add(Half half, Fates& fates) {
   News news{};
   const Number number = matching_.add(half, news);
   if (half.budget > 0) excuses_.add(half);
+  note_mirrored(number);
   if (half.paired && news == News::kNewDeed) ++spare_[connection_of(half)];
   if (half.budget > 0 || half.paired) return;
   matching_[number].may_be_late |= half.was_lost && !matching_[number].is_arrival;
   untold_[number] = news == News::kNewDeed && !matching_[number].may_be_late;
   if (fates.hold(entry)) matching_[number].entry = entry;
   matching_.want_clue(number, half.extra);
+}
+
+// The link's half counts, unless the mirror's has been told.
+void Teller::note_mirrored(Number number) {
+  Half& half = matching_[number];
+  const Number earlier = matching_.find_mirrored(half);
+  if (earlier == Matching::kNone) return;
+  Half& other = matching_[earlier];
+  half.mirrored = other.mirrored = true;
+  (chain_[other.hop].kind == Hop::kMirror && untold_.contains(earlier) ? other : half).is_echo = true;
 }
 
 bool Teller::add_clue(const Half& suspect, bool is_owed, Fates& fates) {
@@ -72,6 +83,11 @@ bool Teller::is_ready(const Half& half, Nanos now, std::span<const Outlook> hops
   if (!half.extra) {
     return std::ranges::all_of(hops.subspan(half.hop),
                                [&](const Outlook& hop) { return hop.read > half.to; });
+  }
+  // A link that skips the function below may have led its packet there.
+  for (int hop = half.hop + 1; chain_[half.hop].kind == Hop::kLink && hop < std::ssize(chain_); ++hop) {
+    if (chain_[hop].kind == Hop::kLink && chain_[hop].from.front() <= half.hop && hops[hop].owed <= half.to)
+      return false;
   }
   // A few copies soon show which of them is missing. A stream may never.
   const bool awaits_copies =
@@ -226,13 +242,20 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     if (proven == 0 && spare == 0 && other == nullptr && mate != untold_.end() && mate->second) return false;
     std::optional<Finding> finding = describe(half, other, sitting);
     if (!finding) return false;
+    if (chain_[half.hop].kind != Hop::kFunction)
+      finding->envelope =
+          (other != nullptr && half.extra && chain_[other->hop].kind != Hop::kFunction ? *other : half)
+              .names.envelope;
     add_rivals(*finding, half);
     if (both_untold) add_rivals(*finding, *other);
     // Its twin's finding has counted this deed.
     const bool is_counted = other != nullptr && !both_untold && !other->near_gap;
     const bool counts = !is_counted && (proven > 0 || (spare > 0 && may_inherit(first)));
     spare -= counts ? 1 : 0;
-    (counts ? sitting.out.findings : sitting.out.sequels).push_back(*std::move(finding));
+    const bool is_echo = half.is_echo || (both_untold && other->is_echo);
+    half.mirrored |= is_echo;
+    if (both_untold) other->mirrored |= is_echo;
+    (counts && !is_echo ? sitting.out.findings : sitting.out.sequels).push_back(*std::move(finding));
   }
   spare += proven;
   for (const Number number : {first, second}) {

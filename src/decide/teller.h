@@ -63,8 +63,9 @@ class Teller {
   bool is_excused(Number number) const;
   bool may_inherit(Number number) const;
   uint32_t connection_of(const Half& half) const {
-    return chain_[half.hop].rules.rewrites ? 0 : half.names.connection;
+    return chain_[half.hop].rules.translates() ? 0 : half.names.connection;
   }
+  void note_mirrored(Number number);
   void shift_proofs();
   void free_counts();
   void close(Number number, Sitting& sitting);

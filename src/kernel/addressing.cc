@@ -47,9 +47,11 @@ bool has_usual_headers(const Ends& ends, const Parsed& outer) {
          (ends.zero_checksum || load<uint16_t>(&outer.body[outer.transport + 6]) != 0);
 }
 
-uint8_t ecn_of(const Parsed& packet) { return packet.body[1] >> (packet.connection.family == 4 ? 0 : 4) & 3; }
-
 }  // namespace
+
+uint8_t ecn_of(const Parsed& packet) {
+  return packet.connection.family == 0 ? 0 : packet.body[1] >> (packet.connection.family == 4 ? 0 : 4) & 3;
+}
 
 // A router forwards no packet for one host that came to a group's Ethernet address.
 bool reaches_plainly(const Ends& ends, Bytes frame) {

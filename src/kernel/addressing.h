@@ -14,6 +14,8 @@ bool reaches_plainly(const Ends& ends, Bytes frame);
 // `outer` was parsed from `frame`, which is the record's or the start of its train. It has a UDP header.
 bool reaches_by_tunnel(const Ends& ends, const Record& record, Bytes frame, const packet::Parsed& outer);
 
+uint8_t ecn_of(const packet::Parsed& packet);
+
 // A tunnel's end drops a packet that was marked as congested, if it cannot pass the mark on (RFC 6040).
 bool is_dropped_for_congestion(const Ends& ends, const packet::Parsed& outer, Bytes datagram);
 

@@ -98,6 +98,7 @@ void read_train(const Record& record, const Ends& ends, const TrainHead& head, B
   while (!datagrams.empty()) {
     const Bytes datagram = datagrams.first(std::min<size_t>(record.segment_size, datagrams.size()));
     out.push_back({datagram, time, astray || (checked && is_dropped_for_congestion(ends, outer, datagram))});
+    out.back().outer_ecn = ecn_of(outer);
     datagrams = datagrams.subspan(datagram.size());
   }
 }
@@ -190,7 +191,7 @@ Frames::Outcome Frames::read_tunnel(const Record& record, const Ends& ends, Byte
   if (spoilt && !unfinished) return Outcome::kDamaged;
   const bool astray =
       !ends.to.empty() && (cut_short || spoilt || !arrives(ends, record, frame, outer, datagram));
-  tap::Arrival arrival{datagram, time, astray};
+  tap::Arrival arrival{.datagram = datagram, .time = time, .astray = astray, .outer_ecn = ecn_of(outer)};
   if (!rewrap(record, ends, arrival)) return Outcome::kDamaged;
   out.push_back(arrival);
   return Outcome::kRead;
@@ -211,6 +212,7 @@ Frames::Outcome Frames::read_merged_tunnel(const Record& record, const Ends& end
   const bool sound = has_sound_checksums(outer, /*is_tunnel=*/true, record.flags);
   tap::Arrival arrival{datagram, whole.time,
                        !ends.to.empty() && !(sound && arrives(ends, record, frame, outer, datagram))};
+  arrival.outer_ecn = ecn_of(outer);
   if (!rewrap(record, ends, arrival)) return Outcome::kDamaged;
   // Unless the packet inside awaits the card, it is the datagram that is cut, and its receiver joins it
   // again.
@@ -244,7 +246,9 @@ Frames::Outcome Frames::add_merged(const Record& record, const tap::Arrival& arr
     if (!has_sound_checksums(each, &each != &segmenter->layers().back(), record.flags)) segmenter->spoil();
   }
   const bool is_plain = segmenter->is_plain_tcp();
-  cutter_.cut({datagram, arrival.time, arrival.astray}, *segmenter, out, is_plain ? 1 : SIZE_MAX);
+  cutter_.cut(
+      {.datagram = datagram, .time = arrival.time, .astray = arrival.astray, .outer_ecn = arrival.outer_ecn},
+      *segmenter, out, is_plain ? 1 : SIZE_MAX);
   if (is_plain) out.back().merged = &merged_.emplace_back(*segmenter);
   return Outcome::kRead;
 }

@@ -23,11 +23,19 @@ inline constexpr int kEnvelopeBytes = 7;
 inline constexpr Envelope kHeaderMask = 0xff'ffff'fffc'0000;
 inline constexpr Envelope kUnpadded = 0x2'0000;    // It is not IP, and its length is in the TTL's place.
 inline constexpr Envelope kNoChecksum = 0x1'0000;  // It is UDP without one.
+inline constexpr Envelope kEcnMask = 0x300;
 inline constexpr Envelope kTtlMask = 0xff;
 
 // A cable pads a short frame, which is the one change that a link may make.
 constexpr Envelope padded(Envelope envelope) {
   return (envelope & kUnpadded) != 0 ? envelope & kHeaderMask : envelope;
+}
+
+// As a tunnel's end passes the packet on. If it can carry a mark, it takes an outer ECT(1) or CE (RFC 6040).
+constexpr Envelope decapsulated(Envelope envelope, uint8_t outer_ecn) {
+  const Envelope inner = envelope & kEcnMask;
+  return inner == 0 || inner == kEcnMask || outer_ecn % 2 == 0 ? envelope
+                                                               : (envelope ^ inner) | outer_ecn << 8;
 }
 
 // One packet at one point of a chain.

@@ -118,13 +118,13 @@ Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
   return is_equal && echoes ? Answers::kSurely : Answers::kMaybe;
 }
 
-void Forgotten::expire(Nanos now) {
+void Forgotten::expire(Nanos now, bool is_catching_up) {
   untraced_.expire(now);
   pushed_out_.expire(now);
   short_quotes_.expire(now);
   for (; !traces_.empty(); traces_.pop_front(), ++first_) {
     const Trace& oldest = traces_.front();
-    if (traces_.size() <= kMostTraces && oldest.time + kMemory >= now) break;
+    if (traces_.size() <= kMostTraces && (is_catching_up || oldest.time + kMemory >= now)) break;
     if (oldest.taken) continue;
     remove(first_);
     if (oldest.time + longest_stay_ >= now)

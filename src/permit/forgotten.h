@@ -29,7 +29,8 @@ class Forgotten {
         hash_(hash) {}
 
   void add(const Held& packet);
-  void expire(Nanos now);
+  // While packets that waited in a stall may be unread, `now` says nothing of when those left.
+  void expire(Nanos now, bool is_catching_up);
 
   // So many first fragments may have entered by this time, of which nothing is known.
   void lose_fragments(uint64_t count, Nanos time);

@@ -58,7 +58,7 @@ void Interior::forget(Nanos time) {
   maybe_spent_.expire(time);
   mistaken_.expire(time);
   unplaced_.expire(time);
-  forgotten_.expire(time);
+  forgotten_.expire(time, stalled_until_ + kMemory >= time);
 }
 
 // What clears the function is tried first, then what excuses it, and last what only names the packet.

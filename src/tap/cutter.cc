@@ -14,7 +14,8 @@ void Cutter::cut(const Arrival& merged, const packet::Segmenter& segmenter, std:
     segment.resize(kVxlanSize + segmenter.size(i));
     std::copy_n(merged.datagram.data(), kVxlanSize, segment.data());
     segmenter.write(i, std::span(segment).subspan(kVxlanSize));
-    out.push_back({segment, merged.time, merged.astray, segmenter.raised_id(i)});
+    out.push_back(
+        {segment, merged.time, merged.astray, segmenter.raised_id(i), merged.back, merged.outer_ecn});
   }
 }
 

@@ -1,6 +1,7 @@
 #include "tap/steering.h"
 
 #include <bit>
+#include <ranges>
 
 namespace cw::tap {
 
@@ -22,13 +23,16 @@ Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), res
   for (const auto& selectors : marked_selectors(settings)) marked_.emplace_back(selectors);
   const bool has_back = has_way_back(settings);
   used_ = ((1 << marked_.size()) - 1) | (has_back ? kBackMark : 0);
-  for (const Leg& leg : legs_of(settings)) {
-    const bool routed = cw::is_routed_to(settings, leg.function + 1, leg.back);
-    steps_.push_back({leg.function + 1, leg, settings.functions(leg.function).mirror(), {routed, routed}});
+  for (const Leg& leg : legs_of(settings))
+    steps_.push_back({leg.function + 1, leg, settings.functions(leg.function).mirror()});
+  steps_.push_back({.stage = exit_stage(settings)});
+  for (Step& step : steps_ | std::views::drop(1)) {
+    for (Marks packet = 0; packet <= used_; ++packet) {
+      const bool is_of_its_way =
+          (packet & ~used_) == 0 && ((packet ^ step.leg.wanted) & step.leg.asked & kBackMark) == 0;
+      step.routed[packet] = is_of_its_way && is_routed_for(settings, step.stage, packet);
+    }
   }
-  const int exit = exit_stage(settings);
-  steps_.push_back(
-      {.stage = exit, .routed = {settings.exit_routed(), cw::is_routed_to(settings, exit, has_back)}});
 }
 
 Marks Steering::marks_of(const Connection& packet, Traits traits) const {
@@ -61,9 +65,9 @@ int Steering::end_of_link(int stage, bool leaves, Marks packet) const {
   return leaves || steps_[step].mirror ? next_step(step, packet) : step;
 }
 
-// Both directions end in one hop. If only the other's last link is routed, the keyed bits must hold the TTL.
+// All links to a step are one hop. If only another packet's link is routed, the keyed bits must hold the TTL.
 Envelope Steering::marked(Envelope envelope, int end_of_link, Marks packet) const {
-  if (!is_routed_to(end_of_link, packet) && is_routed_to(end_of_link, packet ^ kBackMark))
+  if (!is_routed_to(end_of_link, packet) && steps_[end_of_link].routed.any())
     envelope ^= (padded(envelope) & kTtlMask) << std::countr_zero(kHeaderMask);
   return (envelope & ~(Envelope{used_} << kMarksAt)) | Envelope{packet} << kMarksAt;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <memory>
 
 #include "base/legs.h"
@@ -15,6 +16,8 @@ namespace cw::tap {
 // keyed bits. Both ends of an honest link write the same.
 class Steering {
  public:
+  static constexpr int kMarksAt = 8 * kEnvelopeBytes - 1 - kMostSelective;
+
   // Null if the chain has one direction, and no selector, mirror or routed link.
   static std::unique_ptr<const Steering> of(const pb::Chain& settings);
   explicit Steering(const pb::Chain& settings);
@@ -35,17 +38,15 @@ class Steering {
   // Where the link ends by which the packet reaches a tap of this stage, or leaves it. A mirror gets a copy
   // of what is on the link past it.
   int end_of_link(int stage, bool leaves, Marks packet) const;
-  bool is_routed_to(int step, Marks packet) const { return steps_[step].routed[packet / kBackMark]; }
+  bool is_routed_to(int step, Marks packet) const { return steps_[step].routed[packet]; }
   Envelope marked(Envelope envelope, int end_of_link, Marks packet) const;
 
  private:
-  static constexpr int kMarksAt = 8 * kEnvelopeBytes - 1 - kMostSelective;
-
   struct Step {
     int stage = 0;
     Leg leg;
     bool mirror = false;
-    std::array<bool, 2> routed{};  // Forward and back.
+    std::bitset<size_t{2} * kBackMark> routed;  // By a packet's marks.
   };
 
   Selection watched_;

@@ -44,7 +44,8 @@ std::string wiring_of(const pb::Chain& chain, Role role, const Place& place) {
 
 // No link knows a header whose keyed bits are inverted, so that reads as the link's change.
 Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
-  return envelope ^ (arrival.astray ? kHeaderMask : 0);
+  constexpr Envelope kUnmarked = kHeaderMask & ((Envelope{1} << Steering::kMarksAt) - 1);
+  return decapsulated(envelope, arrival.outer_ecn) ^ (arrival.astray ? kUnmarked : 0);
 }
 
 Traits traits_of(const Arrival& arrival, const packet::Parsed& packet) {

@@ -23,6 +23,7 @@ struct Arrival {
   bool astray = false;         // The headers that it came in may have kept it from its receiver.
   packet::RaisedId raised_id;  // If it was cut out of merged UDP.
   bool back = false;           // As its point says.
+  uint8_t outer_ecn = 0;       // Of the tunnel that it came in.
 
   // For watch() only. If set, the datagram is the first segment of this plain TCP, and stands for them all.
   const packet::Segmenter* merged = nullptr;

@@ -100,6 +100,8 @@ void Attribution::add(const decide::Output& output, const decide::Core& core, To
 
 std::pair<Reason, std::string> Attribution::reason_of(decide::Cause cause, int hop) const {
   if (cause == decide::kOverCap) return {Reason::kNoEvidence, ""};
+  if (cause == decide::kByTwin) return {Reason::kIdenticalCopies, ""};
+  if (cause == decide::kMayBeOld) return {Reason::kLateOrInjected, layout_.hop_name(hop)};
   const auto [source, reason] = recover::Cause::unpack(cause);
   if (reason == Reason::kNone || reason > Reason::kVerdictsLost) return {Reason::kNoEvidence, ""};
   return {reason, reason == Reason::kLateOrInjected ? layout_.hop_name(hop) : layout_.source_name(source)};
@@ -131,7 +133,11 @@ void Attribution::add_excused(const decide::Extra& extra) {
           ? std::pair(Reason::kLateOrInjected, layout_.hop_name(extra.hop, !layout_.faces(source, false)))
           : reason_of(extra.cause, extra.hop);
   Block* block = assembler_.block_during(lo, hi, tag);
-  if (block != nullptr) block->noted().doubt(reason, where);
+  // What another tagger may have let in is in no pool of this one's.
+  const decide::Source blind = recover::Cause::unpack(extra.cause).source;
+  const bool is_of_tagger = blind.point == 0 && !extra.forgot && blind.instance < recovery_.taggers();
+  if (block != nullptr && !(block->is_pool && is_of_tagger && blind != assembler_.source()))
+    block->noted().doubt(reason, where);
   // The packets of a tagger's run that could not be recovered are all extra, and their blocks count them.
   if (block != nullptr && reason == Reason::kNoEvidence && extra.hop == 0) return;
   // What passed a blind tap may be in a block, which counts it. So may all while the clocks are in doubt.
@@ -141,10 +147,15 @@ void Attribution::add_excused(const decide::Extra& extra) {
   const bool may_be_counted =
       reason == Reason::kTapBlind && (is_among_told || sent < recovery_.doubt_until() ||
                                       (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
-  // What a full core had no room for was logged above, and is counted there.
-  const bool was_logged = extra.cause == decide::kOverCap && !extra.forgot;
+  // What a full core had no room for was logged above, and is counted there. So may a twin have been.
+  const bool was_logged =
+      (extra.cause == decide::kOverCap || extra.cause == decide::kByTwin) && !extra.forgot;
+  // A silent tagger may yet give the blocks of that time.
+  const bool may_get_block =
+      is_of_tagger && lo <= recovery_.written_off(blind.instance) + decide::kStallLimit;
   strays_.with_doubt(lo, hi, reason, where).extras +=
-      !may_be_counted && !was_logged && counts(extra.seen, reason == Reason::kTapBlind) ? 1 : 0;
+      !may_be_counted && !may_get_block && !was_logged && counts(extra.seen, reason == Reason::kTapBlind) ? 1
+                                                                                                          : 0;
 }
 
 // A stray counts packets that are in no block. One that was added above a blind tap is extra again below it.
@@ -182,21 +193,22 @@ bool Attribution::may_be_any_connections(const decide::Finding& found) const {
 
 void Attribution::add(const decide::Finding& found, bool is_sequel) {
   const bool back = !layout_.faces(found.seen.source, false);
+  const Marks marks = found.envelope ? *found.envelope >> tap::Steering::kMarksAt : Layout::kAnyPacket;
   Finding finding{.kind = found.kind,
                   .packets = is_sequel ? 0U : 1U,
-                  .where = layout_.where(found.kind, found.hop, found.last_hop, back),
+                  .where = layout_.where(found.kind, found.hop, found.last_hop, back, marks),
                   .sequels = is_sequel ? 1U : 0U};
   // Among copies on a link, nothing says which instance's it was.
   const bool has_instance =
       found.seen.source.point <= found.hop + 1 && (found.sure || Layout::is_function(found.hop));
   if (found.kind != Kind::kReroute && has_instance)
-    finding.where = layout_.hop_name(found.hop, found.seen.source);
+    finding.where = layout_.hop_name(found.hop, found.seen.source, marks);
   for (const decide::Finding::Other& other : found.others)
-    finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop, back)});
+    finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop, back, marks)});
   // The core does not say by which link a packet came to an exit of both directions.
   const auto add_way_back = [&](Kind kind, int hop) {
-    if (kind != Kind::kReroute && layout_.hop_name(hop, true) != layout_.hop_name(hop))
-      finding.others.push_back({kind, layout_.hop_name(hop, true)});
+    if (kind != Kind::kReroute && layout_.hop_name(hop, true, marks) != layout_.hop_name(hop, false, marks))
+      finding.others.push_back({kind, layout_.hop_name(hop, true, marks)});
   };
   if (!back && layout_.faces(found.seen.source, true)) {
     add_way_back(found.kind, found.hop);
@@ -322,6 +334,14 @@ Nanos Attribution::named_through() const {
     if (loose.needs_name) through = std::min(through, loose.to - 1);
   }
   return through;
+}
+
+Nanos Attribution::unnamed_from() const {
+  Nanos from = kForever;
+  for (const LooseFinding& loose : findings_) {
+    if (loose.needs_name) from = std::min(from, loose.seen.lo);
+  }
+  return from;
 }
 
 void Attribution::save(Checkpoint& checkpoint, Nanos now, decide::Place first_sent) const {

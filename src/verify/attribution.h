@@ -44,6 +44,7 @@ class Attribution {
   bool idle() const { return findings_.empty() && inherited_.empty(); }
   Nanos complete_through() const;
   Nanos named_through() const;  // No finding that ends by then waits for a tap to name it.
+  Nanos unnamed_from() const;   // Nor any whose packet was seen before this.
 
   // Sets the checkpoint's notes, findings and strays. Its times must be set, and `now` is the core's.
   // A replay begins at the place `first_sent`.

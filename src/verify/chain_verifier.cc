@@ -14,6 +14,7 @@ namespace {
 // it has no core, since the ledger would refuse it.
 constexpr size_t kCoreBytes = 32 << 10;
 constexpr size_t kMostCoreBytes = 768 << 10;
+constexpr size_t kFilterBytes = 256 << 10;  // For the names that the first has no room for.
 
 constexpr size_t kWorthSifting = 12;  // Packets. Of fewer, the sieve would have to keep most.
 
@@ -108,8 +109,12 @@ struct ChainVerifier::Parts {
     if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end);
     std::ranges::copy(recovery.take_unchecked(core->now()), std::back_inserter(output.excused));
     const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead().tagger);
-    for (const auto& entry : entries)
+    Nanos unnamed_from = kForever;
+    for (const auto& entry : entries) {
       entry->attribution.add(shares[entry->tagger], *core, entry->judge.told());
+      unnamed_from = std::min(unnamed_from, entry->attribution.unnamed_from());
+    }
+    recovery.keep_names_from(unnamed_from);
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
     for (const recover::LinkTalk& talk : recovery.take_link_talk()) entries[last_sender]->judge.add(talk);
     write_lost_time();
@@ -305,9 +310,10 @@ Checkpoint ChainVerifier::checkpoint() {
   }
   Checkpoint checkpoint{.settings_version = parts.settings_version,
                         .place = parts.recovery.place(core, replays),
-                        .core = core.save(kCoreBytes),
+                        .core = core.save(kCoreBytes, kFilterBytes),
                         .recorded_until = parts.lost_time.recorded_until(),
                         .others = std::vector<Checkpoint>(parts.entries.size() - 1)};
+  if (checkpoint.core.size() > kMostCoreBytes) checkpoint.core = core.save(kCoreBytes, 0);
   if (checkpoint.core.size() > kMostCoreBytes ||
       (parts.recovery.is_renaming() && checkpoint.place.overlap_left == 0))
     checkpoint.core.clear();

@@ -15,6 +15,8 @@ namespace cw::verify {
 // The points and hops of a chain, and their names in verdicts.
 class Layout {
  public:
+  static constexpr Marks kAnyPacket = UINT8_MAX;
+
   explicit Layout(const pb::Chain& chain) {
     for (const Leg& leg : legs_of(chain)) {
       const pb::Function& function = chain.functions(leg.function);
@@ -58,9 +60,10 @@ class Layout {
     });
   }
 
-  // Both directions end in one hop, so only there does `back` matter.
-  std::string hop_name(size_t hop, bool back = false) const {
-    return is_function(hop) ? tap_name(hop) : sender_name(hop, back) + ">" + tap_name(hop + 1);
+  // Both directions end in one hop, so only there does `back` matter. A link begins at the last function that
+  // selects the packet.
+  std::string hop_name(size_t hop, bool back = false, Marks packet = kAnyPacket) const {
+    return is_function(hop) ? tap_name(hop) : sender_name(hop, back, packet) + ">" + tap_name(hop + 1);
   }
 
   // With its instance's, as in "ids[b]".
@@ -71,10 +74,10 @@ class Layout {
   }
 
   // The same for a hop that begins or ends at this source.
-  std::string hop_name(size_t hop, decide::Source end) const {
+  std::string hop_name(size_t hop, decide::Source end, Marks packet) const {
     if (is_function(hop)) return source_name({static_cast<uint8_t>(hop), end.instance});
     return end.point <= hop ? source_name(end) + ">" + tap_name(hop + 1)
-                            : sender_name(hop, !faces(end, false)) + ">" + source_name(end);
+                            : sender_name(hop, !faces(end, false), packet) + ">" + source_name(end);
   }
 
   bool names_function(std::string_view where) const {
@@ -84,9 +87,11 @@ class Layout {
            });
   }
 
-  // A rerouted packet entered `hop` and came out of `last_hop`. It is named by the functions that it skipped.
-  std::string where(Kind kind, size_t hop, size_t last_hop, bool back = false) const {
-    if (kind != Kind::kReroute) return hop_name(hop, back);
+  // A rerouted packet entered `hop` and came out of `last_hop`. It is named by the functions that it skipped,
+  // or else by the one that it wrongly reached.
+  std::string where(Kind kind, size_t hop, size_t last_hop, bool back = false,
+                    Marks packet = kAnyPacket) const {
+    if (kind != Kind::kReroute) return hop_name(hop, back, packet);
     const size_t first = hop / 2;
     const size_t reached = (last_hop + 1) / 2;
     std::string skipped;
@@ -95,18 +100,18 @@ class Layout {
       const bool is_other_way = leg.back != functions_[first].back ||
                                 leg.is_beside(functions_[index - (index > 0 ? 1 : 0)]) ||
                                 (reached < functions_.size() && leg.is_beside(functions_[reached]));
-      if (!leg.mirror && (index == first || !is_other_way))
+      if (!leg.mirror && (index == first || (!is_other_way && leg.selects(packet))))
         skipped += (skipped.empty() ? "" : ",") + leg.name;
     }
-    return skipped;
+    return skipped.empty() ? tap_name(last_hop + 1) : skipped;
   }
 
  private:
-  std::string sender_name(size_t link, bool back) const {
+  std::string sender_name(size_t link, bool back, Marks packet) const {
     const Leg end =
         link / 2 < functions_.size() ? Leg(functions_[link / 2]) : Leg{.function = -1, .back = back};
     for (const Function& leg : functions_ | std::views::take(link / 2) | std::views::reverse) {
-      if (!leg.mirror && leg.back == end.back && !leg.is_beside(end)) return leg.name;
+      if (!leg.mirror && leg.back == end.back && !leg.is_beside(end) && leg.selects(packet)) return leg.name;
     }
     return tap_name(0);
   }
@@ -116,6 +121,8 @@ class Layout {
     std::string name;
     bool translates;
     bool mirror;
+
+    bool selects(Marks packet) const { return (selected & ~packet) == 0; }
   };
 
   std::vector<Function> functions_;

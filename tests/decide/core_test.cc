@@ -5,6 +5,7 @@
 #include <zlib.h>
 
 #include "base/wire.h"
+#include "tests/decide/firewall.h"
 #include "tests/decide/random.h"
 
 namespace cw::decide {
@@ -13,27 +14,6 @@ namespace {
 using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
-
-constexpr uint8_t kPoints = 4;
-constexpr uint32_t kConnection = 7;
-
-class Firewall : public testing::Test {
- protected:
-  // Packet `name` is seen at the first `points` points.
-  void send(uint64_t name, Nanos at, uint8_t points = kPoints, Nanos error = 0) {
-    for (uint8_t point = 0; point < points; ++point)
-      add({point}, {{name, name, 0, kConnection}, at, at + error});
-  }
-  void add(Source source, const Sighting& sighting) { core.add(source, {&sighting, 1}); }
-  void reach(Nanos through) {
-    for (uint8_t point = 0; point < kPoints; ++point) core.reach({point}, through);
-    core.advance(out);
-  }
-
-  const Chain chain = plain_chain(std::vector<Rules>{{.may_drop = true}});
-  Core core{chain, 0};
-  Output out;
-};
 
 TEST_F(Firewall, TellsADropAndABlockedPacketAndVouchesForTheRest) {
   for (int i = 0; i < 100; ++i) send(i + 1, (i + 1) * kTick, i == 20 ? 3 : i == 30 ? 2 : kPoints);
@@ -386,7 +366,7 @@ TEST_F(Firewall, SavesLessIfItMustAndThenExcusesWhatItForgot) {
   for (int i = 1; i <= 2000; ++i) send(test::mix(i), i * kMillisecond, i % 2 == 0 ? 2 : kPoints);
   reach(10 * kSecond);
   ASSERT_GT(core.save().size(), 5000);
-  const std::string bytes = core.save(1000);
+  const std::string bytes = core.save(1000, 0);
   EXPECT_LE(bytes.size(), 1100);
   core = std::move(*Core::load(chain, core.now(), bytes));
   for (const uint8_t point : {2, 3}) add({point}, {{test::mix(2), test::mix(2)}, 11 * kSecond, 11 * kSecond});
@@ -426,7 +406,7 @@ std::string deflated(std::string_view body) {
   uLongf size = packed.size();
   EXPECT_EQ(compress2(packed.data(), &size, reinterpret_cast<const Bytef*>(body.data()), body.size(), 0),
             Z_OK);
-  std::string saved(1, 2);
+  std::string saved(1, 3);
   Writer(saved).varint(body.size());
   Writer(saved).raw(packed.data(), size);
   return saved;

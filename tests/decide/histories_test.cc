@@ -62,6 +62,7 @@ class Case {
     check_accusations();
     for (const Deed& deed : truth_.deeds) check_told(deed);
     check_counts();
+    for (int hop = 0; hop < std::ssize(truth_.chain); ++hop) check_surplus(hop);
     if (plan_.cold_at == kForever && plan_.handoff_odds == 0 && r_.odds(0.4)) check_replay();
   }
 
@@ -101,6 +102,9 @@ class Case {
  private:
   const Rules& rules(int hop) const { return truth_.chain[hop].rules; }
   bool is_vouched(int sent) const { return got_.fates[sent] == Fate::kVouched; }
+  bool is_logged(const Frame& added) const {
+    return std::ranges::find(truth_.at[added.source.point], added.family, &Frame::family)->logged;
+  }
   bool is_lone(uint64_t family) { return copies_[family] == 1 && !truth_.added.contains(family); }
   void fail(const char* what, const Frame& frame) {
     tally_.fail(what);
@@ -209,7 +213,12 @@ class Case {
     const Frame& frame = deed.frame;
     const bool is_forgery =
         deed.kind == Kind::kInject && copies_[frame.family] == 0 && !truth_.added.contains(frame.family);
-    if (is_forgery && !is_troubled_) {  // In a flood too.
+    // Logged forgeries must be shown in a flood too, and beside any trouble that cannot explain them.
+    const bool has_lost_state =
+        plan_.cold_at != kForever || plan_.caps.inside != Caps().inside || plan_.handoff_odds > 0;
+    const bool has_stalls = count(story_.troubles, Trouble::kStall, &Trouble::what) > 0;
+    if (is_forgery && !has_lost_state && !has_stalls && is_logged(frame) &&
+        !may_be_unlogged(deed.hop, frame.at)) {
       tally_.count("forgeries that must be shown");
       if (none_of(shown_, [&](const Finding& f) {
             return f.kind != Kind::kDrop && f.last_hop == deed.hop && f.from <= frame.at && frame.at <= f.to;
@@ -250,6 +259,49 @@ class Case {
     if (truth_.deeds.size() > 1 && deed.act.what != Act::kReroute) limit += 3 * sec;
     if (!is_troubled_ && got_.found_at[found - got_.out.findings.begin()] > frame.at + limit + 2 * slack_)
       fail("a deed is told late", frame);
+  }
+
+  // Whatever the trouble, no exit vanishes: where more of a family were logged leaving a hop than entering
+  // it, that hop has a finding or an excused packet, or one of that family is doubted.
+  void check_surplus(int hop) {
+    if (rules(hop).may_send || plan_.cold_at != kForever) return;
+    std::map<uint64_t, int> surplus;
+    for (const Frame& frame : truth_.at | std::views::join) {
+      const int point = frame.source.point;
+      if (frame.logged)
+        surplus[frame.family] += point > hop ? point == hop + 1 : -int(frame.route >> (hop - point) & 1);
+    }
+    for (const Frame& frame : truth_.at[0]) {
+      if (!is_vouched(frame.sent)) surplus.erase(frame.family);
+    }
+    std::erase_if(surplus, [](const auto& each) { return each.second <= 0; });
+    tally_.count("surpluses that must be shown", surplus.size());
+    for (const Frame& exit : truth_.at[hop + 1]) {
+      if (!surplus.contains(exit.family)) continue;
+      const auto is_excused = [&](const Extra& e) {
+        return e.hop == hop && e.seen.lo <= exit.at && exit.at <= e.seen.hi;
+      };
+      const auto is_told = [&](const Finding& f) {
+        return f.last_hop == hop && f.from <= exit.at && exit.at <= f.to;
+      };
+      if (any_of(got_.out.excused, is_excused) || any_of(shown_, is_told)) surplus.erase(exit.family);
+    }
+    for (const auto& [family, more] : surplus) fail("AN EXIT HAS VANISHED", {.family = family});
+  }
+
+  // Whether a packet that no tap above has logged may come out of that hop then. That takes a gap at the
+  // hop's own entry, in the last 3 s. For longer, it must be a function that may drop, and nobody must know
+  // what it got.
+  bool may_be_unlogged(int hop, Nanos at) const {
+    const auto has_gap = [&](int entered, Nanos reach, bool must_forget) {
+      return any_of(logs_.gaps, [&](const Gap& gap) {
+        return gap.kind == Gap::kUnlogged && count(truth_.chain[entered].from, gap.source.point) > 0 &&
+               gap.from - slack_ <= at && at <= gap.to + reach + slack_ &&
+               (!must_forget || gap.forgot || gap.is_start);
+      });
+    };
+    if (has_gap(hop, 3 * sec, false)) return true;
+    return rules(hop).may_drop && has_gap(hop, 33 * sec, !has_gap(hop - 1, 45 * sec, false));
   }
 
   void check_counts() {

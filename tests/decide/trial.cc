@@ -207,7 +207,7 @@ class Owners {
   void hand_over() {
     const Nanos at = now();
     const Nanos shift = random_.in(-1000 * sec, 1000 * sec);
-    const std::string saved = core_.save(plan_.most_saved);
+    const std::string saved = core_.save(plan_.most_saved, plan_.most_saved);
     if (saved.empty()) return;
     Result<Core> next = Core::load(logs_.chain, at + shift, saved, plan_.caps);
     check(static_cast<bool>(next), "what is saved can be loaded");

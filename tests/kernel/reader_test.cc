@@ -242,6 +242,16 @@ TEST_F(ReaderTest, ADatagramThatIsNotAddressedAsThePointSaysIsAstray) {
   for (const auto& [name, frame, story] : table) EXPECT_EQ(story_at(kTunnelPoint, frame), story) << name;
 }
 
+TEST_F(ReaderTest, H215_APacketIsLoggedWithTheMarkThatItsTunnelPassesOn) {
+  constexpr Envelope kPassedOn[4][4] = {{0, 0, 0, 0}, {1, 1, 1, 3}, {2, 1, 2, 3}, {3, 3, 3, 3}};
+  for (uint8_t inner = 0; inner < 4; ++inner) {
+    for (uint8_t outer = 0; outer < 4; ++outer) {
+      story_at(kTunnelPoint, changed(tunnelled_from("192.0.2.8", "192.0.2.9", inner), kIpAt + 1, outer));
+      EXPECT_EQ(decapsulated(Envelope{inner} << 8, sink.outer_ecn), kPassedOn[inner][outer] << 8);
+    }
+  }
+}
+
 TEST_F(ReaderTest, APointTakesOnlyItsOwnVlan) {
   const Packet frame = tunnelled_from("192.0.2.8", "192.0.2.9");
   const Record tagged{.vlan_type = htons(packet::kEtherVlan), .vlan_tag = 0x2007};

@@ -53,6 +53,7 @@ struct RecordingSink : Sink {
       if (arrival.raised_id.by != 0 || packet::may_have_chosen_id(packet::parse(frame)))
         packet::restore_id(frame, arrival.raised_id);
       times.push_back(arrival.time);
+      outer_ecn = arrival.outer_ecn;
       story += (arrival.astray ? "IO" : "io")[static_cast<size_t>(side)];
     }
   }
@@ -72,7 +73,8 @@ struct RecordingSink : Sink {
   std::array<std::vector<Packet>, 2> aliases;  // The same, before Linux may have chosen their ids.
   std::vector<Nanos> times;
   std::vector<tap::Lapse> lapses;
-  std::string story;  // A letter for each packet or lapse. One that is astray has a capital.
+  uint8_t outer_ecn = 0;  // Of the last.
+  std::string story;      // A letter for each packet or lapse. One that is astray has a capital.
 };
 
 }  // namespace cw::kernel

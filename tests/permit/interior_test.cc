@@ -6,6 +6,19 @@
 namespace cw::packet::played {
 namespace {
 
+// The witness reads what waited to enter before what waited to leave.
+TEST(Permissions, H112_AWitnessesPauseDoesNotAgeWhatANatHolds) {
+  Function nat(kNat);
+  const Frame slow = segment(kInner, 0, 100);
+  nat.enter(slow);
+  nat.now = 24 * kSecond;
+  nat.enter(segment(kInner, 100, 100));
+  nat.interior.stalled_until(nat.now = 34 * kSecond);
+  nat.enter(segment(kInner, 200, 100));
+  nat.now = 25 * kSecond;
+  EXPECT_NE(nat.leave(with_ends(slow, kOuter)).kind, kUnknown);
+}
+
 TEST(Permissions, EachAllowsOnlyItsOwnChanges) {
   const Frame data = segment(kInner, 0, 100);
   const Frame syn = segment(kInner, 0, 0, 0, kTcpSyn);

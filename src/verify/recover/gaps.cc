@@ -95,6 +95,7 @@ void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLo
     const PointLog* log = log_of(gap.source);
     // Only a packet that the tap passed on can have waited in its stall.
     if (log != nullptr && gap.kind == Gap::kUnlogged) gap.to = log->sent_by(gap.to);
+    if (gap.listed > kLongAgo) gap.listed -= seam.error;
     gap.to += seam.error;
     gap.from = std::max(gap.from, seam.start) - seam.error;
     if (gap.to > seam.start) core.add(gap);
@@ -110,6 +111,8 @@ void Gaps::add(decide::Source source, Gap::Kind kind, Bounds time, uint64_t coun
                        .to = time.hi,
                        .count = static_cast<uint32_t>(std::min<uint64_t>(count, Gap::kUnbounded)),
                        .cause = Cause{source, reason}.packed()}});
+  if (const auto listed = listed_.find(source); listed != listed_.end())
+    waiting_.back().listed = listed->second;
 }
 
 }  // namespace cw::recover

@@ -49,6 +49,10 @@ class Gaps {
   // The point's first log of the chain began then.
   void add_first_start(decide::Source source, Nanos since);
 
+  // No packet that entered the link above before then can have been sent to that instance. It holds for the
+  // gaps that are added from now on.
+  void set_listed(decide::Source source, Nanos time) { listed_[source] = time; }
+
   // Where the core begins, and by how much a saved one's times may be out.
   struct Seam {
     Nanos start = kLongAgo;
@@ -97,6 +101,7 @@ class Gaps {
   ChainId chain_;
   std::vector<bool> in_kernel_;     // By point.
   std::vector<Nanos> blind_until_;  // By point.
+  std::map<decide::Source, Nanos> listed_;
   std::vector<Waiting> waiting_;
   std::map<std::pair<decide::Source, uint8_t>, Counted> inherited_;  // By source and sort, as is the next.
   std::map<std::pair<decide::Source, uint8_t>, Counted> last_taken_;

@@ -711,7 +711,8 @@ Place Recovery::place(const decide::Core& core, const std::vector<Replay>& tagge
   for (Source& source : sources_) {
     const PointLog& log = source.log;
     const auto [next, sightings] = first_not_taken(source, core);
-    const Given::Run* reaching = source.given.reaching(std::min(sent, core.now() - kNamesReach));
+    const Given::Run* reaching =
+        source.given.reaching(std::min({sent, core.now() - kNamesReach, unnamed_from_}));
     const RunId wanted = source.id.point == 0  ? taggers[source.id.instance].run
                          : reaching != nullptr ? reaching->id
                                                : log.cursor();
@@ -772,14 +773,15 @@ void Recovery::forget() {
   for (Source& source : sources_) {
     source.rebuilder.awaited.forget_before(unsettled);
     source.log.stalls.forget_before(now_ - kLongestReplay);
-    if (source.id.point > 0 || !options_.live) source.given.forget_before(now_ - kLongestReplay);
+    if (source.id.point > 0 || !options_.live)
+      source.given.forget_before(std::min(now_ - kLongestReplay, unnamed_from_));
     source.given.forget_before(source.read_from);
   }
 }
 
 uint64_t Recovery::oldest_needed(size_t index) const {
   const Source& source = sources_[index];
-  const Given::Run* named = source.given.reaching(now_ - kNamesReach);
+  const Given::Run* named = source.given.reaching(std::min(now_ - kNamesReach, unnamed_from_));
   return (named != nullptr ? named->id : source.log.cursor()).number;
 }
 

@@ -148,6 +148,7 @@ class Recovery {
   // The taggers are the first sources.
   size_t taggers() const { return sending_.size(); }
   bool is_silent(size_t index) const { return sources_[index].is_silent(); }
+  Nanos written_off(size_t index) const { return sources_[index].written_off; }
 
   // A tagger's log in order. A run is here no later than the core has it. The caller pops.
   verify::Fifo<SentRun>& sent(size_t tagger) { return sending_[tagger].runs; }
@@ -192,6 +193,8 @@ class Recovery {
   };
   Place place(const decide::Core& core, const std::vector<Replay>& taggers);  // For this core as it is.
 
+  // A finding of that time has yet to be named, however far the core has gone on. Or kForever.
+  void keep_names_from(Nanos time) { unnamed_from_ = time; }
   uint64_t oldest_needed(size_t index) const;  // The oldest run that a question may still name.
   bool idle() const;                           // Only new runs and lapses can give the core anything.
   size_t backlog() const;                      // Packets that have been read, and are not in sent().
@@ -296,6 +299,7 @@ class Recovery {
 
   Nanos start_ = kLongAgo;  // Of the core, and how far it had come at the last advance().
   Nanos now_ = kLongAgo;
+  Nanos unnamed_from_ = kForever;
   Nanos seam_error_ = 0;       // By which a saved core's times may be out, on this timeline.
   Nanos seam_end_ = kLongAgo;  // None of its packets or gaps reaches past this.
 

@@ -16,6 +16,7 @@ decide::Rules rules_of(const Leg& leg, const pb::Function& function) {
           .may_answer = allowed != 0,
           .rewrites = (allowed & kRewrites) != 0,
           .recuts = (allowed & kNormalize) != 0,
+          .keeps_addresses = (allowed & kNat) == 0,
           .patience = kPatience};
 }
 
@@ -52,6 +53,21 @@ void add_links(const pb::Chain& chain, std::span<const Leg> legs, bool back, dec
   lead_to(2 * static_cast<int>(legs.size()), exit_stage(chain));
 }
 
+// Says which instances of each link never meet, and whether a queue in it may mark packets as congested.
+void add_ends(const pb::Chain& chain, decide::Chain& shape) {
+  const std::vector<SourceTap> sources = sources_of(chain);
+  for (const SourceTap& below : sources) {
+    for (const SourceTap& above : sources) {
+      if (below.id.point % 2 == 0) break;
+      decide::Hop& link = shape[below.id.point - 1];
+      if (std::ranges::count(link.from, above.id.point) == 0) continue;
+      if (!above.meets(below)) link.barred.emplace_back(above.id, below.id.instance);
+      if (!above.tap->queues().empty()) link.rules.may_mark = kEcnMask;
+      link.rules.envelope = ~link.rules.may_mark;
+    }
+  }
+}
+
 }  // namespace
 
 decide::Chain shape_of(const pb::Chain& chain) {
@@ -61,14 +77,14 @@ decide::Chain shape_of(const pb::Chain& chain) {
   for (const Leg& leg : legs) rules.push_back(rules_of(leg, chain.functions(leg.function)));
   decide::Chain shape = decide::plain_chain(rules);
   add_links(chain, legs, false, shape);
-  if (!has_way_back(chain)) return shape;
-  add_links(chain, legs, true, shape);
-  for (const int sender : shape.back().from) {
-    for (const pb::Tap* exit : taps_at(chain, exit_stage(chain))) {
-      if (sender > 0 && !faces(*exit, legs[sender / 2 - 1].back))
-        shape.back().barred.emplace_back(sender, exit->instance());
+  for (int leg = 0; leg < std::ssize(legs); ++leg) {
+    for (int other = 0; other < std::ssize(legs); ++other) {
+      if (other != leg && legs[other].function == legs[leg].function)
+        shape[2 * leg + 1].legs.push_back(2 * other + 1);
     }
   }
+  if (has_way_back(chain)) add_links(chain, legs, true, shape);
+  add_ends(chain, shape);
   return shape;
 }
 

@@ -78,5 +78,66 @@ TEST(WayBack, ALastLinkDoesNotWaitForTheOtherDirectionsExit) {
   EXPECT_EQ(std::ranges::count(rig.verdicts(), Outcome::kTampered, &Verdict::outcome), 1);
 }
 
+// Five deeds while that tap is dead.
+std::vector<std::string> findings_without(int stage, NetworkRig::Deed deed) {
+  NetworkRig rig(1, {{.name = "tagger", .instances = 2, .ways = NetworkRig::Stage::kApart},
+                     {"fw"},
+                     {.name = "exit", .instances = 2}});
+  rig.run_traffic(5 * kSecond);
+  rig.tap(stage, 1).kill();
+  for (int count = 0; count < 5; ++count) {
+    rig.run_traffic(2 * kSecond);
+    rig.tamper(deed);
+  }
+  rig.run_traffic(4 * kSecond);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, testing::IsEmpty());
+  return report.findings;
+}
+
+TEST(WayBack, H205_ItsDeadExitExcusesNoDropOnTheWayForward) {
+  EXPECT_EQ(findings_without(2, {Kind::kDrop, 2}), std::vector<std::string>(5, "drop fw>exit"));
+}
+
+TEST(WayBack, H206_ItsDeadTaggerExcusesNoInjectionOnTheWayForward) {
+  EXPECT_EQ(findings_without(0, {Kind::kInject, 1}), std::vector<std::string>(5, "inject tagger>fw"));
+}
+
+TEST(WayBack, H214_OnlyWhatARoutedFunctionSelectsCrossesItsRouter) {
+  EXPECT_THAT(findings({{.name = "tagger", .ways = NetworkRig::Stage::kTogether},
+                        {"fw"},
+                        {.name = "ips", .routed = true, .select = {"tcp"}},
+                        {"exit"}},
+                       {{Kind::kDrop, 1, true}}),
+              ElementsAre("drop tagger>fw"));
+}
+
+TEST(Selectors, H216_AFindingNamesNoFunctionThatItsPacketMustNotCross) {
+  EXPECT_THAT(findings({{"tagger"}, {"fw"}, {.name = "proxy", .select = {"tcp"}}, {"ips"}, {"exit"}},
+                       {{Kind::kReroute, 1}, {Kind::kInject, 3}}),
+              ElementsAre("reroute fw", "inject fw>ips"));
+}
+
+TEST(Taggers, H209_ADeadOneLeavesTheOthersBlocksClean) {
+  NetworkRig rig(1, {{"tagger", 2}, {"fw"}, {"exit"}}, 3000);
+  rig.run_traffic(5 * kSecond);
+  rig.tap(0, 1).kill();
+  rig.run_traffic(15 * kSecond);
+  EXPECT_THAT(rig.finish().wrongs, testing::IsEmpty());
+  EXPECT_GE(rig.clean_share(11 * kSecond, 20 * kSecond), 0.99);
+}
+
+TEST(Taggers, H213_APausedOnesPacketsAreCountedOnce) {
+  NetworkRig rig(1, {{"tagger", 2}, {"fw"}, {"exit"}});
+  rig.run_traffic(5 * kSecond);
+  rig.tap(0, 1).pause();
+  rig.run_traffic(5 * kSecond);
+  rig.tap(0, 1).resume();
+  rig.run_traffic(8 * kSecond);
+  uint64_t left = rig.finish().sent;
+  for (const Verdict& verdict : rig.verdicts()) left -= verdict.packets;
+  EXPECT_EQ(left, 0);
+}
+
 }  // namespace
 }  // namespace cw::lab

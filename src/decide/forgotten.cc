@@ -1,0 +1,106 @@
+#include "decide/forgotten.h"
+
+#include <algorithm>
+#include <bit>
+#include <cassert>
+#include <numbers>
+
+namespace cw::decide {
+namespace {
+
+constexpr size_t kMostFilters = 64;
+constexpr uint8_t kMostProbes = 8;
+constexpr double kLeastBits = 2;  // With fewer, a filter mistakes most packets.
+
+// Whether `visit` returns true for each of a name's words and bits. A word's index is a fraction of the
+// size, so two neighbours can be joined.
+bool probe(auto& filter, uint64_t name, const auto& visit) {
+  for (uint8_t each = 0; each < filter.probes && !filter.words.empty(); ++each) {
+    name = (name ^ name >> 32) * 0xbf58'476d'1ce4'e5b9 + 0x9e37'79b9'7f4a'7c15;
+    auto& word = filter.words[(name >> 32) * filter.words.size() >> 32];
+    if (!visit(word, uint64_t{1} << (name >> 26 & 63))) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void Forgotten::open(size_t names, double bits) {
+  if (filters_.size() == kMostFilters) add_any(filters_.front().until);
+  const size_t words =
+      bits < kLeastBits ? 0 : static_cast<size_t>(static_cast<double>(names) * bits / 64) + 1;
+  const size_t step = std::max<size_t>(std::bit_floor(words) / 16, 1);  // So that it can be halved often.
+  filters_.push_back({.words = std::vector<uint64_t>(words / step * step),
+                      .probes = static_cast<uint8_t>(std::min<double>(bits * std::numbers::ln2, kMostProbes)),
+                      .room = static_cast<uint32_t>(names)});
+}
+
+void Forgotten::add(uint64_t name, Nanos until) {
+  assert(is_open());
+  Filter& filter = filters_.back();
+  probe(filter, name, [](uint64_t& word, uint64_t bit) { return (word |= bit) != 0; });
+  ++filter.names;
+  --filter.room;
+  filter.until = std::max(filter.until, until);
+  until_ = std::max(until_, until);
+}
+
+void Forgotten::add_any(Nanos until) {
+  any_until_ = std::max(any_until_, until);
+  until_ = std::max(until_, until);
+  expire(any_until_ + 1);
+}
+
+bool Forgotten::look_up(uint64_t name, Nanos time) const {
+  return time <= any_until_ || std::ranges::any_of(filters_, [&](const Filter& filter) {
+           return time <= filter.until &&
+                  probe(filter, name, [](uint64_t word, uint64_t bit) { return (word & bit) != 0; });
+         });
+}
+
+void Forgotten::expire(Nanos time) {
+  std::erase_if(filters_, [&](const Filter& filter) { return filter.until < time; });
+}
+
+Forgotten Forgotten::shrunk(double bits) const {
+  Forgotten copy;
+  if (bits < kLeastBits) return copy.add_any(until_), copy;
+  copy = *this;
+  for (Filter& filter : copy.filters_) {
+    std::vector<uint64_t>& words = filter.words;
+    filter.room = 0;
+    while (words.size() % 2 == 0 && 64 * static_cast<double>(words.size()) > filter.names * bits) {
+      for (size_t i = 0; i < words.size() / 2; ++i) words[i] = words[2 * i] | words[2 * i + 1];
+      words.resize(words.size() / 2);
+    }
+  }
+  return copy;
+}
+
+size_t Forgotten::size() const {
+  size_t names = 0;
+  for (const Filter& filter : filters_) names += filter.names;
+  return names;
+}
+
+size_t Forgotten::bytes() const {
+  size_t bytes = 0;
+  for (const Filter& filter : filters_) bytes += filter.words.size() * sizeof(uint64_t);
+  return bytes;
+}
+
+void Forgotten::transfer(Archive& archive) {
+  archive.time(until_);
+  if (until_ == kLongAgo) return;
+  archive.time(any_until_);
+  archive.list(filters_, [&](Filter& filter) {
+    archive.require(filters_.size() <= kMostFilters);
+    archive.time(filter.until);
+    archive.number(filter.probes, kMostProbes);
+    archive.number(filter.names);
+    archive.number(filter.room, UINT32_MAX - filter.names);
+    archive.list(filter.words, [&](uint64_t& word) { archive.word(word); });
+  });
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "decide/archive.h"
+
+namespace cw::decide {
+
+// The packets that may yet come out of a hop, and whose names it had no room for. It keeps Bloom filters of
+// them, so it can still tell nearly every other packet from them. Names are keyed, so nobody can aim at a
+// filter.
+class Forgotten {
+ public:
+  // What a filter spends on a name if it has the room. It then mistakes about 1 in 20,000 other packets.
+  static constexpr double kBits = 24;
+
+  // The next so many names share a filter.
+  void open(size_t names, double bits = kBits);
+  bool is_open() const { return !filters_.empty() && filters_.back().room > 0; }
+  // That packet may come out until then. A filter must be open.
+  void add(uint64_t name, Nanos until);
+  // Any packet may.
+  void add_any(Nanos until);
+
+  bool may_have(uint64_t name, Nanos time) const { return time <= until_ && look_up(name, time); }
+  Nanos until() const { return until_; }
+
+  void expire(Nanos time);
+  // A copy that spends at most so many bits on a name.
+  Forgotten shrunk(double bits) const;
+  // A filter cannot follow its names to a new key.
+  void lose_names() { add_any(until_); }
+
+  size_t size() const;
+  size_t bytes() const;
+  void transfer(Archive& archive);
+
+ private:
+  struct Filter {
+    std::vector<uint64_t> words;  // With none, it has every name.
+    uint8_t probes = 0;
+    uint32_t names = 0;
+    uint32_t room = 0;
+    Nanos until = kLongAgo;
+  };
+
+  bool look_up(uint64_t name, Nanos time) const;
+
+  std::vector<Filter> filters_;
+  Nanos any_until_ = kLongAgo;
+  Nanos until_ = kLongAgo;
+};
+
+}  // namespace cw::decide

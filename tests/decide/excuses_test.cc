@@ -1,0 +1,352 @@
+// No excuse is wider than its cause, and no exit vanishes from the count.
+#include "tests/decide/firewall.h"
+#include "tests/decide/random.h"
+
+namespace cw::decide {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+auto is_told(Kind kind, int hop) { return AllOf(Field(&Finding::kind, kind), Field(&Finding::hop, hop)); }
+
+class Excuses : public Firewall {
+ protected:
+  static Sighting packet(uint64_t name, Nanos at, uint8_t ttl = 0, Health health = Health::kHealthy) {
+    return {{name, name, 0, kConnection}, at, at, 1, ttl, health};
+  }
+  void see(std::initializer_list<uint8_t> points, const Sighting& sighting) {
+    for (const uint8_t point : points) add({point}, sighting);
+  }
+  void let_out(uint64_t name, Nanos at) { see({2, 3}, packet(name, at)); }
+  void start_in_traffic() {
+    for (uint8_t point = 0; point < kPoints; ++point) core.add({.source = {point}, .is_start = true});
+  }
+  // One that is unlike any other in each period.
+  void others(Nanos from, Nanos to, Nanos period, uint8_t points = kPoints) {
+    for (Nanos at = from; at < to; at += period) send(test::mix(at), at, points);
+  }
+  void move(const std::string& saved) { core = std::move(*Core::load(chain, core.now(), saved)); }
+  // Each of these points gets a second instance, which only logs what it is given.
+  void branch(const Chain& shape, std::initializer_list<uint8_t> points) {
+    core = Core(shape, 0);
+    for (const uint8_t point : points) core.join(seconds.emplace_back(point, 1), 0);
+  }
+  void finish() {
+    for (const Source source : seconds) core.reach(source, kForever);
+    reach(kForever);
+  }
+
+  std::vector<Source> seconds;
+};
+
+TEST_F(Excuses, H102_H109_EachReplayIsShownWhileAFunctionMayHoldUnknownPackets) {
+  for (const bool is_start : {true, false}) {
+    core = Core(chain, 0);
+    out = {};
+    is_start ? start_in_traffic() : core.add({{1}, Gap::kForgot});
+    send(1, 10 * kSecond);
+    for (int copy = 1; copy <= 50; ++copy) let_out(1, 10 * kSecond + copy * kTick);
+    finish();
+    EXPECT_EQ(out.excused.size(), 50);
+    EXPECT_THAT(out.excused, Each(Field(&Extra::forgot, true)));
+  }
+}
+
+TEST_F(Excuses, H114_AReplayOfWhatPassedWhileItForgotIsShownLater) {
+  start_in_traffic();
+  send(1, 25 * kSecond);
+  for (const int second : {45, 46}) let_out(1, second * kSecond);
+  finish();
+  EXPECT_EQ(out.excused.size(), 1);
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kInject, 1)));
+}
+
+TEST_F(Excuses, H114_AReplayIsToldIfTheTapAboveShowsThatNoTwinEntered) {
+  for (const uint8_t point : {1, 2}) core.add({{point}, Gap::kUnlogged, kSecond, 2 * kSecond});
+  send(1, 3 * kSecond);
+  let_out(1, 23 * kSecond);
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kInject, 1)));
+}
+
+TEST_F(Excuses, H106_ALinksCopyOfAPassedPacketIsNoBypass) {
+  start_in_traffic();
+  send(1, 10 * kSecond);
+  see({3}, packet(1, 10 * kSecond + kTick));
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kInject, 2)));
+}
+
+TEST_F(Excuses, H1301_ABlockedCopyPaysForAnExitOnlyWhileItMayBeHeld) {
+  for (const int last : {20, 177}) {
+    core = Core(chain, 0);
+    out = {};
+    for (int second = 1; second <= last; ++second) {
+      send(1, second * kSecond, second == 1 ? 2 : kPoints);
+      others(second * kSecond + kTick, (second + 1) * kSecond, kTick);
+    }
+    let_out(1, (last + 1) * kSecond);
+    finish();
+    EXPECT_EQ(out.excused.size(), last == 20 ? 0 : 1);
+    EXPECT_THAT(out.findings, IsEmpty());  // It may have held each copy until the next came.
+  }
+}
+
+TEST_F(Excuses, H1302_WhatTwoTapsDidNotLogExcusesNoMoreThanTheLesserCount) {
+  for (const auto& [above, own] : {std::pair(1U, 1U), {1, 9}, {9, 1}}) {
+    core = Core(chain, 0);
+    out = {};
+    core.add({{0}, Gap::kUnlogged, kSecond, kSecond, above});
+    core.add({{1}, Gap::kUnlogged, kSecond, kSecond, own});
+    for (int second = own == 1 ? 2 : 5; second < 34; ++second) let_out(second, second * kSecond);
+    finish();
+    EXPECT_EQ(out.excused.size(), 1);
+    EXPECT_EQ(out.findings.size(), own == 1 ? 31 : 28);
+  }
+}
+
+TEST_F(Excuses, H104_AnOldDropDoesNotUncountAReplay) {
+  for (int second = 1; second <= 45; ++second) {
+    send(1, second * kSecond, second == 1 ? 3 : kPoints);
+    if (second == 42) see({3}, packet(1, second * kSecond));
+    others(second * kSecond + kTick, (second + 1) * kSecond, kTick);
+  }
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kDrop, 2), is_told(Kind::kInject, 2)));
+}
+
+TEST_F(Excuses, H113_AHeldPacketMayComeOutNoWorseThanItWentIn) {
+  using enum Health;
+  for (const Health before : {kHealthy, kWeak, kDead, kSpoilt}) {
+    for (const Health after : {kHealthy, kWeak, kDead, kSpoilt}) {
+      core = Core(chain, 0);
+      out = {};
+      see({0, 1}, packet(1, kSecond, 0, before));
+      reach(5 * kSecond);
+      move(core.save());
+      see({2, 3}, packet(1, 6 * kSecond, 0, after));
+      finish();
+      EXPECT_EQ(out.findings.size(), is_harm(before, after) ? 1 : 0);
+      EXPECT_THAT(out.findings, Each(is_told(Kind::kModify, 1)));
+    }
+  }
+}
+
+TEST_F(Excuses, H113_ASteepFallOfAHeldPacketsTtlIsToldIfItDies) {
+  const Chain routed{{}, {Hop::kFunction, {.may_drop = true}}, {.rules = {.ttl_fall = 7}}};
+  for (const uint8_t first : {64, 9}) {
+    core = Core(routed, 0);
+    out = {};
+    see({0, 1}, packet(1, kSecond, first));
+    see({2}, packet(1, 6 * kSecond, 2, Health::kWeak));
+    reach(7 * kSecond);
+    core = std::move(*Core::load(routed, core.now(), core.save()));
+    see({3}, packet(1, 8 * kSecond, 1, Health::kDead));
+    finish();
+    EXPECT_EQ(out.findings.size(), first == 64 ? 1 : 0);
+    EXPECT_THAT(out.findings, Each(is_told(Kind::kModify, 1)));
+  }
+}
+
+TEST_F(Excuses, H803_ASpoiltPacketIsNoOldOne) {
+  start_in_traffic();
+  send(1, 5 * kSecond, 2);
+  see({2, 3}, packet(1, 5 * kSecond, 0, Health::kSpoilt));
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kModify, 1)));
+}
+
+TEST_F(Excuses, H111_H115_H220_H311_AMoveWithLittleRoomExcusesOnlyWhatWasLeftOut) {
+  for (const bool are_blocked : {true, false}) {
+    core = Core(chain, 0);
+    out = {};
+    if (!are_blocked) start_in_traffic();
+    others(20 * kSecond, 30 * kSecond, 2 * kMillisecond, are_blocked ? 2 : kPoints);
+    for (const int second : {40, 41, 42, 43}) {
+      reach(second * kSecond);
+      move(core.save(1000));
+    }
+    let_out(test::mix(20 * kSecond), 45 * kSecond);
+    for (uint64_t name = 1; name <= 100; ++name) let_out(name, 46 * kSecond);
+    finish();
+    EXPECT_EQ(out.excused.size(), 1);
+    EXPECT_EQ(out.findings.size(), 100);
+  }
+}
+
+TEST_F(Excuses, H905_H1303_PastItsCapAFunctionIsExcusedOnlyWhatWasLeftOut) {
+  for (const bool are_blocked : {true, false}) {
+    core = Core(chain, 0, {.recalled = 2000});
+    out = {};
+    if (!are_blocked) start_in_traffic();
+    others(20 * kSecond, 30 * kSecond, kMillisecond, are_blocked ? 2 : kPoints);
+    for (int second = 20; second < 25; ++second) let_out(test::mix(second * kSecond), 40 * kSecond);
+    for (uint64_t name = 1; name <= 100; ++name) let_out(name, 41 * kSecond);
+    finish();
+    EXPECT_EQ(out.excused.size(), 5);
+    EXPECT_EQ(out.findings.size(), 100);
+  }
+}
+
+TEST_F(Excuses, H903_U7_ALinkThatLeftNamesOutExcusesOnlyThoseAndNotAsAFunctionsOldOnes) {
+  core.add({{2}, Gap::kUnlogged, kSecond, kSecond});
+  others(kSecond + kTick, kSecond + 5 * kTick, kMillisecond);
+  reach(kSecond + 6 * kTick);
+  move(core.save(100));
+  see({3}, packet(test::mix(kSecond + 3 * kTick), 4 * kSecond + 2 * kTick));
+  see({3}, packet(1, 4 * kSecond + 2 * kTick));
+  finish();
+  EXPECT_THAT(out.excused, ElementsAre(Field(&Extra::forgot, false)));
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kInject, 2)));
+}
+
+TEST_F(Excuses, N1830_AReplayThatPassesForARecalledCopyIsShown) {
+  core.add({{2}, Gap::kUnlogged, kSecond, kSecond});
+  for (int second = 2; second <= 12; ++second) send(1, second * kSecond);
+  see({3}, packet(1, 12 * kSecond + kTick));
+  finish();
+  EXPECT_EQ(out.excused.size(), 1);
+}
+
+TEST_F(Excuses, H305_WhatOneTaggerDidNotSendExcusesNoDropOfAnothers) {
+  branch(chain, {0});
+  core.add({{0, 1}, Gap::kUnsent, kSecond, 2 * kSecond});
+  for (const uint8_t tagger : {0, 1}) add({0, tagger}, packet(1 + tagger, kSecond));
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::packet, Packet{{0, 0}})));
+}
+
+TEST_F(Excuses, H205_AnExitsGapExcusesNoPacketThatIsNeverSentToIt) {
+  for (const bool is_barred : {true, false}) {
+    Chain shape = chain;
+    if (is_barred) shape[2].barred = {{{2}, 1}};
+    branch(shape, {3});
+    out = {};
+    core.add({{3, 1}, Gap::kUnlogged, kSecond, 9 * kSecond});
+    send(1, 2 * kSecond, 3);
+    finish();
+    EXPECT_EQ(out.findings.size(), is_barred ? 1 : 0);
+  }
+}
+
+TEST_F(Excuses, H206_ATaggersGapExcusesNothingWhereItNeverSends) {
+  for (const bool is_barred : {true, false}) {
+    Chain shape = chain;
+    if (is_barred) shape[0].barred = {{{0, 1}, 0}};
+    branch(shape, {0});
+    out = {};
+    core.add({{0, 1}, Gap::kUnlogged, kSecond, 9 * kSecond});
+    see({1, 2, 3}, packet(1, 2 * kSecond));
+    finish();
+    EXPECT_EQ(out.findings.size(), is_barred ? 1 : 0);
+  }
+}
+
+TEST_F(Excuses, AJoinersGapExcusesNoPacketThatWasSentBeforeItWasListed) {
+  branch(chain, {3});
+  core.add({.source = {3, 1}, .to = 3 * kSecond, .is_start = true, .listed = 2 * kSecond});
+  for (const int second : {1, 2}) send(second, second * kSecond, 3);
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::packet, Packet{{0}, 0})));
+}
+
+TEST_F(Excuses, H103_AFunctionIsNotSilentWhileAnotherLegLetsPacketsOut) {
+  Chain shape = plain_chain(std::vector<Rules>{{.may_drop = true}, {}});
+  shape[1].legs = {3};
+  shape[3].legs = {1};
+  shape[2].from = {0};
+  shape[4].from = {2, 4};
+  for (const size_t sift_from : {size_t{1}, SIZE_MAX}) {
+    core = Core(shape, 0);
+    out = {};
+    send(1, kSecond, 2);
+    Sighting passing = packet(2, 2 * kSecond);
+    passing.route = 4;
+    see({0, 3, 4, 5}, passing);
+    for (uint8_t point = 0; point < 6; ++point) core.reach({point}, 9 * kSecond);
+    core.advance(out, sift_from);
+    EXPECT_THAT(out.doubts, IsEmpty());
+    EXPECT_EQ(out.blocked.size(), 1);
+  }
+}
+
+TEST_F(Excuses, H215_AQueueMayOnlyMarkAPacketThatCanCarryTheMark) {
+  for (uint64_t before = 0; before < 4; ++before) {
+    for (uint64_t after = 0; after < 4; ++after) {
+      core = Core({{.rules = {.envelope = ~uint64_t{3}, .may_mark = 3}}}, 0);
+      out = {};
+      for (uint64_t name = 1; name <= 20; ++name) {
+        add({0}, {{name, name, before, kConnection}, kSecond, kSecond});
+        add({1}, {{name, name, after, kConnection}, kSecond, kSecond});
+      }
+      for (const uint8_t point : {0, 1}) core.reach({point}, 9 * kSecond);
+      core.advance(out, 1);
+      const bool is_honest = after == before || (before != 0 && after == 3);
+      EXPECT_EQ(out.findings.size(), is_honest ? 0 : 20);
+      EXPECT_EQ(out.doubts.size(), out.findings.size());
+      EXPECT_THAT(out.findings, Each(is_told(Kind::kModify, 0)));
+    }
+  }
+}
+
+TEST_F(Excuses, H108_ANormalizersForgeryIsNotAnotherConnectionsPacket) {
+  core = Core(plain_chain(std::vector<Rules>{{.rewrites = true, .keeps_addresses = true}}), 0);
+  send(1, kSecond, 2);
+  see({2, 3}, {{2, 2, 0, kConnection + 1}, kSecond + kTick, kSecond + kTick});
+  finish();
+  EXPECT_THAT(out.findings,
+              testing::UnorderedElementsAre(is_told(Kind::kDrop, 1), is_told(Kind::kInject, 1)));
+}
+
+TEST_F(Excuses, H211_ADeedAheadOfAMirrorCountsOnceAndOnItsLink) {
+  core = Core({{Hop::kMirror}, {.from = {0}}, {}}, 0);
+  const auto copied = [](Sighting sighting) { return sighting.route = 3, sighting; };
+  see({0}, copied(packet(1, kSecond)));
+  see({0}, copied(packet(2, 10 * kSecond)));
+  see({1, 2, 3}, packet(3, 10 * kSecond));
+  see({1, 2, 3}, packet(4, 20 * kSecond));
+  see({0, 2, 3}, copied(packet(5, 30 * kSecond)));
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kDrop, 1), is_told(Kind::kModify, 1),
+                                        is_told(Kind::kInject, 1), is_told(Kind::kDrop, 0)));
+}
+
+TEST_F(Excuses, H210_APacketThatIsLedIntoAFunctionThatItMustSkipIsOneReroute) {
+  Chain shape = chain;
+  shape[2].from = {0, 2};
+  core = Core(shape, 0);
+  Sighting skipping = packet(1, kSecond);
+  skipping.route = 4;
+  see({0, 1}, skipping);
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kReroute, 2)));
+  EXPECT_THAT(out.sequels, IsEmpty());
+}
+
+// At 1 s the firewall blocked 1, and 2, which was spoilt, and the last link lost 3. At 9 s the exit was
+// blind, 4 entered the last link, and 5 the first.
+TEST_F(Excuses, GoOnFromFormat2As27175e74SavedIt) {
+  using std::operator""s;
+  const std::string saved =
+      "\x02\xc1\x02\x78\x01\x6d\x4f\x3b\x0e\x42\x31\x0c\xb3\xd3\xa2\xbe\x81\x63\x70\x0b\x36\x98\x39\x16"
+      "\x82\x9b\xb0\xb3\x31\x71\x02\x56\xc4\x0d\x3a\x21\x31\xb3\x94\x7c\x9a\x8d\x3c\xb5\x49\x6c\x3f\x5b"
+      "\x2d\x58\x03\xac\x84\xdd\xa0\x68\xff\x53\x1c\x97\xe7\xad\x19\xe1\x42\x82\xa3\x9f\x4f\x7b\xa4\x3c"
+      "\x56\x31\xd2\x2a\xe4\x52\x63\x4b\xf1\xdc\x12\xa4\xac\xe6\x28\x6d\x71\xff\x0c\x51\x7b\x67\x68\x4d"
+      "\x4a\x4f\x5f\xa2\x7b\xa0\xe2\xf1\x29\x7d\xd0\xc3\x71\x7c\x7d\x36\xda\x95\x9d\x7f\x2e\xc5\x1d\x80"
+      "\xb7\x03\x44\x91\xa6\x13\xf1\x1d\x51\xce\x67\x90\x6b\x3d\xcd\x26\xa6\x9f\x86\xef\x84\xe3\x7e\x7d"
+      "\x6c\x03\xaa\xd2\xf4\xc9\x0e\xf8\x65\xea\x1f\xe8\x0a\x37\x2b"s;
+  core = std::move(*Core::load(chain, 10 * kSecond, saved));
+  move(core.save());
+  let_out(1, 11 * kSecond);
+  see({2, 3}, packet(2, 11 * kSecond, 0, Health::kSpoilt));
+  see({3}, packet(3, 11 * kSecond));
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kDrop, 0)));
+  EXPECT_THAT(out.excused, IsEmpty());
+}
+
+}  // namespace
+}  // namespace cw::decide
