@@ -22,3 +22,5 @@ Group 0 could refuse the withdrawal, but then its own side would serve the token
 Pushes keep the 30 s, since only group 0 knows of destinations. A gateway that restarts has no tokens until group 0 is back.
 
 The API's `/healthz` had to change too. It failed without group 0, so a balancer would have taken every gateway away.
+
+**Since reversed in part.** A token that can work without end is worse than reads that stop, so [only group 0 now renews the 30 s](bugs/N1460-reads-end-with-group-0.md). The groups' lists of withdrawals stay.

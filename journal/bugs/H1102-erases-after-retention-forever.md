@@ -1,13 +1,18 @@
 # H1102: A ledger leader that is cut off for a moment erases verdicts after retention forever has exited 0.
 
-Status: open
+Status: fixed
 Class: LOSS
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise.** operations.md: "A change that is saved but not yet in full effect exits 1". Promise 5.
-- **What happens.** A mistaken short time is taken back within a second, while group 1's leader is cut off from group 0 for 3 s. The command exits 0, and every verdict is then read. About half are erased after that: 32 of 66, 17 of 30 and 23 of 36.
-- **Cause.** `LedgerNode::give_orders` trusts settings that are 2.8 s old, and `change_retention` has no audience to wait for. The tick, every 5 s, must fall in that time.
-- **Runs.** 3 of 3. **Fix.** Have a longer time wait for every verdict group, as a token's withdrawal does.
+**How it showed.** A short time was taken back while a verdict group's leader was cut off from group 0 for 3 s. The command exited 0, and about half of the
+verdicts were erased after that.
 
-**Test.** `tests/finds/ledger/erases_after_retention_forever.py`, which is expected to fail.
+**Cause.** A leader erased by settings up to 2.8 s old, and the command waited for nobody. The command line would have ignored a wait too.
+
+**Fix.** Each tick logs the revision that it goes by, and no leader erases by an earlier one than its group has logged. The command waits until every group has
+logged its revision. Waiting alone would not do: a follower with the old time could take over next.
+
+**Cost.** `retention` exits 1 while a verdict group is down.
+
+**Test.** `Retention.H1102_*`. The tester's script passed on the real programs.

@@ -1,13 +1,16 @@
 # H1106: A gateway that has just been cut off lists a chain's old settings with no warning, and applying that list brings back a withdrawn permission.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise.** api.md: "Every gateway gives the same answers". Promise 6.
-- **What happens.** 2 s after `may_drop` was withdrawn, a gateway that has just been cut off lists it, with no warning. Applying that list gives the permission back.
-- **Cause.** `OperatorApi::guarded` serves settings that are up to 5 s old.
-- **Runs.** 3 of 3 of the final script. 207f277 has it. **Fix.** Confirm the revision with group 0 before an operator's listing.
+**How it showed.** 2 s after `may_drop` was withdrawn, a gateway that had just been cut off listed it. Applying that list gave it back.
 
-**Test.** `tests/finds/ledger/stale_chain_list_undoes_change.py`, which is expected to fail.
+**Cause.** Listings came from the gateway's copy, which could be 5 s old.
+
+**Fix.** A listing first asks group 0's leader for its revision, by a confirmed read, and waits for the copy to have it. Otherwise it is a 503.
+
+**Cost.** A round trip for each list, and no lists while group 0 is down.
+
+**Test.** `TwoGateways.H1106_H711_*`. The tester's script passed on the real programs.

@@ -1,13 +1,18 @@
 # H1107: A backup file is enough to make a ten-year admin session on the live cluster, and its keys outlive the manual's remedy (U24).
 
-Status: open
+Status: fixed
 Class: SECURITY
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise.** keys.md: a scope "for 8 hours"; if a backup leaks, "replace the secret and give `sign-in set` again."
-- **What happens.** A session of ten years, made from the backup, is accepted. It makes an admin key of 3,000 days, which works after `sign-in set`. The manual admits the secret, but its remedy is not enough.
-- **Cause.** The backup has `SignIn.session_key`, and `Directory::authenticate` does not bound an expiry.
-- **Runs.** 3 of 3. **Fix.** Leave sign-in out of backups, since a restore drops it anyway, and refuse an expiry over 8 hours away.
+**How it showed.** A session of ten years was made from the key in a backup. It made an admin key of 3,000 days.
 
-**Test.** `tests/finds/clients/backup_signs_in_as_admin.py`, which is expected to fail.
+**Cause.** A backup was a copy of every row of group 0, and a session could claim any life.
+
+**Fix.** The gateway takes identity providers and destinations, with their secrets, out of the rows that it passes on. A restore dropped them anyway. The
+upgrade replaces every key of sessions, so earlier backups have none that works. So does the expulsion of a gateway or ledger node, which knew them too. No
+session counts for over 8 hours from now.
+
+**Cost.** Users sign in again after those events. A backup still has the chains' keys and the export key, which let nobody in.
+
+**Test.** `TwoGateways.H1107_*` and `Upgrade.H1107_*`. The tester's script passed on the real programs.

@@ -1,13 +1,16 @@
 # H1108: A stranger with 40 connections and no credentials keeps all of a tenant's users from signing in (U25).
 
-Status: open
+Status: fixed
 Class: SECURITY
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise.** keys.md: each user "gets the greatest scope" that is granted. It admits "a stranger's flood".
-- **What happens.** With a provider that takes 1 s, 40 connections that ask at most once a second make 8 of 8 sign-ins get 429.
-- **Cause.** `SignInApi::sign_in` has 32 places for all callers, and each first step calls the provider.
-- **Runs.** 3 of 3. **Fix.** Cache the provider's settings, and share the places by address.
+**How it showed.** 40 connections with no credentials made 8 of 8 sign-ins get 429.
 
-**Test.** `tests/finds/clients/stranger_blocks_sign_in.py`, which is expected to fail.
+**Cause.** A tenant's 32 places went to whoever came first.
+
+**Fix.** Sign-ins [wait for a place](../sharing-sign-ins.md), and the address that asks for the fewest goes first.
+
+**Cost.** Behind a balancer that hides addresses, users queue with the stranger, who needs 288 connections to turn one away.
+
+**Test.** `SignIns.H1108_*`. The tester's script passed on the real programs.

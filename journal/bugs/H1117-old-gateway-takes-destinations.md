@@ -1,13 +1,17 @@
 # H1117: While one gateway is still of the last release, its share of the destinations gets no incident, and push list says ok.
 
-Status: open
+Status: fixed
 Class: LATE
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise.** push.md: "Each incident arrives at least once, within 5 s of being saved".
-- **What happens.** One gateway of two is still 207f277. After 20 s only 4 to 7 of 12 destinations have a critical incident. `push list` says `ok`, and `status` `healthy`.
-- **Cause.** `serve_gateways_up` (src/control/pushing.cc) counts any gateway with a heartbeat, as in H703.
-- **Runs.** 3 of 3. **Fix.** Count only gateways that ask for their share.
+**How it showed.** With one gateway of two still old, about half of the destinations got no incident.
 
-**Test.** `tests/finds/clients/old_gateway_takes_destinations.py`, which is expected to fail.
+**Cause.** Destinations were shared among all gateways with a heartbeat.
+
+**Fix.** An old gateway has no heartbeat: [releases do not mix](../releases-do-not-mix.md).
+
+**Cost.** While releases are mixed, a node of the other one counts as down.
+
+**Test.** `NetRuntimeTest.H626_H627_H615_H616_H1117_*`. The tester's script needs a mixed cluster that is healthy, which there no longer is. With that
+expectation taken out, it passed against 207f277.

@@ -1,13 +1,18 @@
 # H1119: A retention time that the old ledger refused takes effect, and erases the verdicts, if its nodes are killed just then and come back upgraded.
 
-Status: open
+Status: fixed
 Class: LOSS
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise.** operations.md: a command "exits 2 with the cause on an error". Promise 5.
-- **What happens.** An old leader refuses a new gateway's `retention 2s` with "the command is unknown". Its nodes are killed and come back upgraded. The time is now 2 s, and the verdicts are erased.
-- **Cause.** The command is in the log, and was not yet marked as applied on disk. The new release replays it, and knows it.
-- **Runs.** 3 of 3 with a kill at once. With 1, 3 or 8 s before the kill it did not show. **Fix.** Refuse commands of the new edition while `awaits_upgrade`, at replay too.
+**How it showed.** An old leader refused a new gateway's `retention 2s`. Its nodes were killed and upgraded, and the replay applied it.
 
-**Test.** `tests/finds/operators/refused_change_made_by_upgrade.py`, which is expected to fail.
+**Cause.** The command was in the log, and only the new release knew it. Raising the edition would have done the same to every refused change of a chain, since
+the rules were checked only for commands of exactly the present edition.
+
+**Fix.** No command enters another edition's log: [releases do not mix](../releases-do-not-mix.md). A replay holds each command to the refusals of its own
+edition.
+
+**Cost.** While releases are mixed, a node of the other one counts as down. A log that 207f277 and 27175e74 have already mixed is not repaired.
+
+**Test.** `NetRuntimeTest.H626_H627_H615_H616_H1117_*` and `Commands.H1119_*`. The tester's script passed on the real programs.

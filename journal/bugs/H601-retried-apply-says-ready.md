@@ -1,14 +1,16 @@
 # H601: A `chain apply --wait` that failed because a tap has not heard succeeds when it is run again, so the sender is switched to a chain that delivers nothing.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** inline-taps.md: "With `--wait`, `chain add` and `chain apply` succeed once every tap has saved the chain."
-- **What happens:** the first run exits 1 and names the cut-off exit. The second exits 0 at once. The sender is switched, and 0 of 901 packets arrive.
-- **Cause:** `save_chain` (src/control/chain_edits.cc) returns for an unchanged chain before it names an audience.
-- **Runs:** 3 of 3.
-- **Fix:** with `wait`, await the taps of unchanged chains too, as `await_earlier_removals` does.
+**How it showed.** `chain apply --wait` exited 1 and named a cut-off exit. Run again, it exited 0, and the chain delivered nothing.
 
-**Test.** `tests/finds/operators/retried_apply_says_ready.py`, which is expected to fail.
+**Cause.** An unchanged chain awaited nobody.
+
+**Fix.** A command names its chains, and the leader works out who has yet to hear: [one rule for being in effect](../when-a-change-is-in-effect.md).
+
+**Cost.** A repeat can take 6 s too.
+
+**Test.** `InEffect.H601_*`. The tester's script passed on the real programs.

@@ -1,14 +1,16 @@
 # H612: A chain that is added or moved through a tap of an expelled server is reported ready, and then carries nothing or gets no verdicts.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** as H601, and operations.md: "If a tap that is new to the chain has not confirmed in 6 s, the command names it and exits 1."
-- **What happens:** a chain added through an expelled server's exit, and one moved there, both exit 0. The first delivers 0 of 2,401 packets. The second falls behind.
-- **Cause:** `unheard` (src/control/unheard.cc) passes over nodes that are not admitted, and `resolve_tap` accepts them.
-- **Runs:** 3 of 3.
-- **Fix:** refuse such a tap where it is new to a chain.
+**How it showed.** A chain that was added or moved through an expelled server's exit was called ready.
 
-**Test.** `tests/finds/operators/expelled_tap_counts_as_ready.py`, which is expected to fail.
+**Cause.** The wait passed over nodes that the cluster refuses, and nothing refused such a tap.
+
+**Fix.** It is refused where it is new to a chain, and named where the chain has it already: [one rule for being in effect](../when-a-change-is-in-effect.md).
+
+**Cost.** None.
+
+**Test.** `InEffect.H612_*`. The tester's script passed on the real programs.

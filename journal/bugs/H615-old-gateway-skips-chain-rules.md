@@ -1,15 +1,17 @@
 # H615: During an upgrade, a gateway of the old release gets changes past all the rules for chains, so another tenant can be given a running chain's interfaces and blind it.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** operations.md: "A plain point takes every frame, so no other chain can have that interface and direction on that tap", and "A path with an inline tap never changes."
-- **What happens:** the ledgers are new and the gateway old, as step 5 orders. Another tenant is given a running chain's points, which either release alone refuses. After the upgrade neither chain's verdicts count any of 1,201 packets; `status` is degraded.
-  Seen once beside it: an inline chain was moved at once to an exit that was down, and its packets stopped.
-- **Cause:** `apply_specs` skips `admit_chains` if the command's edition is old. That is meant for old log entries, but the gateway stamps the edition.
-- **Runs:** 3 of 3.
-- **Fix:** `LedgerRole::take_command` stamps its own edition, or refuses the command.
+**How it showed.** Through an old gateway, another tenant was given a running chain's points.
 
-**Test.** `tests/finds/operators/old_gateway_skips_chain_rules.py`, which is expected to fail.
+**Cause.** The gateway stamped its edition on the command, and the rules for chains were skipped for an old edition, as in a replay.
+
+**Fix.** An old gateway cannot reach a new ledger node: [releases do not mix](../releases-do-not-mix.md).
+
+**Cost.** While releases are mixed, a node of the other one counts as down.
+
+**Test.** `NetRuntimeTest.H626_H627_H615_H616_H1117_*`. The tester's script needs a mixed cluster that is healthy, which there no longer is. With that
+expectation taken out, it passed against 207f277.

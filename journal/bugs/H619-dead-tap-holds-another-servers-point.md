@@ -1,14 +1,16 @@
 # H619: One dead tap keeps a healthy server's given-up interface from the next tenant, and the refusal names the healthy tap.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** operations.md: a point is held "until its tap has heard so".
-- **What happens:** 30 s after the healthy tap has heard, the point is still refused, with "It is free some seconds after tap 'exit' has heard so". The wait is for a dead witness elsewhere.
-- **Cause:** `Controller::release` (src/control/controller.cc) frees all of a record's `given_up` or none.
-- **Runs:** 3 of 3. 207f277 has it.
-- **Fix:** release each entry by itself.
+**How it showed.** A healthy server's point stayed held because a witness elsewhere was dead, and the refusal named the healthy tap.
 
-**Test.** `tests/finds/operators/dead_tap_holds_another_servers_point.py`, which is expected to fail.
+**Cause.** A chain released all that it had given up, or none.
+
+**Fix.** Each entry has the revision that gave it up, and is released by itself: [one rule for being in effect](../when-a-change-is-in-effect.md).
+
+**Cost.** None.
+
+**Test.** `InEffect.H619_*`. The tester's script passed on the real programs.

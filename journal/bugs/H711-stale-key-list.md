@@ -1,13 +1,16 @@
 # H711: A gateway that is cut off from the controller lists old keys and destinations as current, with no warning.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** api.md: "Every gateway gives the same answers". The brief's promise 6.
-- **What happens:** 40 s after an admin key and a destination were added, a gateway that is cut off from group 0 lists neither. Both commands exit 0 with no warning.
-- **Cause:** the GET routes of keys_api.cc and push_api.cc read the directory without `absence_known()`.
-- **Runs:** 2 of 2. Control passed. **Fix:** answer 503 when out of touch, also for `GET /v1/sign-in`.
+**How it showed.** 40 s after a key and a destination were added, a gateway that was cut off listed neither, and gave no warning.
 
-**Test.** `tests/finds/clients/stale_key_list.py`, which is expected to fail.
+**Cause.** As for [H1106](H1106-stale-chain-list-undoes-change.md), with no bound on the age.
+
+**Fix.** The same, also for `GET /v1/sign-in`.
+
+**Cost.** The same.
+
+**Test.** `TwoGateways.H1106_H711_*`. The tester's script passed on the real programs.

@@ -1,12 +1,16 @@
 # H712: A user whose subject or address has over 64 bytes cannot sign in.
 
-Status: open
+Status: fixed
 Class: OTHER
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** keys.md: "Each gets the greatest scope that a claim of their ID token is granted". OpenID Connect allows a subject of 255 characters.
-- **What happens:** 401, "the user's name is longer than 64 bytes". **Cause:** `user_of` (gateway/sign_in/id_token.cc) uses `check_name`.
-- **Runs:** 3 of 3. Control passed. **Fix:** allow 255 bytes.
+**How it showed.** A user whose subject had over 64 bytes got 401.
 
-**Test.** `tests/finds/clients/long_user_name_refused.py`, which is expected to fail.
+**Cause.** It was held to the limit for the cluster's own names.
+
+**Fix.** It may have 255 bytes.
+
+**Cost.** None.
+
+**Test.** `IdTokens.H712_*`. The tester's script passed on the real programs.

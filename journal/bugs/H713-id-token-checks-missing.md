@@ -1,12 +1,16 @@
 # H713: An ID token that is also for another audience, or is not valid yet, signs a user in.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures are its own.
 
-- **Promise:** keys.md, "Signing in by OpenID Connect": its Core, section 3.1.3.7, and RFC 7519, section 4.1.5.
-- **What happens:** a token with a second audience and no `azp`, or with `nbf` a day ahead, gives a session. It still needs the provider's signature and the nonce, so the risk is small.
-- **Cause:** `read_claims` (id_token.cc). **Runs:** 3 of 3. Control passed. **Fix:** refuse both.
+**How it showed.** A token with a second audience and no `azp`, or with `nbf` a day ahead, gave a session.
 
-**Test.** `tests/finds/clients/id_token_checks_missing.py`, which is expected to fail.
+**Cause.** Neither was checked.
+
+**Fix.** Both are refused. `nbf` gets the same minute of slack as `exp`.
+
+**Cost.** None.
+
+**Test.** `IdTokens.H713_*`. The tester's script passed on the real programs.

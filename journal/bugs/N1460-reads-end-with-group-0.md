@@ -1,15 +1,17 @@
 # N1460: A withdrawn token works without limit on a gateway that is cut off with half of the verdict groups.
 
-Status: open
+Status: fixed
+Class: SECURITY
 
-Class: LATE
+**Found by.** A model that reviewed 27175e74.
 
-**Found by.** A tester (a model), who measured the fleet.
+**How it showed.** By reading. The manual admitted it.
 
-**Cause.** A gateway trusted its tokens only on a lease from group 0.
+**Cause.** This entry was first "every tenant is cut off 30 s after group 0 loses its majority". [Its fix](../reads-without-group-0.md) let answers from half of the
+verdict groups renew a gateway's trust in its tokens. A gateway cannot tell a group 0 that is down from one that is cut off and has withdrawn a token.
 
-**Fix.** [The verdict groups hold the withdrawals](../reads-without-group-0.md).
+**Fix.** Only group 0 renews that trust, so a withdrawn token ends within 31 s whatever is cut off. The verdict groups still end it sooner where they have heard.
 
-**Test.** `tests/bugs/operator/reads_end_with_group_0.py`.
+**Cost.** The first complaint is back: 30 s after group 0 loses its majority, every tenant's reads get 503 until it returns. Verdicts are still saved meanwhile.
 
-**Reopened.** This entry was "every tenant is cut off 30 s after group 0 loses its majority", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A withdrawn token works without limit on a gateway that is cut off with half of the verdict groups. The bound was 31 s at 207f277.
+**Test.** `Lagging.N1460_*` and `tests/bugs/operator/reads_end_with_group_0.py`.

@@ -148,8 +148,8 @@ std::shared_ptr<void> Fleet::boot_ledger(Node& node) {
       .stopped = [&node](const Error&) { node.process->exit(); },
       .cache = node.cache,
       .save = std::bind_front(&Node::save, &node)};
-  // Its groups answer no read, so they need hear of no withdrawn token.
-  options.describe = [](const auto&, pb::ReplicaReport& report) { report.set_withdrawal(UINT64_MAX); };
+  // Its groups hold nothing, so they need hear of no token or retention time.
+  options.describe = [](const auto&, pb::ReplicaReport& report) { report.set_orders(UINT64_MAX); };
   options.identity.set_incarnation(node.process->identity().incarnation());
   return std::make_shared<LedgerProgram>(*node.process, std::move(options));
 }

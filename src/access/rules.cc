@@ -38,6 +38,8 @@ constexpr auto kRules = std::to_array<Rule>({
     {ledger::kAcknowledge,    "acknowledge incidents", kGateway,            kLedger},
     {control::kSync,          "sync",                  kAnyNode,            kLedger, Rule::kInspected, Rule::kAny},
     {control::kCommand,       "change the cluster",    kGateway | kLedger,  kLedger, Rule::kInspected},
+    {control::kTurn,          "queue for a change",    kGateway | kLedger,  kLedger},
+    {control::kRevision,      "ask for the revision",  kGateway,            kLedger},
     {control::kStatus,        "read the status",       kGateway,            kLedger},
     {control::kUnheard,       "ask who has heard",     kGateway,            kLedger},
     {control::kAudit,         "read an audit trail",   kGateway,            kLedger},

@@ -15,17 +15,17 @@ namespace {
 
 struct ChainChoice {
   std::string name;
-  std::string tenant;
+  Text tenant;
 
   std::string path(std::string_view rest = "") const {
-    return fmt::format("chains/{}{}?tenant={}", http::escape(name), rest, http::escape(tenant));
+    return for_tenant(fmt::format("chains/{}{}", http::escape(name), rest), tenant);
   }
 };
 
 std::shared_ptr<ChainChoice> add_choice(CLI::App& command) {
   const auto choice = std::make_shared<ChainChoice>();
   command.add_option("CHAIN", choice->name, "The chain's name")->required();
-  command.add_option("--tenant", choice->tenant, "Its tenant, if several have a chain of that name");
+  choice->tenant = add_tenant_option(command, "Its tenant, if several have a chain of that name");
   return choice;
 }
 
@@ -221,8 +221,7 @@ std::vector<std::string> row_for(const pb::ChainInfo& chain) {
 }
 
 void add_list(CLI::App& command) {
-  const auto tenant = std::make_shared<std::string>();
-  command.add_option("--tenant", *tenant, "Only this tenant's");
+  const auto tenant = add_tenant_option(command, "Only this tenant's");
   const CLI::Option* removed = command.add_flag("--removed")->description("Include removed chains");
   const CLI::Option* toml =
       command.add_flag("--toml")->description("Print a file that `chain apply` takes")->excludes("--removed");
@@ -230,8 +229,8 @@ void add_list(CLI::App& command) {
     pb::ChainList all;
     do {
       const auto page = client.ask<pb::ChainList>(
-          "GET", fmt::format("chains?tenant={}&after={}&removed={}", http::escape(*tenant), all.next(),
-                             removed->count() > 0));
+          "GET",
+          for_tenant(fmt::format("chains?after={}&removed={}", all.next(), removed->count() > 0), tenant));
       if (!page) return page.error();
       all.mutable_chains()->MergeFrom(page->chains());
       all.set_next(page->next());
@@ -266,8 +265,7 @@ void add_check(CLI::App& command) {
   const auto length = std::make_shared<std::string>("3s");
   command.add_option("--for", *length, "How long to watch, from 1s to 20s; default 3s");
   const auto run = [=](OperatorClient& client) -> Result<int> {
-    const auto check =
-        client.ask<pb::ChainCheck>("GET", choice->path("/check") + "&for=" + http::escape(*length));
+    const auto check = client.ask<pb::ChainCheck>("GET", choice->path("/check?for=" + http::escape(*length)));
     if (!check) return check.error();
     client.print(*check, describe(*check));
     return check->problems().empty() ? 0 : 1;
@@ -312,7 +310,7 @@ void add_insert_function(CLI::App& command) {
                   "selector also drop or send")
       ->delimiter(',');
   on_operator_run(command, [=](OperatorClient& client) {
-    return client.change("POST", chain->path("/functions") + "&before=" + http::escape(*before),
+    return client.change("POST", chain->path("/functions?before=" + http::escape(*before)),
                          fmt::format("inserted function '{}'", function->name()), function.get());
   });
 }

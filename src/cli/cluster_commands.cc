@@ -205,8 +205,12 @@ void add_retention(CLI::App& command) {
                   tenant->value_or("every tenant"), text == wanted->retention() ? "verdicts" : "incidents",
                   *time / kSecond);
     }
-    if (*given || *history) {
-      if (const auto set = client.ask<pb::ChangeAnswer>("PUT", path, wanted.get()); !set) return set.error();
+    const auto set =
+        *given || *history ? client.ask_for_change("PUT", path, wanted.get()) : pb::ChangeAnswer();
+    if (!set) return set.error();
+    if (!set->waiting_for().empty()) {
+      client.print(*set, "");
+      return exit_code_of(*set);
     }
     const auto now = client.ask<pb::Retention>("GET", path);
     if (!now) return now.error();

@@ -129,9 +129,9 @@ Status read_text_file(const std::string& path, std::string& text) {
              : Status();
 }
 
-Text add_tenant_option(CLI::App& command) {
-  Text tenant = add_text(command, "--tenant", "For the operator: whose");
-  // Or a script's unset variable would name the provider.
+Text add_tenant_option(CLI::App& command, const std::string& help) {
+  Text tenant = add_text(command, "--tenant", help);
+  // Or a script's unset variable would name the provider, or every tenant.
   command.get_option("--tenant")->check([](const std::string& name) {
     return name.empty() ? "it is empty" : "";
   });

@@ -70,7 +70,7 @@ Text add_text(CLI::App& command, const std::string& name, const std::string& hel
 Status read_text_file(const std::string& path, std::string& text);
 
 // For the commands that a tenant gives, or the operator in its name.
-Text add_tenant_option(CLI::App& command);
+Text add_tenant_option(CLI::App& command, const std::string& help = "For the operator: whose");
 std::string for_tenant(const std::string& path, const Text& tenant);
 
 // Lines of columns, each as wide as its widest cell.

@@ -51,7 +51,9 @@ pb::SyncRequest Agent::request() const {
   request.mutable_report()->set_version(std::string(version()));
   *request.mutable_mark() = mark_;
   changeover_.add_to(request);
-  if (saved_) request.mutable_report()->set_saved(*saved_);
+  // Between pages it may lack a change from before its revision, if that record has been changed again.
+  if (const uint64_t saved = saved_.value_or(directory_.whole_revision()); saved != directory_.revision())
+    request.mutable_report()->set_saved(saved);
   request.mutable_report()->set_disk_full(!disk_);
   if (hooks_.report) hooks_.report(*request.mutable_report());
   return request;
@@ -63,7 +65,7 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   answered_ = true;
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
-  const uint64_t before = directory_.revision();
+  const uint64_t before = directory_.whole_revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
@@ -73,12 +75,13 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
 // A node starts again from its cache, so it has not confirmed a change until that is saved.
 void Agent::save(uint64_t revision_before) {
   if (!saved_) saved_ = revision_before;
-  hooks_.save(cache(), [this, number = ++saves_, revision = directory_.revision()](const Status& outcome) {
-    disk_ = outcome;
-    if (!saved_) return;
-    if (outcome) saved_ = number == saves_ ? std::nullopt : std::optional(revision);
-    uplink_.report_now();
-  });
+  hooks_.save(cache(),
+              [this, number = ++saves_, revision = directory_.whole_revision()](const Status& outcome) {
+                disk_ = outcome;
+                if (!saved_) return;
+                if (outcome) saved_ = number == saves_ ? std::nullopt : std::optional(revision);
+                uplink_.report_now();
+              });
 }
 
 void Agent::learn(const pb::SyncUpdate& update) {
@@ -129,7 +132,7 @@ std::string Agent::cache() const {
   directory_.trust().tell(0, saved);
   *saved.mutable_mark() = mark_;
   changeover_.save(saved);
-  saved.set_more(!is_tap(self_.role()));
+  saved.set_more(!is_tap(self_.role()) || directory_.whole_revision() != directory_.revision());
   if (is_tap(self_.role())) {
     saved.set_revision(directory_.revision());
     for (const auto& [id, record] : directory_.chains()) *saved.add_chains() = record;

@@ -54,6 +54,7 @@ class Agent {
 
   // The RPC address that last answered: group 0's leader, if syncs_with_leader().
   const std::string& replica() const { return uplink_.replica(); }
+  bool is_refused() const { return uplink_.is_refused(); }
 
   // Another node speaks of a change that this one has not heard of.
   void expect_news() { uplink_.expect_news(); }

@@ -130,6 +130,19 @@ Status admit_names(const ClusterState& state, const pb::ApplySpecs& specs) {
   return check_room("chains, counting removed ones,", state.chains().size() + added, kMaxChainsEver);
 }
 
+// A node's move may leave a verifier on a server that has no claim to the chain's next key.
+void take_from_a_stranger(ClusterState& state, ChainId id) {
+  pb::ChainRecord record = *state.chain(id);
+  const ClusterState::HostId host = state.work(record.verifier()).host;
+  const auto is_there = [&](const std::string& tap) { return state.work(tap).host == host; };
+  if (record.verifier().empty() || std::ranges::any_of(tap_names(record.chain()), is_there) ||
+      state.is_spare(host, state.ledger_hosts()))
+    return;
+  record.clear_verifier();
+  record.clear_verifier_address();
+  state.put(std::move(record));
+}
+
 // A node's new addresses are a change to each of its chains.
 void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
   const pb::NodeRecord* old = edit.state.node(spec.name());
@@ -152,6 +165,7 @@ void save_node(Edit edit, const pb::NodeSpec& spec, const FindNode& find_node) {
     } else {
       readdress_chain(edit, id, find_node);
     }
+    if (has_moved) take_from_a_stranger(edit.state, id);
   }
   if (has_moved) rotate_keys_known_to(edit, {spec.name()}, began);
 }
@@ -211,12 +225,11 @@ Status apply_specs(Edit edit, const pb::ApplySpecs& specs) {
     if (!chain) return chain.error();
     chains.push_back(std::move(*chain));
   }
-  // An earlier release has answered its own commands, by rules that refused less.
-  if (edit.command.edition() == kEdition) {
+  if (edit.is_under(kEditionOfFixedPaths)) {
     for (const pb::NodeSpec& node : specs.nodes()) {
       if (Status admitted = admit_addresses(edit.state, node); !admitted) return admitted;
     }
-    if (Status admitted = admit_chains(edit.state, chains, find_node); !admitted) return admitted;
+    if (Status admitted = admit_chains(edit, chains, find_node); !admitted) return admitted;
   }
 
   // Nothing fails from here on.

@@ -12,25 +12,22 @@ namespace {
 using google::protobuf::FieldDescriptor;
 
 constexpr size_t kMostDetailBytes = 1'000;
-constexpr int kMostItemsShown = 20;
+constexpr int kMostItemsShown = kMostDetailBytes / 4;  // None is so short, so these fill an entry.
 constexpr int kEntriesInAPage = 1'000;
 
-// Returns whether it has cut a list short.
-bool redact(google::protobuf::Message& message) {
+void redact(google::protobuf::Message& message) {
   const auto& reflection = *message.GetReflection();
   std::vector<const FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);
-  bool cut = false;
   for (const FieldDescriptor* field : fields) {
     if (field->type() == FieldDescriptor::TYPE_BYTES) reflection.ClearField(&message, field);
-    for (; field->is_repeated() && reflection.FieldSize(message, field) > kMostItemsShown; cut = true)
+    while (field->is_repeated() && reflection.FieldSize(message, field) > kMostItemsShown)
       reflection.RemoveLast(&message, field);
     if (field->type() != FieldDescriptor::TYPE_MESSAGE) continue;
-    if (!field->is_repeated()) cut |= redact(*reflection.MutableMessage(&message, field));
+    if (!field->is_repeated()) redact(*reflection.MutableMessage(&message, field));
     for (int i = 0; field->is_repeated() && i < reflection.FieldSize(message, field); ++i)
-      cut |= redact(*reflection.MutableRepeatedMessage(&message, field, i));
+      redact(*reflection.MutableRepeatedMessage(&message, field, i));
   }
-  return cut;
 }
 
 std::string tenant_concerned(const pb::ControlCommand& command) {
@@ -61,7 +58,7 @@ void describe_for_audit(pb::ControlCommand& command) {
   const FieldDescriptor* action = pb::ControlCommand::GetReflection()->GetOneofFieldDescriptor(
       command, pb::ControlCommand::descriptor()->FindOneofByName("action"));
   pb::ControlCommand shown = command;
-  const bool cut = redact(shown);
+  redact(shown);
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseUtf8StringEscaping(true);
@@ -73,8 +70,7 @@ void describe_for_audit(pb::ControlCommand& command) {
   pb::Author& author = *command.mutable_author();
   author.set_tenant(tenant_concerned(command));
   author.set_action(action->name());
-  author.set_details(
-      fmt::format("{}{}", trim(text.substr(0, size)), cut || size < text.size() ? " ..." : ""));
+  author.set_details(fmt::format("{}{}", trim(text.substr(0, size)), size < text.size() ? " ..." : ""));
 }
 
 void add_to_trails(ClusterState& state, const pb::ControlCommand& command) {
@@ -86,6 +82,10 @@ void add_to_trails(ClusterState& state, const pb::ControlCommand& command) {
   entry.set_details(author.details());
   if (author.of_provider()) state.add_to_trail("", entry);
   if (!author.tenant().empty()) state.add_to_trail(author.tenant(), entry);
+  if (!command.has_retention() || !author.tenant().empty()) return;
+  for (const auto& [name, tenant] : state.tenants()) {
+    if (command.retention().has_history() || !tenant.has_retention()) state.add_to_trail(name, entry);
+  }
 }
 
 void add_restore_to_trails(ClusterState& state, const pb::Restore& restore) {

@@ -16,10 +16,15 @@ std::string new_key(Edit edit, const pb::Chain& chain) {
   return entropy.derive(fmt::format("chain {} version {}", chain.id(), chain.version())).to_bytes();
 }
 
+// The command is in full effect only once the chain is: unheard.h.
+void await_chain(Edit edit, ChainId id) { edit.result.mutable_audience()->add_chains(id); }
+
+bool was_ever_changed(const pb::ChainRecord& record) { return record.history_size() > 1; }
+
 void put_changed(Edit edit, pb::ChainRecord record) {
   const pb::ChainRecord* old = edit.state.chain(record.chain().id());
-  if (old != nullptr) hold_places(*old, record);
   if (old != nullptr) keep_earlier(*old, record, edit.command.time());
+  if (old != nullptr) hold_places(old->chain(), record, edit.state.revision() + 1);
   record.set_changed_at(edit.state.revision() + 1);
   edit.state.put(std::move(record));
 }
@@ -102,22 +107,19 @@ Result<int> function_index(const pb::ChainSpec& spec, const std::string& name) {
 
 }  // namespace
 
-// A changed chain is blind until its new taps have heard. A new one has no traffic yet, unless its operator
-// is about to switch some to it.
+// A new chain has no traffic yet, so it is awaited only if its operator is about to switch some to it. If
+// nothing differs, the command may be a repeat of the one that last changed the chain, and waits as that did.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
   if (old != nullptr && old->from_backup()) {
     pb::ChainRecord applied = *old;
     applied.clear_from_backup();
     put_changed(edit, std::move(applied));
   }
-  if (old != nullptr && describe_change(old->chain(), chain).empty())
-    return edit.result.set_unchanged(edit.result.unchanged() + 1);
+  const bool is_unchanged = old != nullptr && describe_change(old->chain(), chain).empty();
+  if (edit.command.apply().wait() || (old != nullptr && (!is_unchanged || was_ever_changed(*old))))
+    await_chain(edit, old == nullptr ? edit.state.next_chain_id() : old->chain().id());
+  if (is_unchanged) return edit.result.set_unchanged(edit.result.unchanged() + 1);
   edit.state.give_vni(chain);
-  const NodeNames had = old == nullptr ? NodeNames() : tap_names(old->chain());
-  for (const std::string& tap : tap_names(chain)) {
-    if (old == nullptr ? edit.command.apply().wait() : !had.contains(tap))
-      edit.result.mutable_audience()->add_taps(tap);
-  }
   if (old == nullptr) {
     add_chain(edit, std::move(chain));
     return edit.result.set_added(edit.result.added() + 1);
@@ -181,10 +183,11 @@ void retire_chain(Edit edit, ChainId id) {
   if (has_inline_tap(record.chain())) {
     pb::ChainRecord::GivenUp& former = *record.add_given_up();
     former.set_vni(record.chain().vni());
+    former.set_revision(state.revision() + 1);
     for (const pb::Tap* tap : taps_of(record.chain())) former.add_taps(tap->node());
   }
-  hold_places(*state.chain(id), record);
   forget_earlier(record);
+  hold_places(state.chain(id)->chain(), record, state.revision() + 1);
   record.clear_verifier();
   record.clear_verifier_address();
   record.mutable_chain()->clear_key();
@@ -200,7 +203,7 @@ void end_trial(Edit edit, const pb::ChainRecord& staged) {
 Status remove_chain(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
   if (!found) return found.error();
-  edit.result.mutable_audience()->add_taps((*found)->chain().tagger().node());
+  await_chain(edit, (*found)->chain().id());
   begin_closing(edit, **found);
   return {};
 }
@@ -208,6 +211,7 @@ Status remove_chain(Edit edit, const pb::ChainName& name) {
 Status rotate_key(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
   if (!found) return found.error();
+  await_chain(edit, (*found)->chain().id());
   give_new_key(edit, **found);
   return {};
 }

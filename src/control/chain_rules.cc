@@ -50,18 +50,63 @@ Status check_vni(const ClusterState& state, const pb::Chain& chain) {
       chain.vni(), named(former.front()->chain()), fmt::join(held->taps(), ", "));
 }
 
-// Two taps of a server may be in different network namespaces, so both may watch an interface of one name.
-Status check_none_given_up(const ClusterState& state, const Place& place, const std::string& server,
-                           const std::string& tenant) {
-  for (const auto& [rival, held] : state.rivals_for(server, place, tenant)) {
-    if (!rival->chain().removed() && plain_places_of(*rival).contains(held)) continue;
-    return fail(
-        Code::kConflict,
-        "{} was a point of {}. It is free some seconds after tap '{}' has heard so, or has been removed",
-        held.hook + format_slice(held.slice), named(rival->chain()), held.tap);
+Status check_none_expelled(const ClusterState& state, const pb::Chain& before, const pb::Chain& chain,
+                           const FindNode& find_node) {
+  const NodeNames had = tap_names(before);
+  for (const std::string& tap : tap_names(chain)) {
+    if (had.contains(tap) || state.trust().admits(*find_node(tap))) continue;
+    return fail(Code::kConflict, "tap '{}' is on server '{}', which was expelled", tap,
+                find_node(tap)->host());
   }
   return {};
 }
+
+// The places that taps may still take for their former chains', once some chains have been changed. They are
+// held on the whole server. Present places are not, since two taps may be in different network namespaces.
+class Holds {
+ public:
+  Holds(Edit edit, std::span<const pb::Chain> changed, const FindNode& find_node)
+      : edit_(edit), find_node_(find_node) {
+    for (const pb::Chain& chain : changed) {
+      const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
+      if (old == nullptr || !edit.is_under(kEditionOfHeldTunnels)) continue;
+      const Places kept = places_of(chain);
+      for (const Place& place : places_of(old->chain())) {
+        if (!kept.contains(place)) leaving_.emplace(on_server(place), std::pair(&old->chain(), place.tap));
+      }
+    }
+  }
+
+  Status check_free(const Place& place, const std::string& tenant) const {
+    const Place wanted = on_server(place);
+    for (const auto& [rival, held] : edit_.state.rivals_for(wanted.tap, place, tenant)) {
+      if (!held.tunnel.empty() && !edit_.is_under(kEditionOfHeldTunnels)) continue;
+      return fail(
+          Code::kConflict,
+          "{} was a point of {}. It is free some seconds after tap '{}' has heard so, or has been removed",
+          held.text(), named(rival->chain()), held.tap);
+    }
+    for (const auto& [held, leaver] :
+         clashing(leaving_.lower_bound(wanted.whole()), leaving_.end(), wanted)) {
+      if (leaver.first->tenant() == tenant) continue;
+      return fail(Code::kConflict,
+                  "{} is a point of {}, and is free only once tap '{}' has given it up. Apply that chain's "
+                  "change by itself first",
+                  held.text(), named(*leaver.first), leaver.second);
+    }
+    return {};
+  }
+
+ private:
+  Place on_server(Place place) const {
+    place.tap = find_node_(place.tap)->host();
+    return place;
+  }
+
+  Edit edit_;
+  const FindNode& find_node_;
+  std::multimap<Place, std::pair<const pb::Chain*, std::string>> leaving_;  // With the chain and its tap.
+};
 
 // Which chains will watch at each place, once some have been added or changed. A plain point takes every
 // frame of its slices, so its place can have no other chain.
@@ -82,8 +127,8 @@ class Watchers {
     for (const ChainId id : others) add(state.chain(id)->chain());
   }
 
-  const pb::Chain* rival_of(const pb::Chain& chain, const Place& place, bool plain) const {
-    const auto& places = plain ? all_ : plain_;
+  const pb::Chain* rival_of(const pb::Chain& chain, const Place& place) const {
+    const auto& places = place.tunnel.empty() ? all_ : plain_;
     for (const auto& [held, rival] : clashing(places.lower_bound(place.whole()), places.end(), place)) {
       if (rival != &chain) return rival;
     }
@@ -92,11 +137,12 @@ class Watchers {
 
   // Points with a `vni` of their own could name another chain's datagrams.
   Status check_tunnels(const pb::Chain& chain) const {
-    for (const Place& tunnel : tunnels_of(chain)) {
-      const auto [first, last] = tunnels_.equal_range(tunnel);
+    for (const Place& tunnel : places_of(chain)) {
+      if (tunnel.tunnel.empty()) continue;
+      const auto [first, last] = all_.equal_range(tunnel);
       const auto rival = std::find_if(first, last, [&](const auto& entry) { return entry.second != &chain; });
       if (rival != last)
-        return fail(Code::kConflict, "{} of tap '{}' belongs to {}", tunnel.hook, tunnel.tap,
+        return fail(Code::kConflict, "{} of tap '{}' belongs to {}", tunnel.text(), tunnel.tap,
                     named(*rival->second));
     }
     return {};
@@ -104,27 +150,23 @@ class Watchers {
 
  private:
   void add(const pb::Chain& chain) {
-    for (const Place& tunnel : tunnels_of(chain)) tunnels_.emplace(tunnel, &chain);
-    for (const Place& place : places_of(chain)) all_.emplace(place, &chain);
-    for (const Place& place : plain_places_of(chain)) plain_.emplace(place, &chain);
+    for (const Place& place : places_of(chain)) {
+      all_.emplace(place, &chain);
+      if (place.tunnel.empty()) plain_.emplace(place, &chain);
+    }
   }
 
   std::multimap<Place, const pb::Chain*> all_;
   std::multimap<Place, const pb::Chain*> plain_;
-  std::multimap<Place, const pb::Chain*> tunnels_;
 };
 
-Status check_places(const ClusterState& state, const Watchers& watchers, const pb::ChainRecord* old,
-                    const pb::Chain& chain, const FindNode& find_node) {
-  const pb::Chain& before = old == nullptr ? pb::Chain::default_instance() : old->chain();
-  const Places plain = plain_places_of(chain);
+Status check_places(const Holds& holds, const Watchers& watchers, const pb::Chain& before,
+                    const pb::Chain& chain) {
   const Places had = places_of(before);
-  const Places had_plain = plain_places_of(before);
   for (const Place& place : places_of(chain)) {
-    if ((plain.contains(place) ? had_plain : had).contains(place)) continue;
-    Status free = check_none_given_up(state, place, find_node(place.tap)->host(), chain.tenant());
-    if (!free) return free;
-    if (const pb::Chain* rival = watchers.rival_of(chain, place, plain.contains(place))) {
+    if (had.contains(place)) continue;
+    if (Status free = holds.check_free(place, chain.tenant()); !free) return free;
+    if (const pb::Chain* rival = watchers.rival_of(chain, place)) {
       return fail(Code::kConflict, "{} of tap '{}' belongs to {}{}", place.hook + format_slice(place.slice),
                   place.tap, named(*rival), rival->removed() ? ", which is still closing" : "");
     }
@@ -134,13 +176,18 @@ Status check_places(const ClusterState& state, const Watchers& watchers, const p
 
 }  // namespace
 
-Status admit_chains(const ClusterState& state, std::span<const pb::Chain> chains, const FindNode& find_node) {
+Status admit_chains(Edit edit, std::span<const pb::Chain> chains, const FindNode& find_node) {
+  const ClusterState& state = edit.state;
+  const Holds holds(edit, chains, find_node);
   const Watchers watchers(state, chains);
   for (const pb::Chain& chain : chains) {
     const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name());
+    const pb::Chain& before = old == nullptr ? pb::Chain::default_instance() : old->chain();
     Status admitted = check_path(old, chain);
     if (admitted) admitted = check_vni(state, chain);
-    if (admitted) admitted = check_places(state, watchers, old, chain, find_node);
+    if (admitted && edit.is_under(kEditionOfHeldTunnels))
+      admitted = check_none_expelled(state, before, chain, find_node);
+    if (admitted) admitted = check_places(holds, watchers, before, chain);
     if (admitted) admitted = watchers.check_tunnels(chain);
     if (!admitted) return about_chain(spec_of(chain), admitted.error());
   }

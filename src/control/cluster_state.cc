@@ -312,7 +312,7 @@ void ClusterState::erase_node(const std::string& name) {
 }
 
 void ClusterState::remember_answer(uint64_t command, const pb::ControlResult& result) {
-  const uint64_t place = answered_.empty() ? 0 : answered_.rbegin()->first + 1;
+  const uint64_t place = answers();
   pb::AnsweredCommand& answered = answered_[place];
   answered.set_id(command);
   *answered.mutable_result() = result;
@@ -345,6 +345,14 @@ std::string trail_key(const std::string& tenant, uint64_t number) {
   std::string key = key_of(kTrail, tenant) + '\0';
   raft::append_ordered(key, number);
   return key;
+}
+
+void leave_out_of_backup(std::string_view key, std::string& value) {
+  pb::TenantRecord tenant;
+  if (!key.starts_with(kTenant) || !tenant.ParseFromString(value)) return;
+  tenant.clear_sign_in();
+  tenant.clear_push();
+  value = tenant.SerializeAsString();
 }
 
 void ClusterState::add_to_trail(const std::string& tenant, pb::AuditEntry entry) {
@@ -423,7 +431,7 @@ void ClusterState::index(const pb::ChainRecord& record) {
       std::hash<std::string>()(chain.tagger().node() + '\n' + chain.exit().node())};
   if (record.lost() && chain.vni() != 0) orphans_[chain.vni()] = chain.id();
   for (const auto& former : record.given_up()) by_former_vni_.emplace(former.vni(), chain.id());
-  for (const Place& place : held_places(record)) by_place_.emplace(place, chain.id());
+  for (const Place& place : former_places(record)) by_place_.emplace(place, chain.id());
   if (!record.given_up().empty()) releasing_.insert(chain.id());
   if (record.retired()) return;
   by_name_[{chain.tenant(), chain.name()}] = chain.id();
@@ -440,7 +448,7 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   by_revision_.erase(record.revision());
   if (record.lost()) orphans_.erase(chain.vni());
   for (const auto& former : record.given_up()) by_former_vni_.erase({former.vni(), chain.id()});
-  for (const Place& place : held_places(record)) by_place_.erase({place, chain.id()});
+  for (const Place& place : former_places(record)) by_place_.erase({place, chain.id()});
   releasing_.erase(chain.id());
   if (record.retired()) return;
   by_name_.erase({chain.tenant(), chain.name()});

@@ -97,9 +97,13 @@ class ClusterState {
   const std::string* owner_of_vni(uint32_t vni) const;   // The tenant that has it, or ever had it.
   const std::string* course_of_vni(uint32_t vni) const;  // That of the last inline chain which had it.
 
+  // How many answers it has ever remembered, and how many of the first it has forgotten.
+  uint64_t answers() const { return answered_.empty() ? 0 : answered_.rbegin()->first + 1; }
+  uint64_t answers_forgotten() const { return answers() - answered_.size(); }
+
   std::vector<const pb::ChainRecord*> chains_releasing(uint32_t vni) const;
 
-  // The chains of other tenants that hold some of its frames on any tap of the server, each with that place.
+  // The chains of other tenants whose former places have some of its frames, on any tap of the server.
   using Rivals = std::vector<std::pair<const pb::ChainRecord*, Place>>;
   Rivals rivals_for(const std::string& server, Place place, const std::string& tenant) const;
 
@@ -192,6 +196,9 @@ class ClusterState {
 
 // Where an entry of an audit trail is saved.
 std::string trail_key(const std::string& tenant, uint64_t number);
+
+// Takes out of a saved row the secrets that sign users in and sign webhooks. A restore has no use for them.
+void leave_out_of_backup(std::string_view key, std::string& value);
 
 // Once its group has nothing left of it. `record` may be null.
 inline bool can_be_freed(const pb::ChainRecord* record) {

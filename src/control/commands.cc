@@ -64,13 +64,16 @@ Status remove_tenant(ClusterState& state, const std::string& name) {
   return {};
 }
 
-// A removal is in effect only once the chain's tagger has heard of it. So a list waits too for those of its
-// chains that an earlier command removed.
+// A list may be a repeat, so it waits too for those of its chains that an earlier command removed.
 void await_earlier_removals(Edit edit, const pb::Removal& list) {
-  for (const pb::ChainName& name : list.chains()) {
-    const pb::ChainRecord* record = edit.state.chain(name.tenant(), name.name());
-    if (record != nullptr && record->chain().removed() && !record->tagger_stopped())
-      edit.result.mutable_audience()->add_taps(record->chain().tagger().node());
+  std::set<std::pair<std::string_view, std::string_view>> listed;
+  for (const pb::ChainName& name : list.chains()) listed.emplace(name.tenant(), name.name());
+  for (const auto* ids : {&edit.state.closing(), &edit.state.releasing()}) {
+    for (const ChainId id : *ids) {
+      const pb::Chain& chain = edit.state.chain(id)->chain();
+      if (chain.removed() && listed.contains({chain.tenant(), chain.name()}))
+        edit.result.mutable_audience()->add_chains(id);
+    }
   }
 }
 
@@ -118,23 +121,26 @@ Status set_retention(ClusterState& state, Nanos retention) {
 }
 
 // A removed tenant's verdicts stay, so its time can still be set.
-Status change_retention(ClusterState& state, const pb::RetentionChange& change) {
+Status change_retention(Edit edit, const pb::RetentionChange& change) {
+  ClusterState& state = edit.state;
   for (const Nanos time : {change.retention(), change.history()}) {
     if (Status checked = check_retention(time); !checked) return checked;
   }
+  pb::ClusterSettings settings = state.settings();
   if (change.tenant().empty()) {
-    pb::ClusterSettings settings = state.settings();
     if (change.has_retention()) settings.set_retention(change.retention());
     if (change.has_history()) settings.set_history(change.history());
-    state.put(std::move(settings));
-    return {};
+  } else {
+    if (change.has_history()) return fail(Code::kInvalid, "the time for history is the same for all tenants");
+    if (!state.tenants().contains(change.tenant()))
+      return fail(Code::kNotFound, "there is no tenant '{}'", change.tenant());
+    pb::TenantRecord tenant = state.tenants().at(change.tenant());
+    change.has_retention() ? tenant.set_retention(change.retention()) : tenant.clear_retention();
+    state.put(std::move(tenant));
   }
-  if (change.has_history()) return fail(Code::kInvalid, "the time for history is the same for all tenants");
-  if (!state.tenants().contains(change.tenant()))
-    return fail(Code::kNotFound, "there is no tenant '{}'", change.tenant());
-  pb::TenantRecord tenant = state.tenants().at(change.tenant());
-  change.has_retention() ? tenant.set_retention(change.retention()) : tenant.clear_retention();
-  state.put(std::move(tenant));
+  settings.set_retention_set_at(state.revision() + 1);
+  state.put(std::move(settings));
+  edit.result.mutable_audience()->set_groups(state.revision());
   return {};
 }
 
@@ -176,6 +182,8 @@ void release(ClusterState& state, const Command::Released& released) {
   if (old == nullptr || old->revision() != released.revision()) return;
   pb::ChainRecord record = *old;
   record.clear_given_up();
+  for (const uint32_t kept : released.kept())
+    *record.add_given_up() = old->given_up().at(static_cast<int>(kept));
   state.put(std::move(record));
 }
 
@@ -242,7 +250,7 @@ void await_withdrawal(Edit edit) {
       !command.remove().tenants().empty() || command.key().has_withdraw() || command.has_sign_in()) {
     uint64_t last = edit.state.settings().withdrawn_at();
     for (const auto& [name, tenant] : edit.state.tenants()) last = std::max(last, tenant.withdrawn_at());
-    edit.result.mutable_audience()->set_withdrawal(last);
+    edit.result.mutable_audience()->set_groups(last);
     edit.result.mutable_audience()->set_gateways(true);
   }
 }
@@ -252,6 +260,11 @@ Status dispatch(Edit edit) {
   if (command.format() != kFormat || command.entropy().size() != Key::kSize) {
     return fail(Code::kInvalid, "the command is malformed, or of another version");
   }
+  if (command.has_sent_before() && command.sent_before() < edit.state.answers_forgotten())
+    return fail(Code::kUnavailable, "the cluster no longer knows whether it has had this command");
+  if (command.author().has_credential() &&
+      !is_valid(edit.state, command.author().credential(), command.time()))
+    return fail(Code::kDenied, "the token is no longer valid");
   switch (command.action_case()) {
     case Command::kSeed:
       return seed(edit, command.seed());
@@ -274,7 +287,7 @@ Status dispatch(Edit edit) {
     case Command::kRotateOperatorToken:
       return rotate_operator_token(edit.state, command.rotate_operator_token());
     case Command::kRetention:
-      return change_retention(edit.state, command.retention());
+      return change_retention(edit, command.retention());
     case Command::kSetRetention:
       return set_retention(edit.state, command.set_retention());
     case Command::kDrainNode:
@@ -349,12 +362,7 @@ pb::ControlResult execute(ClusterState& state, const pb::ControlCommand& command
     if (command.has_author() && !command.apply().dry_run()) add_to_trails(state, command);
   }
   result.set_revision(state.revision());
-  if (result.has_audience()) {
-    pb::Audience& audience = *result.mutable_audience();
-    const NodeNames taps(audience.taps().begin(), audience.taps().end());
-    audience.mutable_taps()->Assign(taps.begin(), taps.end());
-    audience.set_revision(state.revision());
-  }
+  if (result.has_audience()) result.mutable_audience()->set_revision(state.revision());
   if (may_repeat && !is_to_be_repeated(result)) state.remember_answer(command.id(), result);
   return result;
 }

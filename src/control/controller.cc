@@ -108,22 +108,17 @@ Controller::Decisions Controller::decide(const ClusterState& state, Nanos now) {
   return decisions;
 }
 
-// A tap that is sent its chains in pages has a record only once it has that record's own revision.
-bool Controller::knows(const std::string& tap, const pb::ChainRecord& record) const {
-  const Roster::Entry* heard = roster_.find(tap);
-  return heard != nullptr && heard->saved >= record.revision();
-}
-
 // A new leader begins a chain's time to empty again.
 void Controller::close_chains(const ClusterState& state, Nanos now, Decisions& decisions) {
   std::erase_if(emptying_since_, [&](const auto& entry) { return !state.closing().contains(entry.first); });
   for (const ChainId id : state.closing()) {
     const pb::ChainRecord& record = *state.chain(id);
     if (has_stopped(record)) continue;
-    const std::string* tap = awaited_tap(record);
-    const bool due = tap != nullptr ? knows(*tap, record)
-                                    : now >= emptying_since_.emplace(id, now).first->second +
-                                                 emptying_time(record.chain());
+    const NodeNames taps = awaited_taps(record);
+    const auto knows = [&](const std::string& tap) { return roster_.has_saved(tap, record.changed_at()); };
+    const bool due =
+        !taps.empty() ? std::ranges::all_of(taps, knows)
+                      : now >= emptying_since_.emplace(id, now).first->second + emptying_time(record.chain());
     if (!due) continue;
     pb::ControlCommand::Confirmed& confirmed = *decisions.add_confirmed();
     confirmed.set_chain(id);
@@ -135,14 +130,19 @@ void Controller::close_chains(const ClusterState& state, Nanos now, Decisions& d
 void Controller::release(const ClusterState& state, Decisions& decisions) {
   for (const ChainId id : state.releasing()) {
     const pb::ChainRecord& record = *state.chain(id);
-    const auto has_let_go = [&](const std::string& tap) {
-      return state.node(tap) == nullptr || knows(tap, record);
-    };
-    const auto is_free = [&](const auto& former) { return std::ranges::all_of(former.taps(), has_let_go); };
-    if (!std::ranges::all_of(record.given_up(), is_free)) continue;
-    pb::ControlCommand::Released& released = *decisions.add_released();
+    pb::ControlCommand::Released released;
+    for (int i = 0; i < record.given_up_size(); ++i) {
+      const pb::ChainRecord::GivenUp& former = record.given_up(i);
+      const auto has_let_go = [&](const std::string& tap) {
+        return state.node(tap) == nullptr ||
+               roster_.has_saved(tap, former.revision() != 0 ? former.revision() : record.revision());
+      };
+      if (!std::ranges::all_of(former.taps(), has_let_go)) released.add_kept(i);
+    }
+    if (released.kept_size() == record.given_up_size()) continue;
     released.set_chain(id);
     released.set_revision(record.revision());
+    *decisions.add_released() = std::move(released);
     if (decisions.released_size() == kMostChainSteps) return;
   }
 }

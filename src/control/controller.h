@@ -20,7 +20,6 @@ class Controller {
 
   void tick();
   Decisions decide(const ClusterState& state, Nanos now);
-  bool knows(const std::string& tap, const pb::ChainRecord& record) const;
   void release(const ClusterState& state, Decisions& decisions);
   void close_chains(const ClusterState& state, Nanos now, Decisions& decisions);
   void retire_closed_chains(const ClusterState& state, Nanos now, Decisions& decisions);

@@ -111,17 +111,24 @@ std::optional<Principal> Directory::authenticate(std::string_view token, Nanos w
   const auto session = open_session(token, [&](const std::string& name) {
     return tenants_.contains(name) ? &tenants_.at(name).sign_in() : nullptr;
   });
-  if (session && wall < session->expires())
-    return Principal{false, session->tenant(), session->user(), session->scope(), session->expires(), true};
+  if (session && wall < session->expires()) {
+    return Principal{.tenant = session->tenant(),
+                     .key = session->user(),
+                     .scope = session->scope(),
+                     .expires = std::min(session->expires(), wall + kSessionLife),
+                     .is_user = true,
+                     .hash = hash_token(tenants_.at(session->tenant()).sign_in().session_key())};
+  }
   const std::string hash = hash_token(token);
   const auto found = tenant_by_hash_.find(hash);
   const std::string tenant = found == tenant_by_hash_.end() ? "" : found->second;
-  if (hash == settings_.operator_token_hash()) return Principal{.is_operator = true};
-  if (!tenant.empty() && hash == tenants_.at(tenant).token_hash()) return Principal{.tenant = tenant};
+  if (hash == settings_.operator_token_hash()) return Principal{.is_operator = true, .hash = hash};
+  if (!tenant.empty() && hash == tenants_.at(tenant).token_hash())
+    return Principal{.tenant = tenant, .hash = hash};
   for (const pb::AccessKey& key : keys_of(tenant)) {
     const Nanos expires = key.expires() == 0 ? kForever : key.expires();
     if (hash == key.token_hash() && wall < expires)
-      return Principal{tenant.empty(), tenant, key.name(), key.scope(), expires};
+      return Principal{tenant.empty(), tenant, key.name(), key.scope(), expires, false, hash};
   }
   return std::nullopt;
 }

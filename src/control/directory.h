@@ -79,6 +79,7 @@ class Directory {
 
   // How long verdicts are kept. 0 means for good.
   Nanos retention() const { return settings_.retention(); }
+  uint64_t retention_set_at() const { return settings_.retention_set_at(); }
 
   // The same for incidents and hourly counts, unless their verdicts are kept for longer.
   static constexpr Nanos kDefaultHistory = 397 * 86'400 * kSecond;  // Any 13 months.

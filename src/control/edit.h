@@ -8,11 +8,18 @@
 // The commands of group 0, by subject. Each either fails and changes nothing, or takes full effect.
 namespace cw::control {
 
+inline constexpr uint32_t kEditionOfFixedPaths = 3;   // It brought chain_rules.cc.
+inline constexpr uint32_t kEditionOfHeldTunnels = 4;  // It also refuses expelled taps.
+
 // One command at work.
 struct Edit {
   ClusterState& state;
   const pb::ControlCommand& command;
   pb::ControlResult& result;
+
+  // Whether the refusals that came with that edition hold. A log that is replayed after an upgrade has
+  // commands which an earlier release has answered already, and each must fare as it did then.
+  bool is_under(uint32_t edition) const { return command.edition() >= edition; }
 };
 
 inline FindNode nodes_of(const ClusterState& state) {
@@ -27,7 +34,7 @@ Result<pb::TenantRecord> find_tenant(const ClusterState& state, const std::strin
 
 // chain_rules.cc
 // Whether the cluster can take these chains, new or changed, beside its others.
-Status admit_chains(const ClusterState& state, std::span<const pb::Chain> chains, const FindNode& find_node);
+Status admit_chains(Edit edit, std::span<const pb::Chain> chains, const FindNode& find_node);
 // Whether the node's chains let it have these addresses.
 Status admit_addresses(const ClusterState& state, const pb::NodeSpec& node);
 

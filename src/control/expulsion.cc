@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "control/edit.h"
 #include "control/groups.h"
+#include "control/keys.h"
 
 namespace cw::control {
 namespace {
@@ -74,6 +75,7 @@ void write_off(const ClusterState& state, const NodeNames& nodes, pb::Expulsion&
 }
 
 void rotate_all_keys(Edit edit) {
+  end_sessions(edit);
   for (const pb::ChainRecord& record : edit.state.chains()) {
     if (record.chain().removed()) continue;
     give_new_key(edit, record);
@@ -110,6 +112,7 @@ void rotate_keys_known_to(Edit edit, const NodeNames& nodes, uint64_t began) {
   for (const std::string& node : nodes) known.merge(std::set(edit.state.work(node).chains));
   const auto is_among = [&](const std::string& node) { return nodes.contains(node); };
   const bool knew_all = std::ranges::any_of(nodes, std::bind_front(passes_backups, edit));
+  if (knew_all) end_sessions(edit);
   for (const pb::ChainRecord& record : edit.state.chains()) {
     if (knew_all || std::ranges::any_of(record.former_holders(), is_among)) known.insert(record.chain().id());
   }

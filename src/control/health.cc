@@ -66,7 +66,8 @@ void judge_health(pb::ClusterStatus& status) {
   const bool stuck = !status.problems().empty();
 
   check_nodes(status, "nodes that are down", [](const auto& node) { return !node.up(); });
-  check_nodes(status, "taps that cannot watch a chain (their /healthz says why)", &pb::NodeStatus::unwatched);
+  check_nodes(status, "taps that cannot watch a chain, or send it on (their /healthz says why)",
+              &pb::NodeStatus::unwatched);
   check_leftovers(status, "chains that the restore lost, which taps still run unverified; add each again",
                   pb::Leftover::RUNNING);
   check_nodes(status, "nodes whose disks are full", &pb::NodeStatus::disk_full);

@@ -1,5 +1,6 @@
 #include "control/keys.h"
 
+#include "base/key.h"
 #include "control/spec_rules.h"
 #include "control/token.h"
 
@@ -28,6 +29,31 @@ Status change_key_of(auto owner, ClusterState& state, const pb::KeyChange& chang
 }
 
 }  // namespace
+
+bool is_valid(const ClusterState& state, const pb::Credential& credential, Nanos wall) {
+  const std::string& hash = credential.hash();
+  if (hash.empty() || wall >= credential.expires()) return false;
+  const auto is_among = [&](const auto& keys) {
+    return std::ranges::count(keys, hash, &pb::AccessKey::token_hash) > 0;
+  };
+  if (credential.tenant().empty())
+    return hash == state.settings().operator_token_hash() || is_among(state.settings().keys());
+  const pb::TenantRecord* tenant = state.tenant(credential.tenant());
+  return tenant != nullptr &&
+         (hash == tenant->token_hash() || is_among(tenant->keys()) ||
+          (tenant->has_sign_in() && hash == hash_token(tenant->sign_in().session_key())));
+}
+
+void end_sessions(Edit edit) {
+  const Key entropy = *Key::from_bytes(edit.command.entropy());
+  for (const auto& [name, old] : edit.state.tenants()) {
+    if (!old.has_sign_in()) continue;
+    pb::TenantRecord tenant = old;
+    tenant.mutable_sign_in()->set_session_key(entropy.derive("sessions of " + name).to_bytes());
+    tenant.set_withdrawn_at(edit.state.revision() + 1);
+    edit.state.put(std::move(tenant));
+  }
+}
 
 Status change_key(Edit edit, const pb::KeyChange& change) {
   if (change.tenant().empty()) return change_key_of(edit.state.settings(), edit.state, change);

@@ -41,9 +41,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   serve_unheard(host_, roster_);
   serve_audit(host_);
   serve_gateways_up(runtime, host_, roster_);
-  host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
-    take_command(std::move(command), std::move(reply));
-  });
+  serve_commands();
   agent_.start(options.cache, options.identity.incarnation());
   groups_.set_members(kControlGroup, first_to_ask(agent_.directory(), options));
   runtime.after(kJoinUnasked, [this] { offer_a_vote(); });
@@ -88,6 +86,29 @@ AgentHooks LedgerRole::agent_hooks(const Options& options) {
           .save = options.save};
 }
 
+void LedgerRole::serve_commands() {
+  raft::serve<pb::Turn, pb::Turn>(host_, kTurn, [this](raft::GroupId, pb::Turn turn, const auto& answer) {
+    const ClusterState* state = state_on(host_);
+    if (state == nullptr) return answer(no_state());
+    turn.set_number(turns_.give());
+    turn.set_answers(state->answers());
+    answer(std::move(turn));
+  });
+  host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
+    take_command(std::move(command), std::move(reply));
+  });
+  raft::serve<pb::Mark, pb::Mark>(host_, kRevision,
+                                  [this](raft::GroupId, const pb::Mark&, const auto& answer) {
+                                    host_.read(kControlGroup, [this, answer](const Status& current) {
+                                      if (!current) return answer(current.error());
+                                      if (state_on(host_) == nullptr) return answer(no_state());
+                                      pb::Mark mark;
+                                      mark.set_revision(state_on(host_)->revision());
+                                      answer(std::move(mark));
+                                    });
+                                  });
+}
+
 // Only the leader knows who is down, so it adds that to an expulsion.
 void LedgerRole::take_command(std::string command, Runtime::Reply reply) {
   auto parsed = parse_message<pb::ControlCommand>(command);
@@ -98,6 +119,8 @@ void LedgerRole::take_command(std::string command, Runtime::Reply reply) {
     parsed->mutable_down()->Assign(down.begin(), down.end());
     command = parsed->SerializeAsString();
   }
+  if (parsed && parsed->has_author())
+    return turns_.propose(parsed->turn(), std::move(command), std::move(reply));
   host_.propose(kControlGroup, std::move(command), std::move(reply));
 }
 

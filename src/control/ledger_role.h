@@ -7,6 +7,7 @@
 #include "control/leader_spread.h"
 #include "control/silence_watch.h"
 #include "control/sync_server.h"
+#include "control/turns.h"
 #include "control/upgrade.h"
 
 namespace cw::control {
@@ -48,6 +49,7 @@ class LedgerRole {
  private:
   raft::HostOptions host_options(const Options& options);
   AgentHooks agent_hooks(const Options& options);
+  void serve_commands();
   void take_command(std::string command, Runtime::Reply reply);
   void write_off_the_expelled();
   void offer_a_vote();
@@ -59,6 +61,7 @@ class LedgerRole {
   Client client_;
   std::optional<SyncServer> sync_server_;  // Absent while the host, which it needs, starts its replicas.
   raft::Host host_;
+  Turns turns_{runtime_, host_};
   Restater restater_{runtime_, host_};
   SilenceWatch silence_watch_{runtime_, host_};
   LeaderSpread leader_spread_;

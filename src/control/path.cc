@@ -44,6 +44,12 @@ NodeNames tap_names(const pb::Chain& chain) {
   return names;
 }
 
+NodeNames tagger_names(const pb::Chain& chain) {
+  NodeNames names;
+  for (const pb::Tap* tap : taps_at(chain, 0)) names.insert(tap->node());
+  return names;
+}
+
 bool has_inline_tap(const pb::Chain& chain) {
   return std::ranges::any_of(taps_of(chain), [](const pb::Tap* tap) { return !in_kernel(*tap); });
 }
@@ -60,17 +66,17 @@ std::string course_of(const pb::Chain& chain) {
 
 bool has_stopped(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
-  return record.tagger_stopped() && (chain.shut() || !has_inline_tap(chain)) &&
-         awaited_tap(record) == nullptr;
+  return record.tagger_stopped() && (chain.shut() || !has_inline_tap(chain)) && awaited_taps(record).empty();
 }
 
 Nanos emptying_time(const pb::Chain& chain) { return (2 * chain.functions_size() + 1) * kLongestHop; }
 
-const std::string* awaited_tap(const pb::ChainRecord& record) {
+NodeNames awaited_taps(const pb::ChainRecord& record) {
   const pb::Chain& chain = record.chain();
-  if (!chain.removed() || record.retired()) return nullptr;
-  if (!record.tagger_stopped()) return &chain.tagger().node();
-  return chain.shut() && !in_kernel(chain.exit()) && !record.exit_stopped() ? &chain.exit().node() : nullptr;
+  if (!chain.removed() || record.retired()) return {};
+  if (!record.tagger_stopped()) return tagger_names(chain);
+  if (chain.shut() && !in_kernel(chain.exit()) && !record.exit_stopped()) return {chain.exit().node()};
+  return {};
 }
 
 }  // namespace cw::control

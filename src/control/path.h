@@ -16,8 +16,9 @@ namespace cw::control {
 using NodeNames = std::set<std::string>;
 
 NodeNames tap_names(const pb::Chain& chain);
+NodeNames tagger_names(const pb::Chain& chain);
 
-// Whether any of them forwards its packets.
+// Whether any of its taps forwards its packets.
 bool has_inline_tap(const pb::Chain& chain);
 
 // Whether they have the same VNI and taps, inline at the same places and sending to the same addresses.
@@ -29,7 +30,7 @@ bool same_path(const pb::Chain& a, const pb::Chain& b);
 std::string course_of(const pb::Chain& chain);
 
 // A removed chain closes in steps, so that it loses no packet, and delivers none that is not judged:
-//   1. Its tagger confirms that it admits no more.
+//   1. Each of its taggers confirms that it admits no more.
 //   2. After `emptying_time` the chain is shut, and its inline taps take no more packets.
 //   3. An inline exit confirms that. Its verifier then ends its list.
 // A chain that is wholly in the kernel has only the first.
@@ -38,7 +39,7 @@ bool has_stopped(const pb::ChainRecord& record);
 // How long the last packet that entered may stay in the chain.
 Nanos emptying_time(const pb::Chain& chain);
 
-// The tap whose word a closing chain's next step needs, or null if it needs only time.
-const std::string* awaited_tap(const pb::ChainRecord& record);
+// The taps whose word a closing chain's next step needs. None if it needs only time.
+NodeNames awaited_taps(const pb::ChainRecord& record);
 
 }  // namespace cw::control

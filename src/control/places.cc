@@ -16,37 +16,33 @@ void for_each_point(const pb::Chain& chain, const auto& visit) {
   }
 }
 
-void add_places(const pb::Chain& chain, bool plain_only, Places& places) {
-  const std::set<Slice> slices = slices_of(chain);
-  const std::set whole{Slice()};
-  for_each_point(chain, [&](const std::string& tap, const Point& point) {
-    if (point.port != 0 && plain_only) return;
-    for (const Slice& slice : point.port == 0 ? slices : whole)
-      places.insert({tap, format_point({point.interface, point.direction}), slice});
-  });
+Place place_of(const pb::ChainRecord::GivenUp& given_up) {
+  const std::string& text = given_up.hook();
+  const size_t space = text.find(' ');
+  const Slice slice = space == std::string::npos ? Slice() : slice_of(*parse_selector(text.substr(space)));
+  return {given_up.taps(0), text.substr(0, space), slice, given_up.tunnel()};
 }
 
 }  // namespace
 
-Places tunnels_of(const pb::Chain& chain) {
+Places places_of(const pb::Chain& chain) {
+  const std::set<Slice> slices = slices_of(chain);
   Places places;
   for_each_point(chain, [&](const std::string& tap, const Point& point) {
-    const Ends ends{.vni = point.ends.vni.value_or(chain.vni())};
-    if (point.port != 0)
-      places.insert({tap, format_point({point.interface, point.direction, point.port, ends})});
+    const std::string hook = format_point({point.interface, point.direction});
+    if (point.port != 0) {
+      places.insert(
+          {tap, hook, {}, fmt::format(":{} vni {}", point.port, point.ends.vni.value_or(chain.vni()))});
+      return;
+    }
+    for (const Slice& slice : slices) places.insert({tap, hook, slice});
   });
   return places;
 }
 
-Places places_of(const pb::Chain& chain) {
-  Places places;
-  add_places(chain, false, places);
-  return places;
-}
-
 Places plain_places_of(const pb::Chain& chain) {
-  Places places;
-  add_places(chain, true, places);
+  Places places = places_of(chain);
+  std::erase_if(places, [](const Place& place) { return !place.tunnel.empty(); });
   return places;
 }
 
@@ -54,23 +50,28 @@ Places plain_places_of(const pb::ChainRecord& record) {
   return record.retired() ? Places() : plain_places_of(record.chain());
 }
 
-void hold_places(const pb::ChainRecord& before, pb::ChainRecord& record) {
-  const Places held = held_places(record);
-  for (const Place& place : plain_places_of(before)) {
-    if (held.contains(place)) continue;
-    pb::ChainRecord::GivenUp& given_up = *record.add_given_up();
+void hold_places(const pb::Chain& before, pb::ChainRecord& record, uint64_t revision) {
+  const Places had = places_of(before);
+  const Places has = record.retired() ? Places() : places_of(record.chain());
+  auto& list = *record.mutable_given_up();
+  const auto was_taken_again = [&](const pb::ChainRecord::GivenUp& given_up) {
+    return !given_up.hook().empty() && (has.contains(place_of(given_up)) || had.contains(place_of(given_up)));
+  };
+  list.erase(std::remove_if(list.begin(), list.end(), was_taken_again), list.end());
+  for (const Place& place : had) {
+    if (has.contains(place)) continue;
+    pb::ChainRecord::GivenUp& given_up = *list.Add();
     given_up.set_hook(place.hook + format_slice(place.slice));
+    given_up.set_tunnel(place.tunnel);
     given_up.add_taps(place.tap);
+    given_up.set_revision(revision);
   }
 }
 
-Places held_places(const pb::ChainRecord& record) {
-  Places places = plain_places_of(record);
+Places former_places(const pb::ChainRecord& record) {
+  Places places = record.chain().removed() && !record.retired() ? places_of(record.chain()) : Places();
   for (const pb::ChainRecord::GivenUp& given_up : record.given_up()) {
-    const std::string& text = given_up.hook();
-    const size_t space = text.find(' ');
-    const Slice slice = space == std::string::npos ? Slice() : slice_of(*parse_selector(text.substr(space)));
-    if (!text.empty()) places.insert({given_up.taps(0), text.substr(0, space), slice});
+    if (!given_up.hook().empty()) places.insert(place_of(given_up));
   }
   return places;
 }

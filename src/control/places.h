@@ -7,9 +7,9 @@
 #include "base/slice.h"
 #include "control.pb.h"
 
-// A plain point takes every frame of its slices for its chain's, whatever the VNI. So a chain holds it as it
-// holds its VNI: no other tenant gets it while a tap may still take it for this chain's, and a restore does
-// not give it back.
+// A plain point takes every frame of its slices for its chain's, and any other those of its tunnel. So a
+// chain holds its points as it holds its VNI: no other tenant gets one while a tap may still take it for this
+// chain's.
 namespace cw::control {
 
 // An interface and a direction, at which a tap watches from the kernel.
@@ -17,8 +17,10 @@ struct Place {
   std::string tap;
   std::string hook;  // Such as "fw0:tx".
   Slice slice;
+  std::string tunnel;  // Such as ":4789 vni 100". Empty if it is plain.
 
   Place whole() const { return {tap, hook}; }
+  std::string text() const { return hook + tunnel + format_slice(slice); }
   auto operator<=>(const Place&) const = default;
 };
 
@@ -28,7 +30,11 @@ auto clashing(auto first, auto last, const Place& place) {
   return std::ranges::subrange(first, last) | std::views::take_while([&](const auto& each) {
            return each.first.tap == place.tap && each.first.hook == place.hook;
          }) |
-         std::views::filter([&](const auto& each) { return clash(each.first.slice, place.slice); });
+         std::views::filter([&](const auto& each) {
+           const std::string& tunnel = each.first.tunnel;
+           return clash(each.first.slice, place.slice) &&
+                  (tunnel.empty() || place.tunnel.empty() || tunnel == place.tunnel);
+         });
 }
 
 using Places = std::set<Place>;
@@ -36,17 +42,14 @@ using Places = std::set<Place>;
 // Those of all its points.
 Places places_of(const pb::Chain& chain);
 
-// Those of its other points, with the port and the VNI in `hook`.
-Places tunnels_of(const pb::Chain& chain);
-
 // Those of the plain points. A retired chain has none.
 Places plain_places_of(const pb::Chain& chain);
 Places plain_places_of(const pb::ChainRecord& record);
 
-// Has `record` hold the plain places of `before` that it no longer has, until their taps have heard.
-void hold_places(const pb::ChainRecord& before, pb::ChainRecord& record);
+// Has `record` hold the places of `before` that it gives up at this revision, until their taps have heard.
+void hold_places(const pb::Chain& before, pb::ChainRecord& record, uint64_t revision);
 
-// Its plain places, and those that it still holds.
-Places held_places(const pb::ChainRecord& record);
+// The places that it has given up and still holds. While it is closing, those are all its own too.
+Places former_places(const pb::ChainRecord& record);
 
 }  // namespace cw::control

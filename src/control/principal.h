@@ -19,6 +19,7 @@ struct Principal {
   Scope scope = pb::AccessKey::ADMIN;
   Nanos expires = kForever;
   bool is_user = false;  // Who has signed in, and whom `key` names.
+  std::string hash;      // As in pb::Credential.
 
   bool may_read(const pb::Chain& chain) const { return is_operator || chain.tenant() == tenant; }
   Status has_scope(Scope needed) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/runtime.h"
+#include "base/version.h"
 #include "control.pb.h"
 
 namespace cw::control {
@@ -11,10 +12,6 @@ inline constexpr uint32_t kControlGroup = 0;
 
 // The version of commands, sync messages and caches.
 inline constexpr uint32_t kFormat = 1;
-
-// Raise it in a release that changes what a command does, or the form of the state (upgrade.h). Raise
-// Raft's wire version with it, so that no replica of the earlier release passes over the restatement.
-inline constexpr uint32_t kEdition = 3;
 
 // Served by group 0's replicas.
 inline constexpr Method kSync = 60;        // SyncRequest -> SyncUpdate
@@ -25,6 +22,8 @@ inline constexpr Method kRelay = 64;       // Heartbeats -> an empty message
 inline constexpr Method kUnheard = 68;     // Audience -> Unheard
 inline constexpr Method kGatewaysUp = 80;  // An empty message -> GatewayNames
 inline constexpr Method kAudit = 88;       // AuditQuery -> AuditPage
+inline constexpr Method kTurn = 90;        // An empty message -> Turn
+inline constexpr Method kRevision = 91;    // An empty message -> Mark, past every confirmed change
 
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.

@@ -51,6 +51,7 @@ class Roster {
     std::vector<ChainId> unreached;        // As in NodeReport, and sorted.
     std::vector<ChainId> gone_back;
     std::vector<ChainId> caught_up;
+    std::set<ChainId> stranded;
   };
 
   void hear(const ClusterState& state, const pb::SyncRequest& request, Nanos now);
@@ -65,6 +66,12 @@ class Roster {
 
   // Null if the node has not been heard from.
   const Entry* find(const std::string& node) const;
+
+  // Whether the node has said that it would lack nothing up to this revision after a restart.
+  bool has_saved(const std::string& node, uint64_t revision) const {
+    const Entry* entry = find(node);
+    return entry != nullptr && entry->saved >= revision;
+  }
 
   // How long the node has been silent while it could have been heard.
   Nanos silence(const std::string& node, Nanos now) const;

@@ -3,11 +3,14 @@
 #include <functional>
 #include <optional>
 
+#include "base/time.h"
 #include "keys.pb.h"
 
 // The token of a user who has signed in. It says who they are, under a MAC, so the cluster keeps nothing for
 // it.
 namespace cw::control {
+
+inline constexpr Nanos kSessionLife = kSecond * 3600 * 8;
 
 std::string session_token(const pb::Session& session, const pb::SignIn& settings);
 

@@ -439,10 +439,10 @@ std::string_view role_name(pb::NodeSpec::Role role) {
   }
 }
 
-Status check_name(std::string_view what, std::string_view name) {
+Status check_name(std::string_view what, std::string_view name, size_t most_bytes) {
   if (name.empty()) return fail(Code::kInvalid, "the {}'s name is missing", what);
-  if (name.size() > kMaxNameBytes) {
-    return fail(Code::kInvalid, "the {}'s name is longer than {} bytes", what, kMaxNameBytes);
+  if (name.size() > most_bytes) {
+    return fail(Code::kInvalid, "the {}'s name is longer than {} bytes", what, most_bytes);
   }
   // U+0080 to U+009F, which a terminal may obey as it does an escape.
   const auto is_c1 = [](unsigned char first, unsigned char second) { return first == 0xc2 && second < 0xa0; };

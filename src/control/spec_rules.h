@@ -4,15 +4,16 @@
 
 #include "base/result.h"
 #include "control.pb.h"
+#include "control/limits.h"
 
 // The rules that specs must meet whatever the cluster holds.
 namespace cw::control {
 
 std::string_view role_name(pb::NodeSpec::Role role);
 
-// A name is any text of 1 to kMaxNameBytes bytes without control characters, except "." and "..", which
+// A name is any text of 1 to `most_bytes` bytes without control characters, except "." and "..", which
 // cannot stand in a URL. `what` is for the error, such as "tenant".
-Status check_name(std::string_view what, std::string_view name);
+Status check_name(std::string_view what, std::string_view name, size_t most_bytes = kMaxNameBytes);
 
 // Also refuses two specs with one name, and two chains with one VNI.
 Status check_specs(const pb::ApplySpecs& specs);

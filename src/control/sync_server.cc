@@ -12,7 +12,7 @@ namespace {
 bool same_spec(const pb::NodeSpec& a, const pb::NodeSpec& b) {
   return a.role() == b.role() && a.host() == b.host() && a.rpc_address() == b.rpc_address() &&
          a.packet_address() == b.packet_address() && a.capacity_pps() == b.capacity_pps() &&
-         a.zone() == b.zone();
+         a.zone() == b.zone() && a.api_port() == b.api_port();
 }
 
 // Everyone must learn at once of an expulsion, and of group 0's new members before those that they know are
@@ -35,6 +35,8 @@ void trim_report(const ClusterState& state, pb::SyncRequest& request) {
   for (auto* chains : {report.mutable_finished(), report.mutable_unreached(), report.mutable_gone_back(),
                        report.mutable_caught_up()})
     chains->Truncate(std::min(chains->size(), most));
+  report.mutable_stranded()->Truncate(
+      std::min<int>(report.stranded_size(), state.work(node.name()).chains.size()));
   report.mutable_list_ends()->Resize(report.finished_size(), 0);
   if (report.loads_size() > most) report.mutable_loads()->DeleteSubrange(most, report.loads_size() - most);
 }

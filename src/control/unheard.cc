@@ -6,20 +6,43 @@
 namespace cw::control {
 namespace {
 
-uint64_t saved_withdrawal(const pb::Group& group, const Roster& roster) {
+uint64_t saved_orders(const pb::Group& group, const Roster& roster) {
   uint64_t saved = 0;
   for (const pb::GroupMember& member : group.members()) {
     const Roster::Entry* heard = roster.find(member.node());
     if (heard == nullptr) continue;
     const auto replica = std::ranges::find(heard->replicas, group.id(), &pb::ReplicaReport::group);
-    if (replica != heard->replicas.end()) saved = std::max(saved, replica->withdrawal());
+    if (replica != heard->replicas.end()) saved = std::max(saved, replica->orders());
   }
   return saved;
 }
 
+void add_taps_behind(const ClusterState& state, const Roster& roster, const pb::ChainRecord& record,
+                     NodeNames& names) {
+  const pb::Chain& chain = record.chain();
+  const auto is_admitted = [&](const std::string& tap) {
+    return state.node(tap) != nullptr && state.trust().admits(state.node(tap)->spec());
+  };
+  const auto add_if_admitted = [&](const std::string& tap) {
+    if (is_admitted(tap)) names.insert(tap);
+  };
+  if (chain.removed()) {
+    for (const std::string& tap : tagger_names(chain)) {
+      if (!record.tagger_stopped() && !roster.has_saved(tap, record.changed_at())) add_if_admitted(tap);
+    }
+    return;
+  }
+  for (const std::string& tap : tap_names(chain)) {
+    if (!is_admitted(tap) || !roster.has_saved(tap, record.changed_at()) ||
+        roster.find(tap)->stranded.contains(chain.id()))
+      names.insert(tap);
+  }
+  for (const pb::ChainRecord::GivenUp& given_up : record.given_up())
+    std::ranges::for_each(given_up.taps(), add_if_admitted);
+}
+
 }  // namespace
 
-// A tap is not woken for what does not concern it, so it need only know its own latest news.
 NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Audience& audience) {
   NodeNames names;
   const auto ask = [&](const pb::NodeSpec& node, uint64_t Roster::Entry::* known, uint64_t revision) {
@@ -27,12 +50,11 @@ NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Aud
     if ((heard == nullptr || heard->*known < revision) && state.trust().admits(node))
       names.insert(node.name());
   };
-  for (const std::string& tap : audience.taps()) {
-    if (const pb::NodeRecord* node = state.node(tap))
-      ask(node->spec(), &Roster::Entry::saved, std::min(audience.revision(), state.work(tap).revision));
+  for (const ChainId id : std::set(audience.chains().begin(), audience.chains().end())) {
+    if (const pb::ChainRecord* record = state.chain(id)) add_taps_behind(state, roster, *record, names);
   }
   for (const auto& [id, group] : state.groups()) {
-    if (id != kControlGroup && saved_withdrawal(group, roster) < audience.withdrawal())
+    if (id != kControlGroup && saved_orders(group, roster) < audience.groups())
       names.insert(fmt::format("group {}", id));
   }
   if (!audience.everyone() && !audience.gateways()) return names;
@@ -49,7 +71,8 @@ void serve_unheard(raft::Host& host, const Roster& roster) {
   raft::serve<pb::Audience, pb::Unheard>(
       host, kUnheard, [&](raft::GroupId, const pb::Audience& audience, const auto& answer) {
         const ClusterState* state = state_on(host);
-        if (state == nullptr) return answer(no_state());
+        // A deposed leader would judge by the chains as they were.
+        if (state == nullptr || state->revision() < audience.revision()) return answer(no_state());
         const NodeNames names = unheard(*state, roster, audience);
         pb::Unheard listed;
         listed.mutable_nodes()->Assign(names.begin(), names.end());

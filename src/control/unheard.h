@@ -5,9 +5,12 @@
 
 namespace cw::control {
 
-// Those of the audience that are not known to follow the state up to its revision, and to have saved what
-// they would need of it after a restart. Nodes that the cluster refuses are left out.
-// A verdict group is named as "group 3".
+// Those of the audience that are not known to have the change in effect, and to have saved what they would
+// need of it after a restart. A verdict group is named as "group 3".
+//
+// A chain is in effect once each of its taps runs its settings, and each former tap has given its points up.
+// A removed one is, once each tagger has stopped. A node that the cluster refuses is named only if a chain
+// needs it.
 NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Audience& audience);
 
 // Serves kUnheard.

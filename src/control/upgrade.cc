@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/commands.h"
+#include "control/keys.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 
@@ -96,6 +97,7 @@ void migrate(Edit edit) {
     if (!record.retired()) end_rollout(edit, record);
   }
   note_vni_owners(state);
+  end_sessions(edit);  // Earlier releases' backups have their keys.
   pb::ClusterSettings settings = state.settings();
   settings.set_edition(kEdition);
   state.put(std::move(settings));

@@ -45,6 +45,9 @@ class Uplink {
   // The replica that it calls, or that last answered through a senior.
   const std::string& replica() const { return replica_; }
 
+  // Whether the last replica that answered has refused this node.
+  bool is_refused() const { return !refusal_.empty(); }
+
  private:
   bool direct() const { return senior_ == ways_.seniors.size(); }
   Nanos hold() const;

@@ -282,6 +282,7 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
     if (incidents.settle_blackouts()) chain->second.save(transaction.changes);
   }
   withdrawals_.add(tick.withdrawn(), transaction.changes);
+  meta_.set_orders(std::max(meta_.orders(), tick.orders()));
   const bool ended = end_lists(chains_, tick, transaction);
   return expire(chains_, tick, transaction) || ended;
 }

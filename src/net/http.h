@@ -24,6 +24,8 @@ struct Request {
   Fields params;  // From the pattern's {names}.
   Fields query;
 
+  std::string origin;  // Filled by the server: the client's IPv4 address, or its IPv6 /64.
+
   // From "Authorization: Bearer ...". Empty if there is none.
   std::string_view bearer_token() const;
 };

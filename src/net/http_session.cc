@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include <boost/asio/ip/network_v6.hpp>
 #include <boost/beast/http/status.hpp>
 
 #include "os/clock.h"
@@ -13,6 +14,12 @@ namespace beast = boost::beast::http;
 
 constexpr Nanos kLinger = 2 * kSecond;  // For a client to read a refusal and hang up.
 constexpr size_t kSmallAnswerBytes = 16 << 10;
+
+// One host can have all the addresses of a /64.
+std::string origin_of(const boost::asio::ip::address& client) {
+  if (client.is_v4() || client.to_v6().is_v4_mapped()) return client.to_string();
+  return boost::asio::ip::network_v6(client.to_v6(), 64).canonical().to_string();
+}
 
 // Stands for one request. It lets go of the session when its response ends, so it cannot touch the next.
 class SessionResponder final : public Responder {
@@ -146,6 +153,7 @@ void Session::release_held() {
 void Session::dispatch() {
   keep_alive_ = reader_->keeps_alive();
   Request request = reader_->take();
+  request.origin = origin_of(peer().address());
   reader_.reset();
   release_held();
   unparsed_.shrink_to_fit();

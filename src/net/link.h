@@ -6,7 +6,7 @@
 namespace cw::io {
 
 // A message between nodes. Its header is the size of the body (4 bytes, little-endian), the call (4), the
-// type (1) and the method (1). The framing's version is agreed in the TLS handshake.
+// type (1) and the method (1). The edition is agreed in the TLS handshake.
 struct Frame {
   enum class Type : uint8_t { kRequest, kAnswer, kError, kPing, kPong };
   static constexpr size_t kHeaderBytes = 10;

@@ -17,8 +17,12 @@ bool was_accepted(const Link* link) { return link->address().empty(); }
 
 }  // namespace
 
+ServerShares::Share ServerShares::share_of(const Link& link) {
+  return {link.certified().server(), bool(link.standing)};
+}
+
 Link* ServerShares::add(Link& link) {
-  std::vector<Link*>& links = links_[link.certified().server()];
+  std::vector<Link*>& links = links_[share_of(link)];
   links.push_back(&link);
   const size_t accepted = std::ranges::count_if(links, was_accepted);
   if (accepted <= kSpareLinks + kLinksForANode * link.certified().nodes_size()) return nullptr;
@@ -26,7 +30,7 @@ Link* ServerShares::add(Link& link) {
 }
 
 void ServerShares::remove(Link& link) {
-  const auto found = links_.find(link.certified().server());
+  const auto found = links_.find(share_of(link));
   if (found == links_.end()) return;
   std::erase(found->second, &link);
   if (found->second.empty()) links_.erase(found);
@@ -35,7 +39,7 @@ void ServerShares::remove(Link& link) {
 bool ServerShares::holds_too_much(const Link& link) const {
   if (link.held() < kNotWorthCounting) return false;
   size_t held = 0;
-  for (const Link* each : links_.at(link.certified().server())) held += each->held();
+  for (const Link* each : links_.at(share_of(link))) held += each->held();
   return held > (link.standing ? kMostHeld : kMostHeldForAStranger);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "net/link.h"
@@ -11,7 +11,8 @@ namespace cw::io {
 // Holds each other server to a share of this node's connections and memory, however many links it opens.
 class ServerShares {
  public:
-  // Counts a link that has opened. Returns the one that its server must give up for it, if any.
+  // Counts a link that has opened, and has its standing. Returns the one that its server must give up for it,
+  // if any.
   Link* add(Link& link);
   void remove(Link& link);
 
@@ -19,7 +20,12 @@ class ServerShares {
   bool holds_too_much(const Link& link) const;
 
  private:
-  std::unordered_map<std::string, std::vector<Link*>> links_;  // By server, oldest first.
+  // A server's name, and whether the certificate counts. An expelled one must take nothing from its
+  // successor.
+  using Share = std::pair<std::string, bool>;
+  static Share share_of(const Link& link);
+
+  std::map<Share, std::vector<Link*>> links_;  // Oldest first.
 };
 
 }  // namespace cw::io

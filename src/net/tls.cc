@@ -4,19 +4,27 @@
 #include <openssl/ssl.h>
 
 #include <system_error>
+#include <vector>
+
+#include "base/version.h"
 
 namespace cw::io {
 namespace {
 
-// The framing's name and version, as an ALPN list.
-constexpr std::string_view kProtocols = "\016chainwitness/2";
-
-const unsigned char* protocols() { return reinterpret_cast<const unsigned char*>(kProtocols.data()); }
+// The one protocol that a node speaks, as an ALPN list.
+const std::vector<unsigned char>& protocols() {
+  static const std::vector<unsigned char> list = [] {
+    const std::string name = fmt::format("chainwitness/{}", kEdition);
+    const std::string entry = static_cast<char>(name.size()) + name;
+    return std::vector<unsigned char>(entry.begin(), entry.end());
+  }();
+  return list;
+}
 
 int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void*) {
-  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, protocols(),
-                                            kProtocols.size(), offered, offered_size);
+  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
+                                            protocols().data(), protocols().size(), offered, offered_size);
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
@@ -38,6 +46,10 @@ std::string take_openssl_error() {
   const unsigned long code = ERR_peek_error();
   ERR_clear_error();
   if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  if (ERR_GET_LIB(code) == ERR_LIB_SSL &&
+      (ERR_GET_REASON(code) == SSL_R_NO_APPLICATION_PROTOCOL ||
+       ERR_GET_REASON(code) == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL))
+    return "it runs another release of ChainWitness";
   const char* reason = ERR_reason_error_string(code);
   return reason ? reason : "unknown OpenSSL error";
 }
@@ -82,7 +94,7 @@ Result<TlsContext> TlsContext::between_nodes(const Credentials& credentials) {
   // A machine's own settings may put P-384 first. That makes a handshake six times dearer, and with P-256
   // keys no stronger.
   SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
-  SSL_CTX_set_alpn_protos(context, protocols(), kProtocols.size());
+  SSL_CTX_set_alpn_protos(context, protocols().data(), protocols().size());
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   return tls;
 }

@@ -21,7 +21,7 @@ using TlsSession = std::unique_ptr<SSL, SslFree>;
 class TlsContext {
  public:
   // TLS 1.3, in which both ends must hold a certificate from the cluster's authority and speak the same
-  // version of the framing. Dates are not checked: the Gate judges a certificate's age.
+  // edition (base/version.h). Dates are not checked: the Gate judges a certificate's age.
   static Result<TlsContext> between_nodes(const Credentials& credentials);
 
   // It takes up a new certificate as soon as the file changes.

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "access/identity.h"
+#include "gateway/sign_in/fetcher.h"
 #include "net/http_server.h"
 #include "net/thread_pool.h"
 #include "node/monitor.h"
@@ -32,7 +33,7 @@ uint64_t name_of_boot() {
   return id ? std::hash<std::string>()(*id) : 0;
 }
 
-constexpr size_t kSignInThreads = 8;
+constexpr size_t kSignInThreads = 4;
 constexpr Nanos kRetryStartAfter = 200 * kMillisecond;
 constexpr Nanos kTapSilenceLimit = 10 * kSecond;
 // A third of an ordinary thread's weight, so that on a full machine pulls and light chains go first.
@@ -161,7 +162,8 @@ class RunningNode {
     side_threads_.emplace(loop_, kSignInThreads);
     auto gateway = std::make_unique<GatewayNode>(
         *runtime_, std::move(membership), std::bind_front(&push::Courier::deliver, &courier_.emplace(loop_)),
-        verify::SideThreads::Pool{kSignInThreads, std::bind_front(&io::ThreadPool::run, &*side_threads_)});
+        verify::SideThreads::Pool{kSignInThreads, std::bind_front(&io::ThreadPool::run, &*side_threads_)},
+        std::bind_front(&sign_in::Fetcher::fetch, &fetcher_.emplace(loop_)));
     const http::Router& router = gateway->router();
     service_ = std::move(gateway);
     http::Server::Options options{.listen = node_.listen_address(node_.api_port)};
@@ -196,6 +198,7 @@ class RunningNode {
   std::unique_ptr<Service> service_;
   std::optional<io::ThreadPool> side_threads_;
   std::optional<push::Courier> courier_;
+  std::optional<sign_in::Fetcher> fetcher_;
   std::optional<Renewer> renewer_;
   http::Router monitor_routes_;
   std::unique_ptr<http::Server> api_server_;

@@ -60,8 +60,6 @@ Status list_gateways(const Settings& settings) {
   return store(settings.data.gateways(), urls);
 }
 
-// The cluster does not know a gateway's HTTP port, so a host stays listed while it has one that is not
-// barred.
 Status bar_gateways(const DataFolder& data, const pb::ClusterStatus& cluster, const std::string& server,
                     const std::string& name) {
   Result<Words> urls = io::read_words(data.gateways());
@@ -71,18 +69,20 @@ Status bar_gateways(const DataFolder& data, const pb::ClusterStatus& cluster, co
   if (std::ranges::count(*marks, mark_of(server, name)) == 0) marks->push_back(mark_of(server, name));
   if (Status marked = store(data.barred_gateways(), *marks); !marked) return marked;
 
+  // A gateway that last ran under an earlier release has not told its port. So a barred one's host keeps only
+  // the addresses that others are known to have.
   std::set<std::string> barred;
   std::set<std::string> trusted;
   for (const pb::NodeStatus& node : cluster.nodes()) {
     const pb::NodeSpec& spec = node.record().spec();
-    if (spec.role() != pb::NodeSpec::GATEWAY || spec.host() != server) continue;
-    const std::string host = "//" + spec.rpc_address().substr(0, spec.rpc_address().rfind(':') + 1);
-    (is_barred(*marks, spec) ? barred : trusted).insert(host);
+    if (spec.role() != pb::NodeSpec::GATEWAY) continue;
+    const std::string host = spec.rpc_address().substr(0, spec.rpc_address().rfind(':') + 1);
+    is_barred(*marks, spec) ? barred.insert(host) : trusted.insert(host + std::to_string(spec.api_port()));
   }
-  for (const std::string& host : barred) {
-    if (trusted.contains(host)) continue;
-    std::erase_if(*urls, [&](const std::string& url) { return url.find(host) != std::string::npos; });
-  }
+  std::erase_if(*urls, [&](const std::string& url) {
+    const std::string address = url.substr(url.rfind('/') + 1);
+    return barred.contains(address.substr(0, address.rfind(':') + 1)) && !trusted.contains(address);
+  });
   return store(data.gateways(), *urls);
 }
 

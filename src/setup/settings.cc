@@ -108,6 +108,7 @@ pb::NodeSpec NodeSettings::spec() const {
   if (is_tap())
     spec.set_packet_address(format_host_port({packet_host.empty() ? host : packet_host, packet_port}));
   spec.set_capacity_pps(capacity_pps);
+  if (role == Role::kGateway) spec.set_api_port(api_port);
   return spec;
 }
 

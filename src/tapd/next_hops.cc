@@ -48,6 +48,17 @@ bool NextHops::is_answered(ChainId chain) const {
   });
 }
 
+std::map<ChainId, std::string> NextHops::stranded() const {
+  std::map<ChainId, std::string> chains;
+  for (const auto& [chain, addresses] : addresses_) {
+    for (const std::string& address : addresses) {
+      const auto name = names_.find(address);
+      if (name != names_.end() && name->second.answered && !name->second.found) chains[chain] = address;
+    }
+  }
+  return chains;
+}
+
 void NextHops::when_answered(Runtime::Task task) {
   waiting_.push_back(std::move(task));
   alarm_.ring_within(0);
@@ -73,6 +84,7 @@ Nanos NextHops::tend(const std::string& address, Name& name) {
     const Result<io::Endpoint> endpoint = name.answer.get();
     endpoint ? found_(address, *endpoint) : spdlog::warn("{}", endpoint.error().message);
     name.answered = true;
+    if (endpoint) name.found = true;
     name.ask_at = now + (endpoint ? kRefresh : kRetry);
   }
   if (now < name.ask_at) return name.ask_at - now;

@@ -28,6 +28,9 @@ class NextHops {
   bool has(ChainId chain) const { return addresses_.contains(chain); }
   bool is_answered(ChainId chain) const;
 
+  // The chains that have a name which was looked up and never found, each with that address.
+  std::map<ChainId, std::string> stranded() const;
+
   // Runs `task` once no name awaits its first answer, which may be a failure.
   void when_answered(Runtime::Task task);
 
@@ -35,6 +38,7 @@ class NextHops {
   struct Name {
     size_t users = 0;
     bool answered = false;
+    bool found = false;
     Nanos ask_at = 0;
     std::future<Result<io::Endpoint>> answer;  // Valid while a look-up is under way.
   };

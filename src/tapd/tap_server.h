@@ -51,6 +51,7 @@ class TapServer {
 
   // Runs `task` once the names that its chains now send to have each been looked up, or have failed to be.
   void after_look_ups(Runtime::Task task) { next_hops_.when_answered(std::move(task)); }
+  std::map<ChainId, std::string> stranded() const { return next_hops_.stranded(); }
 
   // Call once its cached chains are set. If the node's last process waits, this takes its points and logs.
   void take_over();

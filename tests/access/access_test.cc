@@ -4,6 +4,7 @@
 #include "net/certificate.h"
 #include "raft/framing.h"
 #include "setup/certificates.h"
+#include "setup/gateway_list.h"
 #include "tap/pull.h"
 #include "tests/access/guarded_cluster.h"
 #include "verify/service.h"
@@ -281,6 +282,30 @@ TEST_F(Access, ARemovedNodeDoesNotRejoinAndTheRestOfItsServerGoesOn) {
 
   EXPECT_THAT(operate("DELETE", "nodes/gateway-1").error().message, HasSubstr("no gateway would be left"));
   EXPECT_THAT(operate("POST", "servers/none/expel").error().message, HasSubstr("no node is on"));
+}
+
+TEST_F(Access, H610_ARemovedGatewayIsNotListedAndServesNobodyThoughItsServerHasAnother) {
+  NodeSettings& second = *std::ranges::find(settings_.nodes, "verifier-3", &NodeSettings::name);
+  second.name = "gateway-2";
+  second.role = Role::kGateway;
+  second.server = "gateway-1";
+  second.api_port = second.port + 2;
+  ASSERT_NO_FATAL_FAILURE(start());
+  const auto client = http::Client::open({{second.api_url()},
+                                          *io::read_trimmed(settings_.data.operator_token()),
+                                          settings_.data.authority(),
+                                          kPatience});
+  const auto read = [&] { return (*client)->request("GET", "/v1/chains/chain-1/verdicts")->status; };
+  ASSERT_TRUE(soon([&] { return read() == 200; }));
+
+  ASSERT_TRUE(
+      bar_gateways(settings_.data, *operate<pb::ClusterStatus>("GET", "status"), "gateway-1", "gateway-2"));
+  EXPECT_THAT(*io::read_words(settings_.data.gateways()), testing::ElementsAre(at("gateway-1").api_url()));
+  ASSERT_TRUE(soon([&] { return static_cast<bool>(operate("DELETE", "nodes/gateway-2")); }));
+  ASSERT_TRUE(soon([&] {
+    return io::read_file(settings_.data.log("gateway-2"))->find("refuses this node") != std::string::npos;
+  }));
+  EXPECT_EQ(read(), 503);
 }
 
 TEST_F(Access, CertificatesRenewThemselvesAndAnExpiredOneIsRefused) {

@@ -342,6 +342,57 @@ TEST_F(Commands, G16_NoTwoChainsHaveTheSameFramesAtATap) {
   EXPECT_EQ(run(apply({at("d", 5, "t0:rx"), at("a", 2, "t0:tx")})).error(), "");
 }
 
+TEST_F(Commands, H1104_ARepeatWhoseAnswerMayHaveBeenForgottenIsNotApplied) {
+  Command rotate;
+  rotate.mutable_rotate_key()->set_name("web");
+  rotate = stamped(rotate);
+  rotate.set_sent_before(state_.answers());
+  EXPECT_EQ(execute(state_, rotate).error(), "");
+  Command other;
+  other.set_undrain_node("v");
+  while (state_.answer_to(rotate.id()) != nullptr) run(other);
+  EXPECT_THAT(execute(state_, rotate).error(), HasSubstr("no longer knows"));
+  EXPECT_EQ(web().version(), 2);
+}
+
+TEST_F(Commands, H1119_AReplayedCommandFaresAsItDidUnderItsOwnRelease) {
+  const auto replay = [&](const Command& command, uint32_t edition) {
+    Command logged = stamped(command);
+    logged.set_edition(edition);
+    return execute(state_, logged).error();
+  };
+  pb::ChainSpec first = watched("seen", 2);
+  ASSERT_EQ(run(apply({first})).error(), "");
+  EXPECT_THAT(replay(apply({watched("seen", 3, "other")}), 3), HasSubstr("belongs to chain 'seen'"));
+  first = watched("moved", 2);
+  first.set_name("seen");
+  const Command handover = apply({first, watched("seen", 3, "other")});
+  EXPECT_THAT(replay(handover, kEdition), HasSubstr("has given it up"));
+  EXPECT_EQ(replay(handover, 3), "");
+  EXPECT_EQ(replay(apply({watched("moved", 4, "other")}), 2), "");
+}
+
+TEST_F(Commands, H614_AVerifierThatMovesToAnotherEdgeServerGetsNoKeyThere) {
+  const auto enrol = [&](const pb::NodeSpec& spec) {
+    Command command;
+    *command.mutable_apply()->add_nodes() = spec;
+    EXPECT_EQ(run(command).error(), "");
+    return news_for(state_, spec, 0).chains_size();
+  };
+  Command place;
+  Command::Move& move = *place.mutable_decisions()->add_moves();
+  move.set_chain(1);
+  move.set_verifier("v");
+  move.set_group(1);
+  run(place);
+  EXPECT_EQ(enrol(node("v", pb::NodeSpec::VERIFIER, "spare")), 1);
+  const std::string key = web().key();
+  enrol(node("t2", pb::NodeSpec::TAGGER, "edge"));
+  EXPECT_EQ(enrol(node("v", pb::NodeSpec::VERIFIER, "edge")), 0);
+  EXPECT_NE(web().key(), key);
+  EXPECT_THAT(state_.unplaced(), ElementsAre(1));
+}
+
 TEST_F(Commands, InsertAndRemoveAFunction) {
   run(apply({watched("seen", 2)}));
   const pb::ChainRecord& seen = *state_.chain(2);
@@ -355,7 +406,7 @@ TEST_F(Commands, InsertAndRemoveAFunction) {
   insert.mutable_insert_function()->set_before("dpi");
   EXPECT_THAT(run(insert).error(), HasSubstr("no function 'dpi'"));
   insert.mutable_insert_function()->set_before("firewall");
-  EXPECT_THAT(run(insert).audience().taps(), ElementsAre("w2"));
+  EXPECT_THAT(run(insert).audience().chains(), ElementsAre(2));
   EXPECT_EQ(seen.chain().functions(0).name(), "ids");
 
   Command remove;

@@ -1,34 +1,14 @@
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "control/spec_rules.h"
-#include "gateway/operator/proto_json.h"
-#include "node/roles/gateway_node.h"
 #include "setup/chain_file.h"
-#include "tests/control/fixture.h"
+#include "tests/control/operator_fixture.h"
 
 namespace cw::fleet {
 namespace {
 
 using ::testing::HasSubstr;
 using ::testing::Not;
-using Json = nlohmann::json;
-
-struct Reply final : http::Responder {
-  void respond(http::Response given) override { response = std::move(given); }
-  void begin(http::Response) override {}
-  void write(std::string, std::function<void()>) override {}
-  void end() override {}
-  bool closed() const override { return response.has_value(); }
-
-  std::optional<http::Response> response;
-};
-
-struct Call {
-  std::string method;
-  std::string path;
-  std::string body;
-};
 
 const std::vector<Call>& every_endpoint() {
   static const std::vector<Call> calls = {
@@ -56,37 +36,6 @@ const std::vector<Call>& every_endpoint() {
   };
   return calls;
 }
-
-class OperatorApi : public ::testing::Test {
- protected:
-  OperatorApi() {
-    EXPECT_TRUE(fleet_.apply(watched(chain_spec(2, 0))));
-    fleet_.process("exit-2").kill();
-    fleet_.world().run_for(6 * kSecond);
-  }
-
-  http::Response send(const Call& call, std::string_view token = kOperatorToken) {
-    const auto reply = std::make_shared<Reply>();
-    gateway_.program<node::GatewayNode>()->router().dispatch(
-        {.method = call.method,
-         .target = "/v1/operator/" + call.path,
-         .headers = {{"authorization", fmt::format("Bearer {}", token)}},
-         .body = call.body},
-        reply);
-    EXPECT_TRUE(fleet_.world().run_until([&] { return reply->closed(); }, 20 * kSecond));
-    return reply->response.value_or(http::Response{.status = 0});
-  }
-
-  Json json(const Call& call) { return Json::parse(send(call).body); }
-
-  Started fleet_{{}, 2};
-  sim::Process& gateway_ = fleet_.world().add("gateway-1:7000", [](sim::Process& process) {
-    process.certify(identity_of(node_spec(pb::NodeSpec::GATEWAY, 1, "front")));
-    return std::make_shared<node::GatewayNode>(
-        process,
-        node::Membership{.self = node_spec(pb::NodeSpec::GATEWAY, 1, "front"), .control = {"ledger-0:7000"}});
-  });
-};
 
 TEST_F(OperatorApi, TenantAndStrangerCanDoNothing) {
   const uint64_t revision = fleet_.state()->revision();

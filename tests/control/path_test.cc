@@ -63,7 +63,7 @@ TEST_F(Path, N1010_ItIsJudgedUntilItsExitHasSavedThatItIsShut) {
   remove();
   fleet_.world().run_for(30 * kSecond);
   EXPECT_FALSE(verifier_may_end_the_list());
-  EXPECT_THAT(control::awaited_tap(record()), testing::Pointee(testing::Eq("exit-0")));
+  EXPECT_THAT(control::awaited_taps(record()), testing::ElementsAre("exit-0"));
   fleet_.set_disk_full("exit-0", false);
   EXPECT_LT(fleet_.time_until([&] { return record().retired(); }, 5 * kSecond), kForever);
 }

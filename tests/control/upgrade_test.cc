@@ -93,6 +93,19 @@ TEST_F(Upgrade, ReplicasThatDifferComeToAgreeThoughTheirLeaderDiesMidway) {
   for (const std::string& ledger : fleet_.ledgers()) EXPECT_TRUE(rows_on(ledger) == rows) << ledger;
 }
 
+TEST_F(Upgrade, H1107_TheKeyOfSessionsThatEarlierBackupsHaveIsReplaced) {
+  const std::string leaked(32, 'k');
+  upgrade_from([&](ClusterState& state, const std::string&) {
+    pb::TenantRecord tenant = *state.tenant("acme");
+    tenant.mutable_sign_in()->set_session_key(leaked);
+    state.put(tenant);
+  });
+  ASSERT_LT(fleet_.time_until_in_step(30 * kSecond), kForever);
+  const std::string& key = fleet_.state()->tenant("acme")->sign_in().session_key();
+  EXPECT_EQ(key.size(), leaked.size());
+  EXPECT_NE(key, leaked);
+}
+
 TEST_F(Upgrade, AChangeThatAwaitedANewInlineTapIsWithdrawn) {
   upgrade_during(through_another_witness());
   EXPECT_EQ(fleet_.held_by("tagger-0")->functions(0).witness().node(), "witness-0");

@@ -246,7 +246,7 @@ TEST_F(Api, ATenantReadsOnlyItsOwnChainsOnEveryEndpoint) {
   }
   for (const char* target : {"/v1/chains", "/v1/incidents", "/v1/chains/web/verdicts"}) {
     EXPECT_EQ(get(target + std::string("?tenant=acme"), "zeta")->status, 404) << target;
-    EXPECT_EQ(get(target + std::string("?tenant="), "zeta")->status, 404) << target;
+    EXPECT_EQ(get(target + std::string("?tenant="), "zeta")->status, 400) << target;
     EXPECT_EQ(get(target, "nobody")->status, 401) << target;
   }
   EXPECT_THAT(column(get("/v1/chains", "zeta")->body["chains"], "name"), ElementsAre("secret", "web"));

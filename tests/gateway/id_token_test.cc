@@ -77,6 +77,23 @@ TEST_F(IdTokens, AreRefusedForAnyWrongClaim) {
   EXPECT_THAT(read_with("sub", 7), HasSubstr("malformed"));
 }
 
+TEST_F(IdTokens, H713_MustBeValidAlreadyAndIssuedToThisClient) {
+  EXPECT_THAT(read_with("nbf", 1061), HasSubstr("not valid yet"));
+  EXPECT_EQ(read_with("nbf", 1059), "u1 READ");
+  EXPECT_EQ(read_with("aud", json::array({"page"})), "u1 READ");
+  json shared = claims;
+  shared["aud"] = json::array({"page", "other"});
+  EXPECT_THAT(read(sign(shared, key)), HasSubstr("another client"));
+  shared["azp"] = "page";
+  EXPECT_EQ(read(sign(shared, key)), "u1 READ");
+}
+
+TEST_F(IdTokens, H712_MayHaveTheLongestSubjectThatTheStandardAllows) {
+  const std::string longest(255, 'u');
+  EXPECT_EQ(read_with("sub", longest), longest + " READ");
+  EXPECT_THAT(read_with("sub", longest + "u"), HasSubstr("longer than 255"));
+}
+
 TEST_F(IdTokens, NeedTheSignatureOfAPublicKeyOfTheProviders) {
   const std::string good = sign(claims, key);
   const std::string payload = good.substr(good.find('.'), good.rfind('.') - good.find('.') + 1);

@@ -100,23 +100,23 @@ TEST_F(Lagging, TrustsTheTokensThatItKnowsForThirtySecondsOnlyIfItHearsNoGroup) 
   EXPECT_EQ(get("/v1/signer")->status, 200);
 }
 
-TEST_F(Lagging, RefusesEveryTokenWithin31sOfReachingFewerThanHalfOfTheGroups) {
-  for (const uint32_t group : {3, 4}) directory.set_group(group, {"elsewhere:1"});
+TEST_F(Lagging, N1460_TrustsItsTokensForThirtySecondsWhicheverVerdictGroupsAnswer) {
   const auto stream = send("/v1/chains/web/verdicts?follow=true");
   cut_off_at = gateway(0).now();
-  world.run_for(60 * kSecond);
+  world.run_for(29 * kSecond);
   EXPECT_FALSE(stream->ended);
-  directory.set_group(5, {"elsewhere:1"});
-  world.run_for(31 * kSecond);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 200);
+  world.run_for(2 * kSecond);
   EXPECT_TRUE(stream->ended);
   EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 503);
 }
 
-TEST_F(Lagging, ServesWithoutGroupZeroUntilAVerdictGroupHearsThatTheTokenIsWithdrawn) {
+// It cannot tell which of the tenant's tokens, so it calls none invalid.
+TEST_F(Lagging, H701_SendsATenantElsewhereOnceAVerdictGroupHearsThatATokenIsWithdrawn) {
   const auto stream = send("/v1/chains/web/verdicts?follow=true");
   const auto others = send("/v1/chains/web/verdicts?follow=true", "zeta");
   cut_off_at = gateway(0).now();
-  world.run_for(600 * kSecond);
+  world.run_for(5 * kSecond);
   EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 200);
   EXPECT_FALSE(stream->ended);
 
@@ -125,7 +125,7 @@ TEST_F(Lagging, ServesWithoutGroupZeroUntilAVerdictGroupHearsThatTheTokenIsWithd
   world.run_for(100 * kMillisecond);
   EXPECT_TRUE(stream->ended);
   for (const char* path : {"chains", "chains/web/verdicts", "chains/voice/flows", "incidents", "signer"})
-    EXPECT_EQ(get(fmt::format("/v1/{}", path))->status, 401) << path;
+    EXPECT_EQ(get(fmt::format("/v1/{}", path))->status, 503) << path;
   EXPECT_FALSE(others->ended);
 
   // The group remembers by itself.
@@ -133,7 +133,7 @@ TEST_F(Lagging, ServesWithoutGroupZeroUntilAVerdictGroupHearsThatTheTokenIsWithd
   for (int i = 0; i < kReplicas; ++i) replica(i).restart();
   gateway(0).restart();
   world.run_for(15 * kSecond);
-  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 401);
+  EXPECT_EQ(get("/v1/chains/web/verdicts")->status, 503);
   EXPECT_EQ(get("/v1/chains/web/verdicts", "zeta")->status, 200);
 }
 

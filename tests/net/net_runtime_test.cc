@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
 #include <deque>
 
+#include "base/version.h"
 #include "tests/net/network_fixture.h"
 
 namespace cw::io {
@@ -210,6 +213,52 @@ TEST_F(NetRuntimeTest, AServerKeepsOnlyItsLatestConnections) {
   for (int caller = 0; caller < 40; ++caller)
     EXPECT_TRUE(callers.emplace_back(options("caller")).call(server_.address, kEcho));
   EXPECT_EQ(server_.traffic().connections, 32);
+}
+
+TEST_F(NetRuntimeTest, H625_ARefusedCertificateClosesNoConnectionOfItsSuccessor) {
+  static struct : Gate {
+    Result<pb::Identity> standing(const pb::Identity& holder) const override {
+      return holder.enrolment() == 1 ? fail(Code::kDenied, "expelled") : Result<pb::Identity>(holder);
+    }
+    Status check_callee(const pb::Identity&, const std::string&, Method) const override { return {}; }
+    void pass(const pb::Identity&, Method, std::string request, Runtime::Reply reply,
+              const Runtime::Handler& handler) override {
+      handler(std::move(request), std::move(reply));
+    }
+  } gate;
+  server_.thread->run([&] { server_.runtime->set_gate(gate); });
+  auto held = caller_.start_call(server_.address, kHold);
+  ASSERT_TRUE(server_.thread->eventually([&] { return server_.held.size() == 1; }));
+  std::deque<Peer> thieves;
+  for (int thief = 0; thief < 40; ++thief) {
+    thieves.emplace_back(
+        NetRuntime::Options{.credentials = cluster_.credentials("old", 1), .silence_limit = kPatient});
+    EXPECT_EQ(thieves.back().call(server_.address, kEcho).error().message, "expelled");
+  }
+  server_.thread->run([&] { server_.held.front()(std::string()); });
+  EXPECT_TRUE(held.get());
+}
+
+// 207f277 and 27175e74 both call theirs "chainwitness/2".
+TEST_F(NetRuntimeTest, H626_H627_H615_H616_H1117_ANodeOfAnotherReleaseGetsNoConnection) {
+  namespace asio = boost::asio;
+  const auto connects = [&](uint32_t edition) {
+    const Credentials files = cluster_.credentials("other");
+    asio::ssl::context tls(asio::ssl::context::tlsv13_client);
+    tls.use_certificate_chain_file(files.certificate);
+    tls.use_private_key_file(files.key, asio::ssl::context::pem);
+    std::string offer = fmt::format("chainwitness/{}", edition);
+    offer.insert(offer.begin(), static_cast<char>(offer.size()));
+    SSL_CTX_set_alpn_protos(tls.native_handle(), reinterpret_cast<const unsigned char*>(offer.data()),
+                            offer.size());
+    asio::io_context context;
+    asio::ssl::stream<asio::ip::tcp::socket> stream(context, tls);
+    stream.next_layer().connect({asio::ip::address_v4::loopback(), server_.runtime->port()});
+    boost::system::error_code error;
+    return !stream.handshake(asio::ssl::stream_base::client, error);
+  };
+  EXPECT_TRUE(connects(kEdition));
+  for (const uint32_t other : {2U, kEdition - 1, kEdition + 1}) EXPECT_FALSE(connects(other)) << other;
 }
 
 TEST_F(NetRuntimeTest, CountsBytesByMethodAndScope) {

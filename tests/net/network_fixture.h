@@ -15,10 +15,14 @@ namespace cw::io {
 // A certificate authority whose files last as long as it does.
 class TestCluster {
  public:
-  Credentials credentials(const std::string& node) const {
+  Credentials credentials(const std::string& node, uint64_t enrolment = 0) const {
+    pb::Identity holder;
+    holder.set_host("127.0.0.1");
+    holder.set_life(kDefaultCertificateLife);
+    holder.set_enrolment(enrolment);
     Credentials files{folder_.path() / "ca.crt", folder_.path() / node, folder_.path() / node};
     EXPECT_TRUE(write_file(files.authority, authority_->certificate_pem(), Sync::kNo));
-    EXPECT_TRUE(write_file(files.key, *authority_->issue("127.0.0.1"), Sync::kNo));
+    EXPECT_TRUE(write_file(files.key, *authority_->issue(holder), Sync::kNo));
     return files;
   }
 

@@ -24,7 +24,8 @@ class NextHopsTest : public ::testing::Test {
   lab::InlineRuntime runtime_{1};
   NextHops hops_{runtime_,
                  [this](const std::string& address, const io::Endpoint&) { found_.push_back(address); },
-                 [this](const std::string& address) {
+                 [this](const std::string& address) -> Result<io::Endpoint> {
+                   if (address == "unknown:1") return fail(Code::kNotFound, "no such name");
                    if (address == "slow:1") released_.wait();
                    return io::Endpoint::resolve("127.0.0.1:1");
                  }};
@@ -40,6 +41,13 @@ TEST_F(NextHopsTest, N1071_ASlowNameHoldsUpNoOther) {
   hops_.set(2, {"the-quick:1"});
   run_until([&] { return !found_.empty(); });
   EXPECT_THAT(found_, ElementsAre("the-quick:1"));
+}
+
+TEST_F(NextHopsTest, H624_OnlyAChainWithANameThatWasNeverFoundIsStranded) {
+  hops_.set(1, {"quick:1", "192.0.2.1:1"});
+  hops_.set(2, {"quick:1", "unknown:1"});
+  run_until([&] { return hops_.is_answered(2); });
+  EXPECT_THAT(hops_.stranded(), ElementsAre(testing::Pair(2, "unknown:1")));
 }
 
 TEST_F(NextHopsTest, ANameIsAwaitedWhileAnyChainHasIt) {

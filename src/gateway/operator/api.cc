@@ -21,7 +21,6 @@ using http::Request;
 
 constexpr Nanos kStaleAfter = 5 * kSecond;  // Beyond this the operator's token may have been rotated unseen.
 constexpr Nanos kCatchUpLimit = 2 * kSecond;
-constexpr Nanos kCatchUpStep = 2 * kMillisecond;
 constexpr Nanos kHearingLimit = 6 * kSecond;  // Enough for a tap to give up on a replica that hangs.
 constexpr Nanos kHearingStep = 10 * kMillisecond;
 
@@ -50,9 +49,10 @@ std::string query(const Request& request, std::string_view name) {
   return found == request.query.end() ? "" : found->second;
 }
 
-// A misspelt `tenant` must not turn into another tenant's chain.
+// A `tenant` that is misspelt or empty must not turn into another tenant, or into all.
 Status check_request(const Request& request) {
   for (const auto& [name, value] : request.query) {
+    if (name == "tenant" && value.empty()) return fail(Code::kInvalid, "the tenant's name is empty");
     if (name == "tenant" || name == "before" || name == "after" || name == "removed" || name == "unseen")
       continue;
     return fail(Code::kInvalid, "there is no parameter '{}'", name);
@@ -105,7 +105,7 @@ http::Handler OperatorApi::guarded(http::Handler handler, control::Scope needed)
       return responder->respond(http::error_response(
           503,
           "this gateway cannot reach the cluster's controller; are most of group 0's ledger nodes up, with "
-          "room on their disks? "
+          "room on their disks, and of this gateway's release? "
           "After a power cut all of them must be, unless one is written off with `chainwitness write-off`"));
     }
     const auto principal = directory.authenticate(request.bearer_token(), runtime_.wall());
@@ -127,7 +127,30 @@ http::Handler OperatorApi::guarded(http::Handler handler, control::Scope needed)
 }
 
 control::Principal OperatorApi::caller(const Request& request) const {
-  return agent_.directory().authenticate(request.bearer_token(), kLongAgo).value_or(control::Principal());
+  return agent_.directory()
+      .authenticate(request.bearer_token(), runtime_.wall())
+      .value_or(control::Principal());
+}
+
+void OperatorApi::when_current(std::string_view token, Responder responder, std::function<void()> show) {
+  groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
+  catch_up_.to_the_present([this, token = std::string(token), responder = std::move(responder),
+                            show = std::move(show)](bool is_current) {
+    if (!is_current) {
+      return responder->respond(http::error_response(
+          503,
+          "this gateway cannot reach the cluster's controller, so its settings may be old; try another"));
+    }
+    if (!agent_.directory().authenticate(token, runtime_.wall()))
+      return responder->respond(http::error_response(401, "the token is no longer valid"));
+    show();
+  });
+}
+
+http::Handler OperatorApi::listing(http::Handler handler) {
+  return reading([this, handler = std::move(handler)](const Request& request, const Responder& responder) {
+    when_current(request.bearer_token(), responder, [=] { handler(request, responder); });
+  });
 }
 
 http::Handler OperatorApi::changing(Prepare prepare, control::Scope needed) {
@@ -143,7 +166,7 @@ http::Handler OperatorApi::changing(Prepare prepare, control::Scope needed) {
 
 void OperatorApi::add_chain_routes(http::Router& router) {
   router.add(
-      "GET", route("chains"), reading([this](const Request& request, const Responder& responder) {
+      "GET", route("chains"), listing([this](const Request& request, const Responder& responder) {
         const control::Directory& directory = agent_.directory();
         const std::string tenant = query(request, "tenant");
         if (!tenant.empty() && !directory.tenants().contains(tenant)) {
@@ -191,7 +214,7 @@ void OperatorApi::add_chain_routes(http::Router& router) {
 }
 
 void OperatorApi::add_tenant_routes(http::Router& router) {
-  router.add("GET", route("tenants"), reading([this](const Request&, const Responder& responder) {
+  router.add("GET", route("tenants"), listing([this](const Request&, const Responder& responder) {
                responder->respond(response_for(list_tenants(agent_.directory())));
              }));
   router.add("DELETE", route("tenants/{tenant}"), orchestrating([](const Request& request, Change& change) {
@@ -224,7 +247,7 @@ void OperatorApi::add_tenant_routes(http::Router& router) {
 }
 
 void OperatorApi::add_cluster_routes(http::Router& router) {
-  router.add("GET", route("retention"), reading([this](const Request& request, const Responder& responder) {
+  router.add("GET", route("retention"), listing([this](const Request& request, const Responder& responder) {
                const auto body = show_retention(agent_.directory(), query(request, "tenant"));
                responder->respond(body ? response_for(*body) : response_for(body.error()));
              }));
@@ -275,6 +298,11 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
   control::describe_for_audit(change.command);
   change.command.mutable_author()->set_by(by.name());
   change.command.mutable_author()->set_of_provider(by.is_operator);
+  pb::Credential& credential = *change.command.mutable_author()->mutable_credential();
+  credential.set_tenant(by.tenant);
+  credential.set_hash(by.hash);
+  credential.set_expires(by.expires);
+  const auto is_awaited = [responder] { return !responder->closed(); };
   const bool rotates = change.command.has_rotate_token() || change.command.has_key();
   const bool expels_this = change.command.expel_node() == agent_.self().name() ||
                            change.command.expel_server() == agent_.self().host();
@@ -288,6 +316,8 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
        responder = std::move(responder)](const Result<pb::ControlResult>& result) {
         if (!result) {
           Error error = result.error();
+          if (error.code == Code::kDenied)
+            return responder->respond(http::error_response(401, error.message));
           if (error.code == Code::kUnavailable) error.message += "; the change may or may not have been made";
           return responder->respond(response_for(error));
         }
@@ -314,7 +344,8 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
         if (result->has_audience())
           return answer_when_heard(result->audience(), std::move(answer), responder);
         answer_when_known(result->revision(), runtime_.now() + kCatchUpLimit, std::move(answer), responder);
-      });
+      },
+      is_awaited);
 }
 
 void OperatorApi::show_trail(const pb::AuditQuery& query, Responder responder) {
@@ -332,9 +363,10 @@ void OperatorApi::show_trail(const pb::AuditQuery& query, Responder responder) {
 
 void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer,
                                     Responder responder) {
-  if (agent_.directory().revision() >= revision || runtime_.now() >= deadline)
-    return responder->respond(response_for(answer));
-  runtime_.after(kCatchUpStep, [=, this] { answer_when_known(revision, deadline, answer, responder); });
+  catch_up_.to_revision(revision, deadline,
+                        [answer = std::move(answer), responder = std::move(responder)](bool) {
+                          responder->respond(response_for(answer));
+                        });
 }
 
 // The answer may hold a token that is shown only once, so it is given in time even if the controller falls
@@ -385,8 +417,13 @@ void OperatorApi::copy_piece(const Request& request, Responder responder) {
   asked.set_number(*piece);
   groups_.set_members(*group, agent_.directory().group_addresses(*group));
   raft::call<raft::pb::Chunk>(
-      groups_, *group, raft::kCopyMethod, asked, [responder = std::move(responder)](const auto& chunk) {
-        responder->respond(chunk ? response_for(*chunk) : response_for(chunk.error()));
+      groups_, *group, raft::kCopyMethod, asked,
+      [group = *group, responder = std::move(responder)](Result<raft::pb::Chunk> chunk) {
+        if (!chunk) return responder->respond(response_for(chunk.error()));
+        for (raft::pb::Row& row : *chunk->mutable_rows()) {
+          if (group == control::kControlGroup) control::leave_out_of_backup(row.key(), *row.mutable_value());
+        }
+        responder->respond(response_for(*chunk));
       });
 }
 

@@ -2,6 +2,7 @@
 
 #include "control/agent.h"
 #include "control/client.h"
+#include "gateway/operator/catch_up.h"
 #include "net/http.h"
 #include "operator.pb.h"
 
@@ -26,6 +27,11 @@ class OperatorApi {
 
   // Gives a command that its caller has been found to have the right to, and answers.
   void submit(Change change, const control::Principal& by, Responder responder);
+
+  // Runs `show` once the directory has every confirmed change, if the token is valid then. Otherwise it
+  // answers.
+  void when_current(std::string_view token, Responder responder, std::function<void()> show);
+
   void show_trail(const pb::AuditQuery& query, Responder responder);
 
  private:
@@ -39,6 +45,7 @@ class OperatorApi {
 
   http::Handler guarded(http::Handler handler, control::Scope needed = pb::AccessKey::ADMIN);
   http::Handler reading(http::Handler handler) { return guarded(std::move(handler), pb::AccessKey::READ); }
+  http::Handler listing(http::Handler handler);  // For a read of the directory.
   using Prepare = std::function<Status(const http::Request&, Change&)>;
   http::Handler changing(Prepare prepare, control::Scope needed = pb::AccessKey::ADMIN);
   http::Handler orchestrating(Prepare prepare) { return changing(std::move(prepare), pb::AccessKey::CHAINS); }
@@ -58,6 +65,7 @@ class OperatorApi {
   const control::Agent& agent_;
   raft::GroupClient groups_;
   control::Client client_;
+  CatchUp catch_up_{runtime_, agent_.directory(), client_};
 };
 
 }  // namespace cw::node

@@ -28,7 +28,7 @@ pb::ChainList list_chains(const control::Directory& directory, const std::string
     pb::ChainInfo& info = *list.add_chains();
     info.set_id(chain.id());
     *info.mutable_spec() = control::spec_of(chain);
-    if (const std::string* tap = control::awaited_tap(record)) info.add_waiting_for(*tap);
+    for (const std::string& tap : control::awaited_taps(record)) info.add_waiting_for(tap);
     info.set_version(chain.version());
     info.set_verifier(record.verifier());
     info.set_group(record.group());

@@ -1,6 +1,5 @@
 #include "gateway/sign_in/api.h"
 
-#include "control/session.h"
 #include "gateway/operator/proto_json.h"
 #include "push/courier.h"
 
@@ -10,8 +9,6 @@ namespace {
 using Call = TenantApi::Call;
 
 constexpr size_t kMaxBodyBytes = 16 << 10;
-constexpr int kMostUnderWay = 32;
-constexpr Nanos kSessionLife = kSecond * 3600 * 8;
 
 Status parse_body(const http::Request& request, google::protobuf::Message& body) {
   if (request.body.size() > kMaxBodyBytes)
@@ -38,11 +35,14 @@ Status check(const pb::SignIn& settings) {
 }  // namespace
 
 void SignInApi::add_routes(http::Router& router, TenantApi& reads, OperatorApi& changes) {
-  reads.add_route(router, "GET", "/v1/sign-in", [this](TenantApi&, Call& call) -> Status {
+  reads.add_route(router, "GET", "/v1/sign-in", [this, &changes](TenantApi&, Call& call) -> Status {
     if (Status named = names_a_tenant(call); !named) return named;
-    tenant::Json shown = tenant::Json::parse(to_json(directory_.tenants().at(call.tenant).sign_in()));
-    for (const char* secret : {"client_secret", "secret", "session_key"}) shown.erase(secret);
-    tenant::respond(*call.responder, shown);
+    changes.when_current(
+        call.token(), call.responder, [this, name = call.tenant, responder = call.responder] {
+          tenant::Json shown = tenant::Json::parse(to_json(directory_.tenants().at(name).sign_in()));
+          for (const char* secret : {"client_secret", "secret", "session_key"}) shown.erase(secret);
+          tenant::respond(*responder, shown);
+        });
     return {};
   });
   reads.add_route(router, "PUT", "/v1/sign-in",
@@ -67,19 +67,19 @@ Status SignInApi::set_provider(Call& call, OperatorApi& changes) {
   pb::SignIn& settings = *change.command.mutable_sign_in()->mutable_provider();
   if (Status parsed = parse_body(call.request, settings); !parsed) return parsed;
   if (Status checked = check(settings); !checked) return checked;
-  // Strangers can take only half of the places.
-  if (under_way_[call.tenant] >= 2 * kMostUnderWay)
-    return fail(Code::kLimit, "the provider is slow; try again");
   settings.set_secret(std::exchange(*settings.mutable_client_secret(), {}));
   settings.set_session_key(Key::generate().to_bytes());
-  return with_provider(
-      directory_.tenants().at(call.tenant), settings,
-      [](const sign_in::Provider& provider) { return provider.begin({}); },
-      [this, &changes, change, token = call.token(), responder = call.responder](const Answer& found) {
-        const auto by = directory_.authenticate(token, runtime_.wall());
-        if (!by) return tenant::respond(*responder, fail(Code::kDenied, "the token is no longer valid"));
-        found ? changes.submit(change, *by, responder) : tenant::respond(*responder, found.error());
-      });
+  const auto provider = provider_of(call.tenant, settings);
+  if (!provider) return provider.error();
+  const auto ask = [&changes, change, provider = *provider, by = call.principal,
+                    responder = call.responder](const auto& leave) {
+    provider.begin({}, [=, &changes](const Answer& found) {
+      found ? changes.submit(change, by, responder) : tenant::respond(*responder, found.error());
+      leave();
+    });
+  };
+  rooms_[call.tenant].enter(call.principal.name(), call.responder, ask);  // No stranger has that origin.
+  return {};
 }
 
 Status SignInApi::sign_in(const http::Request& request, const Responder& responder) {
@@ -91,41 +91,26 @@ Status SignInApi::sign_in(const http::Request& request, const Responder& respond
     return fail(Code::kNotFound, "no tenant of that name has an identity provider");
   if (step.code().empty() != step.secret().empty())
     return fail(Code::kInvalid, "a code and a secret go together");
-  if (under_way_[step.tenant()] >= kMostUnderWay)
-    return fail(Code::kLimit, "too many are signing in; try again");
-  const pb::SignIn& settings = tenant->second.sign_in();
-  const auto ask = [step, settings, wall = runtime_.wall()](const sign_in::Provider& provider) -> Answer {
-    if (step.code().empty()) return provider.begin({Key::generate().to_hex(), step.redirect_uri()});
-    auto session = provider.finish({step.secret(), step.redirect_uri()}, step.code(), wall);
-    if (!session) return session.error();
-    session->set_tenant(step.tenant());
-    session->set_expires(wall + kSessionLife);
-    return nlohmann::json{{"token", control::session_token(*session, settings)}};
-  };
-  return with_provider(tenant->second, settings, ask, [responder](const Answer& answer) {
-    answer ? tenant::respond(*responder, tenant::Json(*answer)) : tenant::respond(*responder, answer.error());
+  rooms_[step.tenant()].enter(request.origin, responder, [this, step, responder](const auto& leave) {
+    const auto done = [responder, leave](const Answer& answer) {
+      answer ? tenant::respond(*responder, tenant::Json(*answer))
+             : tenant::respond(*responder, answer.error());
+      leave();
+    };
+    const auto provider = provider_of(step.tenant(), directory_.tenants().at(step.tenant()).sign_in());
+    if (!provider) return done(provider.error());
+    if (step.code().empty()) return provider->begin({Key::generate().to_hex(), step.redirect_uri()}, done);
+    provider->finish(step.tenant(), {step.secret(), step.redirect_uri()}, step.code(), runtime_.wall(), done);
   });
+  return {};
 }
 
-Status SignInApi::with_provider(const pb::TenantRecord& tenant, const pb::SignIn& settings,
-                                std::function<Answer(const sign_in::Provider&)> ask,
-                                std::function<void(const Answer&)> done) {
-  const auto allowance =
-      push::Allowance::parse({tenant.push().allowed().begin(), tenant.push().allowed().end()});
+Result<sign_in::Provider> SignInApi::provider_of(const std::string& tenant, const pb::SignIn& settings) {
+  const auto& allowed = directory_.tenants().at(tenant).push().allowed();
+  const auto allowance = push::Allowance::parse({allowed.begin(), allowed.end()});
   if (!allowance) return allowance.error();
-  int& under_way = under_way_[tenant.name()];
-  ++under_way;
-  const auto answer = std::make_shared<Answer>();
-  threads_.run(
-      tenant.name(),
-      [answer, ask = std::move(ask), provider = sign_in::Provider(settings, *allowance)] {
-        *answer = ask(provider);
-      },
-      [answer, &under_way, done = std::move(done)] {
-        --under_way;
-        done(*answer);
-      });
-  return {};
+  return sign_in::Provider(settings, *allowance, fetch_,
+                           std::bind_front(&verify::SideThreads::run, &threads_, tenant));
 }
 
 }  // namespace cw::node

@@ -2,6 +2,7 @@
 
 #include "gateway/operator/api.h"
 #include "gateway/sign_in/provider.h"
+#include "gateway/sign_in/waiting_room.h"
 #include "gateway/tenant/api.h"
 #include "verify/side_threads.h"
 
@@ -11,8 +12,12 @@ namespace cw::node {
 // runtime has stopped.
 class SignInApi {
  public:
-  SignInApi(Runtime& runtime, const control::Directory& directory, verify::SideThreads::Pool threads)
-      : runtime_(runtime), directory_(directory), threads_(runtime, std::move(threads)) {}
+  SignInApi(Runtime& runtime, const control::Directory& directory, verify::SideThreads::Pool threads,
+            sign_in::Fetch fetch)
+      : runtime_(runtime),
+        directory_(directory),
+        threads_(runtime, std::move(threads)),
+        fetch_(std::move(fetch)) {}
 
   void add_routes(http::Router& router, TenantApi& reads, OperatorApi& changes);
 
@@ -23,15 +28,13 @@ class SignInApi {
   Status set_provider(TenantApi::Call& call, OperatorApi& changes);
   Status sign_in(const http::Request& request, const Responder& responder);
 
-  // Runs `ask` on another thread, and then `done`.
-  Status with_provider(const pb::TenantRecord& tenant, const pb::SignIn& settings,
-                       std::function<Answer(const sign_in::Provider&)> ask,
-                       std::function<void(const Answer&)> done);
+  Result<sign_in::Provider> provider_of(const std::string& tenant, const pb::SignIn& settings);
 
   Runtime& runtime_;
   const control::Directory& directory_;
   verify::SideThreads threads_;
-  std::map<std::string, int> under_way_;  // By tenant.
+  const sign_in::Fetch fetch_;
+  std::map<std::string, sign_in::WaitingRoom> rooms_;  // By tenant.
 };
 
 }  // namespace cw::node

@@ -13,6 +13,7 @@ using nlohmann::json;
 
 constexpr double kClockErrorSeconds = 60;
 constexpr size_t kMostKeysTried = 32;
+constexpr size_t kLongestUser = 255;  // As for a subject in OpenID Connect. An address is shorter.
 
 // A key set is public, so a symmetric key in it proves nothing. And the library would take any key for one.
 bool suits(cjose_jws_t* jws, const json& key) {
@@ -45,7 +46,7 @@ Result<pb::Session> user_of(json claims, const pb::SignIn& settings) {
   if (claims.value("email_verified", json()) != true) claims.erase("email");
   pb::Session session;
   session.set_user(claims.value("email", claims.at("sub").get<std::string>()));
-  if (Status named = control::check_name("user", session.user()); !named)
+  if (Status named = control::check_name("user", session.user(), kLongestUser); !named)
     return Error{Code::kDenied, named.error().message};
   std::optional<control::Scope> scope;
   for (const pb::SignIn::Grant& grant : settings.grants()) {
@@ -64,12 +65,16 @@ Result<pb::Session> read_claims(const json& claims, const pb::SignIn& settings, 
     return fail(Code::kDenied, "the provider's ID token {}", cause);
   };
   if (claims.at("iss") != settings.issuer()) return refuse("is of another issuer");
-  if (!holds(claims.at("aud"), settings.client_id()) ||
-      claims.value("azp", settings.client_id()) != settings.client_id())
+  // With several audiences, only `azp` says that it was issued to this one.
+  const json& audience = claims.at("aud");
+  if (!holds(audience, settings.client_id()) ||
+      claims.value("azp", audience.size() == 1 ? settings.client_id() : "") != settings.client_id())
     return refuse("is for another client");
   if (claims.value("nonce", "") != nonce) return refuse("is of another sign-in");
   if (claims.at("exp").get<double>() + kClockErrorSeconds < static_cast<double>(wall) / kSecond)
     return refuse("has expired");
+  if (claims.value("nbf", 0.0) - kClockErrorSeconds > static_cast<double>(wall) / kSecond)
+    return refuse("is not valid yet");
   return user_of(claims, settings);
 }
 

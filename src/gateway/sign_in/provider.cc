@@ -1,10 +1,9 @@
 #include "gateway/sign_in/provider.h"
 
-#include <curl/curl.h>
-#include <netdb.h>
 #include <sodium.h>
 
 #include "base/text.h"
+#include "control/session.h"
 #include "control/token.h"
 #include "gateway/sign_in/id_token.h"
 #include "gateway/tenant/json_shape.h"
@@ -17,28 +16,6 @@ namespace {
 using http::escape;
 using nlohmann::json;
 
-constexpr long kRequestMs = 4'000;
-constexpr size_t kMaxAnswerBytes = 256 << 10;
-
-struct Exchange {
-  const push::Allowance& allowance;
-  HostPort host;
-  std::string answer;
-};
-
-curl_socket_t open_if_allowed(void* data, curlsocktype /*purpose*/, curl_sockaddr* to) {
-  const auto& exchange = *static_cast<Exchange*>(data);
-  std::array<char, NI_MAXHOST> text{};
-  getnameinfo(&to->addr, to->addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
-  const auto address = parse_ip(text.data());
-  if (!address || !exchange.allowance.admits(exchange.host, *address)) return CURL_SOCKET_BAD;
-  return socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol);
-}
-
-size_t take_bytes(const char* bytes, size_t /*one*/, size_t size, void* data) {
-  return static_cast<Exchange*>(data)->answer.append(bytes, size).size() <= kMaxAnswerBytes ? size : 0;
-}
-
 std::string challenge_of(const std::string& verifier) {
   const std::string hash = control::hash_token(verifier);
   std::array<char, 64> text{};
@@ -50,6 +27,13 @@ std::string text_of(const json& object, const char* member) {
   return object.contains(member) && object[member].is_string() ? object[member] : "";
 }
 
+Result<json> read_answer(const std::string& host, const http::Response& response) {
+  json answer = parse_object(response.body);
+  if (response.status == 200) return answer;
+  return fail(response.status >= 500 ? Code::kUnavailable : Code::kInvalid, "the provider at {} answered {}",
+              host, trim(fmt::format("{} {:.64}", response.status, text_of(answer, "error"))));
+}
+
 }  // namespace
 
 json parse_object(const std::string& text) {
@@ -58,13 +42,15 @@ json parse_object(const std::string& text) {
   return parsed.is_object() ? parsed : json::object();
 }
 
-Result<json> Provider::begin(const Attempt& attempt) const {
-  const auto found = discover();
-  if (!found) return found.error();
-  const std::string page = text_of(*found, "authorization_endpoint");
+void Provider::begin(const Attempt& attempt, const Done& done) const {
+  discover(done, [=, *this](const json& found) { done(first_step(found, attempt)); });
+}
+
+Result<json> Provider::first_step(const json& found, const Attempt& attempt) const {
+  const std::string page = text_of(found, "authorization_endpoint");
   if (!page.starts_with("https://"))
     return fail(Code::kInvalid, "the provider has no https page to sign in at");
-  const json scopes = found->value("scopes_supported", json::array());
+  const json scopes = found.value("scopes_supported", json::array());
   const bool has_groups = std::find(scopes.begin(), scopes.end(), "groups") != scopes.end();
   const std::string url = fmt::format(
       "{}{}response_type=code&scope=openid+email+profile{}&client_id={}&redirect_uri={}&state={}&nonce={}"
@@ -75,66 +61,61 @@ Result<json> Provider::begin(const Attempt& attempt) const {
   return json{{"url", url}, {"state", derive("state", attempt)}, {"secret", attempt.secret}};
 }
 
-Result<pb::Session> Provider::finish(const Attempt& attempt, const std::string& code, Nanos wall) const {
-  const auto found = discover();
-  if (!found) return found.error();
-  const auto tokens =
-      fetch(text_of(*found, "token_endpoint"),
-            fmt::format("grant_type=authorization_code&code={}&redirect_uri={}&client_id={}&code_verifier={}",
-                        escape(code), escape(attempt.redirect_uri), escape(settings_.client_id()),
-                        derive("verifier", attempt)));
-  const auto keys = tokens ? fetch(text_of(*found, "jwks_uri")) : tokens;
-  if (!keys) return keys.error();
-  return read_id_token(text_of(*tokens, "id_token"), *keys, settings_, derive("nonce", attempt), wall);
+void Provider::finish(const std::string& tenant, const Attempt& attempt, const std::string& code, Nanos wall,
+                      const Done& done) const {
+  const auto make_session = [=, *this](const json& tokens, const json& keys) -> Result<json> {
+    auto session =
+        read_id_token(text_of(tokens, "id_token"), keys, settings_, derive("nonce", attempt), wall);
+    if (!session) return session.error();
+    session->set_tenant(tenant);
+    session->set_expires(wall + control::kSessionLife);
+    return json{{"token", control::session_token(*session, settings_)}};
+  };
+  const std::string form = fmt::format(
+      "grant_type=authorization_code&code={}&redirect_uri={}&client_id={}&code_verifier={}", escape(code),
+      escape(attempt.redirect_uri), escape(settings_.client_id()), derive("verifier", attempt));
+  discover(done, [=, *this](const json& found) {
+    fetch(text_of(found, "token_endpoint"), form, done, [=, *this](const json& tokens) {
+      fetch(text_of(found, "jwks_uri"), {}, done,
+            [=, *this](const json& keys) { work_out(std::bind_front(make_session, tokens, keys), done); });
+    });
+  });
 }
 
-Result<json> Provider::discover() const {
+void Provider::discover(const Done& failed, Next next) const {
   const std::string& issuer = settings_.issuer();
-  auto found = fetch(issuer + (issuer.ends_with('/') ? "" : "/") + ".well-known/openid-configuration");
-  if (found && text_of(*found, "issuer") != issuer)
-    return fail(Code::kInvalid, "the provider at {} does not call itself exactly that", issuer);
-  return found;
+  fetch(issuer + (issuer.ends_with('/') ? "" : "/") + ".well-known/openid-configuration", {}, failed,
+        [issuer, failed, next = std::move(next)](const json& found) {
+          if (text_of(found, "issuer") == issuer) return next(found);
+          failed(fail(Code::kInvalid, "the provider at {} does not call itself exactly that", issuer));
+        });
 }
 
 // A form is posted, with the client's secret.
-Result<json> Provider::fetch(const std::string& url, const std::string& form) const {
+void Provider::fetch(const std::string& url, const std::string& form, const Done& failed, Next next) const {
   const auto place = push::Receiver::parse(url);
   if (!place || place->protocol != push::Receiver::Protocol::kWebhook)
-    return fail(Code::kInvalid, "the provider's addresses must be https URLs");
+    return failed(fail(Code::kInvalid, "the provider's addresses must be https URLs"));
   const std::string host = format_host_port(place->address);
   if (!allowance_.admits(place->address))
-    return fail(Code::kInvalid, "the operator does not allow calls to {}; see `chainwitness push allow`",
-                host);
+    return failed(
+        fail(Code::kInvalid, "the operator does not allow calls to {}; see `chainwitness push allow`", host));
 
-  Exchange exchange{allowance_, place->address};
-  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl(curl_easy_init(), curl_easy_cleanup);
-  const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(curl.get(), option, value); };
-  set(CURLOPT_URL, fmt::format("https://{}{}", host, place->target).c_str());
-  set(CURLOPT_PROXY, "");
-  set(CURLOPT_NOSIGNAL, 1L);
-  set(CURLOPT_TIMEOUT_MS, kRequestMs);
-  set(CURLOPT_OPENSOCKETFUNCTION, open_if_allowed);
-  set(CURLOPT_OPENSOCKETDATA, &exchange);
-  set(CURLOPT_WRITEFUNCTION, take_bytes);
-  set(CURLOPT_WRITEDATA, &exchange);
-  if (std::string pem = settings_.ca(); !pem.empty()) {
-    curl_blob authorities{pem.data(), pem.size(), CURL_BLOB_COPY};
-    set(CURLOPT_CAINFO_BLOB, &authorities);
-    set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
-  }
-  if (!form.empty()) set(CURLOPT_POSTFIELDS, form.c_str());
-  if (!form.empty() && !settings_.secret().empty()) {
-    set(CURLOPT_USERNAME, escape(settings_.client_id()).c_str());
-    set(CURLOPT_PASSWORD, escape(settings_.secret()).c_str());
-  }
-  if (const CURLcode code = curl_easy_perform(curl.get()); code != CURLE_OK)
-    return fail(Code::kUnavailable, "cannot ask the provider at {}: {}", host, curl_easy_strerror(code));
-  long status = 0;
-  curl_easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &status);
-  json answer = parse_object(exchange.answer);
-  if (status == 200) return answer;
-  return fail(status >= 500 ? Code::kUnavailable : Code::kInvalid, "the provider at {} answered {}", host,
-              trim(fmt::format("{} {:.64}", status, text_of(answer, "error"))));
+  const Done go_on = [failed, next = std::move(next)](const Result<json>& answer) {
+    answer ? next(*answer) : failed(answer);
+  };
+  fetch_({allowance_, place->address, place->target, settings_.ca(), form, escape(settings_.client_id()),
+          form.empty() ? "" : escape(settings_.secret())},
+         [=, *this](const Result<http::Response>& response) {
+           response ? work_out(std::bind_front(read_answer, host, *response), go_on)
+                    : go_on(response.error());
+         });
+}
+
+void Provider::work_out(std::function<Result<json>()> work, Done done) const {
+  const auto result = std::make_shared<Result<json>>();
+  aside_([result, work = std::move(work)] { *result = work(); },
+         [result, done = std::move(done)] { done(*result); });
 }
 
 std::string Provider::derive(const char* what, const Attempt& attempt) const {

@@ -118,7 +118,9 @@ Status TenantApi::handle(const Endpoint& endpoint, const http::Request& request,
   work_.charge(principal->tenant, kWorkPerRequest + std::ssize(request.target) / 1024 * kWorkPerTargetKiB +
                                       std::ssize(request.body) * kWorkPerBodyByte);
   Call call{request, arrived_at, responder, *principal, Params(request.query, runtime_)};
-  call.tenant = call.params.text("tenant").value_or(principal->tenant);
+  const auto named = call.params.text("tenant");
+  if (named == "") return fail(Code::kInvalid, "the tenant's name is empty");
+  call.tenant = named.value_or(principal->tenant);
   const bool known = principal->is_operator
                          ? call.tenant.empty() || directory_.tenants().contains(call.tenant)
                          : call.tenant == principal->tenant;

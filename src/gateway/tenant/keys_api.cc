@@ -34,8 +34,6 @@ Result<Nanos> parse_expiry(const std::string& text, Nanos wall) {
 // No key outlives the one that makes it.
 Result<pb::AccessKey> make_key(const Call& call, Nanos wall) {
   constexpr Nanos kUsualLife = kSecond * 86'400 * 90;
-  if (call.request.query.contains("tenant") && call.tenant.empty())
-    return fail(Code::kInvalid, "the tenant's name is empty");
   pb::NewKey asked;
   if (Status parsed = from_json(call.request.body, asked); !parsed) return parsed.error();
   const auto scope = asked.scope().empty() ? pb::AccessKey::READ : control::parse_scope(asked.scope());
@@ -63,8 +61,10 @@ void add_key_routes(http::Router& router, Runtime& runtime, const control::Direc
                     TenantApi& reads, OperatorApi& changes) {
   reads.add_route(router, "GET", "/v1/keys", [&](TenantApi&, Call& call) -> Status {
     if (Status valid = call.params.status(); !valid) return valid;
-    tenant::respond(*call.responder,
-                    tenant::Json::parse(to_json(list_of(directory.keys_of(call.tenant), runtime.wall()))));
+    changes.when_current(call.token(), call.responder, [&, name = call.tenant, responder = call.responder] {
+      tenant::respond(*responder,
+                      tenant::Json::parse(to_json(list_of(directory.keys_of(name), runtime.wall()))));
+    });
     return {};
   });
   reads.add_route(router, "POST", "/v1/keys", [&](TenantApi&, Call& call) -> Status {

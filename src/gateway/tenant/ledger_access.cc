@@ -21,7 +21,9 @@ Nanos LedgerAccess::complete_at(ChainId chain, ledger::Age age, Nanos asked_at) 
 Status LedgerAccess::allows(const std::string& tenant) const {
   const auto found = withdrawn_.find(tenant);
   if (found == withdrawn_.end() || found->second <= directory_.revision()) return {};
-  return fail(Code::kDenied, "the token is no longer valid");
+  return fail(
+      Code::kUnavailable,
+      "one of this account's tokens was withdrawn, and this gateway has yet to hear which; try another");
 }
 
 void LedgerAccess::learn(const google::protobuf::Map<std::string, uint64_t>& withdrawn) {

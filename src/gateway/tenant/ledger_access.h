@@ -58,8 +58,8 @@ class LedgerAccess {
   // The moment up to which a chain's verdicts are complete, from the age in an answer.
   Nanos complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const;
 
-  // Fails with kDenied if a group has said that the token which the directory has for that tenant is
-  // withdrawn.
+  // Fails with kUnavailable if a group has said that one of the tokens which the directory has for that
+  // tenant is withdrawn.
   Status allows(const std::string& tenant) const;
 
   // Runs when a group says so of any, before its answer is used.

@@ -11,7 +11,7 @@ namespace cw::node::tenant {
 // A gateway that cannot hear group 0 asks the verdict groups this often which tokens are withdrawn.
 inline constexpr Nanos kCheckTokensEvery = 3 * kSecond;
 
-// One that hears no group at all trusts the tokens that it knows for this long. That outlasts elections and
+// Whatever they say, it trusts the tokens that it knows only for this long. That outlasts elections and
 // restarts, during which tenants most want to be told that they are behind.
 inline constexpr Nanos kTokenTrust = 30 * kSecond;
 

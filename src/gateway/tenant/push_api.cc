@@ -70,9 +70,10 @@ Result<pb::Destination> make_destination(const std::string& body, const pb::Tena
 void add_push_routes(http::Router& router, const control::Directory& directory, TenantApi& reads,
                      OperatorApi& changes) {
   reads.add_route(router, "GET", "/v1/destinations", [&](TenantApi&, Call& call) -> Status {
-    const auto push = push_of(directory, call);
-    if (!push) return push.error();
-    tenant::respond(*call.responder, tenant::Json::parse(to_json(list_of(*push))));
+    if (const auto push = push_of(directory, call); !push) return push.error();
+    changes.when_current(call.token(), call.responder, [&, name = call.tenant, responder = call.responder] {
+      tenant::respond(*responder, tenant::Json::parse(to_json(list_of(directory.tenants().at(name).push()))));
+    });
     return {};
   });
   reads.add_route(router, "POST", "/v1/destinations", [&](TenantApi&, Call& call) -> Status {

@@ -124,7 +124,7 @@ Status Streams::tokens_known() const {
   if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has not yet reached the cluster");
   if (directory_.went_back())
     return fail(Code::kUnavailable, "the ledger has gone back in time, and waits for its operator");
-  if (std::max(synced_at_(), ledger_.checked_at()) >= runtime_.now() - kTokenTrust) return {};
+  if (synced_at_() >= runtime_.now() - kTokenTrust) return {};
   return fail(Code::kUnavailable,
               "this gateway has lost touch with the cluster and cannot check tokens; try another");
 }

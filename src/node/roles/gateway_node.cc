@@ -6,7 +6,7 @@
 namespace cw::node {
 
 GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver,
-                         verify::SideThreads::Pool for_sign_ins)
+                         verify::SideThreads::Pool for_sign_ins, sign_in::Fetch fetch)
     : runtime_(runtime),
       agent_(runtime, std::move(membership.self), {std::move(membership.control)},
              {.on_trust = reviewing_peers(runtime), .save = std::move(membership.save)}),
@@ -14,8 +14,11 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Del
       pulse_(runtime, agent_, runtime.identity().incarnation(), membership.pulse,
              std::move(membership.save_pulse)),
       operator_api_(runtime, agent_),
-      tenant_api_(runtime, agent_.directory(), [this] { return agent_.synced_at(); }),
-      sign_in_api_(runtime, agent_.directory(), std::move(for_sign_ins)) {
+      // Its certificate may be good for another gateway of its server, so it must itself stop once it is
+      // removed.
+      tenant_api_(runtime, agent_.directory(),
+                  [this] { return agent_.is_refused() ? kLongAgo : agent_.synced_at(); }),
+      sign_in_api_(runtime, agent_.directory(), std::move(for_sign_ins), std::move(fetch)) {
   tenant_api_.add_routes(router_);
   operator_api_.add_routes(router_);
   standing_api_.add_routes(router_);

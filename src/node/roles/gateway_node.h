@@ -15,9 +15,9 @@ namespace cw::node {
 // The HTTP API. A server, or a simulated client, hands requests to its router.
 class GatewayNode final : public Service {
  public:
-  // With no `deliver` it pushes nothing.
+  // With no `deliver` it pushes nothing. Signing in needs `fetch`.
   GatewayNode(GatedRuntime& runtime, Membership membership, push::Deliver deliver = {},
-              verify::SideThreads::Pool for_sign_ins = {});
+              verify::SideThreads::Pool for_sign_ins = {}, sign_in::Fetch fetch = {});
 
   const control::Agent& agent() const override { return agent_; }
   Status health() override { return check_contact(agent_, runtime_.now()); }

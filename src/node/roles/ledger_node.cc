@@ -23,7 +23,7 @@ void describe(const control::Directory& directory, const raft::StateMachine& sta
               pb::ReplicaReport& report) {
   const auto& machine = dynamic_cast<const ledger::Machine&>(state);
   if (!machine.chains().empty()) report.set_last_chain(machine.chains().rbegin()->first);
-  report.set_withdrawal(machine.withdrawals().last());
+  report.set_orders(machine.meta().orders());
   for (const auto& [id, chain] : machine.chains()) {
     if (chain.head().erased() && directory.find_chain(id) != nullptr &&
         report.erased_size() < kMostEndsAtOnce)
@@ -63,7 +63,7 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
              .limits = limits,
              .identity = runtime.identity(),
              .on_trust = reviewing_peers(runtime),
-             .on_update = [this] { runtime_.after(0, [this] { pass_on_withdrawals(); }); },
+             .on_update = [this] { runtime_.after(0, [this] { pass_on_orders(); }); },
              .describe = [this](const auto& state,
                                 auto& report) { describe(agent().directory(), state, report); },
              .room = [this] { return disk_.room(); }}),
@@ -99,9 +99,13 @@ void LedgerNode::give_orders(const ledger::Machine& machine, pb::LedgerCommand::
   const control::Directory& directory = agent().directory();
   const auto withdrawn = directory.withdrawn_since(machine.withdrawals().last());
   tick.mutable_withdrawn()->insert(withdrawn.begin(), withdrawn.end());
+  tick.set_orders(directory.whole_revision());
 
-  // A stale setting could expire what the operator has since chosen to keep.
-  if (!check_contact(agent(), runtime_.now()) || directory.revision() != directory.whole_revision()) return;
+  // A stale setting could expire what the operator has since chosen to keep. The group may have confirmed a
+  // later one under another leader.
+  if (!check_contact(agent(), runtime_.now()) || directory.revision() != directory.whole_revision() ||
+      directory.revision() < machine.meta().orders())
+    return;
   tick.set_retention(directory.retention());
   tick.set_history(directory.history() == 0 ? kForever : directory.history());
   for (const auto& [id, chain] : machine.chains()) {
@@ -119,10 +123,10 @@ void LedgerNode::give_orders(const ledger::Machine& machine, pb::LedgerCommand::
   }
 }
 
-void LedgerNode::pass_on_withdrawals() {
+void LedgerNode::pass_on_orders() {
   const control::Directory& directory = agent().directory();
-  if (!directory.withdrawn_since(std::exchange(passed_on_, directory.whole_revision())).empty())
-    service_.tick_now();
+  const uint64_t since = std::exchange(passed_on_, directory.whole_revision());
+  if (directory.retention_set_at() > since || !directory.withdrawn_since(since).empty()) service_.tick_now();
 }
 
 Status LedgerNode::health() {

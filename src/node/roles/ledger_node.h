@@ -29,7 +29,7 @@ class LedgerNode final : public Service {
 
  private:
   void give_orders(const ledger::Machine& machine, pb::LedgerCommand::Tick& tick) const;
-  void pass_on_withdrawals();
+  void pass_on_orders();
   void keep_exercising_disks();
 
   Runtime& runtime_;

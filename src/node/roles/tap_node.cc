@@ -49,7 +49,8 @@ TapNode::TapNode(GatedRuntime& runtime, std::unique_ptr<TapServer> server, Membe
               .report =
                   [this](pb::NodeReport& report) {
                     const kernel::WatcherStats kernel = server_->stats().pump.kernel;
-                    report.set_unwatched(kernel.unwatched > 0);
+                    for (const auto& [chain, address] : server_->stranded()) report.add_stranded(chain);
+                    report.set_unwatched(kernel.unwatched > 0 || report.stranded_size() > 0);
                     report.set_unheld(kernel.gates.obstacle);
                   },
               .save = confirming_once_able(*server_, std::move(membership.save))}),
@@ -81,6 +82,10 @@ void TapNode::set_cached_chains() {
 Status TapNode::health() {
   const kernel::WatcherStats kernel = server_->stats().pump.kernel;
   if (!kernel.trouble.empty()) return Error{Code::kUnavailable, kernel.trouble};
+  if (const auto stranded = server_->stranded(); !stranded.empty()) {
+    return fail(Code::kUnavailable, "it finds no address for {}, so it loses the packets of chain {}",
+                stranded.begin()->second, stranded.begin()->first);
+  }
   return check_contact(agent_, runtime_.now());
 }
 

@@ -1,4 +1,5 @@
-"""Group 0 loses its majority for 35 s, while the verdict group keeps its own. A tenant must go on reading.
+"""Group 0 loses its majority for 35 s, while the verdict group keeps its own. A tenant must go on reading at first.
+After 31 s no token may work, since any may have been withdrawn.
 
 Before that, a token is rotated while gateway-2 is paused. That gateway never hears of it from group 0, and must refuse
 the old token all the same. Last, a rotation must name the verdict group while that is down.
@@ -44,7 +45,8 @@ def scene(f):
     assert f.healthy()
     f.stop(*verdicts - control, kill=True)
     named.append(rotate())
-    good = seen == [[200, 401], [200, 401, 200]] and named == ["other", "group 1"]
+    wanted = [[200, 401], [200, 401, 200]] if CONTROL else [[200, 503], [503, 503, 503]]
+    good = seen == wanted and named == ["other", "group 1"]
     return not good, f"reads {seen}; rotations named {named}"
 
 

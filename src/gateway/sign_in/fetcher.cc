@@ -1,0 +1,112 @@
+#include "gateway/sign_in/fetcher.h"
+
+#include <netdb.h>
+
+#include <map>
+
+namespace cw::node::sign_in {
+namespace {
+
+constexpr long kRequestMs = 4'000;
+constexpr int kIdleMs = 3'600'000;
+constexpr size_t kMaxAnswerBytes = 256 << 10;
+
+CURLM* new_multi() {
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+  return curl_multi_init();
+}
+
+curl_socket_t open_if_allowed(void* data, curlsocktype /*purpose*/, curl_sockaddr* to) {
+  const auto& query = *static_cast<const Query*>(data);
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(&to->addr, to->addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  const auto address = parse_ip(text.data());
+  if (!address || !query.allowance.admits(query.host, *address)) return CURL_SOCKET_BAD;
+  return socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol);
+}
+
+size_t take_bytes(const char* bytes, size_t /*one*/, size_t size, void* answer) {
+  return static_cast<std::string*>(answer)->append(bytes, size).size() <= kMaxAnswerBytes ? size : 0;
+}
+
+}  // namespace
+
+struct Fetcher::Exchange {
+  Query query;
+  Fetched done;
+  std::string answer;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl{curl_easy_init(), curl_easy_cleanup};
+
+  void prepare() {
+    const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(curl.get(), option, value); };
+    set(CURLOPT_URL, fmt::format("https://{}{}", format_host_port(query.host), query.target).c_str());
+    set(CURLOPT_PROXY, "");
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_TIMEOUT_MS, kRequestMs);
+    set(CURLOPT_QUICK_EXIT, 1L);     // Or the thread would wait for a name server that hangs.
+    set(CURLOPT_FRESH_CONNECT, 1L);  // Another tenant's connection has not passed this one's allowance.
+    set(CURLOPT_FORBID_REUSE, 1L);
+    set(CURLOPT_OPENSOCKETFUNCTION, open_if_allowed);
+    set(CURLOPT_OPENSOCKETDATA, &query);
+    set(CURLOPT_WRITEFUNCTION, take_bytes);
+    set(CURLOPT_WRITEDATA, &answer);
+    set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // The system's bundle is then read only once.
+    if (!query.ca.empty()) {
+      curl_blob authorities{query.ca.data(), query.ca.size(), CURL_BLOB_COPY};
+      set(CURLOPT_CAINFO_BLOB, &authorities);
+    }
+    if (!query.form.empty()) set(CURLOPT_POSTFIELDS, query.form.c_str());
+    if (query.password.empty()) return;
+    set(CURLOPT_USERNAME, query.user.c_str());
+    set(CURLOPT_PASSWORD, query.password.c_str());
+  }
+
+  void finish(CURLcode code) {
+    long status = 0;
+    curl_easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &status);
+    if (code == CURLE_OK)
+      return done(http::Response{.status = static_cast<int>(status), .body = std::move(answer)});
+    done(fail(Code::kUnavailable, "cannot ask the provider at {}: {}", format_host_port(query.host),
+              curl_easy_strerror(code)));
+  }
+};
+
+Fetcher::Fetcher(io::EventLoop& loop)
+    : loop_(loop), multi_(new_multi(), curl_multi_cleanup), thread_(std::bind_front(&Fetcher::run, this)) {}
+
+Fetcher::~Fetcher() {
+  thread_.request_stop();
+  curl_multi_wakeup(multi_.get());
+}
+
+void Fetcher::fetch(Query query, Fetched done) {
+  auto exchange = std::make_shared<Exchange>(Exchange{std::move(query), std::move(done)});
+  exchange->prepare();
+  const std::scoped_lock lock(mutex_);
+  arrived_.push_back(std::move(exchange));
+  curl_multi_wakeup(multi_.get());
+}
+
+void Fetcher::run(const std::stop_token& stop) {
+  std::map<CURL*, std::shared_ptr<Exchange>> under_way;
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    for (const auto& exchange : std::exchange(arrived_, {})) {
+      under_way[exchange->curl.get()] = exchange;
+      curl_multi_add_handle(multi_.get(), exchange->curl.get());
+    }
+    lock.unlock();
+    int unused = 0;
+    curl_multi_perform(multi_.get(), &unused);
+    while (const CURLMsg* message = curl_multi_info_read(multi_.get(), &unused)) {
+      const CURLMsg ended = *message;
+      curl_multi_remove_handle(multi_.get(), ended.easy_handle);
+      loop_.post([exchange = std::move(under_way.extract(ended.easy_handle).mapped()),
+                  code = ended.data.result] { exchange->finish(code); });
+    }
+    curl_multi_poll(multi_.get(), nullptr, 0, kIdleMs, nullptr);
+  }
+  for (const auto& [curl, exchange] : under_way) curl_multi_remove_handle(multi_.get(), curl);
+}
+
+}  // namespace cw::node::sign_in
