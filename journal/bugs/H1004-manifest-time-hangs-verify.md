@@ -11,4 +11,6 @@ Class: CRASH
 - **Runs.** 2 of 2 on the real program; the control passed. **207f277 answers at once, so this is a regression.**
 - **Fix.** Let `next_work` give a busy counter's next deadline. `could_be_from_a_tagger` can also refuse a run that is over `SteadyClock::kMaxGap` after the last.
 
+**So far.** A run that is over two hours after the last is refused, since `tag` never leaves over one. That ends this case. Many runs an hour apart still cost time in proportion, which is [N1972](N1972-a-far-time-in-a-manifest-slows-verify.md).
+
 **Test.** `tests/finds/newcomer/manifest_time_hangs_verify.py`, which is expected to fail.

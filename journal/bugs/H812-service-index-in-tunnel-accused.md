@@ -7,4 +7,6 @@ Class: WRONG
 
 networks.md: "Any function may set the index and the header's TTL." In Geneve or GRE, all 300 packets are modify. Cause: `Dissected::add_tunnel` digests all up to the inner IP header. Fix: call `clear_service_counts` on that copy.
 
+**So far.** The counts are now left out of a tunnel's digest, which mends GRE. Geneve stands: `look_inside` does not enter a UDP tunnel that holds a service header, and must not, since manifests name packets by it. `look_further` needs to.
+
 **Test.** `tests/finds/field/service_index_in_tunnel_accused.py`, which is expected to fail.

@@ -1,10 +1,12 @@
 # H817: A pcap file that ends in zeros, as a file may after a crash, reads as hundreds of injected packets.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
 
-4,096 zero bytes after a pcap's last frame are 256 inject. Cause: `CaptureReader::next_of_pcap` takes each 16 zeros for a frame. Fix: a record with no time and no length is a cut-off end, or damage.
+4,096 zero bytes after a pcap's last frame are 256 inject. Cause: `CaptureReader::next_of_pcap` takes each 16 zeros for a frame. Proposed fix: a record with no time and no length is a cut-off end, or damage.
 
-**Test.** `tests/finds/field/zeroed_tail_reads_injected.py`, which is expected to fail.
+**What we did.** A record of zeros that only zeros follow is a cut-off end. Anywhere else the file is refused as damaged.
+
+**Test.** `BadInput.H817_*`. The script that first showed it passes.

@@ -92,10 +92,10 @@ Result<Packets> CaptureSet::as_they_are(const CaptureInput& input) {
         if (!*read) return {};
         CapturedPacket packet{
             .digested = identify(**read), .clock = (*read)->time, .lost_before = (*read)->lost_before};
-        const bool has_nat = (allowed_ & kNat) != 0;
-        if (has_entry_ && survey.snapped == 0 && !has_nat) return std::optional(packet);
+        const bool rewrites = (allowed_ & kRewrites) != 0;
+        if (has_entry_ && survey.snapped == 0 && !rewrites) return std::optional(packet);
         const Dissected frame(**read, digester_);
-        if (has_nat) packet.fixed_contents = fixed_contents(frame, (allowed_ & kNormalize) == 0, digester_);
+        if (rewrites) packet.fixed_contents = fixed_contents(frame, allowed_, digester_);
         // Without an entry there is only the MAC, which ends at the IP length.
         packet.doubtful =
             frame.snapped || (!has_entry_ && frame.tail != 0 && (frame.partial || !survey.has_trailers()));
@@ -302,7 +302,7 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
                                                             (kPacketPermissions | kFlush))
                                  : Permissions{0},
            .behind_nat = layout.is_behind_nat(i + 1),
-           .keeps_ids = (allowed_ & kNormalize) == 0});
+           .of_chain = allowed_});
       if (!packets) return packets.error();
     }
     recording.captures.push_back(

@@ -11,7 +11,7 @@ namespace cw::verify {
 // read. The deciding core gets the aligner's bounds instead.
 class CaptureStage : public Stage {
  public:
-  enum class Nat : uint8_t { kNone, kBefore, kAfter };  // Which side of one it is.
+  enum class Nat : uint8_t { kNone, kBefore, kAfter };  // Which side of a NAT or normalizer.
 
   // `extend` and `by_markers` are as for Aligner. `capture` gives the packets of `file`, on a clock that
   // never falls.

@@ -109,7 +109,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     if (wrap == Wrap::kMirror) continue;
     if (tunnels.empty()) outer = *layer;
     const auto is_ip = [](const Parsed& each) { return each.connection.family != 0; };
-    add_tunnel(*layer, *std::find_if(layer + 1, layers.end() - 1, is_ip), digester);
+    add_tunnel({&*layer, &*std::find_if(layer + 1, layers.end() - 1, is_ip) + 1}, digester);
   }
   const bool ends_early = frame.wire_size > bytes.size() || frame.fills_snap_length;
   snapped = (ends_early && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut) ||
@@ -162,7 +162,10 @@ bool looks_merged(const Dissected& frame) {
          std::ranges::count(frame.vitals.checksums, Checksum::kUnfinished) != 0;
 }
 
-void Dissected::add_tunnel(const Parsed& tunnel, const Parsed& inside, const packet::Digester& digester) {
+// From the tunnel to the next IP header.
+void Dissected::add_tunnel(std::span<const Parsed> layers, const packet::Digester& digester) {
+  const Parsed& tunnel = layers.front();
+  const Parsed& inside = layers.back();
   Vitals state = Vitals::of(tunnel);
   state.of_tunnel = true;
   // Linux sums a tunnel's packet as it will be once the checksum inside is filled in.
@@ -172,6 +175,10 @@ void Dissected::add_tunnel(const Parsed& tunnel, const Parsed& inside, const pac
 
   std::vector<uint8_t> header(tunnel.body.data(), inside.body.data());
   const Bytes trailer = tunnel.body.subspan(header.size() + inside.body.size());
+  for (const Parsed& layer : layers) {
+    if (packet::has_service_header(layer) && inside.body.data() - layer.body.data() >= 8)
+      packet::clear_service_counts(&header[layer.body.data() - tunnel.body.data()]);
+  }
   Parsed around = tunnel;
   around.body = header;
   if (has_gre_checksum(tunnel)) packet::store<uint16_t>(&header[tunnel.transport + 4], 0);

@@ -58,8 +58,7 @@ struct Dissected {
 
  private:
   void mend_length(packet::Layers& layers, packet::Link link);
-  void add_tunnel(const packet::Parsed& tunnel, const packet::Parsed& inside,
-                  const packet::Digester& digester);
+  void add_tunnel(std::span<const packet::Parsed> layers, const packet::Digester& digester);
 };
 
 // Whether the frame shows an offload's traces, and so may stand for several packets on the wire.

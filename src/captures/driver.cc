@@ -14,7 +14,7 @@ namespace {
 
 CaptureStage::Nat nat_at(size_t point, const pb::Chain& chain) {
   const int function = static_cast<int>(point - 1) / 2;
-  if (function == chain.functions_size() || (permissions_of(chain.functions(function)) & kNat) == 0)
+  if (function == chain.functions_size() || (permissions_of(chain.functions(function)) & kRewrites) == 0)
     return CaptureStage::Nat::kNone;
   return point % 2 == 1 ? CaptureStage::Nat::kBefore : CaptureStage::Nat::kAfter;
 }
@@ -73,8 +73,9 @@ Driver::Driver(const Recording& recording)
     stages_.push_back(captures_.back().get());
   }
   add_watches(recording);
-  if (!recording.entry)
-    doubts_.lack_entries(Layout(recording.chain).hop_name(0), !recording.captures.front().times_unsure);
+  // If none is too many in all, one that seems so may only have changed places with another run's last.
+  if (const Capture& first = recording.captures.front(); !recording.entry)
+    doubts_.lack_entries(Layout(recording.chain).hop_name(0), !first.times_unsure && !first.has_tagged_count);
 }
 
 void Driver::add_watches(const Recording& recording) {

@@ -4,11 +4,16 @@
 
 namespace cw::verify {
 
-uint64_t fixed_contents(const Dissected& frame, bool keeps_ids, const packet::Digester& digester) {
+uint64_t fixed_contents(const Dissected& frame, Permissions allowed, const packet::Digester& digester) {
   const packet::Parsed& packet = frame.inner;
-  if (packet.connection.family == 0 || packet.connection.proto == packet::kTcp || packet.fragment) return 0;
+  const bool is_tcp = packet.connection.proto == packet::kTcp;
+  const bool normalizes = (allowed & kNormalize) != 0;
+  if (packet.connection.family == 0 || (is_tcp && !normalizes) || packet.fragment) return 0;
   const packet::Keyed shape(packet, packet::KeyedHash(digester));
-  return shape.quoted ? 0 : packet::combined(shape.contents, keeps_ids ? shape.id : 0);
+  if (shape.quoted || (is_tcp && shape.size != 0)) return 0;
+  if (is_tcp || (allowed & kNat) == 0)
+    return packet::combined(shape.contents, shape.connection, shape.seq, shape.ack);
+  return packet::combined(shape.contents, normalizes ? 0 : shape.id);
 }
 
 void Lookalikes::add(Digest digest, uint64_t fixed_contents, Nanos time) {

@@ -2,15 +2,17 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/permissions.h"
 #include "captures/dissection.h"
 
 namespace cw::verify {
 
-// What no NAT may change of a datagram; 0 for any other frame. It has the IPv4 id if `keeps_ids`.
-uint64_t fixed_contents(const Dissected& frame, bool keeps_ids, const packet::Digester& digester);
+// What functions with these permissions leave of a packet to tell it by; 0 if that is enough. A connection's
+// TCP numbers are taken to tell, since they are all shifted alike.
+uint64_t fixed_contents(const Dissected& frame, Permissions allowed, const packet::Digester& digester);
 
-// Datagrams that differ only in their ends. Past a NAT, nothing shows which of them is which, so they are
-// counted together, as a family that has the digest of its first member.
+// Packets that differ only in what a function may change. Past it, nothing shows which of them is which, so
+// they are counted together, as a family that has the digest of its first member.
 class Lookalikes {
  public:
   void add(Digest digest, uint64_t fixed_contents, Nanos time);

@@ -9,7 +9,6 @@ using packet::Chatter;
 
 constexpr uint64_t kMinReach = 512;
 constexpr uint64_t kMaxByClock = 1 << 16;  // Originals read on the word of the clock alone.
-constexpr Nanos kKeptBehind = 10 * kSecond;
 constexpr size_t kMaxLooks = 4096;
 constexpr size_t kFewCopies = 256;
 constexpr size_t kMaxHintsInVain = 4096;  // The function is then altering what no permission covers.

@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <deque>
+#include <map>
 
 #include "captures/aligner.h"
 #include "captures/given.h"
@@ -31,7 +32,7 @@ class Reconciler {
     bool may_send = false;
     Permissions allowed = 0;
     bool behind_nat = false;
-    bool keeps_ids = false;  // No function of the chain may change IPv4 ids.
+    Permissions of_chain = 0;  // What any of its functions is allowed.
     std::vector<Reconciler*> earlier;
   };
 
@@ -47,6 +48,8 @@ class Reconciler {
   Nanos given_through() const { return given_through_; }
 
  private:
+  static constexpr Nanos kKeptBehind = 10 * kSecond;
+
   // An original of which some pieces have come. It keeps a place among the packets that are passed on.
   struct Begun {
     std::shared_ptr<Original> original;
@@ -94,11 +97,15 @@ class Reconciler {
   void keep_for_function(Dissected frame, std::vector<Original::Part> parts);
   bool is_gone(Original& given) const;
   void enter(const std::shared_ptr<Original>& original);
+  bool is_unshown(Original& given) const;
+  void note_outside();
+  void enter_shown(size_t newest);
   void enter_until(Nanos time);
-  Nanos sent_time_of(const Dissected& frame);
+  void enter_those_of(const Dissected& frame);
   void enter_all_for(const Dissected& frame);
-  std::span<Reconciler* const> link_to_nat() const;
-  bool never_came(Original& given) const;
+  Nanos leaving_time(const Dissected& frame) const;
+  Nanos time_by_numbers(const Dissected& frame);
+  bool has_timely_packet(const Dissected& frame);
   packet::Interior::Timing timing_of(const packet::Interior::Packet& packet) const;
   void note_sure_tie(const Dissected& frame, const Original& original);
   void excuse_if_untiable(const Dissected& frame, packet::Interior::Tie& tie) const;
@@ -153,14 +160,14 @@ class Reconciler {
   bool may_recut_datagrams_ = false;  // A NAT before this point may have been given them in other sizes.
   bool other_forms_ = false;          // Than some earlier capture.
 
-  packet::Interior interior_;  // Of the function before this point, if there is one.
-  std::optional<packet::Interior>
-      outside_;  // What has been read and has yet to enter it. See sent_time_of().
-  uint64_t next_outside_ = 0;
+  packet::Interior interior_;                 // Of the function before this point, if there is one.
+  std::optional<packet::Interior> all_read_;  // See enter_those_of().
+  uint64_t next_read_ = 0;
   Twins twins_;
   GuessedEnds guessed_ends_;
-  uint64_t entered_ = 0;         // The serial of the next Original to enter it.
-  uint64_t others_entered_ = 0;  // The same, of those that hold no TCP data.
+  uint64_t noted_ = 0;                                       // The serial of the next Original to join those
+  std::multimap<Nanos, std::shared_ptr<Original>> outside_;  // that are not yet due to enter it.
+  std::deque<std::shared_ptr<Original>> unshown_;  // These are due, and await the capture before it.
   size_t hints_in_vain_ = 0;
   boost::circular_buffer<Nanos> sure_offsets_{16};  // As `offset_`, of the last ties that were no guesses.
   Nanos latest_due_ = 0;  // When the leaving frame was sent, if it came as fast as any of those.

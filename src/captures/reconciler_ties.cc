@@ -12,6 +12,8 @@ using packet::TieKind;
 // How many packets in a row a function may drop before the clock is needed to find the next.
 constexpr uint64_t kFarReach = 1 << 14;
 
+constexpr size_t kLateGlance = 32;  // So many of the unshown are looked at for every frame.
+
 // A packet may cross a function this much faster than those before it, and still seem due.
 constexpr Nanos kLeastEarly = kMillisecond;
 
@@ -63,7 +65,34 @@ void Reconciler::enter(const std::shared_ptr<Original>& original) {
   twins_.add(given);
 }
 
-// All that the function may have been given is taken to be inside. The verifier sees what never entered.
+// Whether the capture before the function, which lacks nothing, has so far shown nothing of it.
+bool Reconciler::is_unshown(Original& given) const {
+  const size_t input = place_.point - 1;
+  return !place_.earlier.empty() && place_.earlier.back()->survey_.lost == 0 &&
+         !place_.earlier.back()->survey_.gaps.cut_off && given.awaited_at(input) &&
+         given.cover_at(input) == nullptr;
+}
+
+void Reconciler::note_outside() {
+  for (const std::shared_ptr<Original>& original : originals_.since(noted_)) {
+    if (original->awaited_at(place_.point)) outside_.emplace_hint(outside_.end(), original->time, original);
+    noted_ = original->serial + 1;
+  }
+}
+
+void Reconciler::enter_shown(size_t newest) {
+  const auto from = unshown_.end() - static_cast<ptrdiff_t>(std::min(newest, unshown_.size()));
+  const auto enters = [&](const std::shared_ptr<Original>& original) {
+    if (is_unshown(*original)) return false;
+    enter(original);
+    return true;
+  };
+  unshown_.erase(std::remove_if(from, unshown_.end(), enters), unshown_.end());
+  for (; unshown_.size() > kFarReach; unshown_.pop_front()) enter(unshown_.front());
+  while (!unshown_.empty() && unshown_.front()->time + kKeptBehind < reached_) unshown_.pop_front();
+}
+
+// A packet goes in when it is due, and once the capture before the function has shown it.
 void Reconciler::enter_until(Nanos time) {
   const auto enter_frames_until = [&](Nanos until) {
     if (place_.earlier.empty()) return;
@@ -71,60 +100,70 @@ void Reconciler::enter_until(Nanos time) {
          !frames.empty() && frames.front()->time <= until; frames.pop_front())
       enter(frames.front());
   };
-  for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
-    if (original->point == 0 && original->time > time) break;
-    enter_frames_until(original->time);
-    if (original->serial >= others_entered_ || has_tcp_data(original->packet)) enter(original);
-    entered_ = original->serial + 1;
+  note_outside();
+  enter_shown(kLateGlance);
+  for (; !outside_.empty() && outside_.begin()->first <= time; outside_.erase(outside_.begin())) {
+    enter_frames_until(outside_.begin()->first);
+    unshown_.push_back(outside_.begin()->second);
+    enter_shown(1);
   }
   enter_frames_until(time);
 }
 
-// Of the latest packet outside the function that the frame holds or answers; kLongAgo if there is none.
-// Nothing can be taken out of an Interior again, so this asks a second one. That allows cuts, which a link
-// may have made.
-Nanos Reconciler::sent_time_of(const Dissected& frame) {
-  if (!outside_) {
-    outside_.emplace(digester_,
-                     Interior::Settings{.allowed = static_cast<Permissions>(place_.allowed | kNormalize),
-                                        .is_gone = [this](const Interior::Packet& packet) {
-                                          return !original_of(packet).awaited_at(place_.point);
-                                        }});
-    next_outside_ = 0;
+// The packets that the frame holds or answers, whatever the clock says. Nothing can be taken out of an
+// Interior again, so this asks a second one. That allows cuts, which a link may have made.
+void Reconciler::enter_those_of(const Dissected& frame) {
+  if (!all_read_) {
+    all_read_.emplace(digester_,
+                      Interior::Settings{.allowed = static_cast<Permissions>(place_.allowed | kNormalize),
+                                         .is_gone = [this](const Interior::Packet& packet) {
+                                           return !original_of(packet).awaited_at(place_.point);
+                                         }});
+    next_read_ = 0;
   }
-  for (const std::shared_ptr<Original>& original : originals_.since(next_outside_)) {
+  for (const std::shared_ptr<Original>& original : originals_.since(next_read_)) {
     const Dissected& packet = original->packet;
     if (original->awaited_at(place_.point))
-      outside_->enter({std::make_shared<Given>(Given{original, original}), packet.inner, packet.digest,
-                       packet.identity, original->time});
-    next_outside_ = original->serial + 1;
+      all_read_->enter({std::make_shared<Given>(Given{original, original}), packet.inner, packet.digest,
+                        packet.identity, original->time});
+    next_read_ = original->serial + 1;
   }
-  const Interior::Tie tied = outside_->leave(frame.inner, frame.digest, std::max<Nanos>(reached_, 0));
+  const Interior::Tie tied = all_read_->leave(frame.inner, frame.digest, std::max<Nanos>(reached_, 0));
+  const packet::Shape left(frame.inner);
   Nanos latest = tied.rejected != nullptr ? tied.rejected->time : kLongAgo;
   for (const auto& packets : {tied.entered, tied.unfinished}) {
-    for (const Interior::Packet* packet : packets) latest = std::max(latest, packet->time);
+    for (const Interior::Packet* packet : packets) {
+      // Any bare segment fits any other, so one is believed only if it is the next to enter.
+      const bool is_next = !outside_.empty() && packet->time <= outside_.begin()->first;
+      if (is_next || !packet::Shape(packet->parsed).is_mere_lookalike(left))
+        latest = std::max(latest, packet->time);
+    }
   }
-  if (latest != kLongAgo) outside_.reset();  // What it has learned from that would go out of date.
-  return latest;
+  if (latest == kLongAgo) return;
+  all_read_.reset();  // What it has learned from that would go out of date.
+  enter_until(latest);
 }
 
-// Whatever the clock says. But a segment that is inside before its time would be taken for a piece of one
-// that it sends again, so TCP data goes in only as far as the frame needs.
+// For a frame that is of nothing that is due. A packet that is inside before its time may be taken for a
+// lookalike, or for a segment that it sends again. So only what cannot be goes in unasked.
 void Reconciler::enter_all_for(const Dissected& frame) {
   const packet::Shape left(frame.inner);
-  const bool may_be_shifted = (place_.allowed & kNormalize) != 0 && has_tcp_data(frame);
   const bool may_answer =
       (place_.allowed & kReject) != 0 && (left.quoted || (left.flags & packet::kTcpRst) != 0);
-  const bool lacks_number =
-      may_be_shifted || may_answer || (left.fragment && left.ends.proto == packet::kTcp);
-  if (lacks_number) enter_until(sent_time_of(frame));
-  for (const std::shared_ptr<Original>& original : originals_.since(std::max(entered_, others_entered_))) {
-    if (!has_tcp_data(original->packet)) enter(original);
-    others_entered_ = original->serial + 1;
+  const bool normalizes = (place_.allowed & kNormalize) != 0;
+  const bool lacks_number = normalizes || may_answer || (left.fragment && left.ends.proto == packet::kTcp);
+  note_outside();
+  if (lacks_number) enter_those_of(frame);
+  for (auto next = outside_.begin(); !normalizes && next != outside_.end();) {
+    if (has_tcp_data(next->second->packet)) {
+      ++next;
+      continue;
+    }
+    unshown_.push_back(next->second);
+    next = outside_.erase(next);
   }
   if (lacks_number || !has_tcp_data(frame)) return;
-  for (const std::shared_ptr<Original>& original : originals_.since(entered_)) {
-    if (!has_tcp_data(original->packet)) continue;
+  for (const auto& [time, original] : outside_) {
     const packet::Shape given(original->packet.inner);
     if (left.seq + left.size - 1 - given.seq >= given.size) continue;
     // Another connection may have the same numbers.
@@ -132,26 +171,8 @@ void Reconciler::enter_all_for(const Dissected& frame) {
     const bool is_whole = left.data.size() == left.size && given.data.size() == given.size;
     if (!is_whole || std::ranges::equal(left.data.last(size),
                                         given.data.first(left.seq + left.size - given.seq).last(size)))
-      return enter_until(original->time);
+      return enter_until(time);
   }
-}
-
-// The two ends of the link to a NAT, if they can show that a packet never came.
-std::span<Reconciler* const> Reconciler::link_to_nat() const {
-  if ((place_.allowed & kNat) == 0 || place_.earlier.size() < 2) return {};
-  const auto ends = std::span(place_.earlier).last(2);
-  return ends[0]->survey_.lost == 0 || ends[1]->survey_.lost == 0 ? ends : ends.first(0);
-}
-
-// Whether both of those are past a packet's time, and have seen nothing of it.
-bool Reconciler::never_came(Original& given) const {
-  const auto has_missed = [&](const Reconciler* earlier) {
-    const size_t point = earlier->place_.point;
-    return given.awaited_at(point) && given.cover_at(point) == nullptr &&
-           (earlier->ended_ || (earlier->offset_ && earlier->clock_ + *earlier->offset_ > given.time));
-  };
-  const auto ends = link_to_nat();
-  return given.parts.empty() && !ends.empty() && std::ranges::all_of(ends, has_missed);
 }
 
 Interior::Timing Reconciler::timing_of(const Interior::Packet& packet) const {
@@ -162,7 +183,6 @@ Interior::Timing Reconciler::timing_of(const Interior::Packet& packet) const {
       sure_offsets_.empty() ? 0 : std::ranges::max(sure_offsets_) - std::ranges::min(sure_offsets_);
   const Nanos slack = spread > Aligner::kTolerance ? std::min(spread, kOvertakenLimit) : 0;
   if (ahead > Aligner::kTolerance + slack) return Interior::Timing::kFarAhead;
-  if (never_came(original_of(packet))) return Interior::Timing::kStale;
   if (ahead < -kClockError) return Interior::Timing::kLate;
   return ahead > kLeastEarly ? Interior::Timing::kEarly : Interior::Timing::kDue;
 }
@@ -195,15 +215,42 @@ void Reconciler::excuse_if_untiable(const Dissected& frame, Interior::Tie& tie) 
 // The frame was last passed on, and may be any of them.
 void Reconciler::doubt_lookalikes(const Dissected& frame) {
   CapturedPacket& passed = *ready_.back();
-  passed.fixed_contents = fixed_contents(frame, place_.keeps_ids, digester_);
+  passed.fixed_contents = fixed_contents(frame, place_.of_chain, digester_);
   passed.doubtful |= passed.fixed_contents != 0;
 }
 
+// At kLongAgo an Interior allows for packets from before the captures began. That would excuse any altered
+// segment, but only keeps a datagram's first tie, which no clock has yet borne out, from teaching a
+// translation.
+Nanos Reconciler::leaving_time(const Dissected& frame) const {
+  return frame.inner.connection.proto == packet::kTcp ? std::max<Nanos>(reached_, 0) : reached_;
+}
+
+// No segment is given another's sequence number by chance, so that outweighs the clock. Until there is a
+// clock, so does an IP id. Returns when the first such packet was sent, if it has yet to enter.
+Nanos Reconciler::time_by_numbers(const Dissected& frame) {
+  const packet::Shape left(frame.inner);
+  const auto is_named = [&](const packet::Parsed& packet) {
+    if (packet.connection.proto != packet::kTcp || packet.body.size() - packet.payload != left.data.size())
+      return false;
+    const packet::Shape given(packet);
+    return given.flags == left.flags &&
+           ((given.seq != 0 && given.same_numbers(left)) || (!offset_ && keeps_id(given, left)));
+  };
+  const Interior::Packet* its = interior_.foresee(frame.inner, frame.digest, leaving_time(frame));
+  if (its != nullptr && is_named(its->parsed)) return kLongAgo;
+  const auto found =
+      std::ranges::find_if(outside_, [&](const auto& each) { return is_named(each.second->packet.inner); });
+  return found == outside_.end() ? kLongAgo : found->first;
+}
+
+bool Reconciler::has_timely_packet(const Dissected& frame) {
+  const Interior::Packet* its = interior_.foresee(frame.inner, frame.digest, leaving_time(frame));
+  return its != nullptr && timing_of(*its) >= Interior::Timing::kDue;
+}
+
 Interior::Tie Reconciler::tie(const Dissected& frame) {
-  // At kLongAgo it allows for packets from before the captures began. That would excuse any altered segment,
-  // but only keeps a datagram's first tie, which no clock has yet borne out, from teaching a translation.
-  const Nanos time = frame.inner.connection.proto == packet::kTcp ? std::max<Nanos>(reached_, 0) : reached_;
-  Interior::Tie tied = interior_.leave(frame.inner, frame.digest, time);
+  Interior::Tie tied = interior_.leave(frame.inner, frame.digest, leaving_time(frame));
   for (const Interior::Packet* entered : tied.entered)
     twins_.put_likeliest_in(Given::of(*entered), whereabouts_of(frame),
                             std::bind_front(&Reconciler::is_gone, this));
@@ -213,37 +260,43 @@ Interior::Tie Reconciler::tie(const Dissected& frame) {
 // A live witness has only what has entered so far. So more is put inside only as the frame needs it.
 Interior::Tie Reconciler::tie_in_reach(const Dissected& frame) {
   const bool is_tcp = frame.inner.connection.proto == packet::kTcp;
-  const auto link = is_tcp ? std::span<Reconciler* const>() : link_to_nat();
-  // Until the clock is known, the frame is likeliest to be of the first packets that came.
-  for (Reconciler* end : link) end->run_just_until(kLongAgo);
-  auto outside = originals_.since(entered_);
-  while (!offset_ && !link.empty() && outside.size() > 1 && never_came(*outside.front()))
-    outside = outside.subspan(1);
-  const Nanos first = outside.empty() ? originals_.read_time() : outside.front()->time;
+  Reconciler* input = place_.earlier.empty() ? nullptr : place_.earlier.back();
+  // Until the clock is known, the frame is likeliest to be of the first packet that came.
+  if (input != nullptr) input->run_just_until(kLongAgo);
+  note_outside();
+  const auto came =
+      offset_ ? outside_.end()
+              : std::ranges::find_if(outside_, [&](const auto& each) { return !is_unshown(*each.second); });
+  const Nanos first = came == outside_.end() ? originals_.read_time() : came->first;
   const auto by_last_tie = [&] { return std::max(reached_, offset_ ? frame.clock + *offset_ : first); };
   // The last tie may have been a wrong guess, which must not hide a datagram's own packet.
   latest_due_ = std::max(by_last_tie(),
                          sure_offsets_.empty() ? kLongAgo : frame.clock + std::ranges::max(sure_offsets_));
   const auto due = [&] { return std::max(by_last_tie(), is_tcp ? kLongAgo : latest_due_); };
-  // A normalizer's packet would be tied to a lookalike if its own were not inside yet.
-  const bool takes_all = (place_.allowed & kNormalize) != 0 && !has_tcp_data(frame);
-  // So would any datagram. But a piece of TCP would be tied to a later segment that sends its bytes again.
-  const Nanos least_ahead = is_tcp ? 0 : Aligner::kTolerance;
+  // A datagram, or a normalizer's bare segment, would be tied to a lookalike if its own were not inside yet.
+  // But a piece of TCP would be tied to a later segment that sends its bytes again.
+  const bool may_be_any = (place_.allowed & kNormalize) != 0 && !has_tcp_data(frame);
+  const bool is_new = may_be_any && is_tcp && (!offset_ || packet::Shape(frame.inner).opens());
+  const Nanos least_ahead = is_tcp && !may_be_any ? 0 : Aligner::kTolerance;
   for (const Nanos ahead : {Nanos{0}, kMillisecond, Aligner::kTolerance, kOvertakenLimit}) {
     if (ahead < least_ahead) continue;
-    // Only the capture before the function shows in which frames a packet went in.
-    const Nanos until = due() + (takes_all ? kOvertakenLimit : ahead + Aligner::kTolerance);
-    if (!place_.earlier.empty()) place_.earlier.back()->run_just_until(until);
-    for (Reconciler* end : link) end->run_just_until(until);
+    if (input != nullptr)
+      input->run_just_until(due() + (may_be_any ? kOvertakenLimit : ahead) + Aligner::kTolerance);
     enter_until(due() + ahead);
-    if (takes_all) enter_all_for(frame);
+    if (const Nanos sent = is_new && ahead == least_ahead ? time_by_numbers(frame) : kLongAgo;
+        sent != kLongAgo) {
+      if (input != nullptr) input->run_just_until(sent + Aligner::kTolerance);
+      enter_until(sent);
+    }
+    if (may_be_any && ahead < kOvertakenLimit && !has_timely_packet(frame)) continue;
     if (Interior::Tie tied = tie(frame); tied.kind != TieKind::kUnknown) return tied;
-    if (takes_all) break;
   }
   read_through(reached_number_ + kFarReach);
   // It may be a packet that an earlier capture was the first to hold.
   for (Reconciler* earlier : place_.earlier) earlier->run_until(due());
   enter_all_for(frame);
+  if (input != nullptr && !unshown_.empty()) input->run_until(unshown_.back()->time);
+  enter_shown(SIZE_MAX);
   return tie(frame);
 }
 
@@ -325,7 +378,7 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   for (size_t passed = first_taken; passed < ready_.size(); ++passed) ready_[passed]->tie = TieKind::kChanged;
   note_unfinished(tie);
   const uint64_t contents =
-      (place_.allowed & kNat) != 0 ? fixed_contents(frame, place_.keeps_ids, digester_) : 0;
+      (place_.allowed & kNat) != 0 ? fixed_contents(frame, place_.of_chain, digester_) : 0;
   if (contents != 0 && guessed_ends_.is_one_too_many({contents, chosen.packet.tag, frame.tag, chosen.time}))
     doubt_lookalikes(frame);
   const Original& first = *left.front().first;

@@ -13,6 +13,7 @@ class SteadyClock {
  public:
   static constexpr Nanos kLatest = kForever / 4 * 3;  // In the year 2134.
   static constexpr Nanos kMaxDisorder = 50 * kMillisecond;
+  static constexpr Nanos kMaxGap = 3600 * kSecond;  // So that steps of years, back and forth, cannot add up.
 
   Nanos read(Nanos captured) {
     if (!latest_) latest_ = now_ = captured;
@@ -26,8 +27,6 @@ class SteadyClock {
   }
 
  private:
-  static constexpr Nanos kMaxGap = 3600 * kSecond;  // So that steps of years, back and forth, cannot add up.
-
   std::optional<Nanos> latest_;
   Nanos now_ = 0;
   bool was_far_behind_ = false;

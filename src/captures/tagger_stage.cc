@@ -12,7 +12,8 @@ namespace {
 // A manifest is not authenticated, and the verifier expects its runs to be a tagger's.
 bool could_be_from_a_tagger(const tap::Run& run, Nanos earliest) {
   return tap::could_be_logged(run, tap::Role::kTagger, tap::Side::kIn, 0, SteadyClock::kLatest + kSecond) &&
-         run.first >= earliest && run.last - run.first <= tap::kMaxRunTime;
+         run.first >= earliest && (earliest < 0 || run.first <= earliest + 2 * SteadyClock::kMaxGap) &&
+         run.last - run.first <= tap::kMaxRunTime;
 }
 
 }  // namespace

@@ -32,9 +32,13 @@ size_t tcp_header_size(Bytes segment) {
   return std::clamp<size_t>(4 * (segment[12] >> 4), kTcpSize, segment.size());
 }
 
+// ICMP's timestamp, information and mask requests have an id as an echo has. Each reply's type is the next.
+bool is_other_query(uint8_t type) { return type >= 13 && type <= 18; }
+
 bool is_echo(const Connection& ends, Bytes segment) {
   if (!is_icmp(ends) || segment.size() < kIcmpSize) return false;
-  return ends.family == 4 ? segment[0] == 0 || segment[0] == 8 : segment[0] == 128 || segment[0] == 129;
+  return ends.family == 4 ? segment[0] == 0 || segment[0] == 8 || is_other_query(segment[0])
+                          : segment[0] == 128 || segment[0] == 129;
 }
 
 bool is_error(const Connection& ends, Bytes segment) {
@@ -127,7 +131,8 @@ Connection Shape::split(const Parsed& packet, bool is_quote) {
     const std::span<uint8_t> header = append(rest, segment.first(kIcmpSize));
     zero(header, kIcmpChecksumAt, 2);
     if (is_echo(found, segment)) {
-      const bool is_request = segment[0] == 8 || segment[0] == 128;
+      const bool is_request =
+          segment[0] == 8 || segment[0] == 128 || (is_other_query(segment[0]) && segment[0] % 2 == 1);
       (is_request ? found.src_port : found.dest_port) = load_be16(&segment[kEchoIdAt]);
       zero(header, kEchoIdAt, 2);
     }

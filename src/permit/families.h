@@ -25,6 +25,7 @@ struct Family {
   // For the caller.
   bool first_reopened = false;
   uint64_t connections = 0;  // A bit for each member's, by its hash.
+  uint64_t repeated = 0;     // Those that several members have.
 
   // So many that were taken to leave may still be inside, since another member left instead.
   uint32_t guesses = 0;

@@ -61,10 +61,7 @@ void Interior::forget(Nanos time) {
   forgotten_.expire(time, stalled_until_ + kMemory >= time);
 }
 
-// What clears the function is tried first, then what excuses it, and last what only names the packet.
-Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
-  forget(time);
-  if (packet.connection.family == 0) return {};
+Interior::Leaving Interior::begin_leaving(const Parsed& packet, Digest digest, Nanos time) {
   held_.earn(packet.body.size());
   held_.take_shortfall();
   Leaving left{Keyed(packet, hash_), packet, digest, time, nullptr, 0};
@@ -72,6 +69,22 @@ Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
   if (left.way != nullptr && left.ends.proto == kTcp && !left.opens())
     left.opening = opening_of(packet, left.way->seq_offset.value_or(0));
   left.source = hash_(left.way != nullptr ? left.way->source() : translations_.likely_source(left, time));
+  return left;
+}
+
+const Interior::Packet* Interior::foresee(const Parsed& packet, Digest digest, Nanos time) {
+  forget(time);
+  if (packet.connection.family == 0) return nullptr;
+  const std::optional<Choice> whole = choose_whole(begin_leaving(packet, digest, time));
+  return whole && whole->allowed && (whole->needs == 0 || whole->fit != Fit::kUnsure) ? whole->packet
+                                                                                      : nullptr;
+}
+
+// What clears the function is tried first, then what excuses it, and last what only names the packet.
+Interior::Tie Interior::leave(const Parsed& packet, Digest digest, Nanos time) {
+  forget(time);
+  if (packet.connection.family == 0) return {};
+  Leaving left = begin_leaving(packet, digest, time);
 
   const std::optional<Choice> whole = choose_whole(left);
   if (take_mistaken(whole, left)) return untied(left);

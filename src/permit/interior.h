@@ -84,6 +84,9 @@ class Interior {
   // Call it after enter() for every packet that may have caused this one.
   Tie leave(const Parsed& packet, Digest digest, Nanos time);
 
+  // The whole packet that leave() would now take it for, if the function may have made it of any.
+  const Packet* foresee(const Parsed& packet, Digest digest, Nanos time);
+
   // For a successor's `earlier`.
   Tables tables() const;
 
@@ -168,6 +171,7 @@ class Interior {
     return needs & (~settings_.allowed | packet.denied);
   }
   bool may_hold_unseen(Nanos time) const { return time < settings_.began + kMemory; }
+  Leaving begin_leaving(const Parsed& packet, Digest digest, Nanos time);
   void learn(const Header& entered, const Held& packet, const Leaving& left, Known known);
   bool breaks_earlier(const Header& entered, const Leaving& left, Nanos time) const;
   bool may_be_forgotten(const Choice& choice, const Leaving& left);

@@ -8,6 +8,8 @@ constexpr size_t kMostLooks = 16;
 
 uint64_t numbered(const Keyed& shape) { return combined(shape.contents, shape.seq, shape.ack); }
 
+uint64_t connection_bit(const Keyed& shape) { return uint64_t{1} << shape.connection % 64; }
+
 bool is_in_reach(Interior::Timing timing) {
   return timing != Interior::Timing::kStale && timing != Interior::Timing::kFarAhead;
 }
@@ -30,7 +32,7 @@ Digest Interior::join_family(Held& packet) {
   const Keyed& shape = packet.shape;
   const Known known = shape.quoted || shape.follows ? Known() : translations_.foresee(shape, packet.time);
   const uint64_t key = family_key(shape, shape.connection, shape, known);
-  const uint64_t bit = uint64_t{1} << shape.connection % 64;
+  const uint64_t bit = connection_bit(shape);
   const Held* twin = held_.twin_of(packet);
   std::shared_ptr<Family> found = twin != nullptr ? twin->lookalikes : families_.find(key, packet.time);
   // Nor can it be told from its connection's earlier ones while the offsets are unknown.
@@ -39,6 +41,7 @@ Digest Interior::join_family(Held& packet) {
     if (found && (found->connections & bit) == 0) found = nullptr;
   }
   packet.lookalikes = families_.join(std::move(found), key, shape, packet.identity.digest, packet.time);
+  packet.lookalikes->repeated |= packet.lookalikes->connections & bit;
   packet.lookalikes->connections |= bit;
   // Whichever SYN is taken to leave, it may be any of them.
   if (const Family& family = *packet.lookalikes; shape.opens() && family.mixed_ends && !shape.quoted) {
@@ -65,10 +68,12 @@ Interior::Known Interior::known_from(const Choice& choice, const Leaving& left) 
     return {ends, true, true};
   const bool mirrors = translations_.mirrors_opposite(packet.shape, left, packet.time);
   const bool is_member = is_seen && forgotten_.find(left, left.way) == Forgotten::Match::kNone;
-  return {
-      .ends = ends,
-      .seq = (is_member && !family->mixed_seq) || (left.seq != 0 && left.seq == packet.shape.seq),
-      .ack = (is_member && !family->mixed_ack) || (left.ack != 0 && left.ack == packet.shape.ack) || mirrors};
+  const bool is_its_only = is_own && (family->repeated & connection_bit(packet.shape)) == 0;
+  return {.ends = ends,
+          .seq = (is_member && (is_its_only || !family->mixed_seq)) ||
+                 (left.seq != 0 && left.seq == packet.shape.seq),
+          .ack = (is_member && (is_its_only || !family->mixed_ack)) ||
+                 (left.ack != 0 && left.ack == packet.shape.ack) || mirrors};
 }
 
 // A packet that left as it entered needs no note, since its digest is all that a twin needs to be counted by.

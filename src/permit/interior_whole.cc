@@ -23,9 +23,10 @@ bool Interior::weigh(Held& packet, const Leaving& left, std::optional<Choice>& b
   Fit fit = left.follows ? Fit::kKnown : translations_.fit(shape, left, packet.time);
   const Fit together = left.fragment ? fit_datagram(packet, left) : Fit::kKnown;
   if (left.follows || together <= Fit::kUnsure) fit = std::min(fit, together);
-  const bool has_way = *needs == 0 && fit <= Fit::kUnsure && !left.follows && !left.quoted;
-  const Fit stays =
-      std::min(together, has_way ? translations_.fit_unchanged(shape, packet.time, &left.parsed) : Fit::kNew);
+  Fit stays = std::min(together, Fit::kNew);
+  if (*needs == 0 && fit <= Fit::kUnsure && !left.follows)
+    stays = std::min(
+        stays, left.quoted ? Fit::kUnsure : translations_.fit_unchanged(shape, packet.time, &left.parsed));
   Choice choice{
       .packet = &packet,
       .needs = *needs,

@@ -103,7 +103,24 @@ Translations::Known Translations::foresee(const Header& packet, Nanos time) cons
           .ack = !packet.acks() || (way != nullptr && way->ack_offset)};
 }
 
+// A reset may have any numbers. Around a SYN, seen or not, the other direction's offset may be another
+// connection's.
+Fit Translations::fit_acknowledgement(const Header& entered, const Header& left, Nanos time) const {
+  if (!entered.acks() || (entered.flags & kTcpRst) != 0) return Fit::kKnown;
+  const Way* forward = opposite_of(reversed(entered.ends), entered.vlans, time);
+  if (forward == nullptr || left.ends != reversed(forward->source()) ||
+      keeps(forward->seq_offset, left.ack, entered.ack))
+    return Fit::kKnown;
+  const bool may_be_new =
+      time < forward->since + kShortestMemory || (unseen_starts_ > 0 && forward->used <= missed_at_);
+  return may_be_new ? Fit::kUnsure : Fit::kBreaks;
+}
+
 Fit Translations::fit(const Header& entered, const Header& left, Nanos time) const {
+  return std::min(fit_way(entered, left, time), fit_acknowledgement(entered, left, time));
+}
+
+Fit Translations::fit_way(const Header& entered, const Header& left, Nanos time) const {
   if (entered.opens() && !entered.acks()) return Fit::kNew;
   const Way* way = entered.opens() ? nullptr : way_by(hash_(with_vlans(entered.ends, entered.vlans)), time);
   if (way != nullptr && with_vlans(way->left, {}) == left.ends) {
@@ -128,7 +145,7 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
   const Nanos used =
       std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);
   const Connection before = way != nullptr ? way->left : reversed(forward->entered);
-  return (may_flush_ || time >= used + kShortestMemory) && may_be_picked_anew(entered.ends, before, left.ends)
+  return may_flush_ || (time >= used + kShortestMemory && may_be_picked_anew(entered.ends, before, left.ends))
              ? Fit::kUnsure
              : Fit::kBreaks;
 }
@@ -136,6 +153,7 @@ Fit Translations::fit(const Header& entered, const Header& left, Nanos time) con
 // Linux's NAT passes the packets that it finds invalid untranslated. A reset may have any numbers.
 Fit Translations::fit_unchanged(const Header& packet, Nanos time, const Parsed* bytes) const {
   if (packet.opens() && !packet.acks()) return Fit::kNew;
+  if (const Fit acks = fit_acknowledgement(packet, packet, time); acks != Fit::kKnown) return acks;
   const Way* own = way_by(hash_(with_vlans(packet.ends, packet.vlans)), time);
   if (own != nullptr && with_vlans(own->left, {}) == packet.ends) {
     const bool is_numbered = (packet.flags & (kTcpSyn | kTcpRst)) == 0;

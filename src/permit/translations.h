@@ -16,7 +16,8 @@ enum class Fit : uint8_t {
 };
 
 // How a function has been changing each connection, which is how it must go on: the same addresses and ports,
-// their inverse on the way back, and the same offset to the sequence numbers. Each VLAN has its own.
+// their inverse on the way back, and the same offset to the sequence numbers, which comes off the answers'
+// acknowledgements. Each VLAN has its own.
 //
 // It is taught only what is certain, since it accuses by it.
 //
@@ -95,6 +96,8 @@ class Translations {
   void end_answers(const Way& way);
   const Way* way_by(uint64_t entered, Nanos time) const;
   const Way* opposite_of(const Connection& ends, Vlans vlans, Nanos time) const;
+  Fit fit_way(const Header& entered, const Header& left, Nanos time) const;
+  Fit fit_acknowledgement(const Header& entered, const Header& left, Nanos time) const;
   Fit fit_new(const Header& entered, const Header& left, Nanos time) const;
 
   KeyedHash hash_;

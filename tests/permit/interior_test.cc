@@ -81,9 +81,11 @@ TEST(Permissions, HoldForAWholeConnectionInBothDirections) {
   EXPECT_EQ(function.pass(segment(kInner, 30, 10), segment(kOuter, 30, 10, 5)).kind, kChanged);
 
   const Frame reply = segment(reversed(kOuter), 0, 10);
-  EXPECT_EQ(function.pass(reply, with_ends(reply, reversed(from_port(kInner, 1)))).kind, kUnknown);
-  EXPECT_EQ(function.leave(with_ends(reply, reversed(kInner))).kind, kChanged);
-  EXPECT_EQ(function.leave(with_ends(reply, reversed(kInner))).kind, kUnknown) << "a second copy";
+  const Frame unshifted = lab::rewritten(reply, [](Frame& bytes) { bytes[kIpAt + 31] -= 5; });
+  EXPECT_EQ(function.pass(reply, with_ends(unshifted, reversed(from_port(kInner, 1)))).kind, kUnknown);
+  EXPECT_EQ(function.leave(with_ends(reply, reversed(kInner))).kind, kUnknown) << "it acknowledges too much";
+  EXPECT_EQ(function.leave(with_ends(unshifted, reversed(kInner))).kind, kChanged);
+  EXPECT_EQ(function.leave(with_ends(unshifted, reversed(kInner))).kind, kUnknown) << "a second copy";
 }
 
 TEST(Permissions, BeginAnewAtASynOrAfterASilence) {
