@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/text.h"
 #include "lab/traffic/random.h"
 
 namespace cw::test {
@@ -24,6 +25,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LyingTap, testing::Range(0, 4));
 
 TEST(LyingTapSeeds, NeverStopTheVerifier) {
   for (const std::string& lies : lies_seeds()) EXPECT_TRUE(run_lies(lies));
+}
+
+TEST(LyingTapSeeds, H1007_ARunThatPassedNothingIsNotSoughtBelow) {
+  EXPECT_TRUE(run_lies(*parse_hex("0104fd090a0c7c7c83ff01fcf5bf0200")));
 }
 
 }  // namespace

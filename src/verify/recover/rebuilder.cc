@@ -194,6 +194,7 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
 
 // After a run that was lost, nothing says where the next one's traces begin.
 std::optional<uint64_t> Rebuilder::find_by_sum(const PointLog::Run& run) const {
+  if (run.passed() == 0) return std::nullopt;
   const auto term = [&](uint64_t place) {
     return point_ == 0 ? tap::mac_term(below[place]) : below[place].digest;
   };
