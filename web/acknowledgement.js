@@ -1,43 +1,54 @@
-// The form with which an incident is acknowledged.
+// An incident's notes, and the form with which it is acknowledged.
 
-import {acknowledge, causeOf} from './api.js';
-import {html, note} from './dom.js';
+import {acknowledge, causeOf, isRefusal} from './api.js';
+import {html, note, show} from './dom.js';
 import {moment} from './format.js';
 
-/** @type {(incident: Incident, stop: AbortSignal) => HTMLElement} */
-export function acknowledgementForm({id, acknowledged}, stop) {
+/** @type {(what: string, written: IncidentNote) => HTMLElement} */
+const noteLine = (what, {by, time, note: text}) =>
+  html('p', {}, html('strong', {}, `${what} by the ${by}, ${moment(time)}. `), text);
+
+/** It acknowledges the incident as it was last given to `draw`. `onSaved` gets the incident as it then is.
+ * @type {(onSaved: (incident: Incident) => void, stop: AbortSignal) => {box: HTMLElement, draw: (incident: Incident) => void}} */
+export function acknowledgementForm(onSaved, stop) {
   const text = /** @type {HTMLInputElement} */ (
     html('input', {id: 'incident-note', 'aria-label': 'Note', placeholder: 'A note: what was found or done'})
   );
-  const trouble = html('div', {role: 'alert'});
-  const box = html(
-    'div',
-    {class: 'stack', id: 'acknowledgement'},
-    acknowledged &&
-      html(
-        'p',
-        {},
-        html('strong', {}, `Acknowledged by the ${acknowledged.by}, ${moment(acknowledged.time)}. `),
-        acknowledged.note,
-      ),
-    html(
-      'form',
-      {class: 'acknowledge'},
-      text,
-      html('button', {}, acknowledged ? 'Replace the note' : 'Acknowledge'),
-    ),
-    trouble,
-  );
-  box.addEventListener('submit', (event) => {
+  const [notes, button, trouble] = [html('div', {class: 'stack'}), html('button'), html('div', {role: 'alert'})];
+  const form = html('form', {class: 'acknowledge'}, text, button);
+  /** @type {Incident} */
+  let seen;
+  let saving = false;
+
+  async function save() {
+    const typed = text.value;
+    try {
+      const saved = await acknowledge(seen, typed, stop);
+      if (text.value === typed) text.value = '';
+      onSaved(saved);
+      return saved.acknowledged ? '' : 'It has grown since you saw it, so it is not acknowledged. Look again.';
+    } catch (error) {
+      return isRefusal(error)
+        ? `Cannot acknowledge it: ${causeOf(error)}.`
+        : `It is not known whether that was saved: ${causeOf(error)}. If so, it will show above.`;
+    }
+  }
+
+  form.addEventListener('submit', async (event) => {
     event.preventDefault();
-    acknowledge(id, text.value, stop).then(
-      (incident) => {
-        const renewed = acknowledgementForm(incident, stop);
-        box.replaceWith(renewed);
-        renewed.querySelector('button')?.focus();
-      },
-      (error) => trouble.replaceChildren(note(`Cannot acknowledge it: ${causeOf(error)}.`, 'warn')),
-    );
+    if (saving) return;
+    saving = true;
+    const warning = await save();
+    saving = false;
+    show(trouble, warning && note(warning, 'warn'));
   });
-  return box;
+
+  return {
+    box: html('div', {class: 'stack', id: 'acknowledgement'}, notes, form, trouble),
+    draw(incident) {
+      const {acknowledged, other_notes: others = []} = (seen = incident);
+      show(notes, others.map((each) => noteLine('Noted', each)), acknowledged && noteLine('Acknowledged', acknowledged));
+      show(button, acknowledged ? 'Add the note' : 'Acknowledge');
+    },
+  };
 }

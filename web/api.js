@@ -63,8 +63,12 @@ async function request(path, query, signal, change) {
   if (response.ok) return response;
   if (response.status === 401 && token === session.token) session.onRefused();
   const {error} = await response.json().catch(() => ({error: `the gateway answered ${response.status}`}));
-  throw new Error(error);
+  throw new Error(error, {cause: response.status});
 }
+
+/** Whether the gateway said no, so that nothing was done.
+ * @type {(error: unknown) => boolean} */
+export const isRefusal = (error) => error instanceof Error && Number(error.cause) < 500;
 
 /** Never gives an answer once `signal` has said stop.
  * @type {(path: string, query: Query, signal: AbortSignal) => Promise<any>} */
@@ -78,11 +82,14 @@ async function get(path, query, signal) {
   return answer;
 }
 
-/** @type {(id: string, note: string, signal: AbortSignal) => Promise<Incident>} */
-export async function acknowledge(id, note, signal) {
+/** It covers no more than `seen` has.
+ * @type {(seen: Incident, note: string, signal: AbortSignal) => Promise<Incident>} */
+export async function acknowledge({id, severity, findings, packets}, note, signal) {
+  const harmed = findings?.reduce((sum, found) => sum + found.packets, 0) ?? packets;
+  const body = JSON.stringify({note, seen_severity: severity, seen_packets: harmed});
   const limited = AbortSignal.any([signal, AbortSignal.timeout(REQUEST_MS)]);
   const path = `incidents/${encodeURIComponent(id)}/acknowledgement`;
-  return (await request(path, {}, limited, {method: 'PUT', body: JSON.stringify({note})})).json();
+  return (await request(path, {}, limited, {method: 'PUT', body})).json();
 }
 
 /** @type {(query: Query, signal: AbortSignal) => Promise<ChainsAnswer>} */

@@ -1,14 +1,18 @@
 // The panel that shows one incident or one block in full.
 
 import {acknowledgementForm} from './acknowledgement.js';
-import {causeOf, getIncidents, getTiming, getVerdicts, now} from './api.js';
+import {BEHIND_MS, causeOf, getIncidents, getTiming, getVerdicts, repeat} from './api.js';
 import {byId, html, note, pill, show} from './dom.js';
-import {connection, count, counted, flowName, isOpenEnded, moment, stretch} from './format.js';
+import {connection, count, counted, flowName, isOpenEnded, stretch} from './format.js';
+import {isBehind, onFreshness} from './freshness.js';
 import {plotTiming} from './plots.js';
 import {go, linkHere} from './route.js';
 import {TYPES, verdictRow} from './rows.js';
 import {PAGE, verdictList} from './verdict_list.js';
 import {TONES, aboutEachKind, aboutIncident, aboutVerdict, adviceBox, finding, victim} from './words.js';
+
+const POLL_MS = 700;
+const REDRAW_MS = 250;
 
 const panel = /** @type {HTMLDialogElement} */ (byId('detail'));
 const close = () => go({incident: undefined, block: undefined}, true);
@@ -107,13 +111,9 @@ async function findIncident(chain, id, stop) {
   }
 }
 
-/** @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Child>} */
-async function describeIncident(chain, id, stop) {
-  const incident = await findIncident(chain, id, stop);
-  const {type, start, end, flow, blocks = 0, packets = 0, findings = []} = incident;
-  const verdict = {tampering: 'tampered', drop: 'tampered', congestion: 'tampered', coverage_lost: 'unverifiable'}[
-    /** @type {'drop'} */ (type)
-  ];
+/** @type {(incident: Incident) => Child} */
+function incidentFacts(incident) {
+  const {type, blocks = 0, packets = 0, findings = []} = incident;
   const advice = aboutIncident(incident);
   return [
     (findings.length > 0 ? aboutEachKind(findings, incident.chain_drop_rate) : [advice]).map((each) => adviceBox(each)),
@@ -128,22 +128,68 @@ async function describeIncident(chain, id, stop) {
         : fact('Extent', `${counted(blocks, 'block')} of ${counted(packets, 'packet')} in all`),
       findings.map(findingFact),
     ),
-    acknowledgementForm(incident, stop),
-    html('h3', {}, 'Its blocks, oldest first'),
-    verdictList(
-      {
-        read: (cursor = start) =>
-          getVerdicts(chain, 'verdicts', {cursor, before: end, flow, verdict, limit: PAGE}, stop),
-        next: ({more, cursor}) => (more ? cursor : undefined),
-        rows: ({verdicts}) =>
-          verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
-        none: 'None is left',
-        more: 'Show later',
-      },
-      stop,
-    ),
-    note(`As of ${moment(now())}. An incident that is still going on may grow.`),
   ];
+}
+
+/** @type {(chain: Chain, incident: Incident, stop: AbortSignal) => HTMLElement} */
+function blocksOf(chain, incident, stop) {
+  const {type, start, end, flow} = incident;
+  const verdict = {tampering: 'tampered', drop: 'tampered', congestion: 'tampered', coverage_lost: 'unverifiable'}[
+    /** @type {'drop'} */ (type)
+  ];
+  return verdictList(
+    {
+      read: (cursor = start) =>
+        getVerdicts(chain, 'verdicts', {cursor, before: end, flow, verdict, limit: PAGE}, stop),
+      next: ({more, cursor}) => (more ? cursor : undefined),
+      rows: ({verdicts}) => verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
+      none: 'None is left',
+      more: 'Show later',
+    },
+    stop,
+  );
+}
+
+/** It keeps itself up to date, or says that it is behind: the panel hides the badge.
+ * @type {(chain: Chain, id: string, stop: AbortSignal) => Promise<Child>} */
+async function describeIncident(chain, id, stop) {
+  let askedAt = performance.now();
+  let incident = await findIncident(chain, id, stop);
+  let listedEnd = incident.end;
+  const [facts, newer] = [html('div', {class: 'stack'}), html('div')];
+  const blocks = html('div', {}, blocksOf(chain, incident, stop));
+  const form = acknowledgementForm((saved) => take(saved, performance.now()), stop);
+
+  function listAnew() {
+    listedEnd = incident.end;
+    blocks.replaceChildren(blocksOf(chain, incident, stop));
+    draw();
+  }
+
+  function draw() {
+    const behind = isBehind() || performance.now() - askedAt > BEHIND_MS;
+    show(facts, behind && note('Behind: this incident may have changed since.', 'warn'), incidentFacts(incident));
+    show(newer, listedEnd !== incident.end && html('button', {onclick: listAnew}, 'It has newer blocks: list again'));
+    form.draw(incident);
+  }
+
+  /** @type {(read: Incident, at: number) => void} */
+  function take(read, at) {
+    if (at > askedAt) [incident, askedAt] = [read, at];
+    draw();
+  }
+
+  async function refresh() {
+    const at = performance.now();
+    take(await findIncident(chain, id, stop), at);
+  }
+
+  draw();
+  repeat(stop, POLL_MS, refresh, () => {});
+  onFreshness(draw, stop);
+  const timer = setInterval(draw, REDRAW_MS);
+  stop.addEventListener('abort', () => clearInterval(timer));
+  return [facts, form.box, html('h3', {}, 'Its blocks, oldest first'), blocks, newer];
 }
 
 /** Shows the route's block or incident, if it has one, until `stop`.

@@ -30,11 +30,11 @@ export const counted = (number, noun) => `${count(number)} ${noun}${number === 1
 
 /** Rounds down, so that 100% means all.
  * @type {(share: number) => string} */
-export const percent = (share) => `${Math.floor(share * 1000) / 10}%`;
+export const percent = (share) => `${count(Math.floor(share * 1000) / 10)}%`;
 
 /** For a share that may be tiny.
  * @type {(share: number) => string} */
-export const rate = (share) => `${Number((share * 100).toPrecision(2))}%`;
+export const rate = (share) => `${(share * 100).toLocaleString([], {maximumSignificantDigits: 2})}%`;
 
 /** @type {(ip?: string, port?: number) => string} */
 const endpoint = (ip = '', port = 0) => (ip.includes(':') ? `[${ip}]:${port}` : `${ip}:${port}`);

@@ -6,6 +6,15 @@ import {byId} from './dom.js';
 const CONNECTING_MS = 1500;
 const REDRAW_MS = 250;
 
+const changes = new EventTarget();
+let behindNow = false;
+
+// While the badge says so, nothing else on the page may claim to be current.
+export const isBehind = () => behindNow;
+
+/** @type {(draw: () => void, signal: AbortSignal) => void} */
+export const onFreshness = (draw, signal) => changes.addEventListener('change', () => draw(), {signal});
+
 // The age keeps counting when nothing is heard, so a lost gateway shows as behind by itself.
 export class FreshnessBadge {
   #badge = byId('freshness');
@@ -49,5 +58,8 @@ export class FreshnessBadge {
     this.#badge.className = `pill ${connecting ? 'plain' : tone}`;
     this.#badge.textContent = connecting ? 'Connecting…' : text;
     this.#timer = setTimeout(() => this.#draw(), this.current ? BEHIND_MS - age + 1 : REDRAW_MS);
+    const was = behindNow;
+    behindNow = !connecting && tone === 'warn';
+    if (behindNow !== was) changes.dispatchEvent(new Event('change'));
   }
 }

@@ -15,7 +15,7 @@ const REDRAW_MS = 500;
 /** @type {Record<string, [string, Query]>} */
 const CHOICES = {
   serious: ['Serious', {type: 'tampering,blackout,drop', min_drop_rate: HEAVY_DROP_RATE}],
-  open: ['Not yet acknowledged', {severity: 'warning', unacknowledged: 'true'}],
+  open: ['Not yet acknowledged', {type: 'tampering,blackout,drop,coverage_lost,congestion', unacknowledged: 'true'}],
   all: ['All kinds', {}],
   tampering: ['Altered, injected, rerouted', {type: 'tampering'}],
   drop: ['Loss', {type: 'drop'}],
@@ -35,6 +35,7 @@ export function listIncidents(scope, type, span, stop) {
   chooser.addEventListener('change', () => go({type: chooser.value}), {signal: stop});
 
   const set = new IncidentSet({...scope, ...CHOICES[choice][1]}, span, PAGE, stop, () => draw());
+  set.showsAcknowledgements = true;
   /** @type {Incident[]} */
   let shown = [];
   let wanted = PAGE;
@@ -72,7 +73,7 @@ export function listIncidents(scope, type, span, stop) {
         set.loaded &&
         !set.current &&
         note('This list is behind, so incidents may be missing.', 'warn'),
-      shown.map(incidentRow),
+      shown.map((incident) => incidentRow(incident, !newest.has(incident.id))),
       whole && shown.length === 0 && note(`None in ${span.words}.`),
       whole && shown.length > 0 && unseen.length === 0 && note(`That is all in ${span.words}.`),
       !older && gapNotes(set),

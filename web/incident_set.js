@@ -17,6 +17,8 @@ export class IncidentSet {
 
   // Whether to keep all that it has, however many arrive.
   pinned = false;
+  // Whether to keep acknowledgements up to date too. No cursor tells of those.
+  showsAcknowledgements = false;
   loaded = false;
   expired = false;
   lost = false;
@@ -89,7 +91,8 @@ export class IncidentSet {
   async #refresh() {
     const askedAt = performance.now();
     const moves = !!this.#query.since && !String(this.#query.since).includes(':');
-    const due = moves && this.#known.size > 0 && askedAt - this.#begunAt > REVIEW_MS;
+    const every = this.showsAcknowledgements && !this.pinned ? POLL_MS : REVIEW_MS;
+    const due = (moves || this.showsAcknowledgements) && this.#known.size > 0 && askedAt - this.#begunAt > every;
     const crowded = this.#known.size > 2 * this.#size;
     const afresh = !this.loaded || due || (!this.pinned && (this.behind || crowded));
     const answer = await (afresh

@@ -3,7 +3,7 @@
 import {BEHIND_MS, getChains, grewSince, keepKnown, repeat, session} from './api.js';
 import {byId, field, html, mount, note, pill, show} from './dom.js';
 import {count, counted, moment, percent} from './format.js';
-import {FreshnessBadge} from './freshness.js';
+import {FreshnessBadge, isBehind, onFreshness} from './freshness.js';
 import {listIncidents} from './incident_list.js';
 import {IncidentSet} from './incident_set.js';
 import {gapNotes, isWhole} from './proof.js';
@@ -25,7 +25,7 @@ const READS = [
 ];
 
 /** @typedef {{name: string, tone: Tone, text: string, sort?: string}} Standing */
-/** @typedef {{chain: Chain, standing: Standing, time?: string, hasGaps: boolean}} Entry */
+/** @typedef {{chain: Chain, standing: Standing, time?: string, since?: string, hasGaps: boolean}} Entry */
 
 /** The gravest first. Those with a `sort` hold if the chain has an incident of that sort in the period.
  * @satisfies {Record<string, Standing>} */
@@ -82,16 +82,20 @@ function entryOf(chain, incidents, from, stale) {
   }
   const standing = ORDER.find(holds) ?? (grewSince(chain, from) ? STANDINGS.clean : STANDINGS.idle);
   const hasGaps = [STANDINGS.unchecked, STANDINGS.unsorted, STANDINGS.unconfirmed].some(holds);
-  return {chain, standing, time: timeOf(standing), hasGaps};
+  const time = timeOf(standing);
+  const began = incidents.filter(({findings}) => findings).map(({first_time}) => first_time);
+  return {chain, standing, time, since: [...began, standing.tone === 'good' ? undefined : time].sort()[0], hasGaps};
 }
 
-/** @type {(entry: Entry) => HTMLElement} */
-function chainRow({chain, standing, time}) {
-  const behind = standing === STANDINGS.behind || chain.freshness.behind;
+/** The chain was asked for `waited` milliseconds ago.
+ * @type {(entry: Entry, waited: number) => HTMLElement} */
+function chainRow({chain, standing, time, since}, waited) {
+  const aged = isBehind() && !chain.removed && (chain.freshness.age_ms ?? 0) + waited > BEHIND_MS;
+  const behind = standing === STANDINGS.behind || chain.freshness.behind || aged;
   const coverage = behind ? null : chain.recent?.coverage;
   return html(
     'a',
-    {class: 'row chain', href: linkToChain(chain.name, chain.id), 'data-key': chain.id},
+    {class: 'row chain', href: linkToChain(chain.name, chain.id, {harmed: route().from ? undefined : since}), 'data-key': chain.id},
     html('span', {}, pill(standing.tone, standing.name)),
     html(
       'span',
@@ -105,7 +109,7 @@ function chainRow({chain, standing, time}) {
     html(
       'span',
       {class: 'muted'},
-      behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} checked in full`,
+      behind ? 'behind' : typeof coverage === 'number' && `${percent(coverage)} checked in full just now`,
     ),
   );
 }
@@ -118,7 +122,7 @@ function answer(entries, sets, span, stale) {
   /** @type {(...standings: Standing[]) => number} */
   const having = (...standings) => entries.filter(({standing}) => standings.includes(standing)).length;
   const harmed = having(STANDINGS.tampered, STANDINGS.blackout, STANDINGS.heavyLoss);
-  const behind = stale || entries.some(({chain}) => chain.freshness.behind);
+  const behind = stale || isBehind() || entries.some(({chain}) => chain.freshness.behind);
   if (harmed === 0 && !behind && sets.some(isAwaited)) return note('Waiting for the gateway…');
   const [grave, heavy, slight] = sets;
   const doubtful = behind || !isWhole(grave, heavy) || !slight.current || entries.some(({hasGaps}) => hasGaps);
@@ -179,12 +183,8 @@ export function openOverview(stop) {
       all.push(...answer.chains.map((chain) => keepKnown(chain, known.get(chain.id))));
       page = answer;
     }
-    [chains, badge.completeAt, readAt, readTook] = [
-      all,
-      completeAt,
-      performance.now(),
-      performance.now() - began,
-    ];
+    [chains, readAt, readTook] = [all, performance.now(), performance.now() - began];
+    badge.completeAt = completeAt;
   }
 
   function showMore() {
@@ -209,11 +209,7 @@ export function openOverview(stop) {
       .map((chain) => entryOf(chain, found.get(chain.id) ?? [], span.from(), stale && !chain.removed))
       .filter(({chain, standing}) => !chain.removed || standing !== STANDINGS.idle);
     entries.sort((a, b) => ORDER.indexOf(a.standing) - ORDER.indexOf(b.standing) || a.chain.id - b.chain.id);
-    const noted = [
-      ...entries.filter(({standing}) => standing.tone !== 'good').map(({time}) => time),
-      ...[...found.values()].flat().filter(({findings}) => findings).map(({first_time}) => first_time),
-    ];
-    if (!awaited && !route().from) noteHarm(noted.sort()[0]);
+    if (!awaited && !route().from) noteHarm(entries.map(({since}) => since).sort()[0]);
     show(byId('answer'), entries.length > 0 ? answer(entries, sets, span, stale) : note('You have no chains yet.'));
 
     const words = plain(field('chain-filter').value).split(/\s+/);
@@ -223,7 +219,7 @@ export function openOverview(stop) {
     });
     show(
       byId('chains'),
-      listed.slice(0, wanted).map(chainRow),
+      listed.slice(0, wanted).map((entry) => chainRow(entry, performance.now() - readAt + readTook)),
       listed.length === 0 && entries.length > 0 && note('No chain has that in its name.'),
       listed.length > wanted &&
         html(
@@ -240,7 +236,8 @@ export function openOverview(stop) {
       show(byId('answer'), note(`Cannot read your chains: ${failure}. Trying again…`, 'warn'));
     draw();
   });
-  const timer = setInterval(draw, BEHIND_MS);
+  onFreshness(draw, stop);
+  const timer = setInterval(() => performance.now() - readAt > 2 * POLL_MS && draw(), POLL_MS);
   stop.addEventListener('abort', () => clearInterval(timer));
   field('chain-filter').addEventListener('input', () =>
     go({filter: field('chain-filter').value || undefined}, true),

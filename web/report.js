@@ -3,6 +3,7 @@
 import {causeOf, getReport} from './api.js';
 import {byId, html, note, pill, show, svg} from './dom.js';
 import {count, counted, percent, stretch} from './format.js';
+import {DONE} from './words.js';
 
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [720, 170, 44, 16, 20];
 const LISTED = 20;
@@ -75,6 +76,17 @@ const listOf = (title, all, incidents) => [
   all > LISTED && note('The signed file lists more.'),
 ];
 
+/** Gaps have a list of their own, so that graver incidents cannot crowd them out.
+ * @type {(report: MonthReport) => Child} */
+function incidentLists({incidents, unlisted_incidents: unlisted, incident_counts: counts}) {
+  const gaps = sum(Object.values(counts).map((byType) => byType.coverage_lost ?? 0));
+  const isGap = (/** @type {Incident} */ {type}) => type === 'coverage_lost';
+  return [
+    listOf('incident', incidents.length + unlisted - gaps, incidents.filter((each) => !isGap(each))),
+    listOf('coverage gap', gaps, incidents.filter(isGap)),
+  ];
+}
+
 /** @type {(report: MonthReport, file: string) => Child} */
 const describe = (report, file) => [
   report.shortfalls.map((text) => note(`Incomplete: ${text}.`, 'warn')),
@@ -86,8 +98,9 @@ const describe = (report, file) => [
       : `${percent(report.sum.total.coverage)} of ${counted(report.sum.total.packets, 'packet')} were checked in full`,
   ),
   html('p', {}, PARTS.map(({name, tone, of}) => [pill(tone, `${count(of(report.sum))} ${name}`), ' '])),
+  html('p', {}, `Packets found harmed: ${Object.entries(DONE).map(([kind, done]) => `${count(report.sum.found[/** @type {Kind} */ (kind)])} ${done}`).join(', ')}.`),
   plotDays(report),
-  listOf('incident', report.incidents.length + report.unlisted_incidents, report.incidents),
+  incidentLists(report),
   listOf('settings change', report.settings_changes.length, report.settings_changes),
   html('a', {href: file, download: `${report.chain}-${report.month}.jsonl`}, 'Save the signed report'),
 ];

@@ -1,7 +1,7 @@
 // One line of a list, for an incident or a block.
 
 import {html, pill} from './dom.js';
-import {count, counted, flowName, isOpenEnded, moment} from './format.js';
+import {connection, count, counted, flowName, isOpenEnded, moment} from './format.js';
 import {linkHere, linkToChain, route} from './route.js';
 import {TONES, aboutIncident, aboutVerdict, finding, summed, victim} from './words.js';
 
@@ -24,6 +24,14 @@ function someOf(items, separator) {
   return all.slice(0, MOST_NAMED).join(separator) + rest;
 }
 
+/** A finding with no connection stands for any number of them.
+ * @type {(findings: Finding[]) => string} */
+function victims(findings) {
+  const named = [...new Set(findings.flatMap((found) => connection(found) ?? []))];
+  if (named.length === 0 || findings.every(connection)) return someOf(findings.map(victim), ', ');
+  return `${named.slice(0, MOST_NAMED).join(', ')} and others`;
+}
+
 /** @type {(href: string, time: string, badge: HTMLElement, title: Child, detail: string) => HTMLElement} */
 const row = (href, time, badge, title, detail) =>
   html(
@@ -33,8 +41,9 @@ const row = (href, time, badge, title, detail) =>
     html('span', {}, title, detail && html('span', {class: 'muted detail'}, detail)),
   );
 
-/** @type {(incident: Incident) => HTMLElement} */
-export function incidentRow(incident) {
+/** One that `hasLeft` its list is no longer kept up to date.
+ * @type {(incident: Incident, hasLeft: boolean) => HTMLElement} */
+export function incidentRow(incident, hasLeft) {
   const {id, type, chain, chain_id, findings, packets} = incident;
   const {tone, title} = aboutIncident(incident);
   const onChain = route().chain !== undefined;
@@ -47,8 +56,9 @@ export function incidentRow(incident) {
       !onChain && html('strong', {}, `${chain}${incident.tenant ? ` of ${incident.tenant}` : ''}: `),
       findings ? someOf(summed(findings).map(finding), '; ') : title,
       incident.acknowledged && [' ', pill('plain', 'Acknowledged')],
+      hasLeft && [' ', pill('plain', 'No longer in this list')],
     ],
-    findings ? someOf(findings.map(victim), ', ') : packets ? counted(packets, 'packet') : '',
+    findings ? victims(findings) : packets ? counted(packets, 'packet') : '',
   );
   line.dataset.key = id;
   return line;
@@ -67,7 +77,7 @@ export function verdictRow(verdict, findings = verdict.findings) {
     verdict.last_time,
     pill(TONES[verdict.verdict], verdict.verdict),
     findings.length > 0 ? someOf(summed(findings).map(finding), '; ') : aboutVerdict(verdict).title,
-    `${findings.length > 0 ? someOf(findings.map(victim), ', ') : flowName(verdict)}, ${extent}`,
+    `${findings.length > 0 ? victims(findings) : flowName(verdict)}, ${extent}`,
   );
   line.dataset.key = verdict.cursor;
   return line;

@@ -45,8 +45,10 @@ function readEnds(words) {
 /** Gives the API's parameters. An end with no "from" or "to" may be either, but beside another it is the side that is left.
  * @type {(text: string) => Wanted} */
 export function parseSearch(text) {
-  const words = text.replaceAll(/-?>|→/g, ' $& ').split(/(?:\s|,|\bport\b)+/i).filter(Boolean);
-  const protocols = words.filter((word) => PROTOCOLS.test(word));
+  // The page names a rarer protocol by its number, before the two ends. The API searches every VLAN.
+  const [, number, rest] = /^\s*(?:(\d+)\s+(?=\S+:\d+\s*(?:-?>|→)))?(.*?)(?:\s+on vlan [\d.]+)?\s*$/is.exec(text) ?? [];
+  const words = rest.replaceAll(/-?>|→/g, ' $& ').split(/(?:\s|,|\bport\b)+/i).filter(Boolean);
+  const protocols = words.filter((word) => PROTOCOLS.test(word)).concat(number ?? []);
   const ends = readEnds(words.filter((word) => !PROTOCOLS.test(word)));
   if (ends.length > 2 || protocols.length > 1) throw new Error('give at most two addresses and one protocol');
   const [a, b] = ends;

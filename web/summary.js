@@ -3,6 +3,7 @@
 import {getVerdicts, grewSince, repeat} from './api.js';
 import {byId, html, note, show} from './dom.js';
 import {counted, moment, percent} from './format.js';
+import {isBehind, onFreshness} from './freshness.js';
 import {drawHistory} from './history.js';
 import {IncidentSet} from './incident_set.js';
 import {drawPath} from './path.js';
@@ -87,9 +88,9 @@ function noHarm(carried, span, unverified) {
 
 /** @type {(chain: Chain) => string} */
 function lately({recent, last_time, freshness}) {
-  if (!recent || freshness.behind) return '';
+  if (!recent || freshness.behind || isBehind()) return '';
   if (recent.coverage !== null) {
-    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were checked in full in the last two minutes.`;
+    return `${percent(recent.coverage)} of ${counted(recent.packets, 'packet')} were checked in full in the last one to two minutes.`;
   }
   return last_time ? `Idle. Its last verdict is of ${moment(last_time)}.` : 'It has carried no packets.';
 }
@@ -115,7 +116,7 @@ export function summarize(latest, span, stop) {
     const doubt =
       unverified.find(({contents}) => contents === 'unknown') ??
       unverified.find(isLastingDoubt);
-    const current = sets.every((set) => set.current);
+    const current = !isBehind() && sets.every((set) => set.current);
     const cutShort = fewTampering || fewBlackouts || fewDrops;
     const harmed = [...tampering, ...blackouts, ...drops];
     const found = [
@@ -171,6 +172,7 @@ export function summarize(latest, span, stop) {
     show(byId('history'), drawHistory(tracks, span));
   }
 
+  onFreshness(draw, stop);
   const timer = setInterval(draw, REDRAW_MS);
   stop.addEventListener('abort', () => clearInterval(timer));
   draw();

@@ -86,11 +86,18 @@ interface Verdict extends Connection {
   contents?: 'intact' | 'unknown';
 }
 
+interface IncidentNote {
+  time: string;
+  by: string;
+  note: string;
+}
+
 interface Incident {
   id: string;
   type: 'tampering' | 'drop' | 'congestion' | 'blackout' | 'coverage_lost' | 'settings_changed';
   severity: 'minor' | 'info' | 'warning' | 'critical';
-  acknowledged?: {time: string; by: string; note: string};
+  acknowledged?: IncidentNote;
+  other_notes?: IncidentNote[];
   tenant?: string;
   chain: string;
   chain_id: number;
@@ -155,6 +162,7 @@ interface MonthReport {
   sum: Counts;
   hours: (Counts & {hour: string})[];
   incidents: Incident[];
+  incident_counts: Record<string, Record<string, number>>;
   unlisted_incidents: number;
   settings_changes: Incident[];
 }

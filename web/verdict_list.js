@@ -92,7 +92,7 @@ export function verdictList(listing, stop) {
         html(
           'div',
           {class: 'more'},
-          note(`${counted(rows.length, 'block')} so far${first ? `, ${asOf}` : ''}. There may be more.`),
+          first && note(`${counted(rows.length, 'block')} so far, ${asOf}. There may be more.`),
           cutShort && html('button', {onclick: readOn}, failure ? 'Try again' : listing.more),
         ),
     );
@@ -110,6 +110,15 @@ export function verdictList(listing, stop) {
   }
 
   readOn();
+  // What was read in a stall is read anew.
+  async function recover() {
+    if (listing.readNewer || busy || !first?.freshness.behind) return;
+    const answer = await listing.read();
+    if (answer.freshness.behind || busy) return;
+    [first, place, rows.length] = [undefined, undefined, 0];
+    await readOn();
+  }
+  repeat(stop, POLL_MS, recover, () => {});
   if (listing.readNewer)
     repeat(stop, POLL_MS, readNewer, (cause) => {
       outOfTouch = cause !== null;

@@ -71,28 +71,30 @@ const CONGESTION = {
   action: 'If it keeps happening, send less or ask for more capacity.',
 };
 
-/** The sum of the gravest kind, at its worst place.
- * @type {(findings: Finding[]) => Finding} */
+/** The sums of the gravest kind, with its worst place first.
+ * @type {(findings: Finding[]) => Finding[]} */
 function gravest(findings) {
   const order = Object.keys(KINDS);
-  return summed(findings).sort(
+  const sums = summed(findings).sort(
     (a, b) =>
       order.indexOf(a.kind) - order.indexOf(b.kind) ||
       Number(!!a.congestion) - Number(!!b.congestion) ||
       b.packets - a.packets,
-  )[0];
+  );
+  return sums.filter(({kind}) => kind === sums[0].kind);
 }
 
 /** `dropRate` is the chain's, where it is known.
  * @type {(findings: Finding[], dropRate?: number) => Advice} */
 export function aboutFindings(findings, dropRate) {
-  const worst = gravest(findings);
-  if (worst.congestion) return {tone: 'plain', title: finding(worst), ...CONGESTION};
+  const places = gravest(findings);
+  const [worst, title] = [places[0], places.map(finding).join('; ')];
+  if (worst.congestion) return {tone: 'plain', title, ...CONGESTION};
   const [meaning, action] = KINDS[worst.kind];
   /** @type {Advice} */
-  const advice = {tone: 'bad', title: finding(worst), meaning, action};
+  const advice = {tone: 'bad', title, meaning, action};
   if (worst.kind !== 'drop' || dropRate === undefined) return advice;
-  advice.meaning += ` The chain was losing ${dropRate < HEAVY_DROP_RATE ? 'no more than' : 'up to'} ${rate(dropRate)} of its packets.`;
+  advice.meaning += ` Averaged over one to two minutes, the chain lost ${rate(dropRate)} of its packets.`;
   return dropRate < HEAVY_DROP_RATE ? {...advice, tone: 'warn'} : advice;
 }
 

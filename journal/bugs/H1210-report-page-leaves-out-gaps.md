@@ -1,6 +1,6 @@
 # H1210: The report on the page leaves out the gaps and the harm that its file has.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -10,4 +10,6 @@ Class: OTHER
 - **Seen.** Neither is shown, and the outage's incidents fall past the first 20
 - **Cause.** web/report.js
 
-**Test.** None yet.
+**What we did.** The report gives the harm by kind, and lists gaps apart from other incidents.
+
+**Test.** `Currency.test_*H1210_*` in `tests/cli/page_currency_check.py`, in Chromium. It fails on the former page.

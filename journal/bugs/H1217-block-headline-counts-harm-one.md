@@ -1,6 +1,6 @@
 # H1217: A block's headline counts the harm on one hop alone.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -10,4 +10,6 @@ Class: WRONG
 - **Seen.** "3 packets altered between ids and dpi"
 - **Cause.** `aboutEachKind` (web/words.js)
 
-**Test.** None yet.
+**What we did.** A headline lists every place of its kind.
+
+**Test.** `Currency.test_*H1217_*` in `tests/cli/page_currency_check.py`, in Chromium. It fails on the former page.

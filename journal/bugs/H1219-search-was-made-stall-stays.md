@@ -1,6 +1,6 @@
 # H1219: A search that was made in a stall stays behind.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -10,4 +10,6 @@ Class: OTHER
 - **Seen.** Two stay "behind" under "Current", one with no button
 - **Cause.** web/search.js reads only the tampered list again
 
-**Test.** None yet.
+**What we did.** A list whose first answer was behind is read anew once the gateway is current.
+
+**Test.** `Currency.test_*H1219_*` in `tests/cli/page_currency_check.py`, in Chromium. It fails on the former page.

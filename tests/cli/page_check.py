@@ -176,6 +176,23 @@ class Page(Browser):
         self.assertEqual(self.texts("#detail img"), [])
         self.see("#incidents a", "Acknowledged")
         self.picture("acknowledged")
+        self.press("#acknowledgement button")  # H1203: a second tap, with nothing typed.
+
+        def is_added() -> bool:
+            self.enter("incident-note", "a later note")
+            return "a later note" in self.texts("#acknowledgement")[0]
+
+        wait_for("a second note", is_added)
+        self.assertIn(ODD_NAME, self.texts("#acknowledgement")[0])
+
+    def check_the_provider_acknowledges_only_for_itself(self) -> None:  # H1207
+        name = get("/v1/incidents?chain=dns&type=tampering&unacknowledged=true")["incidents"][0]["id"]
+        with send("PUT", f"/v1/incidents/{name}/acknowledgement", {"note": "planned"}, OPERATOR_TOKEN) as answer:
+            self.assertEqual(answer.status, 200)
+        self.visit(f"chain=dns&incident={name}")
+        self.see("#acknowledgement p", "Noted by the operator")
+        self.see("#acknowledgement button", "Acknowledge")
+        self.assertEqual(get("/v1/audit")["entries"][-1]["action"], "acknowledge")
 
     def check_names_stay_text(self) -> None:
         self.visit("")
@@ -242,6 +259,7 @@ class Page(Browser):
         self.check_search()
         self.check_the_monthly_report()
         self.check_a_phone()
+        self.check_the_provider_acknowledges_only_for_itself()
         self.check_names_stay_text()
         self.check_silence_is_not_told_as_nothing()
         self.check_an_outage_keeps_the_token()

@@ -26,7 +26,7 @@ def statuses() -> Iterator[Any]:
         time.sleep(0.2)
 
 
-class Claims(Browser):
+class Scripted(Browser):
     """A token is its tenant's name. Times and addresses filter nothing."""
 
     def setUp(self) -> None:
@@ -80,6 +80,8 @@ class Claims(Browser):
         script = "return [location.href, document.title, document.body.innerText].join()"
         return str(self.browser.execute_script(script))
 
+
+class Claims(Scripted):
     def test_signing_out_ends_the_history_and_pages_that_the_browser_kept(self) -> None:
         self.incidents = [incident(1)]
         self.visit("chain=web&find=203.0.113.9")

@@ -66,7 +66,10 @@ def verdict(sequence: int, outcome: str = "clean", **members: Any) -> Any:
 
 
 class Gateway:
-    """`answer(path, query, token)` gives an object, the lines of a stream, or a status and its error."""
+    """`answer(path, query, token)` gives an object, the lines of a stream, or a status and its error.
+
+    A request's body is in `query`.
+    """
 
     def __init__(self, test: unittest.TestCase, answer: Callable[[str, dict[str, str], str], Any]):
         class Handler(SimpleHTTPRequestHandler):
@@ -76,12 +79,15 @@ class Gateway:
             def log_message(self, *_: Any) -> None:
                 pass
 
-            def do_GET(self) -> None:
+            def do_PUT(self) -> None:
+                self.do_GET(body=self.rfile.read(int(self.headers["Content-Length"])).decode())
+
+            def do_GET(self, **more: str) -> None:
                 target = urllib.parse.urlsplit(self.path)
                 if not target.path.startswith("/v1/"):
                     return super().do_GET()
                 token = self.headers["Authorization"].removeprefix("Bearer ")
-                given = answer(target.path[4:], dict(urllib.parse.parse_qsl(target.query)), token)
+                given = answer(target.path[4:], dict(urllib.parse.parse_qsl(target.query)) | more, token)
                 code, given = (given[0], {"error": given[1]}) if isinstance(given, tuple) else (200, given)
                 try:
                     self.send_response(code)
