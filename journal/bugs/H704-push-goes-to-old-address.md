@@ -1,6 +1,6 @@
 # H704: After a receiver's name moves to a new address, the next incident goes to the old address and never reaches the new one.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -8,6 +8,8 @@ Class: LOSS
 - **Promise:** push.md: "Each incident arrives at least once".
 - **What happens:** the receiver's name moves. 70 s later the next incident goes to the old server, which still answers, and the new one never gets it. By the code there is no time limit.
 - **Cause:** `Courier::deliver` uses `Names::find` (net/names.cc), which answers with the last look-up's result and looks up only for the next time.
-- **Runs:** 2 of 2. Control passed. **Fix:** for push, wait for a new look-up unless the last is a few seconds old.
+- **Runs:** 2 of 2. Control passed. **Proposed fix:** for push, wait for a new look-up unless the last is a few seconds old.
 
-**Test.** `tests/finds/clients/push_goes_to_old_address.py`, which is expected to fail.
+**What we did.** `Names::find` now always waits for a look-up, and a failed one fails the delivery. The old way is `find_as_before`, for nodes' own connections, which check their peer and try again. It costs one look-up a batch.
+
+**Test.** `NamesTest.H704_*`. The script that first showed it passes.

@@ -43,7 +43,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {control::kStatus,        "read the status",       kGateway,            kLedger},
     {control::kUnheard,       "ask who has heard",     kGateway,            kLedger},
     {control::kAudit,         "read an audit trail",   kGateway,            kLedger},
-    {control::kGatewaysUp,    "ask who pushes",        kGateway,            kLedger},
+    {control::kOfferToPush,   "offer to push",         kGateway,            kLedger},
     {control::kPresence,      "ask who is up",         kLedger,             kLedger},
     {control::kRelay,         "pass on heartbeats",    kLedger,             kLedger},
     {control::kSilences,      "ask who is silent",     kLedger,             kLedger},

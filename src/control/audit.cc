@@ -32,7 +32,7 @@ void redact(google::protobuf::Message& message) {
 
 std::string tenant_concerned(const pb::ControlCommand& command) {
   return command.key().tenant() + command.sign_in().tenant() + command.push().tenant() +
-         command.retention().tenant() + command.rotate_token().name();
+         command.acknowledge().tenant() + command.retention().tenant() + command.rotate_token().name();
 }
 
 Result<pb::AuditPage> read_trail(const raft::Host& host, const pb::AuditQuery& query) {

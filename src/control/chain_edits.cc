@@ -32,7 +32,11 @@ void put_changed(Edit edit, pb::ChainRecord record) {
 // Every change that takes effect goes through here, so a chain's last history entry tells taps what is new.
 void put_with_history(Edit edit, pb::ChainRecord record, std::string what) {
   auto& history = *record.mutable_history();
-  if (history.size() >= kMaxHistory) history.erase(history.begin());
+  if (history.size() >= kMaxHistory) {
+    record.mutable_last_dropped()->set_revision(history.begin()->revision());
+    record.mutable_last_dropped()->set_time(history.begin()->time());
+    history.erase(history.begin());
+  }
   pb::SettingsChange& change = *history.Add();
   change.set_revision(edit.state.revision() + 1);
   change.set_version(record.chain().version());

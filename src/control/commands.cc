@@ -192,7 +192,7 @@ void free_chain(ClusterState& state, ChainId id) {
   const pb::ChainRecord* old = state.chain(id);
   if (!can_be_freed(old)) return;
   const pb::TenantRecord* owner = state.tenant(old->chain().tenant());
-  if (owner != nullptr && !old->history().empty() &&
+  if (owner != nullptr && !old->chain().staged() && !old->history().empty() &&
       old->history().rbegin()->revision() > owner->last_freed().revision()) {
     pb::TenantRecord tenant = *owner;
     tenant.mutable_last_freed()->set_revision(old->history().rbegin()->revision());
@@ -320,6 +320,8 @@ Status dispatch(Edit edit) {
       return change_sign_in(edit, command.sign_in());
     case Command::kPushed:
       return note_pushed(edit.state, command.pushed());
+    case Command::kAcknowledge:
+      return {};
     case Command::kRestatement:  // The Machine applies it.
     case Command::ACTION_NOT_SET:
       break;

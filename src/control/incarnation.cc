@@ -60,6 +60,7 @@ void carry_chain(Edit edit, const pb::Restore& restore, const pb::ChainRecord& o
   pb::ChainRecord record;
   *record.mutable_chain() = readdressed(old.chain(), find);
   *record.mutable_history() = old.history();
+  if (old.has_last_dropped()) *record.mutable_last_dropped() = old.last_dropped();
   record.set_group(old.group());
   if (old.chain().removed()) {
     record.set_retired(true);

@@ -40,7 +40,7 @@ LedgerRole::LedgerRole(Runtime& runtime, raft::Store& store, Options options)
   serve_status(runtime, host_, roster_, options.self.name());
   serve_unheard(host_, roster_);
   serve_audit(host_);
-  serve_gateways_up(runtime, host_, roster_);
+  serve_push_offers(runtime, host_);
   serve_commands();
   agent_.start(options.cache, options.identity.incarnation());
   groups_.set_members(kControlGroup, first_to_ask(agent_.directory(), options));

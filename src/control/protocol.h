@@ -14,16 +14,16 @@ inline constexpr uint32_t kControlGroup = 0;
 inline constexpr uint32_t kFormat = 1;
 
 // Served by group 0's replicas.
-inline constexpr Method kSync = 60;        // SyncRequest -> SyncUpdate
-inline constexpr Method kCommand = 61;     // ControlCommand -> ControlResult
-inline constexpr Method kStatus = 62;      // StatusRequest -> ClusterStatus
-inline constexpr Method kPresence = 63;    // StatusRequest -> TapPresence
-inline constexpr Method kRelay = 64;       // Heartbeats -> an empty message
-inline constexpr Method kUnheard = 68;     // Audience -> Unheard
-inline constexpr Method kGatewaysUp = 80;  // An empty message -> GatewayNames
-inline constexpr Method kAudit = 88;       // AuditQuery -> AuditPage
-inline constexpr Method kTurn = 90;        // An empty message -> Turn
-inline constexpr Method kRevision = 91;    // An empty message -> Mark, past every confirmed change
+inline constexpr Method kSync = 60;         // SyncRequest -> SyncUpdate
+inline constexpr Method kCommand = 61;      // ControlCommand -> ControlResult
+inline constexpr Method kStatus = 62;       // StatusRequest -> ClusterStatus
+inline constexpr Method kPresence = 63;     // StatusRequest -> TapPresence
+inline constexpr Method kRelay = 64;        // Heartbeats -> an empty message
+inline constexpr Method kUnheard = 68;      // Audience -> Unheard
+inline constexpr Method kOfferToPush = 80;  // PushOffer -> PushOffers
+inline constexpr Method kAudit = 88;        // AuditQuery -> AuditPage
+inline constexpr Method kTurn = 90;         // An empty message -> Turn
+inline constexpr Method kRevision = 91;     // An empty message -> Mark, past every confirmed change
 
 // Served by verifiers, to the controller.
 inline constexpr Method kProbe = 65;  // Both are empty.

@@ -22,6 +22,11 @@ Status remove_destination(const std::string& name, pb::TenantPush& push) {
   return {};
 }
 
+bool follows(const pb::PushReport::Entry& entry, const pb::PushProgress& saved) {
+  if (entry.progress().author() != saved.author()) return entry.began_from() == saved.author();
+  return entry.progress().serial() >= saved.serial();
+}
+
 }  // namespace
 
 Status change_push(Edit edit, const pb::PushChange& change) {
@@ -44,25 +49,23 @@ Status note_pushed(ClusterState& state, const pb::PushReport& report) {
     if (!tenant) continue;
     auto& destinations = *tenant->mutable_push()->mutable_destinations();
     const auto found = std::ranges::find(destinations, entry.destination(), &pb::Destination::id);
-    if (found == destinations.end()) continue;
+    if (found == destinations.end() || !follows(entry, found->progress())) continue;
     *found->mutable_progress() = entry.progress();
     state.put(std::move(*tenant));
   }
   return {};
 }
 
-void serve_gateways_up(Runtime& runtime, raft::Host& host, const Roster& roster) {
-  raft::serve<pb::GatewayNames, pb::GatewayNames>(
-      host, kGatewaysUp, [&](raft::GroupId, const pb::GatewayNames&, const auto& answer) {
-        const ClusterState* state = state_on(host);
-        if (state == nullptr) return answer(no_state());
-        pb::GatewayNames up;
-        for (const auto& [name, node] : state->nodes()) {
-          if (node.spec().role() == pb::NodeSpec::GATEWAY &&
-              roster.silence(name, runtime.now()) < kSilenceLimit)
-            up.add_names(name);
-        }
-        answer(std::move(up));
+void serve_push_offers(Runtime& runtime, raft::Host& host) {
+  const auto latest = std::make_shared<std::map<std::string, std::pair<Nanos, pb::PushOffer>>>();
+  raft::serve<pb::PushOffer, pb::PushOffers>(
+      host, kOfferToPush, [&runtime, latest](raft::GroupId, const pb::PushOffer& offer, const auto& answer) {
+        (*latest)[offer.gateway()] = {runtime.now(), offer};
+        std::erase_if(*latest,
+                      [&](const auto& each) { return each.second.first < runtime.now() - kPushLease; });
+        pb::PushOffers holding;
+        for (const auto& [gateway, made] : *latest) *holding.add_offers() = made.second;
+        answer(std::move(holding));
       });
 }
 

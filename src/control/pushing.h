@@ -1,19 +1,20 @@
 #pragma once
 
 #include "control/edit.h"
-#include "control/roster.h"
 #include "raft/host.h"
 
-// Group 0's part in pushing incidents. It stores what gateways have checked, and says which of them are up.
+// Group 0's part in pushing incidents. It stores what gateways have checked, and says which of them can push.
 namespace cw::control {
 
 inline constexpr int kMaxDestinations = 4;  // For each tenant.
 
 Status change_push(Edit edit, const pb::PushChange& change);
 
-// Passes over destinations that have been removed.
+// Passes over destinations that have been removed, and progress that does not follow from what is saved.
 Status note_pushed(ClusterState& state, const pb::PushReport& report);
 
-void serve_gateways_up(Runtime& runtime, raft::Host& host, const Roster& roster);
+// An offer holds for this long. Each is answered with all that hold.
+inline constexpr Nanos kPushLease = 1400 * kMillisecond;
+void serve_push_offers(Runtime& runtime, raft::Host& host);
 
 }  // namespace cw::control

@@ -6,6 +6,11 @@
 namespace cw::ledger {
 namespace {
 
+using Acknowledgement = pb::Incident::Acknowledgement;
+
+constexpr int kIdsKept = 16;
+constexpr uint64_t kGrowthThatLapses = 10;
+
 bool names(const pb::Acknowledge& asked, const pb::Incident& incident) {
   return incident.position() != 0 && incident.first_sequence() == asked.first_sequence() &&
          incident.part() == asked.part();
@@ -19,7 +24,47 @@ pb::Incident* find_in_head(const pb::Acknowledge& asked, pb::ChainHead& head) {
   return names(asked, head.ended_blackout()) ? head.mutable_ended_blackout() : nullptr;
 }
 
+bool covers(const Acknowledgement& seen, const pb::Incident& incident) {
+  return static_cast<uint32_t>(severity_of(incident)) <= seen.severity() &&
+         (!seen.has_harm() || harm_of(incident) / kGrowthThatLapses < std::max<uint64_t>(seen.harm(), 1));
+}
+
 }  // namespace
+
+Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident) {
+  auto& ids = *incident.mutable_acknowledgement_ids();
+  if (std::ranges::count(ids, asked.id()) > 0) return {};
+  const Acknowledgement& given = asked.acknowledgement();
+  const Acknowledgement& last =
+      given.of_provider() ? incident.provider_acknowledgement() : incident.acknowledgement();
+  const auto stays = [&](const Acknowledgement& old) {
+    return !old.note().empty() && (!asked.has_replaces() || old.time() / kMicrosecond != asked.replaces() ||
+                                   old.of_provider() != given.of_provider());
+  };
+
+  std::vector<Acknowledgement> earlier;
+  std::ranges::copy_if(incident.earlier_notes(), std::back_inserter(earlier), stays);
+  const bool only_confirms =
+      stays(last) && covers(last, incident) &&
+      (given.note().empty() || (given.note() == last.note() && given.by() == last.by()));
+  if (stays(last) && !only_confirms) earlier.push_back(last);
+  if (std::ranges::count(earlier, given.of_provider(), &Acknowledgement::of_provider) > kMaxEarlierNotes) {
+    const auto own = std::ranges::find(earlier, given.by(), &Acknowledgement::by);
+    if (own == earlier.end())
+      return fail(Code::kConflict, "the incident has no room for another note; replace one");
+    earlier.erase(own);
+  }
+
+  Acknowledgement next = only_confirms ? last : given;
+  next.set_severity(std::max(last.severity(), given.severity()));
+  next.set_harm(std::max(last.harm(), given.harm()));
+  *(given.of_provider() ? incident.mutable_provider_acknowledgement() : incident.mutable_acknowledgement()) =
+      next;
+  incident.mutable_earlier_notes()->Assign(earlier.begin(), earlier.end());
+  if (ids.size() == kIdsKept) ids.erase(ids.begin());
+  ids.Add(asked.id());
+  return {};
+}
 
 Status acknowledge(const pb::Acknowledge& asked, ChainList& chain, Transaction& transaction) {
   pb::Incident closed;
@@ -28,15 +73,29 @@ Status acknowledge(const pb::Acknowledge& asked, ChainList& chain, Transaction& 
     closed.ParseFromString(transaction.rows.get(incident_key(chain.id(), asked.position())).value_or(""));
   pb::Incident& incident = open != nullptr ? *open : closed;
   if (!names(asked, incident)) return fail(Code::kUnavailable, "the incident has just changed; try again");
-  *incident.mutable_acknowledgement() = asked.acknowledgement();
+  if (!asked.has_id()) {
+    *incident.mutable_acknowledgement() = asked.acknowledgement();
+  } else if (Status added = add_acknowledgement(asked, incident); !added) {
+    return added;
+  }
   transaction.changes.put(incident_key(chain.id(), incident.position()), incident.SerializeAsString());
   if (open != nullptr) chain.save(transaction.changes);
   return {};
 }
 
-bool is_acknowledged(const pb::Incident& incident) {
-  return incident.has_acknowledgement() &&
-         static_cast<uint32_t>(severity_of(incident)) <= incident.acknowledgement().severity();
+uint64_t harm_of(const pb::Incident& incident) {
+  uint64_t harmed = 0;
+  for (const pb::Incident::Finding& finding : incident.findings()) harmed += finding.packets();
+  return incident.findings().empty() ? incident.packets() : harmed;
+}
+
+const Acknowledgement* acknowledgement_of(const pb::Incident& incident, bool for_provider) {
+  if (for_provider && incident.has_provider_acknowledgement() &&
+      covers(incident.provider_acknowledgement(), incident))
+    return &incident.provider_acknowledgement();
+  return incident.has_acknowledgement() && covers(incident.acknowledgement(), incident)
+             ? &incident.acknowledgement()
+             : nullptr;
 }
 
 }  // namespace cw::ledger

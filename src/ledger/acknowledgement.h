@@ -2,15 +2,25 @@
 
 #include "ledger/chain_list.h"
 
+// An acknowledgement covers what its author saw, and erases no note but the one that it names. The provider's
+// counts only for the provider.
 namespace cw::ledger {
 
 inline constexpr size_t kMaxNoteBytes = 1000;
+inline constexpr int kMaxEarlierNotes = 4;  // Of the tenant, and of the provider.
 
-// Puts the note on the incident, in place of any earlier one. The incident keeps its position. Fails with
-// kUnavailable if the incident has moved and closed since the asker read it.
+// The incident keeps its position. Fails with kUnavailable if it has moved and closed since the asker read
+// it.
 Status acknowledge(const pb::Acknowledge& asked, ChainList& chain, Transaction& transaction);
 
-// An acknowledgement holds until the incident grows more severe than it was.
-bool is_acknowledged(const pb::Incident& incident);
+// A repeat changes nothing. Past kMaxEarlierNotes the same author's oldest goes, or else it fails with
+// kConflict.
+Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident);
+
+// The packets that its findings name, or all of its packets if it has no findings.
+uint64_t harm_of(const pb::Incident& incident);
+
+// The one that holds for such a reader, or null. It lapses when the severity rises or the harm grows tenfold.
+const pb::Incident::Acknowledgement* acknowledgement_of(const pb::Incident& incident, bool for_provider);
 
 }  // namespace cw::ledger

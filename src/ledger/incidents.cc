@@ -28,7 +28,7 @@ bool matches(const pb::IncidentFilter& filter, const pb::Incident& incident) {
   const IncidentType type = type_of(incident);
   if (type == IncidentType::kDrop && chain_drop_rate(incident) < filter.min_drop_rate()) return false;
   if (static_cast<uint32_t>(severity_of(incident)) < filter.least_severity()) return false;
-  if (filter.unacknowledged() && is_acknowledged(incident)) return false;
+  if (filter.unacknowledged() && acknowledgement_of(incident, filter.for_provider()) != nullptr) return false;
   if (filter.has_first_sequence() &&
       (incident.first_sequence() != filter.first_sequence() || incident.part() != filter.part())) {
     return false;

@@ -56,7 +56,7 @@ void Channel::connect(const HostPort& peer) {
   if (is_ip_address(peer.host)) {
     return socket_.async_connect({asio::ip::make_address(peer.host), peer.port}, connected);
   }
-  asio::use_service<Names>(context_).find(
+  asio::use_service<Names>(context_).find_as_before(
       peer.host, [self = shared_from_this(), port = peer.port, connected](const Names::Addresses& addresses) {
         if (!addresses) return self->lose(addresses.error().message);
         std::vector<tcp::endpoint> endpoints;

@@ -27,13 +27,16 @@ Names::Addresses Names::ask_system(const std::string& host) {
   return error ? Addresses(Error{Code::kUnavailable, error.message()}) : addresses;
 }
 
+void Names::find_as_before(const std::string& host, std::function<void(const Addresses&)> found) {
+  const Name& name = names_[host];
+  if (name.known.empty()) return find(host, std::move(found));
+  ask(host);
+  asio::post(get_io_context(), std::bind_front(std::move(found), Addresses(name.known)));
+}
+
 void Names::find(const std::string& host, std::function<void(const Addresses&)> found) {
+  ask(host);
   Name& name = names_[host];
-  if (!std::exchange(name.asking, true)) ask(host);
-  if (!name.known.empty()) {
-    asio::post(get_io_context(), std::bind_front(std::move(found), Addresses(name.known)));
-    return;
-  }
   name.waiting.push_back(std::move(found));
   if (name.waiting.size() <= kMostWaiting) return;
   asio::post(get_io_context(),
@@ -43,6 +46,7 @@ void Names::find(const std::string& host, std::function<void(const Addresses&)> 
 }
 
 void Names::ask(const std::string& host) {
+  if (std::exchange(names_[host].asking, true)) return;
   std::thread([this, host, look_up = look_up_, mailbox = mailbox_] {
     const Addresses answer = look_up(host);
     const std::scoped_lock lock(mailbox->mutex);

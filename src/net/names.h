@@ -14,7 +14,6 @@ namespace cw::io {
 // Finds the addresses of host names for one event loop: `boost::asio::use_service<Names>(context)`.
 //
 // Each name has at most one look-up under way, on a thread of its own, so one that hangs holds up no other.
-// A name that was found before is answered at once as it was then, and looked up again for the next time.
 class Names final : public boost::asio::io_context::service {
  public:
   using Addresses = Result<std::vector<boost::asio::ip::address>>;
@@ -24,8 +23,13 @@ class Names final : public boost::asio::io_context::service {
 
   explicit Names(boost::asio::io_context& context, LookUp look_up = ask_system);
 
-  // `found` runs later, on the loop. Only the latest kMostWaiting callers wait for one name; the rest fail.
+  // Waits for a look-up. `found` runs later, on the loop. Only the latest kMostWaiting callers wait for one
+  // name; the rest fail.
   void find(const std::string& host, std::function<void(const Addresses&)> found);
+
+  // Answers a name that was found before as it was then, however long ago, and looks it up again for the next
+  // time. It is for a caller that tries again by itself, and can tell a wrong peer from the right one.
+  void find_as_before(const std::string& host, std::function<void(const Addresses&)> found);
 
   static constexpr size_t kMostWaiting = 64;
 

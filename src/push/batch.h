@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "push/allowance.h"
 #include "push/message.h"
 #include "push/receiver.h"
@@ -13,11 +15,12 @@ struct Batch {
   std::string authorities;  // PEM. Empty: the system's.
   std::string secret;
   std::vector<Json> incidents;
+  std::stop_token stop;  // Ends the delivery at once.
 };
 
 struct Receipt {
   size_t delivered = 0;  // The receiver has taken this many of the first incidents.
-  std::string error;     // Why not all.
+  std::string error;     // Why not all. Empty if the rest may follow at once.
 };
 
 // Delivers a batch, and calls back later on the caller's thread.

@@ -1,78 +1,128 @@
 #include "push/pusher.h"
 
 #include "control/protocol.h"
+#include "control/pushing.h"
 #include "control/token.h"
 
 namespace cw::push {
 namespace {
 
 using control::kControlGroup;
+using control::kPushLease;
 
-constexpr Nanos kAskEvery = 500 * kMillisecond;
-constexpr Nanos kSaveEvery = 2 * kSecond;
+constexpr Nanos kOfferEvery = 300 * kMillisecond;
+constexpr Nanos kSaveEvery = 500 * kMillisecond;
+constexpr Nanos kHandover = kOfferEvery + kSaveEvery;
+constexpr Nanos kProbeEvery = kSecond;
 
 }  // namespace
 
 Pusher::Pusher(Runtime& runtime, const control::Agent& agent, ReadNews read, Deliver deliver)
-    : world_{runtime, std::move(read), std::move(deliver)},
+    : read_(std::move(read)),
+      world_{runtime, std::bind_front(&Pusher::read, this), std::move(deliver),
+             [this] { return world_.runtime.now() < leased_until_; }},
       agent_(agent),
       groups_(runtime),
       client_(runtime, groups_) {
-  ask_who_is_up();
+  offer();
   save_progress();
 }
 
-void Pusher::ask_who_is_up() {
+void Pusher::offer() {
   const auto go_on = [this] {
     take_share();
-    world_.runtime.after(kAskEvery, [this] { ask_who_is_up(); });
+    world_.runtime.after(kOfferEvery, [this] { offer(); });
   };
   if (!any_destination_) return go_on();
+  pb::PushOffer own;
+  own.set_gateway(agent_.self().name());
+  own.mutable_unreadable()->Add(unreadable_.begin(), unreadable_.end());
   groups_.set_members(kControlGroup, agent_.directory().group_addresses(kControlGroup));
-  raft::call<pb::GatewayNames>(groups_, kControlGroup, control::kGatewaysUp, pb::GatewayNames(),
-                               [this, go_on](Result<pb::GatewayNames> up) {
-                                 if (up) up_ = std::move(*up);
-                                 go_on();
-                               });
+  raft::call<pb::PushOffers>(groups_, kControlGroup, control::kOfferToPush, own,
+                             [this, go_on, asked_at = world_.runtime.now()](Result<pb::PushOffers> offers) {
+                               if (!world_.is_leased()) take_share();  // Others may have served meanwhile.
+                               if (offers) offers_ = std::move(*offers);
+                               if (offers) leased_until_ = asked_at + kPushLease;
+                               go_on();
+                             });
 }
 
-// Rendezvous hashing, so that a gateway's coming or going moves only its own destinations.
-bool Pusher::is_own(uint64_t destination) const {
-  const auto first = std::ranges::min_element(up_.names(), {}, [&](const std::string& gateway) {
-    return control::hash_token(fmt::format("{} {}", destination, gateway));
+void Pusher::read(const std::string& tenant, const std::optional<std::string>& cursor,
+                  const std::function<void(Result<News>)>& done) {
+  read_(tenant, cursor, [this, tenant, done](Result<News> news) {
+    if ((!news || news->partial) && unreadable_.insert(tenant).second) probe(tenant);
+    done(std::move(news));
   });
-  return first != up_.names().end() && *first == agent_.self().name();
+}
+
+void Pusher::probe(const std::string& tenant) {
+  world_.runtime.after(kProbeEvery, [this, tenant] {
+    read_(tenant, std::nullopt, [this, tenant](const Result<News>& news) {
+      if (!news) return probe(tenant);
+      unreadable_.erase(tenant);
+    });
+  });
+}
+
+// Rendezvous hashing, so that a gateway's coming or going moves only its own destinations. If none can read
+// the incidents, one still has the destination, and says why it fails.
+bool Pusher::is_own(const std::string& tenant, uint64_t destination) const {
+  const auto first = std::ranges::min_element(offers_.offers(), {}, [&](const pb::PushOffer& offer) {
+    return std::pair(std::ranges::binary_search(offer.unreadable(), tenant),
+                     control::hash_token(fmt::format("{} {}", destination, offer.gateway())));
+  });
+  return first != offers_.offers().end() && first->gateway() == agent_.self().name();
 }
 
 void Pusher::take_share() {
-  const std::pair basis(agent_.directory().revision(), up_.SerializeAsString());
+  if (!world_.is_leased()) offers_.Clear();
+  const std::pair basis(agent_.directory().revision(), offers_.SerializeAsString());
   if (std::exchange(shared_by_, basis) == basis) return;
-  auto former = std::exchange(subscriptions_, {});
+  auto former = std::exchange(leases_, {});
   any_destination_ = false;
   for (const auto& [name, tenant] : agent_.directory().tenants()) {
     for (const pb::Destination& destination : tenant.push().destinations()) {
       any_destination_ = true;
-      if (!is_own(destination.id())) continue;
-      std::shared_ptr<Subscription> subscription = std::move(former[destination.id()]);
-      if (subscription == nullptr) {
-        subscription = std::make_shared<Subscription>(world_, name, destination);
-        subscription->start();
-      }
-      subscription->allow(tenant.push());
-      subscriptions_[destination.id()] = std::move(subscription);
+      if (!is_own(name, destination.id())) continue;
+      leases_.insert(former.extract(destination.id()));
+      const Lease fresh{world_.runtime.now() + kHandover};
+      serve(leases_.try_emplace(destination.id(), fresh).first->second, tenant, destination);
     }
   }
+  for (const auto& [id, ended] : former) collect_progress(ended);
+}
+
+void Pusher::serve(Lease& lease, const pb::TenantRecord& tenant, const pb::Destination& destination) {
+  if (lease.subscription == nullptr &&
+      (agent_.synced_at() < lease.begins_at || unsaved_.contains(destination.id()))) {
+    shared_by_ = {};
+    return;
+  }
+  if (lease.subscription == nullptr || !lease.subscription->follows(destination.progress())) {
+    lease.subscription = std::make_shared<Subscription>(world_, tenant.name(), destination);
+    lease.subscription->start();
+  }
+  lease.subscription->allow(tenant.push());
+}
+
+void Pusher::collect_progress(const Lease& lease) {
+  if (const auto entry = lease.subscription ? lease.subscription->report() : std::nullopt)
+    unsaved_[entry->destination()] = *entry;
 }
 
 void Pusher::save_progress() {
   const auto go_on = [this] { world_.runtime.after(kSaveEvery, [this] { save_progress(); }); };
+  for (const auto& [id, lease] : leases_) collect_progress(lease);
+  if (unsaved_.empty()) return go_on();
   pb::ControlCommand command;
-  for (const auto& [id, subscription] : subscriptions_) subscription->report(*command.mutable_pushed());
-  if (command.pushed().entries().empty()) return go_on();
+  for (const auto& [id, entry] : unsaved_) *command.mutable_pushed()->add_entries() = entry;
   client_.submit(command, [this, go_on, report = command.pushed()](const Result<pb::ControlResult>& saved) {
+    if (!saved) return go_on();
     for (const pb::PushReport::Entry& entry : report.entries()) {
-      if (!saved && subscriptions_.contains(entry.destination()))
-        subscriptions_.at(entry.destination())->report_lost();
+      const uint64_t id = entry.destination();
+      if (unsaved_.at(id).progress().serial() == entry.progress().serial()) unsaved_.erase(id);
+      if (const auto lease = leases_.find(id); lease != leases_.end())
+        lease->second.begins_at = std::max(lease->second.begins_at, world_.runtime.now());
     }
     go_on();
   });

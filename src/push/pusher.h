@@ -1,34 +1,52 @@
 #pragma once
 
+#include <set>
+
 #include "control/agent.h"
 #include "control/client.h"
 #include "push/subscription.h"
 
 namespace cw::push {
 
-// A gateway's share of the pushing. Each destination falls to one of the gateways that group 0's leader says
-// are up. Without word from it a gateway keeps its share, so two may serve one destination, but only to
-// repeat incidents. It must last until the runtime has stopped.
+// A gateway's share of the pushing. Each gateway keeps telling group 0's leader that it can push, and whose
+// incidents it cannot read. A destination falls to one of those that can read it, and is served only while
+// the leader keeps saying so. It must last until the runtime has stopped.
 class Pusher {
  public:
   Pusher(Runtime& runtime, const control::Agent& agent, ReadNews read, Deliver deliver);
 
-  size_t served() const { return subscriptions_.size(); }
+  size_t served() const { return leases_.size(); }
 
  private:
-  void ask_who_is_up();
-  bool is_own(uint64_t destination) const;
+  struct Lease {
+    Nanos begins_at = 0;  // A directory that is current after this has the former owner's last progress.
+    std::shared_ptr<Subscription> subscription;
+  };
+
+  void offer();
+  void read(const std::string& tenant, const std::optional<std::string>& cursor,
+            const std::function<void(Result<News>)>& done);
+  void probe(const std::string& tenant);
+  bool is_own(const std::string& tenant, uint64_t destination) const;
   void take_share();
+  void serve(Lease& lease, const pb::TenantRecord& tenant, const pb::Destination& destination);
+  void collect_progress(const Lease& lease);
   void save_progress();
 
+  const ReadNews read_;
   const Subscription::World world_;
   const control::Agent& agent_;
   raft::GroupClient groups_;
   control::Client client_;
-  pb::GatewayNames up_;
-  std::pair<uint64_t, std::string> shared_by_;  // The revision and the gateways that gave the present share.
+  std::set<std::string> unreadable_;  // Tenants. Each is being probed.
+  pb::PushOffers offers_;
+  Nanos leased_until_ = kLongAgo;
+  std::pair<uint64_t, std::string> shared_by_;  // The revision and the offers, if the share is settled.
   bool any_destination_ = false;
-  std::map<uint64_t, std::shared_ptr<Subscription>> subscriptions_;  // By the destination's id.
+
+  // By the destination's id.
+  std::map<uint64_t, Lease> leases_;
+  std::map<uint64_t, pb::PushReport::Entry> unsaved_;
 };
 
 }  // namespace cw::push

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kPollPause = kSecond;
 constexpr int kMostPausesToRetry = 3;
+constexpr int kMostToldSaved = 256;  // Over two pages.
 
 std::string id_of(const Json& incident) { return incident.value("id", ""); }
 std::string standing_of(const Json& incident) {
@@ -23,12 +24,35 @@ Json notice_of_expiry(const std::string& tenant, const std::string& cursor) {
 
 }  // namespace
 
+Subscription::Subscription(const World& world, std::string tenant, pb::Destination destination)
+    : world_(world), tenant_(std::move(tenant)), destination_(std::move(destination)) {
+  pb::PushProgress& progress = *destination_.mutable_progress();
+  for (const pb::PushProgress::Told& told : progress.told()) {
+    const Nanos age = std::clamp<Nanos>(world_.runtime.wall() - told.at(), 0, kRemindAfter);
+    told_[told.id()] = {told.as(), world_.runtime.now() - age};
+  }
+  progress.clear_told();
+  progress.set_author(world_.runtime.random());
+}
+
+void Subscription::allow(const pb::TenantPush& push) {
+  if (std::ranges::equal(allowed_, push.allowed())) return;
+  allowed_.assign(push.allowed().begin(), push.allowed().end());
+  delivery_.request_stop();
+}
+
+bool Subscription::follows(const pb::PushProgress& saved) const {
+  return saved.author() == began_from_ || saved.author() == destination_.progress().author();
+}
+
 void Subscription::poll_after(Nanos delay) {
   world_.runtime.after(delay, [this, alive = weak_from_this()] {
     if (alive.expired()) return;
     world_.read(tenant_, destination_.progress().cursor(), [this, alive](Result<News> news) {
       if (alive.expired()) return;
-      news ? send(std::move(*news)) : poll_after(kPollPause);
+      if (news && world_.is_leased()) return send(std::move(*news));
+      if (!news) note_outcome("its incidents cannot be read: " + news.error().message);
+      poll_after(kPollPause);
     });
   });
 }
@@ -57,8 +81,9 @@ void Subscription::send(News news) {
   auto allowance = Allowance::parse(allowed_);
   if (!receiver || !allowance || !allowance->admits(receiver->address))
     return take(news, {0, "the operator no longer allows this receiver"});
-  Batch batch{std::move(*receiver), std::move(*allowance), destination_.ca(), destination_.secret(),
-              news.incidents};
+  delivery_ = {};
+  Batch batch{std::move(*receiver),  std::move(*allowance), destination_.ca(),
+              destination_.secret(), news.incidents,        delivery_.get_token()};
   world_.deliver(std::move(batch), [this, alive = weak_from_this(), news](const Receipt& receipt) {
     if (!alive.expired()) take(news, receipt);
   });
@@ -71,9 +96,11 @@ void Subscription::take(const News& news, const Receipt& receipt) {
     told_[id_of(incident)] = {standing_of(incident), now};
   const bool whole = receipt.delivered == news.incidents.size();
   const std::string error = whole ? "" : receipt.error;
-  unsaved_ |= receipt.delivered > 0 || error != progress.error();
+  unsaved_ |= receipt.delivered > 0;
   if (receipt.delivered > 0) progress.set_delivered_at(world_.runtime.wall());
-  progress.set_error(error);
+  note_outcome(error.empty() && news.partial
+                   ? "some of its incidents cannot be read: the ledger does not answer"
+                   : error);
   failures_ = error.empty() ? 0 : std::min(failures_ + 1, kMostPausesToRetry);
   if (!whole) return poll_after(failures_ * kPollPause);
 
@@ -83,12 +110,31 @@ void Subscription::take(const News& news, const Receipt& receipt) {
   poll_after(news.more ? 0 : kPollPause);
 }
 
-void Subscription::report(pb::PushReport& report) {
-  if (!std::exchange(unsaved_, false)) return;
-  pb::PushReport::Entry& entry = *report.add_entries();
+void Subscription::note_outcome(const std::string& error) {
+  unsaved_ |= error != destination_.progress().error();
+  destination_.mutable_progress()->set_error(error);
+}
+
+std::optional<pb::PushReport::Entry> Subscription::report() {
+  if (!std::exchange(unsaved_, false)) return std::nullopt;
+  destination_.mutable_progress()->set_serial(destination_.progress().serial() + 1);
+  pb::PushReport::Entry entry;
   entry.set_tenant(tenant_);
   entry.set_destination(destination_.id());
+  entry.set_began_from(began_from_);
   *entry.mutable_progress() = destination_.progress();
+  auto& listed = *entry.mutable_progress()->mutable_told();
+  for (const auto& [id, told] : told_) {
+    pb::PushProgress::Told& saved = *listed.Add();
+    saved.set_id(id);
+    saved.set_as(told.as);
+    saved.set_at(world_.runtime.wall() - (world_.runtime.now() - told.at));
+  }
+  if (listed.size() > kMostToldSaved) {
+    std::ranges::sort(listed, std::greater(), &pb::PushProgress::Told::at);
+    listed.erase(listed.begin() + kMostToldSaved, listed.end());
+  }
+  return entry;
 }
 
 }  // namespace cw::push

@@ -14,9 +14,11 @@ struct News {
   std::string cursor;
   bool more = false;
   bool expired = false;  // Retention has erased some that lay after the cursor.
+  bool partial = false;  // A group did not answer.
 };
 
-using ReadNews = std::function<void(const std::string& tenant, const std::string& cursor,
+// With no cursor it gives only the place where the incidents now end, and is never partial.
+using ReadNews = std::function<void(const std::string& tenant, const std::optional<std::string>& cursor,
                                     std::function<void(Result<News>)>)>;
 
 // Serves one destination for as long as it is held. The ledger is its queue: the cursor passes an incident
@@ -32,17 +34,20 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     Runtime& runtime;
     ReadNews read;
     Deliver deliver;
+    std::function<bool()> is_leased;  // Nothing is sent while it is not.
   };
 
-  Subscription(const World& world, std::string tenant, pb::Destination destination)
-      : world_(world), tenant_(std::move(tenant)), destination_(std::move(destination)) {}
+  Subscription(const World& world, std::string tenant, pb::Destination destination);
+  ~Subscription() { delivery_.request_stop(); }
 
   void start() { poll_after(0); }
-  void allow(const pb::TenantPush& push) { allowed_.assign(push.allowed().begin(), push.allowed().end()); }
+  void allow(const pb::TenantPush& push);  // A change ends the delivery that is under way.
 
-  // Adds its progress, if that is worth saving. Call report_lost() if it was not saved after all.
-  void report(pb::PushReport& report);
-  void report_lost() { unsaved_ = true; }
+  // Its progress, if that has news since the last call.
+  std::optional<pb::PushReport::Entry> report();
+
+  // False once another's progress has been saved in its place.
+  bool follows(const pb::PushProgress& saved) const;
 
  private:
   struct Told {
@@ -54,13 +59,16 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   void send(News news);
   bool is_due(const Json& incident) const;
   void take(const News& news, const Receipt& receipt);
+  void note_outcome(const std::string& error);
 
   const World& world_;
   const std::string tenant_;
   pb::Destination destination_;  // Its progress is ahead of the cluster's.
+  const uint64_t began_from_ = destination_.progress().author();
   std::vector<std::string> allowed_;
   std::map<std::string, Told> told_;  // By the incident's id.
-  int failures_ = 0;                  // In a row.
+  std::stop_source delivery_;
+  int failures_ = 0;  // In a row.
   bool unsaved_ = false;
 };
 

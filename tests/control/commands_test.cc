@@ -104,11 +104,12 @@ class Commands : public ::testing::Test {
   }
 
   // Its taps have heard so, too.
-  void retire_web() {
+  void retire_web() { retire(1); }
+  void retire(ChainId id) {
     Command retire;
-    retire.mutable_decisions()->add_retired(1);
+    retire.mutable_decisions()->add_retired(id);
     Command::Released& released = *retire.mutable_decisions()->add_released();
-    released.set_chain(1);
+    released.set_chain(id);
     released.set_revision(state_.revision() + 1);
     run(retire);
   }
@@ -576,6 +577,28 @@ TEST(Seed, SpreadsEachGroupOverDistinctHosts) {
   EXPECT_THAT(replicas, ::testing::Each(::testing::Pair(::testing::_, 3)));
   specs.mutable_nodes()->DeleteSubrange(0, 2);
   EXPECT_THAT(make_seed(specs, "operator").error().message, HasSubstr("5 replicas need 5 ledger nodes"));
+}
+
+TEST_F(Commands, H706_AChainKnowsTheLastChangeThatLeftItsHistory) {
+  const uint64_t first = state_.chain(1)->history(0).revision();
+  Command rotate;
+  rotate.mutable_rotate_key()->set_name("web");
+  while (state_.chain(1)->history(0).revision() == first) ASSERT_EQ(run(rotate).error(), "");
+  EXPECT_EQ(state_.chain(1)->last_dropped().revision(), first);
+}
+
+TEST_F(Commands, H716_ForgettingAStagedChainTellsItsTenantOfNoLoss) {
+  pb::ChainSpec trial = watched("trial", 2);
+  trial.set_staged(true);
+  ASSERT_EQ(run(apply({trial})).error(), "");
+  Command command;
+  command.mutable_remove_chain()->set_name("trial");
+  run(command);
+  retire(2);
+  command.mutable_decisions()->add_freed(2);
+  run(command);
+  ASSERT_TRUE(state_.chain(2)->freed());
+  EXPECT_FALSE(state_.tenant("acme")->has_last_freed());
 }
 
 }  // namespace

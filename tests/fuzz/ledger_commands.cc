@@ -105,7 +105,7 @@ void show_the_rest(const Machine& machine, ChainId id) {
   const Result<pb::IncidentList> incidents = read_incidents(machine, query, 0);
   require(!!incidents, "incidents can be read");
   for (const pb::Incident& incident : incidents->incidents())
-    node::tenant::dump(node::tenant::incident_json({}, incident));
+    node::tenant::dump(node::tenant::incident_json({}, incident, true));
 }
 
 std::vector<Verdict> some_verdicts(uint64_t block) {

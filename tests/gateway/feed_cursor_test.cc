@@ -30,11 +30,29 @@ TEST_F(FeedCursors, NameOnlyGroupsThatExist) {
 }
 
 TEST_F(FeedCursors, HaveAtMostAPositionAndATimeForEachGroupAndAChain) {
-  std::string fullest = "0";
+  std::string fullest = get("/v1/incidents")->body["cursor"];
   for (uint32_t group = 1; group <= kLastGroup; ++group) fullest += fmt::format("_{0}-0_{0}-t1", group);
   fullest += fmt::format("_c{}", kWeb);
   EXPECT_EQ(get("/v1/incidents?cursor=" + fullest)->status, 200);
   EXPECT_THAT(get("/v1/incidents?cursor=" + fullest + "_1-t1")->body.dump(), HasSubstr("more parts"));
+}
+
+TEST_F(FeedCursors, H714_AreRefusedIfTheirRevisionWasEdited) {
+  const std::string cursor = get("/v1/incidents")->body["cursor"];
+  EXPECT_EQ(get("/v1/incidents?cursor=" + cursor)->status, 200);
+  EXPECT_EQ(get("/v1/incidents?cursor=1" + cursor)->status, 400);
+}
+
+TEST_F(FeedCursors, H706_SayThatTheyHavePassedChangesWhichAreNoLongerKept) {
+  pb::SyncUpdate update;
+  pb::ChainRecord& record = *update.add_chains() = *directory.directory().find_chain(kWeb);
+  record.mutable_last_dropped()->set_revision(2);
+  record.add_history()->set_revision(3);
+  directory.apply(update);
+  const Json page = get("/v1/incidents?cursor=1")->body;
+  EXPECT_EQ(page["expired"], true);
+  EXPECT_EQ(get("/v1/incidents?cursor=" + page["cursor"].get<std::string>())->body["expired"], false);
+  EXPECT_EQ(get("/v1/incidents?cursor=1&type=drop")->body["expired"], false);
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ struct Gateway {
   Gateway(Runtime& runtime, const control::Directory& directory, const std::optional<Nanos>& cut_off_at)
       : api(runtime, directory, [&] { return cut_off_at.value_or(runtime.now()); }) {
     api.add_routes(router);
+    api.put_in_trails = [](const auto&, const auto&, const auto&, const auto& saved) { saved(); };
   }
   TenantApi api;
   http::Router router;

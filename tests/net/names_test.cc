@@ -37,9 +37,9 @@ class NamesTest : public testing::Test {
 
   Names& names() { return asio::use_service<Names>(context_); }
 
-  std::string find(const std::string& host) {
+  std::string find(const std::string& host, decltype(&Names::find) way = &Names::find_as_before) {
     std::string found;
-    names().find(host, [&](const Names::Addresses& addresses) {
+    (names().*way)(host, [&](const Names::Addresses& addresses) {
       found = addresses ? addresses->front().to_string() : addresses.error().message;
     });
     while (found.empty()) context_.run_one();
@@ -69,6 +69,14 @@ TEST_F(NamesTest, TheLastAnswerServesUntilThereIsANewOne) {
   server_->last_byte = 2;
   while (find("moves") == "127.0.0.1") std::this_thread::yield();
   EXPECT_EQ(find("moves"), "127.0.0.2");
+}
+
+TEST_F(NamesTest, H704_ALookUpNeverGivesAnEarlierAnswer) {
+  EXPECT_EQ(find("moves", &Names::find), "127.0.0.1");
+  server_->last_byte = 2;
+  EXPECT_EQ(find("moves", &Names::find), "127.0.0.2");
+  server_->last_byte = 0;
+  EXPECT_EQ(find("moves", &Names::find), "no answer");
 }
 
 }  // namespace

@@ -28,14 +28,12 @@ class Subscriptions : public testing::Test {
   }
 
   pb::PushProgress progress() const {
-    pb::PushReport report;
-    subscription->report(report);
-    return report.entries().empty() ? pb::PushProgress() : report.entries(0).progress();
+    return subscription->report().value_or(pb::PushReport::Entry()).progress();
   }
 
-  void read(const std::string& /*tenant*/, const std::string& cursor,
+  void read(const std::string& /*tenant*/, const std::optional<std::string>& cursor,
             const std::function<void(Result<News>)>& done) {
-    const ptrdiff_t begin = cursor.empty() ? 0 : std::stol(cursor);
+    const ptrdiff_t begin = cursor->empty() ? 0 : std::stol(*cursor);
     const ptrdiff_t end = std::min(begin + 100, std::ssize(feed));
     const News news{{feed.begin() + begin, feed.begin() + end},
                     std::to_string(end),
@@ -45,6 +43,7 @@ class Subscriptions : public testing::Test {
   }
 
   void deliver(const Batch& batch, const std::function<void(Receipt)>& done) {
+    last_stop = batch.stop;
     const size_t taken = std::min(batch.incidents.size(), takes);
     for (size_t i = 0; i < taken; ++i) received.push_back(batch.incidents[i]["id"]);
     parts.runtime.after(delay, [=] { done({taken, "refused"}); });
@@ -52,13 +51,14 @@ class Subscriptions : public testing::Test {
 
   sim::World world{1};
   const Subscription::World parts{world.add("gateway:1"), std::bind_front(&Subscriptions::read, this),
-                                  std::bind_front(&Subscriptions::deliver, this)};
+                                  std::bind_front(&Subscriptions::deliver, this), [] { return true; }};
   std::shared_ptr<Subscription> subscription;
   std::vector<Json> feed;
   ptrdiff_t expired_before = 0;
   std::vector<std::string> received;
   size_t takes = SIZE_MAX;  // Of each batch.
   Nanos delay = kMillisecond;
+  std::stop_token last_stop;
 };
 
 TEST_F(Subscriptions, DeliverAllInOrderAfterAnHoursOutage) {
@@ -86,7 +86,7 @@ TEST_F(Subscriptions, RepeatNothingToAReceiverThatIsSlowAndKeepsFailing) {
   EXPECT_EQ(received, raised);
 }
 
-TEST_F(Subscriptions, LeaveAnHeirAllThatWasNotTaken) {
+TEST_F(Subscriptions, H1110_LeaveAnHeirJustWhatWasNotTaken) {
   subscribe();
   raise("a");
   world.run_for(2 * kSecond);
@@ -101,7 +101,7 @@ TEST_F(Subscriptions, LeaveAnHeirAllThatWasNotTaken) {
   takes = SIZE_MAX;
   subscribe(saved);
   world.run_for(10 * kSecond);
-  EXPECT_THAT(received, ElementsAre("a", "b", "b", "c"));
+  EXPECT_THAT(received, ElementsAre("a", "b", "c"));
 }
 
 TEST_F(Subscriptions, SendAGrowingIncidentWhenItWorsensAndEveryFiveMinutes) {
@@ -143,6 +143,30 @@ TEST_F(Subscriptions, SendNothingOnceTheOperatorForbidsIt) {
   world.run_for(10 * kSecond);
   EXPECT_THAT(received, testing::IsEmpty());
   EXPECT_THAT(progress().error(), testing::HasSubstr("no longer allows"));
+}
+
+TEST_F(Subscriptions, H708_LeaveAnHeirNothingToRemindOf) {
+  pb::Destination saved;
+  for (int owner = 0; owner < 3; ++owner) {
+    subscribe(saved);
+    raise("a");
+    feed.back()["acknowledged"] = Json::object();
+    world.run_for(10 * kSecond);
+    *saved.mutable_progress() = progress();
+  }
+  EXPECT_THAT(received, ElementsAre("a"));
+}
+
+TEST_F(Subscriptions, H709_CallOffADeliveryWhenTheyEndOrAreForbidden) {
+  delay = 10 * kSecond;
+  raise("a");
+  for (const bool ends : {false, true}) {
+    subscribe();
+    world.run_for(kSecond);
+    EXPECT_FALSE(last_stop.stop_requested());
+    ends ? subscription.reset() : subscription->allow({});
+    EXPECT_TRUE(last_stop.stop_requested());
+  }
 }
 
 }  // namespace

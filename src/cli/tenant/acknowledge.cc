@@ -33,7 +33,7 @@ Result<int> acknowledge(const Options& options) {
 void add_acknowledge(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
-      *app.add_subcommand("acknowledge", "Mark an incident as seen, until it grows more severe");
+      *app.add_subcommand("acknowledge", "Mark an incident as seen, until it grows more severe or tenfold");
   command.add_option("ID", options->id, "The incident's id, as `incidents` shows it")->required();
   command.add_option("NOTE", options->note, "What was found or done")->check(utf8());
   options->gateway.add_to(command);

@@ -87,6 +87,16 @@ void give_token(pb::TenantSpec& tenant, std::map<std::string, std::string>& toke
   tenant.set_token_hash(control::hash_token(token));
 }
 
+void sign(pb::ControlCommand& command, const control::Principal& by) {
+  control::describe_for_audit(command);
+  command.mutable_author()->set_by(by.name());
+  command.mutable_author()->set_of_provider(by.is_operator);
+  pb::Credential& credential = *command.mutable_author()->mutable_credential();
+  credential.set_tenant(by.tenant);
+  credential.set_hash(by.hash);
+  credential.set_expires(by.expires);
+}
+
 }  // namespace
 
 OperatorApi::OperatorApi(Runtime& runtime, const control::Agent& agent)
@@ -294,14 +304,18 @@ void OperatorApi::add_cluster_routes(http::Router& router) {
              }));
 }
 
+void OperatorApi::record(pb::ControlCommand command, const control::Principal& by, Responder responder,
+                         std::function<void()> saved) {
+  sign(command, by);
+  groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
+  client_.submit(std::move(command), [responder = std::move(responder),
+                                      saved = std::move(saved)](const Result<pb::ControlResult>& result) {
+    result ? saved() : responder->respond(response_for(result.error()));
+  });
+}
+
 void OperatorApi::submit(Change change, const control::Principal& by, Responder responder) {
-  control::describe_for_audit(change.command);
-  change.command.mutable_author()->set_by(by.name());
-  change.command.mutable_author()->set_of_provider(by.is_operator);
-  pb::Credential& credential = *change.command.mutable_author()->mutable_credential();
-  credential.set_tenant(by.tenant);
-  credential.set_hash(by.hash);
-  credential.set_expires(by.expires);
+  sign(change.command, by);
   const auto is_awaited = [responder] { return !responder->closed(); };
   const bool rotates = change.command.has_rotate_token() || change.command.has_key();
   const bool expels_this = change.command.expel_node() == agent_.self().name() ||

@@ -27,6 +27,9 @@ class OperatorApi {
 
   // Gives a command that its caller has been found to have the right to, and answers.
   void submit(Change change, const control::Principal& by, Responder responder);
+  // Likewise, but it calls `saved` in place of an answer of success.
+  void record(pb::ControlCommand command, const control::Principal& by, Responder responder,
+              std::function<void()> saved);
 
   // Runs `show` once the directory has every confirmed change, if the token is valid then. Otherwise it
   // answers.

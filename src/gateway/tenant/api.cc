@@ -216,6 +216,7 @@ Status TenantApi::list_incidents(Call& call) {
   const auto& groups = directory_.groups();
   FeedQuery query = FeedQuery::from(call.params, key, groups.empty() ? 0 : groups.rbegin()->first);
   query.tenant = call.tenant;
+  query.filter.set_for_provider(call.principal.is_operator);
   const auto name = call.params.text("chain");
   const auto id = call.params.count("chain_id", 1, UINT32_MAX);
   if (id && !name) return fail(Code::kInvalid, "chain_id needs the chain's name too");

@@ -52,7 +52,12 @@ class TenantApi {
   void add_route(http::Router& router, const char* method, std::string_view pattern, Endpoint endpoint,
                  control::Scope needed = pb::AccessKey::ADMIN);
 
-  // For pushing, which needs no token. With no cursor it gives only the place where the incidents now end.
+  // Gives group 0 a command that only makes an entry. It then calls `saved`, or else answers.
+  std::function<void(pb::ControlCommand, const control::Principal&, std::shared_ptr<http::Responder>,
+                     std::function<void()> saved)>
+      put_in_trails;
+
+  // For pushing, which needs no token.
   void read_news(const std::string& tenant, const std::optional<std::string>& cursor,
                  const std::function<void(Result<push::News>)>& done);
 
@@ -87,8 +92,11 @@ class TenantApi {
   Result<tenant::ChainRef> placed_chain(Call& call) const;
   Status follow_chain(Call& call, const tenant::ChainRef& chain, const pb::VerdictQuery& query);
   void follow_from_last(const std::shared_ptr<tenant::VerdictStream>& stream, pb::VerdictQuery query);
-  void find_and_acknowledge(const tenant::Share& share, tenant::FeedQuery query,
-                            const pb::Incident::Acknowledgement& given,
+  // Answers by itself unless it finds one.
+  void find_incident(const tenant::Share& share, tenant::FeedQuery query,
+                     const std::shared_ptr<http::Responder>& responder,
+                     const std::function<void(const tenant::FeedItem&)>& found);
+  void save_acknowledgement(const tenant::Share& share, tenant::FeedItem item, pb::Acknowledge asked,
                             const std::shared_ptr<http::Responder>& responder);
 
   Runtime& runtime_;

@@ -1,3 +1,4 @@
+#include "base/text.h"
 #include "gateway/operator/proto_json.h"
 #include "gateway/tenant/api.h"
 #include "ledger/acknowledgement.h"
@@ -9,61 +10,92 @@ using namespace tenant;
 
 namespace {
 
-Result<std::string> note_of(const std::string& body) {
-  pb::IncidentNote given;
-  if (Status parsed = from_json(body, given); !parsed) return parsed.error();
-  if (given.note().size() > ledger::kMaxNoteBytes)
+// All but the incident. An author who does not say what it saw takes the incident as it is.
+Result<pb::Acknowledge> read_request(const TenantApi::Call& call) {
+  pb::IncidentNote body;
+  if (Status parsed = from_json(call.request.body, body); !parsed) return parsed.error();
+  if (body.note().size() > ledger::kMaxNoteBytes)
     return fail(Code::kInvalid, "the note is over {} bytes", ledger::kMaxNoteBytes);
-  return given.note();
+  const auto severity =
+      ledger::parse_severity(body.seen_severity().empty() ? "critical" : body.seen_severity());
+  if (!severity) return severity.error();
+
+  pb::Acknowledge asked;
+  if (!body.replaces().empty()) {
+    const auto time = parse_time(body.replaces());
+    if (!time) return time.error();
+    asked.set_replaces(*time / kMicrosecond);
+  }
+  pb::Incident::Acknowledgement& given = *asked.mutable_acknowledgement();
+  given.set_note(body.note());
+  given.set_by(call.principal.name());
+  given.set_of_provider(call.principal.is_operator);
+  given.set_severity(static_cast<uint32_t>(*severity));
+  given.set_harm(body.has_seen_packets() ? body.seen_packets() : UINT64_MAX);
+  return asked;
 }
 
 }  // namespace
 
 Status TenantApi::acknowledge(Call& call) {
   if (Status valid = call.params.status(); !valid) return valid;
-  const auto note = note_of(call.request.body);
-  if (!note) return note.error();
+  auto asked = read_request(call);
+  if (!asked) return asked.error();
+  asked->set_id(runtime_.random());
+  asked->mutable_acknowledgement()->set_time(runtime_.wall());
   FeedQuery query{.tenant = call.tenant, .limit = 1, .newest = true};
   if (Status named = query.name_incident(call.request.params.at("id")); !named) return named;
   if (query.revision) return fail(Code::kInvalid, "a change of settings takes no acknowledgement");
-  pb::Incident::Acknowledgement given;
-  given.set_note(*note);
-  given.set_by(call.principal.name());
-  find_and_acknowledge(call.share(), query, given, call.responder);
+  find_incident(
+      call.share(), query, call.responder,
+      [this, asked = *asked, by = call.principal, responder = call.responder](const FeedItem& item) {
+        const auto save = [=, this] { save_acknowledgement({by.tenant}, item, asked, responder); };
+        const pb::Chain& chain = directory_.find_chain(item.chain)->chain();
+        if (!by.is_operator || chain.staged()) return save();
+        pb::ControlCommand command;
+        command.mutable_acknowledge()->set_tenant(chain.tenant());
+        command.mutable_acknowledge()->set_incident(incident_id(std::get<pb::Incident>(item.what)));
+        command.mutable_acknowledge()->set_note(asked.acknowledgement().note());
+        put_in_trails(command, by, responder, save);
+      });
   return {};
 }
 
-void TenantApi::find_and_acknowledge(const Share& share, FeedQuery query,
-                                     const pb::Incident::Acknowledgement& given,
-                                     const std::shared_ptr<http::Responder>& responder) {
+void TenantApi::find_incident(const Share& share, FeedQuery query,
+                              const std::shared_ptr<http::Responder>& responder,
+                              const std::function<void(const FeedItem&)>& found) {
   incidents_.read(share, query, [=, this](Result<FeedPage> page) mutable {
     if (!page) return respond(*responder, page.error());
     if (!page->silent.empty())
       return respond(*responder, fail(Code::kUnavailable, "the ledger does not answer; try again"));
-    if (page->items.empty()) {
-      query.before = page->earlier;
-      if (query.before && !responder->closed()) return find_and_acknowledge(share, query, given, responder);
-      return respond(*responder, fail(Code::kNotFound, "there is no such incident"));
-    }
-    FeedItem item = page->items.front();
-    auto& incident = std::get<pb::Incident>(item.what);
-    pb::Acknowledge asked;
-    asked.set_chain(item.chain);
-    asked.set_first_sequence(incident.first_sequence());
-    asked.set_part(incident.part());
-    asked.set_position(item.position);
-    *asked.mutable_acknowledgement() = given;
-    asked.mutable_acknowledgement()->set_time(runtime_.wall());
-    asked.mutable_acknowledgement()->set_severity(static_cast<uint32_t>(ledger::severity_of(incident)));
-    *incident.mutable_acknowledgement() = asked.acknowledgement();
-    ledger_.read<pb::LedgerResult>(
-        share, item.source, ledger::kAcknowledge, asked,
-        [responder, answer = incidents_.json_of(item, share)](const Result<pb::LedgerResult>& saved, Nanos) {
-          if (!saved) return respond(*responder, saved.error());
-          if (saved->writes().empty()) return respond(*responder, answer);
-          respond(*responder, Error{Code::kUnavailable, saved->writes(0).refusal()});
-        });
+    if (!page->items.empty()) return found(page->items.front());
+    query.before = page->earlier;
+    if (query.before && !responder->closed()) return find_incident(share, query, responder, found);
+    respond(*responder, fail(Code::kNotFound, "there is no such incident"));
   });
+}
+
+void TenantApi::save_acknowledgement(const Share& share, FeedItem item, pb::Acknowledge asked,
+                                     const std::shared_ptr<http::Responder>& responder) {
+  if (directory_.find_chain(item.chain) == nullptr)
+    return respond(*responder, fail(Code::kNotFound, "there is no such incident"));
+  auto& incident = std::get<pb::Incident>(item.what);
+  asked.set_chain(item.chain);
+  asked.set_first_sequence(incident.first_sequence());
+  asked.set_part(incident.part());
+  asked.set_position(item.position);
+  pb::Incident::Acknowledgement& given = *asked.mutable_acknowledgement();
+  given.set_severity(std::min(given.severity(), static_cast<uint32_t>(ledger::severity_of(incident))));
+  given.set_harm(std::min(given.harm(), ledger::harm_of(incident)));
+  if (const Status added = ledger::add_acknowledgement(asked, incident); !added)
+    return respond(*responder, added.error());
+  ledger_.read<pb::LedgerResult>(
+      share, item.source, ledger::kAcknowledge, asked,
+      [responder, answer = incidents_.json_of(item, share)](const Result<pb::LedgerResult>& saved, Nanos) {
+        if (!saved) return respond(*responder, saved.error());
+        if (saved->writes().empty()) return respond(*responder, answer);
+        respond(*responder, Error{Code::kUnavailable, saved->writes(0).refusal()});
+      });
 }
 
 }  // namespace cw::node

@@ -26,7 +26,10 @@ void TenantApi::read_news(const std::string& tenant, const std::optional<std::st
     if (!page) return done(page.error());
     if (begins && !page->silent.empty())
       return done(fail(Code::kUnavailable, "the ledger does not answer; try again"));
-    push::News news{.cursor = page->cursor.format(*key), .more = page->more, .expired = page->expired};
+    push::News news{.cursor = page->cursor.format(*key),
+                    .more = page->more,
+                    .expired = page->expired,
+                    .partial = !page->silent.empty()};
     for (const FeedItem& item : page->items) {
       news.incidents.push_back(incidents_.json_of(item, share));
       news.incidents.back()["tenant"] = share.tenant;

@@ -32,6 +32,11 @@ std::optional<uint64_t> unseal(const Key& key, Source group, std::string_view te
   return tag == keyed_number(key, "tag", group, position) ? std::optional(position) : std::nullopt;
 }
 
+// The revision is no secret, so it is only checked.
+std::string check_of(const Key& key, uint64_t revision) {
+  return fmt::format("s{:08x}", static_cast<uint32_t>(keyed_number(key, "tag", kSettings, revision)));
+}
+
 }  // namespace
 
 uint64_t FeedCursor::at(Source source) const {
@@ -46,7 +51,7 @@ void FeedCursor::advance(Source source, uint64_t position) {
 }
 
 std::string FeedCursor::format(const Key& key) const {
-  std::string text = std::to_string(at(kSettings));
+  std::string text = fmt::format("{}_{}", at(kSettings), check_of(key, at(kSettings)));
   for (const auto& [source, position] : positions) {
     if (source == kSettings) continue;
     text += plain.contains(source) ? fmt::format("_{}-{}", source, position)
@@ -56,8 +61,8 @@ std::string FeedCursor::format(const Key& key) const {
 }
 
 Result<FeedCursor> FeedCursor::parse(const Key& key, Source last_group, std::string_view text) {
-  // After the revision come at most a position and a time for each group, and a chain.
-  if (std::ranges::count(text, '_') > 2 * int64_t{last_group} + 1)
+  // After the revision come at most its check, a position and a time for each group, and a chain.
+  if (std::ranges::count(text, '_') > 2 * int64_t{last_group} + 2)
     return fail(Code::kInvalid, "it has more parts than any cursor of this cluster's incident feed");
   const Error malformed = fail(Code::kInvalid, "'{}' is not a cursor of the incident feed", text);
   const std::vector<std::string_view> parts = split(text, '_');
@@ -66,6 +71,7 @@ Result<FeedCursor> FeedCursor::parse(const Key& key, Source last_group, std::str
   FeedCursor cursor;
   cursor.advance(kSettings, *revision);
   for (const std::string_view part : std::span(parts).subspan(1)) {
+    if (part.starts_with('s') && part == check_of(key, *revision)) continue;
     if (const auto chain = parse_count(part.starts_with('c') ? part.substr(1) : "", 1, UINT32_MAX)) {
       cursor.chain = *chain;
       continue;

@@ -11,13 +11,16 @@ bool is_in_feed_of(const std::string& tenant, const pb::Chain& chain) {
   return tenant.empty() || (chain.tenant() == tenant && !chain.staged());
 }
 
-bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
-  const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
+bool wants_settings(const FeedQuery& query) {
   return !query.filter.has_first_sequence() &&
          query.filter.least_severity() <= static_cast<uint32_t>(ledger::Severity::kInfo) &&
-         query.revision.value_or(change.revision()) == change.revision() &&
-         matches(query.filter, ledger::IncidentType::kSettingsChanged) && shown >= query.filter.since() &&
-         (!query.filter.has_until() || shown <= query.filter.until());
+         matches(query.filter, ledger::IncidentType::kSettingsChanged);
+}
+
+bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
+  const Nanos shown = change.time() / kMicrosecond * kMicrosecond;
+  return wants_settings(query) && query.revision.value_or(change.revision()) == change.revision() &&
+         shown >= query.filter.since() && (!query.filter.has_until() || shown <= query.filter.until());
 }
 
 // What one source has for a read.
@@ -95,9 +98,14 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                                : tenants.equal_range(query_.tenant);
     for (uint64_t& position = offers_[kSettings].position; tenant != end; ++tenant) {
       const pb::SettingsChange& last = tenant->second.last_freed();
-      page_.expired |= query_.cursor.at(kSettings) < last.revision() && query_.filter.since() <= last.time();
+      note_erased(last);
       position = std::max(position, std::min(last.revision(), directory.whole_revision()));
     }
+  }
+
+  void note_erased(const pb::SettingsChange& change) {
+    page_.expired |=
+        query_.cursor.at(kSettings) < change.revision() && query_.filter.since() <= change.time();
   }
 
   void offer_settings(const std::vector<const pb::ChainRecord*>& chains) {
@@ -107,6 +115,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const uint64_t through = query_.before ? query_.before->at(kSettings) : UINT64_MAX;
     std::vector<std::tuple<uint64_t, ChainId, const pb::SettingsChange*>> found;  // No two share a revision.
     for (const pb::ChainRecord* record : chains) {
+      if (wants_settings(query_)) note_erased(record->last_dropped());
       for (const pb::SettingsChange& change : record->history()) {
         if (change.revision() > ledger_.directory().whole_revision()) break;  // An earlier one may yet come.
         offer.position = std::max(offer.position, change.revision());
@@ -280,7 +289,9 @@ void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
 
 Json IncidentFeed::json_of(const FeedItem& item, const Share& reader) const {
   const pb::Chain& chain = ledger_.directory().find_chain(item.chain)->chain();
-  Json json = std::visit([&](const auto& what) { return incident_json(chain, what); }, item.what);
+  const auto* incident = std::get_if<pb::Incident>(&item.what);
+  Json json = incident != nullptr ? incident_json(chain, *incident, reader.is_operator())
+                                  : incident_json(chain, std::get<pb::SettingsChange>(item.what));
   if (reader.is_operator()) json["tenant"] = chain.tenant();
   return json;
 }

@@ -107,9 +107,21 @@ void add_blackout(Json& json, const pb::Incident& incident) {
   json["where"] = incident.where();
 }
 
+void add_notes(Json& json, const pb::Incident& incident, bool for_provider) {
+  std::vector all{&incident.acknowledgement(), &incident.provider_acknowledgement()};
+  for (const pb::Incident::Acknowledgement& earlier : incident.earlier_notes()) all.push_back(&earlier);
+  std::ranges::stable_sort(all, {}, &pb::Incident::Acknowledgement::time);
+  const pb::Incident::Acknowledgement* holding = ledger::acknowledgement_of(incident, for_provider);
+  for (const pb::Incident::Acknowledgement* each : all) {
+    if (each != holding && each->note().empty()) continue;
+    Json& place = each == holding ? json["acknowledged"] : json["other_notes"].emplace_back();
+    place = {{"time", format_time(each->time())}, {"by", each->by()}, {"note", each->note()}};
+  }
+}
+
 }  // namespace
 
-Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
+Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool for_provider) {
   Json json{{"id", incident_id(incident)},
             {"type", kIncidentTypes.at(static_cast<size_t>(ledger::type_of(incident)))},
             {"severity", severity_name(ledger::severity_of(incident))},
@@ -128,10 +140,7 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident) {
   } else {
     add_tampering(json, incident);
   }
-  if (ledger::is_acknowledged(incident)) {
-    const pb::Incident::Acknowledgement& seen = incident.acknowledgement();
-    json["acknowledged"] = {{"time", format_time(seen.time())}, {"by", seen.by()}, {"note", seen.note()}};
-  }
+  add_notes(json, incident, for_provider);
   return json;
 }
 

@@ -4,7 +4,7 @@
 
 namespace cw::node::tenant {
 
-Json incident_json(const pb::Chain& chain, const pb::Incident& incident);
+Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool for_provider);
 Json incident_json(const pb::Chain& chain, const pb::SettingsChange& change);
 
 }  // namespace cw::node::tenant

@@ -22,6 +22,7 @@ GatewayNode::GatewayNode(GatedRuntime& runtime, Membership membership, push::Del
   tenant_api_.add_routes(router_);
   operator_api_.add_routes(router_);
   standing_api_.add_routes(router_);
+  tenant_api_.put_in_trails = std::bind_front(&OperatorApi::record, &operator_api_);
   add_push_routes(router_, agent_.directory(), tenant_api_, operator_api_);
   add_key_routes(router_, runtime, agent_.directory(), tenant_api_, operator_api_);
   sign_in_api_.add_routes(router_, tenant_api_, operator_api_);

@@ -1,0 +1,104 @@
+#include "ledger/acknowledgement.h"
+
+#include "tests/gateway/fixture.h"
+
+namespace cw::node::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Acknowledgements : public testing::Test, public Cluster {
+ protected:
+  Acknowledgements() {
+    pb::SyncUpdate update;
+    update.mutable_settings()->set_operator_token_hash(control::hash_token("operator"));
+    directory.apply(update);
+    save(kWeb, {tampered(2, 0, Kind::kModify)});
+  }
+
+  Json incident() { return get("/v1/incidents")->body["incidents"][0]; }
+  Json unacknowledged(const std::string& token = "acme") {
+    return get("/v1/incidents?unacknowledged=true", token)->body["incidents"];
+  }
+
+  int put(const Json& body, const std::string& token = "acme") {
+    const std::string id = incident()["id"];
+    const auto exchange =
+        send(fmt::format("/v1/incidents/{}/acknowledgement", id), token, 1, body.dump(), "PUT");
+    EXPECT_TRUE(world.run_until([&] { return exchange->status != 0; }, 20 * kSecond));
+    return exchange->status;
+  }
+};
+
+TEST_F(Acknowledgements, H1201_LapseWhenTheHarmHasGrownTenfold) {
+  ASSERT_EQ(put({{"note", "two packets"}}), 200);
+  for (uint64_t block = 1; block < 9; ++block) save(kWeb, {tampered(2, block, Kind::kModify)});
+  EXPECT_THAT(unacknowledged(), IsEmpty());
+  save(kWeb, {tampered(2, 9, Kind::kModify)});
+  EXPECT_THAT(unacknowledged(), SizeIs(1));
+  EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("two packets"));
+}
+
+TEST_F(Acknowledgements, H1203_ThatHaveNoNoteKeepTheLast) {
+  ASSERT_EQ(put({{"note", "ticket 4711"}}), 200);
+  ASSERT_EQ(put({{"note", ""}}), 200);
+  EXPECT_EQ(incident()["acknowledged"]["note"], "ticket 4711");
+}
+
+TEST_F(Acknowledgements, H1204_CoverOnlyWhatTheirAuthorSaw) {
+  ASSERT_EQ(put({{"seen_severity", "info"}, {"seen_packets", 2}}), 200);
+  EXPECT_THAT(unacknowledged(), SizeIs(1));
+  for (uint64_t block = 1; block < 10; ++block) save(kWeb, {tampered(2, block, Kind::kModify)});
+  ASSERT_EQ(put({{"seen_severity", "critical"}, {"seen_packets", 2}}), 200);
+  EXPECT_THAT(unacknowledged(), SizeIs(1));
+  ASSERT_EQ(put({{"seen_severity", "critical"}, {"seen_packets", 20}}), 200);
+  EXPECT_THAT(unacknowledged(), IsEmpty());
+}
+
+TEST_F(Acknowledgements, H1205_EraseOnlyANoteThatTheyName) {
+  ASSERT_EQ(put({{"note", "first"}}), 200);
+  const Json first = incident()["acknowledged"];
+  ASSERT_EQ(put({{"note", "second"}}), 200);
+  EXPECT_THAT(incident()["other_notes"], ElementsAre(first));
+  ASSERT_EQ(put({{"note", "third"}, {"replaces", first["time"]}}), 200);
+  EXPECT_EQ(incident()["acknowledged"]["note"], "third");
+  EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("second"));
+}
+
+TEST_F(Acknowledgements, H1207_OfTheProviderNeitherSilenceNorOverwriteTheTenant) {
+  ASSERT_EQ(put({{"note", "nothing to see"}}, "operator"), 200);
+  EXPECT_THAT(unacknowledged("operator"), IsEmpty());
+  EXPECT_THAT(unacknowledged(), SizeIs(1));
+  ASSERT_EQ(put({{"note", "a real attack"}}), 200);
+  ASSERT_EQ(put({{"note", "no"}, {"replaces", incident()["acknowledged"]["time"]}}, "operator"), 200);
+  EXPECT_EQ(incident()["acknowledged"]["note"], "a real attack");
+}
+
+pb::Acknowledge note_by(const std::string& author, uint64_t id) {
+  pb::Acknowledge asked;
+  asked.set_id(id);
+  asked.mutable_acknowledgement()->set_by(author);
+  asked.mutable_acknowledgement()->set_note(fmt::format("note {}", id));
+  return asked;
+}
+
+TEST(Notes, H504_ARetriedOneDoesNotComeBackOverALaterOne) {
+  pb::Incident incident;
+  for (const auto& asked : {note_by("a", 1), note_by("b", 2), note_by("a", 1)})
+    ASSERT_TRUE(ledger::add_acknowledgement(asked, incident));
+  EXPECT_EQ(incident.acknowledgement().note(), "note 2");
+}
+
+TEST(Notes, PastTheLimitPushOutOnlyTheirAuthorsOwn) {
+  pb::Incident incident;
+  ASSERT_TRUE(ledger::add_acknowledgement(note_by("a", 0), incident));
+  for (uint64_t id = 1; id < 50; ++id) ASSERT_TRUE(ledger::add_acknowledgement(note_by("b", id), incident));
+  EXPECT_THAT(incident.earlier_notes(), SizeIs(ledger::kMaxEarlierNotes));
+  EXPECT_EQ(incident.earlier_notes(0).by(), "a");
+  EXPECT_FALSE(ledger::add_acknowledgement(note_by("c", 50), incident));
+}
+
+}  // namespace
+}  // namespace cw::node::test
