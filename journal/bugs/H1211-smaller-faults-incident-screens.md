@@ -8,4 +8,4 @@ Class: OTHER
 "Not yet acknowledged" leaves out `info` incidents, yet says "That is all". A read key is offered the form. A half-typed note is lost on opening
 a block. At 320 px the page scrolls sideways, and on a phone "Behind" covers the heading. In German the separators are mixed ("98.8% of 130.648").
 
-**Test.** `tests/finds/page/unacknowledged_leaves_out_info.py`, which is expected to fail. It shows the first of these faults, on a scripted gateway.
+**Test.** `tests/finds/page/narrow_page_scrolls_sideways.py` is expected to fail. The first fault is fixed, as `unacknowledged_leaves_out_info.py` beside it shows. Both use a scripted gateway.

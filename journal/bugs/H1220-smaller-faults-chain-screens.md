@@ -8,4 +8,4 @@ Class: OTHER
 after a restart, chains that never had a packet say "Some packets could not be checked". A "To" time in 2999 waits for ever, and times before
 1970 silently show the last hour. A refused search adds "There may be more". The "Unconfirmed" pill breaks in two at 1280 px, and an IPv6 port on a phone.
 
-**Test.** `tests/finds/page/refused_search_promises_more.py`, which is expected to fail. It shows the refused search alone, on a scripted gateway.
+**Test.** `tests/finds/page/early_times_show_last_hour.py` is expected to fail. The refused search is fixed, as `refused_search_promises_more.py` beside it shows. Both use a scripted gateway.

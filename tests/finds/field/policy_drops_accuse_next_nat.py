@@ -2,7 +2,7 @@
 
 Control: it blocks none. """
 
-# Open: H806
+# Fixed: H806
 from files import CONTROL, MS, PUBLIC, Packet, hop, main, mixed, noise, paced, tag, verify
 
 

@@ -2,7 +2,7 @@
 
 Control: it has only `nat`, and keeps the IP ids. """
 
-# Open: H828
+# Fixed: H828
 from files import CONTROL, MS, PUBLIC, Packet, SYN, hop, main, mixed, noise, paced, tag, verify
 
 

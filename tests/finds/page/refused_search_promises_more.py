@@ -2,8 +2,7 @@
 
 Control: the gateway answers it. """
 
-# Open: H1220
-# Shows: by timing
+# Fixed: H1220
 from harness import CONTROL, main
 
 HARMED = "[data-outcomes=tampered]"

@@ -2,8 +2,7 @@
 
 Control: it is a `warning`. """
 
-# Open: H1211
-# Shows: by timing
+# Fixed: H1211
 from harness import CONTROL, main
 from scripted_gateway import incident
 
