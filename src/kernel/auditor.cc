@@ -86,8 +86,7 @@ void Auditor::begin(const TcFilter& filter, std::set<int> shapers, bool by_tcx) 
   const uint32_t key = key_of(filter.interface, filter.direction);
   bpf_map_update_elem(program_.map("hook_counts"), &key, one_for_each_cpu().data(), BPF_NOEXIST);
   const std::lock_guard lock(mutex_);
-  hooks_[key] = std::make_shared<Hook>(Hook{filter, std::move(shapers), io::monotonic_now()});
-  if (by_tcx) hooks_[key]->tcx.emplace();
+  hooks_[key] = std::make_shared<Hook>(Hook{filter, std::move(shapers), io::monotonic_now(), by_tcx});
   if (hooks_.size() == 1) rounds_->hurry();
 }
 
@@ -132,6 +131,7 @@ void Auditor::describe(Hook& hook) const {
   if (hook.whole && !whole) hook.offset += hook.when_described.whole - hook.when_described.cut;
   if (!hook.whole && whole) hook.offset += counts.cut - counts.whole;
   if (!counter || !hook.counter || counter->source != hook.counter->source) hook.balance.reset();
+  if (hook.balance) hook.balance->set_ring(counter->ring);
   hook.counter = counter;
   hook.whole = whole;
   hook.when_described = counts;
@@ -143,69 +143,75 @@ HookCounts Auditor::counts_of(const Hook& hook) const {
   std::vector<HookCounts> counts = one_for_each_cpu();
   bpf_map_lookup_elem(program_.map("hook_counts"), &key, counts.data());
   HookCounts sum;
-  for (const HookCounts& each : counts) sum = {sum.whole + each.whole, sum.cut + each.cut};
+  for (const HookCounts& each : counts)
+    sum = {sum.whole + each.whole, sum.cut + each.cut, sum.bytes + each.bytes};
   return sum;
 }
 
-uint64_t Auditor::seen(const Hook& hook) const {
-  const HookCounts counts = counts_of(hook);
-  return hook.offset + (hook.whole ? counts.whole : counts.cut);
+// Nothing if the interface has gone or its peer has moved, or if the hook has just been ended.
+std::optional<Balance::Sample> Auditor::take_sample(const Hook& hook, Nanos now) const {
+  if (!hook.counter) return std::nullopt;
+  const HookCounts before = counts_of(hook);
+  const std::optional<LinkCounter::Reading> delivered = hook.counter->read();
+  const HookCounts after = counts_of(hook);
+  if (!delivered || after.bytes < before.bytes) return std::nullopt;
+  const auto frames = [&](const HookCounts& seen) {
+    return hook.offset + (hook.whole ? seen.whole : seen.cut);
+  };
+  return Balance::Sample{
+      {frames(before), delivered->frames, frames(after)}, {before.bytes, delivered->bytes, after.bytes}, now};
 }
 
-// Since the last call.
-bool Auditor::has_changed(Hook& hook, uint64_t tcx_revision) {
-  const bool is_reordered = std::exchange(hook.tcx_revision, tcx_revision) != tcx_revision;
-  const std::lock_guard lock(mutex_);
-  return std::exchange(hook.has_changed, false) || is_reordered;
+// A frame meets XDP if it is received, then tcx, and then the filters. Taps pass every frame on.
+bool Auditor::is_first(const Hook& hook) const {
+  const bool sent = hook.direction == Direction::kTx;
+  const std::vector<uint32_t>& in_tcx = hook.tcx.programs;
+  std::vector<uint32_t> earlier = hook.by_tcx ? std::vector<uint32_t>() : hook.programs_before();
+  earlier.insert(earlier.end(), in_tcx.begin(),
+                 std::ranges::find(in_tcx, program_.id(sent ? "on_tx" : "on_rx")));
+  return std::ranges::all_of(earlier, is_of_a_tap) && (sent || !may_have_xdp(hook.interface));
 }
 
-// A frame that a veth has received meets XDP, then tcx, and then the filters. Taps pass every frame on.
-bool Auditor::is_first(const Hook& hook, const std::vector<uint32_t>& tcx_programs) const {
-  std::vector<uint32_t> earlier = hook.tcx ? std::vector<uint32_t>() : hook.programs_before();
-  earlier.insert(earlier.end(), tcx_programs.begin(), std::ranges::find(tcx_programs, program_.id("on_rx")));
-  return std::ranges::all_of(earlier, is_of_a_tap) && !may_have_xdp(hook.interface);
+// Behind a tx hook, frames may be dropped or stay merged. Unless none do, the surplus bounds nothing.
+std::optional<Auditor::Bypass> Auditor::weigh(Hook& hook, Balance::Sample sample, bool has_changed) const {
+  const LinkCounter& counter = *hook.counter;
+  if (!hook.balance) hook.balance.emplace(counter.exact, sample.time, counter.ring);
+  const bool has_backlog = hook.direction == Direction::kRx && counter.exact;
+  if (has_changed || hook.described_at >= sample.time || hook.balance->shows_surplus(sample))
+    hook.is_behind = !is_first(hook);
+  sample.is_behind = hook.is_behind;
+  sample.is_first = has_backlog && !has_changed && !hook.is_behind;
+  const std::optional<Nanos> since = hook.balance->add(sample, [&] {
+    uint64_t frames = hook.direction == Direction::kTx ? queue_length(hook.interface) : 0;
+    for (const int shaper : hook.shapers) frames += queue_length(shaper);
+    return frames;
+  });
+  if (!since) return std::nullopt;
+  return Bypass{hook.interface, hook.direction, *since,
+                has_backlog || hook.whole ? std::optional(hook.balance->missed()) : std::nullopt};
 }
 
-// An interface that cannot be read has gone, or its peer has moved. The first is news to Hooks.
 void Auditor::audit(Hook& hook) {
   const Nanos now = io::monotonic_now();
   if (now >= hook.described_at + kDescribeEvery) describe(hook);
-  std::optional<Nanos> since;
-  Balance::Sample sample{.time = now};
-  std::optional<uint64_t> delivered;
-  if (hook.counter) {
-    sample.seen_before = seen(hook);
-    delivered = hook.counter->read();
-    sample.seen_after = seen(hook);
-  }
-  const bool has_backlog = hook.direction == Direction::kRx && hook.counter && hook.counter->exact;
-  const Tcx::List tcx = hook.tcx || has_backlog ? Tcx{hook.interface, hook.direction}.list() : Tcx::List();
-  if (delivered) {
-    sample.delivered = *delivered;
-    if (!hook.balance) hook.balance.emplace(hook.counter->exact, now);
-    sample.is_first = has_backlog && !has_changed(hook, tcx.revision) &&
-                      hook.balance->shows_surplus(sample) && is_first(hook, tcx.programs);
-    since = hook.balance->add(sample, [&] {
-      uint64_t frames = hook.direction == Direction::kTx ? queue_length(hook.interface) : 0;
-      for (const int shaper : hook.shapers) frames += queue_length(shaper);
-      return frames;
-    });
-  }
-  const Nanos through = delivered ? hook.balance->through() : now;
-  if (!delivered || through < now) hook.described_at = kLongAgo;
+  const std::optional<Balance::Sample> sample = take_sample(hook, now);
+  const Tcx::List tcx = Tcx{hook.interface, hook.direction}.list();
+  const Tcx::List before = std::exchange(hook.tcx, tcx);
+  const bool is_reordered = before != tcx && !(before.programs.empty() && tcx.programs.empty());
+  std::unique_lock lock(mutex_);
+  const bool has_changed = std::exchange(hook.has_changed, false) || before != tcx;
+  lock.unlock();
 
-  const std::optional<Tcx::List> tcx_before = hook.tcx;
-  if (hook.tcx) hook.tcx = tcx;
+  const std::optional<Bypass> bypass = sample ? weigh(hook, *sample, has_changed) : std::nullopt;
+  const Nanos through = sample ? hook.balance->through() : now;
+  if (!sample || through < now) hook.described_at = kLongAgo;
 
-  const std::lock_guard lock(mutex_);
-  if (hook.tcx != tcx_before) {
-    news_.reordered.insert(hook.interface);
-    news_.reordered_since = std::min(news_.reordered_since, hook.through);
-  }
+  lock.lock();
+  if (is_reordered) news_.reordered.insert(hook.interface);
+  if (is_reordered && hook.by_tcx) news_.reordered_since = std::min(news_.reordered_since, hook.through);
   hook.through = through;
   const auto current = hooks_.find(key_of(hook.interface, hook.direction));
-  if (since && current != hooks_.end() && current->second.get() == &hook)
-    news_.bypasses.push_back({hook.interface, hook.direction, *since});
+  if (bypass && current != hooks_.end() && current->second.get() == &hook) news_.bypasses.push_back(*bypass);
 }
 
 }  // namespace cw::kernel

@@ -27,6 +27,7 @@ class Auditor {
     int interface = 0;
     Point::Direction direction = Point::Direction::kRx;
     Nanos since = 0;
+    std::optional<uint64_t> packets;  // The most that got past, if the counts prove that.
   };
 
   struct News {
@@ -56,7 +57,8 @@ class Auditor {
   struct Hook : TcFilter {
     std::set<int> shapers;
     Nanos through = 0;
-    std::optional<Tcx::List> tcx;  // As last seen, if its program is there.
+    bool by_tcx = false;
+    Tcx::List tcx;  // As last seen.
     std::optional<LinkCounter> counter;
     std::optional<Balance> balance;
     Nanos described_at = kLongAgo;
@@ -64,16 +66,16 @@ class Auditor {
     bool whole = false;   // Which of those counts is compared.
     uint64_t offset = 0;  // Keeps the balance when that changes.
     bool has_changed = false;
-    std::optional<uint64_t> tcx_revision;  // At rx, in the last sample.
+    bool is_behind = false;
   };
 
   bool audit_all();  // Returns whether a hook is in doubt.
   void audit(Hook& hook);
-  bool has_changed(Hook& hook, uint64_t tcx_revision);
-  bool is_first(const Hook& hook, const std::vector<uint32_t>& tcx_programs) const;
+  std::optional<Bypass> weigh(Hook& hook, Balance::Sample sample, bool has_changed) const;
+  bool is_first(const Hook& hook) const;
   void describe(Hook& hook) const;
   HookCounts counts_of(const Hook& hook) const;
-  uint64_t seen(const Hook& hook) const;
+  std::optional<Balance::Sample> take_sample(const Hook& hook, Nanos now) const;
 
   Program program_;
   std::mutex mutex_;

@@ -4,56 +4,92 @@
 #include <utility>
 
 namespace cw::kernel {
+namespace {
+
+constexpr int64_t kLeastFrame = 14;
+
+// Linux counts a tagged frame that is shorter, and discards it before any hook (skb_vlan_untag).
+constexpr int64_t kLeastTaggedFrame = 20;
+
+// A merged frame has at least these headers, and a byte for each of its packets.
+constexpr int64_t kLeastHeaders = 42;
+
+int64_t most_packets(int64_t frames, int64_t bytes) {
+  const int64_t others = frames - 1;
+  return others + std::max<int64_t>(1, bytes - others * kLeastFrame - kLeastHeaders);
+}
+
+}  // namespace
 
 std::optional<Nanos> Balance::add(const Sample& sample, const Queued& queued) {
   if (!last_) last_ = sample;
   if (opening_ < kSamples) {
-    const auto surplus = static_cast<int64_t>(sample.delivered + queued() - sample.seen_before);
+    const int64_t surplus = sample.most_surplus() + static_cast<int64_t>(queued());
     base_ = opening_++ == 0 ? surplus : std::max(base_, surplus);
   }
-  const std::optional<Nanos> blind = exact_ ? add_exact(sample, queued) : add_rough(sample, queued);
+  write_off_losses(sample, queued);
+  const std::optional<Nanos> blind = exact_ ? add_exact(sample) : add_rough(sample, queued);
   last_ = sample;
   return blind;
 }
 
 // Returns where `through_` was.
 Nanos Balance::settle(Nanos time) {
-  doubts_ = 0;
+  doubts_ = of_runts_ = 0;
   return std::exchange(through_, time);
 }
 
-std::optional<Nanos> Balance::add_exact(const Sample& sample, const Queued& queued) {
-  const auto least = static_cast<int64_t>(sample.delivered - sample.seen_after);
-  const auto most = static_cast<int64_t>(sample.delivered - sample.seen_before);
-  write_off_losses(sample.time, most, queued);
+// Whoever sends can make runts at will, so they must buy no excuse.
+std::optional<Nanos> Balance::add_exact(const Sample& sample) {
   const bool agrees = !shows_surplus(sample);
-  const bool has_fallen = most < std::exchange(last_surplus_, least);
   was_first_ = agrees || (was_first_ && sample.is_first);
-  if (agrees || (was_first_ && has_fallen)) {
+  if (agrees) byte_base_ = std::clamp(byte_base_, sample.bytes.least_surplus(), sample.bytes.most_surplus());
+  if (agrees || (was_first_ && sample.most_surplus() < last_->least_surplus())) {
     settle(sample.time);
-  } else if (++doubts_ >= kSamples && sample.time - through_ >= kSettling) {
-    base_ = most;
-    return settle(sample.time);
+    return std::nullopt;
   }
-  return std::nullopt;
+  const int64_t mean_size = (sample.bytes.least_surplus() - byte_base_) / (sample.least_surplus() - base_);
+  if (mean_size >= kLeastFrame && mean_size < kLeastTaggedFrame) ++of_runts_;
+  if (++doubts_ < kSamples || sample.time - through_ < kSettling) return std::nullopt;
+
+  const int64_t frames = sample.most_surplus() - std::exchange(base_, sample.most_surplus());
+  const int64_t bytes = sample.bytes.most_surplus() - std::exchange(byte_base_, sample.bytes.most_surplus());
+  missed_ = was_first_ && 2 * of_runts_ > doubts_ ? 0 : most_packets(frames, bytes);
+  return settle(sample.time);
 }
 
-// What is dropped behind the hook must not leave room for as many frames to get past it later.
-void Balance::write_off_losses(Nanos time, int64_t surplus, const Queued& queued) {
+// What is dropped behind the hook must not leave room for as many frames to get past it later. Nothing tells
+// such frames from those in a ring, so a ring counts only while nothing could take frames from the program.
+void Balance::write_off_losses(const Sample& sample, const Queued& queued) {
+  if (ring_ > 0 && sample.is_behind && !last_->is_behind)
+    base_ = std::min(base_, last_->most_surplus() + static_cast<int64_t>(queued()));
+  const int64_t surplus = sample.most_surplus() + (sample.is_behind ? 0 : ring_);
   if (surplus >= base_) return deficit_.reset();
-  if (!deficit_) deficit_ = Deficit{time, 0, surplus};
+  if (!deficit_) deficit_ = Deficit{sample.time, 0, surplus};
   deficit_->surplus = std::max(deficit_->surplus, surplus);
-  if (++deficit_->samples < kSamples || time - deficit_->since < kSettling) return;
+  if (++deficit_->samples < kSamples || sample.time - deficit_->since < (exact_ ? kSettling : kLongestLag))
+    return;
   if (queued() == 0) base_ = deficit_->surplus;
   deficit_.reset();
 }
 
+// Such a counter may move a few times for no frame of the hook's. One move will do if the totals differ too,
+// and something could have taken the frame.
 std::optional<Nanos> Balance::add_rough(const Sample& sample, const Queued& queued) {
   const bool sees = sample.seen_after != last_->seen_before;
-  if (!sees && sample.delivered != last_->delivered) ++doubts_;
-  if (!sees && doubts_ >= kSamples && queued() == 0) return settle(sample.time);
-  if (sees || doubts_ == 0 || sample.time - through_ >= 2 * kSettling) settle(sample.time);
-  return std::nullopt;
+  if (sees) {
+    moves_ = 0;
+  } else if (sample.delivered != last_->delivered && queued() == 0) {
+    ++moves_;
+    ++doubts_;
+  }
+  const bool has_settled = sample.time - through_ >= kSettling;
+  const bool is_blind = !sees && doubts_ > 0 &&
+                        (moves_ >= kSamples || (has_settled && sample.is_behind && shows_surplus(sample)));
+  if (!is_blind && !sees && doubts_ > 0 && !has_settled) return std::nullopt;
+  base_ = std::max(base_, sample.least_surplus());
+  const Nanos since = settle(sample.time);
+  return is_blind ? std::optional(since) : std::nullopt;
 }
 
 }  // namespace cw::kernel

@@ -7,9 +7,9 @@
 
 namespace cw::kernel {
 
-// Compares what one hook's program has counted with what its link has delivered. Time is watched only once
-// the two agree, or the difference is shown to be a backlog: it has fallen, as a bypass's never does, and
-// nothing stood before the program that could have taken a frame.
+// Compares all that one hook's program has counted with all that its link has delivered. Time is watched only
+// once the two agree, or the difference is shown to be a backlog: it has fallen, as a bypass's never does,
+// and nothing stood before the program that could have taken a frame.
 class Balance {
  public:
   // A difference is believed once it has lasted this long and for this many samples. Until then it may be
@@ -17,50 +17,69 @@ class Balance {
   static constexpr Nanos kSettling = 500 * kMillisecond;
   static constexpr int kSamples = 5;
 
-  struct Sample {
-    Nanos time = 0;  // Before any of these was read.
+  static constexpr Nanos kLongestLag = 3 * kSecond;  // Of a counter that is not exact.
+
+  // They were read in this order.
+  struct Counts {
     uint64_t seen_before = 0;
     uint64_t delivered = 0;
     uint64_t seen_after = 0;
-    bool is_first = false;  // Nothing has stood between the link and the program since the last sample.
+
+    int64_t least_surplus() const { return static_cast<int64_t>(delivered - seen_after); }
+    int64_t most_surplus() const { return static_cast<int64_t>(delivered - seen_before); }
+  };
+
+  // Its own counts are of frames.
+  struct Sample : Counts {
+    Counts bytes;
+    Nanos time = 0;          // Before any of these was read.
+    bool is_behind = false;  // Something stands between the link and the program.
+    bool is_first = false;   // Nothing has since the last sample, and the link receives through a backlog.
   };
 
   // How many frames wait in a queue behind the hook.
   using Queued = std::function<uint64_t()>;
 
   // Unless it is `exact`, the link's counter may lag, or count otherwise. Then it shows only frames that flow
-  // while the program sees none.
-  Balance(bool exact, Nanos watched_through) : exact_(exact), through_(watched_through) {}
+  // while the program sees none. The link may keep `ring` frames uncounted for any time.
+  Balance(bool exact, Nanos watched_through, int64_t ring = 0)
+      : exact_(exact), ring_(ring), through_(watched_through) {}
+
+  void set_ring(int64_t ring) { ring_ = ring; }
 
   // If frames have got past the program, returns the time since which they may have, up to the sample's.
   std::optional<Nanos> add(const Sample& sample, const Queued& queued);
 
+  // The most wire packets that those frames can have been, if the link is exact and loses none uncounted.
+  uint64_t missed() const { return missed_; }
+
   // All time up to this was watched, or has been returned by add().
   Nanos through() const { return through_; }
 
-  // Only then does add() ask whether the program is first.
-  bool shows_surplus(const Sample& sample) const {
-    return static_cast<int64_t>(sample.delivered - sample.seen_after) > base_;
-  }
+  bool shows_surplus(const Sample& sample) const { return sample.least_surplus() > base_; }
 
   // Whether it waits for more samples to decide something.
-  bool is_in_doubt() const { return opening_ < kSamples || doubts_ > 0 || deficit_.has_value(); }
+  bool is_in_doubt() const { return opening_ < kSamples || doubts_ > 0 || (exact_ && deficit_.has_value()); }
 
  private:
-  std::optional<Nanos> add_exact(const Sample& sample, const Queued& queued);
+  std::optional<Nanos> add_exact(const Sample& sample);
   std::optional<Nanos> add_rough(const Sample& sample, const Queued& queued);
-  void write_off_losses(Nanos time, int64_t surplus, const Queued& queued);
+  void write_off_losses(const Sample& sample, const Queued& queued);
   Nanos settle(Nanos time);
 
   bool exact_;
+  int64_t ring_;
   Nanos through_;
   std::optional<Sample> last_;
-  int64_t base_ = 0;  // How many more may have been delivered than seen.
+  int64_t base_ = 0;  // How many more frames may have been delivered than seen.
   int opening_ = 0;   // The first kSamples set that, since any one may catch a frame on its way.
-  int doubts_ = 0;    // Samples since `through_` that showed more.
+  int doubts_ = 0;    // Samples since `through_` that showed more,
+  int of_runts_ = 0;  // and those in which these frames had the size of runts.
+  int moves_ = 0;     // Of a rough counter, since the program last saw a frame.
 
-  int64_t last_surplus_ = INT64_MIN;
-  bool was_first_ = true;  // In every sample since the two last agreed.
+  int64_t byte_base_ = 0;  // The surplus of bytes when the frames last agreed.
+  uint64_t missed_ = 0;
+  bool was_first_ = true;  // In every sample since then.
 
   // The samples since the last that did not show fewer.
   struct Deficit {

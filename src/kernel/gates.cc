@@ -9,6 +9,7 @@
 #include <system_error>
 #include <thread>
 
+#include "kernel/clearance.h"
 #include "kernel/kernel_fields.h"
 #include "os/clock.h"
 
@@ -49,30 +50,6 @@ std::atomic_ref<Value> shared(Value& value) {
 
 Nanos time_in(__u64& value) { return shared(value); }
 
-std::string_view describe(Obstacle obstacle) {
-  switch (obstacle) {
-    case Obstacle::kNetfilter:
-      return "its interface has a netfilter ingress hook, which a held frame would skip";
-    case Obstacle::kXdp:
-      return "its frames meet a generic XDP program, which a held one would skip or pass twice";
-    case Obstacle::kSteering:
-      return "its interface steers several receive queues (RPS), which would reorder held frames";
-    case Obstacle::kTracked:
-      return "netfilter has tracked its frames already, and would forget a held one";
-    case Obstacle::kUserSwitch:
-      return "a program in user space takes its frames before they can be held";
-    case Obstacle::kPreceded:
-      return "another program runs before the tagger's, and would see a held frame twice";
-    case Obstacle::kSaturated:
-      return "the CPU that receives its frames is saturated, and a hold would make it drop some";
-    case Obstacle::kFollowed:
-      return "another program runs after the tagger's last, and would miss a held frame";
-    case Obstacle::kNone:
-      break;
-  }
-  return "another tc filter or tcx program takes its frames, or has the last priority";
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Gates>> Gates::open(const Program& program, Hooks::Owner owner) {
@@ -86,6 +63,7 @@ Result<std::unique_ptr<Gates>> Gates::open(const Program& program, Hooks::Owner 
     return fail(Code::kIo, "cannot map the tagger's gates: {}", std::system_category().message(errno));
   made->state_->secret = randombytes_random() | 1;
   made->state_->fields = *fields;
+  made->announcement_ = announce_priority(program.id("hold_received"), kLastOfTaps);
   made->status_ = made->make_queues();
   return made;
 }
@@ -119,25 +97,31 @@ void Gates::remove_queues() {
   await_queues([](const Queue& /*queue*/) { return true; });
   for (size_t number = 0; number < 2 * size_t{kMaxQueues}; ++number) queues_[number] = {};
   devices_.reset();
+  has_duds_ = false;
 }
 
-// A program may just be taking a queue, so it naps first.
+// Until each has been free once. A program may just be taking a queue, so it naps first.
 void Gates::await_queues(const std::function<bool(const Queue&)>& matters) const {
   const Nanos limit = io::monotonic_now() + kLongestDrain;
-  const auto is_busy = [&](Queue& queue) {
-    return io::monotonic_now() < std::min(limit, time_in(queue.taken_until)) && matters(queue);
-  };
-  do {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(kNap));
-  } while (std::any_of(&queues_[0], &queues_[2 * ptrdiff_t{kMaxQueues}], is_busy));
+  const auto nap = [] { std::this_thread::sleep_for(std::chrono::nanoseconds(kNap)); };
+  nap();
+  std::array<uint64_t, 2 * size_t{kMaxQueues}> takes{};
+  for (size_t number = 0; number < takes.size(); ++number) takes[number] = shared(queues_[number].takes);
+  for (size_t number = 0; number < takes.size(); ++number) {
+    Queue& queue = queues_[number];
+    while (io::monotonic_now() < std::min(limit, time_in(queue.taken_until)) &&
+           shared(queue.takes) == takes[number] && matters(queue))
+      nap();
+  }
 }
 
 void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
   const auto [entry, is_new] = chains_.try_emplace(chain);
   if (is_new || entry->second.slot != slot) {
     entry->second = {.slot = slot, .stall_told = io::monotonic_now()};
-    shared(gates_[slot].clear_at) = io::monotonic_now();
-    shared(gates_[slot].obstacle) = Obstacle::kNone;
+    SlotGate& gate = gates_[slot];
+    shared(gate.obstacle) = Obstacle::kNone;
+    shared(gate.distrusted_until) = shared(gate.distrusted_for) = shared(gate.unkept) = shared(gate.late) = 0;
   }
   shared(gates_[slot].max_delay) = max_delay_us;
 }
@@ -150,47 +134,47 @@ void Gates::remove_chain(ChainId chain) {
 void Gates::serve_hook(int interface, Direction direction) {
   serves_[static_cast<size_t>(direction)] = true;
   mend(false);
-  if (direction == Direction::kTx) return note_place(interface, direction);
+  if (direction == Direction::kTx) return examine(interface, direction);
   rx_hooks_.insert(interface);
   if (devices_) serve_rx(interface);
 }
 
 void Gates::serve_rx(int interface) {
   devices_->attach_last(interface);
-  note_place(interface, Direction::kRx);
+  examine(interface, Direction::kRx);
 }
 
-// Only a filter of the same priority can be earlier than the tagger's.
-void Gates::note_place(int interface, Direction direction) const {
-  const bool sent = direction == Direction::kTx;
-  const uint32_t holder = program_.id(sent ? "on_tx" : "hold_received");
-  const auto [programs, revision] = Tcx{interface, direction}.list();
-  std::optional<uint64_t> place;
-  if (std::ranges::count(programs, holder) > 0) {
-    place = (sent ? programs.front() : programs.back()) == holder ? revision : kOutOfPlace;
-  } else if (sent) {
-    const TcFilter own = owner_.filter(interface, direction);
-    const std::vector<uint32_t> filters = own.handles_at_priority();
-    if (!filters.empty() && filters.front() != own.handle) place = kOutOfPlace;
-  }
-  const uint32_t key = hook_key(interface, sent);
-  if (place) {
-    bpf_map_update_elem(program_.map("revisions"), &key, &*place, BPF_ANY);
-  } else {
-    bpf_map_delete_elem(program_.map("revisions"), &key);
-  }
+void Gates::examine(int interface, Direction direction) {
+  const Clearance clearance = examine_hook(program_, owner_, interface, direction);
+  const uint32_t key = hook_key(interface, direction == Direction::kTx);
+  bpf_map_update_elem(program_.map("clearances"), &key, &clearance, BPF_ANY);
+  std::erase(obstructed_, std::pair(interface, direction));
+  if (clearance.obstacle != Obstacle::kNone) obstructed_.emplace_back(interface, direction);
+}
+
+void Gates::leave_hook(int interface, Direction direction) {
+  const uint32_t key = hook_key(interface, direction == Direction::kTx);
+  bpf_map_delete_elem(program_.map("clearances"), &key);
+  std::erase(obstructed_, std::pair(interface, direction));
+  if (direction == Direction::kRx) rx_hooks_.erase(interface);
+}
+
+void Gates::rest(__u64& until, const std::function<bool(const Queue&)>& matters) const {
+  shared(until) = io::monotonic_now() + kLongestDrain + kMoment;
+  await_queues(matters);
+  shared(until) = io::monotonic_now() + kMoment;
 }
 
 // The frames of a chain that is mixing may be in any other's queue.
 void Gates::let_go(ChainId chain) {
   const uint32_t slot = chains_.at(chain).slot;
-  SlotGate& gate = gates_[slot];
-  shared(gate.rests_until) = io::monotonic_now() + kLongestDrain + kMoment;
-  const bool mixing = io::monotonic_now() < time_in(gate.mixed_at) + Nanos{kMixingLasts};
-  const __u64 lease = mixing ? shared(state_->holds_until).exchange(0) : shared(state_->holds_until).load();
-  await_queues([&](const Queue& queue) { return mixing || queue.slot == slot; });
-  shared(gate.rests_until) = io::monotonic_now() + kMoment;
-  shared(state_->holds_until) = lease;
+  if (io::monotonic_now() < time_in(gates_[slot].mixed_at) + Nanos{kMixingLasts}) return let_go_of_all();
+  rest(gates_[slot].rests_until,
+       [&](const Queue& queue) { return queue.mixed != 0 || queue.slot == slot || queue.other == slot; });
+}
+
+void Gates::let_go_of_all() {
+  rest(state_->rests_until, [](const Queue& /*queue*/) { return true; });
 }
 
 void Gates::set_schedule(ChainId chain, const timing::Schedule& schedule) {
@@ -206,7 +190,7 @@ void Gates::hold_until(Nanos time) { shared(state_->holds_until) = time; }
 
 // Whatever took the last devices away may take each new one, so after a failure it tries only now and then.
 void Gates::mend(bool interfaces_changed) {
-  if (interfaces_changed && devices_ && !devices_->work()) {
+  if (devices_ && (std::exchange(has_duds_, false) || (interfaces_changed && !devices_->work()))) {
     spdlog::warn("a hold device of the tagger's was removed or changed; making new ones");
     remove_queues();
     status_ = make_queues();
@@ -234,6 +218,11 @@ Gates::News Gates::take_news() {
     std::ifstream counts("/proc/self/net/softnet_stat");
     saturation_.look(counts, now, state_->cpus);
     next_look_ = now + kLookEvery;
+    has_duds_ = now >= next_mending_ &&
+                std::any_of(&queues_[0], &queues_[2 * ptrdiff_t{kMaxQueues}],
+                            [](Queue& queue) { return shared(queue.duds) >= kRunOfFailures; });
+    // Nothing tells when a program comes to be known as a tap's.
+    if (!obstructed_.empty()) examine(obstructed_.front().first, obstructed_.front().second);
   }
   return news;
 }
@@ -247,27 +236,27 @@ void Gates::look_at_gates(News& news) {
           {.kind = tap::Lapse::Kind::kStall, .from = time_in(gate.stall_from), .to = to, .chain = id});
       chain.stall_told = to;
     }
-    const Nanos last = shared(gate.gate.last) * kMicrosecond;
+    const bool has_lasted = time_in(gate.surveyed_at) > time_in(gate.obstructed_from) + kObstructedAfter;
+    const Obstacle obstacle = has_lasted ? shared(gate.obstacle).load() : Obstacle::kNone;
     const Holding holding = now < time_in(gate.mixed_at) + Nanos{kMixingLasts} ? Holding::kShared
-                            : last > time_in(gate.clear_at) + kObstructedAfter ? Holding::kNever
+                            : obstacle != Obstacle::kNone                      ? Holding::kNever
                                                                                : Holding::kFree;
     const bool changed = std::exchange(chain.holding, holding) != holding;
     if (changed || holding != Holding::kFree) news.holdings.emplace_back(id, holding);
-    if (changed && holding == Holding::kNever)
-      spdlog::warn("no packet of chain {} is held, since {}", id, describe(shared(gate.obstacle)));
+    if (std::exchange(chain.obstacle, obstacle) == Obstacle::kNone && obstacle != Obstacle::kNone)
+      spdlog::warn("no packet of chain {} is held, since {}", id, describe(obstacle));
   }
 }
 
 std::string_view Gates::obstacle_of(ChainId id) const {
   const auto chain = chains_.find(id);
-  if (chain == chains_.end() || chain->second.holding != Holding::kNever) return "";
-  return describe(shared(gates_[chain->second.slot].obstacle));
+  return chain != chains_.end() ? describe(chain->second.obstacle) : "";
 }
 
 Gates::Stats Gates::stats() const {
-  Stats stats{shared(state_->held), shared(state_->flushes), shared(state_->stalls)};
+  Stats stats{shared(state_->held), shared(state_->flushes), shared(state_->stalls), shared(state_->harms)};
   for (const auto& [id, chain] : chains_) {
-    if (chain.holding == Holding::kNever && stats.unheld++ == 0) stats.obstacle = obstacle_of(id);
+    if (chain.obstacle != Obstacle::kNone && stats.unheld++ == 0) stats.obstacle = obstacle_of(id);
   }
   return stats;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "kernel/hold_queues.h"
 #include "kernel/programs/gate_layout.h"
@@ -29,6 +30,7 @@ class Gates {
     uint64_t held = 0;     // Wire packets that waited for a spell to end.
     uint64_t flushes = 0;  // Spells that were ended early, since they held so much.
     uint64_t stalls = 0;
+    uint64_t harms = 0;    // The times that a chain came to be distrusted.
     uint64_t unheld = 0;   // Chains whose packets cannot be held, now.
     std::string obstacle;  // Why, for one of those. It names no chain.
   };
@@ -37,16 +39,23 @@ class Gates {
   static Result<std::unique_ptr<Gates>> open(const Program& program, Hooks::Owner owner);
   ~Gates();  // Waits until nothing is held.
 
-  // The chain's packets have this slot. Its schedule stays if it had it before.
+  // The chain's packets have this slot. Its schedule stays if it had it before. With no delay, they end any
+  // spell that they would have to wait for.
   void set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us);
   void remove_chain(ChainId chain);
 
   // Call it when the program has been attached to a hook, and when that hook's filters may have changed.
   void serve_hook(int interface, Point::Direction direction);
 
+  // Call it before the program is detached. No spell begins there from then on.
+  void leave_hook(int interface, Point::Direction direction);
+
   // Waits until none of the chain's packets is held, and begins no spell for a moment. Call it before the
   // program stops matching them, or later ones would pass.
   void let_go(ChainId chain);
+
+  // The same for all chains, before some of their packets become a further chain's too.
+  void let_go_of_all();
 
   // Does nothing for a chain that has not been set.
   void set_schedule(ChainId chain, const timing::Schedule& schedule);
@@ -66,6 +75,7 @@ class Gates {
   struct Chain {
     uint32_t slot = 0;
     timing::Holding holding = timing::Holding::kFree;
+    Obstacle obstacle = Obstacle::kNone;
     Nanos stall_told = 0;
   };
 
@@ -75,8 +85,9 @@ class Gates {
   Status add_queues(Point::Direction direction, size_t wanted);
   void remove_queues();
   void serve_rx(int interface);
-  void note_place(int interface, Point::Direction direction) const;
+  void examine(int interface, Point::Direction direction);
   void await_queues(const std::function<bool(const Queue&)>& matters) const;
+  void rest(__u64& until, const std::function<bool(const Queue&)>& matters) const;
   void look_at_gates(News& news);
 
   Program program_;
@@ -89,6 +100,9 @@ class Gates {
   std::unique_ptr<HoldQueues> devices_;  // Null unless `status_` is good.
   std::array<bool, 2> serves_{};         // A hook of that direction.
   std::set<int> rx_hooks_;               // Their interfaces. The program may have left some.
+  std::deque<std::pair<int, Point::Direction>> obstructed_;  // Hooks, by when they were last examined.
+  io::Descriptor announcement_{-1};
+  bool has_duds_ = false;
   Status status_;
   Nanos next_mending_ = kLongAgo;
 

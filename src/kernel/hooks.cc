@@ -67,28 +67,29 @@ void Hooks::remove_from_tcx(uint32_t program) {
   }
 }
 
-Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, Owner owner, OnHook on_hook) {
+Result<std::unique_ptr<Hooks>> Hooks::open(const Program& program, Owner owner, Listener listener) {
   io::Descriptor changes(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   const sockaddr_nl groups{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
   if (changes.get() < 0 || bind(changes.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) < 0)
     return fail(Code::kIo, "cannot hear of changes to interfaces: {}", cause(errno));
   const Result<ShapedBit> shaped_bit = find_shaped_bit();
   if (!shaped_bit) return shaped_bit.error();
-  std::unique_ptr<Hooks> hooks(new Hooks(program, std::move(owner), std::move(on_hook), std::move(changes)));
+  std::unique_ptr<Hooks> hooks(new Hooks(program, std::move(owner), std::move(listener), std::move(changes)));
   hooks->shaped_bit_ = *shaped_bit;
   return hooks;
 }
 
-Hooks::Hooks(Program program, Owner owner, OnHook on_hook, io::Descriptor changes)
+Hooks::Hooks(Program program, Owner owner, Listener listener, io::Descriptor changes)
     : program_(std::move(program)),
       owner_(std::move(owner)),
-      on_hook_(std::move(on_hook)),
+      listener_(std::move(listener)),
       changes_(std::move(changes)) {
   for (const Direction direction : {Direction::kRx, Direction::kTx})
     announcements_.push_back(announce_priority(program_.id(function_for(direction)), owner_.priority));
 }
 
 Hooks::~Hooks() {
+  listener_ = {};
   for (auto& [hook, state] : hooks_) detach(hook, state);
 }
 
@@ -194,7 +195,7 @@ std::vector<Hooks::Hook> Hooks::mend() {
         is_behind_stranger(hook, state))
       detach(hook, state);
     if (is_attached(hook, state)) {
-      if (on_hook_) on_hook_(state.index, hook.direction);
+      if (listener_.attached) listener_.attached(state.index, hook.direction);
       continue;
     }
     if (const Result<int> found = find_interface(hook.interface); !found || *found != state.index)
@@ -246,7 +247,7 @@ void Hooks::attach(const Hook& hook, State& state) const {
   }
   state.index = *state.interface;
   if (hook.direction == Direction::kTx) set_shapers(state, find_shapers(state));
-  if (on_hook_) on_hook_(state.index, hook.direction);
+  if (listener_.attached) listener_.attached(state.index, hook.direction);
 
   // That qdisc takes any filter for its one hook. This one matches nothing, and stays: to remove it would be
   // news, and so cause another try.
@@ -288,6 +289,7 @@ bool Hooks::is_behind_stranger(const Hook& hook, const State& state) const {
 }
 
 void Hooks::detach(const Hook& hook, State& state) const {
+  if (listener_.detaching && state.index != 0) listener_.detaching(state.index, hook.direction);
   auditor_->end(state.index, hook.direction);
   const Tcx tcx{state.index, hook.direction};
   const TcFilter filter = owner_.filter(state.index, hook.direction);

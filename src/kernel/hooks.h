@@ -43,14 +43,17 @@ class Hooks {
     io::Descriptor link{-1};  // If it is in tcx.
   };
 
-  // Hears when the program has been attached to a hook, and when that hook's filters may have changed.
   using OnHook = std::function<void(int interface, Point::Direction)>;
+  struct Listener {
+    OnHook attached;   // Also when that hook's filters may have changed.
+    OnHook detaching;  // But not as the Hooks are destroyed.
+  };
 
   // These take off every interface what an earlier process left when it was killed.
   static void remove_left_by(const Owner& owner);
   static void remove_from_tcx(uint32_t program);
 
-  static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner, OnHook on_hook = {});
+  static Result<std::unique_ptr<Hooks>> open(const Program& program, Owner owner, Listener listener = {});
   ~Hooks();
 
   // Lists its attachments. From then on it detaches only what has not been replaced. Not for a tagger.
@@ -103,7 +106,7 @@ class Hooks {
     bool concerns(int interface) const { return anything || interfaces.contains(interface); }
   };
 
-  Hooks(Program program, Owner owner, OnHook on_hook, io::Descriptor changes);
+  Hooks(Program program, Owner owner, Listener listener, io::Descriptor changes);
 
   News read_news() const;
   Result<int> find_interface(const std::string& name) const;
@@ -119,7 +122,7 @@ class Hooks {
 
   Program program_;
   Owner owner_;
-  OnHook on_hook_;
+  Listener listener_;
   io::Descriptor changes_;
   std::unique_ptr<Auditor> auditor_ = std::make_unique<Auditor>(program_);
   std::map<Hook, State> hooks_;

@@ -117,7 +117,11 @@ Result<KernelFields> find_kernel_fields() {
       .bundle_revision = optional(structure("bpf_mprog_bundle"), "revision"),
       .bundle_filters =
           optional(structure("tcx_entry"), "bundle") - optional(structure("tcx_entry"), "miniq"),
-      .device_flags = needed(device, "flags")};
+      .device_flags = needed(device, "flags"),
+      .device_state = needed(device, "state"),
+      .device_qdisc = needed(device, "qdisc"),
+      .qdisc_length = needed(structure("Qdisc"), "q") + needed(structure("qdisc_skb_head"), "qlen"),
+      .listed_index = needed(structure("bpf_dtab_netdev"), "val")};
   if (missing != nullptr) return fail(Code::kIo, "this kernel has no field {}", missing);
   return fields;
 }

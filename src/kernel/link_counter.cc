@@ -18,8 +18,10 @@ namespace {
 using Direction = Point::Direction;
 using packet::load;
 
+constexpr uint16_t kMostIpv4Bytes = 63;  // IFLA_GSO_IPV4_MAX_SIZE, from Linux 6.3.
 constexpr uint32_t kUsualMostBytes = 1 << 16;
 constexpr uint32_t kUsualMostSegments = 0xffff;
+constexpr uint32_t kVhostBatch = 64;  // It takes so many frames out of a ring before it counts one.
 constexpr uint32_t kWithoutStats = RTEXT_FILTER_SKIP_STATS;
 
 // The names of the features that the interface has and that are switched off. None if the kernel does not
@@ -62,22 +64,30 @@ bool keeps_frames_whole(const std::string& feature) {
 bool sends_whole(Bytes link) {
   return text_in(link, IFLA_QDISC) == "noqueue" &&
          number_in<uint32_t>(link, IFLA_GSO_MAX_SIZE) >= kUsualMostBytes &&
+         number_in<uint32_t>(link, kMostIpv4Bytes).value_or(kUsualMostBytes) >= kUsualMostBytes &&
          number_in<uint32_t>(link, IFLA_GSO_MAX_SEGS) >= kUsualMostSegments &&
          std::ranges::none_of(features_off(link), keeps_frames_whole);
 }
 
 }  // namespace
 
-// A veth that merges what it receives counts it before that.
+// A device that merges what it receives counts it before that. A tap device counts what it sends only as its
+// guest reads it.
 std::optional<LinkCounter> LinkCounter::of(int interface, Direction direction) {
   std::optional<LinkCounter> found;
   const auto describe = [&](Bytes message) {
     const Bytes link = message.subspan(sizeof(ifinfomsg));
     found = LinkCounter{{.interface = interface, .direction = direction}};
-    if (text_in(value_in(link, IFLA_LINKINFO), IFLA_INFO_KIND) != "veth") return;
+    const Bytes about = value_in(link, IFLA_LINKINFO);
+    const std::string kind = text_in(about, IFLA_INFO_KIND);
+    if (kind != "veth" && kind != "tun") return;
     found->exact = true;
     if (direction == Direction::kRx) {
       found->whole = std::ranges::count(features_off(link), "rx-gro") > 0;
+    } else if (kind == "tun") {
+      const auto queues = number_in<uint32_t>(value_in(about, IFLA_INFO_DATA), IFLA_TUN_NUM_QUEUES);
+      found->ring = std::max(1U, queues.value_or(1)) *
+                    (number_in<uint32_t>(link, IFLA_TXQLEN).value_or(0) + kVhostBatch);
     } else {
       found->source = {number_in<int>(link, IFLA_LINK).value_or(interface),
                        number_in<int32_t>(link, IFLA_LINK_NETNSID)};
@@ -102,15 +112,17 @@ bool may_have_xdp(int interface) {
   return !has_none;
 }
 
-std::optional<uint64_t> LinkCounter::read() const {
-  std::optional<uint64_t> count;
+std::optional<LinkCounter::Reading> LinkCounter::read() const {
+  std::optional<Reading> count;
   Netlink request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = source.interface});
   if (source.space) request.add_value(IFLA_TARGET_NETNSID, *source.space);
   std::ignore = request.send("ask", [&](Bytes link) {
     const Bytes counts = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_STATS64);
     const size_t at = source.direction == Direction::kRx ? offsetof(rtnl_link_stats64, rx_packets)
                                                          : offsetof(rtnl_link_stats64, tx_packets);
-    if (counts.size() >= at + sizeof(uint64_t)) count = load<uint64_t>(&counts[at]);
+    const size_t bytes_at = at + offsetof(rtnl_link_stats64, rx_bytes);
+    if (counts.size() >= bytes_at + sizeof(uint64_t))
+      count = {load<uint64_t>(&counts[at]), load<uint64_t>(&counts[bytes_at])};
   });
   return count;
 }

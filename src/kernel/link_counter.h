@@ -12,7 +12,11 @@ struct LinkCounter {
   // Nothing if the interface has gone.
   static std::optional<LinkCounter> of(int interface, Point::Direction direction);
 
-  std::optional<uint64_t> read() const;
+  struct Reading {
+    uint64_t frames = 0;
+    uint64_t bytes = 0;
+  };
+  std::optional<Reading> read() const;
 
   struct Source {
     int interface = 0;
@@ -23,7 +27,8 @@ struct LinkCounter {
   };
 
   Source source;
-  bool exact = false;  // It neither lags nor counts anything else.
+  bool exact = false;  // It counts nothing else, and lags only by the frames in its ring,
+  uint32_t ring = 0;   // which has room for so many.
   bool whole = false;  // It counts a merged frame as the hook has it, and not perhaps as its packets.
 };
 

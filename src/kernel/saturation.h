@@ -15,10 +15,10 @@ namespace cw::kernel {
 // Linux counts a squeeze whenever a CPU has received a whole budget of packets (300) without running out.
 class Saturation {
  public:
-  // A CPU is saturated if it is squeezed more often than this, or has more in its backlog than a spell lets
-  // go. It then counts so for a while.
+  // A CPU is saturated if it is squeezed more often than this, or has half of Linux's usual backlog
+  // waiting. It then counts so for a while.
   static constexpr Nanos kSqueezeEvery = 25 * kMillisecond;
-  static constexpr uint32_t kLongBacklog = kMostPackets;
+  static constexpr uint32_t kLongBacklog = 512;
   static constexpr Nanos kLasts = kSecond;
 
   // `counts` is /proc/net/softnet_stat. Sets each CPU's `saturated` by what has happened since the last call.

@@ -14,16 +14,17 @@ namespace {
 
 using packet::load;
 
+std::optional<tc_mirred> mirred_in(const Attribute& action) {
+  if (text_in(action.value, TCA_ACT_KIND) != "mirred") return std::nullopt;
+  return number_in<tc_mirred>(value_in(action.value, TCA_ACT_OPTIONS), TCA_MIRRED_PARMS);
+}
+
 // Each kind of filter has its own number for its list of actions, so every option is tried as one.
 void add_redirections(Bytes filter, std::set<int>& devices) {
-  constexpr std::string_view kMirred("mirred", sizeof "mirred");
   for (const Attribute& option : attributes_in(value_in(filter, TCA_OPTIONS))) {
     for (const Attribute& action : attributes_in(option.value)) {
-      const Bytes settings = value_in(value_in(action.value, TCA_ACT_OPTIONS), TCA_MIRRED_PARMS);
-      if (std::ranges::equal(value_in(action.value, TCA_ACT_KIND), kMirred) &&
-          settings.size() >= sizeof(tc_mirred) &&
-          load<tc_mirred>(settings.data()).eaction == TCA_EGRESS_REDIR)
-        devices.insert(load<tc_mirred>(settings.data()).ifindex);
+      if (const auto mirred = mirred_in(action); mirred && mirred->eaction == TCA_EGRESS_REDIR)
+        devices.insert(mirred->ifindex);
     }
   }
 }
@@ -49,14 +50,23 @@ std::set<uint32_t> parents_of_filters(int interface) {
 
 }  // namespace
 
-bool is_ifb(int interface) {
-  constexpr std::string_view kIfb("ifb", sizeof "ifb");
-  bool found = false;
+std::string kind_of(int interface) {
+  std::string kind;
   std::ignore = Netlink(RTM_GETLINK, 0, ifinfomsg{.ifi_index = interface}).send("ask", [&](Bytes link) {
-    const Bytes about = value_in(link.subspan(sizeof(ifinfomsg)), IFLA_LINKINFO);
-    found = std::ranges::equal(value_in(about, IFLA_INFO_KIND), kIfb);
+    kind = text_in(value_in(link.subspan(sizeof(ifinfomsg)), IFLA_LINKINFO), IFLA_INFO_KIND);
   });
-  return found;
+  return kind;
+}
+
+bool only_mirrors(Bytes filter) {
+  for (const Attribute& option : attributes_in(value_in(filter, TCA_OPTIONS))) {
+    for (const Attribute& action : attributes_in(option.value)) {
+      const auto mirred = mirred_in(action);
+      if (!mirred || mirred->eaction != TCA_EGRESS_MIRROR) break;
+      if (mirred->action != TC_ACT_PIPE) return mirred->action == TC_ACT_UNSPEC;
+    }
+  }
+  return false;
 }
 
 std::set<int> shapers_of(int interface) {

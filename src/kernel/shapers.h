@@ -3,10 +3,17 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <string>
+
+#include "base/wire.h"
 
 namespace cw::kernel {
 
-bool is_ifb(int interface);
+std::string kind_of(int interface);  // Such as "veth". Empty for a card.
+inline bool is_ifb(int interface) { return kind_of(interface) == "ifb"; }
+
+// Whether a filter with these attributes only mirrors frames, and passes them on to the next.
+bool only_mirrors(Bytes filter);
 
 // The indexes of the ifb devices to which an interface's filters redirect what it sends. Such a device gives
 // each frame back to the interface, whose filters then all run again.

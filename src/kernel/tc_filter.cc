@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "kernel/netlink.h"
+#include "kernel/shapers.h"
 
 namespace cw::kernel {
 namespace {
@@ -83,6 +84,8 @@ std::vector<uint32_t> TcFilter::programs_before() const {
     is_past |= place.tcm_handle == handle && place.tcm_info >> 16 == priority;
     if (is_past || place.tcm_handle == 0) return;
     const Bytes attributes = filter.subspan(sizeof place);
+    const bool is_table = text_in(attributes, TCA_KIND) == "u32" && TC_U32_KEY(place.tcm_handle) == 0;
+    if (is_table || only_mirrors(attributes)) return;
     const bool is_program = text_in(attributes, TCA_KIND) == "bpf";
     programs.push_back(
         is_program ? number_in<uint32_t>(value_in(attributes, TCA_OPTIONS), TCA_BPF_ID).value_or(0) : 0);

@@ -27,7 +27,8 @@ struct TcFilter {
   // Of all the filters that have this priority, in the order in which they run.
   std::vector<uint32_t> handles_at_priority() const;
 
-  // The programs of the hook's filters that run earlier, with 0 for a filter that has none.
+  // The programs of the hook's filters that run earlier, with 0 for a filter that has none. Those that only
+  // mirror are left out.
   std::vector<uint32_t> programs_before() const;
 
   uint32_t program() const;  // The kernel's id for it, or 0 if nothing is there.

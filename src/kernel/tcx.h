@@ -40,9 +40,7 @@ struct Tcx {
 // namespace the priority of each of its own, by the name of a socket, for as long as it keeps that open.
 io::Descriptor announce_priority(uint32_t program, uint16_t priority);
 bool has_priority_below(uint32_t program, uint16_t priority);
-inline bool is_of_a_tap(uint32_t program) {
-  constexpr uint16_t kAboveAllTaps = 4;
-  return has_priority_below(program, kAboveAllTaps);
-}
+inline constexpr uint16_t kLastOfTaps = 3;
+inline bool is_of_a_tap(uint32_t program) { return has_priority_below(program, kLastOfTaps + 1); }
 
 }  // namespace cw::kernel

@@ -79,8 +79,11 @@ Status Watcher::load() {
   auto memory = RingMemory::open(*program, state, options_.ring_bytes, options_.bulk_ring_bytes);
   if (!memory) return memory.error();
   heard_at_ = io::monotonic_now();
-  auto hooks = Hooks::open(*program, owner_of(options_),
-                           holds ? std::bind_front(&Gates::serve_hook, gates->get()) : Hooks::OnHook());
+  Hooks::Listener listener;
+  if (holds)
+    listener = {std::bind_front(&Gates::serve_hook, gates->get()),
+                std::bind_front(&Watcher::leave_hook, this)};
+  auto hooks = Hooks::open(*program, owner_of(options_), listener);
   if (!hooks) return hooks.error();
   if (options_.succeeds) (*hooks)->defer();
   if (!listen_to(fd(), (*memory)->bell()) || !listen_to(fd(), (*hooks)->fd()))
@@ -148,8 +151,11 @@ void Watcher::set_side(SideId id, const pb::Chain& settings, std::span<const Poi
   side.removed = settings.removed();
   if (is_new || !side.slot) side.slot = open_slot();
   if (!side.slot) return note_unwatched(id, now, side.slot.error());
-  loaded_->reader.describe_slot(*side.slot, one_missed(id.first, id.second, allowed));
-  if (gates() != nullptr) gates()->set_chain(id.first, *side.slot, settings.max_delay_us());
+  side.one_missed = one_missed(id.first, id.second, allowed);
+  loaded_->reader.describe_slot(*side.slot, side.one_missed);
+  if (gates() != nullptr)
+    gates()->set_chain(id.first, *side.slot,
+                       settings.carries() == pb::CARRIES_NONE ? 0 : settings.max_delay_us());
 
   const std::vector<Spot> old = std::exchange(side.spots, {});
   for (const Point& point : points) {
@@ -205,6 +211,20 @@ std::vector<Watcher::Spot> Watcher::spots_on(const Hooks::Hook& hook) const {
   return spots;
 }
 
+std::map<Watcher::SideId, Hooks::Hook> Watcher::holders_at(int interface, Point::Direction direction) const {
+  std::map<SideId, Hooks::Hook> holders;
+  for (const auto& [spot, claims] : claims_) {
+    if (claims.key && std::cmp_equal(claims.key->interface, interface) && spot.hook.direction == direction)
+      holders.emplace(*claims.holder, spot.hook);
+  }
+  return holders;
+}
+
+void Watcher::leave_hook(int interface, Point::Direction direction) const {
+  gates()->leave_hook(interface, direction);
+  for (const auto& [id, hook] : holders_at(interface, direction)) gates()->let_go(id.first);
+}
+
 // The spot itself is one.
 std::vector<Watcher::Spot> Watcher::overlapping(const Spot& spot) const {
   std::vector<Spot> spots;
@@ -242,6 +262,7 @@ void Watcher::settle(const Spot& spot, Nanos since) {
   const Result<SideId> former = std::exchange(claims.holder, choose_holder(spot));
   if (gates() != nullptr && claims.key && !(claims.holder && *claims.holder == *former))
     gates()->let_go(former->first);
+  if (gates() != nullptr && !claims.key && claims.holder && spot.slice.family != 0) gates()->let_go_of_all();
   const std::optional<PointKey> old = std::exchange(claims.key, std::nullopt);
   if (claims.holder) {
     const WatchedSide& holder = sides_.at(*claims.holder);
@@ -318,23 +339,25 @@ void Watcher::resettle(const std::vector<Hooks::Hook>& off, Nanos since) {
   }
 }
 
-void Watcher::hear_audit(const Auditor::News& news) {
+void Watcher::hear_audit(const Auditor::News& news, Sink& sink) {
   const Nanos now = io::monotonic_now();
   audited_through_ = news.through;
   std::erase_if(bypassed_, [now](const auto& each) { return each.second.first < now; });
   for (const Auditor::Bypass& bypass : news.bypasses) {
-    for (const auto& [spot, claims] : claims_) {
-      if (!claims.key || std::cmp_not_equal(claims.key->interface, bypass.interface) ||
-          spot.hook.direction != bypass.direction)
-        continue;
-      const SideId id = *claims.holder;
+    for (const auto& [id, hook] : holders_at(bypass.interface, bypass.direction)) {
       const Error why =
           fail(Code::kIo, "frames get past its program at {}, as by tcx, XDP or an earlier filter",
-               format_point({spot.hook.interface, spot.hook.direction}));
+               format_point({hook.interface, hook.direction}));
+      const WatchedSide& side = sides_.at(id);
       if (bypassed_.insert_or_assign(id, std::pair(now + kBypassIsTrouble, why)).second)
-        note_unwatched(id, bypass.since, why);
-      Nanos& since = unwatched_.try_emplace(id, bypass.since).first->second;
-      since = std::min(since, bypass.since);
+        spdlog::warn("chain {} is not watched: {}", side.name, why.message);
+      if (bypass.packets && !side.removed) {
+        sink.add_lapse({Lapse::Kind::kDoubt, id.second, bypass.since, now,
+                        *bypass.packets * side.one_missed.packets, id.first});
+      } else {
+        Nanos& since = unwatched_.try_emplace(id, bypass.since).first->second;
+        since = std::min(since, bypass.since);
+      }
     }
   }
 }
@@ -356,7 +379,7 @@ bool Watcher::drain(Sink& sink) {
   if (loaded_) {
     loaded_->memory->tend(io::monotonic_now());
     const Auditor::News news = loaded_->hooks->take_audit();
-    hear_audit(news);
+    hear_audit(news, sink);
     hear_changes(news.reordered_since);
   } else if (!sides_.empty()) {
     heard_at_ = io::monotonic_now();

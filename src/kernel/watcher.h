@@ -101,6 +101,7 @@ class Watcher {
     uint32_t vni = 0;
     bool removed = false;
     Result<uint32_t> slot;
+    tap::Lapse one_missed;
     std::vector<Spot> spots;           // None unless it has a slot.
     std::map<Spot, uint16_t> numbers;  // They last, since the ring may hold records of earlier settings.
   };
@@ -126,6 +127,8 @@ class Watcher {
   void claim(const Spot& spot, SideId id);
   void give_up(const Spot& spot, SideId id);
   std::vector<Spot> spots_on(const Hooks::Hook& hook) const;
+  std::map<SideId, Hooks::Hook> holders_at(int interface, Point::Direction direction) const;
+  void leave_hook(int interface, Point::Direction direction) const;
   std::vector<Spot> overlapping(const Spot& spot) const;
   void settle_around(const Spot& spot, Nanos since);
   void settle(const Spot& spot, Nanos since);
@@ -136,7 +139,7 @@ class Watcher {
   void hear_changes(Nanos reordered_since);
   void resettle(const std::vector<Hooks::Hook>& off, Nanos since);
   std::set<ChainId> whole_chains() const;
-  void hear_audit(const Auditor::News& news);
+  void hear_audit(const Auditor::News& news, Sink& sink);
   void tell_unwatched(Sink& sink);
 
   WatcherOptions options_;

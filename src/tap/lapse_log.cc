@@ -21,6 +21,8 @@ Lapse joined(Lapse lapse, const Lapse& other) {
   return lapse;
 }
 
+bool is_mere_doubt(const Lapse& lapse) { return lapse.kind == Lapse::Kind::kDoubt && lapse.packets == 0; }
+
 Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 
 // Losses are joined only into a short lapse. The others count nothing, so those that touch say no more as
@@ -28,7 +30,7 @@ Nanos length(const Lapse& lapse) { return lapse.to - lapse.from; }
 bool lie_close(const Lapse& a, const Lapse& b) {
   const Nanos both = length(joined(a, b));
   if (both > length(a) + length(b) + kJoinGap) return false;
-  if (is_boundless(a) || a.kind == Lapse::Kind::kDoubt) return true;
+  if (is_boundless(a) || is_mere_doubt(joined(a, b))) return true;
   return a.kind == Lapse::Kind::kStall ? std::abs(a.from - b.from) <= kJoinReach : both <= kJoinReach;
 }
 
@@ -53,12 +55,13 @@ void LapseLog::add(Lapse lapse) {
   List& list = lists_[lapse.chain];
   if (const auto read = list.read_until.find({lapse.kind, lapse.side}); read != list.read_until.end())
     lapse.to = std::max(lapse.to, read->second + kMicrosecond);
-  if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed &&
-      lapse.kind != Lapse::Kind::kDoubt && lapse.kind != Lapse::Kind::kCongested) {
+  if (lapse.kind != Lapse::Kind::kStall && lapse.kind != Lapse::Kind::kSendFailed && !is_mere_doubt(lapse) &&
+      lapse.kind != Lapse::Kind::kCongested) {
     Nanos& last = list.last_missed[static_cast<size_t>(lapse.side)];
     last = std::max(last, lapse.to);
   }
-  if (lapse.kind == Lapse::Kind::kUnlogged || is_boundless(lapse)) {
+  if (lapse.kind == Lapse::Kind::kUnlogged || is_boundless(lapse) ||
+      (lapse.kind == Lapse::Kind::kDoubt && lapse.packets > 0)) {
     list.unlogged.packets += is_boundless(lapse) ? UINT32_MAX : lapse.packets;
     list.unlogged.until = std::max(list.unlogged.until, lapse.to);
   }

@@ -201,7 +201,7 @@ struct Lapse {
     kSendFailed,  // `packets` logged on `side` in this time could not be sent on.
     kStall,       // Packets that were logged or waiting in this time were sent on as late as `to`.
     kUnlogged,    // `packets` passed `side` in this time, and are in no run.
-    kDoubt,       // Others may have done so. It excuses nothing.
+    kDoubt,       // Others may have done so, and the tap does not know whose. It excuses `packets`.
     kCongested,   // The declared queues behind `side` dropped `packets` frames, of anyone's. It excuses
                   // nothing.
     kUnwatched,   // Any number may have done so, whatever `packets` says.

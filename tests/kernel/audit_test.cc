@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <linux/if_tun.h>
 #include <linux/pkt_cls.h>
+#include <sys/ioctl.h>
 
 #include "tests/kernel/watcher_fixture.h"
 
@@ -38,12 +40,21 @@ class AuditTest : public WatcherTest {
 
   // A shaper may refuse some.
   void send_all_kinds() {
+    io::OwnNetwork::run("ip link add name tunnel up type vxlan id 1 remote 192.0.2.9 dstport 4789 dev a");
     for (int i = 0; i < 20; ++i) {
       try_to_send(numbered_frame(i), {});
       Packet merged = stream_frame(0, 5000, 0);
       lab::leave_checksum_to_offload(merged);
       try_to_send(merged, merged_tcp(1000));
       send_train(Packet(1000, 1), 100);
+      try_to_send(merged, merged_tcp(1000), "tunnel");
+      Offload tagged = merged_tcp(1000);
+      for (int tags = 0; tags < 2; ++tags) {
+        merged.insert(merged.begin() + 12, {0x81, 0, 0, 7});
+        tagged.headers += 4;
+        tagged.checksum_start += 4;
+        try_to_send(merged, tagged);
+      }
     }
   }
 
@@ -51,7 +62,7 @@ class AuditTest : public WatcherTest {
   io::Descriptor own_space{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
 };
 
-TEST_F(AuditTest, AFrameThatSkipsTheQdiscIsNoticedAmongMergedOnes) {
+TEST_F(AuditTest, H404_AFrameThatSkipsTheQdiscIsNoticedAmongMergedOnes) {
   expect_blind(Side::kIn, [&] {
     send_all_kinds();
     const int on = 1;
@@ -144,6 +155,63 @@ TEST_F(AuditTest, AFrameThatLeftAnIfbDeviceIsLoggedOrNoticed) {
   drain_until([&] { return !sink.got[1].empty() || unwatched(1, Side::kOut, done, done + 1); });
 }
 
+TEST_F(AuditTest, H402_RuntsExcuseNothing) {
+  watch();
+  Packet runt(16, 2);
+  packet::store_be16(&runt[12], 0x8100);
+  for (int i = 0; i < 100; ++i) send(runt);
+  await_audit();
+  ASSERT_THAT(sink.lapses, testing::Not(testing::IsEmpty()));
+  for (const tap::Lapse& lapse : sink.lapses) {
+    EXPECT_EQ(lapse.kind, tap::Lapse::Kind::kDoubt);
+    EXPECT_EQ(lapse.packets, 0);
+  }
+}
+
+// The function is behind a tap device.
+class GuestAuditTest : public AuditTest {
+ protected:
+  void SetUp() override {
+    AuditTest::SetUp();
+    if (IsSkipped() || HasFailure()) return;
+    guest = io::Descriptor(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+    if (guest.get() < 0) GTEST_SKIP() << "it needs /dev/net/tun";
+    ifreq request{{"guest"}};
+    request.ifr_flags = IFF_TAP | IFF_NO_PI;
+    ASSERT_EQ(ioctl(guest.get(), TUNSETIFF, &request), 0);
+    io::OwnNetwork::run("tc qdisc add dev guest clsact && ip link set dev guest up");
+    enters = "guest:tx";
+  }
+
+  void read_one() const {
+    Packet frame(2000);
+    ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
+  }
+
+  io::Descriptor guest{-1};
+};
+
+TEST_F(GuestAuditTest, H401_AGuestMayPauseAndThenReadSlowly) {
+  watch();
+  for (int i = 0; i < 20; ++i) send(numbered_frame(i), {}, "guest");
+  const Nanos end = io::monotonic_now() + 3 * Balance::kSettling;
+  while (io::monotonic_now() < end) await_audit();
+  for (int i = 0; i < 20; ++i) {
+    read_one();
+    await_audit();
+  }
+  EXPECT_THAT(sink.lapses, testing::IsEmpty());
+  EXPECT_EQ(watcher->stats().trouble, "");
+}
+
+TEST_F(GuestAuditTest, H407_OneFrameThatAFilterHidesIsNoticed) {
+  expect_blind(Side::kIn, [&] {
+    io::OwnNetwork::run("tc filter add dev guest egress priority 1 u32 match u32 0 0 flowid 1:1");
+    send(numbered_frame(1), {}, "guest");
+    read_one();
+  });
+}
+
 class HonestAuditTest : public AuditTest, public testing::WithParamInterface<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(
@@ -166,7 +234,7 @@ TEST_P(HonestAuditTest, NoTimeIsUnwatched) {
   send_all_kinds();
   const Nanos end = io::monotonic_now() + 3 * Balance::kSettling;
   while (io::monotonic_now() < end) await_audit();
-  EXPECT_EQ(std::ranges::count(sink.lapses, tap::Lapse::Kind::kUnwatched, &tap::Lapse::kind), 0);
+  EXPECT_EQ(std::ranges::count_if(sink.lapses, tap::spoils_its_time), 0);
   EXPECT_EQ(watcher->stats().trouble, "");
 }
 

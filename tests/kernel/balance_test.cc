@@ -29,7 +29,7 @@ class BalanceTest : public testing::Test {
   }
 
   Balance balance{true, 0};
-  Balance::Sample sample{.delivered = 1000};
+  Balance::Sample sample{{.delivered = 1000}};
   uint64_t queued = 0;
   std::vector<Nanos> blind;
 };
@@ -135,6 +135,57 @@ TEST_F(BalanceTest, ARoughCounterShowsAFlowOfWhichNothingIsSeen) {
   run(2);
   run(Balance::kSamples, 0, 1);
   EXPECT_THAT(blind, ElementsAre(2 * kStep));
+}
+
+TEST_F(BalanceTest, H407_ARoughCounterShowsASlowFlowThatSomethingTakes) {
+  balance = {false, 0};
+  sample.is_behind = true;
+  run(10);
+  run(1, 0, 1);
+  run(20);
+  EXPECT_THAT(blind, ElementsAre(10 * kStep));
+}
+
+TEST_F(BalanceTest, ARoughCounterMayLagBehindAnothersProgramToo) {
+  balance = {false, 0};
+  sample.is_behind = true;
+  run(10);
+  run(1, 50, 0);
+  run(40);
+  run(1, 0, 50);
+  run(20);
+  EXPECT_THAT(blind, IsEmpty());
+}
+
+TEST_F(BalanceTest, H401_ARingHidesNoMoreFramesThanItHolds) {
+  balance = {true, 0, 100};
+  run(10);
+  run(1, 500, 0);
+  run(20);
+  run(20, 0, 5);
+  EXPECT_THAT(blind, IsEmpty());
+  run(1, 0, 1);
+  run(20);
+  EXPECT_EQ(blind.size(), 1);
+}
+
+TEST_F(BalanceTest, H401_ARingHidesNothingOnceSomethingStandsBeforeTheProgram) {
+  balance = {true, 0, 100};
+  run(10);
+  run(1, 50, 0);
+  run(9);
+  sample.is_behind = true;
+  run(1, 0, 1);
+  run(20);
+  EXPECT_THAT(blind, ElementsAre(20 * kStep));
+}
+
+TEST_F(BalanceTest, H402_AnUnseenFrameExcusesAPacketForEachByteOfItsPayload) {
+  sample.is_first = true;
+  sample.bytes.delivered += 142;
+  run(1, 0, 1);
+  run(20);
+  EXPECT_EQ(balance.missed(), 100);
 }
 
 }  // namespace

@@ -82,21 +82,37 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
   }
 
   void TearDown() override {
+    if (watcher && !is_harmed) {
+      EXPECT_EQ(stats().harms, 0);
+    }
     if (child > 0) end_child();
     if (CPU_COUNT(&all_cpus) > 0) sched_setaffinity(0, sizeof all_cpus, &all_cpus);
+  }
+
+  // The socket's frames then go on from `b` to `c`, and from there to `d`.
+  static void add_bridge_and_cable() {
+    OwnNetwork::run(
+        "ip link set dev b address 02:00:00:00:00:0b && ip link add name bridge up type bridge && "
+        "ip link add name c up master bridge type veth peer name d address 02:00:00:00:00:09 && "
+        "ip link set dev b master bridge && ip link set dev d up && ip address add 192.0.2.9/24 dev d && "
+        "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0");
+  }
+
+  static pb::Chain chain_at(const std::string& node, ChainId id) {
+    pb::Chain settings;
+    settings.set_id(id);
+    settings.set_vni(id);
+    settings.set_max_delay_us(1'000'000);
+    settings.mutable_tagger()->set_node(node);
+    settings.mutable_tagger()->add_points(GetParam());
+    return settings;
   }
 
   static std::unique_ptr<Watcher> tagger(const std::string& node,
                                          const std::map<ChainId, timing::Schedule>& chains) {
     std::unique_ptr<Watcher> made = std::move(*Watcher::open({tap::Role::kTagger, node, 1 << 24}));
     for (const auto& [id, schedule] : chains) {
-      pb::Chain settings;
-      settings.set_id(id);
-      settings.set_vni(id);
-      settings.set_max_delay_us(1'000'000);
-      settings.mutable_tagger()->set_node(node);
-      settings.mutable_tagger()->add_points(GetParam());
-      made->set_chain(settings);
+      made->set_chain(chain_at(node, id));
       if (made->gates() != nullptr) made->gates()->set_schedule(id, schedule);
     }
     return made;
@@ -285,6 +301,7 @@ class GatesTest : public InOwnNetwork, public testing::WithParamInterface<const 
   std::unique_ptr<Watcher> watcher;
   RecordingSink sink;
   pid_t child = 0;
+  bool is_harmed = false;  // The test gives the tagger cause to distrust a chain.
 
   uint32_t sent = 0;
   std::map<ChainId, Numbers> offered;

@@ -361,11 +361,7 @@ TEST_P(BridgeGatesTest, AFrameThatABridgePassesUpIsHeldUnlessNetfilterHasTracked
 class PortGatesTest : public GatesTest {
  protected:
   void start_behind_bridge() {
-    OwnNetwork::run(
-        "ip link set dev b address 02:00:00:00:00:0b && ip link add name bridge up type bridge && "
-        "ip link add name c up master bridge type veth peer name d address 02:00:00:00:00:09 && "
-        "ip link set dev b master bridge && ip link set dev d up && ip address add 192.0.2.9/24 dev d && "
-        "sysctl -qw net.ipv4.conf.d.accept_local=1 net.ipv4.conf.d.rp_filter=0");
+    add_bridge_and_cable();
     start({{1, kSpells}});
     move_to(sched_getcpu());
     cpus = {sched_getcpu(), other_cpu()};

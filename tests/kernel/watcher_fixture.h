@@ -136,8 +136,9 @@ class WatcherTest : public InOwnNetwork {
 
   bool unwatched(ChainId chain, tap::Side side, Nanos from, Nanos to) const {
     for (const tap::Lapse& lapse : sink.lapses) {
-      if (lapse.kind == tap::Lapse::Kind::kUnwatched && lapse.chain == chain && lapse.side == side &&
-          lapse.from <= from) {
+      const bool excuses = lapse.kind == tap::Lapse::Kind::kUnwatched ||
+                           (lapse.kind == tap::Lapse::Kind::kDoubt && lapse.packets > 0);
+      if (excuses && lapse.chain == chain && lapse.side == side && lapse.from <= from) {
         from = std::max(from, lapse.to);
       }
     }

@@ -16,6 +16,21 @@ HookCountsMap hook_counts CW_SECTION(".maps");
 
 namespace cw::kernel {
 
+// Whether a veth with all its offloads passes a merged frame as one. Those are all that Linux can do in
+// software, and all of its IP tunnels'.
+CW_INLINE bool stays_whole(__sk_buff* frame) {
+  constexpr __u32 kFcoe = 1 << 5, kPartial = 1 << 12, kRemoteSum = 1 << 13, kEsp = 1 << 15,
+                  kUfo = 1 << 16;  // SKB_GSO_*
+  constexpr __u16 kMpls = 0x8847;
+  const auto* at = look_up<OffloadFields>(&offload_fields, __u32{0});
+  if (at == nullptr || at->size == 0 || frame->len >= 1 << 16 || frame->protocol == __builtin_bswap16(kMpls))
+    return false;
+  const __u64 address = address_of(frame);
+  const auto kind =
+      read<__u32>(read<__u64>(address + at->head) + read<__u32>(address + at->end) + at->merging);
+  return kind != 0 && (kind & (kFcoe | kPartial | kRemoteSum | kEsp | kUfo)) == 0;
+}
+
 // A frame that a shaper gives back was counted on its way there.
 //
 // The kernel checks a global function once.
@@ -26,10 +41,9 @@ extern "C" __attribute__((noinline)) int count_frame(__sk_buff* frame, __u32 sen
   const __u32 size = frame->gso_size;
   const __u32 packets =
       wire_packets(frame, {.size = frame->len}) + (size != 0 && merging == 0 ? frame->len / size : 0);
-  const bool plain = merging != 0 && (merging & Record::kMergedInTunnel) == 0 && frame->vlan_present == 0 &&
-                     frame->len < 1 << 16;
-  counts->whole += sent == 0 || plain ? 1 : packets;
+  counts->whole += sent == 0 || size == 0 || stays_whole(frame) ? 1 : packets;
   counts->cut += packets;
+  counts->bytes += frame->len;
   return 0;
 }
 

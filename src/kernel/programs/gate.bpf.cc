@@ -40,8 +40,8 @@ extern "C" __attribute__((noinline)) int pass_gate(__u32 slot, __s64 now) {
   return 1;
 }
 
-static CW_INLINE void note_mixing(HoldState& state, SlotGate& gate, __u32 slot, __u64 time) {
-  const __u64 delay = slot != kNoSlot ? __u64{gate.max_delay} * 1000 : kLongestHold;
+static CW_INLINE void note_mixing(HoldState& state, SlotGate& gate, __u64 time) {
+  const __u64 delay = gate.max_delay != 0 ? __u64{gate.max_delay} * 1000 : kLongestHold;
   if (time > state.mixed_at + kMixingLasts || delay < state.mixed_delay) state.mixed_delay = delay;
   state.mixed_at = gate.mixed_at = time;
 }
@@ -54,21 +54,33 @@ extern "C" __attribute__((noinline)) int decide(__sk_buff* frame, Passage* passa
   if (passage->time == 0) passage->time = read_clock();
   const __u64 time = passage->time;
   passage->packets += piece->packets;
-  if (++passage->pieces > 1) {
-    note_mixing(*state, *gate, piece->slot, time);
-    if (SlotGate* other = gate_at(passage->slot)) note_mixing(*state, *other, passage->slot, time);
+  const __u32 slot = piece->slot;
+  const bool is_second_owner = ++passage->pieces > 1 && piece->form == Record::kPlain;
+  if (is_second_owner) {
+    // All the frames of its connection have both, so no other frame need follow it.
+    passage->other = slot > passage->slot ? slot : passage->slot;
+    if (slot < passage->slot) passage->slot = slot;
+  } else {
+    if (SlotGate* other = passage->pieces > 1 ? gate_at(passage->slot) : nullptr) {
+      note_mixing(*state, *gate, time);
+      note_mixing(*state, *other, time);
+    }
+    if (is_mixing(*gate, time)) passage->mixing = 1;
+    if (passage->opens == 0) passage->slot = slot;
   }
-  if (is_mixing(*gate, time)) passage->mixing = 1;
-  if (passage->opens == 0) passage->slot = piece->slot;
-  if (piece->slot == kNoSlot || frame->len > kLongestFrame) passage->awkward = 1;
-  if (piece->slot == kNoSlot) return 0;
+  if (slot == kNoSlot || frame->len > kLongestFrame ||
+      (piece->form == Record::kPlain && time < gate->rests_until))
+    passage->awkward = 1;
+  if (slot == kNoSlot) return 0;
 
-  pass_gate(piece->slot, time / 1000);
+  if (const __u64 latest = time + __u64{gate->max_delay} * 1000; latest < passage->latest)
+    passage->latest = latest;
+  pass_gate(slot, time / 1000);
   const __s64 opens = gate->gate.opens;
-  if (opens > static_cast<__s64>(later(time, passage->opens) / 1000) && time >= gate->rests_until &&
-      time < state->holds_until) {
+  if (opens > static_cast<__s64>(later(time, passage->opens) / 1000) &&
+      time >= later(gate->rests_until, state->rests_until) && time < state->holds_until) {
     passage->opens = opens * 1000;
-    passage->slot = piece->slot;
+    if (!is_second_owner) passage->slot = slot;
   }
   return 1;
 }
@@ -103,6 +115,9 @@ static CW_INLINE void tag(__sk_buff* frame, bool sent, Tour& tour) {
   Passage& passage = tour.passage;
   passage.address = reinterpret_cast<__u64>(frame);
   passage.sent = sent;
+  passage.hook = hook_key(frame->ifindex, sent);
+  passage.latest = ~__u64{0};
+  passage.other = kNoSlot;
   const Match whole = begin_walk(frame, sent, tour.walk);
   if (whole.point == nullptr) copy_if_fragment(frame, sent);
   visit(tour, whole);
@@ -114,7 +129,8 @@ static CW_INLINE void tag(__sk_buff* frame, bool sent, Tour& tour) {
   if (passage.opens == 0) return;
   const HoldState* state = hold_state();
   const __u64 longest = passage.mixing != 0 && state != nullptr ? state->mixed_delay : kLongestHold;
-  if (passage.awkward != 0 || passage.opens > passage.time + longest) passage.opens = 0;
+  if (passage.awkward != 0 || passage.opens > passage.time + longest || passage.opens > passage.latest)
+    passage.opens = 0;
 }
 
 // A held frame comes back to the start of a tx hook, so the first filter there holds it.
@@ -129,13 +145,27 @@ extern "C" CW_SECTION("tc") int on_tx(__sk_buff* frame) {
   return TC_ACT_UNSPEC;
 }
 
+// The frame never reached the last filter. Unless its hook was known for that, it may have passed held ones.
+extern "C" __attribute__((noinline)) int note_taken(const Passage* passage) {
+  SlotGate* gate = passage != nullptr ? gate_at(passage->slot) : nullptr;
+  if (gate == nullptr) return 0;
+  const auto* clearance = look_up<Clearance>(&clearances, __u32{passage->hook});
+  if (clearance == nullptr || passage->time < clearance->since) return 0;
+  if (clearance->obstacle == Obstacle::kNone) note_harm(passage->slot, Obstacle::kFiltered, passage->time);
+  if (passage->time > gate->surveyed_at + kSurveyEvery)
+    note_obstacle(*gate, Obstacle::kFiltered, passage->time);
+  return 0;
+}
+
 // It comes back behind the end of an rx hook, so only the last filter there may hold it.
 extern "C" CW_SECTION("tc") int on_rx(__sk_buff* frame) {
   count_frame(frame, false);
   Tour tour{};
   tag(frame, false, tour);
   Passage* kept = look_up<Passage>(&passages, __u32{0});
-  if (kept != nullptr) *kept = tour.passage;
+  if (kept == nullptr) return TC_ACT_UNSPEC;
+  if (kept->time != 0) note_taken(kept);
+  *kept = tour.passage;
   return TC_ACT_UNSPEC;
 }
 

@@ -33,8 +33,12 @@ constexpr bool is_for_tx(__u32 queue) { return queue >= kMaxQueues; }
 // The entries at which a queue drops its head. A received frame takes two.
 constexpr __u32 queue_limit(bool sent) { return sent ? 256 : 512; }
 
-// A spell ends early once it holds this many wire packets. Linux's usual backlog has room for twice as many.
-inline constexpr __u32 kMostPackets = 512;
+// A spell ends early with the frame that brings it to this many wire packets. A merged frame may have as many
+// again, and the ring of a veth or of a small card has room for 256.
+inline constexpr __u32 kMostPackets = 128;
+
+// So many spells in a row must fail before that is believed.
+inline constexpr __u32 kRunOfFailures = 8;
 
 struct EthernetAddress {
   __u8 bytes[6];
@@ -54,9 +58,30 @@ enum class Obstacle : __u32 {
   kPreceded,    // It would pass an earlier program again.
   kFollowed,    // It would skip a later one.
   kSaturated,   // Its CPU could not make up the time.
+  kUnexamined,  // Its hook has no Clearance.
+  kFiltered,    // A filter may end the hook for later frames, which would then pass it.
+  kDevice,      // Its interface is not known to send a frame that comes back as it would have.
+  kUnkept,      // The queues do not keep its chain's frames.
+
+  // What has happened to frames of its chain.
+  kOvertaken,
+  kLost,  // Or changed.
+  kLate,
 };
 
-inline constexpr __u64 kOutOfPlace = ~__u64{0};  // No list of tcx programs has this revision.
+// What the process has found at a hook. No spell begins at one that has none.
+struct Clearance {
+  __u64 since = 0;
+  __u64 revision = 0;  // Of the hook's tcx programs, or 0 if it had none. At another it is void.
+  Obstacle obstacle = Obstacle::kNone;
+  __u32 in_tcx = 0;  // The program that holds is.
+};
+
+// Where a frame is held.
+struct Place {
+  __u32 queue = 0;
+  __u32 ticket = 0;
+};
 
 // One slot's gate. Packets of one chain on two CPUs may race for it, which can only cost its MAC a few bits.
 struct SlotGate {
@@ -64,11 +89,22 @@ struct SlotGate {
   __u64 rests_until = 0;  // No spell holds a packet before this.
   __u64 mixed_at = 0;
 
-  __u64 clear_at = 0;    // When a frame last had no obstacle. It is renewed only now and then.
+  Place mixed_in;  // Its last frame that was held while it was mixing.
+
+  __u64 surveyed_at = 0;      // A frame is surveyed now and then.
+  __u64 obstructed_from = 0;  // All from this one on have had an obstacle, if the last had.
+  __u64 distrusted_until = 0;
+  __u64 distrusted_for = 0;
+  __u64 unkept_at = 0;
+  __u32 unkept = 0;                 // Its last spells, in a row, that found no queue to keep a frame,
+  __u32 late = 0;                   // and those that ended late.
+  Obstacle harm = Obstacle::kNone;  // Why it is distrusted.
+  __u32 unused = 0;
+
   __u64 stall_from = 0;  // The last stall of its frames.
   __u64 stall_to = 0;
-  Obstacle obstacle = Obstacle::kNone;  // The last that one had.
-  __u32 max_delay = 0;                  // In microseconds.
+  Obstacle obstacle = Obstacle::kNone;  // That of the last frame to be surveyed.
+  __u32 max_delay = 0;                  // In microseconds. 0 if its frames may never wait.
 
   __u64 current = 0;  // The process writes the other schedule, and then changes this.
   timing::Schedule schedules[2];
@@ -81,8 +117,15 @@ struct Queue {
   __u64 opens = 0;        // When its last plug leaves.
   __u64 spent_at = 0;     // When its bucket will be empty. This mirrors the qdisc's own sum.
   __u64 moved_at = 0;     // When it was taken, or a frame last left it.
+  __u64 takes = 0;
+  __u64 empty_at = 0;  // When it was first found overdue with nothing in it.
+  __u64 owed = 0;      // The sum of the seals of the frames that have not come back.
   __u32 cpu = 0;
   __u32 slot = 0;
+  __u32 other = 0;   // Unless it is kNoSlot, the queue is for a trunk's frames that are of both.
+  __u32 mixed = 0;   // It has frames of chains that are mixing.
+  __u32 repaid = 0;  // The ticket of the last frame to come back, which may do so in pieces.
+  __u32 duds = 0;    // The last plugs, in a row, that it refused or did not keep.
 
   __u32 in = 0;         // The last ticket that was given,
   __u32 last_plug = 0;  // that of the last plug,
@@ -116,6 +159,10 @@ struct KernelFields {
   __u32 bundle_revision = 0;
   __u32 bundle_filters = 0;  // How far they lie before it.
   __u32 device_flags = 0;
+  __u32 device_state = 0;
+  __u32 device_qdisc = 0;
+  __u32 qdisc_length = 0;
+  __u32 listed_index = 0;  // How far it lies behind the device's address, in a map of devices.
 };
 
 struct Cpu {
@@ -127,6 +174,7 @@ struct Cpu {
 struct HoldState {
   // The process writes these.
   __u64 holds_until = 0;  // No spell holds a packet from then on. A process that runs keeps putting it off.
+  __u64 rests_until = 0;  // Nor before this.
   __u32 queues[2] = {};   // How many there are for rx, and for tx.
   __u32 secret = 0;       // Marks what the programs send to the tagger's devices.
   __u32 unused = 0;
@@ -140,6 +188,7 @@ struct HoldState {
   __u64 held = 0;  // Wire packets that waited for a spell to end.
   __u64 flushes = 0;
   __u64 stalls = 0;
+  __u64 harms = 0;
   __u64 releases = 0;
   __s64 lateness = 0;  // Of the last of those.
 

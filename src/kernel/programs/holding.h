@@ -1,7 +1,7 @@
 #pragma once
 
+#include "connection.h"
 #include "copy.h"
-#include "obstacles.h"
 #include "plugs.h"
 
 // Which frames wait, and in which queue.
@@ -15,7 +15,10 @@ struct Passage {
   __u64 address;  // The frame's.
   __u64 time;     // 0 while it concerns no gate.
   __u64 opens;    // 0 unless a spell would have it wait.
+  __u64 latest;   // By when it must leave.
   __u32 slot;     // Of that spell, or else of any of its chains.
+  __u32 other;    // kNoSlot, unless it is of two chains of a trunk. Then this is the higher of their slots.
+  __u32 hook;
   __u32 packets;
   __u32 sent;
   __u32 pieces;   // More than one in a train that mixes chains.
@@ -23,14 +26,9 @@ struct Passage {
   __u32 awkward;  // Holding it could do harm, so it waits for no spell.
 };
 
-// A connection's last held frame.
-struct Place {
-  __u32 queue;
-  __u32 ticket;
-};
-
 }  // namespace cw::kernel
 
+// Each connection's last held frame.
 struct PlacesMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_LRU_HASH);
   CW_MAP_NUMBER(max_entries, 1 << 15);
@@ -63,40 +61,23 @@ inline constexpr __u64 kSurveyEvery = 100'000'000;
 CW_INLINE __u64 later(__u64 one, __u64 other) { return one > other ? one : other; }
 CW_INLINE __u64& taken_bits(HoldState& state, bool sent) { return sent ? state.taken[1] : state.taken[0]; }
 CW_INLINE __u64 bit_of(__u32 queue) { return __u64{1} << queue % kMaxQueues; }
-CW_INLINE bool is_mixing(const SlotGate& gate, __u64 now) { return now < gate.mixed_at + kMixingLasts; }
 
 // Whether the ticket has been given, and is later than `done`.
 CW_INLINE bool is_after(const Queue& queue, __u32 ticket, __u32 done) {
   return ticket - done - 1 < current(queue.in) - done;
 }
 
-// Its limit must be reached only by its own CPU, which then finds a plug at its head.
-CW_INLINE bool is_full(const Queue& queue, __u32 room) {
-  return current(queue.in) - current(queue.out) >= room ||
-         current(queue.packets_in) - current(queue.packets_out) >= kMostPackets;
+// A chain goes on mixing while a queue has frames that it put there as it did.
+CW_INLINE bool is_mixing(const SlotGate& gate, __u64 now) {
+  if (now < gate.mixed_at + kMixingLasts) return true;
+  const Queue* queue = now < gate.mixed_at + kPatience ? queue_at(gate.mixed_in.queue) : nullptr;
+  return queue != nullptr && is_after(*queue, gate.mixed_in.ticket, current(queue->cleared));
 }
 
-// A hash of the frame's hook, chain, addresses and ports. To ask for Linux's own would change its way.
-extern "C" __attribute__((noinline)) __u64 connection_of(__sk_buff* frame, const Passage* passage) {
-  if (passage == nullptr) return 0;
-  __u32 words[10] = {};
-  __u8 start[10] = {};
-  load(frame, kEthernetSize, start);
-  __u32 protocol = 0;
-  __u32 ports_at = kEthernetSize + 40;
-  if (frame->protocol == __builtin_bswap16(0x0800)) {
-    call(BPF_FUNC_skb_load_bytes, frame, kEthernetSize + 12, words, 8);
-    protocol = ((start[6] & 0x3f) | start[7]) == 0 ? start[9] : 0;
-    ports_at = kEthernetSize + (start[0] & 15) * 4;
-  } else if (frame->protocol == __builtin_bswap16(0x86dd)) {
-    call(BPF_FUNC_skb_load_bytes, frame, kEthernetSize + 8, words, 32);
-    protocol = start[6];
-  }
-  if (protocol == 6 || protocol == 17) load(frame, ports_at, words[8]);
-  words[9] = passage->mixing != 0 ? kNoSlot : passage->slot;
-  __u64 hash = frame->ifindex << 1 | passage->sent;
-  for (const __u32 word : words) hash = ((hash << 29 | hash >> 35) ^ word) * 0x9e3779b97f4a7c15;
-  return hash;
+// Its limit must be reached only by its own CPU, which then finds a plug at its head.
+CW_INLINE bool is_full(const Queue& queue, __u32 room, __u32 joining) {
+  return current(queue.in) - current(queue.out) >= room ||
+         current(queue.packets_in) - current(queue.packets_out) + joining >= kMostPackets;
 }
 
 // The hub's program runs within this call. Returns whether it added anything to the queue.
@@ -160,7 +141,8 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
 
 // For a connection that has changed its CPU. Returns the other CPU's queue if the frame must join that.
 // Otherwise the connection's frames there are through when it returns.
-extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __u64 connection) {
+extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __u64 connection,
+                                                            __u32 packets) {
   HoldState* state = hold_state();
   const Place* entry = look_up<Place>(&places, connection);
   if (state == nullptr || entry == nullptr) return kNoQueue;
@@ -171,7 +153,8 @@ extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __
   if (queue == nullptr || queue->cpu == cpu || now >= queue->taken_until ||
       !is_after(*queue, place.ticket, current(queue->cleared)))
     return kNoQueue;
-  if (now + kSurelyShut < current(queue->opens) && !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2))
+  if (now + kSurelyShut < current(queue->opens) &&
+      !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2, packets))
     return place.queue;
 
   Wait wait{state, queue, place.ticket, cpu};
@@ -189,6 +172,7 @@ struct Search {
   __u64 candidates;
   __u64 opens;
   __u32 found;
+  __u32 cheated = kNoSlot;  // The queue that was found still owed this slot a frame.
 };
 
 // Chains that are mixing share their queues, since a train can follow only one.
@@ -200,8 +184,9 @@ static long try_to_follow(__u32 index, Search* search) {
   if (queue == nullptr) return rest == 0 ? 1 : 0;
   if (queue->cpu != this_cpu() || queue->in == queue->out || queue->opens < search->opens) return 0;
   const SlotGate* gate = gate_at(queue->slot);
-  if (queue->slot == passage.slot ||
-      (passage.mixing != 0 && gate != nullptr && is_mixing(*gate, passage.time))) {
+  if ((queue->slot == passage.slot && queue->other == passage.other) ||
+      (passage.mixing != 0 && gate != nullptr &&
+       (queue->mixed != 0 || passage.time < gate->mixed_at + kMixingLasts))) {
     search->found = number;
     search->opens = queue->opens;
   }
@@ -225,12 +210,15 @@ static long try_to_take(__u32 index, Search* search) {
   if (passage.time < until ||
       __sync_val_compare_and_swap(&queue->taken_until, until, passage.opens + kPatience) != until)
     return 0;
+  if (__atomic_exchange_n(&queue->owed, 0, __ATOMIC_SEQ_CST) != 0) search->cheated = queue->slot;
   queue->out = queue->cleared = queue->last_plug = queue->in;
   queue->packets_out = queue->packets_in;
-  queue->opens = queue->flushed = 0;
+  queue->opens = queue->flushed = queue->mixed = 0;
   queue->moved_at = passage.time;
   queue->cpu = this_cpu();
   queue->slot = passage.slot;
+  queue->other = passage.other;
+  ++queue->takes;
   search->found = number;
   return 1;
 }
@@ -242,6 +230,7 @@ extern "C" __attribute__((noinline)) __u32 take_queue(const Passage* passage) {
   const __u32 count = sent ? state->queues[1] : state->queues[0];
   Search search{passage, 0, 0, kNoQueue};
   call(BPF_FUNC_loop, count, try_to_take, &search, 0);
+  if (search.cheated != kNoSlot) note_harm(search.cheated, Obstacle::kLost, passage->time);
   if (search.found != kNoQueue) __sync_fetch_and_or(&taken_bits(*state, sent), bit_of(search.found));
   const __u32 wanted = (search.found != kNoQueue ? search.found % kMaxQueues : count) + 1;
   __u32& needed = sent ? state->needed[1] : state->needed[0];
@@ -258,7 +247,7 @@ CW_INLINE void give_back(HoldState& state, Queue& queue, __u32 number) {
 }
 
 // Keeps what joins the queue from now on from leaving before `opens`. The plugs spend the tokens that the
-// bucket has, and those that it gains until then.
+// bucket has, and those that it gains until then. Returns 0 unless the last is seen to wait.
 extern "C" __attribute__((noinline)) int plug(__sk_buff* frame, __u32 number, __u64 opens) {
   const HoldState* state = hold_state();
   Queue* queue = queue_at(number);
@@ -271,47 +260,90 @@ extern "C" __attribute__((noinline)) int plug(__sk_buff* frame, __u32 number, __
   queue->spent_at = from + time;
   queue->opens = opens;
   queue->taken_until = opens + kPatience;
+  if (is_keeping(number) == 0) {
+    if (read_clock() + kSurelyShut < opens) ++queue->duds;
+    return 0;
+  }
+  queue->duds = 0;
   return 1;
 }
 
-// Notes what keeps the chain's frames from being held, if anything. One that is sent to all says nothing of
-// who takes the others.
-CW_INLINE void note_obstacle(__sk_buff* frame, SlotGate& gate, Obstacle obstacle, __u64 time) {
-  if (obstacle != Obstacle::kNone) {
-    gate.obstacle = obstacle;
-  } else if (frame->pkt_type != PACKET_BROADCAST && frame->pkt_type != PACKET_MULTICAST) {
-    gate.obstacle = Obstacle::kNone;
-    gate.clear_at = time;
-  }
+// Whether a queue that is overdue will never give its frames back: it takes no plug, or has been empty for
+// long. A machine that was paused shows neither.
+extern "C" __attribute__((noinline)) int has_lost_frames(__sk_buff* frame, __u32 number, __u64 time) {
+  const HoldState* state = hold_state();
+  Queue* queue = queue_at(number);
+  if (state == nullptr || queue == nullptr) return 0;
+  if (queue->empty_at <= queue->moved_at || is_keeping(number) != 0) queue->empty_at = time;
+  return time > queue->empty_at + kOverdue ||
+                 !send_seed(frame, *state, *queue, {Label::kPlugSeed, number, 0, kPlugTime})
+             ? 1
+             : 0;
 }
 
 // The queue that the frame is to join, made ready for it, or kNoQueue.
 extern "C" __attribute__((noinline)) __u32 choose_queue(__sk_buff* frame, const Passage* passage,
                                                         __u64 connection) {
   if (passage == nullptr) return kNoQueue;
-  __u32 number = follow_other_cpu(frame, connection);
+  __u32 number = follow_other_cpu(frame, connection, passage->packets);
   if (number != kNoQueue) return number;
   number = follow_this_cpu(passage);
   const bool begins = number == kNoQueue;
   if (begins && passage->opens > read_clock()) number = take_queue(passage);
   HoldState* state = hold_state();
   Queue* queue = queue_at(number);
-  if (state == nullptr || queue == nullptr) return kNoQueue;
+  SlotGate* gate = gate_at(passage->slot);
+  if (state == nullptr || queue == nullptr || gate == nullptr) return kNoQueue;
   if (!begins && passage->time > later(queue->opens, queue->moved_at) + kOverdue &&
-      !send_seed(frame, *state, *queue, {Label::kPlugSeed, number, 0, kPlugTime})) {
-    queue->out = queue->in;
+      has_lost_frames(frame, number, passage->time) != 0) {
+    note_harm(queue->slot, Obstacle::kLost, passage->time);
+    queue->out = queue->cleared = queue->in;
+    queue->owed = 0;
     give_back(*state, *queue, number);
     return kNoQueue;
   }
   if (queue->flushed != 0) return number;
 
-  if (is_full(*queue, queue_limit(passage->sent != 0) - kMostPlugs / 4)) {
+  if (!begins && (queue->opens > passage->latest ||
+                  is_full(*queue, queue_limit(passage->sent != 0) - kMostPlugs / 4, passage->packets))) {
     flush(frame, number);
-  } else if (passage->opens > queue->opens && plug(frame, number, passage->opens) == 0 && begins) {
-    give_back(*state, *queue, number);
-    return kNoQueue;
+  } else if (passage->opens > queue->opens) {
+    if (passage->time >= gate->distrusted_until && plug(frame, number, passage->opens) != 0) {
+      gate->unkept = 0;
+    } else if (begins) {
+      ++gate->unkept;
+      gate->unkept_at = passage->time;
+      give_back(*state, *queue, number);
+      return kNoQueue;
+    }
   }
   return number;
+}
+
+// Returns whether a spell may begin with the frame. If `is_due`, it also notes for the process what keeps the
+// chain's frames from being held. One that is sent to all says nothing of who takes the others.
+extern "C" __attribute__((noinline)) int survey(__sk_buff* frame, const Passage* passage, __u32 is_due) {
+  const HoldState* state = hold_state();
+  SlotGate* gate = passage != nullptr ? gate_at(passage->slot) : nullptr;
+  if (state == nullptr || gate == nullptr) return 0;
+  Survey found;
+  if (passage->sent != 0) {
+    found.obstacle = survey_sent(frame, state->fields, passage->address);
+  } else {
+    survey_received(frame, passage->address, &found);
+  }
+  if (found.obstacle == Obstacle::kNone && passage->time < gate->distrusted_until)
+    found.obstacle = gate->harm;
+  if (found.obstacle == Obstacle::kNone && state->cpus[this_cpu() % kMaxCpus].saturated != 0)
+    found.obstacle = Obstacle::kSaturated;
+  const bool is_clear = found.obstacle == Obstacle::kNone;
+  if (is_due == 0) return is_clear ? 1 : 0;
+  if (is_clear && gate->unkept >= kRunOfFailures && passage->time < gate->unkept_at + kPatience)
+    found.obstacle = Obstacle::kUnkept;
+  const bool is_for_all = frame->pkt_type == PACKET_BROADCAST || frame->pkt_type == PACKET_MULTICAST;
+  if (!is_clear || !is_for_all || gate->obstacle != Obstacle::kUserSwitch)
+    note_obstacle(*gate, found.obstacle, passage->time);
+  return is_clear ? 1 : 0;
 }
 
 // Returns 1 if the frame must wait. It then has its ticket and label, and must go to its queue.
@@ -320,20 +352,13 @@ extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passag
   SlotGate* gate = passage != nullptr ? gate_at(passage->slot) : nullptr;
   if (state == nullptr || gate == nullptr) return 0;
   const bool sent = passage->sent != 0;
+  const bool is_due = passage->time > gate->surveyed_at + kSurveyEvery;
+  if ((is_due || passage->opens != 0) && survey(frame, passage, is_due) == 0) passage->opens = 0;
   const bool may_wait = passage->opens != 0 || taken_bits(*state, sent) != 0;
-  const bool is_due = passage->time > gate->clear_at + kSurveyEvery;
-  if (!may_wait && !is_due) return 0;
+  if (frame->len < kShortestFrame || (!may_wait && (find_udp(frame) & kInFragment) == 0)) return 0;
 
-  Survey found;
-  if (!sent && (is_due || passage->opens != 0)) survey_received(frame, passage->address, &found);
-  if (sent && (is_due || passage->opens != 0))
-    found.obstacle = survey_sent(frame, state->fields, passage->address);
-  if (state->cpus[this_cpu() % kMaxCpus].saturated != 0) found.obstacle = Obstacle::kSaturated;
-  if (is_due) note_obstacle(frame, *gate, found.obstacle, passage->time);
-  if (found.obstacle != Obstacle::kNone) passage->opens = 0;
-  if (!may_wait || frame->len < kShortestFrame) return 0;
-
-  const __u64 connection = connection_of(frame, passage);
+  const __u64 connection =
+      connection_of(frame, mix(passage->hook, passage->mixing != 0 ? kNoSlot : passage->slot));
   const __u32 number = choose_queue(frame, passage, connection);
   Queue* queue = queue_at(number);
   if (queue == nullptr || index_of(device_of(number)) == 0) return 0;
@@ -342,15 +367,22 @@ extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passag
   const __u32 packets = __sync_fetch_and_add(&queue->packets_in, passage->packets) + passage->packets;
   call(BPF_FUNC_map_update_elem, &places, &connection, &place, BPF_ANY);
   if (passage->time < queue->opens) __sync_fetch_and_add(&state->held, passage->packets);
+  const __u32 merged = frame->gso_size != 0 ? 1 : 0;
+  __sync_fetch_and_add(&queue->owed, seal_of(frame, merged) + (sent ? frame->ifindex : 0));
+  if (passage->mixing != 0) {
+    queue->mixed = 1;
+    gate->mixed_in = place;
+  }
 
   Label::Kind kind = frame->vlan_present != 0 ? Label::kSentTagged : Label::kSent;
   if (!sent) {
     // An ifb device sends a frame by the queue that it was received by, and that takes 1 from this field.
+    Survey found;
     survey_received(frame, passage->address, &found);
     frame->queue_mapping = found.receive_queue + 1;
     kind = Label::kReceived;
   }
-  put_label(frame, *state, {kind, number, place.ticket, packets, frame->ifindex});
+  put_label(frame, *state, {kind, number, place.ticket, packets, frame->ifindex, merged});
   return 1;
 }
 

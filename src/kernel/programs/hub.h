@@ -11,6 +11,8 @@ namespace cw::kernel {
 struct Returning {
   __u64 address;
   __u64 fingerprint;
+  __u64 seal;
+  __u64 queue;  // That owes it, or kNoQueue.
 };
 
 }  // namespace cw::kernel
@@ -43,8 +45,21 @@ extern "C" __attribute__((noinline)) __u64 fingerprint_of(__sk_buff* frame) {
   __u64 words[12] = {};
   load_at_most<sizeof words>(frame, 0, words, frame->len < sizeof words ? frame->len : sizeof words);
   __u64 hash = frame->len;
-  for (const __u64 word : words) hash = ((hash << 29 | hash >> 35) ^ word) * 0x9e3779b97f4a7c15;
+  for (const __u64 word : words) hash = mix(hash, word);
   return hash;
+}
+
+CW_INLINE void repay(__u32 number, __u64 seal) {
+  if (Queue* queue = queue_at(number)) __sync_fetch_and_add(&queue->owed, -seal);
+}
+
+// The queue that owes a frame with this label, or kNoQueue.
+CW_INLINE __u32 debtor_of(const Label& label) {
+  Queue* queue = queue_at(label.queue);
+  if (queue == nullptr || queue->owed == 0 || (label.merged != 0 && queue->repaid == label.ticket))
+    return kNoQueue;
+  queue->repaid = label.ticket;
+  return label.queue;
 }
 
 // At a tx hook: whether a tagger has held the frame there already.
@@ -54,6 +69,7 @@ CW_INLINE bool has_returned(__sk_buff* frame) {
   last->address = 0;
   if (!has_pass(frame) && last->fingerprint != fingerprint_of(frame)) return false;
   remove_label(frame);
+  repay(last->queue, last->seal + frame->ifindex);
   return true;
 }
 
@@ -68,7 +84,8 @@ CW_INLINE void take_tag_out(__sk_buff* frame) {
 CW_INLINE int return_sent(__sk_buff* frame, const Label& label) {
   if (label.kind == Label::kSentTagged) take_tag_out(frame);
   if (Returning* next = look_up<Returning>(&returning, __u32{0}))
-    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame)};
+    *next = {reinterpret_cast<__u64>(frame), fingerprint_of(frame), seal_of(frame, label.merged),
+             debtor_of(label)};
   for (int word = 0; word < 4; ++word) frame->cb[word] = kPass[word];
   frame->cb[4] = label.interface;
   return call(BPF_FUNC_redirect, label.interface, 0);
@@ -96,14 +113,19 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
   if (queue == nullptr || !is_after(*queue, label.ticket, queue->out)) return 0;
 
   const __u64 now = read_clock();
-  if (SlotGate* gate = now > queue->moved_at + kStall ? gate_at(queue->slot) : nullptr) {
-    gate->stall_from = queue->moved_at;
-    gate->stall_to = now;
+  SlotGate* gate = gate_at(queue->slot);
+  SlotGate* other = gate_at(queue->other);
+  if (gate == nullptr || other == nullptr) return 0;
+  if (now > queue->moved_at + kStall) {
+    gate->stall_from = other->stall_from = queue->moved_at;
+    gate->stall_to = other->stall_to = now;
     __sync_fetch_and_add(&state->stalls, 1);
   }
   if (queue->flushed == 0 && queue->last_plug - queue->out - 1 < label.ticket - queue->out) {
     state->lateness = now - queue->opens;
     ++state->releases;
+    gate->late = now > queue->opens + __u64{gate->max_delay} * 1000 ? gate->late + 1 : 0;
+    if (gate->late >= kRunOfFailures) note_harm(queue->slot, Obstacle::kLate, now);
   }
   queue->moved_at = now;
   queue->packets_out = label.amount;
@@ -117,11 +139,14 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
   return 0;
 }
 
-// Its programs run even while it is down, but a mirred action would drop what it sends there.
+// Its programs run even while it is down or has no carrier, but a mirred action would drop what it sends
+// there.
 CW_INLINE bool is_hub_up(__sk_buff* seed, const HoldState& state) {
-  constexpr __u32 kUp = 1;  // IFF_UP
+  constexpr __u32 kUp = 1;              // IFF_UP
+  constexpr __u64 kNoCarrier = 1 << 2;  // __LINK_STATE_NOCARRIER
   const __u64 hub = field(address_of(seed), state.fields.frame_device);
-  return (field<__u32>(hub, state.fields.device_flags) & kUp) != 0;
+  return (field<__u32>(hub, state.fields.device_flags) & kUp) != 0 &&
+         (field(hub, state.fields.device_state) & kNoCarrier) == 0;
 }
 
 // At the hub's tx hook. What it passes on goes to the filters that lead to the rx queues.
@@ -141,6 +166,7 @@ CW_INLINE int sort_at_hub(__sk_buff* frame) {
       return queue_received(frame, *state);
     case Label::kTwin:
       if (!has_left) return TC_ACT_UNSPEC;
+      repay(debtor_of(label), seal_of(frame, label.merged));
       count_out(frame);
       return TC_ACT_STOLEN;
     case Label::kSent:
@@ -165,7 +191,15 @@ CW_INLINE int pass_fence(__sk_buff* frame) {
   }
   if (!is_after(*queue, label.ticket, queue->cleared)) return TC_ACT_STOLEN;
   queue->cleared = label.ticket;
-  if (label.ticket == current(queue->in)) give_back(*state, *queue, label.queue);
+  const bool owes = current(queue->owed) != 0;
+  if (label.ticket != current(queue->in)) return TC_ACT_STOLEN;
+
+  // Another CPU may still have a frame on its way. Whoever takes the queue next finds out.
+  if (SlotGate* gate = owes ? gate_at(queue->slot) : nullptr) {
+    gate->rests_until = later(gate->rests_until, read_clock() + kLongestFence);
+  } else {
+    give_back(*state, *queue, label.queue);
+  }
   return TC_ACT_STOLEN;
 }
 

@@ -25,11 +25,12 @@ struct Label {
   __u32 ticket = 0;
   __u32 amount = 0;  // A frame's, or its twin's: the queue's `packets_in`.
   __u32 interface = 0;
+  __u32 merged = 0;  // The frame was, so its queue may have cut it.
 };
 
 CW_INLINE void put_label(__sk_buff* frame, const HoldState& state, const Label& label) {
   frame->cb[0] = state.secret;
-  frame->cb[1] = label.kind << 16 | label.queue;
+  frame->cb[1] = label.merged << 31 | label.kind << 16 | label.queue;
   frame->cb[2] = label.ticket;
   frame->cb[3] = label.amount;
   frame->cb[4] = label.interface;
@@ -37,7 +38,12 @@ CW_INLINE void put_label(__sk_buff* frame, const HoldState& state, const Label& 
 
 CW_INLINE Label label_of(__sk_buff* frame, const HoldState& state) {
   const __u32 word = frame->cb[0] == state.secret ? frame->cb[1] : 0;
-  return {static_cast<Label::Kind>(word >> 16), word & 0xffff, frame->cb[2], frame->cb[3], frame->cb[4]};
+  return {static_cast<Label::Kind>(word >> 16 & 0xff),
+          word & 0xffff,
+          frame->cb[2],
+          frame->cb[3],
+          frame->cb[4],
+          word >> 31};
 }
 
 CW_INLINE void remove_label(__sk_buff* frame) {

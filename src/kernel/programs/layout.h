@@ -99,6 +99,7 @@ struct OffloadFields {
 struct HookCounts {
   __u64 whole = 0;
   __u64 cut = 0;
+  __u64 bytes = 0;
 };
 
 __attribute__((always_inline)) constexpr __u32 hook_key(__u32 interface, bool sent) {

@@ -64,6 +64,7 @@ struct Headers {
   __u32 at = 0;
   __u32 type = 0;
   __u32 fragment = 0;
+  __u32 id = 0;  // Of the datagram that it is a fragment of.
 };
 
 CW_INLINE bool may_have(Kept sort) {
@@ -92,6 +93,7 @@ static long pass_extension([[maybe_unused]] __u32 index, Headers* headers) {
   if (headers->type == kFragmentHeader) {
     const bool later_piece = start[2] != 0 || start[3] >= 8;
     if (later_piece || (start[3] & 1) != 0) headers->fragment = kInFragment;
+    load(headers->frame, headers->at + 4, headers->id);
     if (later_piece) return 1;
     start[1] = 0;
   }

@@ -8,18 +8,16 @@
 // helper tells what an interface has, and its process would learn too late, so this reads the kernel's
 // memory.
 
-// The program that holds must be the first of a tx hook, or the last of an rx hook. By hook_key(), this has
-// the revision of the hook's tcx programs at which it is so, or kOutOfPlace. A filter that is in place has no
-// entry.
-struct RevisionsMap {
+// By hook_key().
+struct ClearancesMap {
   CW_MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
   CW_MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
   CW_MAP_NUMBER(max_entries, cw::kernel::kMaxKeys);
   CW_MAP_NUMBER(key_size, sizeof(__u32));
-  CW_MAP_NUMBER(value_size, sizeof(__u64));
+  CW_MAP_NUMBER(value_size, sizeof(cw::kernel::Clearance));
 };
 
-RevisionsMap revisions CW_SECTION(".maps");
+ClearancesMap clearances CW_SECTION(".maps");
 
 namespace cw::kernel {
 
@@ -37,18 +35,15 @@ struct Survey {
   __u32 receive_queue = 0;  // The `queue_mapping` with which to come back.
 };
 
-CW_INLINE bool is_first(__sk_buff* frame, const KernelFields& at, __u64 device) {
-  const __u64 programs = field(device, at.device_tcx_tx);
-  const auto* revision = look_up<__u64>(&revisions, hook_key(frame->ifindex, true));
-  if (revision == nullptr) return read<__u64>(programs) == 0;
-  return field(field(programs, at.tcx_bundle), at.bundle_revision) == *revision;
-}
-
-CW_INLINE bool is_last(__sk_buff* frame, const KernelFields& at, __u64 device) {
-  const auto* revision = look_up<__u64>(&revisions, hook_key(frame->ifindex, false));
-  if (revision == nullptr) return true;
-  const __u64 bundle = field(field(device, at.device_tcx_rx), at.tcx_bundle);
-  return field(bundle, at.bundle_revision) == *revision && read<__u64>(bundle - at.bundle_filters) == 0;
+// Nothing tells the process at once of a change to a hook's tcx programs.
+CW_INLINE Obstacle survey_hook(__sk_buff* frame, const KernelFields& at, __u64 device, bool sent) {
+  const auto* clearance = look_up<Clearance>(&clearances, hook_key(frame->ifindex, sent));
+  if (clearance == nullptr) return Obstacle::kUnexamined;
+  const __u64 programs = field(device, sent ? at.device_tcx_tx : at.device_tcx_rx);
+  const __u64 bundle = read<__u64>(programs) != 0 ? field(programs, at.tcx_bundle) : 0;
+  if (field(bundle, at.bundle_revision) != clearance->revision) return Obstacle::kUnexamined;
+  const bool has_filters = !sent && clearance->in_tcx != 0 && read<__u64>(bundle - at.bundle_filters) != 0;
+  return has_filters ? Obstacle::kFollowed : clearance->obstacle;
 }
 
 // A sent frame comes back to the start of its hook. From
@@ -57,7 +52,7 @@ CW_INLINE bool is_last(__sk_buff* frame, const KernelFields& at, __u64 device) {
 CW_INLINE Obstacle survey_sent(__sk_buff* frame, const KernelFields& at, __u64 address) {
   constexpr __u64 kVeth = 0x68746576;  // With its terminating 0, these are five bytes.
   const __u64 device = field(address, at.frame_device);
-  if (!is_first(frame, at, device)) return Obstacle::kPreceded;
+  if (const Obstacle found = survey_hook(frame, at, device, true); found != Obstacle::kNone) return found;
   const __u64 kind = field(field(device, at.device_type), at.type_name);
   if ((read<__u64>(kind) & 0xffffffffff) != kVeth) return Obstacle::kNone;
   return field(field(device, at.device_private), at.device_xdp) != 0 ? Obstacle::kXdp : Obstacle::kNone;
@@ -83,8 +78,7 @@ extern "C" __attribute__((noinline)) int survey_received(__sk_buff* frame, __u64
                     : steered && count > 1                     ? Obstacle::kSteering
                     : field(address, at.frame_connection) != 0 ? Obstacle::kTracked
                     : captured && unwanted                     ? Obstacle::kUserSwitch
-                    : !is_last(frame, at, device)              ? Obstacle::kFollowed
-                                                               : Obstacle::kNone;
+                                                               : survey_hook(frame, at, device, false);
   return 0;
 }
 

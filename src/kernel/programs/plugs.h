@@ -65,7 +65,10 @@ struct Sowing {
 static long sow([[maybe_unused]] __u32 index, Sowing* sowing) {
   constexpr long kCongested = 2;
   const long outcome = call(BPF_FUNC_clone_redirect, sowing->seed, index_of(sowing->device), 0);
-  if (outcome != 0 && (outcome != kCongested || sowing->time != 0)) return 1;
+  if (outcome != 0 && (outcome != kCongested || sowing->time != 0)) {
+    ++sowing->queue->duds;
+    return 1;
+  }
   ++sowing->queue->seeded;
   return 0;
 }

@@ -46,9 +46,9 @@ namespace cw::kernel {
 CW_INLINE Sampling* last_sampling() { return look_up<Sampling>(&sampling, __u32{0}); }
 
 // As a plain number. The kernel lets a program add to it only once it has lost track of what it is.
-CW_INLINE __u64 address_of(__sk_buff* frame, Sampling* state = last_sampling()) {
+CW_INLINE __u64 address_of(void* object, Sampling* state = last_sampling()) {
   if (state == nullptr) return 0;
-  state->address = reinterpret_cast<__u64>(frame);
+  state->address = reinterpret_cast<__u64>(object);
   return current(state->address);
 }
 

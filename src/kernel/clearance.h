@@ -1,0 +1,16 @@
+#pragma once
+
+#include "kernel/hooks.h"
+#include "kernel/programs/gate_layout.h"
+
+namespace cw::kernel {
+
+// Asks Linux about a hook that has a tagger's programs. Whatever is there and is not known to be harmless to
+// a held frame is an obstacle.
+Clearance examine_hook(const Program& program, const Hooks::Owner& owner, int interface,
+                       Point::Direction direction);
+
+// To follow "no packet of the chain is held, since".
+std::string_view describe(Obstacle obstacle);
+
+}  // namespace cw::kernel

@@ -1,0 +1,298 @@
+#include <linux/pkt_cls.h>
+
+#include "kernel/netlink.h"
+#include "tests/kernel/gates_fixture.h"
+
+// A tagger holds nothing where that could do harm, stops if it has done any, and says why.
+namespace cw::kernel {
+namespace {
+
+class HarmTest : public GatesTest {
+ protected:
+  void look() {
+    watcher->drain(sink);
+    watcher->gates()->take_news();
+  }
+
+  void expect_holds_again() {
+    const uint64_t held = stats().held;
+    wait_until([&] {
+      send();
+      look();
+      return stats().held > held && stats().unheld == 0;
+    });
+  }
+
+  void send_frame(const Packet& frame) const {
+    const sockaddr_ll to{AF_PACKET, htons(ETH_P_IP), index_of("a")};
+    ASSERT_EQ(
+        sendto(raw.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+        frame.size());
+  }
+
+  std::string first_queue() const {
+    return point().direction == Point::Direction::kRx ? "cwhold0" : "cwhold1";
+  }
+
+  io::Descriptor raw{::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)};
+};
+INSTANTIATE_TEST_SUITE_P(Points, HarmTest, testing::Values("b:rx", "a:tx"));
+
+// The process hears of it only afterwards.
+TEST_P(HarmTest, H1001_H1002_AHubWithoutACarrierCostsNoFrameAndIsReplaced) {
+  start({{1, kShut}});
+  OwnNetwork::run("ip link set dev cwhend0 nomaster && ip link set dev cwhub0 address 7a:1c:22:90:4e:05");
+  wait_until([&] {
+    send();
+    watcher->gates()->take_news();
+    return stats().unheld == 1;
+  });
+  EXPECT_THAT(stats().obstacle, testing::HasSubstr("hold devices"));
+  expect_holds_again();
+  expect_all_in_order();
+}
+
+TEST_P(HarmTest, H1002_AQueueThatKeepsNothingGetsNoFrameAndIsReplaced) {
+  start({{1, kShut}});
+  for (const char* kind : {"blackhole", "pfifo"}) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // For the first queue to be free.
+    const unsigned broken = if_nametoindex(first_queue().c_str());
+    OwnNetwork::run(fmt::format("tc qdisc replace dev {} root handle 7: {}", first_queue(), kind));
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] {
+      send();
+      look();
+      return if_nametoindex(first_queue().c_str()) != broken;
+    }));
+    expect_holds_again();
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+}
+
+// No obstacle that the tagger knows of does this.
+TEST_P(HarmTest, H1001_AChainWhoseFramesComeBackChangedIsNoLongerHeld) {
+  start({{1, kSpells}});
+  is_harmed = true;
+  for (int queue = 0; queue < 5; ++queue) {
+    add_first_filter(fmt::format("cwhold{}", queue).c_str(), Point::Direction::kTx,
+                     {{BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
+                      {BPF_STX | BPF_MEM | BPF_W, 1, 0, offsetof(__sk_buff, mark), 0},
+                      {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+  }
+  wait_until([&] {
+    send();
+    look();
+    return stats().obstacle.find("did not come back") != std::string::npos;
+  });
+  expect_all_in_order();
+  wait_until([&] {
+    const uint64_t held = stats().held;
+    send_slowly(1500);
+    return stats().held == held;
+  });
+}
+
+TEST_P(HarmTest, H1003_ABroadcastOnAQuietChainIsNoObstacle) {
+  start({{1, {}}});
+  Packet frame = numbered_frame(1);
+  std::fill_n(frame.begin(), 6, 0xff);
+  std::this_thread::sleep_for(std::chrono::milliseconds(700));
+  send_frame(frame);
+  wait_until([&] { return watcher->drain(sink) && sink.times.size() == 1; });
+  look();
+  EXPECT_EQ(stats().obstacle, "");
+}
+
+TEST_P(HarmTest, H411_NoFramePassesAHeldOneAsItsInterfaceIsRenamed) {
+  add_clsact();
+  start({{1, kLong}});
+  send_until_one_waits();
+  if (!Netlink(RTM_SETLINK, 0, ifinfomsg{.ifi_index = index_of(point().interface.c_str())})
+           .add(IFLA_IFNAME, "other")
+           .send("rename"))
+    GTEST_SKIP() << "it needs Linux 6.2";
+  look();
+  send();
+  expect_all_in_order();
+}
+
+TEST_P(HarmTest, H405_FragmentsFollowTheirConnectionToAnotherCpu) {
+  start({{1, kLong}});
+  send_until_one_waits();
+  move_to(other_cpu());
+  const int whole = 0;
+  setsockopt(sender.get(), SOL_UDP, UDP_SEGMENT, &whole, sizeof whole);
+  const Packet large(4000, 1);
+  ASSERT_EQ(::send(sender.get(), large.data(), large.size(), 0), large.size());
+  std::vector<ssize_t> sizes(sent - read_at.size(), kDatagramSize);
+  sizes.push_back(std::ssize(large));
+  for (const ssize_t size : sizes) {
+    ASSERT_NE(io::wait_readable(std::array{socket->fd()}, io::monotonic_now() + 60 * kSecond), 0);
+    EXPECT_EQ(recv(socket->fd(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT), size);
+  }
+}
+
+// Each spell gets single frames, and then trains of the most that any Linux allows.
+TEST_P(HarmTest, H414_WhatASpellLetsGoFitsTheRingOfAVethWithGro) {
+  add_bridge_and_cable();
+  OwnNetwork::run("ethtool -K c tso off tx-udp-segmentation off >/dev/null && ethtool -K d gro on");
+  start({{1, kLong}});
+  for (const uint32_t singles : {0U, kMostPackets - 2}) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    for (uint32_t i = 0; i < singles; ++i) send();
+    const uint64_t flushes = stats().flushes;
+    for (int i = 0; i < 6 && stats().flushes == flushes; ++i) send(std::vector<ChainId>(64, 1));
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+}
+
+class RxHarmTest : public HarmTest {
+ protected:
+  // It takes the datagrams whose numbers are odd.
+  static void add_partial_filter() {
+    OwnNetwork::run(
+        fmt::format("tc filter add dev b ingress priority 10 protocol ip u32 match u8 1 1 at {} flowid 1:1",
+                    packet::kIpv4Size + packet::kUdpSize + kDatagramSize - sizeof(uint32_t)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Points, RxHarmTest, testing::Values("b:rx"));
+
+TEST_P(RxHarmTest, H403_NothingIsHeldBesideAFilterThatTakesSomeFrames) {
+  add_clsact();
+  add_partial_filter();
+  start({{1, kShut}});
+  expect_unheld("another tc filter");
+  expect_all_in_order();
+}
+
+TEST_P(RxHarmTest, H403_AFrameThatMissesTheLastFilterEndsTheHoldsThoughTheProcessKnowsOfNoCause) {
+  add_clsact();
+  start({{1, {}}});
+  is_harmed = true;
+  add_partial_filter();
+  send_slowly(3);
+  expect_all_in_order();
+  EXPECT_EQ(stats().harms, 1);
+  watcher->gates()->set_schedule(1, kShut);
+  send_slowly(30);
+  expect_all_in_order();
+}
+
+class IfbHarmTest : public HarmTest {};
+INSTANTIATE_TEST_SUITE_P(Points, IfbHarmTest, testing::Values("shaper:tx"));
+
+TEST_P(IfbHarmTest, H413_NothingIsHeldAtAnIngressShaper) {
+  add_clsact();
+  OwnNetwork::run(
+      "ip link add name shaper up type ifb && tc filter add dev b ingress priority 10 u32 match u32 0 0 "
+      "action mirred egress redirect dev shaper");
+  start({{1, kShut}});
+  expect_unheld("ifb");
+  expect_all_in_order();
+}
+
+// Chain 1 has the sender's address, and chain 2 the socket's. Other frames are of one of them alone.
+class TrunkTest : public HarmTest {
+ protected:
+  void start_trunk(uint32_t second_delay_us, pb::Carries second_carries = pb::CARRIES_ALL) {
+    watcher = tagger("t", {});
+    for (const ChainId id : {1, 2}) {
+      pb::Chain settings = chain_at("t", id);
+      settings.add_select(fmt::format("net 192.0.2.{}/32", 7 + id));
+      if (id == 2) settings.set_max_delay_us(second_delay_us);
+      if (id == 2) settings.set_carries(second_carries);
+      watcher->set_chain(settings);
+    }
+    watcher->gates()->hold_until(kForever);
+    move_to(sched_getcpu());
+  }
+
+  void send_alone(ChainId id) const {
+    Packet frame =
+        lab::build_frame({.connection = lab::make_connection(packet::kUdp, fmt::format("192.0.2.{}", 7 + id),
+                                                             9, "198.51.100.1", 9),
+                          .payload = Packet(20, 1)});
+    send_frame(frame);
+  }
+
+  void begin_first_chains_spell() {
+    watcher->gates()->set_schedule(1, kLong);
+    wait_until([&] {
+      send_alone(1);
+      return stats().held > 0;
+    });
+    watcher->gates()->set_schedule(1, {});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Points, TrunkTest, testing::Values("b:rx", "a:tx"));
+
+TEST_P(TrunkTest, H408_H410_APacketOfTwoChainsLeavesEachItsOwnHolds) {
+  start_trunk(10);
+  send();
+  ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  EXPECT_THAT(watcher->gates()->take_news().holdings, IsEmpty());
+  begin_first_chains_spell();
+  const uint64_t held = stats().held;
+  send();
+  for (int i = 0; i < 20; ++i) send_alone(2);
+  expect_all_in_order();
+  EXPECT_EQ(stats().held, held);
+  EXPECT_EQ(stats().flushes, 0);
+}
+
+TEST_P(TrunkTest, H409_NoPacketWaitsOfAChainThatCarriesNothing) {
+  start_trunk(1'000'000, pb::CARRIES_NONE);
+  begin_first_chains_spell();
+  const uint64_t held = stats().held;
+  send();
+  for (int i = 0; i < 20; ++i) send_alone(2);
+  expect_all_in_order();
+  EXPECT_EQ(stats().held, held);
+}
+
+TEST_P(TrunkTest, AConnectionOfTwoChainsWaitsForTheSpellsOfBothInOrder) {
+  start_trunk(1'000'000);
+  timing::Schedule other = kSpells;
+  other.key0 = 7;
+  watcher->gates()->set_schedule(1, kSpells);
+  watcher->gates()->set_schedule(2, other);
+  wait_until([&] {
+    send();
+    send_alone(1 + sent % 2);
+    return stats().held > 300;
+  });
+  expect_all_in_order();
+}
+
+class TrainTest : public HarmTest {};
+INSTANTIATE_TEST_SUITE_P(Points, TrainTest, testing::Values("b:rx:4789", "a:tx:4789"));
+
+TEST_P(TrainTest, U23_ATrainWithAChainThatCarriesNothingEndsTheSpell) {
+  start({{1, kLong}});
+  pb::Chain settings = chain_at("t", 2);
+  settings.set_carries(pb::CARRIES_NONE);
+  watcher->set_chain(settings);
+  for (int spell = 0; spell < 10 && stats().flushes == 0; ++spell) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    send({1, 2});
+    ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
+  }
+  EXPECT_EQ(stats().flushes, 1);
+}
+
+TEST_P(TrainTest, H409_AChainFollowsItsFramesInAnothersQueueAfterTheirLastTrain) {
+  start({{1, {}}, {2, {}}});
+  send({1, 2});
+  const Nanos ends = io::monotonic_now() + Nanos{kMixingLasts};
+  watcher->gates()->set_schedule(1, kLong);
+  while (io::monotonic_now() < ends + 100 * kMillisecond) {
+    send({1});
+    send({2});
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  expect_all_in_order();
+}
+
+}  // namespace
+}  // namespace cw::kernel
