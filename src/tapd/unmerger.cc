@@ -1,6 +1,7 @@
 #include "tapd/unmerger.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 #include "packet/offload.h"
 
@@ -34,7 +35,7 @@ uint64_t mark_of(const Parsed& packet, size_t offset, size_t size) {
   return mark;
 }
 
-// In one sound packet of 65,535, the checksum is what an offload would have been left.
+// In one packet of 65,535, the right checksum is also what an offload would have been left.
 bool has_right_checksum(const Parsed& packet) {
   return packet::fold(packet::sum_words(packet.body.subspan(packet.transport)) + sum_pseudo_header(packet)) ==
          packet::kRightSum;
@@ -121,17 +122,33 @@ std::optional<Unmerger::Cut> Unmerger::as_noted(Chain& chain, const Parsed& merg
   return std::nullopt;
 }
 
+// A checksum that is both right and as an offload would be left says nothing. Then the last long frame that
+// did say decides: of the same sender, or else of the same chain.
+bool Unmerger::was_left_to_offload(uint32_t vni, const Parsed& packet) {
+  size_t sender = vni;
+  boost::hash_combine(sender, packet.connection.src);
+  const bool seems_so = packet::awaits_offload(packet);
+  const bool is_sure = !seems_so || !has_right_checksum(packet);
+  for (const size_t key : {sender, size_t{vni}}) {
+    Habit& habit = habits_[key % habits_.size()];
+    if (is_sure) habit = {key, seems_so};
+    if (!is_sure && habit.key == key) return habit.offloads;
+  }
+  return is_sure && seems_so;
+}
+
 Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
   const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
   if (!vni || (chains_.empty() && arrival.datagram.size() <= kEthernetMtu)) return {};
   const Parsed packet = packet::parse(arrival.datagram.subspan(kVxlanSize));
-  if (data_of(packet).empty() || !packet::awaits_offload(packet)) return {};
-  const bool may_be_sound = has_right_checksum(packet);
-  if (const auto chain = chains_.find(*vni); chain != chains_.end()) {
-    if (const std::optional<Cut> cut = as_noted(*chain->second, packet, may_be_sound)) return *cut;
+  if (data_of(packet).empty()) return {};
+  if (const auto chain = packet::awaits_offload(packet) ? chains_.find(*vni) : chains_.end();
+      chain != chains_.end()) {
+    if (const std::optional<Cut> cut = as_noted(*chain->second, packet, has_right_checksum(packet)))
+      return *cut;
   }
   const bool is_long = is_tcp(packet) && packet.body.size() > kEthernetMtu && packet.payload < kSafeMtu / 2;
-  return {is_long && !may_be_sound ? kSafeMtu - packet.payload : 0};
+  return {is_long && was_left_to_offload(*vni, packet) ? kSafeMtu - packet.payload : 0};
 }
 
 void Unmerger::cut(std::vector<tap::Arrival>& arrivals) {

@@ -57,11 +57,18 @@ class Unmerger {
     bool one_id = false;
   };
 
+  struct Habit {
+    size_t key = 0;
+    bool offloads = false;
+  };
+
+  bool was_left_to_offload(uint32_t vni, const packet::Parsed& packet);
   Cut find_cut(const tap::Arrival& arrival);
   static std::optional<Cut> as_noted(Chain& chain, const packet::Parsed& merged, bool may_be_sound);
   static std::optional<Cut> take_parts(Chain& chain, const packet::Parsed& merged, uint32_t size);
 
   boost::unordered_flat_map<uint32_t, std::unique_ptr<Chain>> chains_;  // By VNI.
+  std::vector<Habit> habits_{4093};
   Nanos swept_ = kLongAgo;
   std::vector<tap::Arrival> result_;
   tap::Cutter cutter_;

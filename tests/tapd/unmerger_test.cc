@@ -63,6 +63,14 @@ TEST(Unmerger, LeavesASoundFrameWhoseChecksumOnlyLooksUnfinished) {
   EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, 8960, kBoth)), Sizes{8960});
 }
 
+TEST(Unmerger, U45_AChecksumThatFitsBothWaysIsReadAsItsSendersOthers) {
+  Unmerger unmerger;
+  payloads_after_cut(unmerger, tcp(0, 2376, kOffloaded));
+  EXPECT_EQ(payloads_after_cut(unmerger, tcp(2376, 2376, kBoth)), (Sizes{1240, 1136}));
+  payloads_after_cut(unmerger, tcp(0, 8960));
+  EXPECT_EQ(payloads_after_cut(unmerger, tcp(8960, 8960, kBoth)), Sizes{8960});
+}
+
 TEST(Unmerger, CutsWhatAFunctionMergedAsItWentIn) {
   for (const uint8_t proto : {packet::kTcp, packet::kUdp}) {
     for (const size_t size : {500, 20, 2}) {
