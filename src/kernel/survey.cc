@@ -64,6 +64,10 @@ Survey::Survey(const pb::Chain& settings, const Key& key, const tap::Place& plac
     : chain_(settings.id()), key_(key.derive("survey")), link_talk_(settings) {
   const pb::Tap& tap = *taps_at(settings, place.stage)[place.listed];
   for (const bool leaves : {false, true}) {
+    if (place.points[0].empty() && (!leaves || (place.stage > 0 && place.stage < exit_stage(settings)))) {
+      sockets_.emplace_back().set_point(leaves ? "inline, from its function" : "inline");
+      sockets_.back().set_leaves(leaves);
+    }
     for (int index = 0; const Point& point : place.points[leaves ? 1 : 0]) {
       Tally& tally = tallies_.emplace_back(point);
       tally.found.set_point((leaves ? tap.return_points() : tap.points())[index++]);
@@ -96,6 +100,11 @@ void Survey::add(tap::Side side, const Point& point, const Record& record, Bytes
   if (tally->found.packets() > before) note_ends(tally->seen, point, record, bytes);
 }
 
+void Survey::add_inline(tap::Side side) {
+  if (const auto at = static_cast<size_t>(side); at < sockets_.size())
+    sockets_[at].set_packets(sockets_[at].packets() + 1);
+}
+
 void Survey::sample(Tally& tally, const packet::Parsed& packet, Nanos time) const {
   // A NAT changes the first 8 bytes of ICMP.
   const size_t start = packet.payload + (packet.payload == packet.transport ? 8 : 0);
@@ -116,6 +125,7 @@ void Survey::sample(Tally& tally, const packet::Parsed& packet, Nanos time) cons
 
 pb::TapSurvey Survey::finish(std::span<const std::string> interfaces) const {
   pb::TapSurvey survey;
+  survey.mutable_points()->Add(sockets_.begin(), sockets_.end());
   for (const Tally& tally : tallies_) {
     pb::PointSurvey& found = *survey.add_points() = tally.found;
     found.set_missing(std::ranges::count(interfaces, tally.point.interface) == 0);

@@ -23,6 +23,8 @@ class Survey {
   void add(tap::Side side, const Point& point, const Record& record, Bytes bytes,
            std::span<const tap::Arrival> packets);
 
+  void add_inline(tap::Side side);  // A packet of the chain has reached the tap's socket.
+
   // `interfaces` are those that the tap's namespace has.
   pb::TapSurvey finish(std::span<const std::string> interfaces) const;
 
@@ -40,6 +42,7 @@ class Survey {
   Key key_;
   tap::LinkTalk link_talk_;
   std::vector<Tally> tallies_;
+  std::vector<pb::PointSurvey> sockets_;  // An inline tap's, by side.
 };
 
 std::vector<std::string> list_interfaces();

@@ -205,8 +205,28 @@ size_t TapPump::receive(Port& port) {
     port.oldest = arrivals_.front().time;
   }
   port.lent = port.queues->memory();
-  tap_->handle(port.side, arrivals_, clocks.monotonic);
+  handle(port.side, clocks.monotonic);
   return arrivals_.size();
+}
+
+void TapPump::handle(Side side, Nanos now) {
+  for (kernel::Survey* survey : surveys_) {
+    for (const tap::Arrival& arrival : arrivals_) {
+      const std::optional<tap::Owner> owner = tap_->owner_of(arrival.datagram);
+      if (owner && owner->chain == survey->chain()) survey->add_inline(side);
+    }
+  }
+  tap_->handle(side, arrivals_, now);
+}
+
+void TapPump::begin_survey(kernel::Survey& survey) {
+  surveys_.push_back(&survey);
+  watcher_->begin_survey(survey);
+}
+
+pb::TapSurvey TapPump::end_survey(kernel::Survey& survey) {
+  std::erase(surveys_, &survey);
+  return watcher_->end_survey(survey);
 }
 
 // A datagram of no chain is left for the tap to count.
@@ -250,7 +270,7 @@ void TapPump::run_linked() {
   const Nanos now = io::monotonic_now();
   arrivals_.clear();
   for (const Bytes datagram : leaving_) arrivals_.push_back({datagram, now});
-  tap_->handle(Side::kOut, arrivals_, now);
+  handle(Side::kOut, now);
 }
 
 void TapPump::flush(Port& port) {

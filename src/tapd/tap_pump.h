@@ -67,6 +67,10 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   void remove_chain(ChainId id);
   Result<tap::PullAnswer> pull(const tap::Pull& pull);
 
+  // `survey` must last from the one to the other.
+  void begin_survey(kernel::Survey& survey);
+  pb::TapSurvey end_survey(kernel::Survey& survey);
+
   // The steps of a handover, as in kernel::Watcher. Once the sockets are closed, drain_ring() takes the place
   // of turn().
   void close_sockets();
@@ -123,6 +127,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   bool from_stranger(const io::Datagram& datagram);
   void shed_flood(Nanos now);
   void run_linked();
+  void handle(tap::Side side, Nanos now);
   void flush(Port& port);
   void report(tap::Side side, const io::UdpSocket::Overflow& overflow);
   void note_unsent(tap::Side side, Bytes datagram);
@@ -140,6 +145,7 @@ class TapPump : private tap::Outlet, private kernel::Sink {
   std::map<std::pair<std::string, tap::Side>, Route> routes_;
   std::vector<Way> ways_;  // By route.
   std::vector<tap::Arrival> arrivals_;
+  std::vector<kernel::Survey*> surveys_;
   FloodGuard guard_;
   KernelShedding shedding_;
   Unmerger unmerger_;

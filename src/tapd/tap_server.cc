@@ -101,7 +101,7 @@ std::jthread TapServer::step_down() {
 void TapServer::stop() {
   post([this](TapPump& /*pump*/) { stopping_ = true; });
   thread_.join();
-  for (kernel::Survey& survey : surveys_) pump_->watcher()->end_survey(survey);  // The pump may outlive them.
+  for (kernel::Survey& survey : surveys_) pump_->end_survey(survey);  // The pump may outlive them.
 }
 
 bool TapServer::forwards(const pb::Chain& settings) const {
@@ -180,10 +180,10 @@ void TapServer::survey(const pb::Chain& settings, Nanos length, const Runtime::R
   if (surveys_.size() == kMostSurveys)
     return reply(fail(Code::kLimit, "it makes {} checks at once", kMostSurveys));
   const auto survey = surveys_.emplace(surveys_.end(), settings, *key, *place);
-  post([&survey = *survey](TapPump& pump) { pump.watcher()->begin_survey(survey); });
+  post([&survey = *survey](TapPump& pump) { pump.begin_survey(survey); });
   runtime_.after(length, [this, survey, reply] {
     pb::TapSurvey found;
-    run_and_wait([&](TapPump& pump) { found = pump.watcher()->end_survey(*survey); });
+    run_and_wait([&](TapPump& pump) { found = pump.end_survey(*survey); });
     surveys_.erase(survey);
     reply(found.SerializeAsString());
   });

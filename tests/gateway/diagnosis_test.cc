@@ -39,8 +39,8 @@ class DiagnosisTest : public testing::Test {
   }
 
   std::vector<std::string> problems(const std::vector<Finding>& findings = {}) const {
-    const pb::ChainCheck check =
-        diagnose(chain, {{"tagger", tagger}, {"witness", witness}, {"exit", exit}}, {findings, undecided});
+    const pb::ChainCheck check = diagnose(chain, {{"tagger", tagger}, {"witness", witness}, {"exit", exit}},
+                                          {findings, undecided, true, unjudged});
     std::vector<std::string> texts;
     for (const pb::ChainCheck::Problem& problem : check.problems())
       texts.push_back(
@@ -50,6 +50,7 @@ class DiagnosisTest : public testing::Test {
 
   pb::Chain chain;
   std::set<std::string> undecided;
+  std::map<std::string, Reason> unjudged;
   pb::TapSurvey tagger;
   pb::TapSurvey witness;
   pb::TapSurvey exit;
@@ -104,6 +105,18 @@ TEST_F(DiagnosisTest, AnIdlePointAndOneThatCannotHoldAreTold) {
   exit.mutable_points(0)->set_packets(0);
   tagger.set_unheld("of a hook");
   EXPECT_THAT(problems(), ElementsAre("no_traffic exit: ", "cannot_hold tagger: "));
+}
+
+TEST_F(DiagnosisTest, H412_PacketsOfUnknownContentsDoNotPass) {
+  unjudged = {{"fw", Reason::kTapBlind}};
+  EXPECT_THAT(problems(), ElementsAre("not_judged fw: "));
+}
+
+TEST_F(DiagnosisTest, H406_AnEchoThatEntersAfterItsRequestLeftShowsNoSwap) {
+  see(*witness.mutable_points(1), "a:rx", 63, 15);
+  see(*witness.add_points(), "b:tx", 64, 10);
+  see(*witness.add_points(), "b:rx", 63, 5).set_leaves(true);
+  EXPECT_THAT(problems(), IsEmpty());
 }
 
 }  // namespace

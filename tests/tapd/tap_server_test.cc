@@ -76,5 +76,18 @@ TEST_F(NamedEgress, TheAnswerDoesNotBringARemovedChainBack) {
   EXPECT_EQ(server->stats().tap.chains, 0);
 }
 
+TEST_F(NamedEgress, H415_ASurveyCountsAnInlineChainsPackets) {
+  finish_look_ups();
+  for (const uint64_t packets : {0, 2}) {
+    std::optional<pb::TapSurvey> survey;
+    server->survey(chain, kMillisecond,
+                   [&](Result<std::string> bytes) { survey.emplace().ParseFromString(*bytes); });
+    for (uint64_t sent = 0; sent < packets; ++sent) ASSERT_TRUE(reaches(new_egress));
+    while (!survey) runtime.turn();
+    ASSERT_EQ(survey->points_size(), 1);
+    EXPECT_EQ(survey->points(0).packets(), packets);
+  }
+}
+
 }  // namespace
 }  // namespace cw::node

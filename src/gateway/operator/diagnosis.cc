@@ -33,6 +33,17 @@ std::string turned(const pb::PointSurvey& found) {
   return format_point(*point);
 }
 
+// A name that several have, as a request and its echo do, names none.
+Samples by_name(const std::vector<Sample>& samples) {
+  Samples named;
+  std::set<uint64_t> repeated;
+  for (const Sample& sample : samples) {
+    if (!named.emplace(sample.name(), sample).second) repeated.insert(sample.name());
+  }
+  for (const uint64_t name : repeated) named.erase(name);
+  return named;
+}
+
 // Whether the test holds for most of the packets that both have.
 bool mostly(const Samples& first, const Samples& second, bool (*test)(const Sample&, const Sample&)) {
   size_t shared = 0;
@@ -55,6 +66,7 @@ struct Post {
   std::string where;
   std::array<std::string_view, 2> keys;  // Of its points in the chain's file, by side.
   const pb::TapSurvey* survey = nullptr;
+  bool is_inline = false;
 
   // A line for each side on which `mend` changes a point.
   Texts lines(const std::function<std::string(const pb::PointSurvey&)>& mend) const {
@@ -71,12 +83,16 @@ struct Post {
   }
 
   Samples samples(bool leaves, bool back = false) const {
-    Samples all;
+    std::vector<Sample> all;
+    add_samples(all, leaves, back);
+    return by_name(all);
+  }
+
+  void add_samples(std::vector<Sample>& all, bool leaves, bool back) const {
     for (const pb::PointSurvey& found : survey->points()) {
-      if (found.leaves() != leaves || is_back(found) != back) continue;
-      for (const Sample& sample : found.samples()) all[sample.name()] = sample;
+      if (found.leaves() == leaves && is_back(found) == back)
+        std::ranges::copy(found.samples(), std::back_inserter(all));
     }
-    return all;
   }
 
   static bool is_back(const pb::PointSurvey& found) {
@@ -102,6 +118,12 @@ class Diagnosis {
     for (const std::string& where : result_.problems().empty() ? told.undecided : std::set<std::string>())
       tell("too_early", where,
            "new packets came out, which it may have held since before the chain began; check again in 33 s");
+    if (result_.problems().empty()) {
+      for (const auto& [where, reason] : told.unjudged)
+        tell("not_judged", where.empty() ? "verifier" : where,
+             fmt::format("some packets read `{}`, so a mistake may have been missed; check again",
+                         name_of(reason)));
+    }
     if (result_.problems().empty() && !told.is_whole)
       tell("no_answer", "verifier", "the verdicts of that time have not come");
     for (const Post& post : posts_) check_holds(post);
@@ -122,6 +144,7 @@ class Diagnosis {
     if (!survey)
       return tell("no_answer", post.where, fmt::format("{}: {}", tap.node(), survey.error().message));
     post.survey = &*survey;
+    post.is_inline = tap.points().empty();
     for (const pb::PointSurvey& found : survey->points()) {
       pb::ChainCheck::Point& point = *result_.add_points();
       point.set_where(post.where);
@@ -161,11 +184,11 @@ class Diagnosis {
   Samples samples_beside(int stage, int step) const {
     do stage += step;
     while (function_at(stage) != nullptr && function_at(stage)->mirror());
-    Samples all;
+    std::vector<Sample> all;
     for (const Post& post : posts_) {
-      if (post.stage == stage) all.merge(post.samples(step < 0 && stage > 0));
+      if (post.stage == stage) post.add_samples(all, step < 0 && stage > 0, false);
     }
-    return all;
+    return by_name(all);
   }
 
   // A witness has one clock for both its sides. Between taps, only a TTL shows the order.
@@ -235,6 +258,11 @@ class Diagnosis {
       if (has_traffic(post.stage, leaves) ||
           std::ranges::count(post.survey->points(), leaves, &pb::PointSurvey::leaves) == 0)
         continue;
+      if (post.is_inline)
+        return tell("no_traffic", post.where,
+                    leaves ? "no packet came back from it; check its address, port and vni"
+                           : "no packet reached its socket; send some, or else check the sender's address, "
+                             "port and vni");
       return tell(
           "no_traffic", post.where,
           fmt::format(

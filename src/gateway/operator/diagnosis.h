@@ -17,6 +17,7 @@ struct Told {
   std::vector<Finding> findings;
   std::set<std::string> undecided;  // The places whose extra packets may be old ones, and so are no findings.
   bool is_whole = true;
+  std::map<std::string, Reason> unjudged;  // Why other packets are of unknown contents, by place.
 };
 
 // Names the mistakes in a chain's settings that one spell of traffic shows, each with the lines that mend it.

@@ -82,15 +82,31 @@ class Check : public std::enable_shared_from_this<Check> {
       const Verdict& verdict = each.verdict;
       if (verdict.settings_version != chain_.version()) continue;
       std::ranges::remove_copy_if(verdict.findings, std::back_inserter(told_.findings), &Finding::congestion);
-      if (verdict.reason == Reason::kLateOrInjected) told_.undecided.insert(verdict.where);
+      if (verdict.reason == Reason::kLateOrInjected) {
+        told_.undecided.insert(verdict.where);
+      } else if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) {
+        told_.unjudged.emplace(verdict.where, verdict.reason);
+      }
     }
     told_.is_whole = (range.complete_at >= ended_ && !range.more) || told_.findings.size() >= kMostFindings;
     const bool all_answered =
         std::ranges::all_of(surveys_, [](const auto& each) { return bool(each.second); });
     if (told_.is_whole || !all_answered || ledger_.runtime().now() >= ended_ + kVerdictWait)
-      return responder_->respond({.body = to_json(diagnose(chain_, surveys_, told_)) + "\n"});
+      return conclude();
     ledger_.runtime().after(range.more ? 0 : kReadAgain,
                             [self = shared_from_this()] { self->read_findings(); });
+  }
+
+  // A chain's first seconds may not be judged, so it watches again while there is time.
+  void conclude() {
+    const pb::ChainCheck check = diagnose(chain_, surveys_, told_);
+    const Nanos length = request_.milliseconds() * kMillisecond;
+    if (check.problems().empty() || check.problems(0).kind() != "not_judged" ||
+        ledger_.runtime().now() + length > watches_until_)
+      return responder_->respond({.body = to_json(check) + "\n"});
+    surveys_.clear();
+    told_ = {};
+    survey(length);
   }
 
   LedgerAccess& ledger_;
@@ -99,6 +115,7 @@ class Check : public std::enable_shared_from_this<Check> {
   std::shared_ptr<http::Responder> responder_;
   pb::VerdictQuery query_;
   pb::SurveyRequest request_;
+  Nanos watches_until_ = ledger_.runtime().now() + tap::kLongestSurvey;
   Nanos ended_ = 0;
   size_t awaited_ = 0;
   Surveys surveys_;
