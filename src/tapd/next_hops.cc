@@ -12,7 +12,9 @@ namespace {
 constexpr size_t kLookUpsAtOnce = 32;
 constexpr Nanos kPoll = 5 * kMillisecond;
 constexpr Nanos kRetry = kSecond;
-constexpr Nanos kRefresh = 30 * kSecond;
+
+// A tap must get packets within a second of its start, on a new machine too.
+constexpr Nanos kRefresh = 500 * kMillisecond;
 
 bool is_numeric(const std::string& address) {
   const Result<HostPort> parsed = parse_host_port(address);

@@ -63,5 +63,23 @@ TEST_F(NextHopsTest, ANameIsAwaitedWhileAnyChainHasIt) {
   EXPECT_THAT(found_, ElementsAre("quick:1"));
 }
 
+TEST(NextHops, H628_ANameIsLookedUpAgainWithinASecond) {
+  struct : lab::InlineRuntime {
+    using InlineRuntime::InlineRuntime;
+    void after(Nanos delay, Task task) override {
+      longest = std::max(longest, delay);
+      InlineRuntime::after(delay, std::move(task));
+    }
+    Nanos longest = 0;
+  } runtime(1);
+  int found = 0;
+  NextHops hops(
+      runtime, [&](const std::string&, const io::Endpoint&) { ++found; },
+      [](const std::string&) { return io::Endpoint::resolve("127.0.0.1:1"); });
+  hops.set(1, {"moving:1"});
+  while (found < 2 && runtime.longest < kSecond) runtime.turn();
+  EXPECT_EQ(found, 2);
+}
+
 }  // namespace
 }  // namespace cw::node
