@@ -1,21 +1,18 @@
 # H1001: On a stock Debian 12, a kernel tagger at an rx point drops nearly all of the tenant's packets and accuses the link, while status says healthy.
 
-Status: open
+Status: fixed
 Class: HARM
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise.** docs/install.md: "ChainWitness runs on Debian 12"; kernel taps need "Linux 6.1 or later". docs/kernel-tagger.md: "None passes through the process, so none is lost".
-- **What happens.** The package was installed on the minimal Debian 12 of `make test-package` (Linux 6.1, systemd, udev, no network manager), with one chain: `--tagger-at far:rx --exit-at out:tx`.
-  Nothing else was done. Of 2,000 packets 43 arrived. The tenant reads "1957 packets dropped between the entry and the exit", and `status` says `healthy`.
-  The kernel logs `tc mirred to Houston: device cwhub0 is down`. `rx` is the point of the manual's examples.
-- **Cause.** `HoldQueues::make_hub` (src/kernel/hold_queues.cc) makes the bridge `cwhub0` with no address of its own. systemd-udevd's default `MACAddressPolicy=persistent` then gives it one
-  (`addr_assign_type` 3), and a bridge with no ports loses its carrier at that. Before Linux 6.4 held frames reach the hub by `mirred`, which drops what it cannot send.
-  `HoldQueues::work` looks only at `IFF_UP`, so nothing notices. Tests miss it because no udev serves their namespaces, and `make test-package` tries only `tx`.
-  The manual's "Tell a network manager to leave `cwh*` alone" is no excuse: this system has none, and the package ships no such rule.
-- **Runs.** With the package and the real udev (checker/inside_rx_tagger.sh), 2 of 2: 43 and 69 of 2,000 arrived. With a `.link` file that keeps udev off `cwhub*`, all 2,000 did, and 1,896 were clean.
-  The script boots Debian's kernel in QEMU and sets the address itself, in about a minute: 3 of 3, with 85 to 180 of 1,000 arriving. In its control all 1,000 did. Every run was under emulation.
-- **207f277** has no `cwhub` in its source. It was not run.
-- **Fix.** Give the hub an `IFLA_ADDRESS` as it is made, so that udev leaves it alone. Have `work()` demand a carrier too, and hold nothing without one. Add an `rx` chain that counts arrivals to tests/package/inside.sh.
+**How it showed.** With the package on a minimal Debian 12, 43 of 2,000 packets arrived. The link was accused, and `status` said `healthy`.
 
-**Test.** `tests/finds/newcomer/udev_makes_tagger_drop_packets.py`, which is expected to fail.
+**Cause.** udev gave the hub an address, and a bridge with no port then loses its carrier. Before Linux 6.4 a frame reaches the hub by `mirred`, which drops it if there is no carrier. The program looked only at `IFF_UP`, and nothing checked that held frames came back.
+
+**Fix.** [N1803](N1803-udev-ends-all-holds.md) gave the hub a port. Now also no spell begins unless the hub has a carrier and the queue is seen to keep its plug, and a chain whose frames do not come back is distrusted ([holding on evidence](../holding-on-evidence.md)).
+
+**Cost.** A few reads of kernel memory for each spell, and two hashes for each held frame.
+
+**Test.** `HarmTest.H1001_*`, and `make test-package`, which counts arrivals at an `rx` and a `tx` point beside the real udev.
+
+**Ran.** Those tests, on Linux 7.3 and on 6.1 under emulation. With the package and the real udev, every packet arrived at both points.

@@ -1,15 +1,18 @@
 # H402: A function that sends four 16-byte frames a second can drop any number of packets with no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** 4, the excuse is "a proven upper bound on the packets that it lost (no bound while it is dead)".
-- **What happens:** A function with no permission sends 38 frames of 16 bytes that end inside a VLAN tag, and drops 400 packets. None was told in two runs, and 99 in the third. The blocks read `tap_blind`, not clean.
-- **Cause:** The veth counts such a frame, and Linux discards it before tc. `Balance::add_exact` knows that the surplus is one or two frames, but returns only a time, and `Watcher::hear_audit` makes of it a lapse with no bound.
-  The guide does say that this time is `tap_blind`. That conflicts with promise 4, and lets the suspect buy its own excuse.
-- **Runs:** 3 of 3. **207f277:** no, it tells all 400.
-- **Fix:** Where the counter is exact, bound the lapse by the surplus (in bytes too, since a frame may be merged).
+**How it showed.** 38 frames that ended inside a VLAN tag hid 301 to 400 of 400 drops.
 
-**Test.** `tests/finds/plane/runt_frames_hide_tampering.py`, which is expected to fail.
+**Cause.** A veth counts such a frame, and Linux discards it before tc. Any surplus was an excuse without a bound.
+
+**Fix.** Where the counter is exact, the excuse has a count, worked out from the surplus of frames and of bytes. Runts excuse nothing. Their time is still not clean, since the counts cannot prove that no longer frame was among them ([auditing by totals](../auditing-by-totals.md)).
+
+**Cost.** The programs count bytes too.
+
+**Test.** `AuditTest.H402_*` and `BalanceTest.H402_*`.
+
+**Ran.** The tester's script: all 400 drops were told, twice. Our first try wanted most samples to show runts exactly, and told 371 to 381, since other frames pass while a sample is read.

@@ -1,15 +1,18 @@
 # H405: The kernel tagger reorders a UDP connection that mixes short and fragmented datagrams when its sender changes CPU.
 
-Status: open
+Status: fixed
 Class: HARM
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** 1. kernel-tagger.md, "Order": "A connection that moves to another CPU joins its held frames while the spell lasts."
-- **What happens:** One UDP socket sends short and fragmented datagrams, and its thread is made to change CPU after every second one. 56 to 64 of 24,000 are overtaken. None is without fragments, nor with `--no-tagger`.
-  With a change after every tenth, 1 of 12,000 was. It needs no flood or stall, unlike N1480 and N1686.
-- **Cause:** `connection_of` (programs/holding.h) hashes the ports of whole datagrams and none of fragments, so one connection has two entries in `places`.
-- **Runs:** 3 of 3. **207f277:** no.
-- **Fix:** Leave the ports out of that hash, or also keep a place for the pair of hosts, which fragments follow and set.
+**How it showed.** 56 to 64 of 24,000 datagrams were overtaken.
 
-**Test.** `tests/finds/plane/fragments_overtake_on_new_cpu.py`, which is expected to fail.
+**Cause.** A connection was named by its ports, and fragments by none. So it had two places, and its fragments did not follow it to another CPU's queue.
+
+**Fix.** A first fragment is named by its ports, and leaves them for the later ones. The name is now also read behind VLAN tags and IPv6 extensions. We did not leave the ports out, as the report proposed: all of a tunnel would then be one connection on many CPUs, which would wait for each other at every spell's end.
+
+**Cost.** A map of 32,768 datagrams, and a look at each frame's IP header.
+
+**Test.** `HarmTest.H405_*`.
+
+**Ran.** The tester's script: 0 of 24,000.

@@ -1,14 +1,18 @@
 # H407: On an interface that is no veth, a slow flow that a filter hides wholly from the tap reads as dropped, and health stays ok.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** 4. witness-guide.md: on any other interface the tap notices "a flow of which it sees nothing". CHANGELOG.md: "never `clean` or an accusation."
-- **What happens:** An earlier filter hides all frames from an exit on a tap device. At 3 packets/s all 45 arrive, all read `drop` at `fw>exit`, and health is ok. At 50 packets/s they read `tap_blind`.
-- **Cause:** `Balance::add_rough` wants 5 samples with a moved counter, and forgets its doubts after 1 s.
-- **Runs:** 3 of 3. **207f277:** yes.
-- **Fix:** Keep the doubt until the program sees a frame. The totals of H401's fix do that.
+**How it showed.** At 3 packets/s, all 45 arrived and all read `drop`, with health ok.
 
-**Test.** `tests/finds/plane/slow_bypass_accused.py`, which is expected to fail.
+**Cause.** A rough counter had to move in five samples within a second.
+
+**Fix.** A tap device's counter is now exact, and shows one frame. On a card one frame is enough if another's filter or program is ahead of the tap and the totals differ. Otherwise moves add up until the program sees a frame ([auditing by totals](../auditing-by-totals.md)).
+
+**Cost.** None.
+
+**Test.** `GuestAuditTest.H407_*` and `BalanceTest.H407_*`.
+
+**Ran.** The tester's script: all 45 read `tap_blind`. No real card was run.

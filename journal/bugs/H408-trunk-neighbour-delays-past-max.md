@@ -1,14 +1,18 @@
 # H408: On a shared trunk, one packet between two chains makes a chain with a 3 ms max_delay wait up to 20 ms.
 
-Status: open
+Status: fixed
 Class: HARM
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** 1, no packet waits "longer than the chain's `max_delay`". networks.md, "Sharing a trunk": "each chain has its own part of the ring and its own holds."
-- **What happens:** Chains a (20 ms) and b (3 ms) share a trunk. One packet goes between them every 1.9 s. 114 to 250 packets a minute that are b's alone take over 6 ms, up to 19 ms.
-- **Cause:** A packet of two owners marks both as mixing. `try_to_follow` (holding.h) then puts b's frames behind a's queue, which was plugged before `mixed_delay` applied.
-- **Runs:** 3 of 3. **207f277:** has no trunks.
-- **Fix:** Flush a queue that opens later than the joining frame's `max_delay` allows. Better, do not mix on a trunk: a connection between two chains is always of both, so it can always follow one of them, and no other frame need follow it.
+**How it showed.** 114 to 250 packets a minute of a chain with 3 ms took over 6 ms, and up to 19.
 
-**Test.** `tests/finds/plane/trunk_neighbour_delays_past_max.py`, which is expected to fail.
+**Cause.** A frame of two chains of a trunk was treated as a train, so both chains shared their queues, and the shorter `max_delay`, for a second.
+
+**Fix.** Chains on a trunk never mix. Every frame of such a connection has the same two owners, so those frames have a queue of their own. They wait for the spells of both chains, if both allow the delay. And a frame that would have to wait past its `max_delay` in its CPU's queue ends that spell.
+
+**Cost.** A chain with a prefix that is added to a trunk stops new spells on its tagger for 0.1 s.
+
+**Test.** `TrunkTest.H408_*`.
+
+**Ran.** The tester's script: none took over 6 ms.

@@ -1,14 +1,18 @@
 # H410: On a shared trunk, two packets a second to a neighbour with a shorter max_delay keep a quiet chain from reading clean.
 
-Status: open
+Status: fixed
 Class: CAUTIOUS
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** networks.md: "each chain has ... its own holds."
-- **What happens:** Chain a (80 packets/s, 20 ms) is 98% clean. With two packets a second to chain b (3 ms, other `mac_bits`), none of it is, and `status` is healthy.
-- **Cause, by the code:** `tag` (gate.bpf.cc) skips every hold that is longer than `mixed_delay`, and b cannot carry a's MACs.
-- **Runs:** 3 of 3. **207f277:** has no trunks.
-- **Fix:** That of H408.
+**How it showed.** A chain that was 98% clean had no clean packet.
 
-**Test.** `tests/finds/plane/trunk_neighbour_stops_clean.py`, which is expected to fail.
+**Cause.** A frame of two chains of a trunk was treated as a train, so both chains shared their queues, and the shorter `max_delay`, for a second.
+
+**Fix.** Chains on a trunk never mix. Every frame of such a connection has the same two owners, so those frames have a queue of their own. They wait for the spells of both chains, if both allow the delay.
+
+**Cost.** None.
+
+**Test.** `TrunkTest.H408_H410_*`.
+
+**Ran.** The tester's script: 2,496 of 2,520 packets were clean.

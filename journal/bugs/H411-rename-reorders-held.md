@@ -1,14 +1,18 @@
 # H411: Renaming the tagger's interface lets later packets overtake the ones that it holds.
 
-Status: open
+Status: fixed
 Class: HARM
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** 1. witness-guide.md: "The node follows interfaces by name as they come and go."
-- **What happens:** In 326 renames of the tagger's live interface, 26 packets were overtaken, and 1 to 22 in each of three runs of about 100. The checker saw it at a `tx` point too.
-- **Cause:** `Hooks::mend` detaches, and `Watcher::resettle` erases the key, without `Gates::let_go`.
-- **Runs:** 4 of 4. **207f277:** not tried.
-- **Fix:** Let the hook's chains go before any detach.
+**How it showed.** In 326 renames, 26 packets were overtaken.
 
-**Test.** `tests/finds/plane/rename_reorders_held.py`, which is expected to fail.
+**Cause.** The program was detached while frames were held, so later ones no longer followed them.
+
+**Fix.** Every detachment first withdraws the hook's clearance, and waits until its chains hold nothing.
+
+**Cost.** The process waits for up to one `max_delay`.
+
+**Test.** `HarmTest.H411_*`.
+
+**Ran.** The tester's script: 0 of 120,000, over 308 renames.

@@ -1,15 +1,18 @@
 # H412: Just after chain apply, chain check says that no mistake was seen while a function sends packets that it may not.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** trying-a-chain.md: `lacking_permission` if "A function changes, drops or sends packets", and "Once no mistake is seen, take `staged` out".
-- **What happens:** Straight after `chain apply --wait`, `chain check --for 2s` prints 588 packets in and 628 out, says "no mistake was seen", and exits 0. With the default 3 s only the last 0.2 to 1 s count: it told 4 to 19 of 60.
-  With `--for 1s`, a link that injects passed too, and so did a NAT that had only `may_drop`.
-- **Cause:** `Check::take` (api_check.cc) ignores every unverifiable verdict but `late_or_injected`. For 3 s after a change, extra packets prove nothing.
-- **Runs:** 3 of 3. **207f277:** has no check.
-- **Fix:** Begin the watch after that time, and give `too_early` or `not_watched` for any verdict of unknown contents in it.
+**How it showed.** A check of 2 s saw 588 packets go in and 628 come out, and said that no mistake was seen.
 
-**Test.** `tests/finds/plane/check_passes_unjudged_time.py`, which is expected to fail.
+**Cause.** It ignored all verdicts of unknown contents but `late_or_injected`.
+
+**Fix.** Any such verdict makes it watch again, for up to 20 s in all. If they go on, it gives `not_judged`.
+
+**Cost.** A check just after a change takes some seconds longer.
+
+**Test.** `DiagnosisTest.H412_*`.
+
+**Ran.** The tester's script: the first check names `may_send`.

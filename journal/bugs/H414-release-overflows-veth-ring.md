@@ -1,15 +1,18 @@
 # H414: The burst at the end of a hold overflows the 256-packet ring of a veth with GRO, so up to a tenth of the packets are lost and the function is accused.
 
-Status: open
+Status: fixed
 Class: HARM
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** 4, "ChainWitness's own overload or losses never read as tampering". CHANGELOG.md: "None is lost when the tagger is killed, paused or late, or in a surge".
-- **What happens:** The function's veth has GRO on, and the host's end has its segmentation offloads off. At 36,000 packets/s in bursts, about 33,500 of 360,000 are lost, and read `drop` at `fw`. With nothing held, none is lost.
-- **Cause:** A spell lets up to 512 wire packets go in one run (`kMostPackets`, gate_layout.h), which is sized for the CPU's backlog. A veth in that mode has a ring of 256 instead, which the same CPU empties only afterwards.
-  Native XDP, which kernel-tagger.md recommends, uses the same ring; that was not run.
-- **Runs:** 3 of 3. **207f277:** no.
-- **Fix:** End a spell well under 256 wire packets, counting the frame that joins. Or let it go in portions.
+**How it showed.** About 33,500 of 360,000 packets were lost, and the function was accused.
 
-**Test.** `tests/finds/plane/release_overflows_veth_ring.py`, which is expected to fail.
+**Cause.** A spell let go of up to 512 wire packets and one more frame at once. That fits a CPU's backlog, but a veth with GRO or XDP has a ring of 256, which the same CPU empties only afterwards.
+
+**Fix.** A spell ends with the frame that brings it to 128 wire packets. A UDP train has at most 128, so the burst stays under 256 ([holding on evidence](../holding-on-evidence.md)).
+
+**Cost.** A busy chain's spells are cut sooner, and carry fewer bits. That entry has the figures.
+
+**Test.** `HarmTest.H414_*`.
+
+**Ran.** The tester's script: all 360,000 arrived, of which 78,120 were held.

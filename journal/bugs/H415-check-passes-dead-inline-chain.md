@@ -1,14 +1,18 @@
 # H415: For an inline chain through which no packet gets, chain check says that no mistake was seen.
 
-Status: open
+Status: fixed
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
 
-- **Promise:** trying-a-chain.md: "It works on any chain", and gives `no_traffic` if "Nothing passed one side of a stage."
-- **What happens:** An inline chain has VNI 100, and its sender uses 101. Nothing gets through. The check prints only "no mistake was seen", and exits 0.
-- **Cause:** A survey lists only points in the kernel, and `Diagnosis::check_traffic` passes over a side that has none.
-- **Runs:** 3 of 3. **207f277:** has no check.
-- **Fix:** Have an inline tap answer a survey with its count of packets for each side.
+**How it showed.** With a mistyped VNI nothing got through, and the check passed.
 
-**Test.** `tests/finds/plane/check_passes_dead_inline_chain.py`, which is expected to fail.
+**Cause.** An inline tap answered a survey with no point, and a side with none was passed over.
+
+**Fix.** An inline tap counts the chain's packets on each side.
+
+**Cost.** None.
+
+**Test.** `NamedEgress.H415_*`.
+
+**Ran.** The tester's script: it gives `no_traffic`.

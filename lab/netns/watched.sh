@@ -60,7 +60,10 @@ check_honest_chain() {
 
 # check_trouble NAME REASON COMMAND: the packets that it sends all pass, and their blocks are unverifiable for that reason.
 # The command sets `from` and `to` around them.
+# A tagger that is short of CPU may shed the chain meanwhile, and then puts them in no block.
 check_trouble() {
+  local unlogged
+  unlogged=$(metric 7101 chainwitness_tap_unlogged_total)
   "${@:3}"
   for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
   await "a block that is whole after $1" is_whole_after "$(now)"
@@ -69,7 +72,12 @@ check_trouble() {
   expect "verdicts during $1" \
     "$(verdicts "map(select(.first_time <= \"$to\" and .last_time >= \"$from\" and .packets > 0 and $(judged))
                      | .reason) | unique - [\"$2\"]")" '[]'
-  (($(packets ".last_time >= \"$from\" and .contents == \"unknown\"") >= 600)) || die "the pings of $1 have no verdict"
+  unlogged=$(($(metric 7101 chainwitness_tap_unlogged_total) - unlogged))
+  if [[ $(verdicts "any(.where == \"tagger\" and .first_time <= \"$to\" and .last_time >= \"$from\")") == false ]]; then
+    unlogged=0
+  fi
+  (($(packets ".last_time >= \"$from\" and .contents == \"unknown\"") + unlogged >= 600)) ||
+    die "the pings of $1 have no verdict"
 }
 
 send_through() {

@@ -35,7 +35,8 @@ std::optional<Nanos> Balance::add(const Sample& sample, const Queued& queued) {
 
 // Returns where `through_` was.
 Nanos Balance::settle(Nanos time) {
-  doubts_ = of_runts_ = 0;
+  doubts_ = longer_ = 0;
+  was_behind_ = false;
   return std::exchange(through_, time);
 }
 
@@ -48,13 +49,16 @@ std::optional<Nanos> Balance::add_exact(const Sample& sample) {
     settle(sample.time);
     return std::nullopt;
   }
-  const int64_t mean_size = (sample.bytes.least_surplus() - byte_base_) / (sample.least_surplus() - base_);
-  if (mean_size >= kLeastFrame && mean_size < kLeastTaggedFrame) ++of_runts_;
+  const bool may_be_runts =
+      sample.bytes.least_surplus() - byte_base_ < kLeastTaggedFrame * (sample.most_surplus() - base_);
+  longer_ = may_be_runts ? 0 : longer_ + 1;
+  was_behind_ |= sample.is_behind;
   if (++doubts_ < kSamples || sample.time - through_ < kSettling) return std::nullopt;
 
   const int64_t frames = sample.most_surplus() - std::exchange(base_, sample.most_surplus());
   const int64_t bytes = sample.bytes.most_surplus() - std::exchange(byte_base_, sample.bytes.most_surplus());
-  missed_ = was_first_ && 2 * of_runts_ > doubts_ ? 0 : most_packets(frames, bytes);
+  missed_ = was_behind_ || longer_ >= kSamples ? most_packets(frames, bytes) : 0;
+  was_first_ = true;
   return settle(sample.time);
 }
 

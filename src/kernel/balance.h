@@ -71,11 +71,12 @@ class Balance {
   int64_t ring_;
   Nanos through_;
   std::optional<Sample> last_;
-  int64_t base_ = 0;  // How many more frames may have been delivered than seen.
-  int opening_ = 0;   // The first kSamples set that, since any one may catch a frame on its way.
-  int doubts_ = 0;    // Samples since `through_` that showed more,
-  int of_runts_ = 0;  // and those in which these frames had the size of runts.
-  int moves_ = 0;     // Of a rough counter, since the program last saw a frame.
+  int64_t base_ = 0;         // How many more frames may have been delivered than seen.
+  int opening_ = 0;          // The first kSamples set that, since any one may catch a frame on its way.
+  int doubts_ = 0;           // Samples since `through_` that showed more,
+  int longer_ = 0;           // the last of those, in a row, that showed more bytes than runts have,
+  bool was_behind_ = false;  // and whether any had something before the program.
+  int moves_ = 0;            // Of a rough counter, since the program last saw a frame.
 
   int64_t byte_base_ = 0;  // The surplus of bytes when the frames last agreed.
   uint64_t missed_ = 0;

@@ -188,5 +188,20 @@ TEST_F(BalanceTest, H402_AnUnseenFrameExcusesAPacketForEachByteOfItsPayload) {
   EXPECT_EQ(balance.missed(), 100);
 }
 
+TEST_F(BalanceTest, H402_RuntsExcuseNothingOnABusyLink) {
+  for (int step = 0; step < 30; ++step) {
+    sample.delivered += 100;
+    sample.bytes.delivered += 1600;
+    sample.time += kStep;
+    Balance::Sample busy = sample;
+    busy.delivered += 5;
+    busy.bytes.delivered += 7500;
+    busy.seen_after += 10;
+    busy.bytes.seen_after += 15000;
+    if (balance.add(busy, [] { return 0; })) blind.push_back(balance.missed());
+  }
+  EXPECT_THAT(blind, ElementsAre(0, 0, 0));
+}
+
 }  // namespace
 }  // namespace cw::kernel

@@ -66,6 +66,39 @@ is_watched() {
   chainwitness observe watched --all --json >its-verdicts && grep -q '"verdict":"clean"' its-verdicts
 }
 
+# expect_no_harm POINT VNI. The host's udev meddles with each device that a tagger makes. The frames go from src to in,
+# over a bridge, and from out to dst.
+expect_no_harm() {
+  echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6
+  ip link add name switch up type bridge mcast_snooping 0
+  ip link add name src gso_max_segs 1 up type veth peer name in
+  ip link add name dst up type veth peer name out
+  for port in in out; do ip link set dev $port master switch up; done
+  udevadm settle
+  ip address add 198.51.100.1/24 dev src
+  ip neighbour add 198.51.100.2 lladdr 02:00:00:00:00:02 dev src
+  eventually chainwitness chain add "vni-$2" --tenant default --vni "$2" --max-delay 20ms \
+    --tagger tagger-1 --tagger-at "$1" --exit exit-1 --exit-at out:tx
+  eventually is_mostly_clean "vni-$2"
+  [[ $(</sys/class/net/dst/statistics/rx_packets) == "$(sent)" ]]
+  [[ $(<its-verdicts) != *'"verdict":"tampered"'* ]]
+  echo "ok: with a tagger at $1, all $(sent) packets arrived, and $(clean_packets) are clean"
+  eventually chainwitness chain remove "vni-$2"
+  for device in src dst switch; do ip link delete dev $device; done
+}
+
+sent() { cat /sys/class/net/src/statistics/tx_packets; }
+
+clean_packets() {
+  sed -n 's/.*"packets":\([0-9]*\),"verdict":"clean".*/\1/p' its-verdicts | awk '{ n += $1 } END { print n + 0 }'
+}
+
+is_mostly_clean() {
+  chainwitness-lab send --tagger 198.51.100.2:5004 --vni 1 --rate 150 --seconds 10
+  sleep 3
+  chainwitness observe "$1" --all --json >its-verdicts && (($(clean_packets) > $(sent) / 2))
+}
+
 first_boot() {
   systemd-analyze verify chainwitness.service chainwitness@tagger-1.service
   systemctl enable --now chainwitness
@@ -77,6 +110,8 @@ first_boot() {
   eventually chainwitness chain apply chains.toml
   expect_main_job "chainwitness.service"
   expect_kernel_taps
+  expect_no_harm in:rx 201
+  expect_no_harm src:tx 202
   crash_often chainwitness
   expect_main_job "after crashes"
 
