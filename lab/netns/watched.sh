@@ -99,9 +99,10 @@ kill_taps() {
   kill -CONT "$supervisor"
 }
 
+# A faster transfer may make the other taps' rings grow, and then they would not overflow in their turn.
 overflow() {
   signal STOP "$1"
-  inside client iperf3 --client "$server" --bytes 64M --bitrate 400M >client-overflow.log
+  inside client iperf3 --client "$server" --bytes 64M --bitrate 150M >client-overflow.log
   send_through
   signal CONT "$1"
   await "$1 to count what it missed" has_missed "$1"
