@@ -35,6 +35,29 @@ void Period::place(const Machine& machine, Nanos now) {
   if (end) until_.clock = *end + kBlockUnderWay;
 }
 
+Calendar::Span Period::dates(const Machine& machine, Nanos now) const {
+  const Calendar calendar = machine.present_calendar();
+  if (calendar.empty() || (!since_.ago && !until_.ago)) return {since_.date, until_.date};
+  const Nanos present = machine.clock_at(now);
+  const Nanos last = until_.ago && precedes_index_ ? present - *until_.ago : std::min(until_.clock, present);
+  const Nanos first = std::min(since_.clock, last);
+  Calendar::Span shown{kForever, kLongAgo};
+  const auto& all = calendar.saved().stretches();
+  for (int i = 0; i < all.size(); ++i) {
+    const Nanos from = i == 0 ? first : std::max(first, all[i].from());
+    const Nanos to = i + 1 == all.size() ? last : std::min(last, all[i + 1].from());
+    if (from > to) continue;
+    shown.first = std::min(shown.first, from + all[i].least_offset());
+    shown.last = std::max(shown.last, to + all[i].most_offset());
+  }
+  return {since_.ago ? shown.first : since_.date, until_.ago ? shown.last : until_.date};
+}
+
+uint64_t Period::end_in(const ChainList& chain, Rows& rows) const {
+  return until_.clock == kForever ? UINT64_MAX
+                                  : first_complete_past(chain.id(), chain.head(), until_.clock, rows);
+}
+
 bool Period::holds(const Known& known, const pb::ChainHead& head) const {
   if (!known.indexed || precedes_index_) {
     const Nanos skew = bounded(head.released_clock().skew());
@@ -51,12 +74,15 @@ bool Period::begins_by(std::optional<Nanos> arrived, Nanos date, const pb::Chain
 }
 
 // One that an earlier release began, and that has grown since, is held to both rules.
-bool Period::holds(const pb::Incident& incident, const pb::ChainHead& head) const {
+bool Period::holds(const pb::Incident& incident, const pb::ChainHead& head,
+                   const std::function<uint64_t()>& list_end) const {
   Known known{.first_date = incident.first_time(), .last_date = incident.last_time()};
   if (!incident.has_complete_at() && holds(known, head)) return true;
   known.indexed = incident.has_grew_at();
   known.after_start = incident.grew_at() >= since_.clock;
-  known.before_end = incident.complete_at() < until_.clock;
+  const bool had_no_age = incident.has_complete_at() && incident.complete_at() == 0;
+  known.before_end =
+      had_no_age ? incident.first_sequence() < list_end() : incident.complete_at() < until_.clock;
   return holds(known, head);
 }
 
@@ -93,11 +119,9 @@ bool Period::reaches_restore(const pb::LedgerMeta& meta) const {
 }
 
 ListPeriod::ListPeriod(const Period& period, const ChainList& chain, Rows& rows)
-    : period_(period), head_(chain.head()) {
+    : period_(period), head_(chain.head()), to_(period.end_in(chain, rows)) {
   const Nanos since = period.since_.clock;
-  const Nanos until = period.until_.clock;
   if (since != kLongAgo) from_ = first_arrived_since(chain.id(), head_, since, rows);
-  if (until != kForever) to_ = first_complete_past(chain.id(), head_, until, rows);
 }
 
 bool ListPeriod::overlaps(uint64_t from, uint64_t end, Nanos first, Nanos last) const {

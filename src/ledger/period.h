@@ -28,7 +28,16 @@ class Period {
     if (filter.has_since() || filter.has_until()) place(machine, now);
   }
 
-  bool holds(const pb::Incident& incident, const pb::ChainHead& head) const;
+  // Its ends as dates. A duration spans every date that the leaders' wall clocks showed in it.
+  Calendar::Span dates(const Machine& machine, Nanos now) const;
+
+  // Where the chain's list was first complete past its end, or UINT64_MAX.
+  uint64_t end_in(const ChainList& chain, Rows& rows) const;
+
+  // `list_end` gives end_in() of the incident's chain. It is needed only for one that began at an unknown
+  // age.
+  bool holds(const pb::Incident& incident, const pb::ChainHead& head,
+             const std::function<uint64_t()>& list_end) const;
 
   // Whether it may hold that incident, or one of its chain with an earlier position.
   bool reaches(const pb::Incident& incident, const pb::ChainHead& head) const;
@@ -91,7 +100,7 @@ class ListPeriod {
   const Period& period_;
   const pb::ChainHead& head_;
   uint64_t from_ = 0;
-  uint64_t to_ = UINT64_MAX;
+  uint64_t to_;
 };
 
 }  // namespace cw::ledger

@@ -20,7 +20,7 @@ inline constexpr Method kReadFlows = 43;      // FlowQuery -> FlowList
 inline constexpr Method kPoll = 44;           // PollQuery -> PollAnswer
 inline constexpr Method kReadSummaries = 45;  // SummaryQuery -> SummaryList
 inline constexpr Method kReadIncidents = 46;  // IncidentQuery -> IncidentList
-inline constexpr Method kReadHours = 49;      // HourQuery -> HourList
+inline constexpr Method kReadHours = 49;      // VerdictQuery -> HourList. `from` counts hours.
 inline constexpr Method kAcknowledge = 55;    // Acknowledge -> LedgerResult, with a write only for a refusal
 
 inline constexpr uint32_t kMaxReadVerdicts = 10'000;

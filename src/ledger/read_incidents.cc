@@ -112,14 +112,23 @@ class Merge {
     }
   };
 
+  bool holds(const Period& period, const pb::Incident& incident) {
+    const ChainList& chain = machine_.chain(incident.chain());
+    return period.holds(incident, chain.head(), [&] {
+      const auto [end, is_new] = list_ends_.try_emplace({&period, incident.chain()});
+      if (is_new) end->second = period.end_in(chain, rows_);
+      return end->second;
+    });
+  }
+
   // Returns whether to go on with this chain.
   bool take(uint64_t position, std::string_view row) {
     pb::Incident incident;
     rows_.expect(incident.ParseFromArray(row.data(), static_cast<int>(row.size())), "incident");
     const pb::ChainHead& head = machine_.chain(incident.chain()).head();
     if (query_.newest() && !periods_.asked.reaches(incident, head)) return false;
-    const bool wanted = matches(query_.filter(), incident) && periods_.asked.holds(incident, head) &&
-                        periods_.news.holds(incident, head);
+    const bool wanted = matches(query_.filter(), incident) && holds(periods_.asked, incident) &&
+                        holds(periods_.news, incident);
     const bool full = list_.incidents_size() >= static_cast<int>(std::min(query_.limit(), kMaxReadIncidents));
     if (bytes_ >= kMaxBytes || (wanted ? full : ++passed_over_ > kMaxRowsPassedOver)) {
       stopped_at_ = position;
@@ -136,6 +145,7 @@ class Merge {
   Rows& rows_;
   pb::IncidentList& list_;
   std::priority_queue<Span, std::vector<Span>, Later> unread_;
+  std::map<std::pair<const Period*, ChainId>, uint64_t> list_ends_;
   size_t passed_over_ = 0;
   size_t bytes_ = 0;
   std::optional<uint64_t> stopped_at_;

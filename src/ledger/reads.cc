@@ -3,12 +3,15 @@
 #include "ledger/coverage.h"
 #include "ledger/history.h"
 #include "ledger/incidents.h"
+#include "ledger/period.h"
 
 namespace cw::ledger {
 
-Result<pb::HourList> read_hours(const Machine& machine, const pb::HourQuery& query, Nanos now) {
+Result<pb::HourList> read_hours(const Machine& machine, const pb::VerdictQuery& query, Nanos now) {
   Rows rows(machine.state());
-  pb::HourList list = list_hours(machine.chain(query.chain()), query.from(), query.to(), rows);
+  const Calendar::Span dates = Period(machine, query, now).dates(machine, now);
+  pb::HourList list = list_hours(machine.chain(query.chain()), std::max(query.from(), hour_of(dates.first)),
+                                 hour_of(dates.last - 1) + 1, rows);
   if (!rows.status()) return rows.status().error();
   list.set_age(machine.age(query.chain(), now));
   return list;

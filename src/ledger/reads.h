@@ -8,7 +8,7 @@ namespace cw::ledger {
 
 Result<pb::VerdictSlice> read_verdicts(const Machine& machine, const pb::VerdictQuery& query, Nanos now);
 Result<pb::FlowList> read_flows(const Machine& machine, const pb::FlowQuery& query, Nanos now);
-Result<pb::HourList> read_hours(const Machine& machine, const pb::HourQuery& query, Nanos now);
+Result<pb::HourList> read_hours(const Machine& machine, const pb::VerdictQuery& query, Nanos now);
 Result<pb::PollAnswer> read_news(const Machine& machine, const pb::PollQuery& query, Nanos now);
 Result<pb::SummaryList> read_summaries(const Machine& machine, const pb::SummaryQuery& query, Nanos now);
 

@@ -32,10 +32,6 @@ Status hide_foreign(pb::FlowQuery& query, const IsForeign& foreign) {
   return refuse_if(foreign(query.chain()), query.chain());
 }
 
-Status hide_foreign(pb::HourQuery& query, const IsForeign& foreign) {
-  return refuse_if(foreign(query.chain()), query.chain());
-}
-
 Status hide_foreign(pb::PollQuery& query, const IsForeign& foreign) {
   for (int i = 0; i < std::min(query.chains_size(), query.from_size()); ++i) {
     if (!foreign(query.chains(i))) continue;

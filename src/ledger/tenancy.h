@@ -18,7 +18,6 @@ Status bind_to_tenant(ChainList& chain, const pb::LedgerCommand& command);
 using IsForeign = std::function<bool(ChainId)>;
 Status hide_foreign(pb::VerdictQuery& query, const IsForeign& foreign);
 Status hide_foreign(pb::FlowQuery& query, const IsForeign& foreign);
-Status hide_foreign(pb::HourQuery& query, const IsForeign& foreign);
 Status hide_foreign(pb::PollQuery& query, const IsForeign& foreign);
 Status hide_foreign(pb::SummaryQuery& query, const IsForeign& foreign);
 Status hide_foreign(pb::IncidentQuery& query, const IsForeign& foreign);

@@ -142,5 +142,15 @@ TEST_F(Exports, SurviveAnEditorsLineEndsAndByteOrderMark) {
   EXPECT_EQ(fault_of(lines), "none");
 }
 
+TEST_F(Exports, N2021_VouchForNoDateThatEitherClockHasYetToReach) {
+  gateway(0).step_wall(30 * kSecond);
+  for (const char* query : {"", "since=1h", "until=5s"}) {
+    const Json header = ask(query)->lines.at(0)["export"];
+    EXPECT_LT(header["complete_until"], format_time(leader(1)->wall())) << query;
+    EXPECT_GT(header["complete_until"], format_time(leader(1)->wall() - 5 * kSecond)) << query;
+    EXPECT_LT(header["until"], header["complete_until"]) << query;
+  }
+}
+
 }  // namespace
 }  // namespace cw::node::test

@@ -2,12 +2,15 @@
 
 #include "ledger/history.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/text.h"
 #include "tests/gateway/fixture.h"
 
 namespace cw::node::test {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::SizeIs;
 
@@ -73,6 +76,78 @@ TEST_F(Retention, HoursCountEveryPacketOnceThroughRestartsAndAClockThatGoesBack)
     EXPECT_THAT(get("/v1/chains/web/hours?" + end + hours[1]["hour"].get<std::string>())->body["hours"],
                 SizeIs(1));
   EXPECT_EQ(get("/v1/chains/secret/hours")->status, 404);
+}
+
+// It begins in the middle of an hour.
+class Hours : public Retention {
+ protected:
+  Hours() {
+    const Nanos by = ledger::kHour * 3 / 2 - gateway(0).wall() % ledger::kHour;
+    step_ledgers(by);
+    gateway(0).step_wall(by);
+  }
+
+  // How many verdicts each hour has.
+  std::vector<Json> read(const std::string& query) {
+    answer_ = get("/v1/chains/web/hours?" + query)->body;
+    return column(answer_["hours"], "verdicts");
+  }
+  std::vector<Json> read_on() { return read("cursor=" + answer_["cursor"].get<std::string>()); }
+
+  Json answer_;
+};
+
+TEST_F(Hours, N2022_OfADurationAreFoundWhateverTheWallClocksDid) {
+  save(kWeb, {tampered(2, 0)});
+  world.run_for(60 * kSecond);
+  gateway(0).step_wall(2 * ledger::kHour);
+  for (const int step : {0, 5, -10}) {
+    step_ledgers(step * ledger::kHour);
+    world.run_for(2 * kSecond);
+    for (const char* query : {"since=5m", "until=30s", "since=5m&until=30s"})
+      EXPECT_THAT(read(query), ElementsAre(1)) << query << " after a step of " << step;
+  }
+  world.run_for(60 * kSecond);
+  step_ledgers(8 * ledger::kHour);
+  world.run_for(60 * kSecond);
+  save(kWeb, {clean(2, 1), clean(2, 2)});
+  EXPECT_THAT(read("since=20s"), ElementsAre(2));
+}
+
+TEST_F(Hours, N2023_ACursorGivesTheLastHourAgainWhileItMayGrow) {
+  save(kWeb, {clean(2, 0)});
+  EXPECT_THAT(read(""), ElementsAre(1));
+  save(kWeb, {tampered(2, 1)});
+  step_ledgers(ledger::kHour);
+  save(kWeb, {clean(2, 2)});
+  EXPECT_THAT(read_on(), ElementsAre(2, 1));
+  EXPECT_THAT(read_on(), ElementsAre(1));
+}
+
+TEST_F(Hours, Open_N2200_ACursorGivesAnHourThatGrewAfterTheClockWentBack) {
+  save(kWeb, {clean(2, 0)});
+  read("");
+  step_ledgers(-ledger::kHour);
+  save(kWeb, {tampered(2, 1), tampered(2, 2)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_on(), Contains(2)), "read_on");
+}
+
+TEST_F(Hours, H506_SayLostIfTheyReachBackToARestore) {
+  pb::SyncUpdate update;
+  pb::Restore& restore = *update.mutable_settings()->add_restores();
+  restore.set_stamp(1 << 30);
+  restore.set_lost_until(gateway(0).wall() - 600 * kSecond);
+  restore.set_first_chain(kWeb);
+  save(kWeb, {clean(2, 0)});
+  read("since=2h");
+  EXPECT_FALSE(answer_.contains("lost"));
+  directory.apply(update);
+  for (const char* query : {"", "since=2h", "since=1m"}) {
+    read(query);
+    EXPECT_EQ(answer_["lost"], true) << query;
+  }
+  read("since=" + format_time(gateway(0).wall() + ledger::kHour));
+  EXPECT_FALSE(answer_.contains("lost"));
 }
 
 }  // namespace

@@ -125,5 +125,25 @@ TEST_F(Feed, AFullGatewayTakesAStreamFromTheTenantWithMost) {
   EXPECT_TRUE(streams[tenant::kMaxStreamsPerTenant - 1]->ended);
 }
 
+TEST(DatedStreams, H721_AllGetAnIncidentOfTheirPeriodHoweverManyTheyAre) {
+  Cluster cluster;
+  cluster.claim(Cluster::kWeb);
+  cluster.claim(Cluster::kVoice);
+  cluster.world.run_for(60 * kSecond);
+  const std::string path = "/v1/incidents?follow=true&until=";
+  std::vector<std::shared_ptr<Exchange>> streams(3 * tenant::kReadsWaiting);
+  for (auto& stream : streams)
+    stream = cluster.send(path + format_time(cluster.gateway(0).wall() + 3600 * kSecond));
+  const auto past = cluster.send(path + "30s");
+  cluster.world.run_for(3 * kSecond);
+  cluster.save(Cluster::kWeb, {tampered(2, 0)});
+  cluster.world.run_for(2 * kSecond);
+  for (const auto& stream : streams) {
+    ASSERT_THAT(stream->lines_with("id"), SizeIs(1));
+    ASSERT_EQ(stream->lines_with("status").back()["status"]["freshness"]["behind"], false);
+  }
+  EXPECT_THAT(past->lines_with("id"), SizeIs(0));
+}
+
 }  // namespace
 }  // namespace cw::node::test

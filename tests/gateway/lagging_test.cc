@@ -26,6 +26,14 @@ class Lagging : public testing::Test, public Cluster {
     directory.apply(update);
   }
 
+  void retire(ChainId chain) {
+    pb::SyncUpdate update;
+    pb::ChainRecord& record = *update.add_chains() = *directory.directory().find_chain(chain);
+    record.mutable_chain()->set_removed(true);
+    record.set_retired(true);
+    directory.apply(update);
+  }
+
   std::string cursor_ = "0";
   Json answer_;
 };
@@ -65,6 +73,32 @@ TEST_F(Lagging, SkipsNoChangeOfSettingsThatIsInALaterPage) {
   learn_of_change(kVoice, 105, 200, false);
   std::ranges::copy(read_on("settings_changed"), std::back_inserter(chains));
   EXPECT_THAT(chains, testing::UnorderedElementsAre("voice", "web"));
+}
+
+TEST_F(Lagging, N2028_CallsNoRemovedChainCurrentSinceItsNameMayBeInUseAgain) {
+  retire(kWeb);
+  const auto stream = send("/v1/chains/web/verdicts?follow=true");
+  for (const bool is_cut_off : {false, true}) {
+    if (is_cut_off) cut_off_at = gateway(0).now();
+    world.run_for(20 * kSecond);
+    for (const std::string list : {"verdicts", "flows", "hours"})
+      EXPECT_EQ(get("/v1/chains/web/" + list)->body["freshness"]["behind"], is_cut_off) << list;
+    EXPECT_EQ(stream->lines.back()["status"]["freshness"]["behind"], is_cut_off);
+    const Json header = get("/v1/chains/web/export?until=10s")->lines.at(0)["export"];
+    EXPECT_EQ(header["complete_until"] < header["until"], is_cut_off);
+  }
+}
+
+TEST_F(Lagging, N2027_WaitsForNoChainThatEndedBeforeItHadAGroup) {
+  directory.add_chain(kNew, "acme", "new", 0);
+  EXPECT_EQ(get("/v1/chains/new/verdicts")->status, 503);
+  const auto stream = send("/v1/follow", "acme", 0, R"({"chains": [{"name": "new"}]})");
+  retire(kNew);
+  world.run_for(3 * kSecond);
+  for (const std::string path : {"chains?name=new", "chains/new/verdicts", "chains/new/flows",
+                                 "chains/new/hours", "incidents?chain=new"})
+    EXPECT_EQ(get("/v1/" + path)->body["freshness"]["behind"], false) << path;
+  EXPECT_EQ(stream->lines.back()["status"]["freshness"]["behind"], false);
 }
 
 TEST_F(Lagging, DeniesNothingThatMayBeNew) {

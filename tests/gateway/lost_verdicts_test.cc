@@ -109,5 +109,11 @@ TEST_F(LostTimes, OfAnEarlierReleasesRestoreAreKnownByTheChainsThatItLost) {
   EXPECT_EQ(directory_.chains_known_through(), 4);
 }
 
+TEST_F(LostTimes, N2052_LieAfterAChainWhoseOnlyHeirWasStaged) {
+  update_.mutable_chains(1)->mutable_chain()->set_staged(true);
+  restore();
+  EXPECT_TRUE(told(1));
+}
+
 }  // namespace
 }  // namespace cw::node::test

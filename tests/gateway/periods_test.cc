@@ -1,5 +1,7 @@
 // Holds reads by a duration to when each block really was, through steps of the tagger's clock and outages.
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "base/text.h"
@@ -194,6 +196,37 @@ TEST(Period, ReachesAcrossTheTimeThatTheLedgerWasDown) {
   history.add_block();
   EXPECT_THAT(history.read(1040, 1020), testing::Each(testing::ElementsAre(0)));
   EXPECT_THAT(history.read(10, 0), testing::Each(testing::ElementsAre(1)));
+}
+
+// A minute of clean blocks, and then a finding that arrives while nobody vouches for the chain.
+class UnknownAge : public testing::Test, public Cluster {
+ protected:
+  UnknownAge() {
+    for (uint64_t block = 0; block < 60; ++block) {
+      save(kWeb, {clean(2, block)});
+      world.run_for(kSecond);
+    }
+    complete_at[kWeb] = [](Nanos) { return kLongAgo; };
+    world.run_for(10 * kSecond);
+    save(kWeb, {tampered(2, 60)});
+    complete_at.clear();
+  }
+
+  Json incidents_until(const std::string& ago) {
+    return get("/v1/incidents?until=" + ago)->body["incidents"];
+  }
+};
+
+TEST_F(UnknownAge, N2020_PutsAnIncidentInNoPeriodThatWasCompleteBeforeIt) {
+  EXPECT_THAT(incidents_until("30s"), SizeIs(0));
+  EXPECT_THAT(incidents_until("8s"), SizeIs(1));
+}
+
+TEST_F(UnknownAge, Open_N2020_NorOnceTheVerdictsHaveExpired) {
+  retention = 20 * kSecond;
+  orders.set_history(kForever);
+  world.run_for(100 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(incidents_until("130s"), SizeIs(0)), "incidents_until");
 }
 
 }  // namespace

@@ -120,5 +120,25 @@ TEST_F(MonthlyReports, AreNotMadeWhileTheLedgerIsDown) {
   EXPECT_EQ(ask()->status, 503);
 }
 
+TEST_F(MonthlyReports, H719_AreWholeOnlyOnceTheMonthIsOverOnBothClocks) {
+  go_to_hour(31 * 24 - 1);
+  gateway(0).step_wall(ledger::kHour);
+  EXPECT_THAT(check(ask()->text)->shortfalls(), ElementsAre(HasSubstr("not over")));
+  for (int i = 0; i < kReplicas; ++i) replica(i).step_wall(ledger::kHour);
+  world.run_for(kSecond);
+  EXPECT_THAT(check(ask()->text)->shortfalls(), IsEmpty());
+  gateway(0).step_wall(-ledger::kHour);
+  EXPECT_THAT(check(ask()->text)->shortfalls(), ElementsAre(HasSubstr("not over")));
+}
+
+TEST_F(MonthlyReports, N2029_AreWholeOnlyIfTheGatewayHasHeardTheControllerSinceTheMonthsEnd) {
+  go_to_hour(31 * 24);
+  cut_off_at = gateway(0).now();
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(check(ask()->text)->shortfalls(), IsEmpty());
+  *cut_off_at -= 70 * kSecond;
+  EXPECT_THAT(check(ask()->text)->shortfalls(), ElementsAre(HasSubstr("changes of settings")));
+}
+
 }  // namespace
 }  // namespace cw::node::test

@@ -90,5 +90,28 @@ TEST_F(ReusedName, AStreamOfTheOldChainSaysThatItIsReplaced) {
   EXPECT_THAT(stream->lines_with("status").back()["status"]["replaced_chains"], ElementsAre("web"));
 }
 
+TEST(ForgottenChain, N2025_LeavesItsCursorToTheNextOfItsName) {
+  Cluster cluster;
+  const std::string path = "/v1/incidents?chain=web&cursor=";
+  const std::string cursor = cluster.get(path + "0")->body["cursor"];
+  for (const ChainId id : {5, 6}) {
+    cluster.directory.add_chain(id, "acme", "web", Cluster::group_of(id));
+    cluster.save(id, {tampered(0, 0)});
+  }
+  pb::SyncUpdate update;
+  pb::ChainRecord& freed = *update.add_chains();
+  freed.mutable_chain()->set_id(Cluster::kWeb);
+  freed.set_freed(true);
+  (*update.add_tenants() = cluster.directory.directory().tenants().at("acme"))
+      .mutable_last_freed()
+      ->set_revision(cluster.directory.directory().revision());
+  cluster.directory.apply(update);
+
+  Json answer = cluster.get(path + cursor)->body;
+  EXPECT_THAT(column(answer["incidents"], "id"), ElementsAre("5.0", "6.0"));
+  EXPECT_EQ(answer["expired"], true);
+  EXPECT_EQ(cluster.get(path + answer["cursor"].get<std::string>())->body["expired"], false);
+}
+
 }  // namespace
 }  // namespace cw::node::test

@@ -23,16 +23,24 @@ size_t count_followed(const std::vector<const pb::ChainRecord*>& chains, const F
   return std::ranges::count(chains, false, &pb::ChainRecord::retired) + others.size();
 }
 
+// The first chain after `former` that has had the name which is now `newest`'s.
+ChainId next_of_name(const control::Directory& directory, ChainId former, const pb::Chain& newest) {
+  for (const pb::ChainRecord* record : chains_of(directory, newest.tenant())) {
+    if (record->chain().id() > former && record->chain().name() == newest.name()) return record->chain().id();
+  }
+  return newest.id();
+}
+
 }  // namespace
 
 TenantApi::TenantApi(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at)
     : runtime_(runtime),
       directory_(directory),
       work_(runtime),
-      ledger_(runtime, directory, work_),
-      streams_(ledger_, synced_at),
+      ledger_(runtime, directory, std::move(synced_at), work_),
+      streams_(ledger_),
       followers_(ledger_),
-      incidents_(ledger_, std::move(synced_at)),
+      incidents_(ledger_),
       incident_followers_(ledger_, incidents_) {}
 
 void TenantApi::add_route(http::Router& router, const char* method, std::string_view pattern,
@@ -139,7 +147,7 @@ Result<ChainRef> TenantApi::find_chain(const Call& call, const std::string& tena
   if (named != nullptr && named->chain().name() == name &&
       (tenant.empty() || named->chain().tenant() == tenant) &&
       (call.principal.is_operator || !named->chain().staged()))
-    return ChainRef::of(*named);
+    return ChainRef{named->chain().id(), ledger_.group_of(*named), name};
   if (id) return fail(Code::kNotFound, "there is no chain named '{}' with the id {}", name, *id);
   if (Status known = streams_.absence_known(); of_cursor && !known) return known.error();
 
@@ -154,7 +162,7 @@ Result<ChainRef> TenantApi::find_chain(const Call& call, const std::string& tena
     return fail(Code::kNotFound, "there is no chain named '{}'{}", name,
                 directory_.restores().empty() ? "" : "; if there was, a restore from a backup has lost it");
   }
-  return ChainRef::of(*found);
+  return ChainRef{found->chain().id(), ledger_.group_of(*found), name};
 }
 
 Result<ChainRef> TenantApi::placed_chain(Call& call) const {
@@ -232,8 +240,10 @@ Status TenantApi::list_incidents(Call& call) {
     if (query.chain && *query.chain != chain->id)
       return fail(Code::kInvalid, "that id is not of an incident of chain '{}'", *name);
     query.heirs = !id && !query.chain;
-    query.chain = chain->id;
-    if (directory_.find_chain(chain->id)->chain().staged()) query.tenant.clear();
+    query.follows_freed = query.heirs && began_with != 0 && directory_.find_chain(began_with) == nullptr;
+    const pb::Chain& found = directory_.find_chain(chain->id)->chain();
+    query.chain = query.follows_freed ? next_of_name(directory_, began_with, found) : found.id();
+    if (found.staged()) query.tenant.clear();
   }
   query.cursor.chain = query.heirs ? *query.chain : 0;
   const std::vector<const pb::ChainRecord*> read = chains_of(directory_, query);

@@ -25,7 +25,6 @@ class Export : public std::enable_shared_from_this<Export> {
     std::string tenant;
     ChainRef chain;
     pb::VerdictFilter period;
-    Nanos wall_offset = 0;  // From the steady clock, when the period was read.
     Key secret;
     std::function<Status()> allowed;  // Whether the token is still good.
     std::shared_ptr<http::Responder> responder;
@@ -61,18 +60,16 @@ class Export : public std::enable_shared_from_this<Export> {
                   });
   }
 
-  // Every block that began before this date was in the list when it was read. A duration's dates are this
-  // gateway's. Any other end may be meant by either clock.
-  std::optional<Nanos> whole_until(const VerdictRange& range) const {
-    if (range.complete_at == kLongAgo) return std::nullopt;
-    Nanos date = order_.wall_offset + range.complete_at;
-    if (order_.period.has_until() && !order_.period.durations().has_until())
-      date = std::min(date, range.complete_date.value_or(date));
-    return date - ledger::kBlockUnderWay;
+  // A duration is signed as the dates that it holds on both clocks.
+  void note_dates(const VerdictRange& range) {
+    complete_until_ = range.whole_until();
+    pb::VerdictFilter& period = order_.period;
+    if (period.durations().has_since()) period.set_since(period.durations().since() + range.most_offset);
+    if (period.durations().has_until()) period.set_until(period.durations().until() + range.least_offset);
   }
 
   void find_last(const VerdictRange& range) {
-    if (!query_.has_to()) complete_until_ = whole_until(range);
+    if (!query_.has_to()) note_dates(range);
     if (range.verdicts.empty() && range.more) {
       query_.set_to(range.from);
       return read(&Export::find_last);
@@ -145,7 +142,7 @@ class Export : public std::enable_shared_from_this<Export> {
   }
 
   LedgerAccess& ledger_;
-  const Order order_;
+  Order order_;
   ExportWriter writer_;
   pb::VerdictQuery query_;
   std::shared_ptr<int> running_;
@@ -183,8 +180,7 @@ Status TenantApi::export_verdicts(Call& call) {
     return fail(Code::kLimit, "a tenant may have {} exports waiting on one gateway", kExportsWaiting);
   std::make_shared<Export>(
       ledger_, Export::Order{call.share(true), directory_.find_chain(chain->id)->chain().tenant(), *chain,
-                             period, runtime_.wall() - runtime_.now(), *secret, allowed, call.responder,
-                             places.asked, places.running})
+                             period, *secret, allowed, call.responder, places.asked, places.running})
       ->start();
   return {};
 }

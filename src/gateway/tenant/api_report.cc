@@ -6,7 +6,6 @@
 #include "gateway/tenant/export_format.h"
 #include "gateway/tenant/limits.h"
 #include "gateway/tenant/report.h"
-#include "ledger/history.h"
 #include "ledger/severity.h"
 
 namespace cw::node {
@@ -49,22 +48,23 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
   }
 
   void start() {
-    pb::HourQuery query;
+    pb::VerdictQuery query;
     query.set_chain(order_.chain.id);
-    query.set_from(ledger::hour_of(order_.month.since));
-    query.set_to(ledger::hour_of(order_.month.until));
-    ledger_.read<pb::HourList>(order_.share, order_.chain.group, ledger::kReadHours, query,
-                               std::bind_front(&Reporting::take_hours, shared_from_this()));
+    query.mutable_filter()->set_since(order_.month.since);
+    query.mutable_filter()->set_until(order_.month.until);
+    read_hours(ledger_, order_.share, order_.chain.group, query,
+               std::bind_front(&Reporting::take_hours, shared_from_this()));
   }
 
  private:
-  void take_hours(Result<pb::HourList> list, Nanos asked_at) {
-    if (!list) return respond(*order_.responder, list.error());
-    hours_ = std::move(*list);
-    const Runtime& runtime = ledger_.runtime();
-    const Nanos complete_at = ledger_.complete_at(order_.chain.id, hours_.age(), asked_at);
-    if (complete_at < runtime.now() - (runtime.wall() - order_.month.until) + ledger::kBlockUnderWay)
+  void take_hours(Result<HourRange> hours) {
+    if (!hours) return respond(*order_.responder, hours.error());
+    hours_ = std::move(hours->list);
+    if (hours->standing.whole_until().value_or(kLongAgo) < order_.month.until) {
       notes_.insert("the month is not over, or its last blocks had no verdict yet");
+    } else if (ledger_.synced_at() + hours->standing.least_offset < order_.month.until) {
+      notes_.insert("this gateway was out of touch with the controller, and may lack changes of settings");
+    }
     if (hours_.expired()) notes_.insert("some of the month's counts may have expired");
     if (hours_.uncounted()) notes_.insert("verdicts that an earlier release saved are in no hour");
     search();

@@ -176,7 +176,7 @@ void Followers::join_groups(const std::shared_ptr<VerdictStream>& stream,
   std::erase_if(places, [&](VerdictStream::Place* place) {
     stream->end_if_freed(place->chain.id);
     if (stream->closed()) return true;
-    place->chain.group = ledger_.directory().find_chain(place->chain.id)->group();
+    place->chain.group = ledger_.group_of(*ledger_.directory().find_chain(place->chain.id));
     if (place->chain.group == 0) return false;
     const auto [group, is_new] = groups_.try_emplace(place->chain.group);
     Feed& feed = group->second.feeds.try_emplace(place->chain.id, Feed{{place->next}}).first->second;

@@ -49,7 +49,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const std::vector<const pb::ChainRecord*> chains = chains_of(directory, query_);
     offer_settings(chains);
     note_restores(directory);
-    if (!query_.chain) note_freed_chains(directory);
+    if (!query_.chain || query_.follows_freed) note_freed_chains(directory);
     std::map<Source, pb::IncidentQuery> groups;
     std::vector<ChainId> unplaced;  // As far as this gateway knows. Each may by now be in any group.
     for (const pb::ChainRecord* record : chains) {
@@ -284,7 +284,7 @@ std::vector<const pb::ChainRecord*> chains_of(const control::Directory& director
 }
 
 void IncidentFeed::read(const Share& share, const FeedQuery& query, Done done) {
-  std::make_shared<Gathering>(ledger_, share, query, synced_at_(), std::move(done))->start();
+  std::make_shared<Gathering>(ledger_, share, query, ledger_.synced_at(), std::move(done))->start();
 }
 
 Json IncidentFeed::json_of(const FeedItem& item, const Share& reader) const {

@@ -40,9 +40,7 @@ class IncidentFeed {
  public:
   using Done = std::function<void(Result<FeedPage>)>;
 
-  // `synced_at` gives when the directory was last known to be current.
-  IncidentFeed(LedgerAccess& ledger, std::function<Nanos()> synced_at)
-      : ledger_(ledger), synced_at_(std::move(synced_at)) {}
+  explicit IncidentFeed(LedgerAccess& ledger) : ledger_(ledger) {}
 
   // Searches for about a second at most. `done` runs later.
   void read(const Share& share, const FeedQuery& query, Done done);
@@ -52,7 +50,6 @@ class IncidentFeed {
 
  private:
   LedgerAccess& ledger_;
-  std::function<Nanos()> synced_at_;
 };
 
 // A tenant's chains, or everyone's if `tenant` is empty. Removed ones are included, and staged ones only in

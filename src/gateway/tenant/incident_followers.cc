@@ -10,6 +10,9 @@ namespace {
 constexpr Nanos kPollPause = 200 * kMillisecond;
 constexpr size_t kBytesPerLook = 16;  // What it costs to match an incident against a filter.
 
+// The rest of a share's queue for a group is left to its poll, its verdicts and its exports.
+constexpr size_t kOwnReadsAtOnce = kReadsWaiting * 3 / 4;
+
 void move_before(const std::vector<FeedItem>& items, FeedCursor& cursor) {
   for (const FeedItem& item : items) {
     if (item.position <= cursor.at(item.source)) cursor.positions[item.source] = item.position - 1;
@@ -74,7 +77,13 @@ void IncidentFollowers::poll(const std::string& tenant) {
 void IncidentFollowers::deliver(Poll& poll, const FeedPage& page) {
   Lines lines(page.items.size());
   for (const auto& stream : poll.streams) {
-    if (keeps_up(*stream, *poll.cursor) && !stream->blocked()) give(page, lines, *stream);
+    if (!keeps_up(*stream, *poll.cursor) || stream->blocked()) continue;
+    if (const FeedQuery& query = stream->query_; has_period(query.filter)) {
+      const std::set<ChainId> own = named_chains(query);
+      if (std::ranges::any_of(page.items, [&](const FeedItem& item) { return is_news(item, query, own); }))
+        continue;
+    }
+    give(page, lines, *stream);
   }
 }
 
@@ -88,7 +97,6 @@ bool IncidentFollowers::concerns(const IncidentStream& stream, Source source) co
 
 bool IncidentFollowers::keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const {
   if (!stream.started_ || stream.reading_ || !stream.query_.cursor.is_whole()) return false;
-  if (has_period(stream.query_.filter)) return false;  // Only the ledger can place one.
   return std::ranges::all_of(cursor.positions, [&](const auto& place) {
     return stream.query_.cursor.at(place.first) >= place.second || !concerns(stream, place.first);
   });
@@ -98,19 +106,37 @@ void IncidentFollowers::catch_up(const std::shared_ptr<IncidentStream>& stream, 
   if (stream->reading_ || stream->closed() || stream->blocked()) return;
   stream->reading_ = true;
   stream->query_.reached = reached;
-  const FeedQuery& query = stream->reaches_.empty() ? stream->query_ : stream->reaches_.back().query;
-  feed_.read(stream->share(), query, [this, stream](const Result<FeedPage>& page) {
-    stream->reading_ = false;
-    if (!page && page.error().code == Code::kInvalid) return stream->end(page.error());
-    stream->begin();
-    if (!page) return;
-    if (!stream->reaches_.empty()) return reach_back(stream, *page);
-    if (stream->query_.newest) return take_last_ones(stream, *page);
-    Lines lines(page->items.size());
-    give(*page, lines, *stream);
-    stream->started_ = true;
-    stream->query_.limit = ledger::kMaxReadIncidents;
-  });
+  Turns& turns = turns_[stream->share()];
+  turns.waiting.push_back(stream);
+  give_turns(turns);
+}
+
+void IncidentFollowers::give_turns(Turns& turns) {
+  for (; turns.under_way < kOwnReadsAtOnce && !turns.waiting.empty(); turns.waiting.pop_front()) {
+    const std::shared_ptr<IncidentStream>& stream = turns.waiting.front();
+    if (stream->closed()) continue;
+    ++turns.under_way;
+    const FeedQuery& query = stream->reaches_.empty() ? stream->query_ : stream->reaches_.back().query;
+    feed_.read(stream->share(), query, [this, stream, &turns](const Result<FeedPage>& page) {
+      --turns.under_way;
+      take_own_page(stream, page);
+      give_turns(turns);
+    });
+  }
+}
+
+void IncidentFollowers::take_own_page(const std::shared_ptr<IncidentStream>& stream,
+                                      const Result<FeedPage>& page) {
+  stream->reading_ = false;
+  if (!page && page.error().code == Code::kInvalid) return stream->end(page.error());
+  stream->begin();
+  if (!page) return;
+  if (!stream->reaches_.empty()) return reach_back(stream, *page);
+  if (stream->query_.newest) return take_last_ones(stream, *page);
+  Lines lines(page->items.size());
+  give(*page, lines, *stream);
+  stream->started_ = true;
+  stream->query_.limit = ledger::kMaxReadIncidents;
 }
 
 // Searches back until it has as many as were asked for, or has searched all. Any group may hold the newest,
@@ -176,21 +202,29 @@ void IncidentFollowers::reach_back(const std::shared_ptr<IncidentStream>& stream
   catch_up(stream, stream->query_.reached);
 }
 
+std::set<ChainId> IncidentFollowers::named_chains(const FeedQuery& query) const {
+  std::set<ChainId> ids;
+  if (!query.chain) return ids;
+  for (const pb::ChainRecord* record : chains_of(ledger_.directory(), query))
+    ids.insert(record->chain().id());
+  return ids;
+}
+
+// In all but an incident's period.
+bool IncidentFollowers::is_news(const FeedItem& item, const FeedQuery& query,
+                                const std::set<ChainId>& own) const {
+  return item.position > query.cursor.at(item.source) && (!query.chain || own.contains(item.chain)) &&
+         item.matches(query) && ledger_.directory().find_chain(item.chain) != nullptr;
+}
+
 void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream& stream) const {
   FeedQuery& query = stream.query_;
-  std::set<ChainId> own;
-  if (query.chain) {
-    stream.end_if_freed(*query.chain);
-    for (const pb::ChainRecord* record : chains_of(ledger_.directory(), query))
-      own.insert(record->chain().id());
-  }
+  if (query.chain) stream.end_if_freed(*query.chain);
+  const std::set<ChainId> own = named_chains(query);
   stream.spend(page.items.size() * kBytesPerLook);
   for (size_t i = 0; i < page.items.size(); ++i) {
     const FeedItem& item = page.items[i];
-    if (item.position <= query.cursor.at(item.source) || (query.chain && !own.contains(item.chain)) ||
-        !item.matches(query) || ledger_.directory().find_chain(item.chain) == nullptr) {
-      continue;
-    }
+    if (!is_news(item, query, own)) continue;
     std::string& line = lines[i][stream.share().is_operator() ? 1 : 0];
     if (line.empty()) line = dump(feed_.json_of(item, stream.share())) + '\n';
     stream.write(line);
@@ -199,6 +233,7 @@ void IncidentFollowers::give(const FeedPage& page, Lines& lines, IncidentStream&
     if (concerns(stream, source)) query.cursor.advance(source, position);
   }
   query.cursor.unplaced = page.cursor.unplaced;
+  query.follows_freed = false;
   stream.all_answered_ = page.silent.empty();
   stream.expired_ |= page.expired;
   stream.lost_ |= page.lost;

@@ -37,7 +37,7 @@ class IncidentStream final : public Stream {
   const Key cursor_key_;
   const Nanos asked_at_;       // When its reader first tried, here or elsewhere.
   bool started_ = false;       // Its first read has been answered.
-  bool reading_ = false;       // For itself.
+  bool reading_ = false;       // For itself, or waiting for its turn to.
   bool all_answered_ = false;  // No group was silent in its latest read.
   bool expired_ = false;
   bool lost_ = false;
@@ -48,7 +48,8 @@ class IncidentStream final : public Stream {
 };
 
 // Feeds incident streams. One poll of a tenant's whole feed serves all its streams that keep up, whatever
-// their filters. A stream that is new or further back reads for itself.
+// their filters. A stream that is new or further back reads for itself, in its turn. So does one with a
+// period when there is news for it, since only the ledger can place that.
 class IncidentFollowers {
  public:
   IncidentFollowers(LedgerAccess& ledger, IncidentFeed& feed) : ledger_(ledger), feed_(feed) {}
@@ -61,6 +62,11 @@ class IncidentFollowers {
     std::optional<FeedCursor> cursor;  // None until every group has said where its feed ends.
     std::vector<std::shared_ptr<IncidentStream>> streams;
   };
+  // One share's streams that read for themselves.
+  struct Turns {
+    size_t under_way = 0;
+    std::deque<std::shared_ptr<IncidentStream>> waiting;
+  };
   // For a page's items, as a tenant and as the operator get them. Each is written when first wanted.
   using Lines = std::vector<std::array<std::string, 2>>;
 
@@ -69,14 +75,19 @@ class IncidentFollowers {
   bool keeps_up(const IncidentStream& stream, const FeedCursor& cursor) const;
   bool concerns(const IncidentStream& stream, Source source) const;
   void catch_up(const std::shared_ptr<IncidentStream>& stream, const FeedCursor& reached);
+  void give_turns(Turns& turns);
+  void take_own_page(const std::shared_ptr<IncidentStream>& stream, const Result<FeedPage>& page);
   void take_last_ones(const std::shared_ptr<IncidentStream>& stream, FeedPage page);
   void begin_reaching_back(const std::shared_ptr<IncidentStream>& stream);
   void reach_back(const std::shared_ptr<IncidentStream>& stream, const FeedPage& page);
+  bool is_news(const FeedItem& item, const FeedQuery& query, const std::set<ChainId>& own) const;
+  std::set<ChainId> named_chains(const FeedQuery& query) const;
   void give(const FeedPage& page, Lines& lines, IncidentStream& stream) const;
 
   LedgerAccess& ledger_;
   IncidentFeed& feed_;
   std::map<std::string, Poll> polls_;  // By the tenant whose chains they read. Each is running.
+  std::map<Share, Turns> turns_;
 };
 
 }  // namespace cw::node::tenant

@@ -16,6 +16,7 @@ struct FeedQuery {
   std::string tenant;  // Empty: all, for the operator.
   std::optional<ChainId> chain;
   bool heirs = false;                // Also the later chains of that one's name.
+  bool follows_freed = false;        // The reader began with an earlier one, which is now forgotten.
   std::optional<uint64_t> revision;  // Only this change of settings.
   FeedCursor cursor;
   std::optional<FeedCursor> before;

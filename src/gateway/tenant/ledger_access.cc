@@ -9,11 +9,19 @@ constexpr Nanos kReadTimeout = 1500 * kMillisecond;
 
 }  // namespace
 
-// No verifier vouches for a retired chain, but it is retired only once its list is whole.
+// One that ended before it had a group has an empty list, which is what any group gives for it.
+uint32_t LedgerAccess::group_of(const pb::ChainRecord& record) const {
+  if (record.group() != 0 || !record.retired()) return record.group();
+  const auto first = directory_.groups().upper_bound(0);
+  return first == directory_.groups().end() ? 0 : first->first;
+}
+
+// No verifier vouches for a retired chain, but it is retired only once its list is whole. Its name may have
+// gone to another chain since, so an answer about it is as current as the directory.
 Nanos LedgerAccess::complete_at(ChainId chain, ledger::Age age, Nanos asked_at) const {
   if (age == ledger::kUnknownAge || age * kMillisecond > ledger::kBehindAfter / 2) {
     const pb::ChainRecord* record = directory_.find_chain(chain);
-    if (record != nullptr && record->retired()) return asked_at;
+    if (record != nullptr && record->retired()) return std::min(asked_at, synced_at());
   }
   return ledger::moment_of(age, asked_at);
 }

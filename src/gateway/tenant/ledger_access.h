@@ -14,10 +14,6 @@ struct ChainRef {
   ChainId id = 0;
   uint32_t group = 0;
   std::string name;
-
-  static ChainRef of(const pb::ChainRecord& record) {
-    return {record.chain().id(), record.group(), record.chain().name()};
-  }
 };
 
 // Whose share of a group a read uses. Streams have their own, so that they cannot crowd out requests.
@@ -37,11 +33,22 @@ class LedgerAccess {
   template <typename Answer>
   using Done = std::function<void(Result<Answer> answer, Nanos asked_at)>;
 
-  LedgerAccess(Runtime& runtime, const control::Directory& directory, WorkShares& work)
-      : runtime_(runtime), directory_(directory), work_(work), groups_(runtime) {}
+  LedgerAccess(Runtime& runtime, const control::Directory& directory, std::function<Nanos()> synced_at,
+               WorkShares& work)
+      : runtime_(runtime),
+        directory_(directory),
+        synced_at_(std::move(synced_at)),
+        work_(work),
+        groups_(runtime) {}
 
   Runtime& runtime() const { return runtime_; }
   const control::Directory& directory() const { return directory_; }
+
+  // When the directory was last known to be current.
+  Nanos synced_at() const { return synced_at_(); }
+
+  // The group to ask about a chain, or 0 while it waits for one.
+  uint32_t group_of(const pb::ChainRecord& record) const;
 
   // `done` runs later. Fails with kLimit if the share's queue is full, and as allows() does.
   template <typename Answer, typename Query>
@@ -112,6 +119,7 @@ class LedgerAccess {
 
   Runtime& runtime_;
   const control::Directory& directory_;
+  const std::function<Nanos()> synced_at_;
   WorkShares& work_;
   raft::GroupClient groups_;
   std::map<uint32_t, uint64_t> group_revisions_;  // As `groups_` knows them.

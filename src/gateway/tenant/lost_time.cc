@@ -3,11 +3,13 @@
 namespace cw::node::tenant {
 namespace {
 
-// Then the backup shows that its name had gone to another chain.
+// Then the backup shows that its name had gone to another chain. A staged one does not take it from the
+// tenant.
 bool was_replaced(const control::Directory& directory, const pb::Chain& chain, const pb::Restore& restore) {
   return std::ranges::any_of(directory.chains_of(chain.tenant()), [&](const pb::ChainRecord* other) {
     const ChainId id = other->chain().id();
-    return id > chain.id() && id <= restore.last_chain() && other->chain().name() == chain.name();
+    return id > chain.id() && id <= restore.last_chain() && other->chain().name() == chain.name() &&
+           (chain.staged() || !other->chain().staged());
   });
 }
 

@@ -119,7 +119,7 @@ void read_overview(LedgerAccess& ledger, const Share& share,
   std::map<uint32_t, pb::SummaryQuery> groups;
   for (const pb::ChainRecord* record : chains) {
     overview->rows[record->chain().id()].json = settings_json(record->chain());
-    groups[record->group()].add_chains(record->chain().id());
+    groups[ledger.group_of(*record)].add_chains(record->chain().id());
   }
   overview->waiting = groups.size() + 1;
   for (auto& [group, asked] : groups) {

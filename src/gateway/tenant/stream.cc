@@ -105,11 +105,10 @@ void Stream::write_status(Nanos now) {
                     freshness_text(complete, now), (now - asked_at_) / kMillisecond, '\n'));
 }
 
-Streams::Streams(LedgerAccess& ledger, std::function<Nanos()> synced_at)
+Streams::Streams(LedgerAccess& ledger)
     : ledger_(ledger),
       runtime_(ledger.runtime()),
       directory_(ledger.directory()),
-      synced_at_(std::move(synced_at)),
       next_turn_(runtime_.now()) {
   ledger.on_withdrawal = [this] {
     for (const auto& stream : streams_) {
@@ -124,13 +123,13 @@ Status Streams::tokens_known() const {
   if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has not yet reached the cluster");
   if (directory_.went_back())
     return fail(Code::kUnavailable, "the ledger has gone back in time, and waits for its operator");
-  if (synced_at_() >= runtime_.now() - kTokenTrust) return {};
+  if (synced_at() >= runtime_.now() - kTokenTrust) return {};
   return fail(Code::kUnavailable,
               "this gateway has lost touch with the cluster and cannot check tokens; try another");
 }
 
 Status Streams::absence_known() const {
-  if (!ledger::is_behind(synced_at_(), runtime_.now())) return {};
+  if (!ledger::is_behind(synced_at(), runtime_.now())) return {};
   return fail(
       Code::kUnavailable,
       "this gateway is out of touch with the cluster, and knows of no such token or chain; try another");
@@ -194,7 +193,7 @@ void Streams::take_turn(uint64_t turn) {
     for (auto& [tenant, use] : use_) use.spent = 0;
   }
   const Nanos now = runtime_.now();
-  if (now >= next_check_ && ledger::is_behind(synced_at_(), now)) {
+  if (now >= next_check_ && ledger::is_behind(synced_at(), now)) {
     next_check_ = now + kCheckTokensEvery;
     ledger_.check_tokens();
   }

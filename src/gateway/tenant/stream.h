@@ -92,8 +92,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
 // whose token is withdrawn.
 class Streams {
  public:
-  // `synced_at` gives when the directory was last known to be current.
-  Streams(LedgerAccess& ledger, std::function<Nanos()> synced_at);
+  explicit Streams(LedgerAccess& ledger);
 
   // Fails with kUnavailable if no group has lately said whose tokens are good.
   Status tokens_known() const;
@@ -101,7 +100,7 @@ class Streams {
   // The same if the directory is too old to say that a token, tenant or chain does not exist.
   Status absence_known() const;
 
-  Nanos synced_at() const { return synced_at_(); }
+  Nanos synced_at() const { return ledger_.synced_at(); }
 
   // Fails with kLimit. When the gateway is full, a tenant with more streams gives one up.
   Status admit(const std::shared_ptr<Stream>& stream, Nanos asked_at);
@@ -120,7 +119,6 @@ class Streams {
   LedgerAccess& ledger_;
   Runtime& runtime_;
   const control::Directory& directory_;
-  const std::function<Nanos()> synced_at_;
   std::pair<uint64_t, Nanos> checked_;  // The revision and the second at which the tokens were last checked.
   uint64_t admitted_ = 0;
   Nanos next_check_ = 0;

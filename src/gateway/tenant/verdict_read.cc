@@ -49,9 +49,11 @@ class Search : public std::enable_shared_from_this<Search> {
     if (first_ || !query_.backward()) {
       range_.to = slice.to();
       range_.complete_at = ledger_.complete_at(slice.chain(), slice.age(), asked_at);
-      range_.complete_date.reset();
-      if (slice.wall() != 0 && range_.complete_at != kLongAgo)
-        range_.complete_date = slice.wall() - (ledger_.runtime().now() - range_.complete_at);
+      const Nanos own = ledger_.runtime().wall();
+      const Nanos now = ledger_.runtime().now();
+      const Nanos leaders = slice.wall() != 0 ? slice.wall() : own;
+      range_.least_offset = std::min(own, leaders) - now;
+      range_.most_offset = std::max(own, leaders) - now;
     }
     first_ = false;
     range_.expired |= slice.expired();
@@ -201,6 +203,23 @@ class LookUp : public std::enable_shared_from_this<LookUp> {
 void read_verdicts(LedgerAccess& ledger, const Share& share, uint32_t group, pb::VerdictQuery query,
                    VerdictsDone done) {
   std::make_shared<Search>(ledger, share, group, std::move(query), std::move(done))->next();
+}
+
+void read_hours(LedgerAccess& ledger, const Share& share, uint32_t group, pb::VerdictQuery query,
+                std::function<void(Result<HourRange>)> done) {
+  pb::VerdictQuery none = query;
+  none.clear_from();
+  read_verdicts(ledger, share, group, std::move(none),
+                [&ledger, share, group, query = std::move(query),
+                 done = std::move(done)](const Result<VerdictRange>& standing) mutable {
+                  if (!standing) return done(standing.error());
+                  query.set_now(ledger.runtime().now());
+                  ledger.read<pb::HourList>(share, group, ledger::kReadHours, query,
+                                            [standing, done](Result<pb::HourList> list, Nanos) {
+                                              list ? done(HourRange{std::move(*list), *standing})
+                                                   : done(list.error());
+                                            });
+                });
 }
 
 void look_up(LedgerAccess& ledger, const Share& share, uint32_t group, const Connection& connection,

@@ -15,7 +15,17 @@ struct VerdictRange {
   bool lost_within = false;
   bool cut_short = false;  // The chain is retired, and its list has lost its end.
   Nanos complete_at = kLongAgo;
-  std::optional<Nanos> complete_date;  // What the leader's wall clock showed then.
+
+  // A wall clock less this gateway's steady one: the lesser and the greater of its own and the leader's.
+  // Either clock may be wrong, so whatever is vouched for by a date must hold on both.
+  Nanos least_offset = 0;
+  Nanos most_offset = 0;
+
+  // Every block that began before this date was in the list when it was read.
+  std::optional<Nanos> whole_until() const {
+    if (complete_at == kLongAgo) return std::nullopt;
+    return complete_at + least_offset - ledger::kBlockUnderWay;
+  }
 };
 
 using VerdictsDone = std::function<void(Result<VerdictRange>)>;
@@ -24,6 +34,16 @@ using VerdictsDone = std::function<void(Result<VerdictRange>)>;
 // a second.
 void read_verdicts(LedgerAccess& ledger, const Share& share, uint32_t group, pb::VerdictQuery query,
                    VerdictsDone done);
+
+// A period's hourly counts, and where the list that they were counted from stood just before.
+struct HourRange {
+  pb::HourList list;
+  VerdictRange standing;  // It has no verdicts.
+};
+
+// `query` has a period, and may have the first hour that is wanted in `from`.
+void read_hours(LedgerAccess& ledger, const Share& share, uint32_t group, pb::VerdictQuery query,
+                std::function<void(Result<HourRange>)> done);
 
 // What the ledger knows of one connection.
 struct ConnectionRecord {
