@@ -1,6 +1,6 @@
 # H309: While one of two taggers is cut off, a signed export checks as complete though it lacks blocks of its period.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -11,4 +11,11 @@ Class: WRONG
 - **Cause:** `Parts::complete_through` (chain_verifier.cc) passes over silent taggers, and the export takes `complete_until` from it.
 - **Fix:** mark the export `INCOMPLETE` if a tagger is silent in its period.
 
-**Test.** `tests/finds/history/whole_export_lacks_blocks.py`, which is expected to fail.
+**Fix.** Exports and reports ask `read_whole_until`. It looks for a silent tagger's records among the newest verdicts, and if there are any, at the period's
+end. If both have one, the file has no `complete_until`. A period that ended before the silence stays whole, and every period is whole again once the tagger is
+back or taken away. The age of streams and lists still passes over a silent tagger, as networks.md says.
+
+**Cost.** One or two more reads for a chain with several taggers.
+
+**Test.** `Exports.H309_*`. With the check left out it fails. The tester's script showed the bug before the fix, with 9 of 28 blocks lacking. It then passed,
+once with the trigger and once without.

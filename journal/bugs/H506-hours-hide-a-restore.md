@@ -1,6 +1,6 @@
 # H506: After a restore, the hourly counts of a chain that was added again read all clean, with no word that its findings were lost.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -11,4 +11,9 @@ Class: WRONG
 - **Runs.** 3 of 3. The control passes. 207f277 has no hours.
 - **Fix.** Give the answer `lost` by the same rule as verdicts, and have the command say so.
 
-**Test.** `tests/finds/ledger/hours_hide_a_restore.py`, which is expected to fail.
+**Fix.** `/hours` says `lost` if its first hour is that of a restore or an earlier one. That is the rule of incidents, and not that of verdicts, since hours
+outlive the record of a loss. The answer also lacked `replaced_by`, and now has it.
+
+**Cost.** One more read of the ledger for each page.
+
+**Test.** `Hours.H506_*`. It fails without the fix. The tester's script passed on the real programs, once with the trigger and once without.

@@ -1,4 +1,4 @@
-# N2020: An incident that begins just after a verifier's restart is listed in every earlier period, and in past months' signed reports
+# N2020: Once its verdicts have expired, an incident that began just after a verifier's restart is listed in earlier periods and reports
 
 Status: open
 Class: WRONG
@@ -11,7 +11,14 @@ was altered. The past month's report, still complete, then had a critical tamper
 and the verdicts of that period had none. 3 of 3 runs, one of them on 27175e74; the control passed. On 27175e74 it also showed once with no faked clock, and not
 in one run each with a killed ledger leader or tagger.
 
-**Cause.** Only read. `IncidentWriter::begin` saves `complete_at` as 0 when the chain's age is unknown, so `Period::holds` finds the incident to begin before
+**Cause.** `IncidentWriter::begin` saves `complete_at` as 0 when the chain's age is unknown, so `Period::holds` finds the incident to begin before
 any `until`. By the code there is no limit to how far back it shows. The chain's last known complete time would bound it.
 
-**Test.** `tests/finds/clients/later_incident_in_earlier_period.py`, which is expected to fail.
+**Mended so far.** For an incident that began at an unknown age, a read now asks the index of times where the list was first complete past the period's end, as
+a read of verdicts does. That also mends stored incidents.
+
+**What is left.** The index expires with the verdicts, and incidents outlive it. From then on the incident is in earlier periods again. The cure is for
+`IncidentWriter::begin` to save the last complete time that the index has. That changes what a logged command writes, so it needs a new version of the rules for
+old logs to replay alike. It was not tried.
+
+**Test.** `UnknownAge.N2020_*` fails without the first part. `UnknownAge.Open_N2020_*` shows what is left.

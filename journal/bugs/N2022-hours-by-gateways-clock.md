@@ -1,6 +1,6 @@
 # N2022: With a wrong wall clock on a gateway or the ledger's leader, `hours --since 1h` hides the last hour's tampering and says `current`
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
@@ -9,7 +9,12 @@ Class: WRONG
 command said `no hours match` and `current`, while that gateway's verdicts since 1h had the altered packet. 3 of 3 runs, one of them on 27175e74; the control
 passed. With the ledger nodes two hours slow it showed in 1 of 1, on 27175e74.
 
-**Cause.** Only read. `TenantApi::list_hours` turns a duration into a date by the gateway's clock, and holds that against hours which the leader's wall clock
+**Cause.** `TenantApi::list_hours` turns a duration into a date by the gateway's clock, and holds that against hours which the leader's wall clock
 numbered. It does not use the ledger's calendar.
 
-**Test.** `tests/finds/clients/hours_by_gateways_clock.py`, which is expected to fail.
+**Fix.** The ledger places the period. `Period::dates` gives every date that its calendar had during a duration, and the hours of those dates are read. So the
+request is now a `VerdictQuery`, which has a period.
+
+**Cost.** If a leader's clock stepped within a duration, the answer also has the hours in between.
+
+**Test.** `Hours.N2022_*`. It fails without the fix. The tester's script passed on the real programs, once with the trigger and once without.

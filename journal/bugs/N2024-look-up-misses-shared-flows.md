@@ -13,4 +13,8 @@ contents.
 **Cause.** Only read. It is what [F64](F64-two-vlans-share-a-flow.md)'s fix left. A block that holds two connections with one tag names neither, and ends its
 flow. Such a flow is not the pool, is not in the index of connections, and fails `matches_address`.
 
+**Design, not tried.** A mixed verdict keeps no connection, so no read can tell whose it is. Let it keep its flow's connection, unshown, so that `FlowIndexer`
+and `matches_address` find it. That serves two VLANs, whose addresses are the same. For two connections whose tags collide, the look-up also needs a filter for
+mixed blocks in `VerdictFilter`, and a bit for them in `Zone`.
+
 **Test.** `tests/finds/clients/look_up_misses_shared_flows.py`, which is expected to fail.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "gateway/tenant/limits.h"
 #include "tests/gateway/fixture.h"
 
 namespace cw::node::test {
@@ -203,6 +204,15 @@ TEST_F(BusyLedger, AnswersOneReadInATurn) {
   for (int i = 0; i < 50; ++i) client.call(1, ledger::kReadVerdicts, query.SerializeAsString(), [](auto) {});
   world.run_for(kSecond);
   EXPECT_EQ(turns.size(), 50);
+}
+
+TEST(AuditTrail, H718_IsReadWithinItsTenantsShareOfGroupZero) {
+  Cluster cluster;
+  cluster.directory.set_group(0, {"nowhere:0"});
+  std::vector<std::shared_ptr<Exchange>> reads(tenant::kReadsAtOnce + tenant::kReadsWaiting + 10);
+  for (auto& read : reads) read = cluster.send("/v1/audit");
+  EXPECT_EQ(cluster.get("/v1/audit", "zeta")->status, 503);
+  EXPECT_EQ(std::ranges::count(reads, 429, &Exchange::status), 10);
 }
 
 }  // namespace

@@ -152,5 +152,38 @@ TEST_F(Exports, N2021_VouchForNoDateThatEitherClockHasYetToReach) {
   }
 }
 
+TEST_F(Exports, H309_AreNotWholeWhileATaggerThatFellSilentInTheirPeriodIsAway) {
+  pb::SyncUpdate update;
+  (*update.add_chains() = *directory.directory().find_chain(kWeb)).mutable_chain()->add_more_taggers();
+  directory.apply(update);
+  for (uint64_t second = 0; second < 60; ++second) {
+    Verdict verdict = clean(2, second);
+    if (second >= 30)
+      verdict = {.log = kLog,
+                 .flow = kStrayFlow,
+                 .block = second,
+                 .reason = Reason::kTapBlind,
+                 .where = "tagger[b]"};
+    verdict.first_time = verdict.last_time = gateway(0).wall() / kMicrosecond * kMicrosecond;
+    world.run_for(kSecond);
+    save(kWeb, {verdict});
+  }
+  const auto whole = [&] {
+    std::vector<std::shared_ptr<Exchange>> answers;
+    for (const std::string query : {"until=45s", "until=15s", ""})
+      answers.push_back(send("/v1/chains/web/export?" + query));
+    world.run_for(5 * kSecond);
+    std::vector<bool> are_whole;
+    for (const auto& answer : answers) {
+      const Json& header = answer->lines.at(0)["export"];
+      are_whole.push_back(header["complete_until"].is_string() &&
+                          header["complete_until"] >= header["until"]);
+    }
+    return are_whole;
+  };
+  EXPECT_THAT(whole(), ElementsAre(true, false, false));
+  EXPECT_THAT(whole(), ElementsAre(true, true, true));  // The records have ended.
+}
+
 }  // namespace
 }  // namespace cw::node::test

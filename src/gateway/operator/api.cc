@@ -362,19 +362,6 @@ void OperatorApi::submit(Change change, const control::Principal& by, Responder 
       is_awaited);
 }
 
-void OperatorApi::show_trail(const pb::AuditQuery& query, Responder responder) {
-  groups_.set_members(control::kControlGroup, agent_.directory().group_addresses(control::kControlGroup));
-  raft::call<pb::AuditPage>(groups_, control::kControlGroup, control::kAudit, query,
-                            [responder = std::move(responder)](const auto& page) {
-                              if (!page) return responder->respond(response_for(page.error()));
-                              // Protobuf writes 64-bit numbers as strings.
-                              tenant::Json json = tenant::Json::parse(to_json(*page));
-                              for (int i = 0; i < page->entries_size(); ++i)
-                                json["entries"][i]["number"] = page->entries(i).number();
-                              tenant::respond(*responder, json);
-                            });
-}
-
 void OperatorApi::answer_when_known(uint64_t revision, Nanos deadline, pb::ChangeAnswer answer,
                                     Responder responder) {
   catch_up_.to_revision(revision, deadline,

@@ -35,8 +35,6 @@ class OperatorApi {
   // answers.
   void when_current(std::string_view token, Responder responder, std::function<void()> show);
 
-  void show_trail(const pb::AuditQuery& query, Responder responder);
-
  private:
   // An answer that waits for a change's audience.
   struct Hearing {

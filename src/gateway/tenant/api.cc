@@ -74,6 +74,7 @@ void TenantApi::add_routes(http::Router& router) {
   add("GET", "/v1/incidents", &TenantApi::list_incidents);
   add_route(router, "PUT", "/v1/incidents/{id}/acknowledgement", &TenantApi::acknowledge,
             pb::AccessKey::RESPOND);
+  add_route(router, "GET", "/v1/audit", &TenantApi::show_trail);
   add_web_page(router);
   router.name_accounts([this](std::string_view token) {
     const auto principal = directory_.authenticate(token, runtime_.wall());

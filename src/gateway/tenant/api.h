@@ -72,6 +72,7 @@ class TenantApi {
   Status export_verdicts(Call& call);
   Status make_report(Call& call);
   Status show_signer(Call& call);
+  Status show_trail(Call& call);
   Status follow_chains(Call& call);
   Status list_incidents(Call& call);
   Status acknowledge(Call& call);

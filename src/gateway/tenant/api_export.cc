@@ -4,6 +4,7 @@
 #include "gateway/tenant/api.h"
 #include "gateway/tenant/export_format.h"
 #include "gateway/tenant/limits.h"
+#include "gateway/tenant/whole_until.h"
 
 namespace cw::node {
 
@@ -47,7 +48,7 @@ class Export : public std::enable_shared_from_this<Export> {
       return;
     }
     running_ = order_.running.lock();
-    read(&Export::find_last);
+    read(&Export::note_dates);
   }
 
  private:
@@ -62,14 +63,20 @@ class Export : public std::enable_shared_from_this<Export> {
 
   // A duration is signed as the dates that it holds on both clocks.
   void note_dates(const VerdictRange& range) {
-    complete_until_ = range.whole_until();
     pb::VerdictFilter& period = order_.period;
     if (period.durations().has_since()) period.set_since(period.durations().since() + range.most_offset);
     if (period.durations().has_until()) period.set_until(period.durations().until() + range.least_offset);
+    pb::VerdictQuery as_signed = query_;
+    *as_signed.mutable_filter() = period;
+    read_whole_until(ledger_, order_.share, order_.chain.group, as_signed, range,
+                     [self = shared_from_this(), range](const auto& date) {
+                       if (!date) return self->give_up(date.error());
+                       self->complete_until_ = *date;
+                       self->find_last(range);
+                     });
   }
 
   void find_last(const VerdictRange& range) {
-    if (!query_.has_to()) note_dates(range);
     if (range.verdicts.empty() && range.more) {
       query_.set_to(range.from);
       return read(&Export::find_last);

@@ -6,6 +6,7 @@
 #include "gateway/tenant/export_format.h"
 #include "gateway/tenant/limits.h"
 #include "gateway/tenant/report.h"
+#include "gateway/tenant/whole_until.h"
 #include "ledger/severity.h"
 
 namespace cw::node {
@@ -53,16 +54,23 @@ class Reporting : public std::enable_shared_from_this<Reporting> {
     query.mutable_filter()->set_since(order_.month.since);
     query.mutable_filter()->set_until(order_.month.until);
     read_hours(ledger_, order_.share, order_.chain.group, query,
-               std::bind_front(&Reporting::take_hours, shared_from_this()));
+               std::bind_front(&Reporting::take_hours, shared_from_this(), query));
   }
 
  private:
-  void take_hours(Result<HourRange> hours) {
+  void take_hours(const pb::VerdictQuery& query, Result<HourRange> hours) {
     if (!hours) return respond(*order_.responder, hours.error());
     hours_ = std::move(hours->list);
-    if (hours->standing.whole_until().value_or(kLongAgo) < order_.month.until) {
+    read_whole_until(
+        ledger_, order_.share, order_.chain.group, query, hours->standing,
+        std::bind_front(&Reporting::note_shortfalls, shared_from_this(), hours->standing.least_offset));
+  }
+
+  void note_shortfalls(Nanos wall_offset, const Result<std::optional<Nanos>>& whole_until) {
+    if (!whole_until) return respond(*order_.responder, whole_until.error());
+    if (whole_until->value_or(kLongAgo) < order_.month.until) {
       notes_.insert("the month is not over, or its last blocks had no verdict yet");
-    } else if (ledger_.synced_at() + hours->standing.least_offset < order_.month.until) {
+    } else if (ledger_.synced_at() + wall_offset < order_.month.until) {
       notes_.insert("this gateway was out of touch with the controller, and may lack changes of settings");
     }
     if (hours_.expired()) notes_.insert("some of the month's counts may have expired");

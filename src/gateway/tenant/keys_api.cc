@@ -88,14 +88,6 @@ void add_key_routes(http::Router& router, Runtime& runtime, const control::Direc
     changes.submit(std::move(change), call.principal, call.responder);
     return {};
   });
-  reads.add_route(router, "GET", "/v1/audit", [&](TenantApi&, Call& call) -> Status {
-    pb::AuditQuery query;
-    query.set_tenant(call.tenant);
-    query.set_after(call.params.count("after", 0, INT64_MAX).value_or(0));
-    if (Status valid = call.params.status(); !valid) return valid;
-    changes.show_trail(query, call.responder);
-    return {};
-  });
 }
 
 }  // namespace cw::node

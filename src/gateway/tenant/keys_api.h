@@ -5,7 +5,7 @@
 
 namespace cw::node {
 
-// The endpoints for named keys and the audit trail. They serve the provider too, if it names no tenant.
+// The endpoints for named keys. They serve the provider too, if it names no tenant.
 void add_key_routes(http::Router& router, Runtime& runtime, const control::Directory& directory,
                     TenantApi& reads, OperatorApi& changes);
 

@@ -1,5 +1,6 @@
 #include "gateway/tenant/ledger_access.h"
 
+#include "control/protocol.h"
 #include "gateway/tenant/limits.h"
 
 namespace cw::node::tenant {
@@ -94,7 +95,7 @@ void LedgerAccess::start_next(const LaneId& id) {
 
 void LedgerAccess::send(uint32_t group, Read read) {
   const auto known = directory_.groups().find(group);
-  if (group == 0 || known == directory_.groups().end()) {
+  if ((group == 0 && read.method != control::kAudit) || known == directory_.groups().end()) {
     return refuse(std::move(read), fail(Code::kUnavailable, "the chain has no place in the ledger yet"));
   }
   const auto [revision, is_new] = group_revisions_.try_emplace(group);

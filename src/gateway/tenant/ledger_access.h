@@ -25,7 +25,7 @@ struct Share {
   auto operator<=>(const Share&) const = default;
 };
 
-// Reads from the verdict groups' leaders. Each share has a few reads of a group under way and a queue behind
+// Reads from the ledger groups' leaders. Each share has a few reads of a group under way and a queue behind
 // them, so however much one tenant asks for, another's read waits for at most those few.
 class LedgerAccess {
  public:

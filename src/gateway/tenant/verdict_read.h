@@ -20,12 +20,6 @@ struct VerdictRange {
   // Either clock may be wrong, so whatever is vouched for by a date must hold on both.
   Nanos least_offset = 0;
   Nanos most_offset = 0;
-
-  // Every block that began before this date was in the list when it was read.
-  std::optional<Nanos> whole_until() const {
-    if (complete_at == kLongAgo) return std::nullopt;
-    return complete_at + least_offset - ledger::kBlockUnderWay;
-  }
 };
 
 using VerdictsDone = std::function<void(Result<VerdictRange>)>;
