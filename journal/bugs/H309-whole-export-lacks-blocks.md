@@ -17,5 +17,5 @@ back or taken away. The age of streams and lists still passes over a silent tagg
 
 **Cost.** One or two more reads for a chain with several taggers.
 
-**Test.** `Exports.H309_*`. With the check left out it fails. The tester's script showed the bug before the fix, with 9 of 28 blocks lacking. It then passed,
+**Test.** `Exports.H309_*`. It has not been run without the fix. The tester's script showed the bug before the fix, with 9 of 28 blocks lacking. It then passed,
 once with the trigger and once without.

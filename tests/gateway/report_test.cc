@@ -33,9 +33,8 @@ class MonthlyReports : public testing::Test, public Cluster {
     go_to_hour(0);
   }
 
-  void go_to_hour(int hour) {
-    const Nanos by =
-        tenant::parse_month("2031-03")->since + hour * ledger::kHour + 60 * kSecond - gateway(0).wall();
+  void go_to_hour(int hour, Nanos into = 60 * kSecond) {
+    const Nanos by = tenant::parse_month("2031-03")->since + hour * ledger::kHour + into - gateway(0).wall();
     for (int i = 0; i < kReplicas; ++i) replica(i).step_wall(by);
     gateway(0).step_wall(by);
   }
@@ -132,11 +131,11 @@ TEST_F(MonthlyReports, H719_AreWholeOnlyOnceTheMonthIsOverOnBothClocks) {
 }
 
 TEST_F(MonthlyReports, N2029_AreWholeOnlyIfTheGatewayHasHeardTheControllerSinceTheMonthsEnd) {
-  go_to_hour(31 * 24);
+  go_to_hour(31 * 24, 5 * kSecond);
   cut_off_at = gateway(0).now();
   world.run_for(10 * kSecond);
   EXPECT_THAT(check(ask()->text)->shortfalls(), IsEmpty());
-  *cut_off_at -= 70 * kSecond;
+  *cut_off_at -= 7 * kSecond;
   EXPECT_THAT(check(ask()->text)->shortfalls(), ElementsAre(HasSubstr("changes of settings")));
 }
 
