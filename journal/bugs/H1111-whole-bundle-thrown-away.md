@@ -1,13 +1,16 @@
 # H1111: A ledger node that once started from a half-copied bundle throws the whole bundle's data away, so the restored cluster never starts.
 
-Status: open
+Status: fixed
 Class: CRASH
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
 
 - **Promise.** backup.md: "The groups serve once all their first replicas have started."
 - **What happens.** Two ledger nodes of three start once from bundles that lack `state`. The whole bundles are then copied, and the nodes restarted. The cluster still does not serve 40 s later. With one such node of five it does serve.
-- **Cause.** With no seed, `make_store` makes an empty store of the new incarnation. At the next start `open_store` keeps it, and deletes the seed with no word.
-- **Runs.** 3 of 3. **Fix.** Use the seed if the store has never held a log entry.
+- **Runs.** 3 of 3.
 
-**Test.** `tests/finds/ledger/whole_bundle_thrown_away.py`, which is expected to fail.
+**Cause.** A seed was used only if there was no store, and else deleted.
+
+**Fix.** A seed founds each of its groups whose history the store does not know.
+
+**Test.** `RestoreTest.H1111_*`. The tester's script passes, with and without `--control`.

@@ -1,14 +1,19 @@
 # H620: Ctrl-C during a long `chain apply` loses the tokens of the tenants that it has already made.
 
-Status: open
+Status: fixed
 Class: OTHER
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
 
 - **Promise:** operations.md: "It prints the tokens of new tenants".
 - **What happens:** 50 tenants are made, and neither the interrupted run nor the next prints a token. Each needs `rotate-token`.
-- **Cause:** `apply_file` (src/cli/spec_file.cc) prints after the last batch.
 - **Runs:** 3 of 3.
 - **Fix:** print each batch's tokens as they come.
 
-**Test.** `tests/finds/operators/interrupted_apply_loses_tokens.py`, which is expected to fail.
+**Cause.** Tokens were printed after the last batch.
+
+**Fix.** If the file has tenants, Ctrl-C and SIGTERM wait for the batch under way, and for what was done to be printed. Printing after each batch would still lose that batch's tokens, and would change `--json`.
+
+**Cost.** Ctrl-C may take as long as one request.
+
+**Test.** `tests/bugs/operator/interrupted_apply_loses_tokens.py`. The tester's script passes, with and without `--control`.

@@ -1,6 +1,6 @@
 # N2040: After a restore, removing a chain again stops the packets of the lost chain that has its VNI, while `status` says healthy.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs.
@@ -10,8 +10,8 @@ was removed after the backup, and `shop` got its VNI. After the restore, `shop` 
 once, and `status` no longer named it. It could be added only once `web` had closed, so about 3,100 packets were lost in 10 s. It showed in 2 of 2 runs on 2904ccd1, and 1
 of 1 on 27175e74. The control passed once on each.
 
-**Cause.** Only read. `Changeover::declines` takes a removed chain's record even if the tap had declined that chain, and `keep_inherited` then drops any inherited chain
-with its VNI or points. In the kernel the same step dropped another tenant's lost chain, and the removed chain's tenant read 2,651 of that tenant's packets as `tap_blind`
-(one run).
+**Cause.** A tap took the record of a removed chain that it had declined, and dropped any inherited chain with its VNI. Group 0 also called the inherited chain superseded by that removal.
 
-**Test.** `tests/finds/operators/removing_again_stops_lost_chain.py`, which is expected to fail.
+**Fix.** A tap passes over such a record, and removing a chain of the backup supersedes no other. The removed chain's verifier does not wait for the logs of a tap that had declined it; our first fix left it closing for two minutes.
+
+**Test.** `Incarnations.N2040_*`. The tester's script passes, with and without `--control`.

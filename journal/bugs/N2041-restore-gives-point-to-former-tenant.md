@@ -1,6 +1,6 @@
 # N2041: After a restore, `chain apply` gives a tenant the interface of another tenant's lost chain, and it then reads that tenant's connections.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model), on the real programs.
@@ -10,7 +10,8 @@ bolt's chain as lost. Applying the output of `chain list --tenant acme --toml`, 
 verdicts then gave bolt's addresses, and `status` no longer named bolt's chain. It showed in 2 of 2 runs on 2904ccd1, and 1 of 1 on 27175e74. The control passed once on
 each.
 
-**Cause.** Only read. A tap's leftovers carry VNIs and no points, so `check_no_former_owner` has no counterpart for points. `Changeover::keep_inherited` lets the
-inherited chain give way, whoever its tenant is.
+**Cause.** An inherited chain gave way to any chain at its points, whoever the tenant.
 
-**Test.** `tests/finds/operators/restore_gives_point_to_former_tenant.py`, which is expected to fail.
+**Fix.** A tap declines a chain at whose points it runs another tenant's lost chain, and `status` goes on naming both. To hand the points back, add the lost chain again and remove it.
+
+**Test.** `tests/bugs/operator/restore_gives_points_to_former_tenant.py --apply`. The tester's script passes, with and without `--control`.

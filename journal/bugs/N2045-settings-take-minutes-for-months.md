@@ -1,6 +1,6 @@
 # N2045: `retention = "6m"` in the settings file founds a cluster that keeps verdicts for six minutes, with no warning.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs.
@@ -9,6 +9,8 @@ Class: LOSS
 settings, where there is no such guard. `init` exited 0 and did not mention it, and `status` gave 360 s. The script does not wait for the erasure. It showed in 2 of 2
 runs on 2904ccd1, and 1 of 1 on 27175e74. The control passed once on each.
 
-**Cause.** Only read. The guard is in the `retention` command alone, and not in `read_settings`.
+**Cause.** Only the `retention` command guarded against a short time.
 
-**Test.** `tests/finds/operators/settings_take_minutes_for_months.py`, which is expected to fail.
+**Fix.** A settings file cannot found a cluster with less than a day. Clusters that exist are not affected.
+
+**Test.** `SetupTest.N2045_*`. The tester's script passes, with and without `--control`.

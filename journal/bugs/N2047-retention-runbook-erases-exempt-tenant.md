@@ -1,6 +1,6 @@
 # N2047: The runbook gives `retention 30d` before `retention 400d --tenant acme`, and in that order acme's older verdicts are erased.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs.
@@ -9,7 +9,8 @@ Class: LOSS
 verdicts were erased. A ledger erases every 30 s, so a shorter pause loses them less often. It showed in 2 of 2 runs on 2904ccd1, and 1 of 1 on 27175e74. The control
 passed once on each.
 
-**Cause.** The manual's order. The first command takes effect at the next tick, and asks nothing for a time of a day or more. The script reads the order from
-docs/runbooks.md.
+**Cause.** The manual's order.
 
-**Test.** `tests/finds/operators/retention_runbook_erases_exempt_tenant.py`, which is expected to fail.
+**Fix.** Both pages give the longer times first, and say why.
+
+**Test.** `Manual.N2047_*`. The tester's script passes, with and without `--control`.

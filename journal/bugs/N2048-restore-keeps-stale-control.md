@@ -1,6 +1,6 @@
 # N2048: If the settings have `control`, a restore onto new ledger machines exits 0 and gives a cluster that never forms.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs.
@@ -9,6 +9,8 @@ Class: OTHER
 not mention it. For 30 s `status` asked whether the ledger nodes were up, which they were. It showed in 2 of 2 runs on 2904ccd1, and 1 of 1 on 27175e74. The control
 passed once on each.
 
-**Cause.** Only read. `write_bundle` copies `control` into each bundle, where it overrides the new founders. Nothing checks that it names a ledger node of the settings.
+**Cause.** `control` went into the bundles unchecked.
 
-**Test.** `tests/finds/operators/restore_keeps_stale_control.py`, which is expected to fail.
+**Fix.** `restore` refuses if it names none of the settings' ledger nodes.
+
+**Test.** `RestoreTest.N2048_*`. The tester's script passes, with and without `--control`.

@@ -1,6 +1,6 @@
 # N2051: If a first `up` or `init` was refused for a typing error, the next `up` deletes every store that has since been put in that folder.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs.
@@ -10,7 +10,8 @@ three old stores moved in, and `restore --in-place` exited 0. `up` then deleted 
 Moving a whole data folder's contents in, with no restore, did the same. On 2904ccd1 it showed in 3 of 3 runs with the restore, and 2 of 2 with the move. Both controls
 passed.
 
-**Cause.** Only read. `found_cluster` writes `setup-unfinished` before it checks the chains and `replicas`, and leaves it on a refusal. `restore` neither looks at the
-mark nor clears it. With the mark there, the next set-up runs `remove_all` on `state`, and writes a new authority and tokens.
+**Cause.** A refused first set-up left its mark, and with the mark there the next one removed all of `state`.
 
-**Test.** `tests/finds/operators/failed_init_erases_stores.py`, which is expected to fail.
+**Fix.** A refusal takes the mark away, and so does a restore. Starting over removes only seeds, and is refused if the folder holds a store.
+
+**Test.** `RestoreTest.N2051_*` and `SetupTest.N2051_*`. The tester's script passes, with and without `--control`.

@@ -114,11 +114,11 @@ void StandingApi::ask_ledgers() {
   }
 }
 
-Status check_standing(const std::string& url, const std::filesystem::path& authority) {
+Status check_standing(const std::string& url, const std::filesystem::path& authority,
+                      const std::filesystem::path& for_tls) {
   const auto certificate = io::read_file(authority);
   if (!certificate) return certificate.error();
-  const auto client =
-      http::Client::open({.urls = {url}, .authority = authority, .timeout = kGatewaysTimeout});
+  const auto client = http::Client::open({.urls = {url}, .authority = for_tls, .timeout = kGatewaysTimeout});
   if (!client) return client.error();
   const std::string nonce = control::hash_token(control::new_token()).substr(0, kNonceBytes);
   const auto response = (*client)->request("GET", "/v1/standing/" + format_hex(nonce));

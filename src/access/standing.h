@@ -36,6 +36,8 @@ class StandingApi {
 };
 
 // In a command: whether the gateway at this URL shows that the cluster admits it. It is sent no token.
-Status check_standing(const std::string& url, const std::filesystem::path& authority);
+// `authority` is the cluster's, and `for_tls` signed the certificate that the gateway shows its clients.
+Status check_standing(const std::string& url, const std::filesystem::path& authority,
+                      const std::filesystem::path& for_tls);
 
 }  // namespace cw::node

@@ -110,6 +110,7 @@ struct WriteInspector {
     auto sent = parse_message<pb::LedgerCommand>(command->bytes);
     sent->set_owner(bound_to(caller, sent->owner()));
     sent->clear_tenants();
+    sent->clear_added_at();
     Refusals refusals;
     ledger::WriteCheck limits;
     for (int place = 0; place < unpacked->writes_size(); ++place) {
@@ -120,7 +121,9 @@ struct WriteInspector {
                                  : fail(Code::kDenied, "chain {} is not this verifier's", chain);
       if (!allowed) refusals[place] = allowed.error().message;
       const pb::ChainRecord* record = allowed && write.has_claim() ? assignment_of(chain) : nullptr;
-      if (record != nullptr) (*sent->mutable_tenants())[chain] = record->chain().tenant();
+      if (record == nullptr) continue;
+      (*sent->mutable_tenants())[chain] = record->chain().tenant();
+      (*sent->mutable_added_at())[chain] = record->chain().added_at();
     }
     if (!refusals.empty()) {
       sent->clear_packed();

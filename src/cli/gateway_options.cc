@@ -73,8 +73,8 @@ Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe)
   if (authority.empty() && (gateways.empty() || named_data_folder(data_dir)))
     options.authority = data.authority();
   if (gateways.empty())
-    options.approve = [file = options.authority](const std::string& url) {
-      return node::check_standing(url, file);
+    options.approve = [data, for_tls = options.authority](const std::string& url) {
+      return node::check_standing(url, data.authority(), for_tls);
     };
   return http::Client::open(std::move(options));
 }

@@ -14,6 +14,7 @@
 #include "cli/up.h"
 #include "os/files.h"
 #include "setup/recovery/backup_file.h"
+#include "setup/recovery/liveness.h"
 #include "setup/recovery/restore.h"
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
@@ -55,22 +56,28 @@ struct RestoreFlags {
 };
 
 // It asks only this folder's own gateways, with its own token, whatever the environment says.
-Status check_cluster_is_down(const node::DataFolder& data) {
+Result<pb::ClusterStatus> ask_own_gateways(const node::DataFolder& data) {
   auto urls = io::read_words(data.gateways());
-  auto token = io::read_trimmed(data.operator_token());
-  if (!urls || !token) return {};
+  auto token = urls ? io::read_trimmed(data.operator_token()) : urls.error();
+  if (!token) return token.error();
   http::Client::Options options{std::move(*urls), std::move(*token), data.authority()};
-  options.approve = [&](const std::string& url) { return node::check_standing(url, data.authority()); };
+  options.approve = [&](const std::string& url) {
+    return node::check_standing(url, data.authority(), data.authority());
+  };
   auto http = http::Client::open(std::move(options));
-  if (!http) return {};
-  const auto status = OperatorClient(std::move(*http), false).ask<pb::ClusterStatus>("GET", "status");
-  if (!status || std::ranges::any_of(status->nodes(), &pb::NodeStatus::ahead) ||
-      std::ranges::any_of(status->groups(), &std::string::empty, &pb::GroupStatus::leader))
-    return {};
+  if (!http) return http.error();
+  return OperatorClient(std::move(*http), false).ask<pb::ClusterStatus>("GET", "status");
+}
+
+// One that has gone back in time saves nothing more, even while its ledger nodes run.
+Status check_cluster_is_down(const node::Settings& settings, const node::Salvage& salvage) {
+  const auto status = ask_own_gateways(settings.data);
+  if (status && std::ranges::any_of(status->nodes(), &pb::NodeStatus::ahead)) return {};
+  if (!status) return node::check_ledgers_are_down(settings, salvage.ledger_addresses());
   return fail(Code::kConflict,
               "the cluster of {} still works, and a restore would give up all that it has saved since; stop "
-              "every ledger node first, or add --force",
-              data.root.string());
+              "every ledger node first",
+              settings.data.root.string());
 }
 
 void print_next_steps(const node::Restored& restored, const std::string& bundles) {
@@ -79,6 +86,9 @@ void print_next_steps(const node::Restored& restored, const std::string& bundles
   fmt::print("{} is now set up for a new incarnation, with {} chain(s) of {} tenant(s) as of {}.\n",
              data.root.string(), restored.chains, restored.tenants,
              made_at != 0 ? format_time(made_at) : "the newest copies");
+  for (const auto& [source, groups] : restored.taken)
+    fmt::print("From {} it took group(s) {}.\n", source, fmt::join(groups, ", "));
+  for (const std::string& doubt : restored.overruled) fmt::print("--force overruled this: {}.\n", doubt);
   if (restored.kept) fmt::print("Its former authority and tokens are in {}.\n", restored.kept->string());
   if (!restored.expelled.empty()) {
     fmt::print("These nodes were expelled, and stay out until `server admit`: {}\n",
@@ -97,6 +107,10 @@ void print_next_steps(const node::Restored& restored, const std::string& bundles
       "Next:\n  1. {}\n  2. Give each tenant its new token from {}, and the new {}.\n"
       "  3. Repeat every later change to tenants and chains. `chainwitness status` names the chains.\n",
       change_over, data.tenant_token("").parent_path().string(), data.authority().string());
+  if (restored.holds_retention)
+    fmt::print(
+        "  4. Set each time again with `chainwitness retention`, that for history first. Until then nothing "
+        "is erased.\n");
 }
 
 // The backups are opened first, since root may be able to read what the folder's owner cannot.
@@ -122,8 +136,10 @@ Result<int> restore(const MachineFlags& machine, const RestoreFlags& flags) {
     const auto gather = [&](node::Salvage& salvage) {
       Status status;
       for (node::BackupReader& backup : backups) status = status ? salvage.add_backup(backup) : status;
-      if (status && !flags.force) status = check_cluster_is_down(settings.data);
       for (const std::filesystem::path& store : stores) status = status ? salvage.add_store(store) : status;
+      if (!status) return status;
+      if (const Status down = check_cluster_is_down(settings, salvage); !down)
+        salvage.doubt(down.error().message);
       return status;
     };
     auto made = node::restore(settings, gather, flags.force);
@@ -181,11 +197,10 @@ void add_recovery_commands(CLI::App& app) {
   const auto flags = std::make_shared<RestoreFlags>();
   back.add_option("SOURCE", flags->sources,
                   "A backup and those it builds on, or a ledger node's store. Of several, each group takes "
-                  "its newest copy");
+                  "the copy that holds most");
   back.add_flag("--in-place", flags->in_place, "Take the stores that are in the data folder");
   back.add_option("--bundles", flags->bundles, "Also write a data folder for each host into this folder");
-  back.add_flag("--force", flags->force,
-                "Even if the cluster still works, the backup is another's, or a group has no copy");
+  back.add_flag("--force", flags->force, "Go on despite the doubts that a run without it names");
   machine->add_to(back);
   on_run(back, [=] { return restore(*machine, *flags); });
 

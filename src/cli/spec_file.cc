@@ -1,5 +1,6 @@
 #include "cli/spec_file.h"
 
+#include <csignal>
 #include <set>
 
 #include "control/spec_rules.h"
@@ -56,9 +57,37 @@ pb::Removal removal_of(const pb::ApplySpecs& specs) {
   return removal;
 }
 
+// Keeps Ctrl-C and SIGTERM waiting while it lives.
+class HeldSignals {
+ public:
+  HeldSignals() {
+    sigemptyset(&held_);
+    for (const int signal : {SIGINT, SIGTERM}) {
+      struct sigaction present{};
+      if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler != SIG_IGN)
+        sigaddset(&held_, signal);
+    }
+    pthread_sigmask(SIG_BLOCK, &held_, nullptr);
+  }
+  ~HeldSignals() {
+    std::fflush(stdout);
+    pthread_sigmask(SIG_UNBLOCK, &held_, nullptr);
+  }
+
+  bool any_waits() const {
+    sigset_t waiting;
+    sigpending(&waiting);
+    sigandset(&waiting, &waiting, &held_);
+    return sigisemptyset(&waiting) == 0;
+  }
+
+ private:
+  sigset_t held_{};
+};
+
 }  // namespace
 
-// What was done is printed even after a failure, since new tenants' tokens are shown only once.
+// What was done is printed even after a failure or Ctrl-C, since new tenants' tokens are shown only once.
 Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOptions options) {
   const auto specs = read_spec_file(path);
   if (!specs) return specs.error();
@@ -67,7 +96,10 @@ Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOpt
   std::set<std::string> waiting_for;
   std::set<std::string> new_tenants;
   Result<pb::ChangeAnswer> answer;
+  std::optional<HeldSignals> signals;
+  if (!specs->tenants().empty()) signals.emplace();
   for (pb::ApplySpecs& batch : split_into_batches(*specs)) {
+    if (signals && signals->any_waits()) break;
     batch.set_wait(options.wait);
     batch.set_dry_run(options.dry_run);
     repeat_tenants(new_tenants, batch);

@@ -1,9 +1,12 @@
-#include <filesystem>
+#include <sys/stat.h>
+
+#include <cstring>
 
 #include "cli/operator_client.h"
 #include "cli/operator_commands.h"
 #include "cli/spec_file.h"
 #include "control/token.h"
+#include "os/draft_file.h"
 #include "os/files.h"
 
 namespace cw::cli {
@@ -45,10 +48,17 @@ Result<int> rotate_operator_token(OperatorClient& client, const std::string& pat
 }  // namespace
 
 Result<std::string> write_new_token(const std::string& path) {
-  std::error_code ignored;
-  if (std::filesystem::exists(path, ignored)) return fail(Code::kInvalid, "{} exists already", path);
+  // Of two commands with one file, only the one that makes it goes on.
+  if (Status made = io::make_folders(io::real_path(path).parent_path()); !made) return made.error();
+  if (mknod(path.c_str(), S_IFREG | 0600, 0) != 0) {
+    return errno == EEXIST ? fail(Code::kInvalid, "{} exists already", path)
+                           : fail(Code::kIo, "cannot write {}: {}", path, std::strerror(errno));
+  }
   std::string token = control::new_token();
-  if (const Status written = io::write_file(path, token + "\n"); !written) return written.error();
+  if (const Status written = io::write_file(path, token + "\n"); !written) {
+    std::remove(path.c_str());
+    return written.error();
+  }
   return token;
 }
 

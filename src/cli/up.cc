@@ -1,5 +1,6 @@
 #include "cli/up.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include "cli/data_flags.h"
 #include "os/files.h"
 #include "os/free_ports.h"
+#include "setup/gateway_list.h"
 #include "setup/settings_file.h"
 #include "setup/setup.h"
 #include "setup/supervisor.h"
@@ -119,6 +121,12 @@ Result<int> init(const ClusterFlags& flags, const std::string& bundles) {
                settings->nodes.back().name);
   if (bundles.empty()) return 0;
   if (Status written = node::write_bundles(*settings, bundles); !written) return written.error();
+  node::Settings members = *settings;
+  const auto bars = node::read_bars(data);
+  if (!bars) return bars.error();
+  if (const auto out = node::leave_out_barred(*bars, members); !out.empty())
+    fmt::print("These nodes were expelled, and are in no bundle until `server admit`: {}\n",
+               fmt::join(out, ", "));
   fmt::print("Copy each folder in {} to its machine, and there run: chainwitness up --data-dir FOLDER\n",
              bundles);
   return 0;

@@ -72,6 +72,15 @@ bool has_tap_elsewhere(const pb::Chain& chain, const pb::Chain& other) {
 
 void begin_closing(Edit edit, pb::ChainRecord record) {
   record.mutable_chain()->set_removed(true);
+  // A tap that has declined it since a restore has no log of it to wait for.
+  for (const std::string& tap : tap_names(record.chain())) {
+    const pb::NodeRecord* node = edit.state.node(tap);
+    if (node == nullptr) continue;
+    for (const pb::Leftover& leftover : node->leftovers().list()) {
+      if (leftover.state() == pb::Leftover::DECLINED && leftover.chain() == record.chain().id())
+        record.set_tap_lost(true);
+    }
+  }
   put_with_history(edit, std::move(record), "chain removed");
 }
 

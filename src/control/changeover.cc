@@ -22,6 +22,17 @@ pb::Leftover leftover_of(const pb::Chain& chain, pb::Leftover::State state) {
   return leftover;
 }
 
+bool share_packets(const pb::ChainRecord& one, const pb::ChainRecord& other, const std::string& tap) {
+  if (one.chain().vni() == other.chain().vni()) return true;
+  for (const Place& place : plain_places_of(one)) {
+    if (place.tap != tap) continue;
+    for (const Place& rival : plain_places_of(other)) {
+      if (rival.tap == tap && rival.hook == place.hook && clash(rival.slice, place.slice)) return true;
+    }
+  }
+  return false;
+}
+
 template <typename List, typename Test>
 void erase_from(List& list, const Test& test) {
   list.erase(std::remove_if(list.begin(), list.end(), test), list.end());
@@ -85,7 +96,18 @@ void Changeover::sift(pb::SyncUpdate& update, const Directory& directory) {
   std::erase_if(declined_, [&](const auto& chain) { return !given.contains(chain.first); });
   erase_from(*update.mutable_chains(), [&](const pb::ChainRecord& record) {
     const pb::Chain& chain = record.chain();
-    if (declines(record, directory)) {
+    bool displaces = false;
+    bool displaces_another_tenant = false;
+    for (const auto& [id, running] : running_) {
+      if (id == chain.id() || !share_packets(record, *directory.find_chain(id), tap_)) continue;
+      displaces = true;
+      displaces_another_tenant |= running.tenant() != chain.tenant();
+    }
+    if (displaces && chain.removed() && directory.find_chain(chain.id()) == nullptr) {
+      declined_.erase(chain.id());
+      return true;
+    }
+    if (displaces_another_tenant || declines(record, directory)) {
       declined_[chain.id()] = leftover_of(chain, pb::Leftover::DECLINED);
       return true;
     }
@@ -100,23 +122,14 @@ void Changeover::sift(pb::SyncUpdate& update, const Directory& directory) {
 
 void Changeover::keep_inherited(pb::SyncUpdate& update, const Directory& directory) {
   if (running_.empty()) return;
-  std::set<uint32_t> vnis;
-  Places places;
-  for (const pb::ChainRecord& record : update.chains()) {
-    vnis.insert(record.chain().vni());
-    places.merge(plain_places_of(record));
-  }
-  const auto is_taken = [&](const Place& place) {
-    return place.tap == tap_ && std::ranges::any_of(places, [&](const Place& other) {
-             return other.hook == place.hook && other.tap == tap_ && clash(other.slice, place.slice);
-           });
-  };
   const std::set<ChainId> superseded(update.superseded().begin(), update.superseded().end());
   std::set<ChainId> keep(update.keep().ids().begin(), update.keep().ids().end());
   std::erase_if(running_, [&](const auto& entry) {
     const pb::ChainRecord& record = *directory.find_chain(entry.first);
-    const bool replaced = superseded.contains(entry.first) || vnis.contains(record.chain().vni()) ||
-                          std::ranges::any_of(plain_places_of(record), is_taken);
+    const bool replaced = superseded.contains(entry.first) ||
+                          std::ranges::any_of(update.chains(), [&](const pb::ChainRecord& taken) {
+                            return share_packets(taken, record, tap_);
+                          });
     if (replaced) keep.erase(entry.first);
     if (!replaced) keep.insert(entry.first);
     return replaced;

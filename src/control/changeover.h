@@ -13,7 +13,8 @@ namespace cw::control {
 //   other, until the operator has applied or removed that chain.
 // - It goes on running the chains that it had, each until it takes one with that id, VNI or point, or the
 //   operator has put that chain on other taps.
-// - It declines any chain whose VNI was another tenant's here.
+// - It passes over the removal of a chain that it does not run, if that would displace one that it does.
+// - It declines any chain whose VNI was another tenant's here, or at whose points it runs another tenant's.
 //
 // It tells the cluster of all these, which shows them to the operator and keeps their VNIs for their tenants.
 // Nothing else rests on its word. A tap with an empty disk has nothing to keep, and takes what it is given.

@@ -129,6 +129,7 @@ Status change_retention(Edit edit, const pb::RetentionChange& change) {
   pb::ClusterSettings settings = state.settings();
   if (change.tenant().empty()) {
     if (change.has_retention()) settings.set_retention(change.retention());
+    if (change.has_retention()) settings.clear_retention_held();
     if (change.has_history()) settings.set_history(change.history());
   } else {
     if (change.has_history()) return fail(Code::kInvalid, "the time for history is the same for all tenants");
@@ -136,6 +137,7 @@ Status change_retention(Edit edit, const pb::RetentionChange& change) {
       return fail(Code::kNotFound, "there is no tenant '{}'", change.tenant());
     pb::TenantRecord tenant = state.tenants().at(change.tenant());
     change.has_retention() ? tenant.set_retention(change.retention()) : tenant.clear_retention();
+    tenant.clear_retention_held();
     state.put(std::move(tenant));
   }
   settings.set_retention_set_at(state.revision() + 1);

@@ -5,6 +5,7 @@
 #include "control/edit.h"
 #include "control/limits.h"
 #include "control/protocol.h"
+#include "control/rollback.h"
 #include "control/spec_rules.h"
 #include "control/upgrade.h"
 
@@ -84,8 +85,9 @@ Result<pb::Restore> plan_restore(const ClusterState& backup, const Past& past, N
   }
   wall = std::max(wall, past.backed_up_at);
   if (stamp > stamp_at(wall + kClockIsBehind)) stamp += kLeapWithoutAClock;
-  const uint64_t first_chain = uint64_t{std::max(backup.next_chain_id(), past.last_restore.first_chain())} +
-                               kMaxChainsEver + random % kRandomIds;
+  const uint64_t first_chain =
+      uint64_t{std::max({backup.next_chain_id(), past.last_chain, past.last_restore.first_chain()})} +
+      kMaxChainsEver + random % kRandomIds;
   if (first_chain + kMaxChainsEver > UINT32_MAX)
     return fail(Code::kLimit, "this cluster has been restored so often that no chain ids are left");
 
@@ -130,20 +132,36 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
     state.put(std::move(tenant));
   }
 
+  for (auto [name, tenant] : std::map(state.tenants())) {
+    if (tenant.retention() == 0) continue;
+    tenant.set_retention_held(true);
+    state.put(std::move(tenant));
+  }
+
   const pb::ClusterSettings& old = state.settings();
   pb::ClusterSettings settings;
   settings.set_operator_token_hash(seed.operator_token_hash());
   settings.set_edition(kEdition);
   settings.set_replicas(seed.replicas());
   settings.set_retention(old.retention());
+  settings.set_retention_held(old.retention() != 0);
   if (old.has_history()) settings.set_history(old.history());
-  settings.set_export_key(old.export_key());
+  settings.set_export_key(old.export_key().empty() ? new_export_key(edit) : old.export_key());
   settings.set_restored_at(restore.lost_until());
   *settings.mutable_restores() = old.restores();
   *settings.add_restores() = restore;
   state.put(std::move(settings));
   add_restore_to_trails(state, restore);
   return {};
+}
+
+std::vector<std::string> held_retentions(const ClusterState& state) {
+  std::vector<std::string> owners;
+  if (state.settings().retention_held()) owners.emplace_back("the cluster");
+  for (const auto& [name, tenant] : state.tenants()) {
+    if (tenant.retention_held()) owners.push_back(fmt::format("tenant '{}'", name));
+  }
+  return owners;
 }
 
 }  // namespace cw::control

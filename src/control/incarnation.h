@@ -18,6 +18,7 @@ namespace cw::control {
 struct Past {
   Nanos backed_up_at = 0;    // 0 if it is unknown.
   uint64_t last_stamp = 0;   // The greatest that any verdict group has.
+  ChainId last_chain = 0;    // Likewise. A group's copy may be of a later incarnation than group 0's.
   pb::Restore last_restore;  // The last that was made from this set-up folder, which the backup may lack.
 };
 
@@ -27,5 +28,9 @@ Result<pb::Restore> plan_restore(const ClusterState& backup, const Past& past, N
 // groups and tokens, and the entropy for the keys. That must have a token for each of the backup's tenants.
 // Only the state's rows are of use afterward, and none if it fails.
 Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::ControlCommand& founding);
+
+// A retention time may have been lengthened since the backup, and erasing cannot be undone. So each that a
+// restore brings back is held until the operator sets it again. This names their owners.
+std::vector<std::string> held_retentions(const ClusterState& state);
 
 }  // namespace cw::control

@@ -19,6 +19,7 @@ pb::ChainRecord assignment_of(const pb::ChainRecord& record) {
   pb::ChainRecord brief;
   brief.mutable_chain()->set_id(record.chain().id());
   brief.mutable_chain()->set_tenant(record.chain().tenant());
+  brief.mutable_chain()->set_added_at(record.chain().added_at());
   brief.set_group(record.group());
   brief.set_verifier(record.verifier());
   brief.set_assignment(record.assignment());
@@ -64,11 +65,14 @@ void add_page(const ClusterState& state, const Changes& changes, uint64_t since,
 bool is_superseded(const ClusterState& state, const pb::Leftover& leftover) {
   const auto is_operators = [&](const pb::ChainRecord* record) {
     return record != nullptr && record->chain().tenant() == leftover.tenant() &&
-           (record->chain().removed() || !record->from_backup()) &&
-           (record->assignment() >= state.incarnation() || !record->retired());
+           (record->chain().removed() || !record->from_backup()) && !record->lost();
   };
-  return leftover.state() == pb::Leftover::RUNNING &&
-         (is_operators(state.chain(leftover.chain())) || is_operators(state.chain_with_vni(leftover.vni())));
+  if (leftover.state() != pb::Leftover::RUNNING) return false;
+  // To remove the backup's chain with that VNI says nothing of the one that followed it.
+  const pb::ChainRecord* heir = state.chain_with_vni(leftover.vni());
+  const bool is_forerunner = heir != nullptr && heir->chain().removed() && state.incarnation() != 0 &&
+                             heir->chain().id() <= state.settings().restores().rbegin()->last_chain();
+  return is_operators(state.chain(leftover.chain())) || (!is_forerunner && is_operators(heir));
 }
 
 void add_leftovers(const ClusterState& state, const pb::NodeSpec& node, pb::SyncUpdate& update) {
@@ -120,7 +124,7 @@ pb::TenantRecord orders_of(const pb::TenantRecord& tenant) {
   pb::TenantRecord brief;
   brief.set_name(tenant.name());
   brief.set_withdrawn_at(tenant.withdrawn_at());
-  if (tenant.has_retention()) brief.set_retention(tenant.retention());
+  if (tenant.has_retention()) brief.set_retention(tenant.retention_held() ? 0 : tenant.retention());
   return brief;
 }
 
@@ -162,6 +166,10 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
   if (needs_settings) add_tenants(state, node, since, update);
   if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();
+  if (node.role() == pb::NodeSpec::LEDGER && update.settings().retention_held()) {
+    update.mutable_settings()->set_retention(0);
+    update.mutable_settings()->set_history(0);
+  }
   *update.mutable_mark() = mark_of(state);
   return update;
 }

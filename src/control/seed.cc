@@ -6,6 +6,7 @@
 #include "control/limits.h"
 #include "control/protocol.h"
 #include "control/token.h"
+#include "raft/layout.h"
 #include "raft/seed.h"
 
 namespace cw::control {
@@ -120,6 +121,11 @@ Status found_groups(raft::Store& store, const std::string& node, const pb::Contr
   const bool restores = seed.seed().incarnation() != 0;
   for (const pb::Group& group : seed.seed().groups()) {
     if (!is_member(group, node)) continue;
+    const auto known = raft::knows_history(store, group.id());
+    if (!known) return known.error();
+    if (*known) continue;
+    (void)store.write(
+        raft::layout::erase_group(group.id()));  // A start without the seed left a blank replica.
     std::vector<std::string> commands;
     if (!restores && group.id() == kControlGroup) commands = as_log_entries(seed);
     if (const auto& first = seed.seed().first_commands(); first.contains(group.id()))

@@ -22,8 +22,8 @@ Result<pb::ClusterSeed> make_seed(pb::ApplySpecs specs, std::string_view operato
 // so `random` must be unpredictable, and the command kept secret.
 pb::ControlCommand seed_command(pb::ClusterSeed seed, Nanos wall, const std::function<uint64_t()>& random);
 
-// Founds, in one ledger node's new store, each group that the seed gives it. The seed of a restore needs
-// `import`, which writes a group's state as for raft::seed_group.
+// Founds, in one ledger node's store, each group that the seed gives it and whose history it does not know.
+// The seed of a restore needs `import`, which writes a group's state as for raft::seed_group.
 Status found_groups(raft::Store& store, const std::string& node, const pb::ControlCommand& seed,
                     const std::function<Status(uint32_t group)>& import = {});
 

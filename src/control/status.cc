@@ -5,6 +5,7 @@
 #include "control/drain.h"
 #include "control/groups.h"
 #include "control/health.h"
+#include "control/incarnation.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "control/replica_plan.h"
@@ -171,7 +172,7 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   if (!node.empty()) return status;
   if (const std::string& ahead = state.settings().went_back(); !ahead.empty())
     status.add_problems(fmt::format("{}; {} knows of later changes", kWentBackAdvice, ahead));
-  judge_health(status);
+  judge_health(status, held_retentions(state));
   for (std::string& risk : list_risks(state)) status.add_risks(std::move(risk));
   return status;
 }

@@ -33,7 +33,7 @@ void read_append(Reader& in, bool with_checkpoint, pb::LedgerCommand::Append& ap
   if (with_checkpoint) append.set_checkpoint(std::string(in.text()));
 }
 
-// Each write that is not packed is a field, and so is the tenant of each claim.
+// Each write that is not packed is a field, and so are the tenant and the date of each claim.
 bool has_more_fields_than(int most, std::string_view bytes) {
   google::protobuf::io::CodedInputStream in(reinterpret_cast<const uint8_t*>(bytes.data()),
                                             static_cast<int>(bytes.size()));
@@ -69,7 +69,7 @@ Result<pb::LedgerCommand> parse_command(std::string_view bytes, int most_writes)
                 most_writes);
   };
   if (bytes.size() > raft::kMaxCommandBytes ||
-      has_more_fields_than(2 * most_writes + pb::LedgerCommand::descriptor()->field_count(), bytes)) {
+      has_more_fields_than(3 * most_writes + pb::LedgerCommand::descriptor()->field_count(), bytes)) {
     return too_much();
   }
   pb::LedgerCommand command;

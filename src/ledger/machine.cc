@@ -27,6 +27,7 @@ constexpr int kMostSavedWritesForAChain = 8;
 // Of the marks and checkpoints in one answer. The claims after that take effect, but must be made again.
 constexpr size_t kMostAnswerBytes = 8 << 20;
 
+constexpr uint64_t kStampLimit = uint64_t{1} << 53;  // base/restore_stamp.h
 constexpr uint64_t kLatestClockMs = kForever / 4 / kMillisecond;
 
 void must_know_format(uint32_t format, uint32_t newest) {
@@ -291,6 +292,7 @@ Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Tran
   const ChainId id = write.claim().chain();
   const uint64_t owner = command.owner();
   const uint64_t assignment = write.claim().assignment();
+  if (assignment >= kStampLimit) return fail(Code::kInvalid, "no chain has had assignment {}", assignment);
   ChainList& chain = chains_.try_emplace(id, id, pb::ChainHead(), layout_).first->second;
   pb::ChainHead& head = chain.head();
   if (is_superseded(head, owner, write.serial(), assignment)) {
@@ -306,7 +308,8 @@ Status Machine::claim(const pb::LedgerCommand& command, const Write& write, Tran
   }
   if (owner != head.owner() || write.serial() != head.claim_serial()) {
     if (Status own = bind_to_tenant(chain, command); !own) return own;
-    if (follows_restore(head, assignment)) record_loss(chain, assignment, transaction);
+    const Nanos added_at = command.added_at().contains(id) ? bounded(command.added_at().at(id)) : 0;
+    if (follows_restore(head, assignment)) record_loss(chain, assignment, added_at, transaction);
     take_next_epoch(head, owner, write.serial(), assignment);
     chain.save(transaction.changes);
   }

@@ -1,7 +1,9 @@
 #include "ledger/restore.h"
 
 #include "base/restore_stamp.h"
+#include "ledger/command.h"
 #include "ledger/patch.h"
+#include "raft/types.h"
 
 namespace cw::ledger {
 namespace {
@@ -33,7 +35,7 @@ bool follows_restore(const pb::ChainHead& head, uint64_t assignment) {
 }
 
 // The record is the only block of a log named after the stamp, so it takes no block's name.
-void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction) {
+void record_loss(ChainList& chain, uint64_t stamp, Nanos added_at, Transaction& transaction) {
   pb::ChainHead& head = chain.head();
   leap(transaction.meta, stamp);
   head.set_epoch(std::max(head.epoch(), stamp));
@@ -42,7 +44,7 @@ void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction) {
   const Nanos until = time_of_stamp(stamp);
   const Verdict record{.log = stamp,
                        .flow = kPoolFlow,
-                       .first_time = std::min(head.last_time(), until),
+                       .first_time = std::min(head.last_time() != 0 ? head.last_time() : added_at, until),
                        .last_time = until,
                        .reason = Reason::kVerdictsLost,
                        .open_ended = true};
@@ -64,11 +66,29 @@ void note_lost_span(const Verdict& verdict, uint64_t sequence, pb::ChainHead& he
   head.set_loss_open(!closes_log(verdict) && (verdict.packets == 0 || verdict.flow == kStrayFlow));
 }
 
-uint64_t stamp_in(std::string_view key, const std::string& value) {
-  pb::LedgerMeta meta;
-  if (key == RowKey(Table::kMeta) && meta.ParseFromString(value)) return meta.incidents();
-  pb::ChainHead head;
-  return key.starts_with(RowKey(Table::kHead)) && head.ParseFromString(value) ? head.assignment() : 0;
+void Reach::note_row(std::string_view key, const std::string& value) {
+  if (key == RowKey(Table::kCalendar)) calendar_.ParseFromString(value);
+  if (pb::LedgerMeta meta; key == RowKey(Table::kMeta) && meta.ParseFromString(value)) {
+    last_stamp_ = std::max(last_stamp_, meta.incidents());
+    clock_ = meta.clock();
+  }
+  if (!key.starts_with(RowKey(Table::kHead))) return;
+  last_chain_ = std::max<ChainId>(last_chain_, last_number(key));
+  if (pb::ChainHead head; head.ParseFromString(value)) last_stamp_ = std::max(last_stamp_, head.assignment());
+}
+
+void Reach::note_command(std::string_view bytes) {
+  const auto command = parse_command(bytes, raft::kMaxCommandBytes);
+  if (!command) return;
+  last_stamp_ = std::max(last_stamp_, command->restored());
+  for (const pb::LedgerCommand::Write& write : command->writes()) {
+    if (write.has_claim()) last_chain_ = std::max(last_chain_, chain_of(write));
+  }
+}
+
+std::optional<Nanos> Reach::date() const {
+  const Calendar calendar(calendar_);
+  return calendar.empty() ? std::nullopt : std::optional(calendar.date_of_present(clock_));
 }
 
 std::string restore_command(uint64_t stamp) {

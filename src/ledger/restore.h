@@ -9,7 +9,8 @@ namespace cw::ledger {
 bool follows_restore(const pb::ChainHead& head, uint64_t assignment);
 
 // Skips the chain's numbers up to `stamp`, and there appends the record of the span whose verdicts are lost.
-void record_loss(ChainList& chain, uint64_t stamp, Transaction& transaction);
+// That begins at its last verdict, or if it has none at `added_at`.
+void record_loss(ChainList& chain, uint64_t stamp, Nanos added_at, Transaction& transaction);
 
 // For each verdict of a chain. That record is dated by the restore, but the lost verdicts were by the tagger.
 // So their dates reach on to that of the first block, or end of a log, that follows it.
@@ -33,8 +34,23 @@ inline uint64_t lost_incident_of(const pb::ChainHead& head) {
                                 : head.lost_incident();
 }
 
-// The greatest stamp that this row of a group's state shows, or 0.
-uint64_t stamp_in(std::string_view key, const std::string& value);
+// How far a copy of a group had got, by its rows and the commands that follow them.
+class Reach {
+ public:
+  void note_row(std::string_view key, const std::string& value);
+  void note_command(std::string_view bytes);
+
+  uint64_t last_stamp() const { return last_stamp_; }
+  ChainId last_chain() const { return last_chain_; }
+  // Of the last command in the rows, by its leader's wall clock. Early releases kept none.
+  std::optional<Nanos> date() const;
+
+ private:
+  uint64_t last_stamp_ = 0;
+  ChainId last_chain_ = 0;
+  Nanos clock_ = 0;
+  pb::Calendar calendar_;
+};
 
 // The first command of a group that a restore has founded.
 std::string restore_command(uint64_t stamp);

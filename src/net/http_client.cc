@@ -3,7 +3,6 @@
 #include <curl/curl.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/erase.hpp>
 #include <boost/url/parse.hpp>
 #include <set>
 
@@ -116,7 +115,7 @@ class CurlClient final : public Client {
     while (causes.size() < options_.urls.size()) {
       const std::string& url = options_.urls[current_];
       if (const Status approved = approve(url); !approved) {
-        causes.push_back(boost::algorithm::erase_first_copy(approved.error().message, "cannot reach "));
+        causes.push_back(approved.error().message);
         move_on();
         continue;
       }
@@ -130,9 +129,9 @@ class CurlClient final : public Client {
       long sent = 0;
       curl_easy_getinfo(easy.get(), CURLINFO_REQUEST_SIZE, &sent);
       if (sent > 0) return fail(Code::kUnavailable, "{}: {}", url, done.error().message);
-      causes.push_back(fmt::format("{}: {}", url, done.error().message));
+      causes.push_back(fmt::format("cannot reach {}: {}", url, done.error().message));
     }
-    return fail(Code::kUnavailable, "cannot reach {}", fmt::join(causes, "; nor "));
+    return fail(Code::kUnavailable, "{}", fmt::join(causes, "; "));
   }
 
   Status approve(const std::string& url) {

@@ -20,6 +20,7 @@
 #include "push/courier.h"
 #include "setup/cache_file.h"
 #include "setup/founding.h"
+#include "setup/owner.h"
 #include "setup/recovery/token_reset.h"
 #include "setup/recovery/write_offs.h"
 #include "setup/renewal.h"
@@ -105,6 +106,11 @@ class RunningNode {
   }
 
   Status start_service() {
+    if (Status own = claim_state(data_, node_.name); !own) {
+      // A tap that cannot tell goes on forwarding what it did.
+      if (!node_.is_tap() || own.error().code != Code::kNotFound) return own;
+      spdlog::error("{}", own.error().message);
+    }
     cache_.emplace(*runtime_, data_.cache(node_.name));
     Membership membership{node_.spec(), options_.control, cache_->load(),
                           std::bind_front(&CacheFile::save, &*cache_)};

@@ -41,6 +41,14 @@ Status write_seed(Store& store, GroupId group, const Addresses& founders,
   return store.failure();
 }
 
+Result<bool> knows_history(const View& store, GroupId group) {
+  const auto base = store.get(layout::base_key(group));
+  const auto saved = base ? store.get(layout::farewell_key(group)) : base;
+  const auto farewell = saved ? parse_message<pb::Farewell>(saved->value_or("")) : saved.error();
+  if (!farewell) return farewell.error();
+  return base->has_value() || farewell->last_index() > kSeeded.index;
+}
+
 Status write_copy(Store& store, GroupId group, const pb::Chunk& chunk) {
   SavedState state(store, group);
   if (chunk.number() == 0) state.clear_spare();

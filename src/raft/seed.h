@@ -17,7 +17,10 @@ namespace cw::raft {
 Status seed_group(Store& store, GroupId group, const Addresses& founders,
                   const std::vector<std::string>& commands = {}, const std::function<Status()>& import = {});
 
-// The same, without the sync.
+// Whether the store has ever had an entry of the group's log, or heard that the group has begun.
+Result<bool> knows_history(const View& store, GroupId group);
+
+// seed_group(), without the sync.
 Status write_seed(Store& store, GroupId group, const Addresses& founders,
                   const std::vector<std::string>& commands = {}, const std::function<Status()>& import = {});
 

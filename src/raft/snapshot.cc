@@ -46,11 +46,12 @@ Status SnapshotSender::write_chunk(pb::Chunk& chunk) {
   return scanned;
 }
 
-// If the chunk fills first, it sets next_key_.
+// If the chunk fills first, it sets next_key_. It takes one row in any case, so that the next chunk begins
+// later.
 Status SnapshotSender::add_rows(const std::string& begin, const std::string& end, size_t& bytes,
                                 pb::Chunk& chunk) {
   return state_.scan(begin, end, [&](std::string_view key, std::string_view value) {
-    if (bytes >= chunk_bytes_) {
+    if (bytes >= chunk_bytes_ && !chunk.rows().empty()) {
       next_key_ = key;
       return false;
     }

@@ -26,6 +26,7 @@ struct DataFolder {
   Path authority_unfinished() const { return root / "authority-unfinished"; }  // While it is replaced.
   Path founding() const { return root / "founding"; }  // A hash of the settings that count only at first.
   Path setup_lock() const { return root / "setup.lock"; }
+  Path owner() const { return root / "owner"; }      // owner.h
   Path cluster() const { return root / "cluster"; }  // This and the next four: incarnation_files.h.
   Path incarnation() const { return root / "incarnation"; }
   Path restoring() const { return root / "restoring"; }  // The next incarnation's set-up, until it is whole,
@@ -47,6 +48,7 @@ struct DataFolder {
 
   // All that a node writes: its "disk".
   Path state(const std::string& node) const { return root / "state" / node; }
+  Path owner(const std::string& node) const { return state(node) / "owner"; }
   Path store(const std::string& node) const { return state(node) / "store"; }
   Path cache(const std::string& node) const { return state(node) / "cache"; }
   Path pulse(const std::string& node) const { return state(node) / "pulse"; }  // A gateway's.

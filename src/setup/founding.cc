@@ -5,11 +5,13 @@
 #include <set>
 
 #include "base/runtime.h"
+#include "control/groups.h"
 #include "control/seed.h"
 #include "control/token.h"
 #include "os/files.h"
 #include "raft/layout.h"
 #include "raft/seed.h"
+#include "setup/owner.h"
 #include "setup/recovery/backup_file.h"
 #include "store/rocks_store.h"
 
@@ -19,6 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kIncarnationKey = "i";
+constexpr std::string_view kClusterKey = "c";
+
+constexpr Code kOfAnEarlierIncarnation = Code::kDenied;
 
 // The file is the command's hash, then the command.
 Result<pb::ControlCommand> read_seed(const fs::path& path) {
@@ -52,53 +57,107 @@ Status link_or_copy(const fs::path& from, const fs::path& to) {
   return error ? fail(Code::kIo, "cannot write {}: {}", to.string(), error.message()) : Status();
 }
 
-Status import_group(const fs::path& path, raft::GroupId group, raft::Store& store) {
-  spdlog::info("importing group {} from {}", group, path.string());
-  BackupReader file;
-  const Status opened = file.open(path);
-  const auto made_at =
-      opened
-          ? file.read([&](raft::GroupId, const auto& chunk) { return raft::write_copy(store, group, chunk); })
-          : opened.error();
-  if (made_at) return {};
-  return fail(Code::kInvalid, "{}; copy this machine's bundle again", made_at.error().message);
-}
+// A ledger node that is starting.
+struct Starter {
+  DataFolder data;
+  std::string node;
+  std::string cluster;  // Empty if it is unknown.
+  uint64_t incarnation = 0;
 
-Status set_incarnation(raft::Store& store, uint64_t incarnation) {
-  raft::Batch batch;
-  if (incarnation != 0) batch.put(kIncarnationKey, raft::layout::number(incarnation));
-  const Status written = store.write(batch);
-  return written ? store.sync() : written;
-}
-
-// The store gets its name only once it is whole, and only then is any former one set aside.
-Status make_store(const DataFolder& data, const std::string& node, uint64_t incarnation) {
-  const auto seed = read_seed(data.seed(node));
-  if (!seed && seed.error().code != Code::kNotFound) return seed.error();
-  const fs::path draft = data.store(node) += ".founding";
-  std::error_code ignored;
-  fs::remove_all(draft, ignored);
-  auto store = io::open_rocks_store(draft);
-  if (!store) return store.error();
-  Status status = set_incarnation(**store, incarnation);
-  if (status && seed && seed->seed().incarnation() == incarnation) {
-    status = control::found_groups(**store, node, *seed, [&](raft::GroupId group) {
-      return import_group(data.import(node, group), group, **store);
-    });
+  bool is_another(const std::string& name) const {
+    return !name.empty() && !cluster.empty() && name != cluster;
   }
-  store->reset();
-  if (status && exists(data.store(node), ignored)) {
-    const fs::path aside = data.store(node) += fmt::format(".before-{}", incarnation);
-    spdlog::warn("{} changes over to a new incarnation, and keeps its former store as {}", node,
-                 aside.string());
+
+  // kNotFound unless there is one of this cluster and incarnation.
+  Result<pb::ControlCommand> own_seed() const {
+    auto seed = read_seed(data.seed(node));
+    if (seed && (seed->seed().incarnation() != incarnation || is_another(seed->seed().cluster())))
+      return fail(Code::kNotFound, "the seed is another's");
+    return seed;
+  }
+
+  Status read_import(const pb::ClusterSeed& seed, raft::GroupId group, const ChunkVisitor& visit) const {
+    BackupReader file;
+    const Status opened = file.open(data.import(node, group));
+    auto label = opened ? file.read(visit) : opened.error();
+    if (label && seed.import_sums().contains(group) && seed.import_sums().at(group) != label->sum)
+      label = fail(Code::kInvalid, "{} is of another restore", file.name());
+    if (label) return {};
+    return fail(Code::kInvalid, "{}; copy this machine's bundle again", label.error().message);
+  }
+
+  Status check_seed() const {
+    const auto seed = own_seed();
+    if (!seed) return seed.error().code == Code::kNotFound ? Status() : seed.error();
+    for (const pb::Group& group : seed->seed().groups()) {
+      if (incarnation == 0 || !control::is_member(group, node)) continue;
+      if (Status whole = read_import(seed->seed(), group.id(), {}); !whole) return whole;
+    }
+    return {};
+  }
+
+  // Refuses another's store, and labels one that is new.
+  Status claim(raft::Store& store, bool is_new) const {
+    const auto held = incarnation_of(store);
+    const auto owner = held ? cluster_of(store) : held.error();
+    if (!owner) return owner.error();
+    const std::string path = data.store(node);
+    if (is_another(*owner)) return fail(Code::kConflict, "{} is another cluster's store; move it away", path);
+    if (*held > incarnation) {
+      return fail(
+          Code::kConflict,
+          "{} is of a later restore than this node's certificate; give the machine its newest bundle, "
+          "or move that store away",
+          path);
+    }
+    if (*held < incarnation && !is_new)
+      return fail(kOfAnEarlierIncarnation, "{} is from before a restore; start this node again", path);
+    raft::Batch label;
+    if (*held != incarnation) label.put(kIncarnationKey, raft::layout::number(incarnation));
+    if (owner->empty() && !cluster.empty()) label.put(kClusterKey, cluster);
+    if (label.changes().empty()) return {};
+    const Status written = store.write(label);
+    return written ? store.sync() : written;
+  }
+
+  Status on_open(raft::Store& store) const {
+    bool is_new = true;  // One that has left all its groups still has their farewells.
+    const Status scanned = store.scan("a", "", [&](auto, auto) { return is_new = false; });
+    if (Status own = scanned ? claim(store, is_new) : scanned; !own) return own;
+    const auto seed = own_seed();
+    if (!seed) return seed.error().code == Code::kNotFound || !is_new ? Status() : seed.error();
+    Status founded = control::found_groups(store, node, *seed, [&](raft::GroupId group) {
+      spdlog::info("importing group {} from {}", group, data.import(node, group).string());
+      return read_import(seed->seed(), group, [&](raft::GroupId, const raft::pb::Chunk& chunk) {
+        return raft::write_copy(store, group, chunk);
+      });
+    });
+    if (founded) forget_seed(data, node);
+    return founded;
+  }
+
+  Result<std::unique_ptr<raft::Store>> open() const {
+    return io::open_rocks_store(data.store(node), std::bind_front(&Starter::on_open, *this));
+  }
+
+  Status change_over() const {
+    std::error_code ignored;
     fs::remove(data.token_reset(node), ignored);
     fs::remove_all(data.write_offs(node), ignored);
-    status = io::rename_synced(data.store(node), aside);
+    const auto aside = set_aside(data.store(node), fmt::format(".before-{}", incarnation));
+    if (!aside) return aside.error();
+    spdlog::warn("{} changes over to a new incarnation, and keeps its former store as {}", node,
+                 aside->string());
+    return {};
   }
-  return status ? io::rename_synced(draft, data.store(node)) : status;
-}
+};
 
 }  // namespace
+
+Result<std::string> cluster_of(const raft::View& store) {
+  const auto row = store.get(kClusterKey);
+  return row ? Result<std::string>(row->value_or("")) : row.error();
+}
 
 Result<uint64_t> incarnation_of(const raft::View& store) {
   const auto row = store.get(kIncarnationKey);
@@ -137,30 +196,14 @@ Result<std::unique_ptr<raft::Store>> open_store(const DataFolder& data, const st
                                                 uint64_t incarnation) {
   std::error_code error;
   fs::permissions(data.state(node), fs::perms::owner_all, error);  // Bundles once left it open to all.
-  if (exists(data.store(node), error) || error) {
-    auto store = io::open_rocks_store(data.store(node));
-    const auto held = store ? incarnation_of(**store) : store.error();
-    if (!held) return held.error();
-    if (*held == incarnation) {
-      if (const auto seed = read_seed(data.seed(node)); !seed || seed->seed().incarnation() <= incarnation)
-        forget_seed(data, node);
-      return store;
-    }
-    if (*held > incarnation) {
-      return fail(
-          Code::kConflict,
-          "{} is of a later restore than this node's certificate; give the machine its newest bundle, "
-          "or move that store away",
-          data.store(node).string());
-    }
-    // One that was found damaged has just been set aside, and has left an empty one.
-    const auto groups = raft::layout::list_groups(**store);
-    store->reset();
-    if (groups && groups->empty()) fs::remove_all(data.store(node), error);
+  const Starter starter{data, node, owner_of(data), incarnation};
+  const bool has_store = exists(data.store(node), error) || error;
+  if (has_store) {
+    if (auto store = starter.open(); store || store.error().code != kOfAnEarlierIncarnation) return store;
   }
-  if (Status made = make_store(data, node, incarnation); !made) return made.error();
-  forget_seed(data, node);
-  return io::open_rocks_store(data.store(node));
+  Status status = starter.check_seed();
+  if (status && has_store) status = starter.change_over();
+  return status ? starter.open() : status.error();
 }
 
 Status check_founders(const Settings& settings) {

@@ -38,6 +38,22 @@ Status store(const std::filesystem::path& path, const Words& words) {
 
 Result<Words> read_bars(const DataFolder& data) { return read_marks(data); }
 
+Status write_bars(const DataFolder& data, const Words& bars) { return store(data.barred_gateways(), bars); }
+
+void add_bar(Words& bars, const pb::NodeSpec& node) {
+  if (!is_barred(bars, node)) bars.push_back(mark_of(node.host(), node.name()));
+}
+
+Words leave_out_barred(const Words& bars, Settings& settings) {
+  Words names;
+  std::erase_if(settings.nodes, [&](const NodeSettings& node) {
+    const bool barred = is_barred(bars, node.spec());
+    if (barred) names.push_back(node.name);
+    return barred;
+  });
+  return names;
+}
+
 std::optional<pb::Expulsion> bar_on(const Words& bars, const pb::NodeSpec& node) {
   if (!is_barred(bars, node)) return std::nullopt;
   pb::Expulsion expulsion;

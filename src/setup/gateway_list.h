@@ -25,5 +25,10 @@ Status unbar_gateways(const DataFolder& data, const std::string& server);
 // What was put out from this folder and has not been admitted, and the part of that which covers a node.
 Result<std::vector<std::string>> read_bars(const DataFolder& data);
 std::optional<pb::Expulsion> bar_on(const std::vector<std::string>& bars, const pb::NodeSpec& node);
+void add_bar(std::vector<std::string>& bars, const pb::NodeSpec& node);
+Status write_bars(const DataFolder& data, const std::vector<std::string>& bars);
+
+// Takes the barred nodes out of the settings, and names them.
+std::vector<std::string> leave_out_barred(const std::vector<std::string>& bars, Settings& settings);
 
 }  // namespace cw::node

@@ -36,6 +36,11 @@ std::string cluster_name(const control::ClusterState& state) {
   return format_hex(control::hash_token("the cluster with " + state.settings().export_key()));
 }
 
+std::string read_cluster_name(const DataFolder& data) {
+  const auto name = io::read_trimmed(data.cluster());
+  return name && *name != cluster_name({}) ? *name : "";
+}
+
 Result<pb::Restore> read_last_restore(const DataFolder& data) {
   const auto text = io::read_file(data.incarnation());
   pb::Restore restore;
@@ -68,6 +73,7 @@ Status finish_restore(const DataFolder& data) {
       if (Status moved = file == fresh.incarnation() ? Status() : replace(file, data, aside); !moved)
         return moved;
     }
+    fs::remove(data.unfinished());
     Status status = sync_disk(data.root);
     if (status) status = replace(fresh.incarnation(), data, aside);
     if (status) status = sync_disk(data.root);

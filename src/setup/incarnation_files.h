@@ -8,6 +8,8 @@ namespace cw::node {
 
 // Tells clusters apart, and is the same in all incarnations of one. It is no secret.
 std::string cluster_name(const control::ClusterState& state);
+// Empty in a new folder, and in one of a release whose clusters had no names.
+std::string read_cluster_name(const DataFolder& data);
 
 // It is empty if there has been none.
 Result<pb::Restore> read_last_restore(const DataFolder& data);

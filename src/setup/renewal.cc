@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/identity.h"
 #include "access/standing.h"
 #include "control/protocol.h"
 #include "net/authority.h"
@@ -57,19 +58,21 @@ bool Renewer::is_due() const {
   return !saved || saved->not_after - runtime_.wall() < own.life() / 2;
 }
 
-// kConflict if the file holds a certificate that this node can take into use. One that is unreadable, stale
+// kConflict if the file holds a certificate that this node can take into use. One that is unreadable, expired
 // or says nothing new is no replacement. To be later is news.
 Status Renewer::check_unreplaced(const pb::Identity& own) const {
   if (const auto authority = io::read_file(authority_file_);
       authority && authority_ && *authority != *authority_)
     return fail(Code::kInvalid, "{} is of a new authority; restart this node", authority_file_.string());
   auto saved = io::read_certificate(file_);
-  if (!saved || saved->not_after - io::wall_now() < saved->identity.life() / 2) return {};
+  if (!saved || saved->not_after < io::wall_now()) return {};
   pb::Identity& other = saved->identity;
   other.set_issued(std::max(other.issued(), own.issued()));
   if (other.SerializeAsString() == own.SerializeAsString()) return {};
   if (other.server() != own.server() || other.host() != own.host())
     return fail(Code::kInvalid, "{} names another server or host; restart this node", file_.string());
+  if (!check_described(other, agent_.self()))
+    return fail(Code::kInvalid, "{} is for other settings; restart this node", file_.string());
   return fail(Code::kConflict, "{} has been replaced", file_.string());
 }
 

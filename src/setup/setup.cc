@@ -18,6 +18,7 @@
 #include "setup/founding.h"
 #include "setup/gateway_list.h"
 #include "setup/incarnation_files.h"
+#include "setup/owner.h"
 #include "setup/settings_file.h"
 
 namespace cw::node {
@@ -27,6 +28,8 @@ namespace fs = std::filesystem;
 
 using Files = std::vector<std::pair<fs::path, std::string>>;
 using Machines = std::map<std::string, std::vector<NodeSettings>>;
+
+constexpr Nanos kShortestFirstRetention = 24 * 3600 * kSecond;
 
 bool is_there(const fs::path& path) { return access(path.c_str(), F_OK) == 0; }
 
@@ -74,20 +77,45 @@ Result<pb::ControlCommand> plan_cluster(const Settings& settings, Files& files) 
   return control::seed_command(std::move(*seed), io::wall_now(), secret_number);
 }
 
-// No node runs while the `unfinished` mark is there, so a set-up that was cut short can start over.
+bool holds_a_store(const DataFolder& data) {
+  std::error_code absent;
+  for (const fs::path& file : fs::recursive_directory_iterator(data.state(""), absent)) {
+    if (file.filename().string().starts_with("MANIFEST")) return true;
+  }
+  return false;
+}
+
+// No node runs while the `unfinished` mark is there, so a set-up that was cut short can start over. It
+// removes only the seeds that it made.
 Status found_cluster(const Settings& settings) {
   const DataFolder& data = settings.data;
   if (!is_there(data.unfinished()) && is_there(data.state(""))) {
     return fail(Code::kInvalid, "{} holds nodes' data, but {} is missing; restore it, or use another folder",
                 data.root.string(), data.authority().string());
   }
+  if (holds_a_store(data)) {
+    return fail(
+        Code::kInvalid,
+        "{} holds ledgers' stores, and its set-up was cut short; run `chainwitness restore --in-place`, "
+        "or remove {} if you have since put a whole data folder here",
+        data.root.string(), data.unfinished().string());
+  }
+  if (!settings.file.empty() && settings.retention != 0 && settings.retention < kShortestFirstRetention) {
+    return fail(
+        Code::kInvalid,
+        "{}: this `retention` would erase verdicts after {} seconds, since `m` means minutes. Give a day "
+        "or more here; `chainwitness retention --yes` can shorten it later",
+        settings.file.string(), settings.retention / kSecond);
+  }
   Status status = io::write_file(data.unfinished(), "");
   if (!status) return status;
-  fs::remove_all(data.state(""));
-  const auto seed = write_secrets(settings);
+  forget_seeds(data);
+  auto seed = write_secrets(settings);
+  if (!seed && !is_there(data.authority()) && !is_there(data.state(""))) fs::remove(data.unfinished());
   if (!seed) return seed.error();
   control::ClusterState first;
   control::execute(first, *seed);
+  seed->mutable_seed()->set_cluster(cluster_name(first));
   status = io::write_file(data.cluster(), cluster_name(first), io::Sync::kNo);
   if (status) status = sow(data, *seed);
   if (status) status = sync_disk(data.root);
@@ -121,14 +149,20 @@ Status set_up_locked(const Settings& settings, Reissue reissue) {
     status = change_authority(settings);
   if (status) status = issue_certificates(settings, reissue);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
+  if (status) status = write_owner(data);
   if (status) status = sync_disk(data.root);
   return status ? list_gateways(settings) : status;
 }
 
 Status write_bundle(const Settings& settings, const DataFolder& to, const std::vector<NodeSettings>& nodes) {
   const DataFolder& from = settings.data;
+  if (is_there(to.founding()))
+    return fail(Code::kInvalid, "{} is a cluster's set-up folder; write the bundles elsewhere",
+                to.root.string());
   std::vector<std::pair<fs::path, fs::path>> copies{
       {from.authority(), to.authority()}, {from.control(), to.control()}, {from.gateways(), to.gateways()}};
+  if (is_there(from.owner())) copies.emplace_back(from.owner(), to.owner());
+  forget_seeds(to);
   for (const NodeSettings& node : nodes) {
     if (is_there(to.store(node.name)) && !is_there(to.lock(node.name))) {
       return fail(Code::kInvalid, "{} is a first disk that would overwrite a live one; use a new folder",
@@ -139,6 +173,8 @@ Status write_bundle(const Settings& settings, const DataFolder& to, const std::v
       copies.emplace_back(from.signing_key(node.name), to.signing_key(node.name));
     if (Status sown = copy_seed(from, to, node.name); !sown) return sown;
   }
+  // The folder may have been another machine's bundle, with other secrets.
+  fs::remove_all(to.identity("").parent_path());
   for (const auto& [source, target] : copies) {
     if (Status made = io::make_folders(target.parent_path()); !made) return made;
     fs::copy_file(source, target, fs::copy_options::overwrite_existing);
@@ -200,8 +236,12 @@ bool founding_changed(const Settings& settings) {
 
 Status write_bundles(const Settings& settings, const fs::path& folder) {
   if (Status foundable = check_founders(settings); !foundable) return foundable;
+  const auto bars = read_bars(settings.data);
+  if (!bars) return bars.error();
+  Settings members = settings;
+  leave_out_barred(*bars, members);
   Machines machines;
-  for (const NodeSettings& node : settings.nodes) machines[node.host].push_back(node);
+  for (const NodeSettings& node : members.nodes) machines[node.host].push_back(node);
   return catching_file_errors([&]() -> Status {
     for (const auto& [host, nodes] : machines) {
       if (Status written = write_bundle(settings, {folder / host}, nodes); !written) return written;

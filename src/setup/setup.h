@@ -25,7 +25,7 @@ bool founding_changed(const Settings& settings);
 
 // Writes `folder`/HOST for each host: a data folder with only that machine's nodes and keys, and no token.
 // Only a ledger node gets the authority's key, and its seed while the set-up folder has that. No bundle has a
-// store. Call set_up() first.
+// store, or a node that is barred (gateway_list.h). Call set_up() first.
 Status write_bundles(const Settings& settings, const std::filesystem::path& folder);
 
 }  // namespace cw::node

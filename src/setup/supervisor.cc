@@ -60,6 +60,17 @@ Status ask_health(const NodeSettings& node, pid_t pid) {
   return health->status == 200 ? Status() : Error{Code::kUnavailable, std::string(trim(health->body))};
 }
 
+// A tap that shares a process does not exit if it cannot start, so only the log says why.
+std::optional<std::string> start_failure(const NodeSettings& node, const fs::path& log) {
+  const auto text = io::read_file(log);
+  const size_t at = text ? text->rfind(fmt::format("] {} cannot start: ", node.name)) : std::string::npos;
+  if (at == std::string::npos ||
+      text->find(fmt::format(" {} is running", node.name), at) != std::string::npos)
+    return std::nullopt;
+  const size_t cause = text->find(": ", at) + 2;
+  return text->substr(cause, text->find('\n', cause) - cause);
+}
+
 class ProcessSupervisor final : public Supervisor {
  public:
   ~ProcessSupervisor() override {
@@ -96,7 +107,9 @@ class ProcessSupervisor final : public Supervisor {
       for (Status health; !(health = ask_health(node, pid(name)));) {
         if (Status running = check_running(); !running) return running;
         if (io::monotonic_now() > deadline) {
-          return fail(Code::kUnavailable, "{} is not ready: {}", name, health.error().message);
+          const auto failure = start_failure(node, log_of(data_, members_[place].nodes));
+          return fail(Code::kUnavailable, "{} is not ready: {}", name,
+                      failure.value_or(health.error().message));
         }
         std::this_thread::sleep_for(std::chrono::milliseconds(20));
       }

@@ -40,6 +40,7 @@ auto GapFinder::LogRecordFound(unsigned long long /*log*/, const std::string& fi
   const uint64_t sequence = Reader(batch.Data()).fixed(sizeof sequence);
   if (next_sequence_.value_or(sequence) != sequence) {
     spdlog::warn("{} goes on after writes that are missing, so the store keeps only those before them", file);
+    found_ = true;
     return WalProcessingOption::kStopReplay;
   }
   next_sequence_ = sequence + batch.Count();

@@ -38,8 +38,10 @@ class GapFinder final : public rocksdb::WalFilter {
   WalProcessingOption LogRecordFound(unsigned long long log, const std::string& file,
                                      const rocksdb::WriteBatch& batch, rocksdb::WriteBatch* replacement,
                                      bool* replaced) override;
+  bool found() const { return found_; }
 
  private:
+  bool found_ = false;
   std::optional<uint64_t> next_sequence_;
 };
 

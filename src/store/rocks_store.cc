@@ -13,6 +13,7 @@
 
 #include "os/files.h"
 #include "store/rocks_checks.h"
+#include "store/rocks_files.h"
 #include "store/rocks_scrubber.h"
 
 namespace cw::io {
@@ -28,6 +29,8 @@ constexpr std::string_view kTallyKey = "#tally";
 
 // A file that says what corruption was met, since opening the store again might not meet it.
 constexpr std::string_view kCorruptMark = "CORRUPT";
+
+constexpr uint64_t kMostReserve = uint64_t{4} << 30;
 
 using Change = raft::Batch::Change;
 
@@ -67,9 +70,20 @@ bool is_damage(const rocksdb::Status& status) {
   return status.IsCorruption() || status.IsPathNotFound() || unreadable;
 }
 
+// A flush or a compaction writes its output before it frees its input, so all that can be under way must fit
+// in the reserve: three buffers and their logs, and a compaction of 25 tables. That is under two thirds of
+// it.
+void fit_to_reserve(uint64_t reserve, rocksdb::Options& options) {
+  // Large, since each append rewrites its chain's head and only the last copy in a buffer is flushed.
+  options.write_buffer_size = reserve / 32;
+  options.max_write_buffer_number = 3;
+  options.target_file_size_base = reserve / 64;
+  options.max_bytes_for_level_base = reserve / 16;
+  options.max_manifest_file_size = reserve / 16;
+}
+
 rocksdb::Options make_options(GapFinder& gaps) {
   rocksdb::Options options;
-  options.create_if_missing = true;
   // Writes then touch only memory, and the disk is met in sync(), off the runtime's thread.
   options.manual_wal_flush = true;
   // A torn tail is what a power cut leaves. Damage further in makes the store an old one, which the restart
@@ -80,9 +94,6 @@ rocksdb::Options make_options(GapFinder& gaps) {
   options.statistics = std::make_shared<FailedReads>();
   options.max_bgerror_resume_count = 0;
   options.allow_fallocate = false;
-  // Large, since each append rewrites its chain's head and only the last copy in a buffer is flushed.
-  options.write_buffer_size = 128 << 20;
-  options.max_write_buffer_number = 3;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
   options.max_open_files = 512;
@@ -104,7 +115,8 @@ rocksdb::Options make_options(GapFinder& gaps) {
 
 class RocksStore final : public raft::Store {
  public:
-  explicit RocksStore(fs::path folder) : folder_(std::move(folder)) {}
+  explicit RocksStore(const fs::path& folder, OnOpen on_open = {})
+      : folder_(folder.has_filename() ? folder : folder.parent_path()), on_open_(std::move(on_open)) {}
 
   Result<std::optional<std::string>> get(std::string_view key) const override { return get_at(nullptr, key); }
   Status scan(std::string_view begin, std::string_view end, const Visitor& visit) const override {
@@ -122,6 +134,8 @@ class RocksStore final : public raft::Store {
   Status failure() const override;
   Status reopen() override;
   void reclaim_room();
+  Status open_to_read();
+  bool has_gap() const { return gaps_.found(); }
 
  private:
   class Snapshot final : public View {
@@ -151,11 +165,14 @@ class RocksStore final : public raft::Store {
   void close();
   Status set_aside();
   Status prove_whole();
+  Status take_into_use();
   // Makes a failure lasting, and returns it.
   Status note(const rocksdb::Status& status) const;
   Status note(Error error) const;
 
   fs::path folder_;
+  OnOpen on_open_;
+  bool read_only_ = false;
   GapFinder gaps_;
   std::unique_ptr<rocksdb::DB> db_;  // Null only while the store has failed.
   uint64_t serial_ = 0;              // Of the last write.
@@ -170,6 +187,7 @@ class RocksStore final : public raft::Store {
 
 Status RocksStore::write(const raft::Batch& batch) {
   if (failed_) return failure();
+  if (read_only_) return fail(Code::kDenied, "the store in {} is open only to be read", folder_.string());
   size_t bytes = 48;
   for (const Change& change : batch.changes()) bytes += change.key.size() + change.value.size() + 12;
   rocksdb::WriteBatch changes(bytes);
@@ -265,10 +283,30 @@ Status RocksStore::open() {
   gaps_ = {};
   std::error_code error;
   fs::create_directories(folder_, error);  // Opening says why, if this failed.
+  rocksdb::Options options = make_options(gaps_);
+  options.create_if_missing = true;
+  // A file system with no limit gives its size as 0.
+  const uint64_t capacity = fs::space(folder_, error).capacity;
+  fit_to_reserve(capacity == 0 ? kMostReserve : disk_reserve(capacity), options);
   rocksdb::DB* db = nullptr;
-  const rocksdb::Status opened = rocksdb::DB::Open(make_options(gaps_), folder_, &db);
+  const rocksdb::Status opened = rocksdb::DB::Open(options, folder_, &db);
   db_.reset(db);
-  return opened.ok() ? prove_whole() : note(opened);
+  Status status = opened.ok() ? prove_whole() : note(opened);
+  if (status) status = take_into_use();
+  if (status && on_open_) status = on_open_(*this);
+  return status ? status : note(status.error());
+}
+
+Status RocksStore::open_to_read() {
+  read_only_ = true;
+  if (const auto mark = read_trimmed(folder_ / kCorruptMark)) return condemn(*mark);
+  rocksdb::Options options = make_options(gaps_);
+  options.avoid_unnecessary_blocking_io = false;  // RocksDB asserts that it purges only what it may write.
+  rocksdb::DB* db = nullptr;
+  const rocksdb::Status opened = rocksdb::DB::OpenForReadOnly(options, folder_, &db);
+  db_.reset(db);
+  const Status whole = opened.ok() ? prove_whole() : note(opened);
+  return whole ? note(db_->VerifyChecksum()) : whole;
 }
 
 void RocksStore::close() {
@@ -304,12 +342,15 @@ Status RocksStore::prove_whole() {
   bool empty = true;
   if (Status scanned = scan("", "", [&](auto, auto) { return empty = false; }); !scanned) return scanned;
   if (!*version && !empty) return condemn("it has lost its first write");
+  return {};
+}
 
+Status RocksStore::take_into_use() {
   // Another failure may be the machine's, and then the next pass tries again.
   scrubber_.emplace(*db_, [this](const rocksdb::Status& status) {
     if (is_damage(status)) (void)note(status);
   });
-  if (*version == kVersion) return failure();
+  if (const auto version = get(kVersionKey); !version || *version == kVersion) return failure();
   raft::Batch batch;
   batch.put(kVersionKey, std::string(kVersion));
   const Status written = write(batch);
@@ -318,15 +359,18 @@ Status RocksStore::prove_whole() {
 
 Error RocksStore::condemn(std::string_view cause) const {
   if (failed_) return failure().error();  // What seemed to be missing may only have been refused.
-  if (!corrupt_.exchange(true)) (void)write_file(folder_ / kCorruptMark, fmt::format("{}\n", cause));
+  if (!corrupt_.exchange(true) && !read_only_)
+    (void)write_file(folder_ / kCorruptMark, fmt::format("{}\n", cause));
   return note(fail(Code::kIo, "the store in {} is damaged: {}", folder_.string(), cause)).error();
 }
 
 Status RocksStore::note(const rocksdb::Status& status) const {
   if (status.ok()) return {};
   if (is_damage(status)) return condemn(status.ToString());
-  return note(fail(status.IsNoSpace() ? Code::kLimit : Code::kIo, "the store in {} failed: {}",
-                   folder_.string(), status.ToString()));
+  // A write that waits for a compaction gets that one's failure only as text.
+  const bool is_full = status.IsNoSpace() || status.ToString().ends_with(std::strerror(ENOSPC));
+  return note(fail(is_full ? Code::kLimit : Code::kIo, "the store in {} failed: {}", folder_.string(),
+                   status.ToString()));
 }
 
 Status RocksStore::note(Error error) const {
@@ -338,13 +382,24 @@ Status RocksStore::note(Error error) const {
 
 }  // namespace
 
-Result<std::unique_ptr<raft::Store>> open_rocks_store(const fs::path& folder) {
-  std::unique_ptr<raft::Store> store =
-      std::make_unique<RocksStore>(folder.has_filename() ? folder : folder.parent_path());
+Result<std::unique_ptr<raft::Store>> open_rocks_store(const fs::path& folder, OnOpen on_open) {
+  std::unique_ptr<raft::Store> store = std::make_unique<RocksStore>(folder, std::move(on_open));
   const Status opened = store->reopen();
   if (!opened && opened.error().code != Code::kLimit) return opened.error();
   return store;
 }
+
+Result<StoreCopy> read_rocks_store(const fs::path& folder) {
+  if (is_in_use(folder))
+    return fail(Code::kConflict, "a running node has the store in {}; stop it first", folder.string());
+  auto store = std::make_unique<RocksStore>(folder);
+  if (Status opened = store->open_to_read(); !opened) return opened.error();
+  std::string damage = find_log_damage(folder);
+  if (damage.empty() && store->has_gap()) damage = "writes are missing between two of its logs";
+  return StoreCopy{std::move(store), std::move(damage)};
+}
+
+uint64_t disk_reserve(uint64_t capacity) { return std::min(capacity / 10, kMostReserve); }
 
 void reclaim_room(raft::Store& store) { dynamic_cast<RocksStore&>(store).reclaim_room(); }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/limits.h"
 #include "control/rollback.h"
 #include "raft/saved_state.h"
@@ -333,6 +335,60 @@ TEST_F(Rollbacks, AreProvedOnlyByAMarkOfThisIncarnation) {
   EXPECT_FALSE(control::is_ahead(backed_up, later));
   restore();
   EXPECT_FALSE(control::is_ahead(backed_up, control::mark_of(*fleet_.state())));
+}
+
+TEST_F(Incarnations, H1112_EraseByNoRetentionTimeUntilItIsSetAgain) {
+  const auto set = [&](const std::string& tenant) {
+    pb::ControlCommand command;
+    command.mutable_retention()->set_tenant(tenant);
+    command.mutable_retention()->set_retention(kSecond);
+    fleet_.must(command);
+    fleet_.world().run_for(3 * kSecond);
+  };
+  const auto ordered = [&] {
+    const control::Directory& orders = fleet_.agent("ledger-0").directory();
+    return std::pair(orders.retention(), orders.tenants().at("acme").retention());
+  };
+  set("");
+  set("acme");
+  back_up();
+  restore();
+  EXPECT_THAT(ordered(), testing::Pair(0, 0));
+  EXPECT_THAT(problems(), testing::ElementsAre(HasSubstr("`retention`: the cluster, tenant 'acme'")));
+  set("");
+  EXPECT_THAT(ordered(), testing::Pair(kSecond, 0));
+  set("acme");
+  EXPECT_THAT(ordered(), testing::Pair(kSecond, kSecond));
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+// The two draws are one apart, and the first incarnation gave out two ids.
+TEST_F(Incarnations, Open_N1034_GiveNoIdTwiceWithoutTheSetUpFolder) {
+  const auto first_id = [&](Nanos wall, uint64_t random) {
+    return control::plan_restore(*fleet_.state(), {}, wall, random)->first_chain();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first_id(kSecond, 7) + 1, first_id(86'400 * kSecond, 8)), "first_id");
+}
+
+TEST_F(Incarnations, N2040_RemovingAChainAgainLeavesTheLostOneWithItsVniRunning) {
+  const pb::Chain former = fleet_.state()->chain(1)->chain();
+  remove(former.name());
+  ASSERT_TRUE(apply(chain_of("acme", former.vni())));
+  const ChainId lost = last_id();
+  restore();
+  remove(former.name());
+  EXPECT_NE(held("tagger-0", lost), nullptr);
+  EXPECT_TRUE(fleet_.state()->chain(1)->tap_lost());
+  EXPECT_THAT(problems(), testing::ElementsAre(HasSubstr("add each again")));
+}
+
+TEST_F(Incarnations, N2053_TellTapsOfARemovalThatTheyHadNotHeard) {
+  for (const std::string& node : fleet_.nodes_on("server-0")) fleet_.process(node).kill();
+  remove(fleet_.state()->chain(1)->chain().name());
+  back_up();
+  restore();
+  EXPECT_EQ(held("tagger-0", 1), nullptr);
+  EXPECT_THAT(problems(), IsEmpty());
 }
 
 }  // namespace

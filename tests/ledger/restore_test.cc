@@ -49,6 +49,12 @@ TEST_F(Restored, ACursorIntoTheLostSpanGoesOnAtItsRecord) {
   EXPECT_THAT(sequences(query), ElementsAre(kStamp + 2));
 }
 
+TEST_F(Restored, H1009_NoClaimLeapsPastTheLastStamp) {
+  EXPECT_THAT(write(claim_command(3, 14'632'300'742'443'007)).refusal(),
+              testing::HasSubstr("no chain has had"));
+  EXPECT_EQ(sequences().back(), kStamp + 2);
+}
+
 TEST_F(Restored, ALaterMoveOrRestartRecordsNoSecondLoss) {
   machine().reload();
   const auto claimed = write(claim_command(3, kStamp + 1));

@@ -249,6 +249,13 @@ TEST_F(HttpTest, TheClientSkipsAServerThatIsDown) {
               HasSubstr("cannot reach " + dead));
 }
 
+TEST(HttpClient, H1123_GivesTheCauseOfADisapprovalWhole) {
+  const Error cause{Code::kUnavailable, "http://127.0.0.1:1: this gateway cannot reach any ledger node"};
+  const auto client =
+      Client::open({.urls = {"http://127.0.0.1:1"}, .approve = [&](const auto&) -> Status { return cause; }});
+  EXPECT_EQ((*client)->request("GET", "/").error().message, cause.message);
+}
+
 TEST(HttpClient, ChecksItsOptionsBeforeItConnects) {
   EXPECT_THAT(Client::open({{"http://gateway.example"}, "secret"}).error().message,
               HasSubstr("in the clear"));

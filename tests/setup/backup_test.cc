@@ -5,6 +5,7 @@
 #include "os/temp_folder.h"
 #include "raft/snapshot.h"
 #include "setup/recovery/salvage.h"
+#include "store/rocks_store.h"
 #include "tests/ledger/fixture.h"
 
 namespace cw::node {
@@ -61,8 +62,10 @@ class IncrementalBackup : public testing::Test {
     Salvage salvage;
     for (const Backup* backup : backups) EXPECT_TRUE(salvage.add_backup(*backup->reader));
     raft::MemoryStore rows;
-    const Status read = salvage.read([&](raft::GroupId, const auto& chunk) { return put_rows(chunk, rows); });
+    Status read = salvage.choose();
+    if (read) read = salvage.read([&](raft::GroupId, const auto& chunk) { return put_rows(chunk, rows); });
     if (!read) return read.error();
+    if (!salvage.doubts().empty()) return Error{Code::kConflict, salvage.doubts().front()};
     return rows_of(rows);
   }
 
@@ -111,6 +114,122 @@ TEST_F(IncrementalBackup, TakesNothingFromABaseWithAnotherHistory) {
   run(ledger, 50);
   run(ledger, 100, 0, 26);
   EXPECT_EQ(*restore({&base, &take(ledger, &base)}), rows_of(ledger.store()));
+}
+
+// Retention erased the first verdicts before the base was taken, and a restore has brought them back.
+TEST_F(IncrementalBackup, H502_LeavesOutOnlyWhatItsBaseHas) {
+  Ledger ledger;
+  run(ledger, 300);
+  Ledger expired;
+  run(expired, 300);
+  expired.tick(0, 100 * kSecond);
+  ASSERT_GT(expired.machine().chain(1).head().oldest_sequence(), 0);
+  const Backup& base = take(expired);
+  EXPECT_EQ(*restore({&base, &take(ledger, &base)}), rows_of(ledger.store()));
+
+  Backup as_released = base;
+  for (raft::pb::Range& range : as_released.groups[1].held)
+    range.set_begin(std::string(ledger::list_of(range.begin())));
+  EXPECT_THAT(restore({&base, &take(ledger, &as_released)}).error().message,
+              testing::HasSubstr("left out old"));
+}
+
+class Copies : public IncrementalBackup {
+ protected:
+  // A stopped node's store with one group. Its log has one more command, if that is given.
+  void add_store(const std::string& name, const raft::View& rows, raft::Term term,
+                 const std::string& command = {}) {
+    {
+      const auto store = io::open_rocks_store(folder_.path() / name);
+      raft::SavedState state(**store, group_);
+      raft::Batch all = state.new_changes();
+      for (const auto& [key, value] : rows_of(rows)) all.put(key, value);
+      raft::pb::Position position;
+      position.set_term(term);
+      position.set_index(1);
+      raft::Log log(**store, group_, {});
+      state.restart_at(position, all, log);
+      raft::pb::Entry entry;
+      entry.set_term(term);
+      entry.set_command(command);
+      log.put(2, entry);
+      log.set_term(term);
+      ASSERT_TRUE((*store)->sync());
+    }
+    ASSERT_TRUE(salvage_.add_store(folder_.path() / name));
+  }
+
+  void add_backup(Ledger& ledger) { ASSERT_TRUE(salvage_.add_backup(*take(ledger).reader)); }
+
+  std::string taken() {
+    EXPECT_TRUE(salvage_.choose());
+    return std::filesystem::path(salvage_.source_of(group_)).filename();
+  }
+
+  static std::string append_of(Ledger& ledger, uint64_t flow) {
+    return ledger.append_command({ledger::test::clean(flow, 0)}, 1).SerializeAsString();
+  }
+
+  raft::GroupId group_ = 1;
+  Salvage salvage_;
+  Ledger ledger_;
+};
+
+TEST_F(Copies, H501_AnOldStoreWinsNothingByALaterTerm) {
+  run(ledger_, 50);
+  add_store("sunday", ledger_.store(), 9);
+  run(ledger_, 400);
+  add_backup(ledger_);
+  EXPECT_EQ(taken(), "0");
+  EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
+}
+
+TEST_F(Copies, H501_TwoHistoriesConflictHoweverLongEitherIs) {
+  Ledger other;
+  run(other, 50);
+  run(other, 400, 0, 26);
+  add_store("other", other.store(), 9);
+  run(ledger_, 60);
+  add_backup(ledger_);
+  EXPECT_EQ(taken(), "other");
+  EXPECT_THAT(salvage_.doubts(), testing::ElementsAre(testing::HasSubstr("lacks verdict 59 of chain 1")));
+}
+
+TEST_F(Copies, H501_GroupZeroGoesByItsTrails) {
+  group_ = 0;
+  control::ClusterState state;
+  raft::MemoryStore rows;
+  for (const auto& [day, term] : {std::pair("sunday", 9), {"monday", 2}}) {
+    pb::AuditEntry entry;
+    entry.set_time(day);
+    state.add_to_trail("", entry);
+    raft::Batch changes;
+    state.flush(changes);
+    ASSERT_TRUE(rows.write(changes));
+    add_store(day, rows, term);
+  }
+  EXPECT_EQ(taken(), "monday");
+  EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
+}
+
+TEST_F(Copies, ALogCountsForItsOwnCopyAndAgainstNoOther) {
+  run(ledger_, 50);
+  add_store("deposed", ledger_.store(), 2, append_of(ledger_, 70));
+  const std::string confirmed = append_of(ledger_, 71);
+  add_store("follower", ledger_.store(), 4, confirmed);
+  ledger_.apply(*parse_message<pb::LedgerCommand>(confirmed));
+  add_store("leader", ledger_.store(), 3);
+  EXPECT_EQ(taken(), "follower");
+  EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
+}
+
+TEST_F(Copies, WhatHasExpiredIsNoConflict) {
+  run(ledger_, 50);
+  add_backup(ledger_);
+  run(ledger_, 400, 60 * kSecond);
+  add_store("later", ledger_.store(), 2);
+  EXPECT_EQ(taken(), "later");
+  EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -232,5 +232,36 @@ TEST_F(SetupTest, ASecondWriteOffLeavesTheFirst) {
   EXPECT_THAT(left, testing::UnorderedElementsAre("b:7000", "c:7000"));
 }
 
+TEST_F(SetupTest, N2051_ARefusalLeavesNoMark) {
+  settings_.replicas = 5;
+  EXPECT_FALSE(set_up(settings_));
+  EXPECT_FALSE(exists(data_.unfinished()));
+}
+
+TEST_F(SetupTest, N2045_NoFileFoundsAClusterThatErasesWithinADay) {
+  settings_.file = "fleet.toml";
+  settings_.retention = 360 * kSecond;
+  EXPECT_THAT(set_up(settings_).error().message, HasSubstr("`m` means minutes"));
+  settings_.retention = 86'400 * kSecond;
+  EXPECT_TRUE(set_up(settings_));
+}
+
+TEST_F(SetupTest, N2046_ABundleKeepsNoSecretOfANodeThatHasLeftItsHost) {
+  ASSERT_TRUE(set_up(settings_) && write_bundles(settings_, folder_.path()));
+  forget_seeds(data_);
+  settings_.nodes[0] = make_node("tagger", Role::kTagger, "a", 7100);
+  ASSERT_TRUE(set_up(settings_) && write_bundles(settings_, folder_.path()));
+  const DataFolder bundle{folder_.path() / "a"};
+  EXPECT_FALSE(exists(bundle.signing_key("ledger-a")) || exists(bundle.seed("ledger-a")));
+  EXPECT_TRUE(exists(bundle.identity("tagger")));
+}
+
+TEST(Manual, N2047_GivesATenantsLongerTimeBeforeTheClusters) {
+  for (const char* page : {"runbooks.md", "reference/operations.md"}) {
+    const std::string text = *io::read_file(fs::path(CW_SOURCE_DIR) / "docs" / page);
+    EXPECT_LT(text.find("retention 400d --tenant"), text.find("chainwitness retention 30d")) << page;
+  }
+}
+
 }  // namespace
 }  // namespace cw::node

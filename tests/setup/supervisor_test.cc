@@ -84,6 +84,14 @@ TEST_F(SupervisorTest, EveryRoleServesMetricsThatPrometheusAccepts) {
   EXPECT_GT(cluster_->cpu_seconds(), 0);
 }
 
+TEST_F(SupervisorTest, H617_SaysWhyATapInASharedProcessCannotStart) {
+  ASSERT_TRUE(set_up(settings_));
+  std::erase_if(settings_.nodes, [](const NodeSettings& node) { return !node.is_tap(); });
+  const auto taken = io::UdpSocket::open(settings_.find("exit-1")->spec().packet_address());
+  cluster_ = std::move(*Supervisor::start(settings_, {.program = kProgram, .joins_taps = true}));
+  EXPECT_TRUE(eventually([&] { return cluster_->wait_ready(0).error().message.ends_with("in use"); }));
+}
+
 TEST_F(SupervisorTest, ACrashedTapComesBackWithItsChainsWhileTheRestIsDown) {
   ASSERT_NO_FATAL_FAILURE(start());
   ASSERT_TRUE(

@@ -2,13 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <fstream>
 #include <thread>
 
 #include "lab/sim/dice.h"
 #include "os/files.h"
-#include "os/temp_folder.h"
+#include "tests/store/small_disk.h"
 
 namespace cw::io {
 namespace {
@@ -100,6 +99,8 @@ void fill_and_free(const fs::path& disk) {
   while (save(*store, std::to_string(saved), noise(saved, kValueBytes))) ++saved;
   EXPECT_GT(saved, 0);
   EXPECT_EQ(store->failure().error().code, Code::kLimit);
+  // The store gives back the room of the write that failed.
+  while (store->reopen()) std::ofstream(disk / "ballast", std::ios::app) << std::string(16 << 20, 'x');
   EXPECT_EQ(store->reopen().error().code, Code::kLimit);
   store.reset();
   store = std::move(*open_rocks_store(disk / "store"));
@@ -125,31 +126,44 @@ void fill_while_syncing(const fs::path& disk) {
     const std::jthread syncer([&] {
       while (store->sync()) std::this_thread::yield();
     });
-    raft::Batch batch;
-    batch.put("key", std::string(100, 'x'));
-    while (store->write(batch)) {
+    for (int row = 0;; ++row) {
+      raft::Batch batch;
+      batch.put(fmt::format("{:08}", row), noise(row, 100));
+      if (!store->write(batch)) break;
     }
     EXPECT_EQ(store->failure().error().code, Code::kLimit);
   }
 }
 
-// Runs itself again in a mount namespace of its own, where it has a 16 MiB disk.
-TEST_F(RocksStoreTest, LosesNothingOnAFullDisk) {
-  if (const char* disk = std::getenv("CW_SMALL_DISK")) {
-    fill_and_free(disk);
-    return fill_while_syncing(disk);
+// A ledger takes verdicts until the disk is down to its reserve, and must then still write and erase.
+void fill_to_the_reserve(const fs::path& disk) {
+  const std::unique_ptr<raft::Store> store = std::move(*open_rocks_store(disk / "store"));
+  const uint64_t reserve = disk_reserve(fs::space(disk).capacity);
+  for (int row = 0; fs::space(disk).available > reserve; ++row)
+    ASSERT_TRUE(save(*store, fmt::format("v{}/{:08}", row % 7, row), noise(row, 500)));
+  for (int round = 0; round < 20; ++round) {
+    reclaim_room(*store);
+    for (int i = 0; i < 500; ++i) ASSERT_TRUE(save(*store, "settings", noise(i, 500))) << round;
   }
-  const auto on_small_disk = [&](const std::string& command) {
-    const std::string line = fmt::format(
-        R"(CW_SMALL_DISK='{}' unshare -Urm sh -c 'mount -t tmpfs -o size=16m none "$CW_SMALL_DISK" && "$@"' - {})",
-        folder.path().string(), command);
-    return std::system(line.c_str()) == 0;
-  };
-  if (!on_small_disk("true"))
-    GTEST_SKIP() << "this machine allows no user namespace in which to mount a disk";
-  EXPECT_TRUE(on_small_disk(
-      fmt::format("'{}' --gtest_filter=*OnAFullDisk", fs::read_symlink("/proc/self/exe").string())));
+  ASSERT_TRUE(store->reopen());
+  raft::Batch expiry;
+  expiry.erase_range("v", "w");
+  ASSERT_TRUE(store->write(expiry));
+  while (fs::space(disk).available < 5 * reserve) {
+    reclaim_room(*store);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    ASSERT_TRUE(save(*store, "settings", ""));
+  }
 }
+
+TEST_F(RocksStoreTest, LosesNothingOnAFullDisk) {
+  with_small_disk([](const fs::path& disk) {
+    fill_and_free(disk);
+    fill_while_syncing(disk);
+  });
+}
+
+TEST_F(RocksStoreTest, H509_WritesAndErasesWithinItsReserve) { with_small_disk(fill_to_the_reserve); }
 
 }  // namespace
 }  // namespace cw::io

@@ -87,6 +87,18 @@ class StoreDamage : public testing::Test {
     return store && (*store)->scan("k", "", count) ? kept : -1;
   }
 
+  std::map<fs::path, std::string> contents() {
+    std::map<fs::path, std::string> all;
+    for (const fs::path& file : files()) all[file] = *read_file(file);
+    return all;
+  }
+
+  // Whether a reader gets every row, or else is told why not.
+  bool is_read_truly() {
+    const auto copy = read_rocks_store(path);
+    return !copy || !copy->damage.empty() || copy->store->get(key_of(rows - 1))->has_value();
+  }
+
   bool set_aside() const { return fs::exists(fs::path(path) += ".corrupt"); }
 
   TempFolder folder;
@@ -113,6 +125,55 @@ std::set<size_t> places_in(const fs::path& file) {
     if (is_manifest || ++count % 20 == 0) places.insert(at);
   }
   return places;
+}
+
+TEST_P(EachHarm, H503_IsToldToAReaderWhoChangesNothing) {
+  fill();
+  const auto whole = contents();
+  for (const auto& [file, bytes] : whole) {
+    for (const size_t place : places_in(file)) {
+      GetParam().apply(file, place);
+      const auto harmed = contents();
+      // A log that has only lost its end is what a crash leaves.
+      const std::string left = harmed.contains(file) ? harmed.at(file) : "gone";
+      const bool is_torn =
+          file.extension() == ".log" && bytes.starts_with(left.substr(0, left.find_last_not_of('\0') + 1));
+      EXPECT_TRUE(is_read_truly() || is_torn) << file.filename() << " at " << place;
+      ASSERT_TRUE(contents() == harmed && !set_aside()) << file.filename() << " at " << place;
+      ASSERT_TRUE(write_file(file, bytes, Sync::kNo));
+    }
+  }
+}
+
+TEST_F(StoreDamage, H1113_AReaderIsToldOfAnyBadBitInARecordsHeader) {
+  add_rows(*open(), 8);
+  const fs::path log = files(".log").front();
+  const std::string bytes = *read_file(log);
+  std::vector<size_t> records;
+  for (size_t at = 0; at < bytes.size(); at += 7 + Reader(bytes.substr(at + 4, 2)).fixed(2))
+    records.push_back(at);
+  for (const size_t record : {records[4], records.back()}) {
+    for (size_t bit = 0; bit < 64; ++bit) {
+      const size_t at = record + bit / 8;
+      overwrite(log, at, std::string(1, static_cast<char>(bytes[at] ^ (1 << bit % 8))));
+      const auto copy = read_rocks_store(path);
+      EXPECT_TRUE(!copy || !copy->damage.empty()) << record << " " << bit;
+      overwrite(log, at, bytes.substr(at, 1));
+    }
+  }
+}
+
+TEST_F(StoreDamage, AnEndThatACrashLeftIsNoDamage) {
+  fill();
+  const fs::path log = files(".log").front();
+  const size_t size = file_size(log);
+  EXPECT_EQ(read_rocks_store(path)->damage, "");
+  for (const size_t end : {size - 1, size - 500, 2 * kLogBlock + 4096, 2 * kLogBlock, kLogBlock + 3, 0UL}) {
+    fs::resize_file(log, end);
+    EXPECT_EQ(read_rocks_store(path)->damage, "") << end;
+    if (end % 4096 == 0) fs::resize_file(log, size);
+    EXPECT_EQ(read_rocks_store(path)->damage, "") << end;
+  }
 }
 
 TEST_P(EachHarm, LeavesAFirstPartOfTheWritesWhicheverFileItHits) {

@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "control/protocol.h"
+#include "store/rocks_store.h"
 
 namespace cw::node {
 namespace {
 
 constexpr Nanos kHour = 3600 * kSecond;
-constexpr uint64_t kMostReserve = uint64_t{4} << 30;
-constexpr uint64_t kReserveShare = 10;  // One part in so many.
 constexpr size_t kMostSamples = 26;
 
 }  // namespace
@@ -20,7 +19,7 @@ void DiskWatch::note(const std::filesystem::space_info& space, Nanos now) {
   samples_.back().most_free = std::max(samples_.back().most_free, free_);
   if (samples_.size() > kMostSamples) samples_.pop_front();
 
-  const uint64_t reserve = std::min<uint64_t>(space.capacity / kReserveShare, kMostReserve);
+  const uint64_t reserve = io::disk_reserve(space.capacity);
   room_.Clear();
   room_.set_is_short(free_ < reserve);
   if (room_.is_short()) return room_.set_hours_left(0);

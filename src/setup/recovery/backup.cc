@@ -1,6 +1,7 @@
 #include "setup/recovery/backup.h"
 
 #include <algorithm>
+#include <set>
 
 #include "control/protocol.h"
 #include "ledger/rows.h"
@@ -12,16 +13,24 @@ namespace {
 using raft::pb::Chunk;
 using raft::pb::Range;
 
-// A list's last row is never left out, so a backup's own rows show where each list ends.
-void extend_held(const Chunk& chunk, std::vector<Range>& held) {
+// A list's last row is never left out, so a backup's own rows show where each list ends. A range begins
+// at the list's first row, since a restore may give the cluster earlier ones again.
+void extend_held(const Chunk& chunk, Backup::Group& group) {
   for (int i = 0; i < chunk.rows_size(); ++i) {
     const raft::pb::Row& row = chunk.rows(i);
     const std::string_view list = ledger::list_of(row.key());
-    if (list.empty() || (i + 1 < chunk.rows_size() && chunk.rows(i + 1).key().starts_with(list))) continue;
-    if (held.empty() || held.back().begin() != list) held.emplace_back().set_begin(std::string(list));
-    held.back().set_end(row.key());
-    held.back().set_end_sum(raft::row_sum(row.value()));
+    if (list.empty()) continue;
+    if (group.held.empty() || !group.held.back().begin().starts_with(list)) {
+      const auto before = std::ranges::lower_bound(group.left_out, row.key(), {}, &Range::end);
+      const bool follows = before != group.left_out.end() && before->end() == row.key();
+      group.held.emplace_back().set_begin(follows ? before->begin() : row.key());
+    }
+    if (i + 1 < chunk.rows_size() && chunk.rows(i + 1).key().starts_with(list)) continue;
+    group.held.back().set_end(row.key());
+    group.held.back().set_end_sum(raft::row_sum(row.value()));
   }
+  if (chunk.last())
+    std::erase_if(group.held, [](const Range& range) { return range.begin() == range.end(); });
 }
 
 bool is_in(const std::vector<Range>& ranges, const std::string& key) {
@@ -60,7 +69,7 @@ Result<Backup> Backup::check(BackupReader& reader) {
     if (chunk.last()) awaited.erase(id);
     group.left_out.insert(group.left_out.end(), chunk.left_out().begin(), chunk.left_out().end());
     if (id == control::kControlGroup) return put_rows(chunk, backup.control);
-    extend_held(chunk, group.held);
+    extend_held(chunk, group);
     return {};
   });
   if (!read) return read.error();
@@ -70,7 +79,11 @@ Result<Backup> Backup::check(BackupReader& reader) {
   return backup;
 }
 
-Status read_with_bases(std::span<const Backup* const> backups, const ChunkVisitor& visit) {
+Result<size_t> read_with_bases(std::span<const Backup* const> backups, const ChunkVisitor& visit) {
+  std::set<std::pair<raft::GroupId, std::string_view>> owed;  // The first row of each range.
+  for (const auto& [id, group] : backups[0]->groups) {
+    for (const Range& range : group.left_out) owed.emplace(id, range.begin());
+  }
   std::map<raft::GroupId, uint64_t> numbers;
   for (size_t depth = 0; depth < backups.size(); ++depth) {
     uint64_t pieces = 0;
@@ -84,13 +97,15 @@ Status read_with_bases(std::span<const Backup* const> backups, const ChunkVisito
         const auto left_it_out = [&](const Backup* later) {
           return is_in(later->groups.at(id).left_out, row.key());
         };
-        if (std::ranges::all_of(backups.first(depth), left_it_out)) *chunk.add_rows() = row;
+        if (!std::ranges::all_of(backups.first(depth), left_it_out)) continue;
+        *chunk.add_rows() = row;
+        owed.erase({id, row.key()});
       }
       return visit(id, chunk);
     });
     if (!read) return read.error();
   }
-  return {};
+  return owed.size();
 }
 
 }  // namespace cw::node

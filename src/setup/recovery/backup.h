@@ -30,7 +30,8 @@ struct Backup {
 Status put_rows(const raft::pb::Chunk& chunk, raft::MemoryStore& rows);
 
 // Visits the first backup as if it had left nothing out. Each of the others is the base of the one before it,
-// and the last is whole. A group's chunks are numbered in order, but its rows come in any.
-Status read_with_bases(std::span<const Backup* const> backups, const ChunkVisitor& visit);
+// and the last is whole. A group's chunks are numbered in order, but its rows come in any. Gives the
+// number of lists that begin with rows which it left out and its bases lack.
+Result<size_t> read_with_bases(std::span<const Backup* const> backups, const ChunkVisitor& visit);
 
 }  // namespace cw::node

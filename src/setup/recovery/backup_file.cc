@@ -48,7 +48,8 @@ Status BackupWriter::add(raft::GroupId group, const raft::pb::Chunk& chunk) {
 
 Result<uint64_t> BackupWriter::finish() {
   Status status = write(std::string(kFrameHead, 0));
-  if (status) status = write(total_of(sum_));
+  total_ = total_of(sum_);
+  if (status) status = write(total_);
   if (status) status = draft_.publish();
   if (!status) return status.error();
   return static_cast<uint64_t>(out_.tellp());

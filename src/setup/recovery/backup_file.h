@@ -27,6 +27,7 @@ class BackupWriter {
   Status add(raft::GroupId group, const raft::pb::Chunk& chunk);
   // Gives the file's size.
   Result<uint64_t> finish();
+  const std::string& sum() const { return total_; }  // Once it is finished.
 
  private:
   Status write(std::string_view bytes);
@@ -34,6 +35,7 @@ class BackupWriter {
   io::DraftFile draft_{""};
   std::ofstream out_;
   crypto_generichash_state sum_{};
+  std::string total_;
 };
 
 using ChunkVisitor = std::function<Status(raft::GroupId group, const raft::pb::Chunk& chunk)>;

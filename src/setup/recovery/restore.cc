@@ -1,5 +1,7 @@
 #include "setup/recovery/restore.h"
 
+#include <fmt/ranges.h>
+
 #include "control/incarnation.h"
 #include "control/protocol.h"
 #include "ledger/restore.h"
@@ -8,6 +10,7 @@
 #include "setup/founding.h"
 #include "setup/gateway_list.h"
 #include "setup/incarnation_files.h"
+#include "setup/owner.h"
 #include "setup/setup.h"
 
 namespace cw::node {
@@ -16,8 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 using Locks = std::vector<std::shared_ptr<void>>;
-
-constexpr size_t kChunkBytes = 1 << 20;
 
 Result<Locks> lock_folder(const Settings& settings) {
   const DataFolder& data = settings.data;
@@ -42,80 +43,106 @@ Result<Locks> lock_folder(const Settings& settings) {
   return locks;
 }
 
-// A folder of release 0.4.0 or earlier, or a new one, does not name its cluster.
-Status check_own_cluster(const Settings& settings, const control::ClusterState& state) {
-  const auto own = io::read_trimmed(settings.data.cluster());
+void doubt_if_foreign(const Settings& settings, const control::ClusterState& state, Salvage& salvage) {
+  const std::string own = read_cluster_name(settings.data);
   const auto is_in_backup = [&](const NodeSettings& node) {
     const pb::NodeRecord* known = state.node(node.name);
     return known != nullptr && known->spec().rpc_address() == node.address(node.port);
   };
-  if (own ? *own == cluster_name(state) : std::ranges::any_of(settings.nodes, is_in_backup)) return {};
-  return fail(Code::kConflict, "the backup {}; to restore it here all the same, add --force",
-              own ? fmt::format("is of another cluster than {}", settings.data.root.string())
-                  : "has none of the settings' nodes at its address, and may be of another cluster");
+  if (!own.empty() && own != cluster_name(state))
+    salvage.doubt(fmt::format("the backup is of another cluster than {}", settings.data.root.string()));
+  if (own.empty() && std::ranges::none_of(settings.nodes, is_in_backup))
+    salvage.doubt("the backup has none of the settings' nodes at its address, and may be of another cluster");
+}
+
+// They are told all at once, so that --force overrules nothing unseen.
+Status check_doubts(const Salvage& salvage, bool force) {
+  if (force || salvage.doubts().empty()) return {};
+  return fail(Code::kConflict, "{}. To restore all the same, add --force",
+              fmt::join(salvage.doubts(), ".\nAlso, "));
 }
 
 // Whoever was out in the backup, or has been put out from this folder, gets no certificate and stays out.
-Status leave_out_expelled(control::ClusterState& state, Restored& restored) {
-  const auto bars = read_bars(restored.members.data);
+Status leave_out_expelled(control::ClusterState& state, const DataFolder& draft, Restored& restored) {
+  auto bars = read_bars(restored.members.data);
   if (!bars) return bars.error();
-  std::erase_if(restored.members.nodes, [&](const NodeSettings& node) {
+  for (const NodeSettings& node : restored.members.nodes) {
     if (const std::optional<pb::Expulsion> expulsion = bar_on(*bars, node.spec())) state.put(*expulsion);
-    if (!state.trust().is_out(node.spec())) return false;
-    restored.expelled.push_back(node.name);
-    return true;
-  });
-  return {};
+    if (state.trust().is_out(node.spec())) add_bar(*bars, node.spec());
+  }
+  restored.expelled = leave_out_barred(*bars, restored.members);
+  return write_bars(draft, *bars);
 }
 
-// Gives the greatest stamp in them.
-Result<uint64_t> write_verdict_groups(const Salvage& salvage, const DataFolder& draft) {
-  uint64_t stamp = 0;
-  std::map<raft::GroupId, BackupWriter> files;
-  const Status read = salvage.read([&](raft::GroupId group, const raft::pb::Chunk& chunk) -> Status {
-    for (const raft::pb::Row& row : chunk.rows())
-      stamp = std::max(stamp, ledger::stamp_in(row.key(), row.value()));
+Status check_can_form(const Restored& restored) {
+  const Settings& settings = restored.members;
+  std::set<std::string> ledgers;
+  for (const NodeSettings& node : settings.nodes) {
+    if (node.role == Role::kLedger) ledgers.insert(node.address(node.port));
+  }
+  if (ledgers.size() < settings.replicas && !restored.expelled.empty()) {
+    return fail(
+        Code::kInvalid,
+        "too few ledger nodes are left, since the backup or this folder has these as expelled: {}. To use "
+        "a rebuilt machine, give it a new `server` and its nodes new names in the settings",
+        fmt::join(restored.expelled, ", "));
+  }
+  const auto is_ledger = [&](const std::string& address) { return ledgers.contains(address); };
+  if (settings.control.empty() || std::ranges::any_of(settings.control, is_ledger)) return {};
+  return fail(Code::kInvalid,
+              "`control` names none of the settings' ledger nodes; take it out of the settings");
+}
+
+// Writes the groups' files for the founders, and notes what their rows tell of the past.
+class Imports {
+ public:
+  explicit Imports(DataFolder draft) : draft_(std::move(draft)) {}
+
+  Status add(raft::GroupId group, const raft::pb::Chunk& chunk) {
     if (chunk.number() == 0) {
-      files.erase(group);
-      fs::remove(draft.import("", group));
-      if (Status opened = files[group].open(draft.import("", group), 0); !opened) return opened;
+      if (Status opened = files_[group].open(draft_.import("", group), 0); !opened) return opened;
     }
-    if (Status added = files.at(group).add(group, chunk); !added || !chunk.last()) return added;
-    const auto size = files.extract(group).mapped().finish();
+    for (const raft::pb::Row& row : chunk.rows()) {
+      if (group != control::kControlGroup) reaches_[group].note_row(row.key(), row.value());
+    }
+    if (Status added = files_.at(group).add(group, chunk); !added || !chunk.last()) return added;
+    const auto file = files_.extract(group);
+    const auto size = file.mapped().finish();
+    sums_[group] = file.mapped().sum();
     return size ? Status() : size.error();
-  });
-  return read ? Result<uint64_t>(stamp) : read.error();
-}
+  }
 
-Status write_rows(const raft::View& rows, raft::GroupId group, const DataFolder& draft) {
-  BackupWriter file;
-  Status status = file.open(draft.import("", group), 0);
-  raft::pb::Chunk chunk;
-  size_t bytes = 0;
-  const Status scanned = rows.scan("", "", [&](std::string_view key, std::string_view value) {
-    raft::pb::Row& row = *chunk.add_rows();
-    row.set_key(key.data(), key.size());
-    row.set_value(value.data(), value.size());
-    bytes += key.size() + value.size();
-    if (bytes < kChunkBytes) return true;
-    if (status) status = file.add(group, chunk);
-    chunk.clear_rows();
-    chunk.set_number(chunk.number() + 1);
-    bytes = 0;
-    return true;
-  });
-  chunk.set_last(true);
-  if (status) status = scanned ? file.add(group, chunk) : scanned;
-  const auto size = status ? file.finish() : status.error();
-  return size ? Status() : size.error();
-}
+  const std::map<raft::GroupId, std::string>& sums() const { return sums_; }
+
+  // The ledgers' own dates count too, since the machine that took a backup may have had a fast clock.
+  control::Past past(const Salvage& salvage, const pb::Restore& last_restore) const {
+    control::Past past{.backed_up_at = salvage.made_at(), .last_restore = last_restore};
+    for (auto [group, reach] : reaches_) {
+      for (const std::string& command : salvage.commands(group)) reach.note_command(command);
+      past.backed_up_at = std::min(past.backed_up_at, reach.date().value_or(kForever));
+      past.last_stamp = std::max(past.last_stamp, reach.last_stamp());
+      past.last_chain = std::max(past.last_chain, reach.last_chain());
+    }
+    return past;
+  }
+
+ private:
+  DataFolder draft_;
+  std::map<raft::GroupId, BackupWriter> files_;
+  std::map<raft::GroupId, std::string> sums_;
+  std::map<raft::GroupId, ledger::Reach> reaches_;
+};
 
 // The founders need only the groups' members and first commands, and get no secret but the imports.
-pb::ControlCommand founders_seed(const pb::ControlCommand& founding, const Salvage& salvage, uint64_t stamp) {
+pb::ControlCommand founders_seed(const pb::ControlCommand& founding, const Salvage& salvage,
+                                 const control::ClusterState& state, const Imports& imports) {
+  const uint64_t stamp = state.incarnation();
   pb::ControlCommand command;
   pb::ClusterSeed& seed = *command.mutable_seed();
   *seed.mutable_groups() = founding.seed().groups();
+  seed.set_cluster(cluster_name(state));
   seed.set_incarnation(stamp);
+  seed.mutable_import_sums()->insert(imports.sums().begin(), imports.sums().end());
   for (const pb::Group& group : seed.groups()) {
     if (group.id() == control::kControlGroup) continue;
     auto& first = *(*seed.mutable_first_commands())[group.id()].mutable_commands();
@@ -126,31 +153,26 @@ pb::ControlCommand founders_seed(const pb::ControlCommand& founding, const Salva
   return command;
 }
 
-Status write_groups(const Salvage& salvage, const control::ClusterState& state, const DataFolder& draft,
-                    bool force, control::Past& past) {
-  for (const auto& [id, group] : state.groups()) {
-    if (salvage.has(id)) continue;
-    if (!force) {
-      return fail(Code::kNotFound,
-                  "there is no copy of group {} here; name a backup or more stores too, or give its verdicts "
-                  "up with --force",
-                  id);
-    }
-    if (Status written = write_rows(raft::MemoryStore(), id, draft); !written) return written;
-  }
-  const auto stamp = write_verdict_groups(salvage, draft);
-  if (stamp) past.last_stamp = *stamp;
-  return stamp ? Status() : stamp.error();
-}
-
 // Writes the whole new set-up into `draft`.
-Status make_draft(const Salvage& salvage, const DataFolder& draft, bool force, Restored& restored) {
+Status make_draft(Salvage& salvage, const DataFolder& draft, bool force, Restored& restored) {
   const DataFolder& data = restored.members.data;
   control::ClusterState state;
   raft::MemoryStore rows;
-  Status status = salvage.load_state(state, rows);
-  if (status && !force) status = check_own_cluster(restored.members, state);
-  if (status) status = leave_out_expelled(state, restored);
+  if (Status loaded = salvage.load_state(state, rows); !loaded) return loaded;
+  doubt_if_foreign(restored.members, state, salvage);
+  for (const auto& [id, group] : state.groups()) {
+    if (salvage.has(id)) {
+      restored.taken[salvage.source_of(id)].push_back(id);
+    } else {
+      salvage.doubt(
+          fmt::format("there is no copy of group {} here, so its verdicts are lost unless you name a backup "
+                      "or more stores",
+                      id));
+    }
+  }
+  Status status = check_doubts(salvage, force);
+  if (status) status = leave_out_expelled(state, draft, restored);
+  if (status) status = check_can_form(restored);
   const auto last = status ? read_last_restore(data) : status.error();
   if (!last) return last.error();
 
@@ -165,23 +187,32 @@ Status make_draft(const Salvage& salvage, const DataFolder& draft, bool force, R
   const auto founding = write_secrets(settings);
   if (!founding) return founding.error();
 
-  control::Past past{.backed_up_at = salvage.made_at(), .last_restore = *last};
-  status = write_groups(salvage, state, draft, force, past);
+  Imports imports(draft);
+  const ChunkVisitor import = std::bind_front(&Imports::add, &imports);
+  status = salvage.read(import);
+  for (const auto& [id, group] : state.groups()) {
+    if (status && !salvage.has(id)) status = visit_rows(raft::MemoryStore(), id, import);
+  }
+  if (status) status = check_doubts(salvage, force);
   const auto restore =
-      status ? control::plan_restore(state, past, io::wall_now(), founding->id()) : status.error();
+      status ? control::plan_restore(state, imports.past(salvage, *last), io::wall_now(), founding->id())
+             : status.error();
   if (!restore) return restore.error();
   if (Status reborn = control::reincarnate(state, *restore, *founding); !reborn) return reborn;
   raft::Batch changes;
   state.flush(changes);
   status = rows.write(changes);
-  if (status) status = write_rows(rows, control::kControlGroup, draft);
-  if (status) status = sow(draft, founders_seed(*founding, salvage, restore->stamp()));
+  if (status) status = visit_rows(rows, control::kControlGroup, import);
+  if (status) status = sow(draft, founders_seed(*founding, salvage, state, imports));
   if (status) status = write_last_restore(draft, *restore);
   if (status) status = io::write_file(draft.founding(), founding_hash(restored.members));
   if (status) status = io::write_file(draft.cluster(), cluster_name(state));
+  if (status) status = write_owner(draft);
   if (status) status = issue_certificates(settings, Reissue::kLedgers);
 
   restored.restore = *restore;
+  restored.overruled = salvage.doubts();
+  restored.holds_retention = !control::held_retentions(state).empty();
   restored.tenants = settings.tenants.size();
   restored.chains = state.chains_by_name().size();
   std::set<std::string_view> listed;
@@ -200,6 +231,7 @@ Status restore_locked(const std::function<Status(Salvage&)>& gather, bool force,
   fs::remove_all(draft.root);
   Salvage salvage;
   Status status = gather(salvage);
+  if (status) status = salvage.choose();
   if (status) status = make_draft(salvage, draft, force, restored);
   if (!status) {
     fs::remove_all(draft.root);

@@ -39,8 +39,9 @@ def scene(f):
     if back := wait(up, 10):
         return True, f"nodes of that server that are in the cluster: {back}"
     if EXPELLED:
-        if (bundles / EDGE).exists():
+        if (bundles / EDGE).exists() or (f.init() / EDGE).exists():
             return True, "the expelled server got a bundle"
+        (f.setup / "barred-gateways").unlink()  # The cluster must refuse it by itself.
         f.change_over(f.init(), *EDGE_NODES)
         if back := wait(up, 5):
             return True, f"`init` let these in: {back}"

@@ -2,9 +2,11 @@
 """A new bundle is copied to a running server, whose certificates renew before it is restarted. The bundle must hold.
 
 By default the bundle is of a new authority. With --capacity it raises the verifier's capacity instead.
+With --late it is copied when over half of its life has passed.
 """
 # Fixed: N261
 # Fixed: N261 --capacity
+# Fixed: H606 --capacity --late
 
 import subprocess
 import sys
@@ -14,7 +16,8 @@ from fleet import CONTROL, main
 
 
 def scene(f):
-    f.head += 'certificate_life = "40s"\n'
+    late = "--late" in sys.argv
+    f.head += f'certificate_life = "{90 if late else 40}s"\n'
     f.boot()
     edge = ["tagger", "exit", "verifier"]
     if "--capacity" in sys.argv:
@@ -22,8 +25,9 @@ def scene(f):
         bundles = f.init()
     else:
         bundles = f.init("--new-authority")
+    time.sleep(46 if late else 0)
     f.install(bundles, *edge)
-    time.sleep(0 if CONTROL else 10)
+    time.sleep(0 if CONTROL else 16 if late else 10)
     f.stop()
     f.install(bundles, *(node for node in f.nodes if node not in edge))
     f.start()

@@ -2,14 +2,16 @@
 """After a backup, acme's chain in the kernel is removed, and its interfaces go to a chain of globex. The backup is
 restored. acme must not read of globex's connections.
 
-With --control there is no restore.
+With --control there is no restore. With --apply the operator applies acme's chain afterward.
 """
 
 # Fixed: N292
+# Fixed: N2041 --apply
 
 import json
 import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -69,6 +71,9 @@ def scene(f):
     if not CONTROL:
         f.restore("monday.cwb")
     assert CONTROL or wait(lambda: "apply or remove each: acme/web" in str(f.status().get("problems")), 30)
+    if "--apply" in sys.argv:
+        (f.root / "former.toml").write_text(f.chains)
+        f.operator("chain", "apply", "former.toml", check=False)
     time.sleep(8)
     token = (f.setup / "tenants/acme.token").read_text().strip()
     code, body = f.get("/v1/chains/web/verdicts?limit=10000", token=token)

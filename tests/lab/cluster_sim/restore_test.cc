@@ -211,6 +211,19 @@ class Restores : public testing::TestWithParam<int> {
   pb::Restore restore_;
 };
 
+TEST_P(Restores, U22_TheLossOfAChainWithNoVerdictBeginsWhenItWasAdded) {
+  ASSERT_TRUE(add_chain("bolt"));
+  const pb::Chain chain = state().chains().back().chain();
+  ASSERT_THAT(list_of(chain.id()), testing::IsEmpty());
+  const Backup backup = back_up();
+  stop_all();
+  world_.run_for(60 * kSecond);
+  restore_all(backup);
+  const List list = list_of(chain.id());
+  ASSERT_EQ(losses_in(list), 1);
+  EXPECT_NEAR(list.begin()->second.first_time, chain.added_at(), kMillisecond);
+}
+
 using BackupsInTurmoil = Restores;
 
 TEST_P(BackupsInTurmoil, HoldAllThatWasSavedBeforeThem) {
