@@ -1,6 +1,6 @@
 # H1004: A manifest whose last run is dated years ahead makes verify spin without end, if a packet is missing and there is no --entry.
 
-Status: open
+Status: fixed
 Class: CRASH
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -11,6 +11,6 @@ Class: CRASH
 - **Runs.** 2 of 2 on the real program; the control passed. **207f277 answers at once, so this is a regression.**
 - **Fix.** Let `next_work` give a busy counter's next deadline. `could_be_from_a_tagger` can also refuse a run that is over `SteadyClock::kMaxGap` after the last.
 
-**So far.** A run that is over two hours after the last is refused, since `tag` never leaves over one. That ends this case. Many runs an hour apart still cost time in proportion, which is [N1972](N1972-a-far-time-in-a-manifest-slows-verify.md).
+**What we did.** A run that is over two hours after the last is refused, since `tag` never leaves over one. That ends this case. Many runs an hour apart still cost time in proportion, which is [N1972](N1972-a-far-time-in-a-manifest-slows-verify.md).
 
-**Test.** `tests/finds/newcomer/manifest_time_hangs_verify.py`, which is expected to fail.
+**Test.** `tests/finds/newcomer/manifest_time_hangs_verify.py`.

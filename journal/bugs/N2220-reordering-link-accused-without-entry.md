@@ -1,6 +1,6 @@
 # N2220: Without --entry, verify now and then accuses an honest first link that reorders of an injection.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A developer (a model), while repeating one seed of `random_holds.py` for [U38](U38-honest-capture-files-holds-have.md). 27175e74 has it too.
@@ -12,4 +12,6 @@ With 27175e74 it was 1 of 150. With `--entry` there is no finding.
 
 **Cause.** Only read. Without an entry, a packet is an injection if it is one too many and came when nothing was sent (`Aligner::time_among_runs`). A packet that is late past its run's end may seem so.
 
-**Test.** `tests/bugs/captures/reordering_link_accused_without_entry.py`, which is expected to fail. It keeps the files of one such tagging.
+**What we did.** As [H827](H827-overtaking-without-entry-accused.md).
+
+**Test.** `tests/bugs/captures/reordering_link_accused_without_entry.py`, which keeps the files of one such tagging.

@@ -307,7 +307,8 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
     }
     recording.captures.push_back(
         {captures[i].name, std::move(*packets), own.gaps, own.lost != 0 || own.gaps.cut_off,
-         i < skipped && own.disorder > SteadyClock::kMaxDisorder, seal_ && seal_->frames == own.frames});
+         i < skipped && own.disorder > SteadyClock::kMaxDisorder, seal_ && seal_->frames == own.frames,
+         seal_ && seal_->frames >= own.frames});
   }
   return {};
 }

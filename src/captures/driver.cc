@@ -75,7 +75,7 @@ Driver::Driver(const Recording& recording)
   add_watches(recording);
   // If none is too many in all, one that seems so may only have changed places with another run's last.
   if (const Capture& first = recording.captures.front(); !recording.entry)
-    doubts_.lack_entries(Layout(recording.chain).hop_name(0), !first.times_unsure && !first.has_tagged_count);
+    doubts_.lack_entries(Layout(recording.chain).hop_name(0), !first.times_unsure && !first.has_no_surplus);
 }
 
 void Driver::add_watches(const Recording& recording) {

@@ -24,6 +24,7 @@ struct Capture {
   bool missed_some = false;       // By its gaps, or by the counts on its frames.
   bool times_unsure = false;      // They fall, and no other capture can show whether its clock stepped.
   bool has_tagged_count = false;  // The manifest says that as many frames were tagged.
+  bool has_no_surplus = false;    // Or at least as many.
 };
 
 struct ManifestRun {

@@ -233,6 +233,19 @@ TEST_F(Tampered, TimingAloneSeparatesUntouchedFromAltered) {
   }
 }
 
+TEST_F(Tampered, H827_WithoutEntryOvertakingIsNoInjection) {
+  Trace input;
+  for (const Nanos at : {0, 500, 665, 904, 931, 967, 2000, 3000, 4000})
+    input.push_back(made_up(kStart + at * kMillisecond, at));
+  verify_options_.entry.clear();
+  Trace exit = tag(input);
+  for (const size_t quick : {2, 4}) exit[quick].time -= 30 * kMillisecond;
+  sort_by_time(exit);
+  EXPECT_THAT(verify(exit).findings(), IsEmpty());
+  exit.erase(exit.begin() + 7);
+  EXPECT_THAT(verify(exit).findings(), IsEmpty());
+}
+
 TEST_F(Tampered, WithoutEntryEveryLostBlockStillGetsAVerdict) {
   verify_options_.entry.clear();
   for (const size_t kept : {size_t{0}, exit_.size() / 2, exit_.size() - 1}) {

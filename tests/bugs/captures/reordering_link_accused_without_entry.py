@@ -4,7 +4,7 @@
 That takes one tagging in about a hundred, so the files of one are kept: seed 24 of random_holds.py.
 Control: with `--entry`.
 """
-# Open: N2220
+# Fixed: N2220
 import gzip
 import shutil
 from pathlib import Path

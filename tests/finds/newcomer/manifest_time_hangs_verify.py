@@ -3,9 +3,8 @@ Trigger: the manifest's last run that has packets, and any after it, are dated 2
 One packet is missing from the exit's capture.
 Control: the manifest is written again unchanged."""
 
-# Open: H1004
+# Fixed: H1004
 # Needs: cores
-# Shows: by timing
 import struct
 import subprocess
 import zlib
