@@ -21,3 +21,6 @@ verifier. So a lease breaks that promise, and no lease breaks this one. Passing 
 **Test.** `tests/bugs/operator/withdrawal_goes_unconfirmed.py` and `OperatorApi.K67_*`.
 
 **Reopened.** This entry was "a node that is cut off from group 0 goes on serving an expelled server, and a gateway takes a withdrawn token for 31 s", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A cut-off tap or ledger node goes on accepting an expelled server. The fix only names such nodes. Promise 10 says "refused everywhere".
+
+**Not tried since.** A long lease would give a stated time, and would stop verdicts only in a longer outage of group 0. But a node that restarts while it is cut off would have to refuse its verifiers from the start.
+`InEffect.Open_K67_*` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # N2042: After a restore, `chain apply` and its dry run say `unchanged` for a chain whose taps they put back to the backup's settings.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -10,7 +10,10 @@ list --toml`, the dry run and the real run both said `0 changed, 1 unchanged`. A
 silently undoes the later changes of all the tenant's others, and revives removed ones. Only `status` had said that they differ. It showed in 2 of 2 runs on 2904ccd1, and
 1 of 1 on 27175e74. The control passed once on each.
 
-**Cause.** Only read. `list_differences` and `save_chain` compare with the backup's record, and ignore the taps' `DECLINED` leftovers. Clearing `from_backup` is what
+**Cause.** `list_differences` and `save_chain` compare with the backup's record, and ignore the taps' `DECLINED` leftovers. Clearing `from_backup` is what
 changes the taps.
 
-**Test.** `tests/finds/operators/dry_run_after_restore_says_unchanged.py`, which is expected to fail.
+**Fix.** A chain from the backup that one of its taps has declined counts as changed. The dry run prints it, and says that its taps have other settings. The command waits for them, and a tap that still declines a chain is never ready for it.
+The cluster can know that only of taps that have changed over.
+
+**Test.** `Changeovers.N2042_*`. The tester's script passed, with and without its trigger.

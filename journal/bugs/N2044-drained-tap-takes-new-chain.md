@@ -1,6 +1,6 @@
 # N2044: A tap that `node drain` has called safe to stop still takes a new inline chain, which `--wait` calls ready.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs.
@@ -9,6 +9,8 @@ Class: HARM
 that tagger exited 0 with no warning, as it would for an orchestrator. The tagger was stopped, and 0 of 301 packets arrived. It showed in 2 of 2 runs on 2904ccd1, and 1
 of 1 on 27175e74. The control passed once on each.
 
-**Cause.** Only read. `apply_specs` does not look at `draining`.
+**Cause.** `apply_specs` does not look at `draining`.
 
-**Test.** `tests/finds/operators/drained_tap_takes_new_chain.py`, which is expected to fail.
+**Fix.** A drained tap is refused where it is new to a chain. It costs nothing.
+
+**Test.** `InEffect.N2044_*`. The tester's script passed, with and without its trigger.

@@ -16,3 +16,6 @@ Class: SECURITY
 **Test.** `tests/bugs/verdicts/old_disk_exit_crosses_tenants.py` and `Commands.N915_AVniNeverGoesToAnotherTenant`.
 
 **Reopened.** This entry was "the same as N914, with the cluster unreachable", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.
+
+**Why it may be a limit.** A tap must forward by an earlier release's cache at its first start after the upgrade, with the cluster unreachable too. An old image of its disk looks just the same. No second model has checked this.
+`Upgrade.Open_N915_*` shows what is left, and is expected to fail.

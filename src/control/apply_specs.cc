@@ -187,7 +187,7 @@ void list_differences(Edit edit, const pb::ApplySpecs& specs, std::span<const pb
   for (const pb::Chain& chain : chains) {
     const pb::ChainRecord* old = edit.state.chain(chain.tenant(), chain.name());
     const bool is_new = old == nullptr || old->chain().staged() != chain.staged();
-    if (!is_new && describe_change(old->chain(), chain).empty()) {
+    if (!is_new && is_unchanged(edit.state, *old, chain)) {
       result.set_unchanged(result.unchanged() + 1);
       continue;
     }

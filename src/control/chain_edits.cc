@@ -7,6 +7,7 @@
 #include "control/instances.h"
 #include "control/limits.h"
 #include "control/spec_rules.h"
+#include "control/unheard.h"
 
 namespace cw::control {
 namespace {
@@ -120,25 +121,34 @@ Result<int> function_index(const pb::ChainSpec& spec, const std::string& name) {
 
 }  // namespace
 
+bool is_unchanged(const ClusterState& state, const pb::ChainRecord& old, const pb::Chain& chain) {
+  const auto differs = [&](const std::string& tap) { return has_declined(state, tap, old.chain().id()); };
+  return describe_change(old.chain(), chain).empty() &&
+         !(old.from_backup() && std::ranges::any_of(tap_names(chain), differs));
+}
+
 // A new chain has no traffic yet, so it is awaited only if its operator is about to switch some to it. If
 // nothing differs, the command may be a repeat of the one that last changed the chain, and waits as that did.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain) {
-  if (old != nullptr && old->from_backup()) {
+  if (old == nullptr) {
+    if (edit.command.apply().wait()) await_chain(edit, edit.state.next_chain_id());
+    edit.state.give_vni(chain);
+    add_chain(edit, std::move(chain));
+    return edit.result.set_added(edit.result.added() + 1);
+  }
+  const bool unchanged = is_unchanged(edit.state, *old, chain);
+  unchanged ? edit.result.set_unchanged(edit.result.unchanged() + 1)
+            : edit.result.set_changed(edit.result.changed() + 1);
+  if (edit.command.apply().wait() || !unchanged || was_ever_changed(*old))
+    await_chain(edit, old->chain().id());
+  if (old->from_backup()) {
     pb::ChainRecord applied = *old;
     applied.clear_from_backup();
     put_changed(edit, std::move(applied));
   }
-  const bool is_unchanged = old != nullptr && describe_change(old->chain(), chain).empty();
-  if (edit.command.apply().wait() || (old != nullptr && (!is_unchanged || was_ever_changed(*old))))
-    await_chain(edit, old == nullptr ? edit.state.next_chain_id() : old->chain().id());
-  if (is_unchanged) return edit.result.set_unchanged(edit.result.unchanged() + 1);
+  if (describe_change(old->chain(), chain).empty()) return;
   edit.state.give_vni(chain);
-  if (old == nullptr) {
-    add_chain(edit, std::move(chain));
-    return edit.result.set_added(edit.result.added() + 1);
-  }
   change_chain(edit, *old, std::move(chain));
-  edit.result.set_changed(edit.result.changed() + 1);
 }
 
 void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
@@ -207,10 +217,9 @@ void retire_chain(Edit edit, ChainId id) {
   state.put(std::move(record));
 }
 
-void end_trial(Edit edit, const pb::ChainRecord& staged) {
-  const ChainId id = staged.chain().id();
-  begin_closing(edit, staged);
-  retire_chain(edit, id);
+void end_trial(Edit edit, pb::ChainRecord staged) {
+  staged.mutable_chain()->set_evicted(true);
+  begin_closing(edit, std::move(staged));
 }
 
 Status remove_chain(Edit edit, const pb::ChainName& name) {

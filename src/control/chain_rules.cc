@@ -50,13 +50,17 @@ Status check_vni(const ClusterState& state, const pb::Chain& chain) {
       chain.vni(), named(former.front()->chain()), fmt::join(held->taps(), ", "));
 }
 
-Status check_none_expelled(const ClusterState& state, const pb::Chain& before, const pb::Chain& chain,
-                           const FindNode& find_node) {
+Status check_new_taps(const ClusterState& state, const pb::Chain& before, const pb::Chain& chain,
+                      const FindNode& find_node) {
   const NodeNames had = tap_names(before);
   for (const std::string& tap : tap_names(chain)) {
-    if (had.contains(tap) || state.trust().admits(*find_node(tap))) continue;
-    return fail(Code::kConflict, "tap '{}' is on server '{}', which was expelled", tap,
-                find_node(tap)->host());
+    if (had.contains(tap)) continue;
+    if (!state.trust().admits(*find_node(tap)))
+      return fail(Code::kConflict, "tap '{}' is on server '{}', which was expelled", tap,
+                  find_node(tap)->host());
+    if (state.draining().contains(tap))
+      return fail(Code::kConflict, "tap '{}' is drained, and may be stopped at any time; undrain it first",
+                  tap);
   }
   return {};
 }
@@ -124,7 +128,9 @@ class Watchers {
       if (const pb::ChainRecord* old = state.chain(chain.tenant(), chain.name()))
         others.erase(old->chain().id());
     }
-    for (const ChainId id : others) add(state.chain(id)->chain());
+    for (const ChainId id : others) {
+      if (!state.chain(id)->chain().evicted()) add(state.chain(id)->chain());
+    }
   }
 
   const pb::Chain* rival_of(const pb::Chain& chain, const Place& place) const {
@@ -186,7 +192,7 @@ Status admit_chains(Edit edit, std::span<const pb::Chain> chains, const FindNode
     Status admitted = check_path(old, chain);
     if (admitted) admitted = check_vni(state, chain);
     if (admitted && edit.is_under(kEditionOfHeldTunnels))
-      admitted = check_none_expelled(state, before, chain, find_node);
+      admitted = check_new_taps(state, before, chain, find_node);
     if (admitted) admitted = check_places(holds, watchers, before, chain);
     if (admitted) admitted = watchers.check_tunnels(chain);
     if (!admitted) return about_chain(spec_of(chain), admitted.error());

@@ -434,9 +434,11 @@ void ClusterState::index(const pb::ChainRecord& record) {
   for (const Place& place : former_places(record)) by_place_.emplace(place, chain.id());
   if (!record.given_up().empty()) releasing_.insert(chain.id());
   if (record.retired()) return;
-  by_name_[{chain.tenant(), chain.name()}] = chain.id();
-  by_vni_[chain.vni()] = chain.id();
-  ++chain_counts_[chain.tenant()];
+  if (!chain.evicted()) {
+    by_name_[{chain.tenant(), chain.name()}] = chain.id();
+    by_vni_[chain.vni()] = chain.id();
+    ++chain_counts_[chain.tenant()];
+  }
   if (chain.removed()) closing_.insert(chain.id());
   for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.insert(chain.id());
   for (const std::string& tap : former_taps(record)) work_[tap].left.insert(chain.id());
@@ -451,9 +453,11 @@ void ClusterState::unindex(const pb::ChainRecord& record) {
   for (const Place& place : former_places(record)) by_place_.erase({place, chain.id()});
   releasing_.erase(chain.id());
   if (record.retired()) return;
-  by_name_.erase({chain.tenant(), chain.name()});
-  by_vni_.erase(chain.vni());
-  --chain_counts_[chain.tenant()];
+  if (!chain.evicted()) {
+    by_name_.erase({chain.tenant(), chain.name()});
+    by_vni_.erase(chain.vni());
+    --chain_counts_[chain.tenant()];
+  }
   closing_.erase(chain.id());
   for (const std::string& tap : tap_names(record.chain())) work_[tap].chains.erase(chain.id());
   for (const std::string& tap : former_taps(record)) work_[tap].left.erase(chain.id());

@@ -9,7 +9,7 @@
 namespace cw::control {
 
 inline constexpr uint32_t kEditionOfFixedPaths = 3;   // It brought chain_rules.cc.
-inline constexpr uint32_t kEditionOfHeldTunnels = 4;  // It also refuses expelled taps.
+inline constexpr uint32_t kEditionOfHeldTunnels = 4;  // It also refuses expelled and drained taps.
 
 // One command at work.
 struct Edit {
@@ -42,6 +42,8 @@ Status admit_addresses(const ClusterState& state, const pb::NodeSpec& node);
 Status apply_specs(Edit edit, const pb::ApplySpecs& specs);
 
 // chain_edits.cc
+// Whether its taps run just these settings. After a restore they may run later ones than the record has.
+bool is_unchanged(const ClusterState& state, const pb::ChainRecord& old, const pb::Chain& chain);
 // Saves `chain` as a new chain, or as the next version of `old` unless nothing differs.
 void save_chain(Edit edit, const pb::ChainRecord* old, pb::Chain chain);
 // Makes `chain` the next version, under the same id and key.
@@ -51,8 +53,9 @@ void readdress_chain(Edit edit, ChainId id, const FindNode& find_node);
 // Takes a closing chain's next step, unless the chain has changed since.
 void continue_closing(Edit edit, const pb::ControlCommand::Confirmed& confirmed);
 void retire_chain(Edit edit, ChainId id);  // If it is closing.
-// Removes and retires it at once. Nobody waits for its last verdicts, and it forwards nothing.
-void end_trial(Edit edit, const pb::ChainRecord& staged);
+// Removes it, and has its taps let go of its points and its VNI at once, for its successor. It closes as any
+// other.
+void end_trial(Edit edit, pb::ChainRecord staged);
 Status remove_chain(Edit edit, const pb::ChainName& name);
 Status rotate_key(Edit edit, const pb::ChainName& name);
 void give_new_key(Edit edit, pb::ChainRecord record, std::string why = "key rotated");

@@ -151,7 +151,8 @@ pb::ClusterStatus make_status(const ClusterState& state, const Roster& roster, c
   pb::ClusterStatus status;
   status.set_revision(state.revision());
   status.set_retention(state.settings().retention());
-  status.set_chains(state.chains_by_name().size() - state.closing().size());
+  const auto has_its_name = [&](ChainId id) { return !state.chain(id)->chain().evicted(); };
+  status.set_chains(state.chains_by_name().size() - std::ranges::count_if(state.closing(), has_its_name));
   status.set_tenants(
       std::ranges::count_if(state.tenants(), [](const auto& t) { return !t.second.removed(); }));
   for (const auto& [id, group] : state.groups()) *status.add_groups() = group_status(group, roster, now);

@@ -34,7 +34,7 @@ void add_taps_behind(const ClusterState& state, const Roster& roster, const pb::
   }
   for (const std::string& tap : tap_names(chain)) {
     if (!is_admitted(tap) || !roster.has_saved(tap, record.changed_at()) ||
-        roster.find(tap)->stranded.contains(chain.id()))
+        roster.find(tap)->stranded.contains(chain.id()) || has_declined(state, tap, chain.id()))
       names.insert(tap);
   }
   for (const pb::ChainRecord::GivenUp& given_up : record.given_up())
@@ -42,6 +42,13 @@ void add_taps_behind(const ClusterState& state, const Roster& roster, const pb::
 }
 
 }  // namespace
+
+bool has_declined(const ClusterState& state, const std::string& tap, ChainId chain) {
+  const pb::NodeRecord* node = state.node(tap);
+  return node != nullptr && std::ranges::any_of(node->leftovers().list(), [&](const pb::Leftover& leftover) {
+           return leftover.state() == pb::Leftover::DECLINED && leftover.chain() == chain;
+         });
+}
 
 NodeNames unheard(const ClusterState& state, const Roster& roster, const pb::Audience& audience) {
   NodeNames names;

@@ -5,6 +5,9 @@
 
 namespace cw::control {
 
+// Whether the tap says that it has not taken that chain: changeover.h.
+bool has_declined(const ClusterState& state, const std::string& tap, ChainId chain);
+
 // Those of the audience that are not known to have the change in effect, and to have saved what they would
 // need of it after a restart. A verdict group is named as "group 3".
 //

@@ -112,7 +112,7 @@ Result<uint32_t> Watcher::open_slot() {
 void Watcher::set_chain(const pb::Chain& settings) {
   awaiting_load_.erase(settings.id());
   const std::optional<tap::Place> place = tap::find_place(settings, options_.role, options_.node);
-  if (!place) return remove_chain(settings.id());
+  if (!place || settings.evicted()) return remove_chain(settings.id());
   const auto& queues = taps_at(settings, place->stage)[place->listed]->queues();
   queues_.set_chain(settings.id(), place->stage == 0 ? Side::kIn : Side::kOut,
                     {queues.begin(), queues.end()});

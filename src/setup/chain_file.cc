@@ -221,7 +221,10 @@ std::string write_difference(const pb::ChainDifference& difference) {
       common[i][j] =
           before[i] == after[j] ? common[i + 1][j + 1] + 1 : std::max(common[i + 1][j], common[i][j + 1]);
   }
-  std::string out;
+  std::string out =
+      before == after
+          ? "# Its taps have other settings, or none, from after the backup. This puts these back.\n"
+          : "";
   for (size_t i = 0, j = 0; i < before.size() || j < after.size();) {
     if (i < before.size() && j < after.size() && before[i] == after[j]) {
       out += fmt::format("  {}\n", before[i++]);

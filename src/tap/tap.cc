@@ -120,7 +120,7 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   follow_instances(*chain, settings);
   for (Log* log : logs_of(*chain)) log->set_instances_version(settings.instances_version());
   if (settings.evicted() || (settings.shut() && !chain->in_kernel)) stop_admitting(*chain);
-  if (!settings.removed() || wind_down(*chain, loggable(now))) return {};
+  if (!settings.removed() || (wind_down(*chain, loggable(now)) && !settings.evicted())) return {};
   stop_admitting(*chain);
   // While it waits for its last verdicts, its packets still pass the kernel. Some are in the ring already.
   if (chain->in_kernel) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/unheard.h"
 #include "tests/control/operator_fixture.h"
 
@@ -74,6 +76,23 @@ TEST_F(InEffect, H612_AnExpelledTapIsNeverReadyAndIsNotAwaitedToLeave) {
   EXPECT_THAT(apply({watched(chain_spec(2, 1))}), HasSubstr("'server-1', which was expelled"));
   EXPECT_EQ(apply({spec}, true), R"(["exit-1","tagger-1","witness-1"])");
   EXPECT_EQ(apply({watched(chain_spec(3, 0))}), "[]");
+}
+
+TEST_F(InEffect, N2044_ADrainedTapKeepsItsChainsAndTakesNoOther) {
+  fleet_.drain("tagger-0");
+  EXPECT_THAT(apply({chain_spec(3, 0)}), HasSubstr("tap 'tagger-0' is drained"));
+  EXPECT_EQ(apply({watching(2, "eth1:rx")}), "[]");
+  EXPECT_EQ(outcome({"POST", "nodes/tagger-0/undrain"}), "[]");
+  EXPECT_EQ(apply({chain_spec(3, 0)}), "[]");
+}
+
+TEST_F(InEffect, Open_K67_ACutOffTapComesToRefuseAnExpelledServer) {
+  const pb::Identity stolen = identity_of(fleet_.agent("verifier-1").self(), gateway_.wall());
+  isolate("witness-0");
+  EXPECT_EQ(send({"POST", "servers/server-1/expel"}).status, 200);
+  fleet_.world().run_for(120 * kSecond);
+  const node::NodeGate gate(fleet_.process("witness-0"), fleet_.agent("witness-0").directory());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gate.standing(stolen)), "standing");
 }
 
 TEST_F(InEffect, H613_ARemovalWaitsForEveryTagger) {

@@ -224,6 +224,28 @@ TEST_F(Changeovers, AVniThatWasGivenOutAndUpSinceGoesToNoOtherTenant) {
   EXPECT_TRUE(apply(chain_of("globex", 77)));
 }
 
+TEST_F(Changeovers, Open_U26_ATapsWordKeepsNoVniFromAChainOnOtherServers) {
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  remove("chain-50");
+  restore();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(apply(chain_of("acme", 77, 1))), "chain_of");
+}
+
+TEST_F(Changeovers, N2042_PuttingTapsBackToTheBackupsSettingsCountsAsAChange) {
+  pb::ChainSpec later = chain_spec(0, 0);
+  later.set_egress_address("elsewhere:4789");
+  ASSERT_TRUE(apply(later));
+  restore();
+  pb::ControlCommand dry;
+  dry.mutable_apply()->set_dry_run(true);
+  for (const int number : {0, 1}) *dry.mutable_apply()->add_chains() = chain_spec(number, number);
+  const auto tried = fleet_.submit(dry);
+  EXPECT_EQ(tried->unchanged(), 1);
+  EXPECT_EQ(tried->differences_size(), 1);
+  EXPECT_EQ(apply(chain_spec(0, 0))->changed(), 1);
+  EXPECT_EQ(apply(chain_spec(0, 0))->unchanged(), 1);
+}
+
 TEST_F(Changeovers, ATapThatComesLateGivesItsVniToNoOtherTenant) {
   ASSERT_TRUE(apply(chain_of("globex", 77)));
   restore("server-0");

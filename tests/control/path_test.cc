@@ -124,7 +124,7 @@ TEST_F(Path, ARemovedChainsPointIsKeptFromEveryTapOfItsServerAlone) {
   EXPECT_TRUE(watch("other", "eth1:rx", "tagger-9"));
 }
 
-TEST(Staging, GoingLiveMakesAnotherChainAtOnceAndIsForGood) {
+TEST(Staging, N2026_N2027_GoingLiveMakesAnotherChainAtOnceAndTheTrialGetsItsLastVerdicts) {
   Started fleet({}, 0);
   pb::ChainSpec spec = watched(chain_spec(0, 0));
   spec.set_staged(true);
@@ -137,7 +137,14 @@ TEST(Staging, GoingLiveMakesAnotherChainAtOnceAndIsForGood) {
   EXPECT_EQ(fleet.state()->chain(2), nullptr);
 
   EXPECT_EQ(fleet.apply(dry.apply().chains(0))->added(), 1);
-  EXPECT_TRUE(fleet.state()->chain(1)->retired());
+  EXPECT_LT(fleet.time_until_in_step(20 * kSecond), kForever);
+  ASSERT_NE(fleet.held_by(spec.exit()), nullptr);
+  EXPECT_TRUE(fleet.held_by(spec.exit())->evicted());
+  EXPECT_NE(fleet.held_by(fleet.state()->chain(1)->verifier()), nullptr);
+  EXPECT_EQ(fleet.apply(dry.apply().chains(0))->unchanged(), 1);
+  EXPECT_EQ(fleet.status()->chains(), 1);
+
+  EXPECT_LT(fleet.time_until([&] { return fleet.state()->chain(1)->retired(); }, 20 * kSecond), kForever);
   EXPECT_LT(fleet.time_until_in_step(20 * kSecond), kForever);
   EXPECT_EQ(fleet.held_by(spec.tagger()), nullptr);
   EXPECT_NE(fleet.agent(spec.tagger()).directory().find_chain(2), nullptr);

@@ -1,5 +1,7 @@
 #include "control/upgrade.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "control/machine.h"
 #include "raft/saved_state.h"
 #include "tests/control/fixture.h"
@@ -104,6 +106,29 @@ TEST_F(Upgrade, H1107_TheKeyOfSessionsThatEarlierBackupsHaveIsReplaced) {
   const std::string& key = fleet_.state()->tenant("acme")->sign_in().session_key();
   EXPECT_EQ(key.size(), leaked.size());
   EXPECT_NE(key, leaked);
+}
+
+TEST_F(Upgrade, Open_N915_AnOldDiskRunsNoChainOnAVniThatAnEarlierReleaseGaveAway) {
+  const std::string image = fleet_.cache("exit-0");
+  upgrade_from([](ClusterState& state, const std::string&) {
+    pb::ChainRecord first = *state.chain(1);
+    pb::ChainRecord second = first;
+    first.mutable_chain()->set_removed(true);
+    first.set_retired(true);
+    state.put(first);
+    second.mutable_chain()->set_id(state.next_chain_id());
+    second.mutable_chain()->set_tenant("bolt");
+    state.put(second);
+  });
+  ASSERT_LT(fleet_.time_until_in_step(30 * kSecond), kForever);
+  ASSERT_EQ(fleet_.held_by("exit-0"), nullptr);
+  sim::Process& exit = fleet_.process("exit-0");
+  exit.kill();
+  fleet_.cache("exit-0") = image;
+  fleet_.world().network().isolate(exit.address());
+  exit.start();
+  fleet_.world().run_for(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet_.held_by("exit-0"), nullptr), "held_by");
 }
 
 TEST_F(Upgrade, AChangeThatAwaitedANewInlineTapIsWithdrawn) {

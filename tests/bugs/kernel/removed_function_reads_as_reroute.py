@@ -1,4 +1,4 @@
-"""A function is removed while the chain's server is cut off from the ledgers. The command succeeds, and only a second
+"""A function is removed while the chain's server is cut off from the ledgers. The change is saved, and only a second
 later is the function unwired. The wiring never skips a function that the settings have, so nothing may read `reroute`.
 
 With --control the server is not cut off.
@@ -9,6 +9,7 @@ With --control the server is not cut off.
 import os
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from net import CONTROL, Cluster, Job, chain, findings, main, network, sh, sink, tally, trickle
 
@@ -40,7 +41,10 @@ def test():
     if not CONTROL:
         to_ledgers = f"meta l4proto tcp ct original proto-dst {{ {cluster.ledger_ports()} }}"
         sh(f"nft 'add rule ip cut out ct mark 1 {to_ledgers} drop'")
-    cluster.run("chain", "remove-function", "web", "fw")
+    # The command waits for the taps, and the operator does not.
+    removal = ThreadPoolExecutor().submit(cluster.run, "chain", "remove-function", "web", "fw", check=False)
+    while "fw@" in cluster.run("chain", "list").stdout:
+        assert not removal.done() or removal.result().returncode != 2
     time.sleep(1)
     sh("ip link set dev fw-in nomaster; ip link set dev bypass up")
     time.sleep(3)
