@@ -21,3 +21,7 @@ exists.
 It now gets [33 s of doubt](../a-chains-first-seconds.md). The test is `Firewall.F58_MayLetOutWhatIsOlderThanItsChainForAsLongAsItMayHoldAPacket`.
 
 **Reopened.** This entry was "a new key, or a new chain in the kernel, while a function paused gave false `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for a kernel chain's first 33 s. The price of its fix.
+
+**Why it may be a limit.** A function may hold a packet for 30 s, and nobody logged what entered before the chain began. So an honest history has the same logs. Each such packet is now shown as `late_or_injected`, and its block is not clean (H109). Harm to a packet that it holds is told (H803). No second model has checked this.
+
+**Test of what is open.** `Firewall.Open_F58_*`.

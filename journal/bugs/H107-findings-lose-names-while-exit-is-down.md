@@ -1,14 +1,14 @@
 # H107: Findings between healthy taps lose their connections if the exit is down for over ten seconds.
 
-Status: open
+Status: fixed
 Class: OTHER
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
 
-- **Promise.** verdicts.md: a finding names no connection only "if the packet may be any of several connections', or is behind a NAT".
-- **Seen.** The exit is down for 13 s. All 240 injections between two healthy witnesses are told, but 28 to 39 name no connection. One run with a single chain, no `may_drop` and forged connections of their own lost none.
-- **Cause.** Not traced. The likely one: the backlog goes through the core in one step, and `Recovery::forget` drops the runs older than `kLongestReplay` (10 s) before the tap has answered `Given::name`.
-- **Runs.** 3 of 3. 207f277 does not have it.
-- **Fix.** Forget no run that a finding still needs for its name (`Attribution::named_through`).
+**How it showed.** The exit is down for 13 s. All 240 injections between two healthy witnesses are told, but 28 to 39 name no connection. One run with a single chain, no `may_drop` and forged connections of their own lost none.
 
-**Test.** `tests/finds/core/findings_lose_names_while_exit_is_down.py`, which is expected to fail.
+**Cause.** Two. A source's runs were forgotten 10 s behind the core, even if a finding still waited for its tap to name it. And the names were kept for 3 s of the runs' own time, so when the answers about a long backlog came at once, the last pushed out the first. With only the first mended, 25 and 6 of 240 still named none.
+
+**Fix.** Runs are kept from the oldest finding that lacks its name. A name that was asked for lasts as long as its run.
+
+**Test.** `Given.H107_*`, for the second cause. A simulated story of the whole passed without either fix, so the first has no test, and was only read. The tester's script passed on the real programs, with and without its trigger (one run each).

@@ -9,8 +9,6 @@ Class: CLEAN
 
 **Cause.** On the way back, a stage's link counted as routed if it was for any packet.
 
-**Fix.** It goes by the packet's marks. Where only other packets' links to a step are routed, the keyed bits hold the TTL.
+**Fix.** It goes by the packet's marks. Where only other packets' links to a step are routed, the keyed bits hold the TTL. N2100 has the case of a function that may make packets.
 
-**Cost.** Such a chain's taps must be of one release.
-
-**Test.** `Steering.H214_*`, and `WayBack.H214_*` for honest traffic. The tester's script passed on the real programs, with and without its trigger (one run each).
+**Test.** `Answers.H214_*`, and `WayBack.H214_*` for honest traffic. The tester's script passed on the real programs, with and without its trigger (one run each).

@@ -14,3 +14,7 @@ A reviewer (a model) found that the first fix left `policy_sends`. It also left 
 **Test.** `SkippedLog.N1684_*`. None has trailers.
 
 **Reopened.** This entry was "after a lost log, a pool's block counted another flow's policy drops", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A pool's block may count more policy sends than it has packets.
+
+Nothing more was tried.
+
+**Test of what is open.** `Excuses.Open_N1684_*`.

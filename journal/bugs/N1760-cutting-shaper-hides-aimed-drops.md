@@ -18,3 +18,7 @@ of a merged frame. The other counts are then left for any drop of that time.
 **Cost.** Where a queue drops a merged frame whole, all but one of its packets read as ordinary drops.
 
 **Reopened.** This entry was "a shaper that cuts merged frames hides aimed drops as congestion", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Aimed drops pass for congestion, up to what the queue lost of other traffic, and are then not pushed by default. Since the fix, a queue that drops merged frames whole leaves honest congestion as `drop`.
+
+Nothing more was tried.
+
+**Test of what is open.** `QueueLossesTest.Open_N1760_*`, for merged frames.

@@ -1,4 +1,4 @@
-# N1950: three of the simulator's allowances are wider than their proofs
+# N1950: The simulator's audit lets any tap's blindness excuse a deed on any hop.
 
 Status: open
 Class: TEST
@@ -13,4 +13,6 @@ Class: TEST
 
 None lets a harmed block pass as vouched for. No seed is known to lean on them.
 
-**Test.** None is kept.
+**Test.** None can be expected to fail: it is a gap in checking.
+
+**Partly fixed.** The three planted errors now fail the audit (`AuditedKeepalive.N1950_*`, and two of the `N1801_*` tests). What is left is that any tap's blindness excuses a deed on any hop, since the history does not say whose it was.

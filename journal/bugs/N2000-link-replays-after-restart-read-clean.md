@@ -1,4 +1,4 @@
-# N2000: Once a restarted witness's excuse has ended, the link below can replay all that it passed in the last 3 s, with no finding and no doubt.
+# N2000: For up to 3 s after a restarted witness's excuse has ended, replays of what the link below passed in that excuse are doubted, but get no finding.
 
 Status: open
 Class: CLEAN
@@ -15,3 +15,7 @@ after proven overtakers, of which a shadow has none. After the shadow, a copy ha
 The number of exits then exceeds the logged entries, so it is at least an excused stranger. By the code, every gap with a shadow does this, at links and at functions without `may_drop`: also a chain's start, and a new permission.
 
 **Test.** `tests/finds/history/link_replays_after_restart_read_clean.py`, which is expected to fail.
+
+**Partly fixed.** [No exit vanishes](../no-exit-vanishes.md): these replays now leave an `identical_copies` stray, and the block of their time is not clean (`Excuses.N1830_*`, and one run of the script).
+
+**What is left.** They get no finding. Promise 4 lets copies be excused without a bound, so that may be no bug. But hindsight could prove more: once three packets of the shadow have passed their limit with no second exit, they did overtake all that was unlogged. That was not tried.

@@ -1,6 +1,6 @@
 # N2006: For half a minute after a tap's restart, packets that are injected into a connection leave all its blocks clean, and are told only as strays.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
@@ -9,7 +9,8 @@ Class: WRONG
 injects 30 packets into a call. All are told, as strays. Every block of the call's flow is `clean` or `intact` (3 runs of 3). Without the restart, 10 of its 18 blocks are not (1 run).
 This may be what [N1811](N1811-injection-leaves-its-block-under-overload.md) saw, and it needs no overload.
 
-**Cause.** Only read. For 30 s after a gap on any hop above, `Readings::of_extra` lists a slow `reroute` or a held packet under `or`. `Attribution::home_of` gives no block to a lone injection that has other readings, and does not
-doubt the open block either. An extra packet that is only *excused* does keep that block from being clean.
+**Cause.** For 30 s after a gap, an injection lists a slow reroute or a held packet under `or`. Any other reading made it a stray.
 
-**Test.** `tests/finds/core/injection_after_restart_leaves_flow_clean.py`, which is expected to fail.
+**Fix.** Those two readings are about a packet that the gap has doubted already, so the injection keeps its block. It is a stray only if a gap or a copy may hide the packet that it is the altered form of.
+
+**Test.** `Excuses.N2006_*`. The tester's script passed on the real programs, with and without its trigger (one run each).

@@ -9,4 +9,4 @@ Class: WRONG
 
 **How to see it.** `simulate --fresh --seeds 100000`; see the sweep
 
-**Test.** None yet.
+**Since.** With the core of f04d657a, none of 6,600 fresh seeds broke a promise. At the old rate about two would have. The full 100,000 were not run.

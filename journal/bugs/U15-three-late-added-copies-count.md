@@ -9,4 +9,6 @@ Three late or added copies count as overtaking, so what an honest queue then hol
 
 **How to see it.** no test that fails
 
-**Test.** None yet.
+**Why it is hard.** When the third added copy has come out, the logs are those of three packets that overtook the queue. They differ only when the originals follow, up to 3 s later, and a drop must be told before then. The hop has tampered in either case, so the fault is in the count. Late copies of packets that are known to be lost no longer overtake. Nothing more was tried.
+
+**Test of what is open.** `Firewall.Open_U15_*`.

@@ -9,4 +9,6 @@ Honest networks read as tampering: a router's own ICMP error, a DSCP change on a
 
 **How to see it.** no test; traceroute over a `routed` link
 
-**Test.** None yet.
+Nothing was tried. Each case needs a setting that says what the link or function may do.
+
+**Test of what is open.** `Excuses.Open_U17_*`, for DSCP.

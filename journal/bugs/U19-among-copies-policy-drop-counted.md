@@ -9,4 +9,6 @@ Among copies a policy drop is counted in another copy's block, once 14 s late.
 
 **How to see it.** `tests/live_check` allows it
 
-**Test.** None yet.
+**Why it may be a limit.** The logs are the same if the function held each copy until the next came, and blocked the last. No second model has checked this.
+
+**Test of what is open.** `Firewall.Open_U19_*`.

@@ -9,4 +9,6 @@ A dropped packet's block is vouched for if its twin passed a blind instance, cam
 
 **How to see it.** no test that fails
 
-**Test.** None yet.
+**Why it may be no bug.** In each case identical bytes passed every point in time, and promise 3 lets a drop and a replay cancel within a stated window. The cautious answer would make every block unknown for 3 s after each gap and each chain's start. It was not tried, and no second model has checked this.
+
+**Test of what is open.** `Firewall.Open_U4_*`.

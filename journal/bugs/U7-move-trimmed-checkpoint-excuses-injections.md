@@ -1,4 +1,4 @@
-# U7: A move with a trimmed checkpoint excuses injections for 6 s after a gap, and for up to 30 s more inside a function that may drop.
+# U7: A function that may hold very many packets can inject with only a doubt for 30 s, after a move or a new key.
 
 Status: open
 Class: CLEAN
@@ -9,4 +9,8 @@ A move with a trimmed checkpoint excuses injections for 6 s after a gap, and for
 
 **How to see it.** no test that fails
 
-**Test.** None yet.
+**Partly fixed.** Names that are left out go into [filters](../no-exit-vanishes.md), so an ordinary move excuses only those (`Excuses.H903_U7_*`, `Excuses.H115_U7_*`).
+
+**What is left.** A checkpoint's filters weaken above 87,000 names, and no filter can follow a new key. [The manual](../../docs/internals/deciding.md#caps) has the figures. What they excuse is doubted, and never clean. For the key, the overlap could last until the filters have expired, while new ones take both names. That was not tried.
+
+**Test of what is open.** `Firewall.Open_U7_*`.

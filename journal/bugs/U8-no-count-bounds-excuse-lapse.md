@@ -9,4 +9,6 @@ No count bounds the excuse of a lapse at a function that may drop, of an exit's 
 
 **How to see it.** no test
 
-**Test.** None yet.
+**By part.** A function that may drop owes nothing, so its lapse hides no finding, and nothing says which packets to doubt. The same holds for an exit's failed sends. Promise 4 sets no bound for a dead tap. The legs are a true bug: the matching would need one count for several hops. That was not tried.
+
+**Test of what is open.** `Excuses.Open_U8_*`, for the legs.

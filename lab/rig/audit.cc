@@ -200,9 +200,20 @@ class Auditor {
       return packet.unlogged || (copy != act.packet && follows_unlogged(act)) ||
              (may_be_from_blindness(act) && blindness_is_told(act));
     };
-    return std::ranges::any_of(
-        as_extra ? copies_.stream_before(act.packet, act.to) : copies_.stream_after(act.packet, act.to),
-        met_trouble);
+    return std::ranges::any_of(as_extra ? copies_.stream_before(act.packet, act.to) : until_overdue(act),
+                               met_trouble);
+  }
+
+  // The copies from a missing one on, while each that comes out can stand for the oldest that is owed.
+  std::vector<size_t> until_overdue(const Act& act) const {
+    std::vector<size_t> stream = copies_.stream_after(act.packet, act.to);
+    for (size_t owed = 0, next = 1; next < stream.size(); ++next) {
+      const History::Packet& copy = history_.packets[stream[next]];
+      if (next > owed + 1 && copy.departed > history_.packets[stream[owed]].last_seen + kLongestWait)
+        stream.resize(next);
+      owed += copy.last_place >= act.to || copy.last_place < act.from ? 1 : 0;
+    }
+    return stream;
   }
 
   // Whether its link may then have held a packet that had entered unlogged.
@@ -213,13 +224,25 @@ class Auditor {
     });
   }
 
+  // An injected packet that passed a tap unlogged is extra on the link below, where it takes one of the
+  // count.
+  uint64_t taken_below(const History::Allowance& lapse, const Act& act) const {
+    if (act.kind != Kind::kInject || act.from != lapse.place || lapse.forgery == History::kNoPacket) return 0;
+    const Act& hidden = history_.acts[lapse.forgery];
+    const auto also_missed = [&](const History::Allowance& next) {
+      return next.place == act.to && next.to >= lapse.from && next.from <= lapse.to + kLongestWait;
+    };
+    return hidden.packet == History::kNoPacket && std::ranges::none_of(history_.allowances, also_missed) ? 1
+                                                                                                         : 0;
+  }
+
   // Only a packet that was not logged can seem to come from nowhere. No count bounds the copies that a lapse
   // excuses.
   bool spend_allowance(const Act& act) {
     const bool unbounded = act.packet != History::kNoPacket && copies_.of(act.packet).packets > 1;
     const auto fits = [&](const History::Allowance& allowance) {
       if (allowance.unsent != History::kNoPacket && allowance.place != act.from) return false;
-      return (unbounded || allowance.packets > 0) && allowance.place >= act.from &&
+      return (unbounded || allowance.packets > taken_below(allowance, act)) && allowance.place >= act.from &&
              allowance.place <= act.to && (act.kind == Kind::kDrop || allowance.unlogged) &&
              act.time + kLongestWait >= allowance.from && act.time - kLongestWait <= allowance.to;
     };

@@ -174,7 +174,8 @@ class Matcher {
     };
     if (!allowed && !is_shared(kMissing) && !is_shared(kExtra)) return;
     const bool far = !finding->connection && shares_lapses(act, block);
-    const bool placed = in_place(act, block, far ? kForever / 4 : kLongestWait + hidden_for_[index]);
+    const Nanos hidden = verdicts_[block].last_time >= act.time ? hidden_for_[index] : 0;
+    const bool placed = in_place(act, block, far ? kForever / 4 : kLongestWait + hidden);
     const bool apart =
         (placed || near_range(act, block, kLongestWait)) && (among_copies(act) || crowded(act));
     const size_t before = links.size();

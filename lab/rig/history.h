@@ -53,6 +53,8 @@ struct History {
     bool unlogged = false;  // Such packets may also appear from nowhere.
     // The packet that it failed to send, if it is such a lapse. That explains a loss only on the link below.
     size_t unsent = kNoPacket;
+    // The injection that it missed as that left its place, and that is then extra on the link below.
+    size_t forgery = kNoPacket;
 
     bool operator==(const Allowance&) const = default;
   };

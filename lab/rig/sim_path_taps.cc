@@ -104,6 +104,8 @@ void SimPath::watch(size_t place, Side side, const Flight& flight) {
       history_.acts[*flight.injection].unlogged |=
           side == Side::kIn && place == history_.acts[*flight.injection].to;
     add_lapse(place, {Lapse::Kind::kUnlogged, side, process.now(), process.now(), 1, vni_}, true);
+    if (flight.injection && process.up() && side == Side::kOut)
+      history_.allowances.back().forgery = *flight.injection;
   };
   // A tie needs a packet to be logged before it leaves, as one ring sees to.
   const bool is_tied = side == Side::kIn && place <= functions_.size() &&

@@ -75,7 +75,10 @@ bool is_routed_for(const pb::Chain& chain, int stage, Marks packet) {
     return is_routed_to(chain, stage);
   const std::vector<Texts> marked = marked_selectors(chain);
   for (const pb::Function& next : chain.functions() | std::views::drop(stage % exit)) {
-    if ((mark_of(lists_of(next).front(), marked) & ~packet) != 0) continue;
+    const bool may_be_its_own =
+        next.may_send() || !selectors_for(next, kSend).empty() || (permissions_of(next) & kRewrites) != 0;
+    const bool is_selected = (mark_of(lists_of(next).front(), marked) & ~packet) == 0;
+    if (!is_selected && !(may_be_its_own && next.routed())) continue;
     if (next.routed() || (!next.mirror() && faces(next.witness(), true))) return next.routed();
   }
   return chain.exit_routed();

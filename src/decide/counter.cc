@@ -13,6 +13,7 @@ void extend(Nanos& until, Nanos to) { until = std::max(until, to); }
 
 Counter::Counter(int hop, const Hop& shape, size_t hops)
     : hop_(hop), hops_(hops), kind_(shape.kind), rules_(shape.rules), barred_(shape.barred) {
+  if (rules_.may_mark != 0) unmarked_ = shape.unmarked;
   if (kind_ == Hop::kFunction) {
     rules_.envelope = 0;
     rules_.ttl_fall = Rules::kAnyTtl;
@@ -129,13 +130,13 @@ void Counter::unfold(uint64_t key, const Single& single) {
 // Does all that leave() would, if it came out unharmed and in time, and no other packet can have. Otherwise
 // it does nothing.
 bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick) {
-  if (!allows_fall(single.ttl - exit.ttl) || !allows_mark(single.names, exit) ||
+  if (!allows_fall(single.ttl - exit.ttl) || !allows_mark(single.names, exit, source_of(single.id)) ||
       exit.role != Sighting::kWhole || exit.health != Health::kHealthy || exit.unpadded != 0 ||
       exit.alias != 0 || single.hi + kOvertakenLimit < exit.lo ||
       exit.lo <= std::max(shadow_until(), forgot_until_) || recall_.has(name_of(single.names)) ||
       forgotten_.may_have(name_of(single.names), exit.lo))
     return false;
-  if (rules_.may_drop) extend(newest_left_, single.lo);
+  extend(newest_left_, single.lo);
   tick.fates.set_above(id, single.id, false);
   if (proves_order(name_of(single.names)))
     lane_of(source_of(single.id))
@@ -146,7 +147,9 @@ bool Counter::pass_single(const Single& single, const Sighting& exit, Id id, Tic
 }
 
 bool Counter::is_harmed(const Copies& copies, const Sighting& exit) const {
-  if (is_harm(copies.health, exit.health) || (!copies.spoilt && !allows_mark(copies.names, exit)))
+  if (is_harm(copies.health, exit.health) ||
+      (!copies.spoilt &&
+       !allows_mark(copies.names, exit, copies.mixed ? std::nullopt : std::optional(copies.source))))
     return true;
   if (kind_ != Hop::kFunction && !copies.spoilt && exit.unpadded != 0 && exit.unpadded != copies.unpadded)
     return true;
@@ -197,8 +200,8 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   const bool was_recalled = recall_.has(name);
   if (was_recalled && copies == nullptr && kind_ == Hop::kFunction)
     harmed = (harmed || owed_.has(name)) && is_harm(recall_.condition(name).health, exit.health);
+  if (copies != nullptr && !was_recalled) extend(newest_left_, copies->born);
   if (rules_.may_drop) {
-    if (copies != nullptr && !was_recalled) extend(newest_left_, copies->born);
     if (copies == nullptr ? was_recalled : copies->entries.back().hi + kOvertakenLimit < exit.lo)
       last_slow_exit_ = exit.hi;
   }
@@ -284,6 +287,7 @@ bool Counter::pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Na
 void Counter::note_exits_of(const Counter& leg) {
   if (!rules_.may_drop) return;
   extend(last_exit_, leg.last_exit_);
+  extend(newest_left_, leg.newest_left_);
 }
 
 void Counter::take_oldest(Classes::iterator found, const Sighting& exit, Id id, Tick& tick) {

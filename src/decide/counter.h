@@ -85,7 +85,7 @@ class Counter {
   // These are for the sieve. The first says whether an exit with the entry's digest is unharmed, and so soon
   // that no limit can have passed.
   bool passes_at_once(const Sighting& entry, const Sighting& exit) const {
-    return ((entry.envelope ^ exit.envelope) & rules_.envelope) == 0 && allows_mark(entry, exit) &&
+    return ((entry.envelope ^ exit.envelope) & (rules_.envelope | rules_.may_mark)) == 0 &&
            allows_fall(entry.ttl - exit.ttl) && (exit.unpadded == 0 || exit.unpadded == entry.unpadded) &&
            entry.lo <= exit.hi && exit.lo <= entry.hi + std::min(rules_.patience, kOvertakenLimit) / 2;
   }
@@ -151,10 +151,11 @@ class Counter {
   bool allows_fall(int fall) const {  // Of a TTL, beyond suspicion.
     return kind_ == Hop::kFunction ? fall <= kMostRouters : fall >= 0 && fall <= rules_.ttl_fall;
   }
-  bool allows_mark(const Names& entry, const Names& exit) const {
+  bool allows_mark(const Names& entry, const Names& exit, std::optional<Source> from) const {
     const uint64_t before = entry.envelope & rules_.may_mark;
     const uint64_t after = exit.envelope & rules_.may_mark;
-    return after == before || (before != 0 && after == rules_.may_mark);
+    return after == before ||
+           (before != 0 && after == rules_.may_mark && (!from || std::ranges::count(unmarked_, *from) == 0));
   }
   uint64_t key_of(uint64_t name, uint64_t envelope, uint8_t ttl) const;
   Lane& lane_of(Source source);
@@ -215,6 +216,7 @@ class Counter {
   Hop::Kind kind_;
   Rules rules_;
   decltype(Hop::barred) barred_;
+  std::vector<Source> unmarked_;
 
   Classes classes_;
   boost::unordered_flat_map<uint64_t, Single> singles_;  // No key is in both.

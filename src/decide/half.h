@@ -36,8 +36,8 @@ struct Half {
   bool is_replay = false;    // It is extra, and came out just after an identical packet that is not.
   bool was_lost = false;     // It is extra, and a copy that its hop lost may have hidden in a stream since.
   bool is_foreign = false;   // It is extra beside a gap, and the function above never had it.
-  bool mirrored = false;     // A link and its mirror both have it...
-  bool is_echo = false;      // ...and the other's is the one that counts.
+  bool is_echo = false;      // A link and its mirrors all have it, and another's is the one that counts.
+  uint32_t mirrored = 0;     // A bit for each of those hops.
   Cause cause = 0;
 
   Clue clue = kNoClue;

@@ -17,8 +17,10 @@ constexpr Nanos kKept = kLateLimit + 2 * kStallLimit;
 }  // namespace
 
 Matching::Matching(const Chain& chain) : work_(kMostWork) {
-  for (const Hop& hop : chain)
-    shapes_.push_back({hop.from.front(), hop.rules.rewrites, hop.rules.translates(), hop.kind});
+  for (const Hop& hop : chain) {
+    shapes_.push_back({hop.from.front(), 0, hop.rules.rewrites, hop.rules.translates(), hop.kind});
+    for (const int point : hop.from) shapes_.back().from |= uint64_t{1} << point;
+  }
 }
 
 bool Matching::same_bytes(const Half& a, const Half& b) const {
@@ -234,8 +236,7 @@ Matching::Number Matching::find_mirrored(const Half& half) const {
   if (half.budget > 0 || half.near_gap || std::ranges::count(shapes_, Hop::kMirror, &Shape::kind) == 0)
     return kNone;
   const auto copies = [&](int mirror, int link) {
-    return shapes_[mirror].kind == Hop::kMirror && shapes_[link].kind == Hop::kLink &&
-           shapes_[mirror].top == shapes_[link].top;
+    return shapes_[mirror].kind == Hop::kMirror && (shapes_[mirror].from & ~shapes_[link].from) == 0;
   };
   for (const Shelf shelf : {kFree, kTaken}) {
     const Listing last{half.names.digest, half.extra, shelf, kForever};
@@ -244,7 +245,8 @@ Matching::Number Matching::find_mirrored(const Half& half) const {
       if (at->key != last.key || at->extra != last.extra || at->shelf != shelf) break;
       const Half& other = (*this)[at->number];
       const bool is_same = half.extra ? other.seen.hi + kStallLimit >= half.seen.lo : other.seen == half.seen;
-      if (is_same && !other.mirrored && !other.near_gap &&
+      const bool lacks_one = other.hop != half.hop && (other.mirrored >> half.hop & 1) == 0;
+      if (is_same && lacks_one && !other.is_echo && !other.near_gap &&
           (copies(half.hop, other.hop) || copies(other.hop, half.hop)))
         return at->number;
     }
@@ -351,10 +353,12 @@ void Matching::transfer(Archive& archive) {
     Node& node = nodes_[number];
     Half& half = node.half;
     bool is_gap = half.budget > 0;
+    bool is_mirrored = half.mirrored != 0;
     bool is_matched = node.mates > 0;
     archive.flags(half.extra, half.lone, half.harmed, half.near_gap, is_gap, is_matched, half.named,
                   half.may_be_late, half.paired, half.is_foreign, half.is_arrival, node.is_unproven,
-                  is_excused, half.mirrored, half.is_echo);
+                  is_excused, is_mirrored, half.is_echo);
+    if (is_mirrored) archive.number(half.mirrored);
     if (is_excused) excuse(number);
     archive.number(half.hop, last_hop);
     archive.time(half.from);

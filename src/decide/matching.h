@@ -56,8 +56,8 @@ class Matching {
   // It has been told together with another half, or with a clue.
   void set_paired(Number number, bool paired);
 
-  // A deed ahead of a mirror leaves the same half on its link and on the mirror's. This finds the other of
-  // the two, unless that is `mirrored` already.
+  // A deed ahead of a mirror leaves the same half on its link and on each mirror's. This finds the one of
+  // those that counts, unless it has a half of this hop already.
   Number find_mirrored(const Half& half) const;
 
   // Visits a few of the halves that fit it, of each sort.
@@ -109,7 +109,8 @@ class Matching {
     Nanos lag = 0;  // How long after its missing half an extra one may come.
   };
   struct Shape {
-    int top = 0;  // The first hop at which a packet that is missing here can turn up.
+    int top = 0;        // The first hop at which a packet that is missing here can turn up.
+    uint64_t from = 0;  // A bit for each point that sends into it.
     bool rewrites = false;
     bool translates = false;
     Hop::Kind kind = Hop::kLink;

@@ -127,6 +127,8 @@ Finding Readings::of_extra(const Half& half) const {
   const bool was_held =
       chain_[half.hop].rules.may_drop && hops_[half.hop].entry_gap + kLateLimit >= half.from;
   if (since <= half.to || was_held || is_troubled(half)) add_for_extra(finding, half);
+  if (finding.others.empty() && !half.harmed && source_of(half.beside).point == 0)
+    finding.beside = {source_of(half.beside), place_of(half.beside)};
   // It may be a packet that was held too long or led slowly round, if a gap hid its entry or excused its
   // loss.
   for (int hop = 0; hop <= half.hop; ++hop) {
@@ -134,9 +136,9 @@ Finding Readings::of_extra(const Half& half) const {
         (hop == half.hop || (chain_[hop].kind != Hop::kMirror && chain_[half.hop].kind != Hop::kMirror)))
       add_other(finding, hop == half.hop ? Kind::kDrop : Kind::kReroute, hop, half.hop);
   }
-  if (finding.others.empty() && !half.harmed && source_of(half.beside).point == 0)
-    finding.beside = {source_of(half.beside), place_of(half.beside)};
-  if (is_near(hops_[half.hop].last_missing, half)) add_other(finding, Kind::kModify, half.hop, half.hop);
+  // An altered packet may be held for as long as any.
+  if (hops_[half.hop].last_missing + kLateLimit >= half.from)
+    add_other(finding, Kind::kModify, half.hop, half.hop);
   return finding;
 }
 

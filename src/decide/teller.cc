@@ -52,8 +52,9 @@ void Teller::note_mirrored(Number number) {
   const Number earlier = matching_.find_mirrored(half);
   if (earlier == Matching::kNone) return;
   Half& other = matching_[earlier];
-  half.mirrored = other.mirrored = true;
-  (chain_[other.hop].kind == Hop::kMirror && untold_.contains(earlier) ? other : half).is_echo = true;
+  const bool takes_over = chain_[half.hop].kind == Hop::kLink && untold_.contains(earlier);
+  half.mirrored = other.mirrored |= 1U << half.hop | 1U << other.hop;
+  (takes_over ? other : half).is_echo = true;
 }
 
 bool Teller::add_clue(const Half& suspect, bool is_owed, Fates& fates) {
@@ -68,6 +69,8 @@ bool Teller::add_clue(const Half& suspect, bool is_owed, Fates& fates) {
   extra.clue = is_owed ? Half::kOwed : extra.hop == suspect.hop ? Half::kAltered : Half::kBlocked;
   extra.clue_hop = suspect.hop;
   extra.lone &= suspect.lone;
+  // Any packet that a NAT has kept will do as a suspect, so it may just be one that was blocked.
+  extra.named &= extra.clue != Half::kAltered || extra.names.connection == suspect.names.connection;
   extra.from = std::min(extra.from, suspect.from);
   if (fates.hold(suspect.entry)) extra.entry = suspect.entry;
   return true;
@@ -253,8 +256,8 @@ bool Teller::tell(Number first, Number second, Sitting& sitting) {
     const bool counts = !is_counted && (proven > 0 || (spare > 0 && may_inherit(first)));
     spare -= counts ? 1 : 0;
     const bool is_echo = half.is_echo || (both_untold && other->is_echo);
-    half.mirrored |= is_echo;
-    if (both_untold) other->mirrored |= is_echo;
+    half.is_echo = is_echo;
+    if (both_untold) other->is_echo = is_echo;
     (counts && !is_echo ? sitting.out.findings : sitting.out.sequels).push_back(*std::move(finding));
   }
   spare += proven;

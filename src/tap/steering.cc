@@ -26,7 +26,11 @@ Steering::Steering(const pb::Chain& settings) : watched_(settings.select()), res
   for (const Leg& leg : legs_of(settings))
     steps_.push_back({leg.function + 1, leg, settings.functions(leg.function).mirror()});
   steps_.push_back({.stage = exit_stage(settings)});
+  const bool rejects = std::ranges::any_of(settings.functions(), [](const pb::Function& each) {
+    return each.routed() && (permissions_of(each) & kReject) != 0;
+  });
   for (Step& step : steps_ | std::views::drop(1)) {
+    step.routes_rejections = has_back && rejects && cw::is_routed_to(settings, step.stage, true);
     for (Marks packet = 0; packet <= used_; ++packet) {
       const bool is_of_its_way =
           (packet & ~used_) == 0 && ((packet ^ step.leg.wanted) & step.leg.asked & kBackMark) == 0;
@@ -66,8 +70,8 @@ int Steering::end_of_link(int stage, bool leaves, Marks packet) const {
 }
 
 // All links to a step are one hop. If only another packet's link is routed, the keyed bits must hold the TTL.
-Envelope Steering::marked(Envelope envelope, int end_of_link, Marks packet) const {
-  if (!is_routed_to(end_of_link, packet) && steps_[end_of_link].routed.any())
+Envelope Steering::marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const {
+  if (!is_routed && steps_[end_of_link].routed.any())
     envelope ^= (padded(envelope) & kTtlMask) << std::countr_zero(kHeaderMask);
   return (envelope & ~(Envelope{used_} << kMarksAt)) | Envelope{packet} << kMarksAt;
 }

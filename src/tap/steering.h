@@ -38,8 +38,12 @@ class Steering {
   // Where the link ends by which the packet reaches a tap of this stage, or leaves it. A mirror gets a copy
   // of what is on the link past it.
   int end_of_link(int stage, bool leaves, Marks packet) const;
-  bool is_routed_to(int step, Marks packet) const { return steps_[step].routed[packet]; }
-  Envelope marked(Envelope envelope, int end_of_link, Marks packet) const;
+  // A function that rejects a packet need not select its own answer, so that may come by any link.
+  bool is_routed_to(int step, Marks packet, bool is_rejection) const {
+    return steps_[step].routed[packet] ||
+           (is_rejection && packet >= kBackMark && steps_[step].routes_rejections);
+  }
+  Envelope marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const;
 
  private:
   struct Step {
@@ -47,6 +51,7 @@ class Steering {
     Leg leg;
     bool mirror = false;
     std::bitset<size_t{2} * kBackMark> routed;  // By a packet's marks.
+    bool routes_rejections = false;             // On the way back.
   };
 
   Selection watched_;

@@ -48,6 +48,14 @@ Envelope as_it_came(Envelope envelope, const Arrival& arrival) {
   return decapsulated(envelope, arrival.outer_ecn) ^ (arrival.astray ? kUnmarked : 0);
 }
 
+bool may_be_rejection(const packet::Parsed& packet) {
+  const Bytes segment = packet.body.subspan(packet.transport);
+  const uint8_t proto = packet.connection.proto;
+  return proto == packet::kIcmp || proto == packet::kIcmp6 ||
+         (proto == packet::kTcp && segment.size() >= packet::kTcpSize &&
+          (segment[packet::kTcpFlagsAt] & packet::kTcpRst) != 0);
+}
+
 Traits traits_of(const Arrival& arrival, const packet::Parsed& packet) {
   const Bytes segment = packet.body.subspan(packet.transport);
   return {arrival.back, packet.connection.proto == packet::kTcp && !packet.fragment && !packet.cut &&
@@ -325,8 +333,9 @@ void Tap::finish_naming(Namer& namer, const Admitted& admitted, Side side, Bytes
     named.denied = steering->denied(admitted.chain->stage, parsed.connection, traits);
     const Marks marks = named.marks = steering->marks_of(parsed.connection, traits);
     const int end = steering->end_of_link(admitted.chain->stage, leaves, marks);
-    namer.finish(datagram, parsed, steering->is_routed_to(end, marks), named);
-    named.envelope = steering->marked(named.envelope, end, marks);
+    const bool is_routed = steering->is_routed_to(end, marks, traits.back && may_be_rejection(parsed));
+    namer.finish(datagram, parsed, is_routed, named);
+    named.envelope = steering->marked(named.envelope, end, marks, is_routed);
   }
   if (packet::has_service_header(parsed)) [[unlikely]]
     named.envelope |=

@@ -191,9 +191,23 @@ bool Attribution::may_be_any_connections(const decide::Finding& found) const {
   return false;
 }
 
+// A packet that a queue drops ahead of a mirror is missing on several hops, and takes one count.
+bool Attribution::was_lost_in_queue(const decide::Finding& drop) {
+  if (!layout_.has_mirror()) return recovery_.was_lost_in_queue(drop.seen);
+  const auto& [source, tag, lo, hi] = drop.seen;
+  congested_.erase(congested_.begin(), congested_.lower_bound({lo - kTroubleLingers, {}, 0}));
+  auto& [explained, by_hop] = congested_[{lo, source, tag}];
+  uint32_t& own = by_hop[drop.hop];
+  if (own == explained && !recovery_.was_lost_in_queue(drop.seen)) return false;
+  explained = std::max(explained, ++own);
+  return true;
+}
+
 void Attribution::add(const decide::Finding& found, bool is_sequel) {
   const bool back = !layout_.faces(found.seen.source, false);
-  const Marks marks = found.envelope ? *found.envelope >> tap::Steering::kMarksAt : Layout::kAnyPacket;
+  const Marks marks = found.envelope ? *found.envelope >> tap::Steering::kMarksAt |
+                                           layout_.selected_before(found.seen.source.point)
+                                     : Layout::kAnyPacket;
   Finding finding{.kind = found.kind,
                   .packets = is_sequel ? 0U : 1U,
                   .where = layout_.where(found.kind, found.hop, found.last_hop, back, marks),
@@ -205,6 +219,15 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
     finding.where = layout_.hop_name(found.hop, found.seen.source, marks);
   for (const decide::Finding::Other& other : found.others)
     finding.others.push_back({other.kind, layout_.where(other.kind, other.hop, other.last_hop, back, marks)});
+  const auto add_unmarked = [&](Kind kind, int hop, int last_hop) {
+    const Alternative reading{kind, layout_.where(kind, hop, last_hop, back)};
+    if (reading.where != layout_.where(kind, hop, last_hop, back, marks)) finding.others.push_back(reading);
+  };
+  if (!layout_.keeps_marks() && found.seen.source.point > found.hop) {
+    add_unmarked(found.kind, found.hop, found.last_hop);
+    for (const decide::Finding::Other& other : found.others)
+      add_unmarked(other.kind, other.hop, other.last_hop);
+  }
   // The core does not say by which link a packet came to an exit of both directions.
   const auto add_way_back = [&](Kind kind, int hop) {
     if (kind != Kind::kReroute && layout_.hop_name(hop, true, marks) != layout_.hop_name(hop, false, marks))
@@ -217,7 +240,7 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
     finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
   if (found.kind == Kind::kDrop && !Layout::is_function(found.hop))
-    finding.congestion = recovery_.was_lost_in_queue(found.seen);
+    finding.congestion = was_lost_in_queue(found);
   // The order of the logs places an injection alike for every owner, which the clocks would not.
   const bool is_placed = found.beside && found.beside->source == assembler_.source() &&
                          found.seen.lo <= recovery_.sent_by(*found.beside) + tap::kMaxRunTime;
@@ -264,8 +287,11 @@ Block* Attribution::home_of(const LooseFinding& loose) {
   }
   if (loose.finding.kind != Kind::kInject || loose.seen.hi - loose.seen.lo > tap::kMaxBlockTime)
     return nullptr;
-  // It has no copies, and may be the harmed form of its connection's packet in another block.
-  if (loose.lone && !loose.finding.others.empty()) return nullptr;
+  // It has no copies, and may be the harmed form of its connection's packet in another block. A `modify`
+  // alone under `or` says only that its hop has lately lost a packet, and a gap long ago adds none.
+  const std::vector<Alternative>& others = loose.finding.others;
+  if (loose.lone && others.size() > 1 && std::ranges::count(others, Kind::kModify, &Alternative::kind) > 0)
+    return nullptr;
   Block* block = assembler_.block_during(loose.seen.lo, loose.seen.hi, loose.seen.connection);
   const bool is_older = loose.from < loose.seen.lo - tap::kMaxRunTime;
   return block != nullptr && is_older && loose.from < block->origin.start ? nullptr : block;

@@ -32,6 +32,9 @@ class Attribution {
   // each answer of a tap's.
   void add(const decide::Output& output, const decide::Core& core, Told told);
 
+  // Whether its tagger is written off, so that its open blocks may never get their verdicts.
+  bool is_silent() const { return recovery_.is_silent(assembler_.source().instance); }
+
   // Whether a finding may yet come to one of its blocks.
   bool holds(const Round& round) const;
 
@@ -54,6 +57,7 @@ class Attribution {
   void restore();
   void add(const decide::Doubt& doubt);
   void add(const decide::Finding& found, bool is_sequel);
+  bool was_lost_in_queue(const decide::Finding& drop);
   void add_excused(const decide::Extra& extra);
   void add_sent(const decide::Extra& extra);
   bool try_to_place(LooseFinding& loose, const decide::Core& core);
@@ -75,6 +79,13 @@ class Attribution {
   std::set<decide::Place>
       missing_;  // The tagger's packets that did not come out whole, while those may name them.
   std::map<decide::Source, Spells> unwatched_;
+
+  // The latest missing packets, by when, where and in which connection they entered a link.
+  struct Congested {
+    uint32_t explained = 0;
+    std::map<int, uint32_t> by_hop;
+  };
+  std::map<std::tuple<Nanos, decide::Source, Tag>, Congested> congested_;
 
   // The latest packets that strays have counted, and whether each came out of a blind tap.
   static constexpr size_t kMostCounted = 64;

@@ -55,7 +55,9 @@ std::vector<decide::Output> share_out(decide::Output output, const Entries& entr
     for (size_t tagger = 0; entries.size() > 1 && tagger < entries.size(); ++tagger) {
       const Block* block = entries[tagger]->assembler.block_during(seen.lo, seen.hi, seen.connection);
       // The open blocks of a silent tagger last for ever.
-      if (block == nullptr || block->origin.start < seen.lo - 2 * tap::kMaxBlockTime) continue;
+      if (block == nullptr || entries[tagger]->attribution.is_silent() ||
+          block->origin.start < seen.lo - 2 * tap::kMaxBlockTime)
+        continue;
       chosen = tagger;
       if (!block->is_pool) break;
     }

@@ -21,6 +21,7 @@ class Layout {
     for (const Leg& leg : legs_of(chain)) {
       const pb::Function& function = chain.functions(leg.function);
       functions_.push_back({leg, function.name(), (permissions_of(function) & kNat) != 0, function.mirror()});
+      keeps_marks_ &= permissions_of(function) == 0 && !leg.may_send;
     }
     for (const auto& [id, tap, has_siblings, faces] : recover::sources_of(chain))
       sources_.push_back({id, tap->name(), has_siblings, faces});
@@ -48,6 +49,8 @@ class Layout {
     return std::ranges::any_of(functions_ | std::views::take(point / 2), &Function::translates);
   }
 
+  bool has_mirror() const { return std::ranges::any_of(functions_, &Function::mirror); }
+
   std::string tap_name(size_t point) const {
     return point == 0 ? "tagger" : point >= exit() ? "exit" : functions_[(point - 1) / 2].name;
   }
@@ -58,6 +61,14 @@ class Layout {
       return each.faces[back ? 1 : 0] && each.id.point == source.point &&
              (each.id == source || std::ranges::count(sources_, source, &Source::id) == 0);
     });
+  }
+
+  // Whether a packet's marks on one link say which functions it came through. If not, a function may have
+  // changed or made it.
+  bool keeps_marks() const { return keeps_marks_; }
+  // Those that the function selects which a packet has just left at this point, if any.
+  Marks selected_before(size_t point) const {
+    return point > 0 && point % 2 == 0 ? functions_[point / 2 - 1].selected : 0;
   }
 
   // Both directions end in one hop, so only there does `back` matter. A link begins at the last function that
@@ -127,6 +138,7 @@ class Layout {
 
   std::vector<Function> functions_;
   std::vector<Source> sources_;
+  bool keeps_marks_ = true;
 };
 
 }  // namespace cw::verify

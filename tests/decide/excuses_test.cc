@@ -14,20 +14,6 @@ auto is_told(Kind kind, int hop) { return AllOf(Field(&Finding::kind, kind), Fie
 
 class Excuses : public Firewall {
  protected:
-  static Sighting packet(uint64_t name, Nanos at, uint8_t ttl = 0, Health health = Health::kHealthy) {
-    return {{name, name, 0, kConnection}, at, at, 1, ttl, health};
-  }
-  void see(std::initializer_list<uint8_t> points, const Sighting& sighting) {
-    for (const uint8_t point : points) add({point}, sighting);
-  }
-  void let_out(uint64_t name, Nanos at) { see({2, 3}, packet(name, at)); }
-  void start_in_traffic() {
-    for (uint8_t point = 0; point < kPoints; ++point) core.add({.source = {point}, .is_start = true});
-  }
-  // One that is unlike any other in each period.
-  void others(Nanos from, Nanos to, Nanos period, uint8_t points = kPoints) {
-    for (Nanos at = from; at < to; at += period) send(test::mix(at), at, points);
-  }
   void move(const std::string& saved) { core = std::move(*Core::load(chain, core.now(), saved)); }
   // Each of these points gets a second instance, which only logs what it is given.
   void branch(const Chain& shape, std::initializer_list<uint8_t> points) {
@@ -211,6 +197,22 @@ TEST_F(Excuses, N1830_AReplayThatPassesForARecalledCopyIsShown) {
   EXPECT_EQ(out.excused.size(), 1);
 }
 
+// Packet 2 only passed a tap unlogged, but the lapse's count goes to the altered form of packet 3.
+TEST_F(Excuses, N1831_ADropBesideALapseIsNoSequelOfAPacketThatAFunctionRecalls) {
+  core = Core(plain_chain(std::vector<Rules>{{.may_drop = true}, {}}), 0);
+  core.add({{1}, Gap::kForgot});
+  core.add({{4}, Gap::kUnlogged, kSecond, kSecond, 1});
+  see({0, 1, 2, 3, 4}, packet(1, kSecond));
+  see({0, 1, 2, 3, 5}, packet(2, kSecond));
+  see({0, 1, 2, 3, 4}, {{3, 3, 0, kConnection + 1}, kSecond, kSecond});
+  see({5}, {{4, 4, 0, kConnection + 1}, kSecond, kSecond});
+  seconds = {{4}, {5}};
+  finish();
+  EXPECT_THAT(out.findings, Each(Field(&Finding::hop, 4)));
+  EXPECT_EQ(out.findings.size(), 2);
+  EXPECT_THAT(out.sequels, IsEmpty());
+}
+
 TEST_F(Excuses, H305_WhatOneTaggerDidNotSendExcusesNoDropOfAnothers) {
   branch(chain, {0});
   core.add({{0, 1}, Gap::kUnsent, kSecond, 2 * kSecond});
@@ -253,7 +255,7 @@ TEST_F(Excuses, AJoinersGapExcusesNoPacketThatWasSentBeforeItWasListed) {
   EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::packet, Packet{{0}, 0})));
 }
 
-TEST_F(Excuses, H103_AFunctionIsNotSilentWhileAnotherLegLetsPacketsOut) {
+TEST_F(Excuses, H103_N2307_AFunctionIsNotSilentWhileAnotherLegLetsPacketsOut) {
   Chain shape = plain_chain(std::vector<Rules>{{.may_drop = true}, {}});
   shape[1].legs = {3};
   shape[3].legs = {1};
@@ -262,7 +264,11 @@ TEST_F(Excuses, H103_AFunctionIsNotSilentWhileAnotherLegLetsPacketsOut) {
   for (const size_t sift_from : {size_t{1}, SIZE_MAX}) {
     core = Core(shape, 0);
     out = {};
+    send(3, kTick, 2);
     send(1, kSecond, 2);
+    Sighting slow = packet(3, kSecond + kTick);
+    slow.route = 4;
+    see({2, 5}, slow);
     Sighting passing = packet(2, 2 * kSecond);
     passing.route = 4;
     see({0, 3, 4, 5}, passing);
@@ -312,6 +318,43 @@ TEST_F(Excuses, H211_ADeedAheadOfAMirrorCountsOnceAndOnItsLink) {
   finish();
   EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kDrop, 1), is_told(Kind::kModify, 1),
                                         is_told(Kind::kInject, 1), is_told(Kind::kDrop, 0)));
+}
+
+TEST_F(Excuses, N2302_N2306_ADeedCountsOnceWithTwoMirrorsAndOnALinkWithOtherSenders) {
+  core = Core({{}, {Hop::kMirror}, {Hop::kMirror, {}, {1}}, {.from = {0, 1}}}, 0);
+  for (const uint64_t name : {1, 2}) {
+    Sighting sent = packet(name, static_cast<Nanos>(name) * 10 * kSecond);
+    see({0}, sent);
+    sent.route = 7;
+    see({1}, sent);
+  }
+  see({2, 3, 4}, packet(3, 20 * kSecond));
+  seconds = {{4}};
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(is_told(Kind::kDrop, 3), is_told(Kind::kModify, 3)));
+}
+
+TEST_F(Excuses, N2301_AQueueMarksOnlyThePacketsOfItsOwnLink) {
+  Chain shape = chain;
+  shape[0] = {.rules = {.envelope = ~uint64_t{3}, .may_mark = 3}, .unmarked = {{0, 1}}};
+  branch(shape, {0});
+  for (const uint8_t tagger : {0, 1}) {
+    add({0, tagger}, {{tagger + 1U, tagger + 1U, 2, kConnection}, kSecond, kSecond});
+    see({1, 2, 3}, {{tagger + 1U, tagger + 1U, 3, kConnection}, kSecond, kSecond});
+  }
+  finish();
+  EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::packet, Packet{{0, 1}})));
+}
+
+TEST_F(Excuses, N2308_ANatsAlteredPacketIsNotNamedAfterAnotherConnectionsBlockedOne) {
+  for (const uint32_t seems_of : {kConnection, kConnection + 1}) {
+    core = Core(plain_chain(std::vector<Rules>{{.may_drop = true, .rewrites = true}}), 0);
+    out = {};
+    send(1, kSecond, 2);
+    see({2, 3}, {{2, 2, 0, seems_of}, kSecond, kSecond});
+    finish();
+    EXPECT_THAT(out.findings, ElementsAre(Field(&Finding::named, seems_of == kConnection)));
+  }
 }
 
 TEST_F(Excuses, H210_APacketThatIsLedIntoAFunctionThatItMustSkipIsOneReroute) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "decide/core.h"
+#include "tests/decide/random.h"
 
 namespace cw::decide {
 
@@ -18,6 +19,20 @@ class Firewall : public testing::Test {
       add({point}, {{name, name, 0, kConnection}, at, at + error});
   }
   void add(Source source, const Sighting& sighting) { core.add(source, {&sighting, 1}); }
+  static Sighting packet(uint64_t name, Nanos at, uint8_t ttl = 0, Health health = Health::kHealthy) {
+    return {{name, name, 0, kConnection}, at, at, 1, ttl, health};
+  }
+  void see(std::initializer_list<uint8_t> points, const Sighting& sighting) {
+    for (const uint8_t point : points) add({point}, sighting);
+  }
+  void let_out(uint64_t name, Nanos at) { see({2, 3}, packet(name, at)); }
+  void start_in_traffic() {
+    for (uint8_t point = 0; point < kPoints; ++point) core.add({.source = {point}, .is_start = true});
+  }
+  // One that is unlike any other in each period.
+  void others(Nanos from, Nanos to, Nanos period, uint8_t points = kPoints) {
+    for (Nanos at = from; at < to; at += period) send(test::mix(at), at, points);
+  }
   void reach(Nanos through) {
     for (uint8_t point = 0; point < kPoints; ++point) core.reach({point}, through);
     core.advance(out);

@@ -46,11 +46,12 @@ SmallLogs small_logs(Random& r) {
 // Gives each entry each exit that it can have, or none.
 class Search {
  public:
-  // `slack` is how far out two times may be that the core compares.
-  Search(const SmallLogs& logs, Nanos slack)
+  // `slack` is how far out two times may be that the core compares. Each limit is longer by `grace`.
+  Search(const SmallLogs& logs, Nanos slack, Nanos grace = 0)
       : may_be_lost(logs.in.size()),
         logs_(logs),
         slack_(slack),
+        grace_(grace),
         exit_of_(logs.in.size()),
         taken_(logs.out.size()) {
     try_from(0);
@@ -68,6 +69,7 @@ class Search {
   }
 
   bool is_overdue(Nanos entered, Nanos left) const {
+    left -= grace_;
     std::set<uint64_t> passed;
     for (size_t i = 0; i < logs_.in.size(); ++i) {
       const bool has_passed = exit_of_[i] >= 0 && logs_.out[exit_of_[i]].lo + 400 * ms < left;
@@ -145,6 +147,7 @@ class Search {
 
   const SmallLogs& logs_;
   Nanos slack_;
+  Nanos grace_;
   std::vector<int> exit_of_;
   std::vector<bool> taken_;
 };
@@ -206,8 +209,10 @@ TEST(Oracle, AgreesOnSmallLogsOfOneHop) {
     }
     if (!exact || logs.above || logs.below) continue;
     tally.count("exact logs with no gap that no honest history fits", search.fewest_deeds > 0);
-    tally.count("exact logs with no gap that no honest history fits, and that got no finding",
-                search.fewest_deeds > 0 && got.shown().empty());
+    if (search.fewest_deeds == 0 || !got.shown().empty()) continue;
+    tally.count("of those, logs with no finding");
+    if (Search(logs, 0, kTick).fewest_deeds > 0)
+      tally.fail("it is silent, though a limit was passed by over a tick");
   }
 }
 

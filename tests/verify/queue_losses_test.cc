@@ -1,5 +1,6 @@
 #include "verify/recover/queue_losses.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace cw::recover {
@@ -33,6 +34,12 @@ TEST_F(QueueLossesTest, N1760_ExplainsNoMorePacketsThanWereCounted) {
   EXPECT_FALSE(take(1, 1030));
   EXPECT_FALSE(take(2, 1020));
   EXPECT_FALSE(take(1, 1020)) << "a further packet of a merged frame";
+}
+
+TEST_F(QueueLossesTest, Open_N1760_ExplainsEveryPacketOfAMergedFrameThatWasDroppedWhole) {
+  int explained = 0;
+  for (int packet = 0; packet < 10; ++packet) explained += take(1, 1010) ? 1 : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(explained, 10), "explained");
 }
 
 TEST_F(QueueLossesTest, ExplainsNothingAtAnotherTimeOrPlace) {

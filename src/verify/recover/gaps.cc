@@ -97,8 +97,10 @@ void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLo
     // Only a packet that the tap passed on can have waited in its stall.
     if (log != nullptr && gap.kind == Gap::kUnlogged) gap.to = log->sent_by(gap.to);
     if (gap.listed > kLongAgo) gap.listed -= seam.error;
-    gap.to += seam.error;
-    gap.from = std::max(gap.from, seam.start) - seam.error;
+    // The seam's error matters only against what a saved core holds.
+    const Nanos held_until = seam.start + 2 * decide::kStallLimit;
+    gap.to = std::max(gap.to, std::min(gap.to, held_until) + seam.error);
+    if (gap.from <= held_until + seam.error) gap.from = std::max(gap.from, seam.start) - seam.error;
     if (gap.to > seam.start) core.add(gap);
     if (gap.lapse) untaken_.push_back(gap);
   }

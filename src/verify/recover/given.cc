@@ -10,12 +10,17 @@ constexpr size_t kMostAskedForAName = 8;
 
 }  // namespace
 
+void Given::pop() {
+  wanted_.erase(wanted_.begin(), wanted_.upper_bound({runs_.front().id, UINT32_MAX}));
+  runs_.pop();
+}
+
 void Given::forget_before(Nanos time) {
-  while (!runs_.empty() && runs_.front().bounds.hi < time) runs_.pop();
+  while (!runs_.empty() && runs_.front().bounds.hi < time) pop();
 }
 
 void Given::forget_before(RunId id) {
-  while (!runs_.empty() && runs_.front().id < id) runs_.pop();
+  while (!runs_.empty() && runs_.front().id < id) pop();
 }
 
 const Given::Run* Given::first_not_in(decide::Place taken, Nanos now) const {
@@ -54,6 +59,7 @@ std::optional<std::optional<Connection>> Given::name(Tag tag, Bounds time, Point
     Run& run = runs_[index];
     if (run.end == run.place) continue;
     ++asked;
+    if (const std::optional<Connection>& found = wanted_[{run.id, tag}]) return found;
     if (run.for_names == Asked::kNot) log.ask_details(run.id);
     run.for_names = std::max(run.for_names, Asked::kWaiting);
     waits |= run.for_names == Asked::kWaiting;
@@ -68,7 +74,13 @@ void Given::answer(const tap::Evidence& evidence, const PointLog& log) {
     Run* run = std::ranges::lower_bound(runs_, id, {}, &Run::id);
     if (log.log_of(id) != evidence.question.log || run == runs_.end() || run->id != id) continue;
     run->for_names = Asked::kAnswered;
-    for (const tap::Detail& packet : evidence.details) remember(packet, run->bounds.hi);
+    for (const tap::Detail& packet : evidence.details) {
+      remember(packet, run->bounds.hi);
+      for (const Tag tag : {packet.sighting.tag, packet.former ? packet.former->tag : packet.sighting.tag}) {
+        if (const auto wanted = wanted_.find({id, tag}); wanted != wanted_.end())
+          wanted->second = packet.connection;
+      }
+    }
   }
 }
 

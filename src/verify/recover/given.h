@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "decide/core.h"
 #include "permit/recent_table.h"
 #include "verify/recover/point_log.h"
@@ -36,7 +38,11 @@ class Given {
   void answer(const tap::Evidence& evidence, const PointLog& log);
 
  private:
+  void pop();
+
   verify::Fifo<Run> runs_;
+  // What name() has asked for. It lasts as long as its run, since answers about a long backlog come at once.
+  std::map<std::pair<RunId, Tag>, std::optional<Connection>> wanted_;
   packet::RecentTable<Connection> connections_{decide::kStallLimit};  // By their tags.
 };
 

@@ -62,6 +62,8 @@ void add_ends(const pb::Chain& chain, decide::Chain& shape) {
       decide::Hop& link = shape[below.id.point - 1];
       if (std::ranges::count(link.from, above.id.point) == 0) continue;
       if (!above.meets(below)) link.barred.emplace_back(above.id, below.id.instance);
+      if (above.tap->queues().empty() && std::ranges::count(link.unmarked, above.id) == 0)
+        link.unmarked.push_back(above.id);
       if (!above.tap->queues().empty()) link.rules.may_mark = kEcnMask;
       link.rules.envelope = ~link.rules.may_mark;
     }

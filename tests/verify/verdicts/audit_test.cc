@@ -231,8 +231,20 @@ TEST_F(AuditedKeepalive, N1801_LetsADropBeToldAsAStrayAtItsEnd) {
                          .outcome = Outcome::kTampered,
                          .findings = {{Kind::kDrop, 1, kLink, kCall.connection()}}});
   });
-  verdicts_.back().first_time = verdicts_.back().last_time = 110 * kSecond;
-  EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+  for (const Nanos second : {92, 110}) {
+    verdicts_.back().first_time = verdicts_.back().last_time = second * kSecond;
+    EXPECT_THAT(wrong(), Contains(HasSubstr("false finding")));
+  }
+}
+
+TEST_F(AuditedKeepalive, N1950_ExcusesNoBacklogThatPassedItsLimitBeforeBlindness) {
+  play(0);
+  blind(verdicts_.back());
+  for (const int copy : {0, 1, 2}) {
+    act(Kind::kDrop, 100 + 2 * copy, copy);
+    history_.packets[copy].last_place = 1;
+  }
+  EXPECT_THAT(wrong(), Contains(HasSubstr("missed with no excuse")));
 }
 
 TEST_F(AuditedKeepalive, N1801_LetsADropAndOneInjectionAtItsEndReadAsAModification) {
@@ -259,6 +271,14 @@ TEST_F(DroppedTwin, N1801_IfAloneSharesALapseOnlyWithTheInjectionThatItHid) {
   verdicts_.push_back(verdicts_[0]);
   verdicts_.back().flow = kStrayFlow;
   EXPECT_THAT(wrong(), IsEmpty());
+  history_.acts.push_back(
+      {Kind::kInject, "ids>dpi", kCall.connection(), kStart, History::kNoPacket, 0, 2, 3, true});
+  history_.allowances[0].forgery = 1;
+  history_.acts[0].optional = true;
+  ++verdicts_.back().packets;
+  EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));  // N1950.
+  history_.acts.pop_back();
+  history_.acts[0].optional = false;
   history_.acts[1].unlogged = false;
   EXPECT_THAT(wrong(), ElementsAre(HasSubstr("missed with no excuse")));
 }

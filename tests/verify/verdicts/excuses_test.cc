@@ -1,4 +1,6 @@
 // Trouble in one place costs no finding, and no finding's name, in another.
+#include <gtest/gtest-spi.h>
+
 #include "lab/traffic/rewrite.h"
 #include "tests/verify/verdicts/played_chain.h"
 
@@ -10,22 +12,40 @@ using testing::Pair;
 
 constexpr uint32_t kForged = 60'000'000;
 
-TEST(Excuses, H107_FindingsKeepTheirConnectionsWhileTheExitIsDown) {
+PlayedChain::Datagram marked(const PlayedChain::Datagram& datagram, uint8_t traffic_class) {
+  const auto frame = datagram.begin() + packet::kVxlanSize;
+  Frame bytes =
+      rewritten(Frame(frame, datagram.end()), [&](Frame& each) { each[kIpAt + 1] = traffic_class; });
+  bytes.insert(bytes.begin(), datagram.begin(), frame);
+  return bytes;
+}
+
+TEST(Excuses, N2006_AnInjectionLongAfterARestartIsInItsBlock) {
   PlayedChain chain;
   uint32_t sent = 0;
-  uint16_t forged = 0;
-  chain.every(170 * kMillisecond, 33 * kSecond, [&] { chain.send(PlayedChain::packet(++sent)); });
-  chain.every(kSecond, 30 * kSecond, [&] {
-    chain.send(PlayedChain::packet(++sent, ++forged));
-    chain.deliver(2, PlayedChain::packet(kForged, forged), 4 * kMillisecond);
-  });
-  chain.world.after(10 * kSecond, [&] { chain.tap(PlayedChain::kExit).kill(); });
-  chain.world.after(23 * kSecond, [&] { chain.tap(PlayedChain::kExit).start(); });
-  chain.world.run_for(33 * kSecond);
-  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject firewall>ids", 30)));
-  for (const Verdict& verdict : chain.saved().verdicts) {
-    for (const Finding& finding : verdict.findings) EXPECT_TRUE(finding.connection);
-  }
+  chain.every(10 * kMillisecond, 25 * kSecond, [&] { chain.send(PlayedChain::packet(++sent)); });
+  chain.world.after(kSecond, [&] { chain.tap(1).restart(); });
+  chain.world.run_for(20'205 * kMillisecond);
+  const Nanos forged = chain.tap(0).steady_wall();
+  chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(kForged));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("inject dpi>exit", 1)));
+  EXPECT_EQ(chain.block_of(20000, forged).outcome, Outcome::kTampered);
+}
+
+TEST(Excuses, N2003_IdleTimeBeforeAReplayLengthensNoLaterExcuse) {
+  PlayedChain chain;
+  uint32_t sent = 0;
+  chain.send(PlayedChain::packet(++sent));
+  chain.world.run_for(1000 * kSecond);
+  chain.verifier->restart();
+  chain.world.run_for(2 * kSecond);
+  chain.every(10 * kMillisecond, 10 * kSecond, [&] { chain.send(PlayedChain::packet(++sent)); });
+  chain.world.run_for(5 * kSecond);
+  chain.tap(1).restart();
+  chain.play = [first = sent + 30](size_t hop, const PlayedChain::Datagram& packet) {
+    return hop == 0 && PlayedChain::serial(packet) - first < 10;
+  };
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop tagger>firewall", 10)));
 }
 
 TEST(Excuses, H115_U7_ABusyFirewallsForgeriesAreToldAfterAReplay) {
@@ -46,12 +66,6 @@ TEST(Excuses, H115_U7_ABusyFirewallsForgeriesAreToldAfterAReplay) {
 TEST(Excuses, H215_OnlyADeclaredQueueMayMarkCongestion) {
   for (const size_t link : {0, 2}) {
     PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.mutable_tagger()->add_queues("eth0"); });
-    const auto marked = [](const PlayedChain::Datagram& datagram, uint8_t ecn) {
-      const auto frame = datagram.begin() + packet::kVxlanSize;
-      Frame bytes = rewritten(Frame(frame, datagram.end()), [&](Frame& each) { each[kIpAt + 1] = ecn; });
-      bytes.insert(bytes.begin(), datagram.begin(), frame);
-      return bytes;
-    };
     chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
       const bool marks = hop == link && PlayedChain::serial(datagram) % 100 == 50;
       if (marks) chain.deliver(hop, marked(datagram, 3));
@@ -64,6 +78,74 @@ TEST(Excuses, H215_OnlyADeclaredQueueMayMarkCongestion) {
     for (const Verdict& verdict : chain.saved().verdicts)
       EXPECT_TRUE(link > 0 || verdict.outcome == Outcome::kClean || verdict.intact);
   }
+}
+
+TEST(Excuses, N2303_ALinkIsNamedByTheNatThatAPacketLeftThoughItNoLongerSelectsIt) {
+  PlayedChain chain(1, {"nat"},
+                    [](pb::Chain& settings) { settings.mutable_functions(0)->add_select("dst port 7"); });
+  int copies = 0;
+  chain.play = [&](size_t hop, const PlayedChain::Datagram&) {
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, PlayedChain::packet(1, 8));
+    return hop == PlayedChain::kFirewall || (hop == 2 && ++copies == 1);
+  };
+  chain.send([](uint32_t) { return PlayedChain::packet(1, 7); }, 100 * kMillisecond, 200 * kMillisecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
+}
+
+TEST(Excuses, N2305_AMirrorSpendsNoneOfAQueuesCount) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) {
+    settings.mutable_tagger()->add_queues("eth0");
+    settings.mutable_functions(0)->set_mirror(true);
+  });
+  chain.play = [](size_t, const PlayedChain::Datagram&) { return true; };
+  const Nanos from = chain.tap(0).now();
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, 5 * kMillisecond, 60 * kMillisecond);
+  chain.tap(0).program<SimTap>()->tap().add_lapse(
+      {tap::Lapse::Kind::kCongested, tap::Side::kIn, from, chain.tap(0).now(), 10, 1});
+  EXPECT_EQ(chain.findings()["drop tagger>ids"], 12);
+  uint32_t unexplained = 0;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    for (const Finding& each : verdict.findings)
+      unexplained += each.congestion ? 0 : each.packets + each.sequels;
+  }
+  EXPECT_EQ(unexplained, 2 + 2);
+}
+
+TEST(Excuses, Open_U17_ARoutedLinkMaySetAnotherDscp) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.mutable_functions(0)->set_routed(true); });
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    if (hop == 0) chain.deliver(hop, marked(datagram, 0x28));
+    return hop == 0;
+  };
+  chain.send(PlayedChain::packet(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), testing::IsEmpty()), "modify");
+}
+
+TEST(Excuses, Open_U8_AWitnessesCountIsSpentOnceInAllItsLegs) {
+  PlayedChain chain(1, {},
+                    [](pb::Chain& settings) { settings.mutable_functions(1)->add_allow("drop udp port 7"); });
+  uint32_t sent = 0;
+  chain.every(10 * kMillisecond, 5 * kSecond, [&] { chain.send(PlayedChain::packet(++sent)); });
+  chain.play = [](size_t hop, const PlayedChain::Datagram& packet) {
+    return hop == 2 && PlayedChain::serial(packet) == kForged;
+  };
+  chain.world.run_for(kSecond);
+  for (const uint16_t port : {7, 8}) chain.send(PlayedChain::packet(kForged, port));
+  chain.world.run_for(5 * kMillisecond);
+  chain.tap(2).program<SimTap>()->overflow(tap::Side::kIn);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1))),
+                          "Actual: {}");
+}
+
+TEST(Excuses, Open_N1684_ABlockCountsNoMoreSendsThanPackets) {
+  PlayedChain chain(1, {}, [](pb::Chain& settings) { settings.mutable_functions(0)->set_may_send(true); });
+  const Nanos sent = chain.tap(0).steady_wall();
+  chain.send(PlayedChain::packet(1));
+  for (uint16_t port = 1; port <= 9; ++port)
+    chain.deliver(PlayedChain::kFirewall, PlayedChain::packet(kForged, port), 20 * kMillisecond);
+  ASSERT_THAT(chain.findings(), testing::IsEmpty());
+  const Verdict block = chain.block_of(20000, sent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(block.policy_sends, block.packets), "policy_sends");
 }
 
 }  // namespace

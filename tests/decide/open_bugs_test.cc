@@ -1,0 +1,52 @@
+// What the core is known to get wrong. Each has its entry in journal/bugs.
+#include <gtest/gtest-spi.h>
+
+#include "tests/decide/firewall.h"
+
+namespace cw::decide {
+namespace {
+
+TEST_F(Firewall, Open_F58_AForgeryInAChainsFirstHalfMinuteIsTold) {
+  start_in_traffic();
+  let_out(1, 10 * kSecond);
+  reach(kForever);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 1), "findings");
+}
+
+TEST_F(Firewall, Open_U4_NoPacketIsVouchedForWhileAnUnloggedTwinMayComeOut) {
+  core.add({{0}, Gap::kUnlogged, kSecond, kSecond});
+  others(kSecond + kTick, 3 * kSecond, kTick);
+  send(1, 3 * kSecond);  // Or it is dropped, and its twin from the gap comes out.
+  reach(kForever);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.doubts.size(), core.added({0})), "doubts");
+}
+
+TEST_F(Firewall, Open_U7_AForgeryIsToldAfterANewKeyThoughNamesWereLeftOut) {
+  core = Core(chain, 0, {.recalled = 10});
+  others(kSecond, 3 * kSecond, kTick, 2);
+  reach(10 * kSecond);
+  core.rename([](Names&) {});
+  let_out(1, 11 * kSecond);
+  reach(kForever);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 1), "findings");
+}
+
+// The first link takes 2 s, and adds an early copy of three packets.
+TEST_F(Firewall, Open_U15_AddedCopiesOvertakeNothing) {
+  send(4, kSecond, 1);
+  for (const uint64_t name : {1, 2, 3}) send(name, kSecond + 2 * kTick);
+  for (const uint64_t name : {4, 1, 2, 3}) see({1, 2, 3}, packet(name, 3 * kSecond));
+  reach(kForever);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 3), "findings");
+}
+
+TEST_F(Firewall, Open_U19_APolicyDropIsCountedWithItsOwnCopy) {
+  for (int second = 1; second <= 14; ++second) send(1, second * kSecond, second == 1 ? 2 : kPoints);
+  send(2, 15 * kSecond);
+  reach(kForever);
+  ASSERT_EQ(out.blocked.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.blocked[0].packet, (Packet{{0}, 0})), "blocked");
+}
+
+}  // namespace
+}  // namespace cw::decide
