@@ -1,0 +1,15 @@
+# N2360: A ledger machine that was upgraded in place gives its store to any cluster whose bundle it gets, and `restore` then refuses that store even with `--force`.
+
+Status: open
+Class: LOSS
+
+**Found by.** A tester (a model), on the real programs of aeb6e0c4.
+
+**How it showed.** install.md says that a node which is given the bundle of another cluster renames its store. This node had run on the new release, and kept the store in use.
+`restore db1-store --force`, with no other source, then said "db1-store is of another cluster than those named before it". So a wrong bundle ruins that copy.
+It showed in 3 of 3 runs: after 27175e74, after 207f277, and with `owner` left out of the bundles. The control passed once. Before the fixes the store still restored (one run), so the refusal is a regression.
+
+**Cause.** Only read. `owner` comes only with a bundle, and an upgrade brings none. So the note and the store of the node name no cluster, although group 0 in that store does.
+`claim_state` adopts them, and `Starter::claim` writes the wrong name into the store. H603, H604 and H609 therefore stand for each machine that has had no bundle since its upgrade, and not only for those that never ran this release.
+
+**Test.** `tests/finds/ledger/upgraded_store_takes_other_clusters_name.py`.
