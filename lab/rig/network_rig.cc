@@ -66,13 +66,13 @@ NetworkRig::NetworkRig(uint64_t seed, std::vector<Stage> stages, double rate)
   ledger_.now = [this] { return world_.now() + wall_offset_; };
   verifier_ = &world_.add_stopped("verifier:1", [this](sim::Process& process) {
     auto program = std::make_shared<SimVerifier>(process, ledger_);
-    program->service.assign(verifier_settings_, 1, 1);
+    program->assign(verifier_record_);
     return program;
   });
   wall_offset_ = verifier_->wall() - world_.now();
   settings_.set_added_at(ledger_.now());
-  verifier_settings_ = settings_;
   publish(0);
+  verifier_record_ = record_;
   verifier_->start();
   world_.run_for(kSecond);
   mix_start_ = world_.now();
@@ -136,6 +136,7 @@ sim::Process& NetworkRig::tap(int stage, int instance) {
 }
 
 void NetworkRig::publish(Nanos verifier_lag) {
+  record_change(record_, settings_, ledger_.now());
   for (int stage = 0; stage <= last_stage(); ++stage) {
     for (const pb::Tap* listed : taps_at(settings_, stage)) tap(stage, static_cast<int>(listed->instance()));
   }
@@ -144,10 +145,9 @@ void NetworkRig::publish(Nanos verifier_lag) {
       process->program<SimTap>()->set_chain(as_told_to(std::apply(node_at, where), settings_));
   }
   world_.after(verifier_lag, [this] {
-    verifier_settings_ = settings_;
+    verifier_record_ = record_;
     if (verifier_->up())
-      verifier_->after(
-          0, [this] { verifier_->program<SimVerifier>()->service.assign(verifier_settings_, 1, 1); });
+      verifier_->after(0, [this] { verifier_->program<SimVerifier>()->assign(verifier_record_); });
   });
 }
 
@@ -157,10 +157,15 @@ void NetworkRig::list(int stage, const std::vector<int>& instances, Nanos verifi
   publish(verifier_lag);
 }
 
-void NetworkRig::change_key() {
+void NetworkRig::change(const std::function<void(pb::Chain&)>& edit) {
   settings_.set_version(settings_.version() + 1);
-  settings_.set_key(Key{}.derive(std::to_string(random_.bits())).to_bytes());
+  edit(settings_);
   publish(0);
+}
+
+void NetworkRig::change_key() {
+  change(
+      [this](pb::Chain& chain) { chain.set_key(Key{}.derive(std::to_string(random_.bits())).to_bytes()); });
 }
 
 void NetworkRig::run_traffic(Nanos time) {
@@ -343,7 +348,8 @@ NetworkRig::Report NetworkRig::finish() {
       return verdict.outcome != Outcome::kClean && !verdict.intact && verdict.first_time - kSlack <= time &&
              time <= verdict.last_time + kSlack;
     });
-    report.hidden_deeds += deed.found ? 0 : 1;
+    const auto is_its_sequel = [&](const Finding* each) { return each->connection && explains(deed, *each); };
+    if (!deed.found && std::ranges::none_of(findings, is_its_sequel)) report.hidden.push_back(deed);
     if (is_flagged || (deed.found && deed.kind == Kind::kInject)) continue;
     report.wrongs.push_back(fmt::format("untold: {} before stage {} at {} ms", name_of(deed.kind), deed.stage,
                                         deed.time / kMillisecond));

@@ -37,10 +37,18 @@ class NetworkRig {
     bool inside = false;  // The function does it instead. That is no reroute.
   };
 
+  struct Done : Deed {
+    Connection connection;
+    Nanos time = 0;
+    int from = 0;  // The instances at the ends of its link.
+    int to = 0;
+    bool found = false;
+  };
+
   struct Report {
     std::vector<std::string> wrongs;
     std::vector<std::string> findings;  // Such as "drop ids[b]>exit".
-    size_t hidden_deeds = 0;            // With no finding, in a time that is told as of unknown contents.
+    std::vector<Done> hidden;           // With no finding, in a time that is told as of unknown contents.
     uint64_t sent = 0;
     uint64_t in_blocks = 0;
   };
@@ -56,6 +64,7 @@ class NetworkRig {
   // The settings list these. The taps hear at once, and the verifier so much later.
   void list(int stage, const std::vector<int>& instances, Nanos verifier_lag = 0);
   void change_key();
+  void change(const std::function<void(pb::Chain&)>& edit);  // With a new version.
 
   // Lets every verdict come, and holds them against what was done.
   Report finish();
@@ -74,14 +83,6 @@ class NetworkRig {
     Selection selection{select};
     std::vector<int> steered;
     std::map<int, Link> links;  // To each instance.
-  };
-
-  struct Done : Deed {
-    Connection connection;
-    Nanos time = 0;
-    int from = 0;  // The instances at the ends of its link.
-    int to = 0;
-    bool found = false;
   };
 
   struct Flight {
@@ -117,7 +118,8 @@ class NetworkRig {
   Mix mix_;
   std::vector<Running> stages_;
   pb::Chain settings_;
-  pb::Chain verifier_settings_;
+  pb::ChainRecord record_;
+  pb::ChainRecord verifier_record_;  // As far as that has heard.
   std::map<std::pair<int, int>, sim::Process*> taps_;
   sim::Process* verifier_ = nullptr;
   std::deque<Done> deeds_;

@@ -34,6 +34,7 @@ Rig::Rig(const Settings& settings, const std::vector<Settings>& neighbours) : wo
   for (Chain& chain : chains_) {
     for (size_t place = 0; place < chain.path.places(); ++place) add_tap(chain, place);
     chain.settings.set_added_at(chain.path.now());
+    *chain.record.mutable_chain() = chain.settings;
   }
   ledger_.now = [this] { return path().now(); };
   verifier_ = &add_verifier("verifier:1", false);
@@ -72,7 +73,7 @@ sim::Process& Rig::add_verifier(const std::string& address, bool second) {
   return world_.add(address, [=, this](sim::Process& process) {
     auto program = std::make_shared<SimVerifier>(process, ledger_);
     for (const Chain& chain : chains_) {
-      if (chain.moved == second) program->service.assign(chain.settings, 1, second ? 2 : 1);
+      if (chain.moved == second) program->assign(chain.record, second ? 2 : 1);
     }
     return program;
   });
@@ -81,10 +82,9 @@ sim::Process& Rig::add_verifier(const std::string& address, bool second) {
 void Rig::move(size_t chain) {
   if (second_verifier_ == nullptr) second_verifier_ = &add_verifier("verifier2:1", true);
   chains_[chain].moved = true;
-  const pb::Chain& settings = chains_[chain].settings;
-  verifier_->after(0, [&] { verifier_->program<SimVerifier>()->service.unassign(settings.id()); });
-  second_verifier_->after(kMillisecond,
-                          [&] { second_verifier_->program<SimVerifier>()->service.assign(settings, 1, 2); });
+  const pb::ChainRecord& record = chains_[chain].record;
+  verifier_->after(0, [&] { verifier_->program<SimVerifier>()->service.unassign(record.chain().id()); });
+  second_verifier_->after(kMillisecond, [&] { second_verifier_->program<SimVerifier>()->assign(record, 2); });
 }
 
 void Rig::run_traffic(Nanos time) {
@@ -106,6 +106,7 @@ void Rig::change_key(Nanos spread) {
   pb::Chain& chain = chains_[0].settings;
   chain.set_version(chain.version() + 1);
   chain.set_key(sim_chain(1, path().layout(), chain.flows(), random.bits()).key());
+  record_change(chains_[0].record, chain, verifier_->wall());
   const auto soon = [&] { return static_cast<Nanos>(random.below(spread)); };
   for (size_t place = 0; place < path().places(); ++place) {
     tap(place).after(soon(), [this, place, &chain] {
@@ -113,8 +114,7 @@ void Rig::change_key(Nanos spread) {
       path().note_new_log();
     });
   }
-  verifier_->after(soon(),
-                   [this, &chain] { verifier_->program<SimVerifier>()->service.assign(chain, 1, 1); });
+  verifier_->after(soon(), [this] { verifier_->program<SimVerifier>()->assign(chains_[0].record); });
 }
 
 verify::VerifierStats Rig::verifier_stats() const {

@@ -66,6 +66,7 @@ class Rig {
 
     SimPath path;
     pb::Chain settings;
+    pb::ChainRecord record;
     bool moved = false;
     bool silent = false;
   };

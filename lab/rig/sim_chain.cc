@@ -1,5 +1,6 @@
 #include "lab/rig/sim_chain.h"
 
+#include "control/earlier.h"
 #include "tap/tagger_settings.h"
 
 namespace cw::lab {
@@ -38,6 +39,13 @@ pb::Chain sim_chain(ChainId id, const PathSettings& path, pb::FlowPolicy flows, 
   name(*chain.mutable_exit());
   chain.set_egress_address("egress:1");
   return chain;
+}
+
+void record_change(pb::ChainRecord& record, pb::Chain& changed, Nanos wall) {
+  const pb::ChainRecord old = record;
+  *record.mutable_chain() = changed;
+  if (old.has_chain()) control::keep_earlier(old, record, wall);
+  changed = record.chain();
 }
 
 }  // namespace cw::lab

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control.pb.h"
 #include "lab/path/path.h"
 #include "lab/rig/memory_ledger.h"
 #include "tap/log.h"
@@ -16,8 +17,16 @@ std::string sim_tap_name(size_t place);
 std::string sim_tap_address(size_t place);
 tap::Role sim_tap_role(size_t place, const PathSettings& path);
 
+// Does what group 0 would with changed settings: completes them, and keeps the earlier ones in `record`.
+void record_change(pb::ChainRecord& record, pb::Chain& changed, Nanos wall);
+
 struct SimVerifier {
   SimVerifier(Runtime& runtime, MemoryLedger& ledger) : sink(runtime, ledger), service(runtime, sink) {}
+
+  void assign(const pb::ChainRecord& record, uint64_t assignment = 1) {
+    service.assign(record.chain(), 1, assignment,
+                   std::vector(record.earlier().begin(), record.earlier().end()));
+  }
 
   MemorySink sink;
   verify::VerifierService service;

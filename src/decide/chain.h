@@ -30,6 +30,12 @@ struct Rules {
   // With `may_drop`: a packet that it has held this long counts as blocked. At most kStallLimit.
   Nanos patience = kStallLimit;
 
+  void take_permissions(const Rules& other) {
+    may_drop = other.may_drop;
+    may_send = other.may_send;
+    may_answer = other.may_answer;
+  }
+
   bool translates() const { return rewrites && !keeps_addresses; }
 };
 

@@ -21,6 +21,15 @@ std::string shape_of(const Chain& chain) {
   return shape;
 }
 
+Chain with_permissions(Chain chain, std::string_view shape) {
+  for (size_t hop = 0; hop < chain.size() && hop + 1 < shape.size(); ++hop) {
+    if (chain[hop].kind != Hop::kFunction) continue;
+    chain[hop].rules.may_drop = (shape[hop + 1] & 4) != 0;
+    chain[hop].rules.may_send = (shape[hop + 1] & 2) != 0;
+  }
+  return chain;
+}
+
 // The packets of a run take the same few bytes at every point, so deflating leaves little more than their
 // names.
 std::string pack(std::string_view unpacked) {
@@ -62,6 +71,7 @@ Core::~Core() = default;
 
 void Core::join(Source source, Nanos from) { state_->join(source, from); }
 void Core::leave(Source source, Nanos until) { state_->log(source).leave(until); }
+void Core::set_rules(int hop, const Rules& rules) { state_->set_rules(hop, rules); }
 void Core::add(Source source, std::span<const Sighting> sightings) { state_->log(source).add(sightings); }
 void Core::add(const Gap& gap) { state_->add(gap); }
 void Core::reach(Source source, Nanos through) { state_->log(source).reach(std::min(through, kForever)); }
@@ -108,10 +118,11 @@ std::string Core::save(size_t most_bytes, size_t filter_bytes) const {
 Result<Core> Core::load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps) {
   const Result<std::string> unpacked = unpack(bytes);
   if (!unpacked) return unpacked.error();
-  const std::string shape = shape_of(chain);
+  const Chain saved = with_permissions(chain, *unpacked);
+  const std::string shape = shape_of(saved);
   if (!unpacked->starts_with(shape))
     return fail(Code::kInvalid, "the saved counts are of a chain with other settings");
-  Core core(chain, now, caps);
+  Core core(saved, now, caps);
   Archive archive(std::string_view(*unpacked).substr(shape.size()), now, bytes.front());
   core.state_->transfer(archive);
   if (!archive.ok() || !archive.done()) return fail(Code::kInvalid, "the saved counts are malformed");

@@ -20,7 +20,7 @@ namespace cw::decide {
 //   for each source:  core.add(source, sightings), core.add(gap), core.reach(source, time)
 //   core.advance(out);
 //
-// To change the rules or the path at some time, give this core a gap from then on at every source, reach
+// To change the path at some time, give this core a gap from then on at every source, reach
 // kForever, and tell all that it puts out. Then go on with a new core, which starts from a gap.
 class Core {
  public:
@@ -34,6 +34,10 @@ class Core {
   void join(Source source, Nanos from);
   // It gets none after `until`, and all its sightings and gaps have been added. Say so again after a load.
   void leave(Source source, Nanos until);
+
+  // From now on the function of this hop has these rules' `may_drop`, `may_send` and `may_answer`, also for
+  // what it still holds.
+  void set_rules(int hop, const Rules& rules);
 
   // Appends to a source's log. Bounds never fall along a log, nor back to what was reached: one that would is
   // raised.
@@ -82,7 +86,7 @@ class Core {
   // chain takes 20 to 30 bytes more. If there are over twice `most_bytes` of those, the result is empty.
   std::string save(size_t most_bytes = SIZE_MAX, size_t filter_bytes = SIZE_MAX) const;
   // `now` is the saved core's now(), on the caller's timeline. Refuses bytes that no core of this chain
-  // saved.
+  // saved. Its functions may drop and send as they could then.
   static Result<Core> load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps = {});
 
   // For a new key, once the taps have logged under both for kKeyOverlap. `rename` gets each name that the

@@ -18,7 +18,7 @@ Counter::Counter(int hop, const Hop& shape, size_t hops)
     rules_.envelope = 0;
     rules_.ttl_fall = Rules::kAnyTtl;
   }
-  rules_.patience = rules_.may_drop ? std::min(rules_.patience, kStallLimit) : kStallLimit;
+  set_rules(shape.rules);
 }
 
 // The name is keyed, so nobody can make up for it with an envelope.

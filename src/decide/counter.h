@@ -43,6 +43,8 @@ class Counter {
  public:
   Counter(int hop, const Hop& shape, size_t hops);
 
+  void set_rules(const Rules& rules);  // As in Core.
+
   // Packets may have entered from the gap's source unlogged, or have left unlogged.
   void add_entry_gap(const Gap& gap, Tick& tick);
   void add_exit_gap(const Gap& gap, Tick& tick);

@@ -13,6 +13,17 @@ bool Counter::is_blank(Nanos bound) const {
          std::max(marks + kLateLimit, unlogged_.until()) < bound;
 }
 
+void Counter::set_rules(const Rules& rules) {
+  if (rules_.may_drop != rules.may_drop) owed_ = displaced_ = {};
+  if (rules_.may_drop && !rules.may_drop) {
+    forgot_until_ = forgot_all_until_ = kLongAgo;
+    // In a stream of copies, one that it blocked in its time would be missed only later.
+    for (auto& [key, copies] : classes_) copies.must = copies.entered > 1 ? copies.size() : copies.must;
+  }
+  rules_.take_permissions(rules);
+  rules_.patience = rules.may_drop ? std::min(rules.patience, kStallLimit) : kStallLimit;
+}
+
 Nanos Counter::first_single() const {
   Nanos first = kForever;
   for (const auto& [key, single] : singles_) first = std::min(first, single.lo);

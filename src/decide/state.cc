@@ -71,6 +71,15 @@ void Core::State::join(Source source, Nanos from) {
   if (source.point < chain_.size()) counter(source.point, source.instance);
 }
 
+void Core::State::set_rules(int hop, const Rules& rules) {
+  assert(chain_[hop].kind == Hop::kFunction);
+  chain_[hop].rules.take_permissions(rules);
+  teller_.set_rules(hop, chain_[hop].rules);
+  for (auto& [where, counter] : counters_) {
+    if (where.first == hop) counter.set_rules(chain_[hop].rules);
+  }
+}
+
 void Core::State::add(Gap gap) {
   assert(logs.contains(gap.source));
   gap.to = std::min(gap.to, kForever);

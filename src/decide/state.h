@@ -16,6 +16,7 @@ class Core::State {
   const Chain& chain() const { return chain_; }
   Log& log(Source source);
   void join(Source source, Nanos from);
+  void set_rules(int hop, const Rules& rules);
   void add(Gap gap);
   void advance(Output& out, size_t sift_from);
 

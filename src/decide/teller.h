@@ -14,6 +14,8 @@ class Teller {
  public:
   explicit Teller(const Chain& chain) : chain_(chain), matching_(chain) {}
 
+  void set_rules(int hop, const Rules& rules) { chain_[hop].rules = rules; }
+
   void add(Half half, Fates& fates);
 
   // Names an untold extra half after `suspect`, an entry that is not proven missing. Returns whether one

@@ -42,6 +42,8 @@ void Log::append(Run run, const PackedPackets& packets) {
 void Log::continue_from(const LogStart& start) {
   assert(open_run() == 0 && open_.count == 0);
   start_.log = start.log;
+  start_.settings_version = start.settings_version;
+  start_.instances_version = std::max(start_.instances_version, start.instances_version);
   start_.since = start.since;
   first_run_ = first_detailed_ = start.run;
 }

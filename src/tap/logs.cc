@@ -42,10 +42,19 @@ void Logs::retire(LogKey key, Nanos through, Nanos now) {
   const auto found = logs_.find(number_of(key));
   if (found == logs_.end()) return;
   found->second->finish();
-  retired_[found->first].push_back({std::move(found->second), through, now + kRetiredLife});
-  expiries_.emplace_back(now + kRetiredLife, key);
+  keep(std::move(found->second), through, now);
   logs_.erase(found);
   changed(key);
+}
+
+Log& Logs::add_retired(LogKey key, Nanos through, Nanos now) {
+  return keep(std::make_unique<Log>(*this, key, LogStart()), through, now);
+}
+
+Log& Logs::keep(std::unique_ptr<Log> log, Nanos through, Nanos now) {
+  const LogKey key = log->key();
+  expiries_.emplace_back(now + kRetiredLife, key);
+  return *retired_[number_of(key)].emplace_back(std::move(log), through, now + kRetiredLife).log;
 }
 
 std::span<const Logs::Retired> Logs::retired(LogKey key) const {

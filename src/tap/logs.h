@@ -36,14 +36,15 @@ class Logs {
 
   // Ends the log of this key, if there is one, but keeps it for its readers for kRetiredLife. Every packet
   // that the tap logs from now on is later than `through`.
-  static constexpr Nanos kRetiredLife = 60 * kSecond;
+  static constexpr Nanos kRetiredLife = 600 * kSecond;
   struct Retired {
     std::unique_ptr<Log> log;
     Nanos through = 0;
     Nanos until = 0;
   };
   void retire(LogKey key, Nanos through, Nanos now);
-  std::span<const Retired> retired(LogKey key) const;  // Oldest first.
+  Log& add_retired(LogKey key, Nanos through, Nanos now);  // An empty one, for another process's runs.
+  std::span<const Retired> retired(LogKey key) const;      // Oldest first.
 
   // The current log of this key, or a retired one, if it has this id.
   Log* find(LogKey key, LogId id);
@@ -53,6 +54,9 @@ class Logs {
 
   // Forgets those whose time is up. Returns the chains that they were of.
   std::vector<ChainId> expire(Nanos now);
+
+  // A process hands on no log that may have runs from so long after a new key's overlap, or a sleep.
+  static constexpr Nanos kReadWithin = 60 * kSecond;
 
   // It goes on from another process's logs, on the same clock. That had the packets before about `time`.
   void continue_boot(uint64_t boot, Nanos time) { boot_ = boot, continued_at_ = time; }
@@ -71,6 +75,7 @@ class Logs {
 
  private:
   friend class Log;
+  Log& keep(std::unique_ptr<Log> log, Nanos through, Nanos now);
   void forget_retired(uint64_t number, size_t count);
   void changed(LogKey key) const;
   void grew(size_t detail_bytes, size_t summary_bytes);

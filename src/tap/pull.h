@@ -119,6 +119,9 @@ struct LogStart {
   std::optional<Placing> placing;
   uint32_t instances_version = 0;  // The chain's, as far as the tap has heard.
 
+  // The reader has had all of the log before. If `log` is 0, the tap has no other.
+  bool follows_end = false;
+
   bool operator==(const LogStart&) const = default;
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 // Bytes after a message's last field are passed over, so a release may add fields there and keep this.
 constexpr uint8_t kVersion = 5;
+constexpr uint64_t kFollowsEnd = uint64_t{1} << 32;
 
 enum PullKind : uint8_t { kAllNews, kQuestionsOnly, kSomeNews };
 enum AnswerFlag : uint8_t { kMore = 1 << 0, kHasWall = 1 << 1, kHasWoken = 1 << 2 };
@@ -207,7 +208,7 @@ void write_news(Writer& out, RunCodec& codec, const News& news, const News& befo
     write_time(out, news.start->since, now);
     out.varint(news.start->blocks);
     write_placing(out, news.start->placing);
-    out.varint(news.start->instances_version);
+    out.varint(news.start->instances_version | (news.start->follows_end ? kFollowsEnd : 0));
   }
   if (news.through) write_time(out, *news.through, now);
   for (size_t i = 0; i < lags.size(); ++i) {
@@ -235,7 +236,9 @@ News read_news(Reader& in, size_t& room, RunCodec& codec, const News& before, Na
     start.since = read_time(in, now);
     start.blocks = in.varint();
     start.placing = read_placing(in);
-    start.instances_version = in.varint();
+    const uint64_t instances = in.varint();
+    start.instances_version = static_cast<uint32_t>(instances);
+    start.follows_end = (instances & kFollowsEnd) != 0;
   }
   if (flags & kHasThrough) news.through = read_time(in, now);
   if (flags & kMirrored) {

@@ -187,11 +187,11 @@ const Logs::Retired* PullService::follow_retired(Cursor& cursor) {
   if (!cursor.started || cursor.run != found->log->open_run()) return &*found;
   const bool is_last = ++found == retired.end();
   const Log* next = is_last ? logs_.find(cursor.key) : found->log.get();
+  cursor.follows_end = true;
   if (next == nullptr) return nullptr;
   cursor.log = next->id();
   cursor.run = 0;
   cursor.started = false;
-  cursor.continues = next->is_seamless();
   return is_last ? nullptr : &*found;
 }
 
@@ -205,9 +205,11 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
     reading.before_held = retired != nullptr ? retired->through : log->seal(answer.through);
   }
   cursor.dirty = false;
+  const bool follows_end = std::exchange(cursor.follows_end, false);
   if (log == nullptr) {
     // A reader that had the log must not take the chain for an idle one.
-    if (std::exchange(cursor.started, false)) reading.news.start = LogStart{.since = answer.now};
+    if (std::exchange(cursor.started, false))
+      reading.news.start = LogStart{.since = answer.now, .follows_end = follows_end};
     return reading;
   }
   reading.end_run = log->open_run();
@@ -221,7 +223,10 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
       std::exchange(cursor.instances_version, log->instances_version()) != log->instances_version();
   if (!in_log || !cursor.started || has_other_instances) reading.news.start = log->start_at(cursor.run);
   if (reading.news.start) reading.news.start->placing = hand_on_placing(cursor);
-  if (std::exchange(cursor.continues, false) && in_log) reading.news.start->continues = true;
+  if (follows_end && in_log) {
+    reading.news.start->follows_end = true;
+    reading.news.start->continues = log->is_seamless();
+  }
   cursor.started = true;
   return reading;
 }

@@ -50,7 +50,7 @@ class PullService {
     uint64_t run = 0;
     uint32_t instances_version = 0;  // Of the last LogStart.
     bool started = false;            // A LogStart has been sent since the subscription.
-    bool continues = false;          // As in the LogStart that is due.
+    bool follows_end = false;        // As in the LogStart that is due.
     bool dirty = false;              // It is in its session's list.
   };
 

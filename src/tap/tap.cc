@@ -116,7 +116,8 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
     return {};
   }
   Chain* chain = find(settings.id());
-  if (chain == nullptr || chain->version != settings.version()) {
+  if (chain == nullptr || chain->version != settings.version() ||
+      chain->wiring != wiring_of(settings, logs_.role(), *place)) {
     const Result<Key> key = Key::from_bytes(settings.key());
     if (!key) return fail(Code::kInvalid, "chain {}: {}", settings.name(), key.error().message);
     chain = &begin_version(settings, *key, *place, now);
@@ -140,24 +141,19 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
 
 Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const Place& place, Nanos now) {
   std::string wiring = wiring_of(settings, logs_.role(), place);
-  std::unique_ptr<Namer> former_namer;
-  Nanos overlap_until = kLongAgo;
   Chain* const old = find(settings.id());
   const bool is_seamless = old != nullptr && old->wiring == wiring && !old->removed;
-  if (old != nullptr) {
-    const bool has_new_key = old->key != key;
-    former_namer = has_new_key ? std::make_unique<Namer>(old->key, old->namer.field_code != nullptr)
-                               : std::move(old->former_namer);
-    overlap_until = has_new_key ? now + kKeyOverlap : old->overlap_until;
-    if (is_seamless) hand_over(*old);
-  }
+  const Nanos overlap_until = old != nullptr && old->key == key ? old->overlap_until : now + kKeyOverlap;
+  if (is_seamless) hand_over(*old);
   end_chain(settings.id(), now);
 
   pb::Chain own = settings;
   if (undrained_vnis_.erase(settings.vni()) > 0) own.set_remembered(true);
   Chain& chain = *(chains_[settings.id()] = begin(own, key, place, loggable(now)));
-  chain.former_namer = std::move(former_namer);
-  chain.overlap_until = overlap_until;
+  if (const Result<Key> former = Key::from_bytes(settings.former_key())) {
+    chain.former_namer = std::make_unique<Namer>(*former, rewrites_fields(settings));
+    chain.overlap_until = overlap_until;
+  }
   chain.wiring = std::move(wiring);
   for (uint8_t index = 0; const Leg& leg : legs_of(settings)) {
     if (leg.function + 1 == place.stage) chain.legs.push_back(index);

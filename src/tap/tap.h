@@ -109,8 +109,8 @@ class Tap {
   static std::unique_ptr<Tap> make(const TapOptions& options, Outlet& outlet);
   virtual ~Tap() = default;
 
-  // Serves the chain by these settings, or stops if they give this node no place. A new version begins
-  // a new log, and the old one can still be read to its end. A tagger may send what it held.
+  // Serves the chain by these settings, or stops if they give this node no place. A new version, or another
+  // place, begins a new log, and the old one can still be read to its end. A tagger may send what it held.
   Status set_chain(const pb::Chain& settings, Nanos now);
   void remove_chain(ChainId id, Nanos now);
 
@@ -198,7 +198,7 @@ class Tap {
     uint64_t tenant;
     boost::container::small_vector<uint8_t, 1> legs;  // As in its logs' keys.
     Nanos overlap_until = kLongAgo;
-    std::unique_ptr<Namer> former_namer;  // Of the key before, until then.
+    std::unique_ptr<Namer> former_namer;  // Of the settings' former key, until then.
     Namer namer;
     Key key;
     std::string wiring;  // Of all that decides which packets it gets.

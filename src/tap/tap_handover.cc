@@ -5,9 +5,10 @@
 namespace cw::tap {
 namespace {
 
-void save(Log& log, PullAnswer& saved) {
-  log.finish();
-  News& news = saved.news.emplace_back(News{log.key(), log.start_at(log.oldest_run())});
+// Only a retired one has a `through`.
+void save(const Log& log, std::optional<Nanos> through, PullAnswer& saved) {
+  News& news = saved.news.emplace_back(News{log.key(), log.start_at(log.oldest_run()), {}, through});
+  news.start->continues = log.is_seamless();
   for (uint64_t run = log.oldest_run(); run < log.open_run(); ++run) {
     news.runs.push_back(log.read(run));
     saved.evidence.push_back(log.answer({log.key(), log.id(), run}));
@@ -19,6 +20,7 @@ struct SavedLog {
   std::span<const Evidence> evidence;  // For each run.
 
   void restore(Log& log) const {
+    if (std::exchange(news->start->continues, false)) log.set_seamless();
     log.continue_from(*news->start);
     PackedPackets packets;
     for (size_t index = 0; Run & run : news->runs) {
@@ -30,12 +32,13 @@ struct SavedLog {
   }
 };
 
-std::map<LogKey, SavedLog> logs_in(PullAnswer& saved) {
-  std::map<LogKey, SavedLog> logs;
+// Oldest first.
+std::map<LogKey, std::vector<SavedLog>> logs_in(PullAnswer& saved) {
+  std::map<LogKey, std::vector<SavedLog>> logs;
   std::span<const Evidence> evidence = saved.evidence;
   for (News& news : saved.news) {
     if (!news.start || news.runs.size() > evidence.size()) return {};
-    logs[news.key] = {&news, evidence.first(news.runs.size())};
+    logs[news.key].push_back({&news, evidence.first(news.runs.size())});
     evidence = evidence.subspan(news.runs.size());
   }
   return logs;
@@ -49,10 +52,15 @@ std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
   for (const auto& [id, logs] : logs_.by_chain()) {
     const Chain& chain = *find(id);
     // Neither the former key nor the names that it gave are passed on.
-    const bool has_new_key = now < chain.overlap_until + Logs::kRetiredLife;
+    const bool has_new_key = now < chain.overlap_until + Logs::kReadWithin;
     if (!chains.contains(id) || chain.removed || has_new_key || remembers(chain, now)) continue;
     lapses.follow(id);
-    for (Log* log : logs) save(*log, saved);
+    for (Log* log : logs) {
+      for (const Logs::Retired& earlier : logs_.retired(log->key()))
+        save(*earlier.log, earlier.through, saved);
+      log->finish();
+      save(*log, std::nullopt, saved);
+    }
   }
   saved.lapses = logs_.lapses().read(lapses);
   return encode(saved);
@@ -61,18 +69,20 @@ std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
 size_t Tap::continue_logs(std::string_view saved, const std::set<ChainId>& chains, Nanos attached) {
   Result<PullAnswer> answer = decode_pull_answer(saved);
   if (!answer) answer = PullAnswer();
-  const std::map<LogKey, SavedLog> saved_logs = logs_in(*answer);
+  const std::map<LogKey, std::vector<SavedLog>> saved_logs = logs_in(*answer);
   const auto was_saved = [&](const Log* log) {
     const auto found = saved_logs.find(log->key());
     return found != saved_logs.end() &&
-           found->second.news->start->settings_version == log->settings_version();
+           found->second.back().news->start->settings_version == log->settings_version();
   };
   std::set<ChainId> whole;
   for (const auto& [id, logs] : logs_.by_chain()) {
     if (chains.contains(id) && std::ranges::all_of(logs, was_saved)) whole.insert(id);
     for (Log* log : logs) {
       if (whole.contains(id)) {
-        saved_logs.at(log->key()).restore(*log);
+        for (const SavedLog& each : saved_logs.at(log->key()))
+          each.restore(each.news->through ? logs_.add_retired(log->key(), *each.news->through, attached)
+                                          : *log);
       } else if (find(id)->in_kernel) {
         add_lapse({Lapse::Kind::kUnwatched, log->key().side, log->start_at(0).since, attached, 0, id});
       }

@@ -59,6 +59,12 @@ class Witness {
     return needs_ties() || (known_.extras && known_.extras->may_be_inside(now));
   }
 
+  // Whether it still knows the packets inside its function when that goes from the one permissions to the
+  // other.
+  static bool keeps_ties(Permissions before, Permissions after) {
+    return ((before ^ after) & (kPacketPermissions | kFlush)) == 0;
+  }
+
  private:
   using Tied = WitnessTies::Tied;
 

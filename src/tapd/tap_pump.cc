@@ -317,6 +317,7 @@ Status TapPump::set_chain(const pb::Chain& settings) {
 }
 
 void TapPump::remove_chain(ChainId id) {
+  catch_up_with_ring();
   if (watcher_ != nullptr) watcher_->remove_chain(id);
   shedding_.remove_chain(id);
   Port& in = port(Side::kIn);
@@ -385,7 +386,7 @@ std::string TapPump::save_logs() {
   const std::set<ChainId> chains = watcher_->drain_last(*this);
   watch_for_sleep();
   const Nanos now = io::monotonic_now();
-  const bool has_slept = woke_ && now < *woke_ + tap::Logs::kRetiredLife;
+  const bool has_slept = woke_ && now < *woke_ + tap::Logs::kReadWithin;
   return is_audited_ && !has_slept ? tap_->save_logs(chains, now) : "";
 }
 

@@ -52,6 +52,7 @@ Round* Assembler::begin_log(const SentRun& start) {
   }
   lost.new_log = true;
   lost.continues = start.continues;
+  lost.is_first = start.is_first;
   lost.settings_version = start.settings->version();
   lost.log = start.new_log;
   lost.first_number = start.blocks_before;
@@ -293,7 +294,7 @@ void Assembler::survey() {
 }
 
 // A round's MAC covers all its blocks, so one that is partly told is needed whole.
-Origin Assembler::replay_origin(Nanos sent_through) const {
+recover::Recovery::Replay Assembler::replay_from(Nanos sent_through) const {
   Origin origin{next_run_, sent_through};
   origin.cover(pool_->origin);
   for (const auto& [tag, block] : own_) origin.cover(block->origin);
@@ -301,12 +302,14 @@ Origin Assembler::replay_origin(Nanos sent_through) const {
     origin.cover(closing_->origin);
     origin.run = std::min(origin.run, closing_->first_run);
   }
-  for (const Round& round : rounds_) {
-    if (round.life != life_ || round.new_log) continue;
+  uint32_t life = life_;
+  for (const Round& round : rounds_ | std::views::reverse) {
+    if (round.new_log && !round.continues) break;
+    if (round.new_log) life = round.life;
+    origin.run = round.new_log ? UINT64_MAX : std::min(origin.run, round.first_run);
     origin.cover(round.origin);
-    origin.run = std::min(origin.run, round.first_run);
   }
-  return origin;
+  return {{life, origin.run}, origin.start};
 }
 
 Nanos Assembler::oldest_last() const {

@@ -62,9 +62,8 @@ class Assembler {
   // From the timeline to the wall clock, if a round has given it since the last call.
   std::optional<Nanos> take_wall_offset() { return std::exchange(wall_offset_, std::nullopt); }
 
-  // Of the tagger's present log: all that a replay needs to give the verdicts that are still to come.
-  uint32_t life() const { return life_; }
-  Origin replay_origin(Nanos sent_through) const;
+  // From there the tagger's logs have all that a replay needs to give the verdicts that are still to come.
+  recover::Recovery::Replay replay_from(Nanos sent_through) const;
 
   // On the timeline: until then a block may be open that began in a part of the log that was not read.
   Nanos unknown_until() const { return unknown_until_; }

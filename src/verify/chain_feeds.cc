@@ -1,6 +1,7 @@
 #include "verify/chain_feeds.h"
 
-#include "verify/recover/shape.h"
+#include "base/stages.h"
+#include "verify/limits.h"
 
 namespace cw::verify {
 namespace {
@@ -8,11 +9,12 @@ namespace {
 constexpr Nanos kAllTapsSilent = 2 * kSecond;
 constexpr Nanos kOneTapSilent = 10 * kSecond;
 constexpr Nanos kMissed = 500 * kMillisecond;  // Two sweeps.
-constexpr Nanos kLastEndWait = kSecond;        // Taps hear of new settings within so long of each other.
+constexpr Nanos kHeardWithin = recover::Change::kHeardWithin;
 
 }  // namespace
 
-void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos now) {
+void ChainFeeds::link(const recover::Span& span, const LinkTo& link_to, Nanos now) {
+  const pb::Chain& settings = span.chain();
   std::vector<Point> points;
   const std::vector<recover::SourceTap> sources = recover::sources_of(settings);
   for (const recover::SourceTap& source : sources) {
@@ -20,13 +22,18 @@ void ChainFeeds::link(const pb::Chain& settings, const LinkTo& link_to, Nanos no
     if (source.id.point > 0 && source.id.point < sources.back().id.point)
       key = {settings.id(), static_cast<uint8_t>(recover::step_of(source.id.point) - 1),
              source.id.point % 2 == 1 ? tap::Side::kIn : tap::Side::kOut};
-    points.push_back({link_to(*source.tap, source.id.point), key, source.id});
+    const recover::Span::Stay& stay = span.stays(source.id).back();
+    points.push_back({.link = link_to(*source.tap, source.id.point),
+                      .key = key,
+                      .source = source.id,
+                      .node = source.tap->node(),
+                      .joined_list = stay.first_list(),
+                      .unlisted_by = stay.left ? stay.left->heard : kForever});
   }
+  if (!std::ranges::equal(points, points_, {}, &Point::link, &Point::link)) linked_at_ = now;
   points_ = std::move(points);
   list_links();
-  settings_version_ = settings.version();
-  instances_version_ = settings.instances_version();
-  linked_at_ = now;
+  ending_since_ = kForever;
 }
 
 void ChainFeeds::list_links() {
@@ -38,7 +45,7 @@ void ChainFeeds::list_links() {
 
 TapLink& ChainFeeds::exit() const {
   for (size_t point = points_.size() - 1; is_exit(point); --point) {
-    if (points_[point].missed_since == kForever) return link(point);
+    if (points_[point].missed_since == kForever && !points_[point].has_left) return link(point);
   }
   return *points_.back().link;
 }
@@ -49,15 +56,25 @@ bool ChainFeeds::find_silent(Nanos now) {
   bool changed = false;
   for (Point& point : points_) {
     using enum TapLink::Feed::State;
-    const bool has_log = point.feed.state == kLive || point.feed.state == kPaused || point.feed.successor;
-    const bool gives = has_log && point.link->last_heard() > now - kMissed;
+    const bool has_log =
+        point.feed.state == kLive || point.feed.state == kPaused || point.feed.succeeded_at || point.has_left;
+    const bool is_asking = !point.link->has_no_log(point.feed) && point.link->settles_at() < kForever;
+    const bool gives = (has_log || is_asking) && point.link->last_heard() > now - kMissed;
     const Nanos since = gives ? kForever : std::min(point.missed_since, now);
     changed |= std::exchange(point.missed_since, since) != since;
   }
+  // A tap that has just joined has had no part in this verifier's own outage.
+  const auto has_just_recovered = [&](const Point& each) {
+    return now < each.link->settles_at() && each.link->settles_at() < kForever;
+  };
+  const Nanos wait =
+      all_answer(now) && std::ranges::none_of(points_, has_just_recovered) ? kMissed : kOneTapSilent / 2;
   for (Point& point : points_) {
     const bool silent = std::ranges::any_of(points_, [&](const Point& sibling) {
       return sibling.source.point == point.source.point && sibling.missed_since == kForever &&
-             sibling.link->last_heard() - kMissed >= point.missed_since;
+             !sibling.has_left &&
+             sibling.link->last_heard() - (point.silent ? kMissed : wait) >= point.missed_since &&
+             (point.silent || sibling.link->last_heard() > sibling.link->settles_at());
     });
     changed |= std::exchange(point.silent, silent) != silent;
   }
@@ -65,32 +82,54 @@ bool ChainFeeds::find_silent(Nanos now) {
   return changed;
 }
 
-std::vector<Nanos> ChainFeeds::last_heard() const {
+// A tap that is cut off from the cluster logs on.
+bool ChainFeeds::try_to_leave(size_t index) {
+  Point& point = points_[index];
+  if (point.unlisted_by == kForever || point.has_left) return false;
+  const bool is_read = point.feed.has_ended && point.feed.last_list >= point.joined_list;
+  if (!is_read && !point.silent && through(index) <= point.unlisted_by) return false;
+  point.has_left = true;
+  point.link->pause(point.feed);
+  list_links();
+  return true;
+}
+
+std::vector<Nanos> ChainFeeds::last_heard(Nanos now) const {
   std::vector<Nanos> times(points_.back().source.point + 1, kLongAgo);
-  for (const Point& point : points_)
-    times[point.source.point] = std::max(times[point.source.point], point.link->last_heard());
+  for (const Point& point : points_ | std::views::filter(std::not_fn(&Point::has_left))) {
+    Nanos& time = times[point.source.point];
+    time = std::max(time, point.patience < kForever ? now : point.link->last_heard());
+  }
   return times;
 }
 
-void ChainFeeds::subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present,
-                           Nanos now) {
-  ending_since_ = kForever;
-  later_versions_.clear();
+void ChainFeeds::subscribe(TapLink::Reader& reader, const recover::Span& span, const Checkpoint& checkpoint,
+                           const Mark& mark, bool from_the_present, Nanos now) {
+  const bool fits = checkpoint.fits(span);
   for (size_t index = 0; index < points_.size(); ++index) {
     Point& point = points_[index];
     using enum tap::Role;
     const tap::Role role = point.source.point == 0 ? kTagger : is_exit(index) ? kExit : kWitness;
-    point.feed = {&reader, index, settings_version_, {point.key}, role};
-    point.feed.instances_version = instances_version_;
-    if (const auto* cursor = fits(checkpoint) ? checkpoint.place.find(point.source) : nullptr)
-      point.feed.next = {point.key, cursor->log, cursor->run};
-    // A tap that has joined again may still have its log from before it left.
-    if (!fits(checkpoint) || checkpoint.place.find(point.source) != nullptr)
-      point.feed.next.settings_version = settings_version_;
-    if (from_the_present) point.feed.next.run = tap::Subscribe::kNextRun;
-    point.lapses_read = {};
+    TapLink::Feed& feed = point.feed = {&reader, index, span.first_version(), {point.key}, role};
+    feed.instances_version = span.chain().instances_version();
+    for (const recover::Change& change : span.changes() | std::views::drop(1))
+      feed.later_versions.push_back(change.chain->version());
+    if (const auto* cursor = fits ? checkpoint.place.find(point.source) : nullptr) {
+      feed.next = {point.key, cursor->log, cursor->run};
+    } else {
+      // A tap that has joined again may still have its log from before it left.
+      feed.first_list = std::max(span.stays(point.source).front().first_list(), fits ? span.first_list() : 0);
+    }
+    // The logs before the mark's have had their verdicts.
+    if (is_tagger(index) && index <= mark.others.size()) {
+      const Mark& own = index == 0 ? mark : mark.others[index - 1];
+      if (own.log != 0 && span.has_version(own.settings_version))
+        feed.settings_version = own.settings_version;
+    }
+    feed.next.settings_version = feed.settings_version;
+    if (from_the_present) feed.next.run = tap::Subscribe::kNextRun;
     point.moved_at = now;
-    point.link->subscribe(point.feed);
+    point.link->subscribe(feed);
   }
 }
 
@@ -99,22 +138,25 @@ void ChainFeeds::unsubscribe() {
 }
 
 void ChainFeeds::add_settings(uint32_t version) {
-  later_versions_.push_back(settings_version_ = version);
-  for (Point& point : points_) point.feed.latest_version = version;
+  for (Point& point : points_) point.link->go_on(point.feed, version);
 }
 
-// A tap may have had settings that this verifier never heard of. Their log is passed over.
-void ChainFeeds::go_on() {
+// The chain would wait for a tap that stays in any case. One that is at a new address has lost its log.
+void ChainFeeds::expect_end(const pb::Chain& latest, Nanos now) {
+  ending_since_ = std::min(ending_since_, now);
+  const std::vector<const pb::Tap*> taps = taps_of(latest);
   for (Point& point : points_) {
-    if (!point.feed.successor) continue;
-    const auto known = std::ranges::lower_bound(later_versions_, point.feed.successor->settings_version);
-    if (known != later_versions_.end()) point.link->go_on(point.feed, *known);
+    const auto same = std::ranges::find(taps, point.node, &pb::Tap::node);
+    point.patience = same == taps.end()                                ? kOneTapSilent
+                     : (*same)->rpc_address() == point.link->address() ? kForever
+                                                                       : kHeardWithin;
   }
 }
 
 void ChainFeeds::set_reading(bool reading, bool exit_too) {
   for (Point& point : points_) {
-    const bool reads = reading && (exit_too || point.source.point != points_.back().source.point);
+    const bool reads =
+        reading && !point.has_left && (exit_too || point.source.point != points_.back().source.point);
     reads ? point.link->unpause(point.feed) : point.link->pause(point.feed);
   }
 }
@@ -125,7 +167,7 @@ void ChainFeeds::hurry() {
 
 void ChainFeeds::release(const Checkpoint& saved) {
   for (const Point& point : points_) {
-    if (const auto* cursor = fits(saved) ? saved.place.find(point.source) : nullptr)
+    if (const auto* cursor = saved.place.find(point.source))
       point.link->release({point.key, cursor->log, cursor->run});
   }
 }
@@ -138,6 +180,15 @@ Nanos ChainFeeds::error_since(size_t point, Nanos time, Nanos now) const {
 Nanos ChainFeeds::through() const {
   Nanos least = kForever;
   for (const Point& point : heard()) least = std::min(least, point.link->through(point.feed));
+  return least;
+}
+
+Nanos ChainFeeds::offered_through() const {
+  Nanos least = links_through();
+  for (const Point& point : heard()) {
+    if (point.feed.state == TapLink::Feed::State::kSent)
+      least = std::min(least, point.link->through(point.feed));
+  }
   return least;
 }
 
@@ -202,20 +253,34 @@ bool ChainFeeds::have_read_to_end() const {
                              [](const Point& point) { return point.link->has_read_to_end(point.feed); });
 }
 
-// A tap that has left the chain, is down or has not heard never says that its log has ended.
-bool ChainFeeds::have_ended(Nanos now) {
-  ending_since_ = std::min(ending_since_, now);
-  const auto has_ended = [](const Point& point) { return point.feed.successor.has_value(); };
-  const auto is_read = [&](const Point& point) {
-    const bool is_dropped = point.feed.state == TapLink::Feed::State::kSent;
-    return has_ended(point) || is_dropped || point.link->last_heard() < now - kLastEndWait ||
-           through(point.feed.point) > ending_since_;
-  };
-  return std::ranges::all_of(heard(), has_ended) ||
-         (now - kLastEndWait >= ending_since_ && std::ranges::all_of(points_, is_read));
+bool ChainFeeds::is_given_up(const Point& point, Nanos now) const {
+  return point.patience < kForever && now - kHeardWithin >= ending_since_ &&
+         point.link->last_heard() < now - point.patience;
 }
 
-bool ChainFeeds::all_answer(Nanos now) const { return std::ranges::min(last_heard()) > now - kSecond; }
+// A tap that is down, has restarted or has not heard never says that its log has ended.
+bool ChainFeeds::have_ended(Nanos now) const {
+  return std::ranges::all_of(heard(), [&](const Point& point) {
+    const bool has_no_log = point.link->has_no_log(point.feed);
+    if (point.feed.succeeded_at || (point.feed.has_ended && has_no_log) || is_given_up(point, now))
+      return true;
+    return now - kHeardWithin >= ending_since_ && (has_no_log || through(point.feed.point) > ending_since_);
+  });
+}
+
+// The next log may have packets from just before it began.
+Nanos ChainFeeds::ended_at(size_t point) const {
+  const TapLink::Feed& feed = points_[point].feed;
+  return feed.is_continued && feed.succeeded_at ? *feed.succeeded_at - kClockError : kLongAgo;
+}
+
+Nanos ChainFeeds::first_succeeded() const {
+  Nanos first = kForever;
+  for (const Point& point : points_) first = std::min(first, point.feed.succeeded_at.value_or(kForever));
+  return first;
+}
+
+bool ChainFeeds::all_answer(Nanos now) const { return std::ranges::min(last_heard(now)) > now - kSecond; }
 
 bool ChainFeeds::all_give(Nanos now) const {
   return std::ranges::all_of(heard(), [&](const Point& point) {
@@ -225,7 +290,7 @@ bool ChainFeeds::all_give(Nanos now) const {
 
 bool ChainFeeds::unreached(Nanos now) const {
   const auto silence = [&](Nanos heard_at) { return now - std::max(linked_at_, heard_at); };
-  const auto [least, most] = std::ranges::minmax(last_heard(), {}, silence);
+  const auto [least, most] = std::ranges::minmax(last_heard(now), {}, silence);
   return silence(least) > kAllTapsSilent || silence(most) > kOneTapSilent;
 }
 
@@ -234,7 +299,8 @@ bool ChainFeeds::stuck(Nanos now) {
   for (Point& point : points_) {
     const Nanos through = point.link->through(point.feed);
     const bool paused = point.feed.state == TapLink::Feed::State::kPaused;
-    if (std::exchange(point.tended_through, through) != through || paused || point.silent)
+    if (std::exchange(point.tended_through, through) != through || paused || point.silent ||
+        point.feed.succeeded_at || point.patience < kForever)
       point.moved_at = now;
     stuck |= now - point.moved_at > kOneTapSilent;
   }

@@ -17,16 +17,19 @@ class ChainFeeds {
   using LinkTo = std::function<std::shared_ptr<TapLink>(const pb::Tap&, size_t point)>;
 
   // Takes the taps of these settings. No feed may be subscribed.
-  void link(const pb::Chain& settings, const LinkTo& link_to, Nanos now);
+  void link(const recover::Span& span, const LinkTo& link_to, Nanos now);
 
   // Reads each log from its cursor, or from its start if the checkpoint is for other settings.
-  void subscribe(TapLink::Reader& reader, const Checkpoint& checkpoint, bool from_the_present, Nanos now);
+  void subscribe(TapLink::Reader& reader, const recover::Span& span, const Checkpoint& checkpoint,
+                 const Mark& mark, bool from_the_present, Nanos now);
   void unsubscribe();
 
-  // Each feed may go on into the log of these later settings, which have the same taps. Call go_on() after
-  // this, and when a feed has ended.
+  // Each feed may go on into the log of these later settings, which have the same taps.
   void add_settings(uint32_t version);
-  void go_on();
+
+  // The path has changed, and these are the latest settings. A tap that they do not need is not waited for
+  // long.
+  void expect_end(const pb::Chain& latest, Nanos now);
 
   // What is not read waits in the taps' logs.
   void set_reading(bool reading, bool exit_too);
@@ -38,6 +41,7 @@ class ChainFeeds {
 
   size_t size() const { return points_.size(); }
   TapLink& link(size_t point) const { return *points_[point].link; }
+  bool is_tagger(size_t point) const { return points_[point].source.point == 0; }
   bool is_exit(size_t point) const { return points_[point].source.point == points_.back().source.point; }
   TapLink& exit() const;  // One that answers, if any does.
 
@@ -46,7 +50,16 @@ class ChainFeeds {
   // times a second. It returns whether that or exit() may have changed.
   bool find_silent(Nanos now);
   bool is_silent(size_t point) const { return points_[point].silent; }
-  bool has_silent() const { return std::ranges::any_of(points_, &Point::silent); }
+
+  // An instance that is no longer listed was not after this time. It is kForever for the others.
+  Nanos unlisted_by(size_t point) const { return points_[point].unlisted_by; }
+  // It has left once it has given all that it logged, or is silent. The rest is then said of the others too.
+  bool has_left(size_t point) const { return points_[point].has_left; }
+  bool try_to_leave(size_t index);
+  bool are_all_wanted() const {
+    return std::ranges::all_of(
+        points_, [](const Point& each) { return !each.silent && each.unlisted_by == kForever; });
+  }
 
   // How far out one of its times may be, as the timeline places it now.
   Nanos error_at(size_t point, Nanos time, Nanos now) const {
@@ -65,6 +78,7 @@ class ChainFeeds {
 
   Nanos through(size_t point) const { return link(point).through(points_[point].feed); }
   Nanos through() const;
+  Nanos offered_through() const;  // The same if all were read, but for logs that wait for other settings.
 
   // While this holds, links_through() is as good as through(). That and clock_error() touch less memory.
   bool keep_up() const;
@@ -84,9 +98,13 @@ class ChainFeeds {
   bool have_started() const;
   bool have_read_to_end() const;
 
-  // Once there are later settings: whether no more of these logs is worth waiting for. Call it a few times a
-  // second.
-  bool have_ended(Nanos now);
+  // After expect_end(): whether no more of these logs is worth waiting for, and whether this one's tap is
+  // not.
+  bool have_ended(Nanos now) const;
+  bool is_given_up(size_t point, Nanos now) const { return is_given_up(points_[point], now); }
+  // How far its log is complete, if one of later settings follows on its end. Otherwise kLongAgo.
+  Nanos ended_at(size_t point) const;
+  Nanos first_succeeded() const;  // When the first tap began a log of later settings, or kForever.
 
   bool all_answer(Nanos now) const;
   bool all_give(Nanos now) const;   // They answer, and have the chain's logs.
@@ -108,24 +126,26 @@ class ChainFeeds {
     Nanos moved_at = 0;
     Nanos missed_since = kForever;
     bool silent = false;
+
+    std::string node;
+    uint32_t joined_list = 0;  // The `instances_version` with which it last joined.
+    Nanos unlisted_by = kForever;
+    bool has_left = false;
+    Nanos patience = kForever;  // With its tap's silence, once the path has changed.
+
+    bool is_heard() const { return !silent && !has_left; }
   };
 
-  auto heard() const { return points_ | std::views::filter(std::not_fn(&Point::silent)); }
+  auto heard() const { return points_ | std::views::filter(&Point::is_heard); }
   void list_links();
-  std::vector<Nanos> last_heard() const;                         // From any tap of each point.
+  std::vector<Nanos> last_heard(Nanos now) const;                // From any tap of each point.
   Nanos error_since(size_t point, Nanos time, Nanos now) const;  // By drift, slips and sleeps.
 
-  bool fits(const Checkpoint& checkpoint) const {
-    return checkpoint.settings_version == settings_version_ &&
-           checkpoint.place.has_points(points_.back().source.point + 1);
-  }
+  bool is_given_up(const Point& point, Nanos now) const;
 
   boost::container::small_vector<const TapLink*, 5> links_;  // One for each tap.
   Nanos doubt_until_ = kLongAgo;
   std::vector<Point> points_;
-  uint32_t settings_version_ = 0;         // The latest.
-  std::vector<uint32_t> later_versions_;  // Since subscribe().
-  uint32_t instances_version_ = 0;
   Nanos linked_at_ = 0;
   Nanos ending_since_ = kForever;
 };

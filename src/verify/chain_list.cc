@@ -85,9 +85,10 @@ bool ChainList::add(std::vector<Verdict> verdicts, ChainVerifier& verifier, cons
   skipping_ &= verdicts.empty();  // The first of them tells of the gap, and has a checkpoint from after it.
   const bool owed = runtime_.now() >= note_due() && !skipping_ && outbox_.empty() && checkpoint_due(progress);
   const bool new_doubt = doubt_until_ != last_.doubt_until && !skipping_;
-  if (verdicts.empty() && !new_log && !new_doubt && !owed) return moved;
+  const bool has_caught_up = verifier.take_caught_up() && !skipping_;
+  if (verdicts.empty() && !new_log && !new_doubt && !owed && !has_caught_up) return moved;
   Outbox::Item item{std::move(verdicts), mark_, std::nullopt, progress.decided};
-  if (new_log || new_doubt || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
+  if (new_log || new_doubt || has_caught_up || verifier.must_save_checkpoint() || checkpoint_due(progress)) {
     item.checkpoint = checkpoint_ = verifier.checkpoint();
     item.checkpoint->clocks = clocks_;
     last_ = {runtime_.now(), progress.packets, outbox_.next_sequence(), encode(checkpoint_).size(),

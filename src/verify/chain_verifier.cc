@@ -19,21 +19,22 @@ constexpr size_t kFilterBytes = 256 << 10;  // For the names that the first has 
 constexpr size_t kWorthSifting = 12;  // Packets. Of fewer, the sieve would have to keep most.
 
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
-Checkpoint for_settings(Checkpoint saved, uint32_t version, size_t points) {
-  if (saved.settings_version != version || !saved.place.has_points(points)) saved.place = {};
+Checkpoint for_settings(Checkpoint saved, const recover::Span& span) {
+  if (!saved.fits(span)) saved.place = {};
   return saved;
 }
 
-recover::Recovery::Options recovery_options(const pb::Chain& chain, const ChainVerifier::Options& options,
+recover::Recovery::Options recovery_options(const recover::Span& span, const ChainVerifier::Options& options,
                                             const recover::Place& place) {
   const Mark& mark = options.mark;
   const bool live = options.began > kLongAgo;
   // Without the core that read them, the logs would show again what has been told.
-  const bool rereads = place.cursors_only && !place.points.empty();
+  const bool rereads = place.cursors_only && !options.checkpoint.place.points.empty() &&
+                       (!place.points.empty() || (mark.log != 0 && span.has_version(mark.settings_version)));
   return {.live = live,
           .had_owner =
               live && (mark.log != 0 || std::ranges::any_of(mark.others, &Mark::log) || mark.stands_in()),
-          .lost_because = mark.settings_version != chain.version() && !mark.stands_in()
+          .lost_because = !span.has_version(mark.settings_version) && !mark.stands_in()
                               ? Reason::kSettingsChanged
                               : Reason::kTapBlind,
           .began = options.began,
@@ -45,17 +46,22 @@ recover::Recovery::Options recovery_options(const pb::Chain& chain, const ChainV
 }  // namespace
 
 struct ChainVerifier::Parts {
-  Parts(const pb::Chain& chain, const Options& options)
-      : settings_version(chain.version()),
-        on_sent(options.on_sent),
+  Parts(const recover::Span& span, const pb::Chain& chain, const Options& options)
+      : on_sent(options.on_sent),
         opened_at(options.began),
         layout(chain),
         shape(recover::shape_of(chain)),
-        saved(for_settings(options.checkpoint, settings_version, layout.points())),
-        recovery(chain, recovery_options(chain, options, saved.place)),
+        saved(for_settings(options.checkpoint, span)),
+        recovery(span, recovery_options(span, options, saved.place)),
         lost_time(
             layout, saved,
-            {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}) {
+            {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}),
+        is_catching_up(span.changes().size() > 1) {
+    for (size_t index = 0; index < layout.sources().size(); ++index) {
+      const decide::Source source = layout.sources()[index].id;
+      if (span.stays(source).front().joined && saved.place.find(source) == nullptr)
+        lost_time.note_joined(index);
+    }
     for (size_t tagger = 0; tagger < recovery.taggers(); ++tagger) {
       entries.push_back(std::make_unique<Entry>(
           chain, tagger, layout, recovery,
@@ -69,8 +75,9 @@ struct ChainVerifier::Parts {
 
   // It tells of what concerns no tagger.
   Entry& lead() const {
-    return **std::ranges::min_element(entries, {},
-                                      [&](const auto& entry) { return recovery.is_silent(entry->tagger); });
+    return **std::ranges::min_element(entries, {}, [&](const auto& entry) {
+      return std::pair(recovery.has_left(entry->tagger), recovery.is_silent(entry->tagger));
+    });
   }
 
   // Returns false until every log has started.
@@ -106,7 +113,7 @@ struct ChainVerifier::Parts {
 
     decide::Output output;
     core->advance(output, kWorthSifting);
-    if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end);
+    if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end.hi);
     std::ranges::copy(recovery.take_unchecked(core->now()), std::back_inserter(output.excused));
     const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead().tagger);
     Nanos unnamed_from = kForever;
@@ -168,10 +175,24 @@ struct ChainVerifier::Parts {
     }
   }
 
+  // A tagger that has left keeps its entry, and its part of the mark, until all its blocks have their
+  // verdicts.
+  void pass_changes() {
+    size_t needed = entries.size();
+    while (needed > 1 && entries[needed - 1]->has_told_all()) --needed;
+    recovery.pass_lists(*core, needed);
+    for (; recovery.is_forgotten(entries.size() - 1); entries.pop_back()) {
+      const Entry& entry = *entries.back();
+      const bool is_whole = entry.assembler.idle() && !recovery.is_silent(entry.tagger);
+      unlisted.push_back(is_whole ? Mark() : entry.judge.mark());
+      last_sender = 0;
+    }
+  }
+
   // A record stands for the open blocks of a silent tagger.
   Nanos complete_through() const {
     if (!core) return kLongAgo;
-    Nanos through = std::min({logs_end, core->told_through(), recovery.through()});
+    Nanos through = std::min({logs_end.lo, core->told_through(), recovery.through()});
     for (const auto& entry : entries) {
       if (!recovery.is_silent(entry->tagger)) through = entry->complete_through(through);
     }
@@ -182,7 +203,6 @@ struct ChainVerifier::Parts {
     return std::ranges::all_of(entries, [&](const auto& entry) { return holds(*entry); });
   }
 
-  uint32_t settings_version;
   std::function<void(const recover::SentRun&)> on_sent;
   Nanos opened_at;
   Layout layout;
@@ -192,29 +212,31 @@ struct ChainVerifier::Parts {
   std::optional<decide::Core> core;
   Nanos began_at = kLongAgo;
   LostTime lost_time;
+  bool is_catching_up;  // With a change of settings.
   Entries entries;
   std::vector<Mark> unlisted;  // Of taggers that have left, until their logs are closed.
   size_t last_sender = 0;
-  Nanos logs_end = kForever;
+  recover::Bounds logs_end{kForever, kForever};
   Nanos found_at = kLongAgo;
   Nanos unsaved_lapse = kForever;  // When the earliest began whose record is in no checkpoint.
   bool unfinished = false;
   bool must_save = false;
 };
 
-ChainVerifier::ChainVerifier(const pb::Chain& chain, const Options& options)
-    : parts_(std::make_unique<Parts>(chain, options)) {}
+ChainVerifier::ChainVerifier(const recover::Span& span, const Options& options)
+    : parts_(std::make_unique<Parts>(span, span.chain(), options)) {}
 
 ChainVerifier::~ChainVerifier() = default;
 
-void ChainVerifier::add_settings(const pb::Chain& chain) {
-  parts_->recovery.add_settings(chain);
-  parts_->settings_version = chain.version();
+void ChainVerifier::add_settings(const recover::Change& change) {
+  parts_->recovery.add_settings(change);
+  parts_->is_catching_up = true;
 }
 
 void ChainVerifier::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
-  parts_->recovery.start(index, start, offset, error);
-  parts_->lost_time.start(index, start, offset, error);
+  tap::LogStart taken = start;
+  taken.continues = parts_->recovery.start(index, start, offset, error);
+  parts_->lost_time.start(index, taken, offset, error);
 }
 
 void ChainVerifier::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
@@ -243,7 +265,22 @@ void ChainVerifier::progress(size_t index, Nanos through, Nanos error) {
 
 void ChainVerifier::write_off(size_t index, Nanos through) {
   parts_->recovery.write_off(index, through);
-  parts_->lost_time.write_off(index, through);
+  if (!parts_->recovery.has_left(index)) parts_->lost_time.write_off(index, through);
+}
+
+void ChainVerifier::leave(size_t index) {
+  parts_->recovery.leave(index);
+  if (index < parts_->entries.size()) parts_->entries[index]->assembler.note_listed_through(kForever);
+}
+
+bool ChainVerifier::take_caught_up() {
+  return parts_->is_catching_up && parts_->recovery.has_caught_up() &&
+         std::exchange(parts_->is_catching_up, false);
+}
+
+bool ChainVerifier::has_spare_source() const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, parts_->layout.sources().size()),
+                             [&](size_t index) { return parts_->recovery.is_forgotten(index); });
 }
 
 void ChainVerifier::set_offset(size_t index, Nanos offset) {
@@ -252,19 +289,19 @@ void ChainVerifier::set_offset(size_t index, Nanos offset) {
   parts_->lost_time.set_offset(index, offset);
 }
 
-void ChainVerifier::end_logs() {
-  if (!parts_->core) return;
-  parts_->logs_end = parts_->recovery.end_logs();
-  for (const auto& entry : parts_->entries)
-    entry->assembler.note_listed_through(parts_->logs_end + kStallLimit);
+// A tap that has given no log leaves the others' to be judged all the same.
+void ChainVerifier::end_logs(Nanos now) {
+  Parts& parts = *parts_;
+  parts.logs_end = parts.recovery.end_logs(now);
+  for (const auto& entry : parts.entries)
+    entry->assembler.note_listed_through(parts.logs_end.hi + kStallLimit);
 }
 
 bool ChainVerifier::has_ended() const {
   const Parts& parts = *parts_;
-  return !parts.core ||
-         (parts.logs_end < kForever && parts.recovery.idle() && parts.all_entries([](const Entry& entry) {
-           return entry.assembler.rounds().empty() && entry.attribution.idle() && entry.strays.empty();
-         }));
+  return parts.logs_end.hi < kForever &&
+         (!parts.core || (parts.core->now() > parts.logs_end.hi && parts.recovery.idle() &&
+                          parts.all_entries(std::mem_fn(&Entry::has_told_all))));
 }
 
 std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
@@ -277,8 +314,8 @@ std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
 }
 
 void ChainVerifier::answer(size_t index, tap::Evidence evidence) {
-  if (evidence.question.shares) return parts_->entries.at(index)->assembler.macs().answer(evidence);
-  parts_->recovery.answer(index, std::move(evidence));
+  if (!evidence.question.shares) return parts_->recovery.answer(index, std::move(evidence));
+  if (index < parts_->entries.size()) parts_->entries[index]->assembler.macs().answer(evidence);
 }
 
 std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::function<bool()>& out_of_time) {
@@ -288,6 +325,7 @@ std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::functi
   if (!parts.core && !parts.begin()) return verdicts;
   for (bool more = true; more && !parts.unfinished;) {
     more = parts.step();
+    parts.pass_changes();
     parts.decide(most_bytes, verdicts);
     parts.unfinished = more && (most_bytes == 0 || out_of_time());
   }
@@ -304,25 +342,33 @@ Checkpoint ChainVerifier::checkpoint() {
   parts.unsaved_lapse = kForever;
   const decide::Core& core = *parts.core;
   std::vector<recover::Recovery::Replay> replays;
-  for (const auto& entry : parts.entries) {
-    const Origin origin = entry->assembler.replay_origin(parts.recovery.sent_through(entry->tagger));
-    replays.push_back({{entry->assembler.life(), origin.run}, origin.start});
-  }
-  Checkpoint checkpoint{.settings_version = parts.settings_version,
-                        .place = parts.recovery.place(core, replays),
-                        .core = core.save(kCoreBytes, kFilterBytes),
+  replays.reserve(parts.entries.size());
+  for (const auto& entry : parts.entries)
+    replays.push_back(entry->assembler.replay_from(parts.recovery.sent_through(entry->tagger)));
+  Checkpoint checkpoint{.core = core.save(kCoreBytes, kFilterBytes),
                         .recorded_until = parts.lost_time.recorded_until(),
                         .others = std::vector<Checkpoint>(parts.entries.size() - 1)};
+  std::tie(checkpoint.place, checkpoint.settings_version) = parts.recovery.place(core, replays);
+  for (size_t index = checkpoint.recorded_until.size(); index-- > 0;) {
+    if (parts.recovery.is_forgotten(index))
+      checkpoint.recorded_until.erase(checkpoint.recorded_until.begin() + static_cast<ptrdiff_t>(index));
+  }
   if (checkpoint.core.size() > kMostCoreBytes) checkpoint.core = core.save(kCoreBytes, 0);
-  if (checkpoint.core.size() > kMostCoreBytes ||
-      (parts.recovery.is_renaming() && checkpoint.place.overlap_left == 0))
-    checkpoint.core.clear();
+  if (checkpoint.core.size() > kMostCoreBytes) checkpoint.core.clear();
+  if (checkpoint.place.renaming.next_key != 0) {
+    if (Result<decide::Core> saved = decide::Core::load(parts.shape, core.now(), checkpoint.core))
+      parts.recovery.save_names(std::move(*saved), checkpoint.place);
+  }
   for (const auto& entry : parts.entries) {
     Checkpoint& own = entry->tagger == 0 ? checkpoint : checkpoint.others[entry->tagger - 1];
     own.now = tap::ceil_to(core.now() + entry->strays.wall_offset(), kMillisecond);
     own.open_since = std::min(entry->judge.mark().last_time, own.now);
     entry->attribution.save(own, core.now(), checkpoint.place.points[entry->tagger].first_sent);
     if (own.blocks.empty() && own.findings.empty()) own.now = own.open_since = 0;
+  }
+  if (core.now() > parts.logs_end.hi) {
+    checkpoint.place = {};
+    checkpoint.core.clear();
   }
   return checkpoint;
 }
@@ -369,7 +415,8 @@ size_t ChainVerifier::open_blocks() const {
 }
 
 Feedback ChainVerifier::take_feedback(size_t tagger) {
-  return parts_->entries[tagger]->assembler.macs().take_feedback();
+  return tagger < parts_->entries.size() ? parts_->entries[tagger]->assembler.macs().take_feedback()
+                                         : Feedback();
 }
 
 std::vector<Explanation> ChainVerifier::take_explanations() {

@@ -50,11 +50,15 @@ class ChainVerifier {
 
   using Question = recover::Recovery::Question;
 
-  ChainVerifier(const pb::Chain& chain, const Options& options);
+  ChainVerifier(const recover::Span& span, const Options& options);
   ~ChainVerifier();
 
-  // Logs of these settings may follow those of the last, with no gap. It needs recover::goes_on_under().
-  void add_settings(const pb::Chain& chain);
+  // Logs of these settings may follow those of the last, with no gap. It needs recover::goes_on_under(),
+  // and the same instances.
+  void add_settings(const recover::Change& change);
+
+  // True once, when it is past every change. A checkpoint should then need only the last settings.
+  bool take_caught_up();
 
   // Every source's input begins with a start. A `since` of kLongAgo says that it missed nothing.
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error = kClockError / 2);
@@ -66,6 +70,11 @@ class ChainVerifier {
 
   // Goes on without one instance of several, whose tap is silent. What it saw up to this time stays unknown.
   void write_off(size_t index, Nanos through);
+
+  // The instance is no longer listed, and has no more input.
+  void leave(size_t index);
+  // It has finished with such an instance. One that begins from its checkpoint does without that source.
+  bool has_spare_source() const;
 
   // As it is now. That of an idle log's last run has drifted.
   void set_offset(size_t index, Nanos offset);
@@ -81,9 +90,9 @@ class ChainVerifier {
   // Dates what no manifest does, such as an idle chain's strays. It is as in Options, to within `error`.
   void set_wall_offset(Nanos offset, Nanos error);
 
-  // The settings have changed, so no more runs will come. All that the logs prove is still told: advance() it
+  // The path has changed, so no more runs will come. All that the logs prove is still told: advance() it
   // until it has_ended(). What was inside the chain at their ends is unknown.
-  void end_logs();
+  void end_logs(Nanos now);
   bool has_ended() const;
 
   // Every question needs an answer in the end, if only an empty one.

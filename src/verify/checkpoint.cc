@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint8_t kMarkFormat = 2;
 constexpr uint8_t kSeveralMarksFormat = 3;
-constexpr uint8_t kCheckpointFormat = 5;
+constexpr uint8_t kCheckpointFormat = 6;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
 
@@ -77,7 +77,7 @@ LooseFinding read_loose(Reader& in, size_t points) {
   loose.needs_name = (flags & 4) != 0;
   loose.seen.source.point = in.fixed(1);
   loose.seen.source.instance = in.fixed(1);
-  if (loose.seen.source.point >= points) in.fail();
+  if (points > 0 && loose.seen.source.point >= points) in.fail();  // With none it is told as it is.
   loose.seen.connection = in.fixed(sizeof(Tag));
   for (Nanos* time : {&loose.seen.lo, &loose.seen.hi, &loose.from, &loose.to})
     *time = read_time(in, kFarthestFromNow);
@@ -172,10 +172,10 @@ void read_old_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
 }
 
 // Returns whether those of other taggers follow.
-bool read_own_part(Reader& in, size_t points, Checkpoint& checkpoint) {
+bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkpoint) {
   checkpoint.settings_version = in.varint();
   checkpoint.clocks = read_clocks(in);
-  checkpoint.place = recover::Place::read(in);
+  checkpoint.place = recover::Place::read(in, format);
   checkpoint.core = in.text();
   const uint64_t parts = in.fixed(1);
   if ((parts & (kBlocks | kFindings)) != 0) {
@@ -198,11 +198,11 @@ bool read_own_part(Reader& in, size_t points, Checkpoint& checkpoint) {
 
 void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   if (format < 5) return read_old_checkpoint(in, format, checkpoint);
-  const uint64_t others = read_own_part(in, 0, checkpoint) ? in.varint() : 0;
+  const uint64_t others = read_own_part(in, format, 0, checkpoint) ? in.varint() : 0;
   if (others >= kMostInstances) in.fail();
   checkpoint.others.resize(in.ok() ? others : 0);
   for (Checkpoint& other : checkpoint.others) {
-    if (in.fixed(1) != format || read_own_part(in, checkpoint.place.points.size(), other)) in.fail();
+    if (in.fixed(1) != format || read_own_part(in, format, checkpoint.place.points.size(), other)) in.fail();
   }
 }
 

@@ -10,6 +10,7 @@
 #include "verify/clock_note.h"
 #include "verify/notes.h"
 #include "verify/recover/place.h"
+#include "verify/recover/span.h"
 
 // What a chain's next owner needs, as the ledger stores it. docs/internals/handoff.md has the formats.
 namespace cw::verify {
@@ -72,6 +73,8 @@ struct Stray {
 // All that a verifier knew at one moment, and had not told. One is saved with every verdict that has a
 // finding or is a stray. So whatever a replay from it finds is new, however differently it places the clocks.
 struct Checkpoint {
+  // The oldest that a replay needs. If the place has no points, the logs of these settings are finished with,
+  // and so are those of all that one core goes on under.
   uint32_t settings_version = 0;
   recover::Place place;
   std::string core;  // Empty if the place has only cursors, or the core was too large.
@@ -92,6 +95,10 @@ struct Checkpoint {
   ClockNote clocks;  // The ChainList keeps it, since a ChainVerifier knows no clock.
 
   std::vector<Checkpoint> others;  // For each further tagger, only its members from `now` to `strays`.
+
+  bool fits(const recover::Span& span) const {
+    return span.has_version(settings_version) && place.has_points(span.points());
+  }
 
   bool operator==(const Checkpoint&) const = default;
 };

@@ -22,6 +22,9 @@ struct Entry {
   // How far its verdicts are complete, if all else is up to `limit`.
   Nanos complete_through(Nanos limit) const;
 
+  // Of the blocks that have closed, and of strays.
+  bool has_told_all() const { return assembler.rounds().empty() && attribution.idle() && strays.empty(); }
+
   size_t tagger;
   Assembler assembler;
   Strays strays;

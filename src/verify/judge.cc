@@ -181,7 +181,7 @@ void Judge::close_log(const Round& next, Sitting& sitting) {
     mark_.next_block = next.first_number;
     return tell_lost_blocks(next, Reason::kNoEvidence, sitting);
   }
-  if (!next.continues && (mark_.log != 0 || tap::follows_another(next.log))) {
+  if (!next.continues && (mark_.log != 0 || (tap::follows_another(next.log) && !next.is_first))) {
     const bool changed = mark_.settings_version != settings_version_;
     tell_lost_blocks(next, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, sitting);
   }

@@ -30,7 +30,7 @@ void LostTime::start(size_t index, const tap::LogStart& start, Nanos offset, Nan
   const Nanos since = start.since <= kLongAgo ? kLongAgo : start.since + offset;
   const bool is_first = point.log == 0;
   // Another log may be on another clock.
-  if (start.log != (is_first ? point.cursor.log : point.log))
+  if (!start.continues && start.log != (is_first ? point.cursor.log : point.log))
     point.log_since = point.recorded_before = point.recorded_until = kLongAgo;
   point.log = start.log;
   point.offset = offset;

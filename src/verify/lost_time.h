@@ -25,6 +25,7 @@ class LostTime {
   // `saved` is the checkpoint from whose cursors the logs are read.
   LostTime(const Layout& layout, const Checkpoint& saved, Options options);
 
+  void note_joined(size_t index) { points_[index].has_joined = true; }
   void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
   void set_offset(size_t index, Nanos offset) { points_[index].offset = offset; }
   void progress(size_t index, Nanos through) {
@@ -57,7 +58,7 @@ class LostTime {
     Nanos offset = 0;
     Nanos written_off = kLongAgo;
     bool resumes = false;
-    bool has_joined = false;  // Since the checkpoint.
+    bool has_joined = false;  // Its first log is to be read.
     bool is_new = false;      // No checkpoint names an earlier log, and this one is read from its beginning.
 
     // On the tap's clock: `since`, and the ends of the lapses that earlier owners and any have recorded.

@@ -50,15 +50,15 @@ constexpr Nanos kHeavyFor = kTroubleLingers;
 // Memory is counted in these. A chain that holds less would gain nothing by giving it up.
 constexpr size_t kMemoryGrain = 64 << 10;
 
-// Only a step forgets lost packets, so an idle chain that still holds a grain takes one this often.
+// Only a step forgets lost packets or earlier settings, so an idle chain that still holds some takes one this
+// often.
 constexpr Nanos kForgetEvery = 10 * kSecond;
 
 // A replay begins less than this before what has been decided.
 constexpr Nanos kReplayReach = 2 * kTroubleLingers;
 
-// The last verdicts of earlier settings may wait this long for a tap's answer, or a neighbour's timing.
+// The last verdicts of an earlier path may wait this long for a tap's answer, or a neighbour's timing.
 constexpr Nanos kLongestEnd = 2 * kSecond;
-constexpr size_t kMostLaterSettings = 16;
 
 constexpr Nanos kClaimRetry = 2 * kSecond;
 
@@ -89,9 +89,11 @@ void count(const Verdict& verdict, Counters& counters) {
 
 }  // namespace
 
-OwnedChain::OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment)
+OwnedChain::OwnedChain(Host& host, std::span<const pb::Chain> earlier, const pb::Chain& settings,
+                       uint32_t group, uint64_t assignment)
     : host_(host), settings_(settings), group_(group), assignment_(assignment) {
-  feeds_.link(settings_, host_.link_to, host_.runtime.now());
+  history_.learn(earlier, settings, {host_.runtime.now(), host_.runtime.wall(), kLongAgo});
+  link_feeds();
   claim();
 }
 
@@ -122,73 +124,87 @@ void OwnedChain::take_saved(const SavedChain& saved) {
     claim_again_at_ = host_.runtime.now() + kClaimRetry;
     set_aside();
   };
-  list_ = ChainList::open(
-      host_.runtime, host_.sink, settings_, saved,
-      {.saved = [this](const Checkpoint& stored) { feeds_.release(stored); }, .refused = refused});
+  list_ = ChainList::open(host_.runtime, host_.sink, settings_, saved,
+                          {.saved =
+                               [this](const Checkpoint& stored) {
+                                 feeds_.release(stored);
+                                 history_.forget_before(stored);
+                               },
+                           .refused = refused});
   clocks_recalled_ = false;
   mark_wall_offset_.reset();
   least_mark_offset_ =
       std::clamp<Nanos>(list_->mark().last_time, 0, kForever / 2) + saved.mark_age - host_.runtime.now();
   catch_up_ = CatchUp(list_->mark().wasted_seconds * kSecond);
   patient_since_ = host_.runtime.now();
+  history_.forget_before(list_->checkpoint());
+  finished_version_ = 0;
   resume();
 }
 
-void OwnedChain::set_settings(const pb::Chain& settings) {
-  const auto addresses = [](const pb::Chain& chain) {
-    std::string all = std::to_string(chain.instances_version());
-    for (const pb::Tap* tap : taps_of(chain)) all += " " + tap->rpc_address();
-    return all;
-  };
-  settings_.set_shut(settings.shut());
-  if (settings.removed() && !settings_.removed()) {
-    settings_.set_removed(true);
-    patient_since_ = host_.runtime.now();
-    resting_ = false;
-  }
-  const pb::Chain& latest = later_settings_.empty() ? settings_ : later_settings_.back();
-  const bool is_news = settings.version() != latest.version() || addresses(settings) != addresses(latest);
-  const bool may_wait = verifier_ && feeds_.have_started() && !settings.removed();
-  if (!is_news && (may_wait || later_settings_.empty())) return;
-  if (later_settings_.empty() && go_on_under(settings)) return;
-  if (!may_wait || settings.version() <= latest.version() || later_settings_.size() == kMostLaterSettings) {
-    later_settings_ = {settings};
-    return take_next_settings();
-  }
-  later_settings_.push_back(settings);
-  if (host_.lease_end < host_.runtime.now()) stale_from_ = std::min(stale_from_, host_.lease_end);
-  stir();
-}
-
-// Returns false if these settings need a verifier of their own.
-bool OwnedChain::go_on_under(const pb::Chain& settings) {
-  if (!verifier_ || !recover::goes_on_under(settings_, settings)) return false;
-  settings_ = settings;
-  feeds_.add_settings(settings.version());
-  give([settings](ChainVerifier& verifier) { verifier.add_settings(settings); });
-  feeds_.go_on();
-  stir();
-  return true;
-}
-
-void OwnedChain::watch_change() {
-  feeds_.go_on();
+void OwnedChain::set_settings(std::span<const pb::Chain> earlier, const pb::Chain& settings) {
   const Nanos now = host_.runtime.now();
-  if (later_settings_.empty() || logs_ended_at_ < kForever || !feeds_.have_ended(now)) return;
-  logs_ended_at_ = now;
-  give([](ChainVerifier& verifier) { verifier.end_logs(); });
+  if (settings.removed() && !settings_.removed()) patient_since_ = now;
+  settings_ = settings;
+  resting_ = false;
+  if (!history_.learn(earlier, settings, {now, host_.runtime.wall(), host_.lease_end})) return;
+  verifier_ ? follow_history() : void(link_feeds());
 }
 
-void OwnedChain::take_next_settings() {
-  set_aside();
-  settings_ = std::move(later_settings_.front());
-  later_settings_.erase(later_settings_.begin());
+// Takes the taps of the settings that a replay would now go through. No verifier may be running.
+recover::Span OwnedChain::link_feeds() {
+  const Nanos now = host_.runtime.now();
+  const uint32_t finished = list_ && !list_->skipping() ? finished_version_ : UINT32_MAX;
+  recover::Span span = list_ ? history_.span_from(list_->checkpoint(), list_->mark(), finished)
+                             : history_.span_from({}, {}, finished);
+  feeds_.link(span, host_.link_to, now);
+  linked_ = span.changes().back().chain;
+  next_path_.reset();
   logs_ended_at_ = kForever;
-  feeds_.link(settings_, host_.link_to, host_.runtime.now());
-  if (list_ && !claim_again_at_) resume();
-  while (!later_settings_.empty() && go_on_under(later_settings_.front()))
-    later_settings_.erase(later_settings_.begin());
-  if (later_settings_.empty()) stale_from_ = kForever;
+  if (const recover::Change* next = history_.after(*linked_)) {
+    next_path_ = *next;
+    feeds_.expect_end(settings_, now);
+  }
+  return span;
+}
+
+// Brings the running verifier to where a replay would be. Other instances take one, since they are other
+// sources.
+void OwnedChain::follow_history() {
+  stir();
+  while (const recover::Change* next = history_.after(*linked_)) {
+    if (!recover::goes_on_under(*linked_, *next->chain)) {
+      if (!next_path_) next_path_ = *next;
+      return feeds_.expect_end(settings_, host_.runtime.now());
+    }
+    if (next->chain->version() == linked_->version()) return rewind();
+    linked_ = next->chain;
+    feeds_.add_settings(linked_->version());
+    give([change = *next](ChainVerifier& verifier) { verifier.add_settings(change); });
+  }
+}
+
+void OwnedChain::watch_end() {
+  const Nanos now = host_.runtime.now();
+  if (!next_path_ || logs_ended_at_ < kForever || !feeds_.have_ended(now)) return;
+  logs_ended_at_ = now;
+  for (size_t point = 0; point < feeds_.size(); ++point)
+    give([point, end = feeds_.ended_at(point)](ChainVerifier& verifier) { verifier.progress(point, end); });
+  give([now](ChainVerifier& verifier) { verifier.end_logs(now); });
+}
+
+// Taps that are cut off from the cluster log on under the old path, while its packets may have taken the new.
+Nanos OwnedChain::stale_from() const {
+  if (!next_path_ || next_path_->vouched == next_path_->heard) return kForever;
+  const Nanos tap_heard = feeds_.first_succeeded();
+  if (!next_path_->is_dated_by(tap_heard)) return next_path_->vouched;
+  return next_path_->not_before(tap_heard) + recover::Change::kHeardWithin;
+}
+
+// No verifier may be running.
+void OwnedChain::finish_path() {
+  finished_version_ = linked_->version();
+  resume();
 }
 
 void OwnedChain::wind_up(bool tap_lost) {
@@ -215,18 +231,18 @@ void OwnedChain::watch_removal(Nanos now) {
 
 void OwnedChain::resume() {
   if (closed()) return;
-  if (logs_ended_at_ < kForever) return take_next_settings();
   const Nanos now = host_.runtime.now();
-  feeds_.subscribe(*this, list_->checkpoint(), list_->skipping(), now);
+  const recover::Span span = link_feeds();
+  feeds_.subscribe(*this, span, list_->checkpoint(), list_->mark(), list_->skipping(), now);
   verifier_ = std::make_shared<ChainVerifier>(
-      settings_, ChainVerifier::Options{.wall_offset = host_.runtime.wall() - now,
-                                        .began = now,
-                                        .called_complete = std::max(list_->claimed_at(), decided_),
-                                        .doubt_until = feeds_.doubt_until(),
-                                        .added_by = list_->added_by(),
-                                        .folds = &host_.folds,
-                                        .mark = list_->mark(),
-                                        .checkpoint = list_->checkpoint()});
+      span, ChainVerifier::Options{.wall_offset = host_.runtime.wall() - now,
+                                   .began = now,
+                                   .called_complete = std::max(list_->claimed_at(), decided_),
+                                   .doubt_until = feeds_.doubt_until(),
+                                   .added_by = list_->added_by(),
+                                   .folds = &host_.folds,
+                                   .mark = list_->mark(),
+                                   .checkpoint = list_->checkpoint()});
   verifier_->set_mark_wall_offset(mark_wall_offset_);
   // A tap that has stopped watching a removed chain says so for a long time ahead.
   saved_check_ = settings_.removed() ? nullptr : std::make_unique<SavedCheck>(feeds_.size());
@@ -444,11 +460,17 @@ void OwnedChain::work() {
   if (!verifier_ || rejects_saved()) return;
   if (std::exchange(unworked_packets_, 0) >= kHeavyPackets) make_heavy();
   for (size_t point = 0; point < feeds_.size(); ++point) {
-    feed_progress(point);
-    if (feeds_.is_silent(point) && logs_ended_at_ == kForever)
-      give([point, now = host_.runtime.now()](ChainVerifier& verifier) { verifier.write_off(point, now); });
+    if (!feeds_.has_left(point)) feed_progress(point);
+    if (feeds_.is_silent(point) && logs_ended_at_ == kForever) {
+      give([point, until = std::min(host_.runtime.now(), feeds_.unlisted_by(point))](
+               ChainVerifier& verifier) { verifier.write_off(point, until); });
+    }
+    if (feeds_.try_to_leave(point)) give([point](ChainVerifier& verifier) { verifier.leave(point); });
   }
-  watch_change();
+  watch_end();
+  // The end of a log may yet show that the old path lasted longer.
+  if (stale_from() < kForever && feeds_.first_succeeded() == kForever && logs_ended_at_ == kForever)
+    return stir();
   give(
       [offset = feeds_.link(0).wall_offset(), error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
         if (offset) verifier.set_wall_offset(*offset, error);
@@ -511,27 +533,39 @@ void OwnedChain::rewind() {
 }
 
 void OwnedChain::end_step(std::vector<Verdict> verdicts) {
-  if (verifier_->found_at() > std::min(host_.lease_end, stale_from_)) {
+  if (verifier_->found_at() > stale_from()) {
+    drop_verifier();
+    return finish_path();
+  }
+  if (verifier_->found_at() > host_.lease_end) {
     needs_lease_until_ = verifier_->found_at();
     return drop_verifier();
   }
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
-  worked_through_ = verifier_->worked_through();
-
-  if (logs_ended_at_ < kForever && !unfinished && verifier_->has_ended()) return take_next_settings();
+  const bool got_further =
+      std::exchange(worked_through_, verifier_->worked_through()) < verifier_->worked_through();
+  if (logs_ended_at_ < kForever && !unfinished) {
+    if (got_further) logs_ended_at_ = host_.runtime.now();
+    if (verifier_->has_ended() || host_.runtime.now() >= logs_ended_at_ + kLongestEnd) {
+      set_aside();
+      return finish_path();
+    }
+  }
 
   for (const auto& [point, question] : verifier_->take_questions()) {
-    feeds_.ask(point, question);
+    feeds_.is_given_up(point, host_.runtime.now()) ? on_evidence(point, {question})
+                                                   : feeds_.ask(point, question);
     ++host_.counters.questions;
   }
   if (host_.folds.has_woken()) host_.fold_alarm.ring_within(0);
-  for (int tagger = 0; tagger <= settings_.more_taggers_size(); ++tagger) {
+  for (size_t tagger = 0; feeds_.is_tagger(tagger); ++tagger) {
     const Feedback feedback = verifier_->take_feedback(tagger);
     if (!feeds_.is_silent(tagger))
       feeds_.link(tagger).report(settings_.id(), feedback.reports, feedback.urgent);
   }
   if (list_->outbox().unsaved_bytes() > kMostUnsavedBytes) return set_aside();
+  if (!next_path_ && verifier_->has_spare_source()) return rewind();
   watch_memory(verifier_->backlog() + (heavy_ ? heavy_->waiting : 0));
 
   const size_t bytes = verifier_->bytes_held();
@@ -544,9 +578,9 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   // A light chain holds mostly packets in flight, so it would skip again and again and free nothing.
   count_memory(heavy_ ? bytes : 0);
   if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
-  idle_ = !more && !heavy_ && later_settings_.empty() && !saved_check_ && !feeds_.has_silent() &&
-          verifier_->idle();
-  forgets_at_ = bytes >= kMemoryGrain ? host_.runtime.now() + kForgetEvery : kForever;
+  idle_ = !more && !heavy_ && !next_path_ && !saved_check_ && feeds_.are_all_wanted() && verifier_->idle();
+  forgets_at_ =
+      bytes >= kMemoryGrain || history_.has_earlier() ? host_.runtime.now() + kForgetEvery : kForever;
   if (!idle_) stir();
   plan_poll();
   if (more && heavy_) step_aside();
@@ -600,14 +634,11 @@ void OwnedChain::tend(Nanos now) {
   watch_removal(now);
   if (claim_again_at_) {
     if (now >= *claim_again_at_) claim();
-  } else if (!later_settings_.empty() && (!verifier_ || (now - kLongestEnd >= logs_ended_at_ && !heavy_))) {
-    take_next_settings();
   } else if (verifier_) {
     if (feeds_.find_silent(now)) {
       awake_ = false;  // It may have been waiting for an exit that does not answer.
       stir();
     }
-    watch_change();
     watch_backlog(now);
     if (!idle_ && feeds_.stuck(now)) set_aside();
     if (idle_ && now >= forgets_at_ && feeds_.keep_up()) stir();
@@ -617,6 +648,7 @@ void OwnedChain::tend(Nanos now) {
   } else if (all_saved() && feeds_.all_answer(now) && host_.lease_end >= needs_lease_until_) {
     resume();
   }
+  if (next_path_ && verifier_) work();  // The old path's exit may never answer again.
   // This comes last, since the steps above wait until all is saved.
   if (list_ && !claim_again_at_ && !resting_ && !settings_.removed() && in_kernel(settings_.tagger()))
     list_->save_age(decided_);
@@ -634,7 +666,7 @@ std::optional<tap::Shedder::Load> OwnedChain::load() const {
   if ((resting_ && !shed_) || worked_through_ <= kLongAgo) return std::nullopt;
   if (!std::ranges::all_of(taps_of(settings_), [](const pb::Tap* tap) { return in_kernel(*tap); }))
     return std::nullopt;
-  const Nanos offered = feeds_.links_through();
+  const Nanos offered = feeds_.offered_through();
   const bool keeps_up = idle_ || worked_through_ >= offered;
   return {{.chain = settings_.id(),
            .tenant = tenant(),

@@ -8,6 +8,7 @@
 #include "verify/memory_shares.h"
 #include "verify/poll_schedule.h"
 #include "verify/saved_check.h"
+#include "verify/settings_history.h"
 #include "verify/side_threads.h"
 
 namespace cw::verify {
@@ -53,13 +54,15 @@ class OwnedChain final : private TapLink::Reader {
     Nanos lease_end = kForever;
   };
 
-  OwnedChain(Host& host, const pb::Chain& settings, uint32_t group, uint64_t assignment);
+  OwnedChain(Host& host, std::span<const pb::Chain> earlier, const pb::Chain& settings, uint32_t group,
+             uint64_t assignment);
   ~OwnedChain() override;
   OwnedChain(const OwnedChain&) = delete;
   OwnedChain& operator=(const OwnedChain&) = delete;
 
-  // The logs of the settings before are first read to their ends, so that a change hides nothing.
-  void set_settings(const pb::Chain& settings);
+  // Each log is judged by the settings of its time, so that a change hides nothing.
+  void set_settings(std::span<const pb::Chain> earlier, const pb::Chain& settings);
+  bool needs_earlier_settings() const { return history_.has_earlier(); }
 
   // The chain is removed and its tagger admits no more packets. May be repeated. With `tap_lost` one of its
   // taps has moved away, so its last logs are not waited for long.
@@ -149,9 +152,11 @@ class OwnedChain final : private TapLink::Reader {
   void claim();
   void take_saved(const SavedChain& saved);
   void resume();
-  bool go_on_under(const pb::Chain& settings);
-  void watch_change();
-  void take_next_settings();
+  recover::Span link_feeds();
+  void follow_history();
+  void watch_end();
+  Nanos stale_from() const;
+  void finish_path();
   bool rejects_saved();
   void watch_backlog(Nanos now);
   bool is_shed_by_a_tap() const;
@@ -189,11 +194,13 @@ class OwnedChain final : private TapLink::Reader {
   ChainFeeds feeds_;
 
   Host& host_;
-  pb::Chain settings_;                     // Those of `verifier_`.
-  std::vector<pb::Chain> later_settings_;  // Oldest first.
-  Nanos logs_ended_at_ = kForever;         // When `verifier_` was told so.
-  Nanos stale_from_ = kForever;            // The end of a lease that had run out when they were heard of.
-  Nanos needs_lease_until_ = kLongAgo;     // For a finding that it has had to drop.
+  pb::Chain settings_;  // The latest.
+  SettingsHistory history_;
+  std::shared_ptr<const pb::Chain> linked_;   // The last settings whose logs the feeds read,
+  std::optional<recover::Change> next_path_;  // and any that follow.
+  uint32_t finished_version_ = 0;             // No replay reads the logs up to this one.
+  Nanos logs_ended_at_ = kForever;            // When `verifier_` was told so, or last got further since.
+  Nanos needs_lease_until_ = kLongAgo;        // For a finding that it has had to drop.
   uint32_t group_;
   uint64_t assignment_;
 

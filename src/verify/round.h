@@ -62,6 +62,7 @@ struct Round {
   // If set, this is no round. The tagger's log before it is lost, with these blocks open, and `log` follows.
   bool new_log = false;
   bool continues = false;  // With `new_log`: the one before has ended, and nothing is lost.
+  bool is_first = false;   // Likewise: the tagger has just joined.
   uint32_t settings_version = 0;
 
   LogId log = 0;

@@ -26,16 +26,16 @@ bool SavedCheck::is_ahead(const Mark& mark) const {
 
 bool SavedCheck::is_ahead(const Checkpoint& checkpoint, Nanos now) const {
   const std::vector<recover::Place::Point>& cursors = checkpoint.place.points;
-  for (size_t point = 0; point < std::min(ends_.size(), cursors.size()); ++point) {
+  for (size_t point = 0; point < cursors.size(); ++point) {
     const recover::Place::Point& cursor = cursors[point];
-    const End& end = ends_[point];
+    const auto end = std::ranges::find(ends_, cursor.last_log(), &End::log);
+    if (end == ends_.end()) continue;
     const Nanos recorded =
         point < checkpoint.recorded_until.size() ? checkpoint.recorded_until[point] : kLongAgo;
     // A record may reach a few seconds ahead.
     const Nanos time = std::max(checkpoint.place.cursors_only ? kLongAgo : cursor.now, recorded);
-    const bool ahead =
-        std::max(cursor.run, cursor.next_run) > end.runs || time > now - end.offset + kTroubleLingers;
-    if (cursor.log == end.log && ahead) return true;
+    const uint64_t run = std::max(cursor.later_log != 0 ? 0 : cursor.run, cursor.next_run);
+    if (run > end->runs || time > now - end->offset + kTroubleLingers) return true;
   }
   return false;
 }

@@ -51,12 +51,13 @@ VerifierService::VerifierService(Runtime& runtime, VerdictSink& sink, SideThread
       [this](const pb::ExplainRequest& request, const auto& reply) { reply(explanations_.find(request)); });
 }
 
-void VerifierService::assign(const pb::Chain& settings, uint32_t group, uint64_t assignment) {
+void VerifierService::assign(const pb::Chain& settings, uint32_t group, uint64_t assignment,
+                             std::span<const pb::Chain> earlier) {
   std::unique_ptr<OwnedChain>& chain = chains_[settings.id()];
-  if (chain && chain->assignment() == assignment) return chain->set_settings(settings);
+  if (chain && chain->assignment() == assignment) return chain->set_settings(earlier, settings);
   if (chain) turns_.forget(*chain);
   chain.reset();
-  chain = std::make_unique<OwnedChain>(host_, settings, group, assignment);
+  chain = std::make_unique<OwnedChain>(host_, earlier, settings, group, assignment);
 }
 
 void VerifierService::unassign(ChainId chain) {

@@ -32,8 +32,10 @@ class VerifierService {
   // What its tenants share. Until this is called there is no limit.
   void limit_memory(size_t bytes) { memory_.set_budget(bytes); }
 
-  // May be repeated, with the same or newer settings.
-  void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment);
+  // May be repeated, with the same or newer settings. Those before them come oldest first.
+  void assign(const pb::Chain& settings, uint32_t group, uint64_t assignment,
+              std::span<const pb::Chain> earlier = {});
+  bool needs_earlier_settings(ChainId chain) const { return chains_.at(chain)->needs_earlier_settings(); }
   void wind_up(ChainId chain, bool tap_lost) { chains_.at(chain)->wind_up(tap_lost); }
   void unassign(ChainId chain);
 

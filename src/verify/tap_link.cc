@@ -54,13 +54,10 @@ void TapLink::unpause(Feed& feed) {
 }
 
 void TapLink::go_on(Feed& feed, uint32_t settings_version) {
-  const tap::LogStart successor = *std::exchange(feed.successor, std::nullopt);
-  const bool was_paused = feed.state == Feed::State::kPaused;
-  pause(feed);
-  feed.continues_in = successor.continues ? successor.log : 0;
-  feed.settings_version = settings_version;
-  feed.next = {.key = feed.next.key, .settings_version = settings_version};
-  if (!was_paused) unpause(feed);
+  feed.later_versions.push_back(settings_version);
+  if (!std::exchange(feed.succeeded_at, std::nullopt) || feed.state == Feed::State::kPaused) return;
+  pause(feed);  // So the tap goes back to the feed's cursor.
+  unpause(feed);
 }
 
 void TapLink::ask(const Feed& feed, tap::Question question) {
@@ -145,6 +142,7 @@ void TapLink::choose_news(tap::Pull& pull) {
     Feed* feed = find(key);
     if (feed == nullptr || feed->state != Feed::State::kUnsent) continue;
     feed->state = Feed::State::kSent;
+    feed->sent_in_sweep = sweeps_;
     pull.subscribe.push_back(feed->next);
   }
   for (const auto& [key, release] : std::exchange(releases_, {})) pull.release.push_back(release);
@@ -167,11 +165,15 @@ bool TapLink::could_be_true(const tap::PullAnswer& answer, const tap::Pull& pull
 void TapLink::receive(const tap::Pull& pull, Nanos asked_at, Result<tap::PullAnswer> answer) {
   if (!answer || !could_be_true(*answer, pull) || (pull.sequence > 0 && answer->boot != boot_)) {
     retry_at_ = runtime_.now() + backoff_.failed(runtime_);
+    settles_at_ = kForever;
     lose_session();
     return;
   }
   tap::rein_in(*answer);
-  if (pull.sequence > 0) backoff_.succeeded();
+  if (pull.sequence > 0) {
+    backoff_.succeeded();
+    settles_at_ = std::min(settles_at_, runtime_.now() + kPullTimeout + kLongestBackoff);
+  }
   last_heard_ = runtime_.now();
   if (std::exchange(boot_, answer->boot) != answer->boot) {
     clock_ = {};
@@ -294,23 +296,28 @@ void TapLink::take_news(Feed& feed, tap::News& news) {
 
 // A log of other settings says nothing about ours. The feed waits for the tap, or for new settings.
 void TapLink::take_start(Feed& feed, tap::LogStart start) {
-  // The log that it continues may be one that we passed over.
-  start.continues = start.continues && feed.state == Feed::State::kLive;
+  // The log before may be one that we passed over.
+  start.continues &= feed.state == Feed::State::kLive;
+  start.follows_end &= feed.state == Feed::State::kLive;
   freeze(feed, Feed::State::kSent);
-  if (start.settings_version == feed.latest_version && start.settings_version > feed.settings_version &&
-      !feed.successor) {
-    feed.next.settings_version = feed.settings_version = start.settings_version;
-    feed.continues_in = start.continues ? start.log : 0;
+  feed.sent_in_sweep = sweeps_;
+  const std::vector<uint32_t>& later = feed.later_versions;
+  const bool succeeds = start.settings_version > (later.empty() ? feed.settings_version : later.back());
+  if (succeeds && !feed.succeeded_at) {
+    feed.succeeded_at = start.since + clock_.offset();
+    feed.is_continued = start.continues;
   }
-  if (start.settings_version > feed.settings_version && !feed.successor) {
-    feed.successor = start;
-    feed.reader->on_end();
-  }
-  if (start.settings_version != feed.settings_version) return;
+  feed.has_ended |= start.follows_end;
+  if (succeeds || start.log == 0) return feed.reader->on_end();
+  if (start.settings_version < feed.settings_version || start.instances_version < feed.first_list ||
+      (start.settings_version > feed.settings_version &&
+       !std::ranges::binary_search(later, start.settings_version)))
+    return;
   // Packets may pass an instance that the reader does not know.
   if (start.instances_version > feed.instances_version) return;
-  start.continues = feed.started && feed.continues_in == start.log && start.run == 0;
-  feed.continues_in = 0;
+  feed.next.settings_version = feed.settings_version = start.settings_version;
+  feed.last_list = start.instances_version;
+  feed.has_ended = false;
   if (!feed.started) feed.placing = start.placing;
   if (!std::exchange(feed.started, true) || start.log != feed.next.log || start.run != feed.next.run) {
     feed.reader->on_start(feed.point, start, clock_.offset());

@@ -27,7 +27,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     virtual void on_evidence(size_t point, tap::Evidence evidence) = 0;
     virtual void on_hurried(size_t point) = 0;  // The answer that hurry() asked for has come.
     virtual void on_lapse() = 0;                // The tap has one that names this chain.
-    virtual void on_end() = 0;                  // A feed has a successor.
+    virtual void on_end() = 0;                  // A feed's log has ended.
     virtual void on_clock_jump() = 0;
     virtual void on_held() = 0;                        // A feed no longer keeps up with the link.
     virtual void expect_runs(size_t point) const = 0;  // A hint to prefetch.
@@ -37,19 +37,23 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   struct Feed {
     Reader* reader = nullptr;
     size_t point = 0;
-    uint32_t settings_version = 0;
+    uint32_t settings_version = 0;  // Of the log that it is in, or begins with.
     tap::Subscribe next;
     tap::Role role = tap::Role::kTagger;
 
     enum class State : uint8_t { kUnsent, kSent, kLive, kPaused };
     State state = State::kUnsent;
     bool started = false;
-    uint32_t instances_version = 0;          // It waits while its tap has heard of a later one.
-    uint32_t latest_version = 0;             // It goes on by itself into a log of these later settings.
-    std::optional<tap::LogStart> successor;  // Of later settings. The feed has brought all of its own log.
-    LogId continues_in = 0;                  // If this log starts next, no packet is missing before it.
-    uint64_t serial = 0;                     // Tells it from earlier feeds with its key.
-    std::optional<tap::Placing> placing;     // From its first start.
+    uint32_t instances_version = 0;        // It waits while its tap has heard of a later one.
+    uint32_t first_list = 0;               // It passes over a log that ended before this `instances_version`.
+    uint32_t last_list = 0;                // That of its log.
+    std::vector<uint32_t> later_versions;  // It goes on into their logs, and passes over any between.
+    std::optional<Nanos> succeeded_at;     // A log of still later settings began then, on the timeline.
+    bool is_continued = false;             // By that one, with no packet missing.
+    bool has_ended = false;                // It has brought all of its log, which has no more.
+    uint64_t sent_in_sweep = 0;            // Or last got a start that it has no use for.
+    uint64_t serial = 0;                   // Tells it from earlier feeds with its key.
+    std::optional<tap::Placing> placing;   // From its first start.
     uint64_t started_in_sweep = 0;
     uint64_t held_in_sweep = 0;    // The last in or after which it got a `through` of its own.
     Nanos own_through = kLongAgo;  // That, or a pull of few chains', or where it stopped being live.
@@ -68,7 +72,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   void pause(Feed& feed);
   void unpause(Feed& feed);
 
-  // For a feed that has a successor: reads on in the log of these later settings.
+  // The feed may go on into a log of these later settings.
   void go_on(Feed& feed, uint32_t settings_version);
 
   // Tenants take turns. One tenant's questions are answered in order.
@@ -106,6 +110,12 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     return feed.state == Feed::State::kLive && feed.started_in_sweep < last_whole_sweep_;
   }
 
+  // Whether the tap has answered, and has no log for the feed to read.
+  bool has_no_log(const Feed& feed) const {
+    return feed.state == Feed::State::kSent && feed.sent_in_sweep < last_whole_sweep_;
+  }
+
+  const std::string& address() const { return address_; }
   uint64_t timeline() const { return timeline_; }
   PlacedClock placed_clock() const;  // Once it has been heard.
 
@@ -120,12 +130,17 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   }
 
   Nanos doubt_until() const { return doubt_until_; }  // The tap's clock or ours last stood still before this.
+  // After an outage of the verifier's own, its other links may take until then to try again. It is kForever
+  // while this one fails.
+  Nanos settles_at() const { return settles_at_; }
   Nanos last_heard() const { return last_heard_; }
   std::optional<Nanos> wall_offset() const {
     return wall_offset_;
   }  // From the timeline to a tagger's wall clock.
 
  private:
+  static constexpr Nanos kLongestBackoff = 1500 * kMillisecond;
+
   struct Asked {
     uint64_t feed_serial;
     tap::Question question;
@@ -183,8 +198,9 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
   Nanos through_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;
   Nanos placing_sent_at_ = kLongAgo;
-  Backoff backoff_{80 * kMillisecond, 1500 * kMillisecond};
+  Backoff backoff_{80 * kMillisecond, kLongestBackoff};
   Nanos retry_at_ = kLongAgo;
+  Nanos settles_at_ = kLongAgo;
   bool busy_ = false;  // A pull is in flight, or about to be.
   bool poll_due_ = false;
   bool sweep_wanted_ = false;

@@ -45,7 +45,7 @@ TEST_F(RetiredLogTest, IsReadToItsEndBeforeTheNextBegins) {
   EXPECT_EQ(last.news[0].through, 0);
   EXPECT_TRUE(last.more);
   const PullAnswer first = puller.pull(5000);
-  EXPECT_EQ(first.news.at(0).start, (LogStart{next->id(), 4, 0, 2000, 0, true}));
+  EXPECT_EQ(first.news.at(0).start, (LogStart{next->id(), 4, 0, 2000, 0, true, {}, 0, true}));
   EXPECT_THAT(first.news[0].runs.at(0).sightings, ElementsAre(sighting(8, 3000)));
 }
 

@@ -72,12 +72,12 @@ class RecoveryTest : public testing::Test {
   void hand_over(const std::function<void()>& meanwhile = [] {}) {
     std::string bytes;
     Writer out(bytes);
-    recovery_->place(*core_, {{{0, next_sent_run_}, now_}}).write(out);
+    recovery_->place(*core_, {{{0, next_sent_run_}, now_}}).first.write(out);
     saved_core_ = core_->save();
     meanwhile();
     Reader in(bytes);
     offset_ += 3600 * kSecond;
-    open({.had_owner = true, .began = now_ + offset_, .saved = Place::read(in)});
+    open({.had_owner = true, .began = now_ + offset_, .saved = Place::read(in, 6)});
   }
 
   // That tap loses its log, and begins another at this time.
@@ -294,7 +294,7 @@ TEST_F(RecoveryTest, N1800_ASavedGapThatEndsFarAheadKeepsItsLastPacket) {
 TEST(Place, RefusesNonsense) {
   const std::string bytes(40, '\xff');
   Reader in(bytes);
-  Place::read(in);
+  Place::read(in, 6);
   EXPECT_FALSE(in.ok());
 }
 

@@ -31,7 +31,9 @@ VerifierNode::VerifierNode(GatedRuntime& runtime, Membership membership, verify:
 control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   control::AgentHooks hooks{.on_trust = reviewing_peers(runtime_), .save = std::move(save)};
   hooks.on_chain = [this](const pb::ChainRecord& record) {
-    verifier_.assign(record.chain(), record.group(), record.assignment());
+    verifier_.assign(record.chain(), record.group(), record.assignment(),
+                     std::vector(record.earlier().begin(), record.earlier().end()));
+    changed_.insert(record.chain().id());
     if (control::has_stopped(record)) verifier_.wind_up(record.chain().id(), record.tap_lost());
   };
   hooks.on_chain_gone = [this](ChainId id) { verifier_.unassign(id); };
@@ -41,6 +43,10 @@ control::AgentHooks VerifierNode::hooks(control::SaveCache save) {
   // This runs after on_chain, so new settings are met with the lease of the old.
   hooks.report = [this](pb::NodeReport& report) {
     verifier_.set_lease(agent_.synced_at() + kSettingsLease);
+    std::erase_if(changed_, [this](ChainId id) {
+      const pb::ChainRecord* record = agent_.directory().find_chain(id);
+      return record == nullptr || record->earlier().empty();
+    });
     report_load(report);
   };
   return hooks;
@@ -62,6 +68,9 @@ void VerifierNode::report_load(pb::NodeReport& report) const {
   for (const auto& [chain, assignment] : loss_watch_.gone_back()) {
     const pb::ChainRecord* record = agent_.directory().find_chain(chain);
     if (record != nullptr && record->assignment() == assignment) report.add_gone_back(chain);
+  }
+  for (const ChainId id : changed_) {
+    if (!verifier_.needs_earlier_settings(id)) report.add_caught_up(id);
   }
   for (const auto& [chain, packets] : stats.chain_packets) {
     pb::NodeReport::ChainLoad& load = *report.add_loads();

@@ -27,6 +27,7 @@ class VerifierNode final : public Service {
   ledger::Sink sink_;
   ledger::LossWatch loss_watch_{sink_};
   verify::VerifierService verifier_;
+  std::set<ChainId> changed_;  // Those of which group 0 may keep earlier settings.
   control::Agent agent_;
   NodeGate gate_;
 };

@@ -114,8 +114,11 @@ void Gaps::add(decide::Source source, Gap::Kind kind, Bounds time, uint64_t coun
                        .to = time.hi,
                        .count = static_cast<uint32_t>(std::min<uint64_t>(count, Gap::kUnbounded)),
                        .cause = Cause{source, reason}.packed()}});
-  if (const auto listed = listed_.find(source); listed != listed_.end())
-    waiting_.back().listed = listed->second;
+  if (const auto listed = listed_.find(source); listed != listed_.end()) {
+    Gap& gap = waiting_.back();
+    gap.listed = listed->second;
+    gap.from = std::min(std::max(gap.from, gap.listed), gap.to);
+  }
 }
 
 }  // namespace cw::recover

@@ -58,6 +58,61 @@ void read_instances(Reader& in, Place& place) {
   }
 }
 
+// Few points have either, so each that does is named.
+void write_since_format_6(Writer& out, const Place& place) {
+  for (size_t number = 1; number <= place.points.size(); ++number) {
+    const Place::Point& point = place.points[number - 1];
+    if (point.later_log == 0 && point.congested.empty()) continue;
+    out.varint(number);
+    out.varint(point.later_log);
+    out.varint(point.congested.size());
+    for (const auto& [end, packets] : point.congested) {
+      out.zigzag(end);
+      out.varint(packets);
+    }
+  }
+  out.varint(0);
+  const Place::Renaming& renaming = place.renaming;
+  out.varint(renaming.key);
+  out.varint(renaming.next_key);
+  if (renaming.next_key == 0) return;
+  out.zigzag(renaming.next_key_age / kMillisecond);
+  out.zigzag(renaming.unnamed_for / kMillisecond);
+  for (const auto& names : renaming.names) {
+    out.varint(names.size());
+    for (const auto& [former, own] : names) {
+      out.varint(former);
+      out.varint(own);
+    }
+  }
+}
+
+void read_since_format_6(Reader& in, Place& place) {
+  for (uint64_t number = in.varint(); number != 0 && in.ok(); number = in.varint()) {
+    if (number > place.points.size()) return in.fail();
+    Place::Point& point = place.points[number - 1];
+    if (point.later_log != 0) return in.fail();
+    point.later_log = in.varint();
+    if (point.later_log != 0) point.next_run -= point.run;
+    for (size_t left = in.count(); left > 0; --left) {
+      const Nanos end = in.zigzag();
+      point.congested[end] = in.varint();
+    }
+  }
+  Place::Renaming& renaming = place.renaming;
+  renaming.key = in.varint();
+  renaming.next_key = in.varint();
+  if (renaming.next_key == 0) return;
+  renaming.next_key_age = read_time(in);
+  renaming.unnamed_for = read_time(in);
+  for (auto& names : renaming.names) {
+    for (size_t left = in.count(); left > 0; --left) {
+      const uint64_t former = in.varint();
+      names[former] = in.varint();
+    }
+  }
+}
+
 }  // namespace
 
 const Place::Point* Place::find(decide::Source wanted) const {
@@ -76,7 +131,7 @@ void Place::write(Writer& out) const {
     out.fixed(point.log, sizeof(LogId));
     out.varint(point.run);
     if (cursors_only) continue;
-    out.varint(point.next_run - point.run);
+    out.varint(point.next_run - (point.later_log != 0 ? 0 : point.run));
     out.varint(point.next_sighting);
     out.zigzag((point.now - before) / kMillisecond);
     before = point.now;
@@ -90,10 +145,10 @@ void Place::write(Writer& out) const {
   if (cursors_only) return;
   for (size_t index = 0; index < points.size() && source(index).point == 0; ++index)
     out.varint(points[index].first_sent);
-  out.zigzag(overlap_left / kMillisecond);
+  write_since_format_6(out, *this);
 }
 
-Place Place::read(Reader& in) {
+Place Place::read(Reader& in, uint8_t format) {
   const uint64_t head = in.varint();
   if (head / 4 > kMostPoints) in.fail();
   Place place{.points = std::vector<Point>(in.ok() ? head / 4 : 0), .cursors_only = head % 2 == 1};
@@ -120,8 +175,11 @@ Place Place::read(Reader& in) {
   if (place.cursors_only) return place;
   for (size_t index = 0; index < place.points.size() && place.source(index).point == 0; ++index)
     place.points[index].first_sent = static_cast<int64_t>(read_number(in));
-  place.overlap_left = read_time(in);
-  if (place.overlap_left < 0 || place.overlap_left > tap::kKeyOverlap) in.fail();
+  if (format >= 6) {
+    read_since_format_6(in, place);
+  } else if (read_time(in) != 0) {
+    place.cursors_only = true;  // The core's names are by a key that no tap has kept through its upgrade.
+  }
   return place;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -16,7 +17,7 @@ struct Place {
     uint64_t run = 0;  // The log is read from here.
 
     // The core has had the runs before this one, and so many of this one's sightings.
-    uint64_t next_run = 0;
+    uint64_t next_run = 0;  // Of last_log().
     uint32_t next_sighting = 0;
 
     // The core's present, in whole milliseconds on the tap's clock.
@@ -31,7 +32,27 @@ struct Place {
 
     int64_t first_sent = 0;  // A tagger's: the core's place for the first packet of `run`.
 
+    LogId later_log = 0;  // If the core has gone on into one that continues `log`.
+    LogId last_log() const { return later_log != 0 ? later_log : log; }
+
+    // How many missing packets each count of its queues has explained, by that count's end on the tap's
+    // clock.
+    std::map<Nanos, uint64_t> congested;
+
     bool operator==(const Point&) const = default;
+  };
+
+  // Of the core's names for packets (renamer.h). Keys go by a version of the settings that has them.
+  struct Renaming {
+    static constexpr size_t kMostNames = 4096;
+
+    uint32_t key = 0;        // 0 before format 6, which means that of the checkpoint.
+    uint32_t next_key = 0;   // 0 unless the core has had packets under a later one.
+    Nanos next_key_age = 0;  // Since the first tap got that, in whole milliseconds.
+    std::array<std::map<uint64_t, uint64_t>, 3> names;  // Digests, envelopes and tags, by that of `key`.
+    Nanos unnamed_for = 0;  // Those that these leave out were last logged so many whole milliseconds ago.
+
+    bool operator==(const Renaming&) const = default;
   };
 
   std::vector<Point> points;  // Empty to read every log from its oldest run.
@@ -39,16 +60,14 @@ struct Place {
   // Only `log` and `run` are set, and no core was saved: the chain goes on from a gap.
   bool cursors_only = true;
 
-  // Unless 0, the core knows packets by the key before, and the logs give those names for so much longer. In
-  // whole milliseconds.
-  Nanos overlap_left = 0;
+  Renaming renaming;
 
   // Those of `points`, sorted. Empty if each point has only instance 0.
   std::vector<decide::Source> sources;
-  uint32_t instances_version = 0;
+  uint32_t instances_version = 0;  // Of the oldest list that a replay needs.
 
-  // The sources that have left the chain, and for how many whole milliseconds the core has yet to allow for
-  // them.
+  // The sources that have left the chain unread, and for how many whole milliseconds the core has yet to
+  // allow for them.
   std::map<decide::Source, Nanos> leaving;
 
   const Point* find(decide::Source source) const;  // Null if it was not one of the chain's.
@@ -60,7 +79,7 @@ struct Place {
   }
 
   void write(Writer& out) const;
-  static Place read(Reader& in);  // Fails `in` at nonsense.
+  static Place read(Reader& in, uint8_t format);  // That of the checkpoint. Fails `in` at nonsense.
 
   bool operator==(const Place&) const = default;
 };

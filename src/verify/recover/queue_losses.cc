@@ -31,13 +31,29 @@ bool QueueLosses::take(const decide::Seen& entry, Nanos start) {
   if (!nodes_.contains(entry.source)) return false;
   std::deque<Count>& counts = counts_[nodes_[entry.source]];
   while (!counts.empty() && counts.front().to + 2 * decide::kStallLimit < entry.lo) counts.pop_front();
-  for (Count& count : counts) {
+  std::map<Nanos, Used>& used = used_[nodes_[entry.source]];
+  while (used.size() > kMostCounts) used.erase(used.begin());
+  for (const Count& count : counts) {
     if (count.from > entry.hi + kLongestWait) break;
-    if (count.to < entry.lo || count.from < start || count.left == 0) continue;
-    --count.left;
+    if (count.to < entry.lo || count.from < start || used[count.end].packets >= count.packets) continue;
+    used[count.end] = {used[count.end].packets + 1, count.to};
     return true;
   }
   return false;
+}
+
+std::map<Nanos, uint64_t> QueueLosses::used(decide::Source source, Nanos now) const {
+  std::map<Nanos, uint64_t> packets;
+  if (!nodes_.contains(source) || !used_.contains(nodes_.at(source))) return packets;
+  for (const auto& [end, used] : used_.at(nodes_.at(source))) {
+    if (used.packets > 0 && used.time + 2 * decide::kStallLimit >= now) packets[end] = used.packets;
+  }
+  return packets;
+}
+
+void QueueLosses::resume(decide::Source source, const std::map<Nanos, uint64_t>& used, Nanos now) {
+  if (!nodes_.contains(source)) return;
+  for (const auto& [end, packets] : used) used_[nodes_[source]][end] = {packets, now};
 }
 
 }  // namespace cw::recover

@@ -22,16 +22,26 @@ class QueueLosses {
   // Whether a count is left for this entry. An earlier owner may have used those from before `start`.
   bool take(const decide::Seen& entry, Nanos start);
 
+  // As in Place::Point::congested.
+  std::map<Nanos, uint64_t> used(decide::Source source, Nanos now) const;
+  void resume(decide::Source source, const std::map<Nanos, uint64_t>& used, Nanos now);
+
  private:
   struct Count {
     Nanos end = 0;  // On the tap's clock, which names it.
     Nanos from = 0;
     Nanos to = 0;
-    uint64_t left = 0;
+    uint64_t packets = 0;
+  };
+
+  struct Used {
+    uint64_t packets = 0;
+    Nanos time = 0;  // About when the count ended.
   };
 
   std::map<decide::Source, std::string> nodes_;  // Of the sources that have queues.
   std::map<std::string, std::deque<Count>> counts_;
+  std::map<std::string, std::map<Nanos, Used>> used_;  // By node, and the count's end.
 };
 
 }  // namespace cw::recover

@@ -1,10 +1,8 @@
 #include "verify/recover/recovery.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <ranges>
 
-#include "tap/log.h"
+#include "tap/witness.h"
 
 namespace cw::recover {
 namespace {
@@ -17,14 +15,6 @@ constexpr size_t kPacketsAtOnce = 4096;  // Of each point.
 // A point is recovered no further ahead of the others, so a backlog waits as runs and not in the core.
 constexpr Nanos kLead = kSecond;
 
-// A saved core's packets have all left their hops so long after it.
-constexpr Nanos kSeam = decide::kStallLimit + 2 * tap::kMaxRunTime;
-// It has had no packet that passed a tap later than this after it.
-constexpr Nanos kSavedAhead = decide::kTick + tap::kMaxRunTime;
-constexpr Nanos kDriftDivisor = 1000;
-
-// A finding is named by runs that are so far behind the core at most, and a replay begins with them.
-constexpr Nanos kNamesReach = decide::kStallLimit + kSecond;
 constexpr Nanos kLongestReplay = 10 * kSecond;
 
 // A witness may date a packet's entry this much after its exit, if the two came on different cores.
@@ -61,38 +51,23 @@ std::vector<T> take_if(std::vector<T>& items, const auto& is_due) {
 
 }  // namespace
 
-bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
-  pb::Chain rest = after;
-  rest.set_version(before.version());
-  rest.set_key(before.key());
-  rest.set_flows(before.flows());
-  rest.set_max_delay_us(before.max_delay_us());
-  rest.set_mac_bits(before.mac_bits());
-  rest.set_carries(before.carries());
-  return after.version() > before.version() &&
-         google::protobuf::util::MessageDifferencer::Equals(before, rest);
-}
-
 // The exit's point is odd too.
 Nanos Recovery::error_at(const Source& source, Nanos error) const {
   return error + (source.id.point % 2 == 1 && source.id.point < sources_.back().id.point ? kSidesApart : 0);
 }
 
-Recovery::Recovery(const pb::Chain& chain, Options options)
+Recovery::Recovery(const Span& span, Options options)
     : options_(std::move(options)),
-      may_drop_(2 * legs_of(chain).size() + 2),
+      may_drop_(2 * legs_of(span.chain()).size() + 2),
       lets_out_unknown_(may_drop_.size()),
-      instances_version_(chain.instances_version()),
-      steering_(tap::Steering::of(chain)),
-      gaps_(chain),
-      queue_losses_(chain) {
-  for (size_t point = 0; const decide::Hop& hop : shape_of(chain)) {
-    may_drop_[point] = hop.rules.may_drop;
-    lets_out_unknown_[point++] = hop.rules.may_drop && hop.rules.rewrites;
-  }
+      instances_version_(span.first_list()),
+      knows_first_list_(span.changes().front().follows || instances_version_ == 0),
+      steering_(tap::Steering::of(span.chain())),
+      gaps_(span.chain()),
+      queue_losses_(span.chain()) {
   if (!options_.saved.has_points(may_drop_.size())) options_.saved = {};
-  add_sources(chain);
-  add_settings(chain);
+  add_sources(span);
+  for (const Change& change : span.changes()) add_settings(change);
 }
 
 Recovery::Source* Recovery::find(decide::Source id) {
@@ -100,35 +75,63 @@ Recovery::Source* Recovery::find(decide::Source id) {
   return found != sources_.end() && found->id == id ? &*found : nullptr;
 }
 
-void Recovery::add_settings(const pb::Chain& chain) {
+void Recovery::add_settings(const Change& change) {
+  const pb::Chain& chain = *change.chain;
   const Version* last = versions_.empty() ? nullptr : &versions_.back();
+  if (last != nullptr) last_heard_ = change.heard;
+  if (last != nullptr && last->settings->version() == chain.version()) return;
   const uint32_t key =
       last == nullptr ? Renamer::kFirstKey : last->key + (last->settings->key() != chain.key() ? 1 : 0);
-  versions_.push_back({std::make_shared<pb::Chain>(chain), key});
+  versions_.push_back({change.chain, key});
+  grants_.add(change);
   max_delay_ = std::max(max_delay_, chain.max_delay_us() * kMicrosecond);
+  for (size_t point = 0; const decide::Hop& hop : shape_of(chain)) {
+    if (hop.rules.may_drop) may_drop_[point] = true;
+    if (hop.rules.may_drop && hop.rules.rewrites) lets_out_unknown_[point] = true;
+    ++point;
+  }
+}
+
+bool Recovery::has_caught_up() const {
+  return !is_renaming() && later_lists_.empty() && now_ > last_heard_ + kChangeReach;
 }
 
 // The logs that are made from capture files have no version.
-Recovery::Version& Recovery::version_of(const PointLog::Life& life) {
-  return *std::ranges::lower_bound(versions_.begin(), versions_.end() - 1, life.start.settings_version, {},
+Recovery::Version& Recovery::version_of(uint32_t version) {
+  return *std::ranges::lower_bound(versions_.begin(), versions_.end() - 1, version, {},
                                    [](const Version& each) { return each.settings->version(); });
 }
 
-void Recovery::start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error) {
-  PointLog& log = sources_[index].log;
+bool Recovery::start(size_t index, const tap::LogStart& given, Nanos offset, Nanos error) {
+  Source& source = sources_[index];
+  PointLog& log = source.log;
+  tap::LogStart start = given;
+  start.continues |= note_stay(source, start, PointLog::Life{start, offset}.since(), error);
   log.start(start, offset, error);
   const PointLog::Life& life = log.lives().back();
-  std::vector<Renamer::Keys>& keys = sources_[index].keys;
-  Renamer::Keys own{.own = version_of(life).key, .since = life.since()};
-  const bool is_same_log = !keys.empty() && log.lives()[keys.size() - 1].start.log == start.log;
-  if (is_same_log || (!keys.empty() && start.continues)) {
-    own.former = keys.back().own;
-    if (keys.back().own == own.own) own = keys.back();
+  const pb::Chain& settings = *version_of(life).settings;
+  if (start.log != kUnknownLog) grants_.note_log(start.settings_version, life.since());
+
+  Renamer::Keys keys{.own = version_of(life).key, .since = life.since()};
+  for (const Version& earlier : versions_) {
+    if (earlier.settings->key() == settings.former_key()) keys.former = earlier.key;
   }
-  keys.push_back(own);
-  if (log.lives().size() > 1 && !start.continues)
-    gaps_.add_blind(sources_[index].id, {life.after, std::max(life.after, life.since_at_most())},
-                    Reason::kTapBlind, !is_same_log && lets_out_unknown_[sources_[index].id.point]);
+  const bool has_same_key = !source.keys.empty() && source.keys.back().own == keys.own;
+  source.keys.push_back(has_same_key ? source.keys.back() : keys);
+  if (log.lives().size() == 1) return false;
+
+  const PointLog::Life& last = log.lives()[log.lives().size() - 2];
+  const bool forgot = last.start.log != start.log && lets_out_unknown_[source.id.point];
+  const Bounds between{life.after, std::max(life.after, life.since_at_most())};
+  if (!start.continues) {
+    gaps_.add_blind(source.id, between, Reason::kTapBlind, forgot);
+  } else if (source.function >= 0 &&
+             !tap::Witness::keeps_ties(permissions_of(version_of(last).settings->functions(source.function)),
+                                       permissions_of(settings.functions(source.function)))) {
+    gaps_.add_blind(source.id, {std::max(between.lo, life.since() - error), between.hi},
+                    Reason::kSettingsChanged, forgot);
+  }
+  return start.continues;
 }
 
 void Recovery::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
@@ -151,20 +154,28 @@ void Recovery::progress(size_t index, Nanos through, Nanos error) {
 void Recovery::set_offset(size_t index, Nanos offset) { sources_[index].log.set_offset(offset); }
 
 // The gaps last until every packet that was logged is past its limit, so the core says all that it can.
-Nanos Recovery::end_logs() {
+Bounds Recovery::end_logs(Nanos now) {
   Bounds ends{kForever, kLongAgo};
   for (const Source& source : sources_) {
     const PointLog& log = source.log;
     ends.lo = std::min(ends.lo, log.through());
-    ends.hi = std::max({ends.hi, log.through(), source.latest,
+    ends.hi = std::max({ends.hi, source.left_at.value_or(log.through()), source.latest,
                         log.runs().empty() ? kLongAgo : log.runs().back().bounds().hi});
   }
+  if (ends.hi <= kLongAgo) return ends;
+  has_ended_ = true;
   const Nanos until = ends.hi + kSeam;
   for (Source& source : sources_) {
-    gaps_.add_blind(source.id, {source.log.through(), until + kSeam}, Reason::kSettingsChanged);
+    if (source.left_at) continue;
+    if (source.log.lives().empty()) write_off(&source - sources_.data(), ends.hi);
+    // A tap says that a retired log is complete only as far as it was last pulled.
+    const Nanos last_run =
+        source.log.runs().empty() ? source.latest - kSecond : source.log.runs().back().bounds().lo;
+    gaps_.add_blind(source.id, {std::max(source.log.through(), last_run), until + kSeam},
+                    Reason::kSettingsChanged);
     source.log.progress(until + source.log.error(), source.log.error());
   }
-  return ends.lo;
+  return {ends.lo, std::min(ends.hi, now)};
 }
 
 std::vector<Recovery::Question> Recovery::take_questions() {
@@ -181,139 +192,6 @@ void Recovery::answer(size_t index, tap::Evidence evidence) {
   if (!source.log.answer(evidence) && evidence.question.sums == 0) source.given.answer(evidence, source.log);
 }
 
-std::optional<Recovery::Start> Recovery::begin(bool core_lost) {
-  if (std::ranges::any_of(sources_, [](const Source& each) { return each.log.lives().empty(); }))
-    return std::nullopt;
-  const bool has_core = !options_.saved.cursors_only;
-  const std::optional<Nanos> resumed = has_core && !core_lost ? resume() : std::nullopt;
-  const std::optional<Nanos> time = resumed ? resumed : start_anew(has_core);
-  if (!time) return std::nullopt;
-  for (const Source& source : sources_) {
-    if (options_.doubt_until > *time) gaps_.add_blind(source.id, {*time, options_.doubt_until});
-  }
-  start_ = now_ = *time;
-  seam_end_ = start_ + kSeam;
-  const Start start{*time, resumed.has_value()};
-  note_leavers(start);
-  return start;
-}
-
-// Each tap that still has its log says when the core was saved. One whose clock has stood still says too
-// late.
-std::optional<Nanos> Recovery::resume() {
-  const auto has_its_log = [](const Source& source) {
-    return source.saved != nullptr && source.log.lives().front().start.log == source.saved->log;
-  };
-  const auto goes_on = [&](const Source& source) {
-    return has_its_log(source) && source.log.lives().front().start.run <= source.saved->next_run;
-  };
-  // The core's places for the tagger's packets are counted from its cursor.
-  for (const Source& tagger : sources_ | std::views::take(taggers())) {
-    if (goes_on(tagger) && tagger.log.lives().front().start.run != tagger.saved->run) return std::nullopt;
-  }
-
-  Bounds now{kForever, kLongAgo};
-  for (const Source& source : sources_) {
-    if (!has_its_log(source) || source.saved->written_off) continue;
-    const PointLog::Life& life = source.log.lives().front();
-    const Nanos said = source.saved->now + life.offset;
-    if (said < now.lo) now = {said, said + source.saved->error + life.error};
-  }
-  if (now.lo == kForever) return std::nullopt;
-  seam_error_ = now.hi - now.lo + (std::max(options_.began, now.lo) - now.lo) / kDriftDivisor;
-
-  for (Source& source : sources_) {
-    const PointLog::Life& life = source.log.lives().front();
-    const Place::Point* saved = source.saved;
-    if (saved != nullptr ? saved->written_off : life.since() < now.lo)
-      source.written_off = std::max(source.written_off, now.lo + seam_error_);
-    if (goes_on(source)) {
-      source.first_new = {0, saved->next_run};
-      source.sightings_had = saved->next_sighting;
-      gaps_.resume(source.id, saved->counted, options_.began);
-    } else if (saved == nullptr && life.start.run == 0) {
-      gaps_.add_first_start(source.id, life.since_at_most());
-    } else {
-      gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()}, Reason::kTapBlind,
-                      lets_out_unknown_[source.id.point] && !has_its_log(source));
-      // The lost part may also have said that the saved core's last packets were not sent.
-      if (saved != nullptr && !has_its_log(source))
-        gaps_.add_unsent(source.id, {kLongAgo, now.lo + decide::kTick}, Reason::kTapBlind);
-    }
-  }
-  for (size_t tagger = 0; tagger < taggers(); ++tagger)
-    sending_[tagger].next = goes_on(sources_[tagger]) ? sources_[tagger].saved->first_sent : -1;
-  if (options_.saved.overlap_left > 0) resume_renaming(now.lo);
-  return now.lo;
-}
-
-// The saved core is under the key before the first settings'. Only the logs that it was reading name packets
-// so.
-void Recovery::resume_renaming(Nanos now) {
-  renamer_.resume(now + kSavedAhead);
-  for (Source& source : sources_) {
-    for (size_t life = 0; life < source.keys.size() && source.keys[life].own == Renamer::kFirstKey; ++life) {
-      const tap::LogStart& start = source.log.lives()[life].start;
-      if ((source.saved == nullptr || start.log != source.saved->log) && (life == 0 || !start.continues))
-        break;
-      source.keys[life].former = renamer_.key();
-      source.keys[life].since = now + options_.saved.overlap_left - Renamer::kLongest;
-    }
-  }
-}
-
-// Even its first log follows another at a witness in the kernel, since the function was running before.
-bool Recovery::is_first_log(const Source& source) const {
-  const size_t point = source.id.point;
-  const PointLog::Life& life = source.log.lives().front();
-  if (life.start.run > 0) return false;
-  if (!options_.live || !tap::follows_another(life.start.log)) return true;
-  return point > 0 && point < sources_.back().id.point && gaps_.is_in_kernel(point) &&
-         is_first_log(sources_.front()) &&
-         life.since() <= sources_.front().log.lives().front().since() + kSecond;
-}
-
-// `lost` says that a saved core cannot go on. The logs may then show again what it had told. That is all from
-// before its present, since each finding is saved with a checkpoint.
-std::optional<Nanos> Recovery::start_anew(bool lost) {
-  Nanos time = kForever;
-  for (const Source& source : sources_) {
-    const PointLog::Life& life = source.log.lives().front();
-    time = std::min(time,
-                    life.since() > kLongAgo ? life.since() - life.error - kSecond : source.log.cursor_time());
-  }
-  if (time <= kLongAgo) return std::nullopt;
-
-  seam_error_ = 0;
-  gaps_.forget_saved_core();
-  for (Sending& sending : sending_) sending.next = 0;
-  renamer_ = {};
-  for (Source& source : sources_) {
-    const size_t point = source.id.point;
-    const PointLog::Life& life = source.log.lives().front();
-    source.first_new = {};
-    source.sightings_had = 0;
-    if (lost && source.saved != nullptr && life.start.log == source.saved->log &&
-        !source.saved->written_off) {
-      const Place::Point& saved = *source.saved;
-      const Nanos told_by = saved.now + life.offset + saved.error + life.error + tap::kMaxRunTime +
-                            std::max<Nanos>(options_.began - time, 0) / kDriftDivisor;
-      options_.doubt_until = std::max(options_.doubt_until, std::min(options_.began, told_by));
-    }
-    if (options_.had_owner || lost) {
-      // Under new settings, a packet that the old ones lost has had its finding on a path of its own.
-      const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
-      gaps_.add_blind(source.id, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
-                      options_.lost_because, forgot);
-    } else if (!is_first_log(source)) {
-      gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()});
-    } else {
-      gaps_.add_first_start(source.id, life.since_at_most());
-    }
-  }
-  return time == kForever ? 0 : time;
-}
-
 bool Recovery::advance(decide::Core& core) {
   now_ = core.now();
   if (!std::exchange(seated_, true)) {
@@ -325,20 +203,28 @@ bool Recovery::advance(decide::Core& core) {
     sources_[tagger].log.ask_sums();
   }
 
+  const auto read_through = [](const Source& each) { return each.log.through(); };
+  rules_until_ = grants_.apply(
+      core, std::ranges::min(sources_ | std::views::take(taggers()) | std::views::transform(read_through)));
+
   bool moved = false;
   const Nanos lead = through() + seam_error_ + kLead;  // The slowest log's cursor is always within it.
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
 
-  while (is_renaming() && overlap_is_over())
-    rename(std::ranges::find_if_not(sources_, &Source::is_silent)->keys.back(), core);
+  while (is_renaming() && overlap_is_over()) rename({versions_.back().key}, core);
 
   gaps_.give(core, {start_, seam_error_}, [&](decide::Source id) {
     const Source* source = find(id);
     return source != nullptr ? &source->log : nullptr;
   });
-  for (const Source& source : sources_) core.reach(source.id, through(source));
+  for (const Source& source : sources_) {
+    core.reach(source.id, std::min(through(source), rules_until_));
+    if (source.left_at && source.log.runs().empty())
+      core.leave(source.id, std::max(*source.left_at, source.latest));
+  }
   forget();
-  return moved && std::ranges::any_of(sources_, &Source::held_back);
+  const bool awaits_rules = through() == rules_until_ && rules_until_ > now_;
+  return awaits_rules || (moved && std::ranges::any_of(sources_, &Source::held_back));
 }
 
 // Returns whether it did anything that may let another call do more.
@@ -356,9 +242,8 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
         log.cursor_time() <= lead || waited || std::ranges::any_of(source.above, &Source::waits_for_below);
     source.held_back = packets >= kPacketsAtOnce || !is_wanted;
     if (source.held_back) break;
-    const bool is_written_off = log.runs().front().bounds().lo <= source.written_off;
     packets_.traces.clear();
-    const Result result = is_written_off ? Result::kLost : recover(source, find_way(source, core));
+    const Result result = is_lost(source) ? Result::kLost : recover(source, find_way(source, core));
     source.waits_for_below = result == Result::kWaitsForBelow;
     if (result == Result::kWaitsForBelow || result == Result::kWaitsForTap) break;
     packets += log.runs().front().summary.count + 1;
@@ -373,7 +258,14 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
   return moved || (source.waits_for_below && !waited);
 }
 
-// After a replay the core may be under a key that this verifier never had.
+// For its first run. A witness that has not heard of a permission would take its use for tampering.
+bool Recovery::is_lost(const Source& source) const {
+  const PointLog::Run& run = source.log.runs().front();
+  const uint32_t version = source.log.lives()[run.id.life].start.settings_version;
+  return run.bounds().lo <= source.written_off ||
+         run.bounds().hi > grants_.outdated_at(version, source.function);
+}
+
 const packet::FieldCode& Recovery::code_of(uint32_t key) {
   Version& version = *std::ranges::lower_bound(versions_, key, {}, &Version::key);
   if (!version.code)
@@ -390,15 +282,12 @@ void Recovery::follow_overruns(Source& source) {
   }
 }
 
-// An idle chain has no run to end it. Nor can its core be saved while a log lacks the former names.
+// An idle chain has no run to end it.
 bool Recovery::overlap_is_over() const {
-  const bool is_bridged = std::ranges::all_of(sources_, [&](const Source& source) {
-    return source.is_silent() || source.keys.back().former == renamer_.key();
-  });
   return std::ranges::all_of(sources_, [&](const Source& source) {
     const Renamer::Keys& keys = source.keys.back();
-    if (source.is_silent()) return true;
-    return keys.own == versions_.back().key && through() >= keys.since + (is_bridged ? Renamer::kLongest : 0);
+    if (source.is_silent() || source.left_at) return true;
+    return keys.own == versions_.back().key && through() >= keys.since + Renamer::kLongest;
   });
 }
 
@@ -440,7 +329,8 @@ Result Recovery::recover(Source& source, Renamer::Way way) {
                             ? run.for_details == PointLog::Asked::kAnswered && run.details.front().former
                             : way == Renamer::Way::kAsLogged;
   // After runs that were never read, nothing says which of the saved core's places a tagger's packets have.
-  const bool is_placed = source.id.point > 0 || run.id >= source.first_new || run.id.life == 0;
+  const bool is_placed =
+      source.id.point > 0 || run.id >= source.first_new || run.id.life <= source.resumed_life;
   if (!is_named || !is_placed) return Result::kLost;
   if (source.id.point != sources_.back().id.point) {
     // Only the tap's own order says which of a run's sightings the saved core has had.
@@ -552,20 +442,22 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
   const PointLog::Run& run = source.log.runs().front();
   const Renamer::Keys& keys = source.keys[run.id.life];
   renamer_.note_given(keys, sent_by(source, bounds.hi));
-  if (!run.summary.aliases.empty()) give_aliases(run.summary.aliases, keys.own != renamer_.key());
+  if (!run.summary.aliases.empty()) give_aliases(run.summary.aliases, keys.own);
   for (size_t index = 0; keys.own != renamer_.key() && index < run.details.size(); ++index) {
     const tap::KeyedName& former = *run.details[index].former;
     renamer_.give_former(
+        keys.own,
         sighting_of({.digest = former.digest, .envelope = former.envelope, .tag = former.tag}, bounds),
         packets_.sightings[index]);
   }
 }
 
-void Recovery::give_aliases(std::span<const tap::Alias> aliases, bool by_former) {
+void Recovery::give_aliases(std::span<const tap::Alias> aliases, uint32_t key) {
   for (decide::Sighting& sighting : packets_.sightings) {
     const auto alias = std::ranges::lower_bound(aliases, sighting.digest, {}, &tap::Alias::packet);
     if (alias == aliases.end() || alias->packet != sighting.digest) continue;
-    sighting.alias = by_former ? renamer_.former_digest(alias->former, alias->digest) : alias->digest;
+    sighting.alias =
+        key != renamer_.key() ? renamer_.former_digest(key, alias->former, alias->digest) : alias->digest;
   }
 }
 
@@ -608,6 +500,7 @@ void Recovery::note_sent_starts(const Source& tagger) {
                        .blocks_before = life.start.blocks,
                        .settings = version_of(life).settings,
                        .continues = sending.lives > 0 && life.start.continues,
+                       .is_first = tagger.first_lives.contains(sending.lives),
                        .life = sending.lives,
                        .run = life.start.run,
                        .first = life.since(),
@@ -641,7 +534,7 @@ Nanos Recovery::through(const Source& source) const {
 }
 
 Nanos Recovery::through() const {
-  Nanos least = kForever;
+  Nanos least = rules_until_;
   for (const Source& source : sources_) least = std::min(least, through(source));
   return least;
 }
@@ -701,68 +594,6 @@ std::vector<LostLog> Recovery::take_lost_logs(Nanos now) {
 
 std::vector<decide::Extra> Recovery::take_unchecked(Nanos now) {
   return take_if(unchecked_, [&](const decide::Extra& extra) { return extra.seen.lo <= now; });
-}
-
-Place Recovery::place(const decide::Core& core, const std::vector<Replay>& taggers) {
-  const Nanos sent = std::ranges::min(taggers, {}, &Replay::sent).sent;
-  Place place{.cursors_only = false};
-  Nanos overlap_end = core.now() + Renamer::kLongest;
-  const Nanos seam = core.now() <= seam_end_ ? seam_error_ : 0;
-  for (Source& source : sources_) {
-    const PointLog& log = source.log;
-    const auto [next, sightings] = first_not_taken(source, core);
-    const Given::Run* reaching =
-        source.given.reaching(std::min({sent, core.now() - kNamesReach, unnamed_from_}));
-    const RunId wanted = source.id.point == 0  ? taggers[source.id.instance].run
-                         : reaching != nullptr ? reaching->id
-                                               : log.cursor();
-    const RunId earliest{next.life, log.lives()[next.life].start.run};
-    source.read_from = std::min(std::max({wanted, source.read_from, earliest}), next);
-    const Renamer::Keys& keys = source.keys[next.life];
-    if (is_renaming() && !source.is_silent()) {
-      const bool is_bridge = keys.own == versions_.back().key && keys.former == renamer_.key();
-      overlap_end = std::min(overlap_end, is_bridge ? keys.since + Renamer::kLongest : kLongAgo);
-    }
-    const Nanos offset = next.life + 1 == log.lives().size() ? log.offset() : log.lives()[next.life].offset;
-    place.points.push_back(
-        {.log = log.log_of(next),
-         .run = source.read_from.number,
-         .next_run = next.number,
-         .next_sighting = static_cast<uint32_t>(sightings),
-         .now = tap::floor_to(core.now() - offset, kMillisecond),
-         .error = tap::ceil_to(log.error() + seam, kMillisecond) + kMillisecond,
-         .counted = gaps_.counted(source.id, core.now(),
-                                  std::max(core.now() - kSeam, log.lives()[next.life].since())),
-         .written_off = core.now() - kSecond <= source.written_off});
-    place.sources.push_back(source.id);
-  }
-  if (instances_version_ == 0 && std::ranges::none_of(place.sources, &decide::Source::instance))
-    place.sources.clear();
-  place.instances_version = instances_version_;
-  for (const auto& [source, until] : leavers_) {
-    if (until > core.now()) place.leaving[source] = tap::ceil_to(until - core.now(), kMillisecond);
-  }
-  for (size_t tagger = 0; tagger < taggers.size(); ++tagger) {
-    const Given::Run* first = sources_[tagger].given.from(sources_[tagger].read_from);
-    place.points[tagger].first_sent = first != nullptr ? first->place : sending_[tagger].next;
-  }
-  if (is_renaming())
-    place.overlap_left = tap::floor_to(std::max(overlap_end, core.now()) - core.now(), kMillisecond);
-  return place;
-}
-
-// A saved core lacks the gaps that begin after its present, so a replay must meet their causes again.
-std::pair<RunId, size_t> Recovery::first_not_taken(const Source& source, const decide::Core& core) {
-  const decide::Place taken = core.taken(source.id);
-  const Given::Run* run = source.given.first_not_in(taken, core.now());
-  std::pair<RunId, size_t> next{source.log.cursor(), 0};
-  if (run != nullptr) next = {run->id, std::max<decide::Place>(taken - run->place, 0)};
-  while (next.first.life > 0 && next.second == 0) {
-    const PointLog::Life& life = source.log.lives()[next.first.life];
-    if (next.first.number > life.start.run || life.after < core.now()) break;
-    next.first = {next.first.life - 1, life.after_run};
-  }
-  return std::max(next, std::pair(source.first_new, source.sightings_had));
 }
 
 void Recovery::forget() {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <deque>
 #include <memory>
 
 #include "verify/recover/clock_shift.h"
 #include "verify/recover/gaps.h"
 #include "verify/recover/given.h"
+#include "verify/recover/grants.h"
 #include "verify/recover/place.h"
 #include "verify/recover/queue_losses.h"
 #include "verify/recover/rebuilder.h"
@@ -30,6 +32,7 @@ struct SentRun {
   std::shared_ptr<const pb::Chain> settings;
   bool continues =
       false;  // The log before has been read to its end, and no packet is missing between the two.
+  bool is_first = false;  // The tagger has just joined, and can have lost no earlier log.
 
   uint32_t life = 0;  // Counts the starts before this one.
   uint64_t run = 0;
@@ -64,9 +67,6 @@ struct LinkTalk {
 // Stands for the log of a tap that has never answered. It follows another.
 inline constexpr LogId kUnknownLog = UINT64_MAX;
 
-// Whether one core can go on from the logs of the one settings to those of the other.
-bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
-
 // Files only: the bounds of each packet of a point's run, in place of those that its time gives; or none.
 using BoundsOf = std::function<std::span<const Bounds>(size_t point, uint64_t run)>;
 
@@ -100,21 +100,26 @@ class Recovery {
     bool resumes = false;  // It is the saved core's present. Otherwise a new core is needed.
   };
 
-  Recovery(const pb::Chain& chain, Options options);
+  Recovery(const Span& span, Options options);
   Recovery(const Recovery&) = delete;
   Recovery& operator=(const Recovery&) = delete;
 
-  // Logs of these later settings may follow. It needs goes_on_under().
-  void add_settings(const pb::Chain& chain);
+  // Logs of these later settings may follow. It needs goes_on_under(), and the same instances.
+  void add_settings(const Change& change);
 
-  // The core's names are by an earlier key than the last settings'. A next owner can then use it only if its
-  // Place has some overlap left.
-  bool is_renaming() const { return renamer_.key() != versions_.back().key; }
+  // The core is past every change, so a replay from here should need only the last settings.
+  bool has_caught_up() const;
+
+  // Forgets the lists of instances that the core is past, as long as those keep the first so many taggers.
+  void pass_lists(const decide::Core& core, size_t taggers_needed);
+  // It left with one of those, and is in no Place.
+  bool is_forgotten(size_t index) const { return is_forgotten(sources_[index]); }
 
   // The tag of a connection that the core may know by its former one.
   Tag own_tag(Tag tag) const { return renamer_.own_tag(tag); }
 
-  void start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
+  // Returns whether nothing that the instance had to log is missing since its last start.
+  bool start(size_t index, const tap::LogStart& start, Nanos offset, Nanos error);
   void add(size_t index, tap::Run&& run, Nanos offset, Nanos error);
   void add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos error);  // It ignores other chains'.
   bool concerns(size_t index, const tap::Lapse& lapse) const {
@@ -127,8 +132,12 @@ class Recovery {
   // this time is a gap, even if it comes later.
   void write_off(size_t index, Nanos through);
 
-  // No log has any more, since the settings have changed. Returns the time up to which they all are complete.
-  Nanos end_logs();
+  // The instance is no longer listed, and has given all that it logged until then. What passes it now is
+  // tampering.
+  void leave(size_t index);
+
+  // No log has any more, since the path has changed. Returns when the first and the last of them end.
+  Bounds end_logs(Nanos now);
 
   std::vector<Question> take_questions();
   void answer(size_t index, tap::Evidence evidence);  // Not for questions about shares.
@@ -148,6 +157,7 @@ class Recovery {
   // The taggers are the first sources.
   size_t taggers() const { return sending_.size(); }
   bool is_silent(size_t index) const { return sources_[index].is_silent(); }
+  bool has_left(size_t index) const { return sources_[index].left_at.has_value(); }
   Nanos written_off(size_t index) const { return sources_[index].written_off; }
 
   // A tagger's log in order. A run is here no later than the core has it. The caller pops.
@@ -173,7 +183,9 @@ class Recovery {
   // anything.
   Permissions lacks(size_t hop, Tag tag) const;
   // Whether a declared queue has counted this missing packet. Ask once for each.
-  bool was_lost_in_queue(const decide::Seen& entry) { return queue_losses_.take(entry, start_); }
+  bool was_lost_in_queue(const decide::Seen& entry) {
+    return queue_losses_.take(entry, knows_queue_losses_ ? kLongAgo : start_);
+  }
   // The true tag of an extra packet of that function's, which the core knows by the connection that it seems
   // to be of.
   Tag left_as(size_t hop, Tag tag) const;
@@ -186,12 +198,16 @@ class Recovery {
   std::vector<decide::Extra> take_unchecked(
       Nanos now);  // Packets that left a function whose witness could not check them.
 
-  // A replay reads a tagger from this run, which was sent no earlier than that.
+  // A replay reads a tagger from this run, or else from the end of that life. It was sent no earlier than
+  // that.
   struct Replay {
     RunId run;
     Nanos sent = 0;
   };
-  Place place(const decide::Core& core, const std::vector<Replay>& taggers);  // For this core as it is.
+  // For this core as it is, with the oldest version of the settings that a replay from there needs.
+  std::pair<Place, uint32_t> place(const decide::Core& core, const std::vector<Replay>& taggers);
+  // A Place that has a next key needs this too, with the core as it was saved.
+  void save_names(decide::Core saved, Place& place) const { renamer_.save(saved, place.renaming); }
 
   // A finding of that time has yet to be named, however far the core has gone on. Or kForever.
   void keep_names_from(Nanos time) { unnamed_from_ = time; }
@@ -201,6 +217,13 @@ class Recovery {
   size_t bytes_held() const;
 
  private:
+  // A saved core's packets have all left their hops so long after it.
+  static constexpr Nanos kSeam = decide::kStallLimit + 2 * tap::kMaxRunTime;
+  // A finding is named by runs that are so far behind the core at most, and a replay begins with them.
+  static constexpr Nanos kNamesReach = decide::kStallLimit + kSecond;
+  // No replay reaches back to a change of which this verifier heard so long before the core's present.
+  static constexpr Nanos kChangeReach = kNamesReach + 2 * Change::kHeardWithin;
+
   // One log.
   struct Source {
     Source(decide::Source id, Rebuilder::Position position) : id(id), rebuilder(position) {}
@@ -211,6 +234,12 @@ class Recovery {
     boost::container::small_vector<Source*, 1> above;  // Those that send to it, and those that it sends to.
     boost::container::small_vector<Source*, 1> below;
     const Place::Point* saved = nullptr;  // In the options.
+    std::vector<Span::Stay> stays;
+    int stay = -1;  // That of its last log.
+    Nanos first_listed = kLongAgo;
+    std::optional<Nanos> left_at;    // It has no more runs.
+    std::set<uint32_t> first_lives;  // Those that began as it joined.
+    int function = -1;               // A witness's.
     Nanos written_off = kLongAgo;
     PointLog log;
     Rebuilder rebuilder;  // The exit needs none.
@@ -226,6 +255,7 @@ class Recovery {
     // In a replay, the saved core has had the runs before this one, and so many of its sightings.
     RunId first_new;
     size_t sightings_had = 0;
+    uint32_t resumed_life = 0;  // No run is missing up to the end of this one.
   };
 
   struct Sending {
@@ -246,19 +276,29 @@ class Recovery {
     Tag left_as = 0;
   };
 
-  // recovery_instances.cc has these three.
-  void add_sources(const pb::Chain& chain);
-  void note_leavers(const Start& start);
+  // recovery_instances.cc has these.
+  void add_sources(const Span& span);
+  bool note_stay(Source& source, const tap::LogStart& start, Nanos since, Nanos error);
+  void note_unread(const Start& start);
   void seat_sources(decide::Core& core);
+  bool is_forgotten(const Source& source) const;
 
-  Source* find(decide::Source id);
+  // recovery_replay.cc has these, with begin() and place().
+  static std::optional<uint32_t> saved_life(const Source& source);
+  bool awaits_saved_life(const Source& source) const;
   std::optional<Nanos> resume();
   std::optional<Nanos> start_anew(bool lost);
-  bool work_on(Source& source, Nanos lead, decide::Core& core);
-  Version& version_of(const PointLog::Life& life);
-  const packet::FieldCode& code_of(uint32_t key);
-  void resume_renaming(Nanos now);
   bool is_first_log(const Source& source) const;
+  Place::Point point_of(Source& source, const decide::Core& core, RunId wanted);
+  static std::pair<RunId, size_t> first_not_taken(const Source& source, const decide::Core& core);
+
+  Source* find(decide::Source id);
+  bool work_on(Source& source, Nanos lead, decide::Core& core);
+  Version& version_of(uint32_t version);
+  Version& version_of(const PointLog::Life& life) { return version_of(life.start.settings_version); }
+  const packet::FieldCode& code_of(uint32_t key);
+  bool is_renaming() const { return renamer_.key() != versions_.back().key; }
+  bool is_lost(const Source& source) const;
   bool overlap_is_over() const;
   Renamer::Way find_way(const Source& source, decide::Core& core);
   void rename(const Renamer::Keys& keys, decide::Core& core);
@@ -271,29 +311,36 @@ class Recovery {
   static void follow_overruns(Source& source);
   void sight(Source& source, Rebuilder::Result result);
   void name_for_core(const Source& source, Bounds bounds);
-  void give_aliases(std::span<const tap::Alias> aliases, bool by_former);
+  void give_aliases(std::span<const tap::Alias> aliases, uint32_t key);
   void read_ties(Source& source, bool is_new);
   void lose_run(const Source& source, Bounds bounds);
   void note_sent_starts(const Source& tagger);
   void note_sent(Source& tagger, Rebuilder::Result result);
   Nanos through(const Source& source) const;
-  static std::pair<RunId, size_t> first_not_taken(const Source& source, const decide::Core& core);
   void forget();
 
   Options options_;
   std::vector<Version> versions_;
   Renamer renamer_;
+  Grants grants_;
+  Nanos rules_until_ = kForever;        // The core waits there for other rules.
+  Nanos last_heard_ = kLongAgo;         // Of a change.
   Nanos max_delay_ = 0;                 // The longest of any settings.
   std::vector<bool> may_drop_;          // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
   std::vector<Source> sources_;         // By index.
-  uint32_t instances_version_;
+  uint32_t instances_version_;          // Of the oldest list that is still needed,
+  std::deque<Change> later_lists_;      // and those that follow.
+  bool knows_first_list_;               // The first settings' logs began under that one.
+  std::set<uint8_t> unread_points_;     // As in Span::lacks_instances().
   std::unique_ptr<const tap::Steering> steering_;
-  std::map<decide::Source, Nanos> leavers_;  // No packet reached them after this.
+  std::map<decide::Source, Nanos> leavers_;  // Those that are not read. No packet reached them after this.
   bool seated_ = false;
+  bool has_ended_ = false;
   Gaps gaps_;
   QueueLosses queue_losses_;
-  Repeats repeats_;  // At the exit.
+  bool knows_queue_losses_ = false;  // Which of them a saved core has used.
+  Repeats repeats_;                  // At the exit.
   packet::RecentTable<Remarked> remarks_{2 * decide::kStallLimit};
   Packets packets_;  // Of the run at hand.
 

@@ -1,12 +1,23 @@
 #include "verify/recover/renamer.h"
 
+#include <ranges>
+
+#include "tap/log.h"
+
 namespace cw::recover {
+
+size_t Renamer::names() const {
+  size_t count = 0;
+  for (const Later& later : later_ | std::views::values) {
+    for (const Names& names : later.names) count += names.size();
+  }
+  return count;
+}
 
 Renamer::Way Renamer::way_of(const Keys& keys, Nanos time) const {
   if (keys.own <= key_) return keys.own == key_ ? Way::kAsLogged : Way::kNone;
-  const bool is_bridge = keys.former == key_ && next_.value_or(keys.own) == keys.own;
-  const bool has_room = time < keys.since + kLongest && (names() < kMostNames || !next_);
-  return is_bridge && has_room ? Way::kByFormer : Way::kAfterRename;
+  const bool has_room = time < keys.since + kLongest && names() < kMostNames;
+  return keys.former == key_ && has_room ? Way::kByFormer : Way::kAfterRename;
 }
 
 // Whoever has the former key can make two packets share a name. They must not pass for each other.
@@ -15,35 +26,78 @@ uint64_t Renamer::former_or_own(Names& names, uint64_t former, uint64_t own) {
 }
 
 void Renamer::note_given(const Keys& keys, Nanos time) {
-  if (keys.own > key_) next_ = keys.own;
-  Nanos& last = keys.own > key_ ? last_of_next_ : last_of_key_;
+  Nanos& last = keys.own > key_ ? later_[keys.own].last : last_of_key_;
   last = std::max(last, time);
 }
 
-void Renamer::give_former(const decide::Names& former, decide::Names& sighting) {
-  sighting.digest = former_or_own(digests_, former.digest, sighting.digest);
-  sighting.envelope = former_or_own(envelopes_, former.envelope, sighting.envelope);
-  sighting.connection = former_or_own(tags_, former.connection, sighting.connection);
+void Renamer::give_former(uint32_t key, const decide::Names& former, decide::Names& sighting) {
+  auto& names = later_[key].names;
+  sighting.digest = former_or_own(names[kDigests], former.digest, sighting.digest);
+  sighting.envelope = former_or_own(names[kEnvelopes], former.envelope, sighting.envelope);
+  sighting.connection = former_or_own(names[kTags], former.connection, sighting.connection);
 }
 
 Tag Renamer::own_tag(Tag former) const {
-  const auto found = tags_.find(former);
-  return found != tags_.end() ? found->second : former;
+  for (const Later& later : later_ | std::views::values | std::views::reverse) {
+    if (const auto found = later.names[kTags].find(former); found != later.names[kTags].end())
+      return found->second;
+  }
+  return former;
+}
+
+Nanos Renamer::unnamed_until() const {
+  Nanos until = last_of_key_;
+  for (const auto& [key, later] : later_) until = std::max(until, key < next_key() ? later.last : kLongAgo);
+  return until;
 }
 
 // A witness gives both sides of its function the same family whatever the key, so those stay.
 Nanos Renamer::finish(decide::Core& core, const Keys& keys) {
-  const auto rename = [](const Names& names, auto& name) {
-    if (const auto found = names.find(name); found != names.end()) name = found->second;
+  const Nanos until = unnamed_until();
+  key_ = !later_.empty() ? next_key() : keys.former > key_ ? *keys.former : keys.own;
+  const Later next = std::move(std::exchange(later_, {})[key_]);
+  const auto rename = [&](Sort sort, auto& name) {
+    if (const auto found = next.names[sort].find(name); found != next.names[sort].end()) name = found->second;
   };
   core.rename([&](decide::Names& names) {
-    rename(digests_, names.digest);
-    rename(envelopes_, names.envelope);
-    if (names.connection != 0) rename(tags_, names.connection);
+    rename(kDigests, names.digest);
+    rename(kEnvelopes, names.envelope);
+    if (names.connection != 0) rename(kTags, names.connection);
   });
-  key_ = std::exchange(next_, std::nullopt).value_or(keys.own);
-  digests_ = envelopes_ = tags_ = {};
-  return std::exchange(last_of_key_, std::exchange(last_of_next_, kLongAgo));
+  last_of_key_ = next.last;
+  return until;
+}
+
+void Renamer::save(decide::Core& core, Place::Renaming& saved) const {
+  saved.unnamed_for =
+      tap::floor_to(core.now() - std::max(unnamed_until(), core.now() - kLongest), kMillisecond);
+  if (later_.empty()) return;
+  const Later& next = later_.rbegin()->second;
+  size_t count = 0;
+  const auto keep = [&](Sort sort, uint64_t name) {
+    const auto found = next.names[sort].find(name);
+    if (found != next.names[sort].end() && count <= Place::Renaming::kMostNames)
+      count += saved.names[sort].insert(*found).second ? 1 : 0;
+  };
+  core.rename([&](decide::Names& names) {
+    keep(kDigests, names.digest);
+    keep(kEnvelopes, names.envelope);
+    keep(kTags, names.connection);
+  });
+  if (count <= Place::Renaming::kMostNames) return;
+  saved.names = {};
+  saved.unnamed_for = 0;
+}
+
+void Renamer::resume(const Place::Renaming& saved, uint32_t key, uint32_t next_key, Nanos now, Nanos until) {
+  *this = {};
+  key_ = key;
+  last_of_key_ = saved.unnamed_for > 0 ? now - saved.unnamed_for : until;
+  if (next_key <= key) return;
+  Later& next = later_[next_key];
+  next.last = until;
+  for (const Sort sort : {kDigests, kEnvelopes, kTags})
+    next.names[sort].insert(saved.names[sort].begin(), saved.names[sort].end());
 }
 
 }  // namespace cw::recover

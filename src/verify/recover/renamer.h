@@ -3,13 +3,15 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "decide/core.h"
+#include "verify/recover/place.h"
 #include "verify/recover/point_log.h"
 
 namespace cw::recover {
 
 // Keeps the core's names for packets the same at all points while the taps change to a new key, each in its
 // own time. The core goes on under the former key, by the second name that the taps give each packet. Once
-// nothing that has only the former name can still be in the chain, it is renamed.
+// nothing that has only the former name can still be in the chain, it is renamed. A further key in
+// that time has the same former one, and the wait begins again.
 //
 // Keys are numbered as the chain gets them.
 class Renamer {
@@ -35,11 +37,11 @@ class Renamer {
     kNone,         // Its tap is still under a key that the core has left.
   };
 
-  // The core was saved at this time by another owner, under the key before the first.
-  void resume(Nanos time) {
-    key_ = kFirstKey - 1;
-    last_of_key_ = time;
-  }
+  // What a next owner cannot learn from the logs that it reads: the new names of the packets that the core
+  // holds.
+  void save(decide::Core& core, Place::Renaming& saved) const;
+  // The core was saved at `now` under `key`, and has had no packet after `until`.
+  void resume(const Place::Renaming& saved, uint32_t key, uint32_t next_key, Nanos now, Nanos until);
 
   // For a run that ends at this time.
   Way way_of(const Keys& keys, Nanos time) const;
@@ -47,11 +49,13 @@ class Renamer {
   // The core is given sightings up to this time, of a log with these keys.
   void note_given(const Keys& keys, Nanos time);
 
-  // `sighting` has the packet's own names, and `former` its former ones.
-  void give_former(const decide::Names& former, decide::Names& sighting);
-  Digest former_digest(Digest former, Digest own) { return former_or_own(digests_, former, own); }
+  // `sighting` has the packet's own names under that key, and `former` its former ones.
+  void give_former(uint32_t key, const decide::Names& former, decide::Names& sighting);
+  Digest former_digest(uint32_t key, Digest former, Digest own) {
+    return former_or_own(later_[key].names[kDigests], former, own);
+  }
 
-  // Renames the core by the key that the former names were given for, or else takes it to be under `keys`.
+  // Renames the core by the last key that former names were given for, or else takes it to be under `keys`.
   // Returns the time up to which it has had packets that keep a name by which no tap knows them.
   Nanos finish(decide::Core& core, const Keys& keys);
 
@@ -59,21 +63,27 @@ class Renamer {
 
   size_t bytes() const { return 2 * sizeof(Names::value_type) * names(); }
   uint32_t key() const { return key_; }  // The core's.
+  uint32_t next_key() const { return later_.empty() ? key_ : later_.rbegin()->first; }
 
  private:
   using Names = boost::unordered_flat_map<uint64_t, uint64_t>;  // New by former.
 
+  enum Sort : uint8_t { kDigests, kEnvelopes, kTags };
+
+  // What the core has been given of the logs under a later key.
+  struct Later {
+    std::array<Names, 3> names;  // By Sort.
+    Nanos last = kLongAgo;       // When the last packet was logged.
+  };
+
   static uint64_t former_or_own(Names& names, uint64_t former, uint64_t own);
 
-  size_t names() const { return digests_.size() + envelopes_.size() + tags_.size(); }
+  size_t names() const;
+  Nanos unnamed_until() const;  // As finish() would say.
 
   uint32_t key_ = kFirstKey;
-  std::optional<uint32_t> next_;
-  Nanos last_of_key_ = kLongAgo;  // When the last packet was logged under each.
-  Nanos last_of_next_ = kLongAgo;
-  Names digests_;
-  Names envelopes_;
-  Names tags_;
+  Nanos last_of_key_ = kLongAgo;
+  std::map<uint32_t, Later> later_;
 };
 
 }  // namespace cw::recover

@@ -33,6 +33,29 @@ class Nemesis {
     rig.run_traffic(15 * kSecond);
   }
 
+  // No tap loses anything, and changes come in bursts.
+  void play_changes() {
+    spares_taps_ = true;
+    rig.run_traffic(4 * kSecond);
+    for (int step = 0; step < 60; ++step) {
+      act();
+      rig.run_traffic(static_cast<Nanos>(random_.exponential(random_.chance(0.5) ? 0.1 : 1.2) * kSecond));
+    }
+    rig.run_traffic(15 * kSecond);
+  }
+
+  // Packets may pass an instance between its listing and the start of its log, and then take their time. If
+  // it is a tagger, or may drop or send, nothing says which.
+  bool is_beside_a_joiner(const NetworkRig::Done& deed) const {
+    return std::ranges::any_of(joins_, [&](const auto& join) {
+      const auto [stage, time] = join;
+      if (deed.time < time - kSecond / 2) return false;
+      if (deed.stage == stage) return deed.time < time + kSecond / 2;
+      return deed.kind == Kind::kInject && deed.time < time + 3500 * kMillisecond &&
+             (stage <= 2 || !stages_[stage].proxies.empty());
+    });
+  }
+
  private:
   void note(const std::string& what) { story += fmt::format("{:.3f} {}\n", rig.world().now() * 1e-9, what); }
   int below(int limit) { return static_cast<int>(random_.below(limit)); }
@@ -83,6 +106,8 @@ class Nemesis {
       const int last_tagger = static_cast<int>(listed_[0].size()) - 1;
       several_taggers_&& random_.chance(0.2) ? relist(0, std::min(last_tagger + below(2), kInstances - 1))
                                              : relist(stage, below(kInstances));
+    } else if (choice < 16 && spares_taps_) {
+      change_a_setting();
     } else if (choice < 16) {
       const int any = below(kStages);
       disturb(rig.tap(any, listed_[any][random_.below(listed_[any].size())]));
@@ -94,12 +119,25 @@ class Nemesis {
     }
   }
 
+  void change_a_setting() {
+    const int choice = below(3);
+    note(fmt::format("new {}", std::array{"max_delay", "trailer", "may_drop"}[choice]));
+    rig.change([&](pb::Chain& chain) {
+      pb::Function& first = *chain.mutable_functions(0);
+      if (choice == 0) chain.set_max_delay_us(2000 + below(2000));
+      if (choice == 1) first.allow().empty() ? first.add_allow("trailer") : first.clear_allow();
+      if (choice == 2 && !stages_[2].mirror && stages_[2].proxies.empty())
+        chain.mutable_functions(1)->set_may_drop(!chain.functions(1).may_drop());
+    });
+  }
+
   // An instance gets packets only while it is listed.
   void relist(int stage, int instance) {
     std::vector<int>& listed = listed_[stage];
     if (listed == std::vector{instance} || (instance < 2 && is_apart(stages_, stage))) return;
     if (std::erase(listed, instance) == 0) {
       listed.push_back(instance);
+      joins_.emplace_back(stage, rig.world().now());
     } else {
       rig.steer(stage, listed);
       rig.run_traffic(a_while() / 5);
@@ -130,6 +168,8 @@ class Nemesis {
 
   bool several_taggers_;
   bool has_legs_;
+  bool spares_taps_ = false;
+  std::vector<std::pair<int, Nanos>> joins_;  // Their stages and times.
   Random random_;
   std::vector<NetworkRig::Stage> stages_;
   std::array<std::vector<int>, kStages> listed_;
@@ -140,18 +180,22 @@ class Nemesis {
 };
 
 // Returns how many deeds were found, and how many were not.
-std::pair<size_t, size_t> play_seeds(bool several_taggers, bool has_legs = false) {
+std::pair<size_t, size_t> play_seeds(bool several_taggers, bool has_legs = false, bool only_changes = false) {
   const uint64_t first = setting("CW_FIRST_SEED", 1);
-  const uint64_t seeds = setting("CW_SEEDS", has_legs ? 15 : 40);
+  const uint64_t seeds = setting("CW_SEEDS", has_legs || only_changes ? 15 : 40);
   size_t found = 0;
   size_t hidden = 0;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
     Nemesis nemesis(seed, several_taggers, has_legs);
-    nemesis.play();
+    only_changes ? nemesis.play_changes() : nemesis.play();
     const NetworkRig::Report report = nemesis.rig.finish();
     if (!report.wrongs.empty()) ADD_FAILURE() << "seed " << seed << ": " << report.wrongs.front();
+    for (const NetworkRig::Done& deed : report.hidden) {
+      EXPECT_TRUE(!only_changes || nemesis.is_beside_a_joiner(deed)) << fmt::format(
+          "seed {}: hidden: {} before {} at {:.3f}", seed, name_of(deed.kind), deed.stage, deed.time * 1e-9);
+    }
     found += report.findings.size();
-    hidden += report.hidden_deeds;
+    hidden += report.hidden.size();
     if (seeds > 1) continue;
     fmt::print("{}", nemesis.story);
     for (const Verdict& verdict : nemesis.rig.verdicts()) {
@@ -178,6 +222,16 @@ TEST(NetworkFaults, NorWithSeveralTaggers) {
 TEST(NetworkFaults, NorWithBothDirectionsAndPermissionsBySelector) {
   const auto [found, hidden] = play_seeds(true, true);
   EXPECT_GT(2 * found, hidden);
+}
+
+TEST(NetworkFaults, ChangesAndFailoversHideNothing) {
+  const auto [found, hidden] = play_seeds(true, false, true);
+  EXPECT_GT(found, 5 * hidden);
+}
+
+TEST(NetworkFaults, NorDoTheyWithBothDirections) {
+  const auto [found, hidden] = play_seeds(true, true, true);
+  EXPECT_GT(found, 5 * hidden);
 }
 
 }  // namespace

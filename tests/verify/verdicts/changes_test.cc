@@ -97,9 +97,7 @@ TEST_P(Changes, G10_NoneSwallowsABypassThatCameBeforeIt) {
   if (GetParam() % 2 == 0) chain.allow("reject");
   rotate_at(3 * kSecond);
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kGap, 8 * kSecond);
-  const PlayedChain::Counts findings = chain.findings();
-  // A new permission is a gap, in which the last of them may yet have come to the function.
-  EXPECT_GE(findings.at("reroute ids"), GetParam() % 2 == 0 ? 100 : 500) << testing::PrintToString(findings);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("reroute ids", 500)));
 }
 
 // The verifier hears nothing from the cluster after 2 s. A link drops 500 packets from 3 s on.
@@ -123,13 +121,33 @@ struct CutOff : Changes {
 };
 
 TEST_P(CutOff, N1261_NothingIsAccusedUnderSettingsThatMayHaveChanged) {
-  chain.allow("reject");
-  rotate_at(7 * kSecond);
+  chain.allow("normalize");  // It takes a new core, as a new path does.
+  chain.world.after(2 * kSecond, [this] { chain.rotate_key(random, 5 * kSecond); });
   set_lease_at(7100 * kMillisecond, 60 * kSecond);
   send();
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
   EXPECT_GT(count([](const Verdict& each) { return each.reason == Reason::kSettingsChanged; }), 0);
   EXPECT_EQ(chain.saved().verdicts.back().settings_version, 2);
+}
+
+TEST_P(CutOff, N1261_NorByANewOwner) {
+  chain.allow("normalize");
+  chain.world.after(2 * kSecond, [this] {
+    chain.rotate_key(random, 5 * kSecond);
+    chain.verifier->kill();
+  });
+  chain.world.after(8 * kSecond, [this] { chain.verifier->start(); });
+  send();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
+  EXPECT_EQ(chain.saved().verdicts.back().settings_version, 2);
+}
+
+TEST_P(CutOff, H310_AllIsToldThatProvesToBeFromBeforeTheChange) {
+  chain.allow("normalize");
+  rotate_at(7 * kSecond);
+  set_lease_at(7100 * kMillisecond, 60 * kSecond);
+  send();
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 501)));
 }
 
 TEST_P(CutOff, AllIsToldOnceTheSettingsProveUnchanged) {

@@ -83,9 +83,9 @@ TEST(Checkpoint, FormatFourGivesItsCursorsAndClocks) {
 }
 
 TEST(Checkpoint, ALaterFormatIsRefusedByName) {
-  const Result<Checkpoint> later = decode_checkpoint("\x06");
+  const Result<Checkpoint> later = decode_checkpoint("\x07");
   ASSERT_FALSE(later);
-  EXPECT_THAT(later.error().message, testing::HasSubstr("format 6"));
+  EXPECT_THAT(later.error().message, testing::HasSubstr("format 7"));
 }
 
 TEST(Mark, KeepsTheTimeThatWasWasted) {

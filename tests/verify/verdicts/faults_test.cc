@@ -208,16 +208,30 @@ TEST(LostLogs, AnOpenEndedRecordCoversALogThatHadNoVerdict) {
 }
 
 TEST(LostLogs, AnOpenEndedRecordCoversAFirstLogThatNoVerifierRead) {
-  for (const bool restart : {true, false}) {
+  Rig rig({.rate = 100, .start_up = 0});
+  rig.verifier().kill();
+  rig.run_traffic(8 * kSecond);
+  rig.tap(0).restart();
+  rig.run_traffic(kSecond);
+  rig.verifier().start();
+  EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
+  ASSERT_FALSE(rig.verdicts().empty());
+  EXPECT_EQ(rig.verdicts().front().reason, Reason::kTaggerRestarted);
+}
+
+TEST(LostLogs, H101_ANewKeyLosesNoneThatNoVerifierHadRead) {
+  for (const Nanos read_for : {Nanos{0}, 8 * kSecond}) {
     Rig rig({.rate = 100, .start_up = 0});
+    rig.run_traffic(read_for);
     rig.verifier().kill();
-    rig.run_traffic(8 * kSecond);
-    restart ? rig.tap(0).restart() : rig.change_key(kMillisecond);
+    rig.run_traffic(11 * kSecond);
+    rig.change_key(kMillisecond);
     rig.run_traffic(kSecond);
     rig.verifier().start();
     EXPECT_THAT(rig.finish().wrong, testing::IsEmpty());
     ASSERT_FALSE(rig.verdicts().empty());
-    EXPECT_EQ(rig.verdicts().front().reason, restart ? Reason::kTaggerRestarted : Reason::kSettingsChanged);
+    EXPECT_TRUE(std::ranges::none_of(rig.verdicts(), &Verdict::open_ended));
+    EXPECT_EQ(rig.verdicts().front().settings_version, 1);
   }
 }
 
@@ -361,7 +375,7 @@ TEST(Freshness, AnIdleChainIsNotBehind) {
   }
 }
 
-enum class Loss { kNewKey, kTaggerRestart, kOverrun };
+enum class Loss { kTaggerRestart, kOverrun };
 
 class LostBlocks : public testing::TestWithParam<Loss> {};
 
@@ -375,7 +389,6 @@ TEST_P(LostBlocks, KeepTheChainBehindUntilTheirRecordIsSaved) {
   rig.verifier().kill();
   const Nanos unread_from = rig.tap(0).wall();
   rig.run_traffic(11 * kSecond);
-  if (GetParam() == Loss::kNewKey) rig.change_key(kMillisecond);
   if (GetParam() == Loss::kTaggerRestart) rig.tap(0).restart();
   rig.run_traffic(100 * kMillisecond);
   const size_t shown = rig.verdicts().size();
@@ -393,8 +406,7 @@ TEST_P(LostBlocks, KeepTheChainBehindUntilTheirRecordIsSaved) {
   EXPECT_LT(rig.lag(), 2 * kSecond);
 }
 
-INSTANTIATE_TEST_SUITE_P(Freshness, LostBlocks,
-                         testing::Values(Loss::kNewKey, Loss::kTaggerRestart, Loss::kOverrun));
+INSTANTIATE_TEST_SUITE_P(Freshness, LostBlocks, testing::Values(Loss::kTaggerRestart, Loss::kOverrun));
 
 TEST(Freshness, ANewKeyPutsNeitherAnIdleNorABusyChainBehind) {
   for (const double rate : {0, 200}) {

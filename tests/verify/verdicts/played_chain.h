@@ -33,10 +33,11 @@ class PlayedChain {
     edit(chain_);
     for (size_t place = 0; place <= kExit; ++place) add_tap(place);
     chain_.set_added_at(tap(0).steady_wall());
+    *record_.mutable_chain() = chain_;
     ledger_.now = [this] { return tap(0).steady_wall(); };
     verifier = &world.add("verifier:1", [this](sim::Process& process) {
       auto program = std::make_shared<SimVerifier>(process, ledger_);
-      program->service.assign(chain_, 1, 1);
+      program->assign(record_);
       return program;
     });
     world.run_for(6 * kSecond);  // Until the taps' start excuses nothing.
@@ -77,16 +78,17 @@ class PlayedChain {
     });
   }
 
-  // Each tap and the verifier hear of it at some time in the next 100 ms.
-  void rotate_key(Random& random) {
+  // Each tap and the verifier hear of it at some time in the 100 ms that follow `unheard`.
+  void rotate_key(Random& random, Nanos unheard = 0) {
     chain_.set_version(chain_.version() + 1);
     chain_.set_key(sim_chain(1, path_, pb::FLOWS_AUTO, random.bits()).key());
-    const auto soon = [&] { return static_cast<Nanos>(random.below(100 * kMillisecond)); };
+    record_change(record_, chain_, tap(0).steady_wall());
+    const auto soon = [&] { return unheard + static_cast<Nanos>(random.below(100 * kMillisecond)); };
     for (sim::Process* each : taps_) {
       if (deaf && each == taps_[*deaf]) continue;
       each->after(soon(), [=, this] { each->program<SimTap>()->set_chain(chain_); });
     }
-    verifier->after(soon(), [this] { verifier->program<SimVerifier>()->service.assign(chain_, 1, 1); });
+    verifier->after(soon(), [this] { verifier->program<SimVerifier>()->assign(record_); });
   }
 
   // The firewall gets one more permission with the next key.
@@ -189,6 +191,7 @@ class PlayedChain {
 
   PathSettings path_ = reference_path();
   pb::Chain chain_;
+  pb::ChainRecord record_;
   std::vector<sim::Process*> taps_;
 };
 
