@@ -16,3 +16,4 @@ logged its revision. Waiting alone would not do: a follower with the old time co
 **Cost.** `retention` exits 1 while a verdict group is down.
 
 **Test.** `Retention.H1102_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -16,3 +16,4 @@ had gone did the same.
 **Cost.** One more round trip for each change.
 
 **Test.** `TwoGateways.H1104_*` and `Commands.H1104_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

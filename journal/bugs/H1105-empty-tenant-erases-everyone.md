@@ -14,3 +14,4 @@ Class: LOSS
 **Cost.** A request that sent an empty `tenant` to mean any must leave it out. Earlier releases' chain commands did.
 
 **Test.** `TwoGateways.H1105_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -16,3 +16,4 @@ session counts for over 8 hours from now.
 **Cost.** Users sign in again after those events. A backup still has the chains' keys and the export key, which let nobody in.
 
 **Test.** `TwoGateways.H1107_*` and `Upgrade.H1107_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -14,3 +14,4 @@ Class: SECURITY
 **Cost.** Behind a balancer that hides addresses, users queue with the stranger, who needs 288 connections to turn one away.
 
 **Test.** `SignIns.H1108_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -14,3 +14,4 @@ Class: LATE
 **Cost.** The system's authorities are read from its bundle alone, and not from its folder.
 
 **Test.** `Fetcher.H1109_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -15,3 +15,4 @@ Class: LATE
 
 **Test.** `NetRuntimeTest.H626_H627_H615_H616_H1117_*`. The tester's script needs a mixed cluster that is healthy, which there no longer is. With that
 expectation taken out, it passed against 207f277.
+Its control passed too. Our own test failed with the fix switched off.

@@ -16,3 +16,4 @@ edition.
 **Cost.** While releases are mixed, a node of the other one counts as down. A log that 207f277 and 27175e74 have already mixed is not repaired.
 
 **Test.** `NetRuntimeTest.H626_H627_H615_H616_H1117_*` and `Commands.H1119_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -14,3 +14,4 @@ Class: WRONG
 **Cost.** A repeat can take 6 s too.
 
 **Test.** `InEffect.H601_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

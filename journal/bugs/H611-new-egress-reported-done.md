@@ -14,3 +14,4 @@ Class: WRONG
 **Cost.** More exits of 1 while a tap is down.
 
 **Test.** `InEffect.H611_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -15,3 +15,4 @@ list --removed` names them all.
 **Cost.** A chain with a dead second tagger takes as long to close as one with a dead first.
 
 **Test.** `InEffect.H613_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -15,3 +15,4 @@ verifier too.
 **Cost.** Such a chain has no verifier until the controller's next tick.
 
 **Test.** `Commands.H614_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

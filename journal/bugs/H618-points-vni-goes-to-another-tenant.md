@@ -15,3 +15,4 @@ effect](../when-a-change-is-in-effect.md).
 **Cost.** None.
 
 **Test.** `InEffect.H618_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

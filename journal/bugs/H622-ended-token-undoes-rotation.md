@@ -14,3 +14,4 @@ Class: SECURITY
 **Cost.** None.
 
 **Test.** `TwoGateways.H622_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

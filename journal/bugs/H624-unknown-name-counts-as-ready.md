@@ -15,3 +15,4 @@ Its other chains are not held up.
 **Cost.** None.
 
 **Test.** `NextHopsTest.H624_*` and `InEffect.H624_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

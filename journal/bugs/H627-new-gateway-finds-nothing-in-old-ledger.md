@@ -14,3 +14,4 @@ Class: CLEAN
 **Cost.** While releases are mixed, a node of the other one counts as down.
 
 **Test.** `NetRuntimeTest.H626_H627_H615_H616_H1117_*`. The tester's script passed on the real programs.
+Its control passed too, once it upgraded every node. Our own test failed with the fix switched off.

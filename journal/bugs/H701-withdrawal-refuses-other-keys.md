@@ -14,3 +14,4 @@ Class: WRONG
 **Cost.** The withdrawn token gets 503 there too, and not 401.
 
 **Test.** `Lagging.H701_*`. The tester's script passed on the real programs.
+Its control passed too.

@@ -15,3 +15,4 @@ never expires.
 **Cost.** None.
 
 **Test.** `TwoGateways.H702_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -14,3 +14,4 @@ Class: WRONG
 **Cost.** The same.
 
 **Test.** `TwoGateways.H1106_H711_*`. The tester's script passed on the real programs.
+Its control passed too. Our own test failed with the fix switched off.

@@ -76,7 +76,9 @@ class Holds {
       if (old == nullptr || !edit.is_under(kEditionOfHeldTunnels)) continue;
       const Places kept = places_of(chain);
       for (const Place& place : places_of(old->chain())) {
-        if (!kept.contains(place)) leaving_.emplace(on_server(place), std::pair(&old->chain(), place.tap));
+        if (kept.contains(place)) continue;
+        for (const Place& held : reach_of(place))
+          leaving_.emplace(on_server(held), std::pair(&old->chain(), place.tap));
       }
     }
   }
@@ -171,7 +173,9 @@ Status check_places(const Holds& holds, const Watchers& watchers, const pb::Chai
   const Places had = places_of(before);
   for (const Place& place : places_of(chain)) {
     if (had.contains(place)) continue;
-    if (Status free = holds.check_free(place, chain.tenant()); !free) return free;
+    for (const Place& wanted : reach_of(place)) {
+      if (Status free = holds.check_free(wanted, chain.tenant()); !free) return free;
+    }
     if (const pb::Chain* rival = watchers.rival_of(chain, place)) {
       return fail(Code::kConflict, "{} of tap '{}' belongs to {}{}", place.hook + format_slice(place.slice),
                   place.tap, named(*rival), rival->removed() ? ", which is still closing" : "");

@@ -68,10 +68,19 @@ void hold_places(const pb::Chain& before, pb::ChainRecord& record, uint64_t revi
   }
 }
 
+std::vector<Place> reach_of(const Place& place) {
+  if (place.tunnel.empty()) return {place};
+  return {place, Place{place.tap, "*", {}, place.tunnel}};
+}
+
 Places former_places(const pb::ChainRecord& record) {
-  Places places = record.chain().removed() && !record.retired() ? places_of(record.chain()) : Places();
+  Places places;
+  const auto add = [&](const Place& place) {
+    std::ranges::move(reach_of(place), std::inserter(places, places.end()));
+  };
+  if (record.chain().removed() && !record.retired()) std::ranges::for_each(places_of(record.chain()), add);
   for (const pb::ChainRecord::GivenUp& given_up : record.given_up()) {
-    if (!given_up.hook().empty()) places.insert(place_of(given_up));
+    if (!given_up.hook().empty()) add(place_of(given_up));
   }
   return places;
 }

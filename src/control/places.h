@@ -49,7 +49,12 @@ Places plain_places_of(const pb::ChainRecord& record);
 // Has `record` hold the places of `before` that it gives up at this revision, until their taps have heard.
 void hold_places(const pb::Chain& before, pb::ChainRecord& record, uint64_t revision);
 
-// The places that it has given up and still holds. While it is closing, those are all its own too.
+// The place itself, and a tunnel once more with the hook "*". A server's datagrams of one VNI pass several of
+// its interfaces, so a tunnel is held on all.
+std::vector<Place> reach_of(const Place& place);
+
+// The reach of the places that it has given up and still holds. While it is closing, those are all its own
+// too.
 Places former_places(const pb::ChainRecord& record);
 
 }  // namespace cw::control

@@ -139,6 +139,19 @@ TEST_F(InEffect, H618_ATunnelIsHeldUntilItsTapHasHeard) {
   EXPECT_EQ(apply({watching(3, "eth1:rx:4789 vni 3", "bolt")}), "[]");
 }
 
+TEST_F(InEffect, N2340_ATunnelIsHeldOnEveryInterfaceOfItsServer) {
+  pb::ChainSpec spec = watching(2, "eth1:rx:4789");
+  ASSERT_EQ(apply({spec}), "[]");
+  isolate("tagger-0");
+  spec.set_vni(50);
+  pb::ChainSpec next = watching(3, "eth2:tx:4789 vni 3", "bolt");
+  EXPECT_THAT(apply({spec, next}), HasSubstr("only once tap 'tagger-0' has given it up"));
+  apply({spec});
+  EXPECT_THAT(apply({next}), HasSubstr("after tap 'tagger-0' has heard"));
+  next.set_tagger("tagger-1");
+  EXPECT_EQ(apply({next}), "[]");
+}
+
 TEST_F(InEffect, H619_ADeadTapHoldsOnlyItsOwnPoints) {
   pb::ChainSpec spec = watching(2, "eth1:rx");
   spec.mutable_functions(0)->set_enters(0, "fw0:tx");
