@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "lab/forward/stand_ins.h"
+
+namespace cw::tap {
+namespace {
+
+// A witness in the kernel, at the first of two functions.
+class AWitness : public testing::Test, Outlet {
+ protected:
+  AWitness() {
+    chain.clear_functions();
+    for (const std::string name : {"fw", "ips"}) {
+      pb::Function& function = *chain.add_functions();
+      function.set_name(name);
+      function.mutable_witness()->set_node(name);
+      function.mutable_witness()->add_points("eth0:tx");
+      function.mutable_witness()->add_return_points("eth1:rx");
+    }
+    tap = start(1, 0);
+  }
+
+  std::unique_ptr<Tap> start(uint64_t seed, Nanos now) {
+    std::unique_ptr<Tap> started = Tap::make({Role::kWitness, "fw", seed}, *this);
+    EXPECT_TRUE(started->set_chain(chain, now));
+    return started;
+  }
+
+  std::optional<LogStart> next_start(std::vector<Subscribe> subscribe = {}) {
+    const Result<PullAnswer> answer = tap->pull(
+        {.session = 1, .sequence = pulls++, .subscribe = std::move(subscribe)}, 9 * kSecond, 9 * kSecond);
+    return answer->news.empty() ? std::nullopt : answer->news[0].start;
+  }
+
+  Route route(Side /*side*/, const std::string& /*address*/) override { return 0; }
+  void send(Route /*route*/, uint64_t /*order*/, Bytes /*datagram*/) override {}
+
+  pb::Chain chain = lab::bench_chain(1, 7, 1);
+  std::unique_ptr<Tap> tap;
+  uint64_t pulls = 0;
+};
+
+TEST_F(AWitness, H207_BeginsNewLogsAtAnotherFunction) {
+  chain.mutable_functions(0)->mutable_witness()->Swap(chain.mutable_functions(1)->mutable_witness());
+  chain.set_instances_version(1);
+  ASSERT_TRUE(tap->set_chain(chain, kSecond));
+  EXPECT_EQ(next_start({{{chain.id(), 1}}}).value_or(LogStart()).since, kSecond);
+}
+
+TEST_F(AWitness, H202_SaysThatItsLastLogHasBeenReadToItsEnd) {
+  tap->remove_chain(chain.id(), kSecond);
+  ASSERT_TRUE(next_start({{.key = {chain.id()}, .settings_version = 0}}));
+  const LogStart end = next_start().value_or(LogStart());
+  EXPECT_EQ(end.log, 0);
+  EXPECT_TRUE(end.follows_end);
+}
+
+TEST_F(AWitness, N2004_HandsItsEarlierLogsToItsNextProcess) {
+  const uint32_t first = chain.version();
+  chain.set_version(first + 1);
+  ASSERT_TRUE(tap->set_chain(chain, kSecond));
+  const std::string saved = tap->save_logs({chain.id()}, 2 * kSecond);
+  tap = start(2, 2 * kSecond);
+  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 2 * kSecond), 1);
+  EXPECT_EQ(
+      next_start({{.key = {chain.id()}, .settings_version = first}}).value_or(LogStart()).settings_version,
+      first);
+  EXPECT_TRUE(next_start().value_or(LogStart()).continues);
+}
+
+}  // namespace
+}  // namespace cw::tap
