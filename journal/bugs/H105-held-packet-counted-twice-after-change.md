@@ -1,14 +1,18 @@
-# H105: A packet that a link holds across a new permission or a second new key is counted as a drop and again as an injection.
+# H105: A packet that a link holds across a new `nat`, `normalize` or selector is counted as a drop and again as an injection.
 
 Status: open
 Class: WRONG
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
 
 - **Promise.** verdicts.md: "A dropped packet that turns up within 30 s is not also an injection", and "no packet is counted twice".
 - **Seen.** A link holds a packet for 14 s. With a new permission or two new keys between, it is `drop 1` and `inject 1`. After the keys the injection has no `or` list.
-- **Cause.** `Recovery::start_anew` and `Recovery::rename` (`verify/recover/recovery.cc`) note the forgetting only at hops with `may_drop`, though links lose their lost names too.
 - **Runs.** 3 of 3. 207f277 has it only for the two keys.
-- **Fix.** Note it also at each hop that had a packet missing in the last 30 s, so that the second trace is a sequel.
 
-**Test.** `tests/finds/core/held_packet_counted_twice_after_change.py`, which is expected to fail.
+**Cause.** A new core, or an early renaming, forgot which packets a link had lost.
+
+**Fix.** The core goes on across a permission, and a second key keeps the former one. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
+
+**What is left.** By reading: A permission that takes a new core (`nat`, `normalize`, or one with a selector) still forgets what a link has lost. No test shows that yet.
+
+**Test.** `Changes.H105_*`. The tester's script, which failed before, passed on the real programs with the fix.

@@ -10,4 +10,6 @@ Class: CAUTIOUS
 
 **Cause.** New permissions take a new core and new ties ([new-keys.md](../new-keys.md)), and neither knows what was blocked before. The cure is to hand both on, as a new key does.
 
+**What is left.** The core now goes on across most permissions (`AChange.N1260_*`). A NAT that is given `reject` or `flush` still gets new ties, and `nat` or `normalize` a new core.
+
 **Test.** `HeldPackets.Open_N1260_OneThatLeavesTwiceAfterANewPermissionIsAnInjection`.

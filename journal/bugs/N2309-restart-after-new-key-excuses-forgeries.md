@@ -1,4 +1,4 @@
-# N2309: If the verifier restarts some seconds after one new key, a firewall's forgeries get no finding for 33 s once the key's overlap ends.
+# N2309: If the verifier restarts soon after a new key, a firewall that blocks thousands of packets can forge with no finding for 33 s.
 
 Status: open
 Class: CLEAN
@@ -10,6 +10,10 @@ Only 38, 38 and 16 of 50 were told, in 3 of 3 runs. The third, on df1b09d2, also
 
 In two longer runs, with a restart and with a ledger's pause of 4 s, the excuse lasted from 37 to 70 s after the key, on 4 of 6 chains each. With no finding before the restart it did not show (5 runs).
 
-**Cause.** Only read. `Renamer::resume` sets `last_of_key_` to about the checkpoint's time. If that is over some 6 s after the key, `Recovery::rename` takes the overlap's usual end for an early one, and makes the function forget.
+**Cause.** A checkpoint lacked the new names of what its core held, so the overlap's end counted as early.
 
-**Test.** `tests/finds/core/restart_after_new_key_excuses_forgeries.py`, which is expected to fail.
+**Fix.** It has them, up to 4,096. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
+
+**What is left.** By reading: A firewall that has blocked more names than a checkpoint holds, some thousands in 30 s, still gets the excuse. No test shows that yet.
+
+**Test.** `AChange.H204_OfKeyAndAMoveExcuseNoFirewall`. The tester's script, which failed before, passed on the real programs with the fix.

@@ -1,7 +1,9 @@
-# N387: A function that may drop can inject with no finding for 33 s after its witness restarts, or after a second new key.
+# N387: A function that may drop can inject with no finding for 33 s after its witness restarts.
 
 Status: open
 Class: CLEAN
+
+A second new key no longer gives that excuse: [settings-as-a-history.md](../settings-as-a-history.md), `AChange.N387_*`.
 
 The core remembers what was blocked, and excuses what a restarted witness cannot tie: [new-keys.md](../new-keys.md). Tests: `HeldPackets.N387_*` and `held_packet_still_reads_inject.py`. What follows is from before that.
 

@@ -49,6 +49,16 @@ TEST_F(QueueLossesTest, ExplainsNothingAtAnotherTimeOrPlace) {
   EXPECT_TRUE(take(1, 900)) << "it waited in the queue";
 }
 
+TEST_F(QueueLossesTest, H212_ANewOwnerUsesWhatTheLastHasLeft) {
+  const decide::Seen entry{{}, 0, lapse.from, lapse.to};
+  ASSERT_TRUE(losses.take(entry, kLongAgo));
+  QueueLosses next(chain());
+  next.add({}, lapse, 0, 0);
+  next.resume({}, losses.used({}, lapse.to), lapse.to);
+  for (uint64_t used = 1; used < lapse.packets; ++used) EXPECT_TRUE(next.take(entry, kLongAgo));
+  EXPECT_FALSE(next.take(entry, kLongAgo));
+}
+
 TEST_F(QueueLossesTest, ANewOwnerLeavesWhatTheLastMayHaveUsed) {
   EXPECT_FALSE(take(1, 1010, 0, 1050 * kMillisecond));
 }

@@ -1,5 +1,6 @@
 // A change of settings costs no evidence, whatever else is going on.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/verdict_text.h"
 #include "lab/rig/network_rig.h"
@@ -205,6 +206,15 @@ TEST_F(AChange, H308_OfPermissions) {
   allow("trailer");
   tamper_for(3, kExit);
   expect_no_gap();
+}
+
+TEST_F(AChange, Open_H308_OfAPermissionToRewrite) {
+  tamper_for(3, kFirewall);
+  allow("normalize");
+  tamper_for(3, kExit);
+  run(5);
+  const size_t hidden = rig.finish().hidden.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden, 0), "hidden");
 }
 
 TEST_F(AChange, N1260_OfPermissionsExcusesNoFirewall) {

@@ -86,6 +86,18 @@ TEST_P(Changes, EveryDropAroundANewKeyIsTold) {
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 100)));
 }
 
+TEST_P(Changes, H105_APacketThatALinkHoldsAcrossThemIsCountedOnce) {
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    const bool is_held = hop == kMiddleLink && PlayedChain::serial(datagram) == 101;
+    if (is_held) chain.deliver(hop, datagram, 14 * kSecond);
+    return is_held;
+  };
+  GetParam() % 2 == 0 ? chain.allow("trailer") : rotate_at(6 * kSecond);
+  rotate_at(4 * kSecond);
+  send_for(18 * kSecond);
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
+}
+
 TEST_P(Changes, G10_NoneSwallowsABypassThatCameBeforeIt) {
   constexpr size_t kBehindIds = 4;
   chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
