@@ -14,4 +14,4 @@ No tap had trouble, and nothing was shed or moved. By the cap's arithmetic, a fi
 
 **Cost.** About 0.9 MB for each 300,000 names past the cap, and at most 58 MB a hop.
 
-**Test.** `Excuses.H905_H1303_*`. The tester's script passed on the real programs, with and without its trigger (one run each).
+**Test.** `Excuses.H905_H1303_*`. The tester's flood overloaded our busy machine, before the fix too. With 13,000 packets a second for 30 s, its script told 20 of 40 replays before the fix and all 40 after it (one run each). Its control passed.

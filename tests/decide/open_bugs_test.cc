@@ -31,6 +31,15 @@ TEST_F(Firewall, Open_U7_AForgeryIsToldAfterANewKeyThoughNamesWereLeftOut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 1), "findings");
 }
 
+TEST_F(Firewall, Open_U9_AnOvertakenPacketIsOverdueAtAFunctionThatMaySend) {
+  core = Core(plain_chain(std::vector<Rules>{{.may_send = true}}), 0);
+  send(4, kSecond, 2);
+  for (const uint64_t name : {1, 2, 3}) send(name, kSecond + 2 * kTick);
+  let_out(4, 3 * kSecond);
+  reach(kForever);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out.findings.size(), 1), "findings");
+}
+
 // The first link takes 2 s, and adds an early copy of three packets.
 TEST_F(Firewall, Open_U15_AddedCopiesOvertakeNothing) {
   send(4, kSecond, 1);

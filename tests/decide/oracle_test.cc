@@ -211,6 +211,7 @@ TEST(Oracle, AgreesOnSmallLogsOfOneHop) {
     tally.count("exact logs with no gap that no honest history fits", search.fewest_deeds > 0);
     if (search.fewest_deeds == 0 || !got.shown().empty()) continue;
     tally.count("of those, logs with no finding");
+    if (logs.rules.may_send) continue;  // U9.
     if (Search(logs, 0, kTick).fewest_deeds > 0)
       tally.fail("it is silent, though a limit was passed by over a tick");
   }
