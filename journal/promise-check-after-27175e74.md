@@ -78,3 +78,25 @@ The eight entries give their own runs. These, one run each, gave no new entry.
 | Two new keys while a witness is cut off | 59 of 188 deeds are untold, over 8 s and on every hop. It is taken for H1115, and makes a harder test of that fix. |
 | Injections just after a loss on their link (and a control) | They go to their blocks. |
 | Floods of injections, and of reroutes, on eight functions with long names | No batch was refused. Verdicts reached 0.7 MB. One of 1.4 MB could take a batch past the ledger's 4 MiB, and the chain would then retry for ever. |
+
+## Again, with settings as a history
+
+Another model repeated the check with the same loads and checkers, on a build with 0a58fc14's change just before its last rebase. Each run took 80 s, on four overloaded cores.
+**No run was free of reports,** and none of these was traced to its cause.
+
+| Seed | Faults | Packets, deeds | What the checker reported |
+|---|---|---|---|
+| 2401 | Keys, tuning, reloads, verifiers, stalls | 70,137; 3,364 | 20 untold and 100 blocks unknown with no fault. Most of those shown lie at a reload soon after a key. 11 sequels. |
+| 2402, history | Keys, tuning, permissions, instances, verifiers, drains, stalls | 144,822; 602 | No unexplained excuse. 14 stale claims on the chain with two taggers; those shown are beside a cut of one. |
+| 2403 | Verifiers, ledger, gateways, drains, taps stalled and killed | 71,045; 2,406 | **The busy chain is spoilt:** its 876 accused one-packet connections had each waited over 3 s for the script's first link. On another, 2 `no_evidence`, and one export lacked a block beside a paused inline tagger, as in N2002. |
+| 2404, history | All | 144,782; 518 | No unexplained excuse. 2 unnamed. 27 stale claims, one by 7 s, and a short period, where a permission changed while one of two taggers was cut off. One record had flow 0 and block 81, where a tagger joined at the front of an idle chain's list. |
+
+Aimed runs gave [N2400](bugs/N2400-may-drop-pardons-earlier-drops.md) and [N2402](bugs/N2402-permission-blinds-cut-off-witness.md). These gave no entry:
+
+| Case | Result |
+|---|---|
+| 16 chains, with 15 different sequences of changes. One run each with no fault, all verifiers dead for 9 s, and a witness cut off for 6 s. | No honest connection was accused, and no chain stalled. Seven keys in 18 s, and instances that left and joined again, lost nothing. An idle exit that joined hid one drop. Beside a new path, some alterations read as drops. |
+| The first of two taggers, which is idle, leaves (and a control) | 0 of 40 drops of the last 2 s are told. networks.md allows it, but the table of changes says "No gap". |
+| A witness is reloaded 7 s after a new key (and a control) | 0 of 40 drops of the last 2 s are told. This is the exception that N2004 quotes. |
+| One of two witnesses stalls for 4 or 6 s, and leaves or stays | All alterations are told (6 runs). No drop is, with or without the change (4 runs). So it was before the fixes (1 run each). |
+| A new path, or instances that leave and join, while all verifiers are dead (and controls) | Every deed that the manual promises is told. |
