@@ -13,7 +13,7 @@ It counts a frame as the guest reads it, and Linux does not say how full its rin
 |---|---|
 | Write a deficit off after 0.5 s, as on a veth | A guest that pauses for longer would be a bypass. |
 | Never write it off | Bulk TCP would build up credit without end. |
-| **Keep as much as the ring holds, unless another's filter or program is ahead of the tap** | Built. With none there, only the host's administrator can put a frame past the tap. |
+| **Keep as much as the ring holds, and behind another's filter or program only as much as the missing bytes can be** | Built. With none there, only the host's administrator can put a frame past the tap. At first we kept nothing behind one, which was N2322. |
 
 ## The count
 

@@ -26,8 +26,20 @@ Harm makes the tagger distrust the chain for 1 s, and four times as long each ti
 | Let a spell go in portions | Reasoned only. Portions need plugs between them, and a spell is ended early by dropping its plugs. |
 | **End a spell at 128 wire packets** | Built, for H414. |
 
+## What the smaller limit costs
+
+Each figure is of one run on three crowded cores. **The busy reference server was not measured,** and its spells will be cut after about 0.4 ms.
+
+| | 512 packets | 128 |
+|---|---|---|
+| A lone chain of 100,000 packets/s in trains, on veths: clean; `timing_noise` | 94%; 0 | 88%; 0 |
+| The same at 300,000, where the taps overflowed: `timing_noise` | 0 | 0 |
+| `bench cluster --attach kernel --rate 50000 --servers 1`: timely coverage; held | 98.9%; 51% | 96.8%; 35% |
+
+With a limit of 21, which cuts that run's spells as 128 would a busy server's, coverage was 78%. So a busy server may well lose coverage. To let a spell go in portions would win it back.
+
 ## What the checks cannot see
 
-- What happens behind the point. A queue there with room for under 256 packets can still overflow.
+- What happens behind the point. A queue there with room for under 256 packets can still overflow (N2320, N2323).
 - At `rx`, the frame itself leave its ifb device. Its twin, which follows it through the same queue, is checked.
 - A frame's payload. Linux may finish its checksum or cut it on the way, so its bytes may rightly differ.

@@ -22,8 +22,10 @@ Class: HARM
 So whoever adds the qdisc to a running interface loses those packets, and to refuse the point would only leave the same step to the operator. The packets are really lost, so `drop` is the right verdict.
 The guide says to add `clsact` as the interface is made, which loses nothing.
 
-**Test.** `WatcherTest.Fixed_F80_TheFirstAttachmentLosesNoPacket`: 100 first attachments to a veth that sends without a pause. Adding `clsact` lost packets in 44 of 60.
+**Test.** `WatcherTest.Open_F80_TheFirstAttachmentLosesNoPacket`, which is expected to fail in `make test-kernel`: 100 first attachments to a veth that sends without a pause. Adding `clsact` lost packets in 44 of 60.
 
 **Review.** A model that wrote none of it read `qdisc_graft` in that source, and agrees that this is a limit before Linux 6.6.
 
 **Reopened.** This entry was "a tap's first attachment to an interface without `clsact` drops what it is sending, and other chains read `drop`", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Before Linux 6.6 a tap's first attachment drops packets, and other tenants' chains read `drop`. **Fixable.** Refuse a point on a running interface without `clsact` unless the operator forces it. Linux forces the loss only on whoever adds the qdisc, and promise 4 forbids that ChainWitness's own losses read as tampering.
+
+**Not done.** To refuse the point would leave a guest unwatched on Debian 12 after each restart that makes its interface anew, until the operator adds `clsact`, which loses the same packets. A hook that adds it as the interface is made must come first.

@@ -15,3 +15,5 @@ Behind an earlier program at `tx`, nothing is held. The entry's last section has
 **Test.** `GatesTest.ACaptureSeesAHeldFrameOnce`, `GatesTest.AFilterOfTheHostsSeesAHeldFrameOnce`, `SentGatesTest` and `KeyedTunnelGatesTest`.
 
 **Reopened.** This entry was "hooks before a kernel tagger see a held frame twice, and the frame loses its socket and route", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: From Linux 6.4 a frame held at `tx` skips the next interface's generic XDP filter, and a hook that is added during a spell misses held frames. One held at `rx` loses its assigned socket.
+
+**Test of what is open.** `UpperGatesTest.Open_K83_*`.

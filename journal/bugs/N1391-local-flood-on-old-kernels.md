@@ -37,9 +37,11 @@ So **the hold is the cause**, as any other queue can be that a timer empties in 
 
 The tagger does what it can: a spell lets go of 512 packets at most, and none begins on a CPU whose backlog is long. The cure is the host's scheduling, which a tap has no privilege to change; the manual gives the command.
 
-**Test.** None fails in CI, which lacks that kernel. Take the pacing out of `GatesTest::flood`, call `nice(-20)` there, and run `make test-kernel`.
-
 **Review.** A model that wrote none of it found step 3 in that source, did not repeat the runs, and agrees that this is a limit before Linux 6.5. It is a close call, since the package could make `ksoftirqd` real-time.
 But then any flood would starve every task of that CPU, tenants' machines too. That trades one loss for another, so it must stay the operator's choice.
 
 **Reopened.** This entry was "before Linux 6.5, a local flood whose CPU keeps `ksoftirqd` waiting loses packets after a hold", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: Before Linux 6.5 a hold makes a local flood on a starved CPU lose up to 88% of its packets. **Fixable.** Hold nothing on such a kernel unless `ksoftirqd` is real-time, and say so in `status`: that is the project's own rule for holds. The proof shows only that clean would be lost, and Debian 12 has 6.1.
+
+**Mended in part.** Before Linux 6.5 no spell begins with a frame whose CPU runs a task of raised priority, and `status` says so. On 6.1 under emulation, `HarmTest.N1391_*` (a flood at nice -20) then lost nothing at either point. Without that rule it failed at `rx`.
+
+**Left.** A flood that begins during a spell, or that outranks `ksoftirqd` by its cgroup's weight. No test shows those. To hold nothing on that kernel would leave Debian 12 with no clean block.

@@ -26,4 +26,4 @@ No run had a `packet_count` once [N1685](N1685-checker-misdates-overtaken-packet
 
 **Why it is not mended.** The waiting CPU spins in a softirq and serves nobody else, so a longer wait spreads the stall and only moves the limit. To keep a connection on its queue's CPU needs RPS, as in N1480.
 
-**Test.** None in the suite, where to stall a CPU for so long would upset other tests. To repeat the second row, use `PortGatesTest` at `b:rx` with `kLong`, and a filter at `d`'s ingress that spins on the last held frame.
+**Test.** `SlowCpuGatesTest.Open_N1686_*`.

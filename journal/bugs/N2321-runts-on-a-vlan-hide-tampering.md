@@ -1,13 +1,18 @@
 # N2321: If its traffic has a VLAN tag, a function that sends four runts a second can still drop any number of packets with no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs, with the fixes of issue 42.
+**Found by.** A tester (a model), on the real programs, trying the first fixes of H401 and H402. The figures of how it showed are its own.
 
-**How it showed.** It breaks promise 4, and is what is left of H402. In 3 of 3 runs, none of 400 drops was told, and all 4,000 packets read `tap_blind`, as before the fix. With the same runts and no tag, all 400 were told.
+**How it showed.** With a VLAN tag in each honest frame, none of 400 drops was told.
 
-**Cause.** Only read. The link counts a tag that is in a frame's bytes, and Linux takes it out before the hook. So each honest frame adds 4 bytes to the surplus while a runt keeps the frames from agreeing.
-`Balance::add_exact` then takes the runts for long frames, and excuses a packet for each byte.
+**Cause.** The link counts a tag that is in a frame's bytes, and Linux takes it out before the hook. So honest frames made the runts seem long. The headers that GRO takes off would do the same.
 
-**Test.** `tests/finds/plane/runts_on_a_vlan_hide_tampering.py`.
+**Fix.** The program counts the most that can have been taken off, and the test for runts allows for it.
+
+**Cost.** With nothing ahead of the tap, a real bypass at `rx` that is smaller than that allowance excuses nothing. Its time is still not clean.
+
+**Test.** `AuditTest.H402_N2321_*`.
+
+**Ran.** The tester's script: all 400 were told, twice.

@@ -1,14 +1,18 @@
 # N2322: Behind a tc filter that matches nothing, a guest that pauses blinds its witness, and its forgeries get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs, with the fixes of issue 42.
+**Found by.** A tester (a model), on the real programs, trying the first fixes of H401 and H402. The figures of how it showed are its own.
 
-**How it showed.** It breaks promise 4, and H401's fix caused it. A function behind tap devices read nothing for 0.8 s in every 1.5 s. In 3 of 3 runs none of 120 forged packets was told,
-4,500 read `tap_blind`, and health failed, though the witness logged all 9,120 frames. With no filter, all 120 were told. The build before the fix told all 120 with the filter too (one run of each).
+**How it showed.** A guest that paused for 0.8 s behind an idle filter had none of 120 forgeries told. No release had this.
 
-**Cause.** Only read. With a filter ahead, `Balance::write_off_losses` gives the ring no room, so frames that wait there for half a second are written off as dropped.
-When the guest reads them they are a surplus, which at a tap device's `tx` is an excuse with no bound.
+**Cause.** H401's fix gave a ring no room once anything was ahead of the tap, so waiting frames were written off.
 
-**Test.** `tests/finds/plane/paused_guest_behind_filter_blinds_witness.py`.
+**Fix.** There a ring keeps as many frames as the missing bytes can be. A merged frame that passed whole leaves no bytes missing, and one that the device dropped counts as delivered.
+
+**Cost.** None.
+
+**Test.** `GuestAuditTest.N2322_*`.
+
+**Ran.** The tester's script: all 120 were told, and health was ok.

@@ -9,4 +9,6 @@ A busy kernel tagger adds 6.7 to 8.6 ms at p99 against a `max_delay` of 3, and a
 
 **How to see it.** `bench cluster --attach kernel --rate 300000 --servers 1`; no test
 
-**Test.** None yet.
+**Mended in part.** A train with a chain that carries nothing now ends the spell on its CPU (`TrainTest.U23_*`). It still waits if its connection has just changed CPU.
+
+**Left.** The delay at 300,000 packets/s is not traced, and has no test.

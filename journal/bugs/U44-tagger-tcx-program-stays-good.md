@@ -7,6 +7,4 @@ Class: OTHER
 
 A tagger's tcx program stays for good on an interface that moves to another namespace. It passes every frame.
 
-**How to see it.** no test
-
-**Test.** None yet.
+**Test.** `SentGatesTest.Open_U44_*`.

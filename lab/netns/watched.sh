@@ -59,11 +59,9 @@ check_honest_chain() {
 }
 
 # check_trouble NAME REASON COMMAND: the packets that it sends all pass, and their blocks are unverifiable for that reason.
-# The command sets `from` and `to` around them.
+# The command sets `from` and `to` around them, and `unlogged` to the tagger's count before them.
 # A tagger that is short of CPU may shed the chain meanwhile, and then puts them in no block.
 check_trouble() {
-  local unlogged
-  unlogged=$(metric 7101 chainwitness_tap_unlogged_total)
   "${@:3}"
   for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
   await "a block that is whole after $1" is_whole_after "$(now)"
@@ -83,6 +81,7 @@ check_trouble() {
 send_through() {
   local before
   before=$(unanswered)
+  unlogged=$(metric 7101 chainwitness_tap_unlogged_total)
   from=$(now)
   pings 300
   await "an answer to every ping" has_lost_at_most "$before"

@@ -21,6 +21,9 @@ constexpr Nanos kDescribeEvery = 5 * kSecond;
 
 constexpr int kRestOverWork = 8;
 
+constexpr uint64_t kTagSize = 4;
+constexpr uint64_t kLongestHeaders = 200;  // That GRO takes off a packet.
+
 uint32_t key_of(int interface, Direction direction) {
   return hook_key(interface, direction == Direction::kTx);
 }
@@ -144,7 +147,7 @@ HookCounts Auditor::counts_of(const Hook& hook) const {
   bpf_map_lookup_elem(program_.map("hook_counts"), &key, counts.data());
   HookCounts sum;
   for (const HookCounts& each : counts)
-    sum = {sum.whole + each.whole, sum.cut + each.cut, sum.bytes + each.bytes};
+    sum = {sum.whole + each.whole, sum.cut + each.cut, sum.bytes + each.bytes, sum.tagged + each.tagged};
   return sum;
 }
 
@@ -158,8 +161,13 @@ std::optional<Balance::Sample> Auditor::take_sample(const Hook& hook, Nanos now)
   const auto frames = [&](const HookCounts& seen) {
     return hook.offset + (hook.whole ? seen.whole : seen.cut);
   };
-  return Balance::Sample{
-      {frames(before), delivered->frames, frames(after)}, {before.bytes, delivered->bytes, after.bytes}, now};
+  Balance::Sample sample{{frames(before), delivered->frames, frames(after)},
+                         {before.bytes, delivered->bytes, after.bytes}};
+  sample.time = now;
+  if (hook.direction == Direction::kRx)
+    sample.stripped =
+        kTagSize * after.tagged + (hook.whole ? 0 : kLongestHeaders * (after.cut - after.whole));
+  return sample;
 }
 
 // A frame meets XDP if it is received, then tcx, and then the filters. Taps pass every frame on.

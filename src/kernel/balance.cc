@@ -42,6 +42,8 @@ Nanos Balance::settle(Nanos time) {
 
 // Whoever sends can make runts at will, so they must buy no excuse.
 std::optional<Nanos> Balance::add_exact(const Sample& sample) {
+  if (doubts_ == 0 && !shows_surplus(*last_))
+    runt_base_ = last_->bytes.most_surplus() - last_->stripped.value_or(0);
   const bool agrees = !shows_surplus(sample);
   was_first_ = agrees || (was_first_ && sample.is_first);
   if (agrees) byte_base_ = std::clamp(byte_base_, sample.bytes.least_surplus(), sample.bytes.most_surplus());
@@ -49,8 +51,8 @@ std::optional<Nanos> Balance::add_exact(const Sample& sample) {
     settle(sample.time);
     return std::nullopt;
   }
-  const bool may_be_runts =
-      sample.bytes.least_surplus() - byte_base_ < kLeastTaggedFrame * (sample.most_surplus() - base_);
+  const bool may_be_runts = sample.stripped && sample.bytes.least_surplus() - *sample.stripped - runt_base_ <
+                                                   kLeastTaggedFrame * (sample.most_surplus() - base_);
   longer_ = may_be_runts ? 0 : longer_ + 1;
   was_behind_ |= sample.is_behind;
   if (++doubts_ < kSamples || sample.time - through_ < kSettling) return std::nullopt;
@@ -62,12 +64,18 @@ std::optional<Nanos> Balance::add_exact(const Sample& sample) {
   return settle(sample.time);
 }
 
-// What is dropped behind the hook must not leave room for as many frames to get past it later. Nothing tells
-// such frames from those in a ring, so a ring counts only while nothing could take frames from the program.
+// What is dropped behind the hook must not leave room for as many frames to get past it later. Frames may
+// wait in a ring instead. If something could take frames from the program, their bytes must be missing too.
 void Balance::write_off_losses(const Sample& sample, const Queued& queued) {
+  byte_peak_ = std::max(byte_peak_, last_->bytes.least_surplus());
+  const auto in_ring = [&](const Sample& at) {
+    return sample.is_behind
+               ? std::clamp<int64_t>((byte_peak_ - at.bytes.least_surplus()) / kLeastFrame, 0, ring_)
+               : ring_;
+  };
   if (ring_ > 0 && sample.is_behind && !last_->is_behind)
-    base_ = std::min(base_, last_->most_surplus() + static_cast<int64_t>(queued()));
-  const int64_t surplus = sample.most_surplus() + (sample.is_behind ? 0 : ring_);
+    base_ = std::min(base_, last_->most_surplus() + in_ring(*last_) + static_cast<int64_t>(queued()));
+  const int64_t surplus = sample.most_surplus() + in_ring(sample);
   if (surplus >= base_) return deficit_.reset();
   if (!deficit_) deficit_ = Deficit{sample.time, 0, surplus};
   deficit_->surplus = std::max(deficit_->surplus, surplus);

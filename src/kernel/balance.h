@@ -32,6 +32,10 @@ class Balance {
   // Its own counts are of frames.
   struct Sample : Counts {
     Counts bytes;
+
+    // At rx: the most bytes that Linux has taken off frames before the program saw them.
+    std::optional<int64_t> stripped;
+
     Nanos time = 0;          // Before any of these was read.
     bool is_behind = false;  // Something stands between the link and the program.
     bool is_first = false;   // Nothing has since the last sample, and the link receives through a backlog.
@@ -78,7 +82,9 @@ class Balance {
   bool was_behind_ = false;  // and whether any had something before the program.
   int moves_ = 0;            // Of a rough counter, since the program last saw a frame.
 
-  int64_t byte_base_ = 0;  // The surplus of bytes when the frames last agreed.
+  int64_t byte_base_ = 0;          // The surplus of bytes when the frames last agreed.
+  int64_t runt_base_ = 0;          // The most of that which was not stripped.
+  int64_t byte_peak_ = INT64_MIN;  // The highest surplus of bytes.
   uint64_t missed_ = 0;
   bool was_first_ = true;  // In every sample since then.
 

@@ -74,6 +74,8 @@ std::string_view describe(Obstacle obstacle) {
              "priority";
     case Obstacle::kDevice:
       return "its interface is of a kind, such as ifb, that may send a held frame the wrong way";
+    case Obstacle::kOutranked:
+      return "its sender has a raised priority, so that before Linux 6.5 a hold could make it lose packets";
     case Obstacle::kUnkept:
       return "the tagger's hold devices have not kept its frames";
     case Obstacle::kOvertaken:

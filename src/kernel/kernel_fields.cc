@@ -1,7 +1,9 @@
 #include "kernel/kernel_fields.h"
 
 #include <bpf/btf.h>
+#include <sys/utsname.h>
 
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <system_error>
@@ -95,6 +97,9 @@ Result<KernelFields> find_kernel_fields() {
     return offset;
   };
 
+  utsname system{};
+  uname(&system);
+
   // A kernel may be built without netfilter, and has tcx only from 6.6.
   const KernelFields fields{
       .frame_device = needed(frame, "dev"),
@@ -121,6 +126,7 @@ Result<KernelFields> find_kernel_fields() {
       .device_state = needed(device, "state"),
       .device_qdisc = needed(device, "qdisc"),
       .qdisc_length = needed(structure("Qdisc"), "q") + needed(structure("qdisc_skb_head"), "qlen"),
+      .task_priority = strverscmp(system.release, "6.5") < 0 ? needed(structure("task_struct"), "prio") : 0,
       .listed_index = needed(structure("bpf_dtab_netdev"), "val")};
   if (missing != nullptr) return fail(Code::kIo, "this kernel has no field {}", missing);
   return fields;

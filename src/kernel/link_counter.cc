@@ -123,6 +123,7 @@ std::optional<LinkCounter::Reading> LinkCounter::read() const {
     const size_t bytes_at = at + offsetof(rtnl_link_stats64, rx_bytes);
     if (counts.size() >= bytes_at + sizeof(uint64_t))
       count = {load<uint64_t>(&counts[at]), load<uint64_t>(&counts[bytes_at])};
+    if (count && ring > 0) count->frames += load<uint64_t>(&counts[offsetof(rtnl_link_stats64, tx_dropped)]);
   });
   return count;
 }

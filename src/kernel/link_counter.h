@@ -13,7 +13,7 @@ struct LinkCounter {
   static std::optional<LinkCounter> of(int interface, Point::Direction direction);
 
   struct Reading {
-    uint64_t frames = 0;
+    uint64_t frames = 0;  // With those for which its ring had no room.
     uint64_t bytes = 0;
   };
   std::optional<Reading> read() const;

@@ -155,11 +155,13 @@ TEST_F(AuditTest, AFrameThatLeftAnIfbDeviceIsLoggedOrNoticed) {
   drain_until([&] { return !sink.got[1].empty() || unwatched(1, Side::kOut, done, done + 1); });
 }
 
-TEST_F(AuditTest, H402_RuntsExcuseNothing) {
+TEST_F(AuditTest, H402_N2321_RuntsExcuseNothing) {
   watch();
   Packet runt(16, 2);
   packet::store_be16(&runt[12], 0x8100);
-  for (int i = 0; i < 100; ++i) send(runt);
+  Packet tagged = numbered_frame(1);
+  tagged.insert(tagged.begin() + 12, {0x81, 0, 0, 7});
+  for (int i = 0; i < 1000; ++i) send(i % 10 == 0 ? runt : tagged);
   await_audit();
   ASSERT_THAT(sink.lapses, testing::Not(testing::IsEmpty()));
   for (const tap::Lapse& lapse : sink.lapses) {
@@ -188,20 +190,27 @@ class GuestAuditTest : public AuditTest {
     ASSERT_GT(read(guest.get(), frame.data(), frame.size()), 0);
   }
 
+  void expect_a_pause_to_be_watched() {
+    watch();
+    for (int i = 0; i < 20; ++i) send(numbered_frame(i), {}, "guest");
+    const Nanos end = io::monotonic_now() + 3 * Balance::kSettling;
+    while (io::monotonic_now() < end) await_audit();
+    for (int i = 0; i < 20; ++i) {
+      read_one();
+      await_audit();
+    }
+    EXPECT_THAT(sink.lapses, testing::IsEmpty());
+    EXPECT_EQ(watcher->stats().trouble, "");
+  }
+
   io::Descriptor guest{-1};
 };
 
-TEST_F(GuestAuditTest, H401_AGuestMayPauseAndThenReadSlowly) {
-  watch();
-  for (int i = 0; i < 20; ++i) send(numbered_frame(i), {}, "guest");
-  const Nanos end = io::monotonic_now() + 3 * Balance::kSettling;
-  while (io::monotonic_now() < end) await_audit();
-  for (int i = 0; i < 20; ++i) {
-    read_one();
-    await_audit();
-  }
-  EXPECT_THAT(sink.lapses, testing::IsEmpty());
-  EXPECT_EQ(watcher->stats().trouble, "");
+TEST_F(GuestAuditTest, H401_AGuestMayPauseAndThenReadSlowly) { expect_a_pause_to_be_watched(); }
+
+TEST_F(GuestAuditTest, N2322_SoItMayBehindAFilterThatTakesNothing) {
+  io::OwnNetwork::run("tc filter add dev guest egress priority 1 protocol arp u32 match u32 0 0 flowid 1:1");
+  expect_a_pause_to_be_watched();
 }
 
 TEST_F(GuestAuditTest, H407_OneFrameThatAFilterHidesIsNoticed) {

@@ -1,6 +1,7 @@
 #include "kernel/balance.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace cw::kernel {
 namespace {
@@ -13,6 +14,7 @@ constexpr Nanos kStep = 50 * kMillisecond;
 class BalanceTest : public testing::Test {
  protected:
   void SetUp() override {
+    sample.stripped = 0;
     sample.time = -Balance::kSamples * kStep;
     run(Balance::kSamples);
   }
@@ -201,6 +203,13 @@ TEST_F(BalanceTest, H402_RuntsExcuseNothingOnABusyLink) {
     if (balance.add(busy, [] { return 0; })) blind.push_back(balance.missed());
   }
   EXPECT_THAT(blind, ElementsAre(0, 0, 0));
+}
+
+TEST_F(BalanceTest, Open_U6_ACardShowsFramesThatGetPastBesideOthers) {
+  balance = {false, 0};
+  sample.is_behind = true;
+  run(100, 100, 150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(blind.empty()), "");
 }
 
 }  // namespace

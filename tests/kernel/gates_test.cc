@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <linux/pkt_cls.h>
 
 #include "tests/kernel/gates_fixture.h"
@@ -211,7 +212,25 @@ TEST_P(GatesTest, AConnectionThatChangesItsCpuKeepsItsOrder) {
   EXPECT_GT(stats().held, 0);
 }
 
-class SlowCpuGatesTest : public GatesTest {};
+class SlowCpuGatesTest : public GatesTest {
+ protected:
+  // On this CPU, each of so many filters takes many milliseconds over each frame that `d` receives.
+  static void slow_down(int slow, uint32_t filters = 1) {
+    std::vector<bpf_insn> steps{{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
+                                {BPF_JMP | BPF_JNE | BPF_K, 0, 0, 103, slow},
+                                {BPF_ALU64 | BPF_MOV | BPF_K, 6, 0, 0, 4000}};
+    steps.insert(steps.end(), 100, {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_ktime_get_ns});
+    steps.insert(steps.end(), {{BPF_ALU64 | BPF_SUB | BPF_K, 6, 0, 0, 1},
+                               {BPF_JMP | BPF_JNE | BPF_K, 6, 0, -102, 0},
+                               {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
+                               {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
+    const io::Descriptor program = load_other(steps);
+    for (uint32_t handle = 1; handle <= filters; ++handle) {
+      const TcFilter filter{index_of("d"), Point::Direction::kRx, handle, 1};
+      ASSERT_TRUE(filter.add_clsact() && filter.attach(program.get()));
+    }
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Points, SlowCpuGatesTest, testing::Values("b:rx:4789"));
 
 // Two datagrams come at once. The first passes the gate, and the sender's CPU then takes many milliseconds
@@ -226,15 +245,7 @@ TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
       "ip link add name bridge up type bridge && sysctl -qwe net.bridge.bridge-nf-call-iptables=0 && "
       "ip link set dev b address 02:00:00:00:00:0a master bridge && ip link set dev c master bridge");
   const int slow = sched_getcpu();
-  std::vector<bpf_insn> steps{{BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_get_smp_processor_id},
-                              {BPF_JMP | BPF_JNE | BPF_K, 0, 0, 103, slow},
-                              {BPF_ALU64 | BPF_MOV | BPF_K, 6, 0, 0, 4000}};
-  steps.insert(steps.end(), 100, {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_ktime_get_ns});
-  steps.insert(steps.end(), {{BPF_ALU64 | BPF_SUB | BPF_K, 6, 0, 0, 1},
-                             {BPF_JMP | BPF_JNE | BPF_K, 6, 0, -102, 0},
-                             {BPF_ALU64 | BPF_MOV | BPF_K, 0, 0, 0, TC_ACT_UNSPEC},
-                             {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}});
-  add_first_filter("d", Point::Direction::kRx, steps);
+  slow_down(slow);
 
   cpu_set_t one{};
   CPU_SET(slow, &one);
@@ -249,6 +260,22 @@ TEST_P(SlowCpuGatesTest, AHeldPacketDoesNotPassOneThatIsStillInABacklog) {
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
     ASSERT_TRUE(read_at[sent - 2] <= read_at[sent - 1]);
   }
+}
+
+TEST_P(SlowCpuGatesTest, Open_N1686_AConnectionThatLeavesAStalledCpuStaysInOrder) {
+  if (CPU_COUNT(&all_cpus) < 2) GTEST_SKIP() << "it needs two CPUs";
+  add_bridge_and_cable();
+  start({{1, {}}});
+  move_to(sched_getcpu());
+  slow_down(sched_getcpu(), 20);
+  watcher->gates()->set_schedule(1, kShut);
+  send_until_one_waits();
+  move_to(other_cpu());
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  send();
+  wait_until([&] { return read_at.size() == sent; });
+  if (delivered == offered) GTEST_SKIP() << "the second packet missed the stall";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered, offered), "");
 }
 
 TEST_P(GatesTest, AFloodBehindHeldPacketsEndsTheSpellAndLosesNone) {

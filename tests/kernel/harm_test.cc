@@ -1,4 +1,5 @@
 #include <linux/pkt_cls.h>
+#include <sys/resource.h>
 
 #include "kernel/netlink.h"
 #include "tests/kernel/gates_fixture.h"
@@ -144,6 +145,31 @@ TEST_P(HarmTest, H414_WhatASpellLetsGoFitsTheRingOfAVethWithGro) {
     for (int i = 0; i < 6 && stats().flushes == flushes; ++i) send(std::vector<ChainId>(64, 1));
     ASSERT_NO_FATAL_FAILURE(expect_all_in_order());
   }
+}
+
+TEST_P(HarmTest, N2320_ASpellsQueuesOnSeveralCpusShareOneLimit) {
+  start({{1, kLong}});
+  for (int spell = 0; spell < 10 && stats().flushes == 0; ++spell) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    for (int cpu = 0; cpu < 2; ++cpu) {
+      for (int i = 0; i < 2; ++i) send(std::vector<ChainId>(kMostPackets / 3, 1));
+      move_to(other_cpu());
+      send_to("192.0.2.9:4789");
+    }
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() == sent; }));
+  }
+  EXPECT_GT(stats().flushes, 0);
+}
+
+// Only a kernel before 6.5 can fail this.
+TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNone) {
+  start({{1, kShut}});
+  std::thread([&] {
+    ASSERT_EQ(setpriority(PRIO_PROCESS, 0, -20), 0);
+    for (int i = 0; i < 10'000; ++i) send();
+  }).join();
+  expect_all_in_order();
 }
 
 class RxHarmTest : public HarmTest {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/if_link.h>
 #include <linux/pkt_cls.h>
@@ -298,6 +299,24 @@ TEST_P(GatesTest, NoFramePassesAnXdpProgramThatDropsAll) {
   EXPECT_THAT(read_at, IsEmpty());
 }
 
+class UpperGatesTest : public GatesTest {};
+INSTANTIATE_TEST_SUITE_P(Points, UpperGatesTest, testing::Values("upper:tx"));
+
+TEST_P(UpperGatesTest, Open_K83_NoFramePassesAnXdpProgramFurtherOn) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  OwnNetwork::run(
+      "ip link add name upper link a up type macvlan && ip address add 192.0.2.7/24 dev upper && ip "
+      "neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev upper");
+  send_to("192.0.2.9:4789", "upper");
+  const io::Descriptor link = add_xdp("b", XDP_DROP);
+  start({{1, kShut}});
+  send_slowly(100);
+  if (stats().held == 0) GTEST_SKIP() << "nothing was held";
+  watcher.reset();
+  receive();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_at, IsEmpty()), "");
+}
+
 class SteeredGatesTest : public GatesTest {
  protected:
   void SetUp() override {
@@ -362,6 +381,7 @@ class PortGatesTest : public GatesTest {
  protected:
   void start_behind_bridge() {
     add_bridge_and_cable();
+    is_harmed = true;
     start({{1, kSpells}});
     move_to(sched_getcpu());
     cpus = {sched_getcpu(), other_cpu()};
@@ -411,7 +431,7 @@ TEST_P(PortGatesTest, Open_N1480_TwoConnectionsThatKeepTradingCpusStayInOrder) {
   for (int round = 0; round < 15; ++round) {
     trade_cpus(kSecond);
     if (both_are_in_order()) continue;
-    std::cout << "N1480 showed in round " << round << '\n';
+    std::cout << "N1480 showed in round " << round << "; the tagger noticed " << stats().harms << " times\n";
     return;
   }
 }
@@ -589,6 +609,27 @@ TEST_P(SentGatesTest, AnExitAtTheSameHookSeesAHeldFrameOnceWhicheverCameFirst) {
     EXPECT_EQ(exits.times.size(), 50);
     EXPECT_GT(stats().held, 0);
   }
+}
+
+TEST_P(SentGatesTest, Open_U44_NoProgramStaysOnAnInterfaceThatHasLeft) {
+  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+  start({{1, {}}});
+  std::barrier step(2);
+  pid_t elsewhere = 0;
+  std::vector<uint32_t> left;
+  std::thread other([&] {
+    EXPECT_EQ(unshare(CLONE_NEWNET), 0);
+    elsewhere = gettid();
+    step.arrive_and_wait();
+    step.arrive_and_wait();
+    left = Tcx{index_of("a"), Point::Direction::kTx}.list().programs;
+  });
+  step.arrive_and_wait();
+  OwnNetwork::run(fmt::format("ip link set dev a netns {}", elsewhere));
+  watcher.reset();
+  step.arrive_and_wait();
+  other.join();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(left, IsEmpty()), "");
 }
 
 TEST_P(SentGatesTest, ItIsBlindForAsLongAsItsTcxProgramWasOff) {

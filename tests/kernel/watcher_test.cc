@@ -404,8 +404,8 @@ TEST_F(WatcherTest, SeesWhatComesFromADeviceThatItRedirectsToButIsNoShaper) {
 }
 
 // Linux stops an interface for a moment to give it the clsact qdisc.
-TEST_F(WatcherTest, Fixed_F80_TheFirstAttachmentLosesNoPacket) {
-  if (!has_tcx()) GTEST_SKIP() << "it needs Linux 6.6";
+// It is open only before Linux 6.6.
+TEST_F(WatcherTest, Open_F80_TheFirstAttachmentLosesNoPacket) {
   bool lost = false;
   for (ChainId id = 1; id < 100 && !lost; ++id) {
     const std::string name = fmt::format("c{}", id);
@@ -428,7 +428,11 @@ TEST_F(WatcherTest, Fixed_F80_TheFirstAttachmentLosesNoPacket) {
     }
     lost = count_sent() < offered;
   }
-  EXPECT_FALSE(lost);
+  if (has_tcx()) {
+    EXPECT_FALSE(lost);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "");
+  }
 }
 
 TEST_F(WatcherTest, TwoChainsAtOnePointAreBlindUntilOneIsRemoved) {

@@ -44,6 +44,7 @@ extern "C" __attribute__((noinline)) int count_frame(__sk_buff* frame, __u32 sen
   counts->whole += sent == 0 || size == 0 || stays_whole(frame) ? 1 : packets;
   counts->cut += packets;
   counts->bytes += frame->len;
+  if (sent == 0) counts->tagged += frame->vlan_present;
   return 0;
 }
 

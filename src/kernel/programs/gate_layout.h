@@ -33,8 +33,8 @@ constexpr bool is_for_tx(__u32 queue) { return queue >= kMaxQueues; }
 // The entries at which a queue drops its head. A received frame takes two.
 constexpr __u32 queue_limit(bool sent) { return sent ? 256 : 512; }
 
-// A spell ends early with the frame that brings it to this many wire packets. A merged frame may have as many
-// again, and the ring of a veth or of a small card has room for 256.
+// A spell ends early with the frame that brings it to this many wire packets, in all its queues. A merged
+// frame may have as many again, and the ring of a veth or of a small card has room for 256.
 inline constexpr __u32 kMostPackets = 128;
 
 // So many spells in a row must fail before that is believed.
@@ -61,6 +61,7 @@ enum class Obstacle : __u32 {
   kUnexamined,  // Its hook has no Clearance.
   kFiltered,    // A filter may end the hook for later frames, which would then pass it.
   kDevice,      // Its interface is not known to send a frame that comes back as it would have.
+  kOutranked,   // Its sender could keep its CPU from receiving afterwards.
   kUnkept,      // The queues do not keep its chain's frames.
 
   // What has happened to frames of its chain.
@@ -162,7 +163,8 @@ struct KernelFields {
   __u32 device_state = 0;
   __u32 device_qdisc = 0;
   __u32 qdisc_length = 0;
-  __u32 listed_index = 0;  // How far it lies behind the device's address, in a map of devices.
+  __u32 task_priority = 0;  // Only where that matters.
+  __u32 listed_index = 0;   // How far it lies behind the device's address, in a map of devices.
 };
 
 struct Cpu {

@@ -74,10 +74,37 @@ CW_INLINE bool is_mixing(const SlotGate& gate, __u64 now) {
   return queue != nullptr && is_after(*queue, gate.mixed_in.ticket, current(queue->cleared));
 }
 
+struct Burst {
+  const Passage* passage;
+  __u64 candidates;
+  __u32 packets;
+};
+
+static long add_to_burst(__u32 index, Burst* burst) {
+  const __u64 rest = burst->candidates >> index;
+  const Passage& passage = *burst->passage;
+  const Queue* queue = (rest & 1) != 0 ? queue_at(queue_number(passage.sent != 0, index)) : nullptr;
+  if (queue == nullptr) return rest == 0 ? 1 : 0;
+  const auto has = [queue](__u32 slot) __attribute__((always_inline)) {
+    return slot != kNoSlot && (queue->slot == slot || queue->other == slot);
+  };
+  if (has(passage.slot) || has(passage.other) || (passage.mixing & queue->mixed) != 0)
+    burst->packets += current(queue->packets_in) - current(queue->packets_out);
+  return 0;
+}
+
+// The wire packets in all the queues of the frame's chains, which one spell's end opens together.
+extern "C" __attribute__((noinline)) __u32 burst_of(const Passage* passage) {
+  HoldState* state = hold_state();
+  if (state == nullptr || passage == nullptr) return 0;
+  Burst burst{passage, taken_bits(*state, passage->sent != 0), 0};
+  call(BPF_FUNC_loop, kMaxQueues, add_to_burst, &burst, 0);
+  return burst.packets;
+}
+
 // Its limit must be reached only by its own CPU, which then finds a plug at its head.
-CW_INLINE bool is_full(const Queue& queue, __u32 room, __u32 joining) {
-  return current(queue.in) - current(queue.out) >= room ||
-         current(queue.packets_in) - current(queue.packets_out) + joining >= kMostPackets;
+CW_INLINE bool is_full(const Queue& queue, __u32 room, __u32 burst) {
+  return current(queue.in) - current(queue.out) >= room || burst >= kMostPackets;
 }
 
 // The hub's program runs within this call. Returns whether it added anything to the queue.
@@ -123,8 +150,9 @@ CW_INLINE void set_waiting(HoldState& state, __u32 cpu, bool waiting) {
   __atomic_exchange_n(&state.cpus[cpu % kMaxCpus].waiting, waiting ? 1 : 0, __ATOMIC_SEQ_CST);
 }
 
-// A CPU that waits too cannot open its queue, so that may be taken from it. Of two that wait for each other,
-// only one stops. The kernel wants a name for each parameter.
+// A CPU that waits too cannot open its queue, so that may be taken from it, unless its first frames are in
+// that CPU's backlog. Of two that wait for each other, only one stops. The kernel wants a name for each
+// parameter.
 static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   const Queue& queue = *wait->queue;
   const __u32& owner_waits = wait->state->cpus[current(queue.cpu) % kMaxCpus].waiting;
@@ -132,7 +160,7 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
   if (!is_after(queue, wait->ticket, current(queue.cleared)) ||
       read_clock() > later(current(queue.opens), current(queue.moved_at)) + longest)
     return 1;
-  if (current(owner_waits) == 0 || !is_after(queue, wait->ticket, current(queue.out))) return 0;
+  if (current(owner_waits) == 0 || current(queue.out) != current(queue.cleared)) return 0;
   set_waiting(*wait->state, wait->cpu, false);
   if (current(owner_waits) != 0) return 1;
   set_waiting(*wait->state, wait->cpu, true);
@@ -141,8 +169,7 @@ static long wait_a_moment([[maybe_unused]] __u32 index, Wait* wait) {
 
 // For a connection that has changed its CPU. Returns the other CPU's queue if the frame must join that.
 // Otherwise the connection's frames there are through when it returns.
-extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __u64 connection,
-                                                            __u32 packets) {
+extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __u64 connection, __u32 burst) {
   HoldState* state = hold_state();
   const Place* entry = look_up<Place>(&places, connection);
   if (state == nullptr || entry == nullptr) return kNoQueue;
@@ -154,13 +181,17 @@ extern "C" __attribute__((noinline)) __u32 follow_other_cpu(__sk_buff* frame, __
       !is_after(*queue, place.ticket, current(queue->cleared)))
     return kNoQueue;
   if (now + kSurelyShut < current(queue->opens) &&
-      !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2, packets))
+      !is_full(*queue, queue_limit(is_for_tx(place.queue)) / 2, burst))
     return place.queue;
 
   Wait wait{state, queue, place.ticket, cpu};
   set_waiting(*state, cpu, true);
   call(BPF_FUNC_loop, 1 << 23, wait_a_moment, &wait, 0);
+  const bool is_deadlocked = current(state->cpus[current(queue->cpu) % kMaxCpus].waiting) != 0;
   set_waiting(*state, cpu, false);
+  if (is_deadlocked && queue->out != queue->cleared &&
+      is_after(*queue, place.ticket, current(queue->cleared)))
+    note_harm(queue->slot, Obstacle::kOvertaken, read_clock());
   if (!is_after(*queue, place.ticket, current(queue->out))) return kNoQueue;
   queue->cpu = cpu;
   flush(frame, place.queue);
@@ -285,11 +316,12 @@ extern "C" __attribute__((noinline)) int has_lost_frames(__sk_buff* frame, __u32
 extern "C" __attribute__((noinline)) __u32 choose_queue(__sk_buff* frame, const Passage* passage,
                                                         __u64 connection) {
   if (passage == nullptr) return kNoQueue;
-  __u32 number = follow_other_cpu(frame, connection, passage->packets);
+  const __u32 burst = burst_of(passage) + passage->packets;
+  __u32 number = follow_other_cpu(frame, connection, burst);
   if (number != kNoQueue) return number;
   number = follow_this_cpu(passage);
   const bool begins = number == kNoQueue;
-  if (begins && passage->opens > read_clock()) number = take_queue(passage);
+  if (begins && burst < kMostPackets && passage->opens > read_clock()) number = take_queue(passage);
   HoldState* state = hold_state();
   Queue* queue = queue_at(number);
   SlotGate* gate = gate_at(passage->slot);
@@ -305,7 +337,7 @@ extern "C" __attribute__((noinline)) __u32 choose_queue(__sk_buff* frame, const 
   if (queue->flushed != 0) return number;
 
   if (!begins && (queue->opens > passage->latest ||
-                  is_full(*queue, queue_limit(passage->sent != 0) - kMostPlugs / 4, passage->packets))) {
+                  is_full(*queue, queue_limit(passage->sent != 0) - kMostPlugs / 4, burst))) {
     flush(frame, number);
   } else if (passage->opens > queue->opens) {
     if (passage->time >= gate->distrusted_until && plug(frame, number, passage->opens) != 0) {
@@ -336,6 +368,8 @@ extern "C" __attribute__((noinline)) int survey(__sk_buff* frame, const Passage*
     found.obstacle = gate->harm;
   if (found.obstacle == Obstacle::kNone && state->cpus[this_cpu() % kMaxCpus].saturated != 0)
     found.obstacle = Obstacle::kSaturated;
+  if (found.obstacle == Obstacle::kNone && outranks_softirqs(state->fields))
+    found.obstacle = Obstacle::kOutranked;
   const bool is_clear = found.obstacle == Obstacle::kNone;
   if (is_due == 0) return is_clear ? 1 : 0;
   if (is_clear && gate->unkept >= kRunOfFailures && passage->time < gate->unkept_at + kPatience)

@@ -100,6 +100,7 @@ struct HookCounts {
   __u64 whole = 0;
   __u64 cut = 0;
   __u64 bytes = 0;
+  __u64 tagged = 0;  // Frames whose VLAN tag the link may have counted among their bytes.
 };
 
 __attribute__((always_inline)) constexpr __u32 hook_key(__u32 interface, bool sent) {

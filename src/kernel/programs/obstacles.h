@@ -58,6 +58,14 @@ CW_INLINE Obstacle survey_sent(__sk_buff* frame, const KernelFields& at, __u64 a
   return field(field(device, at.device_private), at.device_xdp) != 0 ? Obstacle::kXdp : Obstacle::kNone;
 }
 
+// Before Linux 6.5, the end of a spell may leave its CPU's receiving to ksoftirqd. A sender that keeps that
+// thread waiting then overflows the backlog.
+CW_INLINE bool outranks_softirqs(const KernelFields& at) {
+  constexpr int kUsualPriority = 120;
+  return at.task_priority != 0 &&
+         field<int>(call<__u64>(BPF_FUNC_get_current_task), at.task_priority) < kUsualPriority;
+}
+
 // A received one comes back behind all its interface's hooks but generic XDP and receive steering.
 extern "C" __attribute__((noinline)) int survey_received(__sk_buff* frame, __u64 address, Survey* found) {
   const HoldState* state = hold_state();
