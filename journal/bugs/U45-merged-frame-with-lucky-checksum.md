@@ -15,6 +15,6 @@ Class: HARM
 
 **Test.** `Unmerger.U45_*`.
 
-**Ran.** That test, which fails on 27175e74.
+**Ran.** That test, which fails on 27175e74. With the fix, 38 of 39 runs of the script passed, under a lighter load. The other met [N2180](N2180-short-merged-frame-is-lost.md).
 
 **Another way to fail.** 9 of those 38 runs ended with "no block is clean". The jitter of each was over 20 ms in its last round, against a `max_delay` of 3, so that is the right answer for so starved a machine. We cannot say which of the two CI met.

@@ -12,7 +12,9 @@ using packet::kVxlanSize;
 using packet::Parsed;
 
 constexpr size_t kEthernetMtu = 1500;
-constexpr size_t kSafeMtu = 1280;  // For segments of unknown size. TCP may be cut anywhere.
+constexpr size_t kTunnelMtu = 1450;
+constexpr size_t kLongestSyn = 128;  // With its VXLAN and Ethernet headers.
+constexpr size_t kSafeMtu = 1280;    // For segments of unknown size. TCP may be cut anywhere.
 constexpr size_t kMarkSize = sizeof(uint64_t);
 constexpr int kMostSizes = 8;  // That are tried for packets which begin alike.
 
@@ -39,6 +41,22 @@ uint64_t mark_of(const Parsed& packet, size_t offset, size_t size) {
 bool has_right_checksum(const Parsed& packet) {
   return packet::fold(packet::sum_words(packet.body.subspan(packet.transport)) + sum_pseudo_header(packet)) ==
          packet::kRightSum;
+}
+
+size_t sender_of(uint32_t vni, const Parsed& packet) {
+  size_t sender = vni;
+  boost::hash_combine(sender, packet.connection.src);
+  return sender;
+}
+
+// Of the host that sent this SYN, by the MSS in its first option. Otherwise 0.
+size_t mtu_in(const Parsed& packet) {
+  constexpr uint8_t kSyn = 2;
+  constexpr uint16_t kMssOption = 0x0204;
+  if (!is_tcp(packet) || packet.payload < packet.transport + packet::kTcpSize + 4) return 0;
+  const uint8_t* tcp = &packet.body[packet.transport];
+  if ((tcp[13] & kSyn) == 0 || packet::load_be16(tcp + packet::kTcpSize) != kMssOption) return 0;
+  return packet.transport + packet::kTcpSize + packet::load_be16(tcp + packet::kTcpSize + 2);
 }
 
 }  // namespace
@@ -125,11 +143,9 @@ std::optional<Unmerger::Cut> Unmerger::as_noted(Chain& chain, const Parsed& merg
 // A checksum that is both right and as an offload would be left says nothing. Then the last long frame that
 // did say decides: of the same sender, or else of the same chain.
 bool Unmerger::was_left_to_offload(uint32_t vni, const Parsed& packet) {
-  size_t sender = vni;
-  boost::hash_combine(sender, packet.connection.src);
   const bool seems_so = packet::awaits_offload(packet);
   const bool is_sure = !seems_so || !has_right_checksum(packet);
-  for (const size_t key : {sender, size_t{vni}}) {
+  for (const size_t key : {sender_of(vni, packet), size_t{vni}}) {
     Habit& habit = habits_[key % habits_.size()];
     if (is_sure) habit = {key, seems_so};
     if (!is_sure && habit.key == key) return habit.offloads;
@@ -139,15 +155,24 @@ bool Unmerger::was_left_to_offload(uint32_t vni, const Parsed& packet) {
 
 Unmerger::Cut Unmerger::find_cut(const tap::Arrival& arrival) {
   const std::optional<uint32_t> vni = packet::read_vxlan(arrival.datagram);
-  if (!vni || (chains_.empty() && arrival.datagram.size() <= kEthernetMtu)) return {};
+  const size_t size = arrival.datagram.size();
+  if (!vni || (chains_.empty() && size > kLongestSyn && size <= kTunnelMtu)) return {};
   const Parsed packet = packet::parse(arrival.datagram.subspan(kVxlanSize));
+  if (const size_t mtu = mtu_in(packet); mtu != 0) {
+    const size_t sender = sender_of(*vni, packet);
+    mtus_[sender % mtus_.size()] = {sender, std::clamp(mtu, kTunnelMtu, kEthernetMtu)};
+  }
   if (data_of(packet).empty()) return {};
   if (const auto chain = packet::awaits_offload(packet) ? chains_.find(*vni) : chains_.end();
       chain != chains_.end()) {
     if (const std::optional<Cut> cut = as_noted(*chain->second, packet, has_right_checksum(packet)))
       return *cut;
   }
-  const bool is_long = is_tcp(packet) && packet.body.size() > kEthernetMtu && packet.payload < kSafeMtu / 2;
+  if (!is_tcp(packet) || packet.body.size() <= kTunnelMtu) return {};
+  const size_t sender = sender_of(*vni, packet);
+  const auto [known, mtu] = mtus_[sender % mtus_.size()];
+  const bool is_long =
+      packet.body.size() > (known == sender ? mtu : kEthernetMtu) && packet.payload < kSafeMtu / 2;
   return {is_long && was_left_to_offload(*vni, packet) ? kSafeMtu - packet.payload : 0};
 }
 

@@ -69,6 +69,7 @@ class Unmerger {
 
   boost::unordered_flat_map<uint32_t, std::unique_ptr<Chain>> chains_;  // By VNI.
   std::vector<Habit> habits_{4093};
+  std::vector<std::pair<size_t, size_t>> mtus_{4093};  // Recent senders, and what their SYNs gave.
   Nanos swept_ = kLongAgo;
   std::vector<tap::Arrival> result_;
   tap::Cutter cutter_;

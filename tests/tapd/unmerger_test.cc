@@ -1,5 +1,6 @@
 #include "tapd/unmerger.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/traffic/packet_builder.h"
@@ -69,6 +70,26 @@ TEST(Unmerger, U45_AChecksumThatFitsBothWaysIsReadAsItsSendersOthers) {
   EXPECT_EQ(payloads_after_cut(unmerger, tcp(2376, 2376, kBoth)), (Sizes{1240, 1136}));
   payloads_after_cut(unmerger, tcp(0, 8960));
   EXPECT_EQ(payloads_after_cut(unmerger, tcp(8960, 8960, kBoth)), Sizes{8960});
+}
+
+TEST(Unmerger, N2180_AFrameIsMergedIfItIsOverItsSendersMtu) {
+  Unmerger unmerger;
+  for (const uint16_t mss : {1410, 1460}) {
+    Datagram syn = tcp(0, 4);
+    uint8_t* header = &syn[syn.size() - 4 - packet::kTcpSize];
+    packet::store_be16(header + 12, 0x6002);
+    packet::store_be16(header + packet::kTcpSize, 0x0204);
+    packet::store_be16(header + packet::kTcpSize + 2, mss);
+    payloads_after_cut(unmerger, syn);
+    EXPECT_EQ(payloads_after_cut(unmerger, tcp(0, 1448, kOffloaded)),
+              (mss == 1410 ? Sizes{1240, 208} : Sizes{1448}));
+  }
+}
+
+TEST(Unmerger, Open_N2180_AMergedFrameFitsATunnelThoughNoSynWasSeen) {
+  Unmerger unmerger;
+  const Sizes sizes = payloads_after_cut(unmerger, tcp(0, 1448, kOffloaded));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sizes.front(), 1410), "");
 }
 
 TEST(Unmerger, CutsWhatAFunctionMergedAsItWentIn) {

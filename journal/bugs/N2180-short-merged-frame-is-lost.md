@@ -1,0 +1,20 @@
+# N2180: If it has not seen its sender's SYN, an inline tagger leaves a merged TCP frame of 1,451 to 1,500 bytes uncut, so that a later link loses it.
+
+Status: open
+Class: HARM
+
+**Found by.** A developer (a model), running the script of U45 again after its fix.
+
+**How it showed.** One of 39 loaded runs of `RealFunctionsInNamespaces` had a block of unknown contents. Its witness had lost a datagram of 1,510 bytes to the MTU.
+
+**Cause.** Only a frame of over 1,500 bytes counted as merged. In a tunnel with an MTU of 1,450, a full segment and a short one may come to less.
+
+**Mended in part.** The tap notes the MTU that each sender's SYN gives, and cuts an unfinished frame that is over both that and 1,450. To cut all over 1,450 would split every full segment of a host with 1,500.
+
+**Cost.** An inline tagger parses its short packets once more.
+
+**Test.** `Unmerger.N2180_*`.
+
+**Ran.** That test, and the script.
+
+**Left.** A sender whose SYN the tap has not seen, as after its restart, or has forgotten among thousands of others. `Unmerger.Open_N2180_*` shows that.
