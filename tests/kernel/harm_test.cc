@@ -46,9 +46,9 @@ TEST_P(HarmTest, H1001_H1002_AHubWithoutACarrierCostsNoFrameAndIsReplaced) {
   wait_until([&] {
     send();
     watcher->gates()->take_news();
-    return stats().unheld == 1;
+    return stats().obstacle.find("hold devices") != std::string::npos;  // Its CPU may be saturated too.
   });
-  EXPECT_THAT(stats().obstacle, testing::HasSubstr("hold devices"));
+  EXPECT_EQ(stats().unheld, 1);
   expect_holds_again();
   expect_all_in_order();
 }
