@@ -16,3 +16,5 @@ Class: LOSS
 **Cost.** One command for each time, and a `degraded` status until then.
 
 **Test.** `Incarnations.H1112_*`. The tester's script passes, with and without `--control`.
+
+**Left.** A part of it still stands, as [N2364](N2364-restore-leaves-history-time-unheld.md).

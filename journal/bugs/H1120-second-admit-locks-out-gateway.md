@@ -11,3 +11,5 @@ Class: OTHER
 - **Runs.** 3 of 3. 207f277 has it. **Fix.** Leave an ended one alone, or call `check_cluster_survives`.
 
 **Test.** `tests/finds/operators/second_admit_locks_out_gateway.py`, which is expected to fail.
+
+**Tried.** `admit` can pass over an expulsion that has ended, for commands of edition 4 on. In three runs the server's other node then stayed in. That change is not yet in.

@@ -11,3 +11,5 @@ Class: OTHER
 - **Runs.** 3 of 3. **Fix.** Use that.
 
 **Test.** `tests/finds/operators/expel_bars_other_clusters_gateway.py`, which is expected to fail.
+
+**Tried.** The commands can write bars only in a folder that was named, or whose gateways or token they used. In one run nothing was then barred. That change is not yet in.

@@ -16,3 +16,5 @@ Class: LOSS
 **Cost.** Up to two more reads of a backup that has rivals.
 
 **Test.** `Copies.H501_*`. The tester's script passes, with and without `--control`.
+
+**Left.** A part of it still stands, as [N2363](N2363-restore-drops-acknowledgement.md).

@@ -15,3 +15,5 @@ Class: CRASH
 **Fix.** Bundles name their cluster, and each node notes that beside its state. It renames what another cluster left before it reads anything. State that only an earlier release has opened names no cluster, and is adopted once. See [whose state](../whose-state.md).
 
 **Test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
+
+**Left.** A part of it still stands, as [N2360](N2360-upgraded-store-takes-other-clusters-name.md).

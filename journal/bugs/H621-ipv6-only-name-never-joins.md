@@ -12,3 +12,5 @@ Class: OTHER
 - **Fix:** listen on both families for a name, or say so in the manual.
 
 **Test.** `tests/finds/operators/ipv6_only_name_never_joins.py`, which is expected to fail.
+
+**Still open.** No fix was built. Looking the name up at the start could keep a tap from forwarding within a second. Listening on `::` for every name is the clean way, but puts every named tap's IPv4 packets through an IPv6 socket, which needs its own tests, also on a kernel without IPv6. Until then, set `listen = "::"`.

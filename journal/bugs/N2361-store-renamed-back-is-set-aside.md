@@ -11,3 +11,5 @@ The only copies then bear a name which says that they belong to the other cluste
 **Cause.** Only read. `claim_state` goes by `state/NODE/owner`, which the wrong start overwrote, and never looks at the name in the store.
 
 **Test.** `tests/finds/ledger/store_renamed_back_is_set_aside.py`.
+
+**Since then.** The manual also says to remove `state/NODE/owner`. The node still does not go by the name in the store.

@@ -18,3 +18,5 @@ A whole fix needs gateways to prove that they are still admitted before a client
 **Test.** `tests/bugs/operator/upgrade_trusts_expelled_gateway.py --no-mark`, also with `--relay`.
 
 **Reopened.** This entry was "a gateway that an earlier release expelled is still sent the operator's token", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A gateway that is named by `--gateway` gets the operator's token even if it was expelled.
+
+**Still open.** `tests/bugs/operator/named_gateway_is_trusted_though_expelled.py` shows it. No fix was built. The proof of standing names the gateway's host, so demanding it of a named URL would refuse every proxy and load balancer. It needs a setting that says which names stand for the gateways.
