@@ -14,3 +14,4 @@ Class: CAUTIOUS
 **Fix.** A tagger that has left keeps its entry until its blocks have their verdicts. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
 
 **Test.** `AChange.H1122_*`. The tester's script, which failed before, passed on the real programs with the fix.
+That was before `chain apply` came to wait for a paused tap, which the script does not allow for.

@@ -58,7 +58,8 @@ std::optional<Nanos> Recovery::resume() {
     return has_its_log(source) && life_of(source).start.run <= source.saved->next_run;
   };
   // The core's places for the tagger's packets are counted from its cursor.
-  for (const Source& tagger : sources_ | std::views::take(taggers()) | std::views::filter(goes_on)) {
+  for (const Source& tagger : sources_ | std::views::take(taggers())) {
+    if (!goes_on(tagger)) continue;
     const auto lives = std::span(tagger.log.lives()).first(*saved_life(tagger) + 1);
     const auto continues = [](const PointLog::Life& life) { return life.start.continues; };
     if (lives[0].start.log != tagger.saved->log || lives[0].start.run != tagger.saved->run ||
@@ -149,14 +150,14 @@ std::optional<Nanos> Recovery::start_anew(bool lost) {
                             std::max<Nanos>(options_.began - time, 0) / kDriftDivisor;
       options_.doubt_until = std::max(options_.doubt_until, std::min(options_.began, told_by));
     }
-    if (source.stays.front().joined && life.start.run == 0 && life.since() > options_.doubt_until) {
-      gaps_.add_first_start(source.id, life.since_at_most());
-    } else if (options_.had_owner || lost) {
+    const bool has_joined =
+        source.stays.front().joined && life.start.run == 0 && life.since() > options_.doubt_until;
+    if (!has_joined && (options_.had_owner || lost)) {
       // Under new settings, a packet that the old ones lost has had its finding on a path of its own.
       const bool forgot = options_.lost_because != Reason::kSettingsChanged || may_drop_[point];
       gaps_.add_blind(source.id, {kLongAgo, std::max(life.since_at_most(), options_.doubt_until)},
                       options_.lost_because, forgot);
-    } else if (!is_first_log(source)) {
+    } else if (!has_joined && !is_first_log(source)) {
       gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()});
     } else {
       gaps_.add_first_start(source.id, life.since_at_most());
