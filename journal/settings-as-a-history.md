@@ -22,6 +22,7 @@ Testers (models) showed 20 ways in which an everyday change so erased tampering 
 - **Reading old logs freely.** A tagger that was written off before its first answer had no cursor, so a replay began in a log that the mark had left, and told blocks twice in 2 of those seeds. A feed now begins no earlier than the mark's version.
 - **Taking a retired log's `through` for its end.** It is the time of the last pull, so a tap that had been cut off was blind for its whole backlog.
 - **Landing group 0's half first.** The old verifier took its two new fields for a change of path, so for an hour each new key was a gap.
+- **Logs that end for ever** were taken to wait for other rules, so verifying capture files never returned. Only the captures' own tests show that, and we ran them late.
 - **An older fault showed.** After a verifier's own outage its links come back up to 3.5 s apart, and the first instance to answer had its siblings written off, backlog and all. They now get that time.
 
 ## Results

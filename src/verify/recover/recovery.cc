@@ -223,7 +223,7 @@ bool Recovery::advance(decide::Core& core) {
       core.leave(source.id, std::max(*source.left_at, source.latest));
   }
   forget();
-  const bool awaits_rules = through() == rules_until_ && rules_until_ > now_;
+  const bool awaits_rules = through() == rules_until_ && now_ < rules_until_ && rules_until_ < kForever;
   return awaits_rules || (moved && std::ranges::any_of(sources_, &Source::held_back));
 }
 
