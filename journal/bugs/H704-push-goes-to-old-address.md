@@ -10,6 +10,6 @@ Class: LOSS
 - **Cause:** `Courier::deliver` uses `Names::find` (net/names.cc), which answers with the last look-up's result and looks up only for the next time.
 - **Runs:** 2 of 2. Control passed. **Proposed fix:** for push, wait for a new look-up unless the last is a few seconds old.
 
-**What we did.** `Names::find` now always waits for a look-up, and a failed one fails the delivery. The old way is `find_as_before`, for nodes' own connections, which check their peer and try again. It costs one look-up a batch.
+**What we did.** Push waits for a look-up unless the last answer is under 10 s old, and a failed one fails the delivery. Nodes' own connections still take any earlier answer, since they check their peer and try again. We first waited for every batch, which N2383 showed to be too slow.
 
 **Test.** `NamesTest.H704_*`. The script that first showed it passes.

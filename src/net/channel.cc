@@ -56,8 +56,10 @@ void Channel::connect(const HostPort& peer) {
   if (is_ip_address(peer.host)) {
     return socket_.async_connect({asio::ip::make_address(peer.host), peer.port}, connected);
   }
-  asio::use_service<Names>(context_).find_as_before(
-      peer.host, [self = shared_from_this(), port = peer.port, connected](const Names::Addresses& addresses) {
+  // An old address costs only a retry, since the peer must prove who it is.
+  asio::use_service<Names>(context_).find(
+      peer.host, kForever,
+      [self = shared_from_this(), port = peer.port, connected](const Names::Addresses& addresses) {
         if (!addresses) return self->lose(addresses.error().message);
         std::vector<tcp::endpoint> endpoints;
         for (const auto& address : *addresses) endpoints.emplace_back(address, port);

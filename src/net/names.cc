@@ -5,6 +5,8 @@
 #include <mutex>
 #include <thread>
 
+#include "os/clock.h"
+
 namespace cw::io {
 
 namespace asio = boost::asio;
@@ -27,16 +29,11 @@ Names::Addresses Names::ask_system(const std::string& host) {
   return error ? Addresses(Error{Code::kUnavailable, error.message()}) : addresses;
 }
 
-void Names::find_as_before(const std::string& host, std::function<void(const Addresses&)> found) {
-  const Name& name = names_[host];
-  if (name.known.empty()) return find(host, std::move(found));
-  ask(host);
-  asio::post(get_io_context(), std::bind_front(std::move(found), Addresses(name.known)));
-}
-
-void Names::find(const std::string& host, std::function<void(const Addresses&)> found) {
+void Names::find(const std::string& host, Nanos max_age, std::function<void(const Addresses&)> found) {
   ask(host);
   Name& name = names_[host];
+  if (!name.known.empty() && monotonic_now() - name.found_at < max_age)
+    return asio::post(get_io_context(), std::bind_front(std::move(found), Addresses(name.known)));
   name.waiting.push_back(std::move(found));
   if (name.waiting.size() <= kMostWaiting) return;
   asio::post(get_io_context(),
@@ -57,7 +54,7 @@ void Names::ask(const std::string& host) {
 void Names::take(const std::string& host, const Addresses& answer) {
   Name& name = names_[host];
   name.asking = false;
-  if (answer) name.known = *answer;
+  if (answer) std::tie(name.known, name.found_at) = std::pair(*answer, monotonic_now());
   for (const auto& found : std::exchange(name.waiting, {})) found(answer);
 }
 

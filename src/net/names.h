@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace cw::io {
 
@@ -23,19 +24,16 @@ class Names final : public boost::asio::io_context::service {
 
   explicit Names(boost::asio::io_context& context, LookUp look_up = ask_system);
 
-  // Waits for a look-up. `found` runs later, on the loop. Only the latest kMostWaiting callers wait for one
-  // name; the rest fail.
-  void find(const std::string& host, std::function<void(const Addresses&)> found);
-
-  // Answers a name that was found before as it was then, however long ago, and looks it up again for the next
-  // time. It is for a caller that tries again by itself, and can tell a wrong peer from the right one.
-  void find_as_before(const std::string& host, std::function<void(const Addresses&)> found);
+  // It always begins a look-up, and waits for that unless the last answer is at most `max_age` old. `found`
+  // runs later, on the loop. Only the latest kMostWaiting callers wait for one name; the rest fail.
+  void find(const std::string& host, Nanos max_age, std::function<void(const Addresses&)> found);
 
   static constexpr size_t kMostWaiting = 64;
 
  private:
   struct Name {
     std::vector<boost::asio::ip::address> known;
+    Nanos found_at = 0;
     std::vector<std::function<void(const Addresses&)>> waiting;
     bool asking = false;
   };

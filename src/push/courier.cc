@@ -1,10 +1,10 @@
 #include "push/courier.h"
 
 #include <linux/sockios.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/experimental/awaitable_operators.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -33,6 +33,7 @@ constexpr std::chrono::seconds kConnectLimit(3);  // For each address.
 constexpr std::chrono::seconds kStepLimit(10);    // For a handshake, a request, or a batch of syslog.
 constexpr Nanos kLongestBatch = kSecond;  // No request begins later, so that the progress can be saved.
 constexpr std::chrono::milliseconds kTimeToRefuse(100);
+constexpr Nanos kOldestAddress = 10 * kSecond;
 constexpr size_t kMaxAnswerBytes = 256 << 10;
 constexpr size_t kMaxAddresses = 4;
 
@@ -198,9 +199,12 @@ class Errand : public std::enable_shared_from_this<Errand> {
   // In TLS 1.3 a receiver's refusal comes after the handshake has ended here.
   asio::awaitable<void> await_refusal() {
     asio::steady_timer pause(wire().get_executor(), round_trip_ + kTimeToRefuse);
-    co_await pause.async_wait(use_awaitable);
-    pollfd closed{wire().native_handle(), POLLRDHUP};
-    if (poll(&closed, 1, 0) != 0) throw std::runtime_error(refusal());
+    using asio::experimental::awaitable_operators::operator||;
+    boost::system::error_code error;
+    std::array<char, 1> unasked{};
+    co_await (stream_.async_read_some(asio::buffer(unasked), asio::redirect_error(use_awaitable, error)) ||
+              pause.async_wait(use_awaitable));
+    if (error && error != asio::error::operation_aborted) throw std::runtime_error(refusal());
   }
 
   const char* refusal() const {
@@ -268,7 +272,7 @@ void Courier::deliver(Batch batch, std::function<void(Receipt)> done) {
       home_.post([done, receipt = std::move(receipt)] { done(receipt); });
     };
     asio::use_service<io::Names>(loop_.context())
-        .find(errand->host(), [this, errand, report](const io::Names::Addresses& addresses) {
+        .find(errand->host(), kOldestAddress, [this, errand, report](const io::Names::Addresses& addresses) {
           asio::co_spawn(loop_.context(), errand->run(addresses), report);
         });
   });

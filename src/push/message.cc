@@ -50,7 +50,8 @@ std::string format_secret(std::string_view secret) { return "whsec_" + base64(se
 std::string syslog_frame(Json incident, Nanos wall) {
   std::string text = in_ascii(incident);
   if (text.size() > kMaxSyslogJson) {
-    for (const char* bulky : {"findings", "change"}) incident.erase(bulky);
+    for (const char* bulky : {"findings", "change", "other_notes"}) incident.erase(bulky);
+    if (incident.contains("acknowledged")) incident["acknowledged"].erase("note");
     incident["summary"] = incident.value("summary", "").substr(0, kCutSummary);
     incident["shortened"] = true;
     text = in_ascii(incident);

@@ -37,9 +37,9 @@ class NamesTest : public testing::Test {
 
   Names& names() { return asio::use_service<Names>(context_); }
 
-  std::string find(const std::string& host, decltype(&Names::find) way = &Names::find_as_before) {
+  std::string find(const std::string& host, Nanos max_age = kForever) {
     std::string found;
-    (names().*way)(host, [&](const Names::Addresses& addresses) {
+    names().find(host, max_age, [&](const Names::Addresses& addresses) {
       found = addresses ? addresses->front().to_string() : addresses.error().message;
     });
     while (found.empty()) context_.run_one();
@@ -55,7 +55,7 @@ class NamesTest : public testing::Test {
 TEST_F(NamesTest, OneThatHangsHoldsUpNoOtherAndPilesNothingUp) {
   size_t given_up = 0;
   for (int retry = 0; retry < 1000; ++retry)
-    names().find("hangs", [&](const auto& found) { given_up += !found; });
+    names().find("hangs", 0, [&](const auto& found) { given_up += !found; });
   EXPECT_EQ(find("sound"), "127.0.0.1");
   EXPECT_EQ(given_up, 1000 - Names::kMostWaiting);
   EXPECT_LE(server_->hanging, 1);
@@ -71,12 +71,12 @@ TEST_F(NamesTest, TheLastAnswerServesUntilThereIsANewOne) {
   EXPECT_EQ(find("moves"), "127.0.0.2");
 }
 
-TEST_F(NamesTest, H704_ALookUpNeverGivesAnEarlierAnswer) {
-  EXPECT_EQ(find("moves", &Names::find), "127.0.0.1");
+TEST_F(NamesTest, H704_AnAnswerThatIsTooOldIsNotGiven) {
+  EXPECT_EQ(find("moves", 0), "127.0.0.1");
   server_->last_byte = 2;
-  EXPECT_EQ(find("moves", &Names::find), "127.0.0.2");
+  EXPECT_EQ(find("moves", 0), "127.0.0.2");
   server_->last_byte = 0;
-  EXPECT_EQ(find("moves", &Names::find), "no answer");
+  EXPECT_EQ(find("moves", 0), "no answer");
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ class Couriers : public testing::Test {
                       home.stop();
                     });
     stream.emplace(listener.accept(), tls);
+    setsockopt(stream->next_layer().native_handle(), IPPROTO_TCP, TCP_CORK, &is_corked, sizeof is_corked);
     std::ignore = stream->handshake(asio::ssl::stream_base::server, error);
   }
 
@@ -67,6 +68,7 @@ class Couriers : public testing::Test {
   tcp::acceptor listener{context, {asio::ip::address_v4::loopback(), 0}};
   std::optional<asio::ssl::stream<tcp::socket>> stream;
   boost::system::error_code error;
+  int is_corked = 0;  // Then what follows the handshake travels with its end.
   std::stop_source stop;
   Receipt receipt;
   io::EventLoop home;
@@ -131,6 +133,16 @@ TEST_F(Couriers, H715_CloseFirstOnceASyslogReceiverHasAnswered) {
   read_to_end(stream->next_layer());
   stream.reset();
   EXPECT_EQ(await_receipt().delivered, 2) << receipt.error;
+}
+
+TEST_F(Couriers, N2380_TakeACloseThatComesUnaskedForARefusal) {
+  SSL_CTX_set_max_proto_version(tls.native_handle(), TLS1_2_VERSION);
+  is_corked = 1;
+  accept("syslog+tls");
+  std::ignore = stream->shutdown(error);
+  read_to_end(stream->next_layer());
+  stream.reset();
+  EXPECT_EQ(await_receipt().delivered, 0);
 }
 
 }  // namespace

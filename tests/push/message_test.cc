@@ -21,5 +21,11 @@ TEST(SyslogFrame, ShortensAnIncidentThatAReceiverWouldCut) {
   EXPECT_EQ(kept["shortened"], true);
 }
 
+TEST(SyslogFrame, N2382_ShortensLongNotesToo) {
+  const Json note{{"note", std::string(1000, '\1')}};
+  const Json incident{{"severity", "info"}, {"acknowledged", note}, {"other_notes", std::vector(8, note)}};
+  EXPECT_LT(syslog_frame(incident, 0).size(), 8096);
+}
+
 }  // namespace
 }  // namespace cw::push
