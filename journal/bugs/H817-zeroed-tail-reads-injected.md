@@ -7,6 +7,6 @@ Class: WRONG
 
 4,096 zero bytes after a pcap's last frame are 256 inject. Cause: `CaptureReader::next_of_pcap` takes each 16 zeros for a frame. Proposed fix: a record with no time and no length is a cut-off end, or damage.
 
-**What we did.** A record of zeros that only zeros follow is a cut-off end. Anywhere else the file is refused as damaged.
+**What we did.** A file with a record of zeros is refused as damaged. We first read it as cut off there, which was wrong (N2420).
 
 **Test.** `BadInput.H817_*`. The script that first showed it passes.

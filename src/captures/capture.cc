@@ -127,14 +127,9 @@ Result<std::optional<CapturedFrame>> CaptureReader::next_of_pcap() {
     *cut_off_ |= outcome != PCAP_ERROR_BREAK;
     return std::optional<CapturedFrame>();
   }
-  // A crash can leave a file longer than what was written to it.
-  if (header->ts.tv_sec == 0 && header->ts.tv_usec == 0 && header->len == 0 && header->caplen == 0) {
-    int byte = 0;
-    while (byte == 0) byte = std::getc(pcap_file(handle_.get()));
-    if (byte != EOF) return Error{Code::kInvalid, "it has zeros in place of a frame"};
-    *cut_off_ = true;
-    return std::optional<CapturedFrame>();
-  }
+  // The zeros that a crash leaves may begin inside the frame before.
+  if (header->ts.tv_sec == 0 && header->ts.tv_usec == 0 && header->len == 0 && header->caplen == 0)
+    return Error{Code::kInvalid, "it has zeros in place of a frame, as after a crash"};
   // libpcap reads pcap's unsigned seconds as signed.
   const int64_t seconds = header->ts.tv_sec + (header->ts.tv_sec < 0 ? kSecondsInPcap : 0);
   return std::optional(

@@ -145,7 +145,10 @@ Fit Translations::fit_way(const Header& entered, const Header& left, Nanos time)
   const Nanos used =
       std::max(way != nullptr ? way->used : kLongAgo, forward != nullptr ? forward->used : kLongAgo);
   const Connection before = way != nullptr ? way->left : reversed(forward->entered);
-  return may_flush_ || (time >= used + kShortestMemory && may_be_picked_anew(entered.ends, before, left.ends))
+  const bool gains_a_rule =
+      may_flush_ && same_source(entered.ends, before) && same_dest(entered.ends, before);
+  const bool may_have_forgotten = may_flush_ || time >= used + kShortestMemory;
+  return gains_a_rule || (may_have_forgotten && may_be_picked_anew(entered.ends, before, left.ends))
              ? Fit::kUnsure
              : Fit::kBreaks;
 }

@@ -136,14 +136,15 @@ TEST_F(BadInput, WhatACutOffCaptureLacksIsUnknownAndNoDrop) {
   EXPECT_THAT(verify(exit).findings(), testing::ElementsAre(testing::Pair("drop at tagger>ids", 1)));
 }
 
-TEST_F(BadInput, H817_ZerosAtTheEndAreACutAndElsewhereDamage) {
-  const std::string file = write("zeroed", tagged_);
-  fs::resize_file(file, fs::file_size(file) + 4096);
-  const Verified verified = verify_file(file);
-  EXPECT_THAT(verified.warnings, HasSubstr("is cut off"));
-  EXPECT_THAT(verified.findings(), IsEmpty());
-  std::ofstream(file, std::ios::app) << "more";
-  EXPECT_THAT(verify_file(file).error, HasSubstr("zeros in place of a frame"));
+TEST_F(BadInput, H817_N2420_AFileThatEndsInZerosIsRefused) {
+  for (const size_t into_last_frame : {0, 10}) {
+    const std::string file = write("zeroed", tagged_);
+    fs::resize_file(file, fs::file_size(file) - into_last_frame);
+    fs::resize_file(file, fs::file_size(file) + 4096);
+    const Verified verified = verify_file(file);
+    EXPECT_THAT(verified.error, HasSubstr("zeros in place of a frame"));
+    EXPECT_THAT(verified.findings(), IsEmpty());
+  }
 }
 
 TEST_F(BadInput, GzipIsReadAndItsCorruptionSeen) {

@@ -47,6 +47,14 @@ TEST(BothWays, H801_ANatThatMayFlushMayBeginToTranslate) {
   EXPECT_TRUE(is_allowed(nat.pass(segment(kInner, 20, 10), segment(kOuter, 20, 10))));
 }
 
+TEST(BothWays, N2421_ButNotDivertAtTheEndThatItHadLeftAlone) {
+  Function nat(kNat | kFlush);
+  nat.pass(segment(kInner, 0, 10), segment(kOuter, 0, 10));
+  Connection diverted = kOuter;
+  ++diverted.dest[3];
+  EXPECT_EQ(nat.pass(segment(kInner, 10, 10), segment(diverted, 10, 10)).kind, kUnknown);
+}
+
 TEST(BothWays, H802_TimestampRepliesGoBackByTheirIds) {
   const auto query = [](const char* client, uint8_t id, bool is_reply) {
     const Connection ends = make_connection(kIcmp, client, 0, "198.51.100.9", 0);
