@@ -1,6 +1,6 @@
-# H827: Without --entry, a packet that overtakes another connection's on an honest first link is told as an injection.
+# H827: Without --entry, if a capture has even one surplus frame, packets that only overtook others can be told as injections too.
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -10,4 +10,6 @@ Cause (likely): `Aligner::run_by_count` counts between two markers, and a packet
 
 **What we did.** Unless the first capture has more frames than were tagged, none is told as an injection on the first link: one that seems too many in its run may only have changed places with another run's last. Those blocks are `no_evidence`. The cost is that an injection beside as many drops is only a doubt without `--entry`.
 
-**Test.** `Tampered.H827_*`. The script that first showed it passes.
+**Reopened.** A tester (a model) saw that one surplus frame, even an ARP, brings it back: 2 `inject` for 1 extra frame.
+
+**Test.** `Tampered.H827_*` for the mended part, and `tests/finds/field/overtaking_beside_a_surplus_accused.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # N2380: A syslog receiver that turns a session away with close_notify counts as served, and the incident is never sent again
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -11,4 +11,6 @@ with a time of delivery. Once the receiver is mended, the critical incident neve
 **Cause.** Only read. `Errand::await_refusal` polls only for a FIN. A receiver that sends close_notify and waits for the answer, as RFC 5425 has it, has sent none.
 `log_all` then takes that early close_notify for the answer to its own. Reading from TLS during the pause would show it.
 
-**Test.** `tests/finds/clients/syslog_close_notify_counts.py`, which is expected to fail.
+**What we did.** The gateway now reads TLS during its wait, where it only watched for the end of TCP. Any close in that time is a refusal.
+
+**Test.** `Couriers.N2380_*`. The script that first showed it passes.

@@ -1,6 +1,6 @@
 # N2382: An incident's notes make its syslog message longer than 8 KB, even once it is shortened
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -10,4 +10,6 @@ of 951 bytes in Russian, and its severity then rose. Its message had 9,009 to 9,
 
 **Cause.** Only read. `syslog_frame` erases only `findings` and `change`. It keeps `other_notes`, and writes each letter outside ASCII as six bytes.
 
-**Test.** `tests/finds/clients/syslog_notes_overflow.py`, which is expected to fail.
+**What we did.** A shortened message loses its notes too.
+
+**Test.** `SyslogFrame.N2382_*`. The script that first showed it passes.

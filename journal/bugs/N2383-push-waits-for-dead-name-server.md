@@ -1,6 +1,6 @@
 # N2383: While the first of two name servers is down, every batch of pushes waits 5 s for it
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -10,4 +10,6 @@ takes 0.6 s. A critical incident behind four changes of settings took 18 s. 3 of
 
 **Cause.** Only read. `Courier::deliver` waits for a new look-up for each batch, and `kLongestBatch` ends a batch after a second. So it sends for one second in six.
 
-**Test.** `tests/finds/clients/push_waits_for_dead_name_server.py`, which is expected to fail.
+**What we did.** An answer serves for 10 s, and is renewed in the background. The first batch after a quiet time still waits for one look-up, which H704 needs.
+
+**Test.** `NamesTest.TheLastAnswerServesUntilThereIsANewOne` covers the reuse. No test times it. The script that first showed it passes.

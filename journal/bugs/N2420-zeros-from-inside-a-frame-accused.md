@@ -1,6 +1,6 @@
 # N2420: A pcap file whose last pages are zeros reads as tampered if they begin inside a frame.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -10,4 +10,6 @@ Cut off there, it gave none (1 run). It is the rest of H817, and a regression of
 
 **Cause.** Only read. `next_of_pcap` notices the zeros at the next frame's header, after it has handed out the half-zeroed frame.
 
-**Test.** `tests/finds/field/zeros_from_inside_a_frame_accused.py`.
+**What we did.** A file with a record of zeros is refused as damaged, since the zeros may have begun inside the frame before.
+
+**Test.** `BadInput.H817_N2420_*`. The script that first showed it passes.

@@ -1,6 +1,6 @@
 # N2421: With `flush`, a source NAT can send a live connection to a stranger, and the diverted packets read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -11,4 +11,6 @@ The same page's table of equipment says that any new way is `unverifiable`, so t
 
 **Cause.** Only read. In `Translations::fit_way`, `may_flush_` now skips `may_be_picked_anew`. H801 needs that only for a connection that was not translated at all.
 
-**Test.** `tests/finds/field/flush_diverts_the_other_end.py`.
+**What we did.** Only a connection that was not translated at all may begin to be. Any other is held to the same end again.
+
+**Test.** `BothWays.N2421_*`. The script that first showed it passes.

@@ -12,7 +12,8 @@ using packet::TieKind;
 // How many packets in a row a function may drop before the clock is needed to find the next.
 constexpr uint64_t kFarReach = 1 << 14;
 
-constexpr size_t kLateGlance = 32;  // So many of the unshown are looked at for every frame.
+constexpr size_t kLateGlance = 32;      // So many of the unshown are looked at for every frame.
+constexpr size_t kNumbersGlance = 256;  // And so many of those outside, for every SYN.
 
 // A packet may cross a function this much faster than those before it, and still seem due.
 constexpr Nanos kLeastEarly = kMillisecond;
@@ -133,9 +134,9 @@ void Reconciler::enter_those_of(const Dissected& frame) {
   Nanos latest = tied.rejected != nullptr ? tied.rejected->time : kLongAgo;
   for (const auto& packets : {tied.entered, tied.unfinished}) {
     for (const Interior::Packet* packet : packets) {
-      // Any bare segment fits any other, so one is believed only if it is the next to enter.
+      // Any bare segment fits any other, so once there is a clock, only the next to enter is believed.
       const bool is_next = !outside_.empty() && packet->time <= outside_.begin()->first;
-      if (is_next || !packet::Shape(packet->parsed).is_mere_lookalike(left))
+      if (is_next || !sure_offsets_.full() || !packet::Shape(packet->parsed).is_mere_lookalike(left))
         latest = std::max(latest, packet->time);
     }
   }
@@ -239,9 +240,10 @@ Nanos Reconciler::time_by_numbers(const Dissected& frame) {
   };
   const Interior::Packet* its = interior_.foresee(frame.inner, frame.digest, leaving_time(frame));
   if (its != nullptr && is_named(its->parsed)) return kLongAgo;
-  const auto found =
-      std::ranges::find_if(outside_, [&](const auto& each) { return is_named(each.second->packet.inner); });
-  return found == outside_.end() ? kLongAgo : found->first;
+  for (const auto& [time, original] : outside_ | std::views::take(offset_ ? kNumbersGlance : kFarReach)) {
+    if (is_named(original->packet.inner)) return time;
+  }
+  return kLongAgo;
 }
 
 bool Reconciler::has_timely_packet(const Dissected& frame) {

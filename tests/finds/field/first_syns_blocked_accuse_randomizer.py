@@ -4,7 +4,7 @@ promises.md, promise 4: "Tampered is proven".
 Trigger: two SYNs that it blocks come 1.4 s and 0.7 s before the first connection. Control: they are not sent.
 """
 
-# Open: N2423
+# Fixed: N2423
 from files import ACK, CLIENT, CONTROL, MS, Packet, SYN, hop, main, noise, paced, tag, verify
 
 
