@@ -114,7 +114,8 @@ struct Starter {
       return fail(kOfAnEarlierIncarnation, "{} is from before a restore; start this node again", path);
     raft::Batch label;
     if (*held != incarnation) label.put(kIncarnationKey, raft::layout::number(incarnation));
-    if (owner->empty() && !cluster.empty()) label.put(kClusterKey, cluster);
+    // One that was adopted may be another's, and a wrong name would keep it from being restored.
+    if (is_new && !cluster.empty()) label.put(kClusterKey, cluster);
     if (label.changes().empty()) return {};
     const Status written = store.write(label);
     return written ? store.sync() : written;

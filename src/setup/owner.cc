@@ -55,7 +55,7 @@ Status claim_state(const DataFolder& data, const std::string& node) {
   if (held.authority == present.authority && (present.cluster.empty() || held == present)) return {};
   std::error_code ignored;
   if (held.authority != present.authority && !held.cluster.empty() && held.cluster != present.cluster) {
-    if (present.cluster.empty()) {
+    if (read_owner(data.owner()).authority != present.authority) {
       return fail(Code::kNotFound,
                   "{} is new, and {} does not say whose it is; copy this machine's bundle again",
                   data.authority().string(), data.owner().string());

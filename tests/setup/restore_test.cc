@@ -403,5 +403,20 @@ TEST_F(RestoreTest, ANodeThatWasDrainedFoundsItsGroupsAnew) {
   EXPECT_THAT(*raft::layout::list_groups(**store), testing::Contains(0));
 }
 
+TEST_F(RestoreTest, N2362_AUsedMachineJoinsAClusterThatHasNoName) {
+  install(another_cluster());
+  ASSERT_TRUE(claim_state(machine_, "ledger-a") && io::write_file(machine_.cache("ledger-a"), "x"));
+  ASSERT_TRUE(fs::remove(data_.cluster()) && set_up(settings_));
+  install(settings_);
+  EXPECT_TRUE(claim_state(machine_, "ledger-a"));
+  EXPECT_FALSE(exists(machine_.cache("ledger-a")));
+}
+
+TEST_F(RestoreTest, AnAdoptedStoreIsGivenNoClustersName) {
+  ASSERT_TRUE(raft::write_blank(**open_store(machine_, "ledger-a", 0), 0));
+  install(another_cluster());
+  EXPECT_EQ(*cluster_of(**open_store(machine_, "ledger-a", 0)), "");
+}
+
 }  // namespace
 }  // namespace cw::node
