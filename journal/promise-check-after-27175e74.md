@@ -96,7 +96,7 @@ Aimed runs gave [N2400](bugs/N2400-may-drop-pardons-earlier-drops.md) and [N2402
 | Case | Result |
 |---|---|
 | 16 chains, with 15 different sequences of changes. One run each with no fault, all verifiers dead for 9 s, and a witness cut off for 6 s. | No honest connection was accused, and no chain stalled. Seven keys in 18 s, and instances that left and joined again, lost nothing. An idle exit that joined hid one drop. Beside a new path, some alterations read as drops. |
-| The first of two taggers, which is idle, leaves (and a control) | 0 of 40 drops of the last 2 s are told. networks.md allows it, but the table of changes says "No gap". |
+| The first of two taggers, which is idle, leaves (and a control) | 0 of 40 drops of the last 2 s are told. networks.md allows it, but the table of changes said "No gap". It now gives this exception. |
 | A witness is reloaded 7 s after a new key (and a control) | 0 of 40 drops of the last 2 s are told. This is the exception that N2004 quotes. |
 | One of two witnesses stalls for 4 or 6 s, and leaves or stays | All alterations are told (6 runs). No drop is, with or without the change (4 runs). So it was before the fixes (1 run each). |
 | A new path, or instances that leave and join, while all verifiers are dead (and controls) | Every deed that the manual promises is told. |

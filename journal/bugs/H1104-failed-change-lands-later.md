@@ -17,3 +17,5 @@ had gone did the same.
 
 **Test.** `TwoGateways.H1104_*` and `Commands.H1104_*`. The tester's script passed on the real programs.
 Its control passed too. Our own test failed with the fix switched off.
+
+**Left.** Acknowledgements take no turns, so an abandoned one can still replace a later one: [N2342](N2342-abandoned-acknowledgement-lands-later.md).

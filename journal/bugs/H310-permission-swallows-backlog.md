@@ -13,3 +13,5 @@ Class: CLEAN
 **Fix.** Most permissions end no core now. Where one ends, a tap that stays is waited for, by any owner. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
 
 **Test.** `AChange.H310_*`, `CutOff.H310_*`. The tester's script, which failed before, passed on the real programs with the fix.
+
+**Left.** A new `trailer` still hides the drops that come after it while the witness is cut off: [N2402](N2402-permission-blinds-cut-off-witness.md).

@@ -16,3 +16,5 @@ Class: HARM
 **Test.** `HarmTest.H414_*`.
 
 **Ran.** The tester's script: all 360,000 arrived, of which 78,120 were held.
+
+**Left.** A part of it still stands, as [N2320](N2320-release-on-several-cpus-overflows-ring.md), and the same burst overflows a shaper's short queue in [N2323](N2323-release-overflows-short-shaper.md).

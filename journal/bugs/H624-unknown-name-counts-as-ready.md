@@ -16,3 +16,5 @@ Its other chains are not held up.
 
 **Test.** `NextHopsTest.H624_*` and `InEffect.H624_*`. The tester's script passed on the real programs.
 Its control passed too. Our own test failed with the fix switched off.
+
+**Left.** `--wait` still passes a chain in the kernel whose interfaces do not exist: [N2341](N2341-unwatched-chain-counts-as-ready.md).

@@ -16,3 +16,5 @@ never expires.
 
 **Test.** `TwoGateways.H702_*`. The tester's script passed on the real programs.
 Its control passed too. Our own test failed with the fix switched off.
+
+**Left.** A withdrawn key can still save an acknowledgement, which group 0 never checks: [N2343](N2343-withdrawn-key-acknowledges.md).

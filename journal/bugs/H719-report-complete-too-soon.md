@@ -5,7 +5,7 @@ Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
 
-- **Promise:** export.md: `shortfalls` says "Why it is `INCOMPLETE`: the month is not over". The brief: the promises hold when clocks drift or step.
+- **Promise:** export.md: `shortfalls` says "Why it is `INCOMPLETE`: the month is not over". The requirements: the promises hold when clocks drift or step.
 - **What happens:** with one gateway two minutes fast, its report checks with exit 0 and no altered packet. The month's true report has one. That gateway's export of the same period rightly exits 3.
 - **Cause:** `Reporting::take_hours` (api_report.cc) uses the gateway's clock alone, while hours go by the ledger's.
 - **Runs:** 2 of 2. Control passed. **Fix:** take the earlier of both clocks, as `Export::whole_until` does.

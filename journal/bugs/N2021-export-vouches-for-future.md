@@ -5,7 +5,7 @@ Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
 
-**How it showed.** export.md: "Every block that began before `complete_until` has its verdict in the file", and the brief holds that when clocks step. With one
+**How it showed.** export.md: "Every block that began before `complete_until` has its verdict in the file", and the requirements hold that when clocks step. With one
 gateway 30 s fast, `export --since DATE` checked with exit 0 and 0 tampered, for a period that ended 27 s after it was made. A packet was altered 23 s before
 that end. 3 of 3 runs, one of them on 27175e74; the control passed.
 

@@ -5,7 +5,7 @@ Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
 
-**How it showed.** The brief's promise 2: every block gets a verdict. trying-a-chain.md: "A staged chain runs like any other". export.md: "Every block that
+**How it showed.** Promise 2: every block gets a verdict. trying-a-chain.md: "A staged chain runs like any other". export.md: "Every block that
 began before `complete_until` has its verdict in the file". A link dropped 300 packets, and a second later the chain went live. None was in a verdict, no
 open-ended record stood for them, the list was current, and the export checked with exit 0 and 0 tampered. It takes no fault. Only the operator reads that list.
 2 of 2 runs; in an earlier one, 154 of 1,500 packets had a verdict. The control, which removes the chain instead, told all 300.

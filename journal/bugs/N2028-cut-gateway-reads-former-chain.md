@@ -5,7 +5,7 @@ Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
 
-**How it showed.** api.md: "a name alone means the newest chain that has had it", and "Every gateway gives the same answers". The brief's promise 6: stale data
+**How it showed.** api.md: "a name alone means the newest chain that has had it", and "Every gateway gives the same answers". Promise 6: stale data
 is never shown as current. `web` was removed. One gateway then lost group 0 but not the verdict group, `web` was added again, and one of its packets was
 altered. Through that gateway, `observe web --since 1m --verdict tampered` said `no verdicts match` and `current`, with no word of a removal. An export of the
 deed's period had 0 verdicts and no note. By the code it lasts as long as the cut. 3 of 3 runs; the control passed.

@@ -24,4 +24,4 @@ Keeping all records for 30 s had been tried before. It stops at 65,536, counts a
 
 **Cost.** None yet.
 
-**Reopened.** This entry was "a blocked packet that comes out after its witness's restart can read `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for 33 s after its witness restarts, or after a second new key. The brief allows 3 s.
+**Reopened.** This entry was "a blocked packet that comes out after its witness's restart can read `inject`", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function that may drop can inject with no finding for 33 s after its witness restarts, or after a second new key. The requirements allow 3 s.

@@ -26,6 +26,6 @@ delays copies i to j by one period more than the rest. Both exits hold n frames 
 some honest link writes exactly A's file, and the entry and the manifest are the same. B must not be accused, and if B is unknown then so is every stream on a link whose delay moves by a period, which was N422.
 Every byte that was sent did pass every point in time, so this is the case that [deciding.md](../../docs/internals/deciding.md) vouches for live. The manual states it.
 
-**Reopened.** This entry was "in capture files of nothing but identical packets, a drop and a replay can cancel", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files of nothing but copies, a drop and a replay cancel and are vouched for, however far apart. **Should answer unknown,** as the brief says of such streams. The files are equal, which rules out an accusation and not doubt. The reason given is lost coverage (N422). Z22, D32.
+**Reopened.** This entry was "in capture files of nothing but identical packets, a drop and a replay can cancel", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files of nothing but copies, a drop and a replay cancel and are vouched for, however far apart. **Should answer unknown,** as the requirements say of such streams. The files are equal, which rules out an accusation and not doubt. The reason given is lost coverage (N422). Z22, D32.
 
 **Test of what is open.** `tests/finds/field/drop_and_replay_among_copies_vouched.py`, which is expected to fail. `swap_among_only_copies.py` asks for today's answer, so a fix must replace it.

@@ -5,7 +5,7 @@ Class: WRONG
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
-Honest networks read as tampering: a router's own ICMP error, a DSCP change on a link, a bridge that strips dirty padding, NAT64, and changes inside tunnels. The brief wants no finding on routed hops.
+Honest networks read as tampering: a router's own ICMP error, a DSCP change on a link, a bridge that strips dirty padding, NAT64, and changes inside tunnels. The requirements want no finding on routed hops.
 
 **How to see it.** no test; traceroute over a `routed` link
 

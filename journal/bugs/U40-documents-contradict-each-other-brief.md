@@ -5,7 +5,7 @@ Class: OTHER
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
-The documents contradict each other or the brief in 35 places.
+The documents contradict each other or the requirements in 35 places.
 
 **Where each stands.** A developer (a model) searched the rearranged manual for these places. The numbers are those of the list of promises.
 

@@ -5,7 +5,7 @@ Class: TEST
 
 **Found by.** A model that listed what the documents and tests of 27175e74 admit. What follows is from its list, and is not our own run.
 
-The checkers keep excuses that are wider than their proofs or the brief. See the last table.
+The checkers keep excuses that are wider than their proofs or the requirements.
 
 **How to see it.** read
 
