@@ -1,6 +1,6 @@
-# H1112: A restore from a store and an older backup erases the store's verdicts by the backup's retention time, before the operator can lengthen it again.
+# H1112: After a restore, incidents can still be erased by the backup's old time for history (N2364).
 
-Status: fixed
+Status: open
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -18,3 +18,5 @@ Class: LOSS
 **Test.** `Incarnations.H1112_*`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2364](N2364-restore-leaves-history-time-unheld.md).
+
+**Mended in part.** It was found as: "A restore from a store and an older backup erases the store's verdicts by the backup's retention time, before the operator can lengthen it again." That case passes. The entry stays open for what its title says.

@@ -1,6 +1,6 @@
-# H214: Beside a selective function, a plain link on the way back may lower the TTL and forge Ethernet addresses, and reads clean.
+# H214: Beside a selective, routed function that may send, a plain link on the way back may still lower the TTL and read clean (N2100).
 
-Status: fixed
+Status: open
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are from its runs.
@@ -12,3 +12,5 @@ Class: CLEAN
 **Fix.** It goes by the packet's marks. Where only other packets' links to a step are routed, the keyed bits hold the TTL. N2100 has the case of a function that may make packets.
 
 **Test.** `Answers.H214_*`, and `WayBack.H214_*` for honest traffic. The tester's script passed on the real programs, with and without its trigger (one run each).
+
+**Mended in part.** It was found as: "Beside a selective function, a plain link on the way back may lower the TTL and forge Ethernet addresses, and reads clean." That case passes. The entry stays open for what its title says.

@@ -1,6 +1,6 @@
-# H414: The burst at the end of a hold overflows the 256-packet ring of a veth with GRO, so up to a tenth of the packets are lost and the function is accused.
+# H414: A hold's release on several CPUs at once can still overflow the ring of a veth with GRO, so packets are lost and the function is accused (N2320).
 
-Status: fixed
+Status: open
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs of 27175e74. The figures of how it showed are its own.
@@ -18,3 +18,5 @@ Class: HARM
 **Ran.** The tester's script: all 360,000 arrived, of which 78,120 were held.
 
 **Left.** A part of it still stands, as [N2320](N2320-release-on-several-cpus-overflows-ring.md), and the same burst overflows a shaper's short queue in [N2323](N2323-release-overflows-short-shaper.md).
+
+**Mended in part.** It was found as: "The burst at the end of a hold overflows the 256-packet ring of a veth with GRO, so up to a tenth of the packets are lost and the function is accused." That case passes. The entry stays open for what its title says.

@@ -1,6 +1,6 @@
-# H501: A restore takes an old disk snapshot over a newer backup if the snapshot was started once, and drops what the backup held.
+# H501: A restore can still take a once-started disk snapshot over a newer backup that has only an acknowledgement more, and drops that (N2363).
 
-Status: fixed
+Status: open
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -18,3 +18,5 @@ Class: LOSS
 **Test.** `Copies.H501_*`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2363](N2363-restore-drops-acknowledgement.md).
+
+**Mended in part.** It was found as: "A restore takes an old disk snapshot over a newer backup if the snapshot was started once, and drops what the backup held." That case passes. The entry stays open for what its title says.

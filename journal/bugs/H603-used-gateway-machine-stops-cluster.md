@@ -1,6 +1,6 @@
-# H603: Adding a gateway on a machine where the default cluster was once tried makes a running cluster refuse every read and change, restarts included, and ask for a restore.
+# H603: Adding a gateway on a machine where an earlier release ran another cluster can still stop the running cluster (N2360).
 
-Status: fixed
+Status: open
 Class: CRASH
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -17,3 +17,5 @@ Class: CRASH
 **Test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2360](N2360-upgraded-store-takes-other-clusters-name.md).
+
+**Mended in part.** It was found as: "Adding a gateway on a machine where the default cluster was once tried makes a running cluster refuse every read and change, restarts included, and ask for a restore." That case passes. The entry stays open for what its title says.

@@ -1,6 +1,6 @@
-# H604: Taps on a machine where the default cluster was once tried go on running that cluster's chain and show as up, so every packet is lost and the link can be accused.
+# H604: Taps on a machine where an earlier release ran another cluster can still run that cluster's chain, and lose every packet (N2360).
 
-Status: fixed
+Status: open
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -16,3 +16,5 @@ Class: HARM
 **Test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2360](N2360-upgraded-store-takes-other-clusters-name.md).
+
+**Mended in part.** It was found as: "Taps on a machine where the default cluster was once tried go on running that cluster's chain and show as up, so every packet is lost and the link can be accused." That case passes. The entry stays open for what its title says.

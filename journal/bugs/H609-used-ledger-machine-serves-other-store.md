@@ -1,6 +1,6 @@
-# H609: A ledger node whose folder holds another cluster's store joins a young cluster as a healthy replica, and saved verdicts cannot be read once it leads.
+# H609: A ledger node can still serve another cluster's store, if an earlier release wrote it (N2360).
 
-Status: fixed
+Status: open
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -16,3 +16,5 @@ Class: WRONG
 **Test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`, and `RestoreTest.H609_*`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2360](N2360-upgraded-store-takes-other-clusters-name.md).
+
+**Mended in part.** It was found as: "A ledger node whose folder holds another cluster's store joins a young cluster as a healthy replica, and saved verdicts cannot be read once it leads." That case passes. The entry stays open for what its title says.

@@ -1,4 +1,4 @@
-# N2360: A ledger machine that was upgraded in place gives its store to any cluster whose bundle it gets, and `restore` then refuses that store even with `--force`.
+# N2360: A ledger machine that was upgraded in place gives its store to any cluster whose bundle it gets.
 
 Status: open
 Class: LOSS
@@ -12,6 +12,4 @@ It showed in 3 of 3 runs: after 27175e74, after 207f277, and with `owner` left o
 **Cause.** Only read. `owner` comes only with a bundle, and an upgrade brings none. So the note and the store of the node name no cluster, although group 0 in that store does.
 `claim_state` adopts them, and `Starter::claim` writes the wrong name into the store. H603, H604 and H609 therefore stand for each machine that has had no bundle since its upgrade, and not only for those that never ran this release.
 
-**Test.** `tests/finds/ledger/upgraded_store_takes_other_clusters_name.py`.
-
-**Mended in part.** Only a new store is now given a name, so this one restores again (`RestoreTest.AnAdoptedStoreIsGivenNoClustersName`). The script checks only that, and passes. The node still uses the other cluster's store, and that has no test yet.
+**Mended in part.** Only a new store is now given a name, so this one restores again (`RestoreTest.AnAdoptedStoreIsGivenNoClustersName`). The tester's script checked only that, and passed. The node still uses the other cluster's store, and that has no test yet.

@@ -1,4 +1,4 @@
-# U46: The checkers keep excuses that are wider than their proofs or the brief.
+# U46: The checkers keep excuses that are wider than their proofs or the promises.
 
 Status: open
 Class: TEST

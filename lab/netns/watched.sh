@@ -64,13 +64,13 @@ check_honest_chain() {
 check_trouble() {
   "${@:3}"
   for tap in "${taps[@]}"; do await "$tap" healthy "$tap"; done
+  unlogged=$(($(metric 7101 chainwitness_tap_unlogged_total) - unlogged))
   await "a block that is whole after $1" is_whole_after "$(now)"
   await "a verdict on every packet" all_judged
   expect "findings after $1" "$(findings)" '[]'
   expect "verdicts during $1" \
     "$(verdicts "map(select(.first_time <= \"$to\" and .last_time >= \"$from\" and .packets > 0 and $(judged))
                      | .reason) | unique - [\"$2\"]")" '[]'
-  unlogged=$(($(metric 7101 chainwitness_tap_unlogged_total) - unlogged))
   if [[ $(verdicts "any(.where == \"tagger\" and .first_time <= \"$to\" and .last_time >= \"$from\")") == false ]]; then
     unlogged=0
   fi

@@ -57,12 +57,20 @@ Result<int> drain(OperatorClient& client, const std::string& name, const std::st
   }
 }
 
+using Folder = std::optional<node::DataFolder>;
+
+// With --gateway, the default folder may be another cluster's.
+Folder folder_of(const OperatorClient& client, const CLI::App& command) {
+  const auto data_dir = command.get_option("--data-dir")->as<std::string>();
+  return named_data_folder(data_dir) ? data_folder(data_dir) : client.own_folder();
+}
+
 // Gives `exit_code` if it worked.
-Result<int> bar(int exit_code, const std::string& data_dir, const pb::ClusterStatus& cluster,
+Result<int> bar(int exit_code, const Folder& data, const pb::ClusterStatus& cluster,
                 const std::string& server, const std::string& name = {}) {
-  const node::DataFolder data = data_folder(data_dir);
+  if (!data) return exit_code;
   const Status barred =
-      as_owner_of(data.root, [&] { return node::bar_gateways(data, cluster, server, name); });
+      as_owner_of(data->root, [&] { return node::bar_gateways(*data, cluster, server, name); });
   return barred ? Result<int>(exit_code) : barred.error();
 }
 
@@ -72,14 +80,14 @@ Result<int> ask_to_remove(OperatorClient& client, const std::string& name) {
 
 // The answer may be lost, and a second try would find no such node. So it is barred first, unless the cluster
 // is bound to refuse, and let back only after a refusal. A folder that cannot be written delays no removal.
-Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway, const std::string& data_dir) {
+Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway,
+                           const node::DataFolder& data) {
   const auto before = client.ask<pb::ClusterStatus>("GET", "status");
   if (!before) return before.error();
   const bool has_another = std::ranges::any_of(before->nodes(), [&](const pb::NodeStatus& node) {
     const pb::NodeSpec& spec = node.record().spec();
     return node.up() && spec.role() == pb::NodeSpec::GATEWAY && spec.name() != gateway.name();
   });
-  const node::DataFolder data = data_folder(data_dir);
   std::function<Status()> undo;
   const auto bar_for_now = [&] {
     undo = node::undo_for_bars(data);
@@ -87,7 +95,7 @@ Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway, 
   };
   const bool barred = has_another && as_owner_of(data.root, bar_for_now);
   Result<int> removed = ask_to_remove(client, gateway.name());
-  if (removed) return barred ? removed : bar(*removed, data_dir, *before, gateway.host(), gateway.name());
+  if (removed) return barred ? removed : bar(*removed, data, *before, gateway.host(), gateway.name());
   if (!barred) return removed;
   if (removed.error().code == Code::kUnavailable) {
     return fail(Code::kUnavailable, "{}; '{}' may have been removed, so this folder no longer uses it",
@@ -97,12 +105,12 @@ Result<int> remove_gateway(OperatorClient& client, const pb::NodeSpec& gateway, 
   return undone ? removed : undone.error();
 }
 
-Result<int> remove_node(OperatorClient& client, const std::string& name, const std::string& data_dir) {
+Result<int> remove_node(OperatorClient& client, const std::string& name, const Folder& data) {
   const auto found = client.ask<pb::ClusterStatus>("GET", node_path(name));
   if (!found) return found.error();
   const pb::NodeSpec spec = found->nodes().empty() ? pb::NodeSpec() : found->nodes(0).record().spec();
-  return spec.role() == pb::NodeSpec::GATEWAY ? remove_gateway(client, spec, data_dir)
-                                              : ask_to_remove(client, name);
+  return spec.role() == pb::NodeSpec::GATEWAY && data ? remove_gateway(client, spec, *data)
+                                                      : ask_to_remove(client, name);
 }
 
 void add_node(CLI::App& node) {
@@ -122,19 +130,18 @@ void add_node(CLI::App& node) {
   CLI::App& remove =
       *node.add_subcommand("remove", "Forget a node that holds nothing, and refuse it from now on");
   on_operator_run(remove, [name = add_name(remove), &remove](OperatorClient& client) {
-    return remove_node(client, *name, remove.get_option("--data-dir")->as<std::string>());
+    return remove_node(client, *name, folder_of(client, remove));
   });
 }
 
-Result<int> expel(OperatorClient& client, const std::string& server, bool unseen,
-                  const std::string& data_dir) {
+Result<int> expel(OperatorClient& client, const std::string& server, bool unseen, const Folder& data) {
   const auto before = client.ask<pb::ClusterStatus>("GET", "status");
   const auto answer =
       client.ask_for_change("POST", fmt::format("servers/{}/expel?unseen={}", http::escape(server), unseen));
   if (!answer) return answer.error();
   client.print(*answer, fmt::format("expelled server '{}', and rotated the keys of {} chain(s)\n", server,
                                     answer->changed()));
-  return bar(exit_code_of(*answer), data_dir, before ? *before : pb::ClusterStatus(), server);
+  return bar(exit_code_of(*answer), data, before ? *before : pb::ClusterStatus(), server);
 }
 
 Result<int> admit(OperatorClient& client, const std::string& server, const std::string& settings_file,
@@ -149,7 +156,8 @@ Result<int> admit(OperatorClient& client, const std::string& server, const std::
   if (!enrolled) return enrolled.error();
   Result<int> admitted = client.change(
       "POST", "admit",
-      fmt::format("server '{}' may join again with its new certificate, and no older one", server),
+      fmt::format("server '{}' may join again with its new certificate, and none from before it was put out",
+                  server),
       &*admission);
   if (!admitted) return admitted;
   const Status unbarred =
@@ -171,9 +179,11 @@ void add_server(CLI::App& server) {
   back.add_option("settings", *settings, "The settings file. Default: the data folder's own");
   const CLI::Option* unseen = out.add_flag("--unseen")->description("Even if it has never run a node");
   on_operator_run(out, [=, &out](OperatorClient& client) {
-    return expel(client, *name, bool(*unseen), out.get_option("--data-dir")->as<std::string>());
+    return expel(client, *name, bool(*unseen), folder_of(client, out));
   });
-  on_operator_run(back, [name, settings, &back](OperatorClient& client) {
+  on_operator_run(back, [name, settings, &back](OperatorClient& client) -> Result<int> {
+    if (settings->empty() && !folder_of(client, back))
+      return fail(Code::kInvalid, "with --gateway, name that cluster's settings or its --data-dir");
     return admit(client, *name, *settings, back.get_option("--data-dir")->as<std::string>());
   });
 }

@@ -217,19 +217,22 @@ Status admit(Edit edit, const pb::Admission& admission) {
   ClusterState& state = edit.state;
   std::vector<Trust::Key> keys{{true, admission.server()}};
   for (const std::string& node : admission.nodes()) keys.push_back({false, node});
-  const uint64_t before = state.revision();
+  bool was_out = false;
   for (const Trust::Key& key : keys) {
     const auto found = state.trust().expulsions().find(key);
     if (found == state.trust().expulsions().end()) continue;
     if (admission.enrolment() == 0)
       return fail(Code::kInvalid,
                   "give the enrolment of the server's new certificate, or the old one would count");
+    was_out = true;
+    // Nodes may be running with the certificate that ended it.
+    if (found->second.has_admitted_from() && edit.is_under(kEditionOfHeldTunnels)) continue;
     pb::Expulsion expulsion = found->second;
     expulsion.set_admitted_from(std::max(expulsion.admitted_from(), admission.enrolment()));
     expulsion.clear_ledgers();
     state.put(std::move(expulsion));
   }
-  if (state.revision() != before) return {};
+  if (was_out) return {};
   return fail(Code::kNotFound, "neither server '{}' nor any of its nodes was expelled", admission.server());
 }
 

@@ -6,6 +6,7 @@ others do".
 Trigger: as in H501, but the group saved only an acknowledgement between the snapshot and the backup. With --control
 the snapshots are never started."""
 
+# Open: H501
 # Open: N2363
 # Shows: by timing
 import shutil

@@ -5,6 +5,7 @@ Promise (docs/runbooks.md): "Set each retention time again. Until then it erases
 
 Trigger: the cluster's own time is `forever`, the default. With --control it is 30d. Seconds stand for months."""
 
+# Open: H1112
 # Open: N2364
 # Shows: by timing
 from harness import CONTROL, chain, main, need, say, tampering, wait

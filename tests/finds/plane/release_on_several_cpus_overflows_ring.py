@@ -7,6 +7,7 @@ datagrams from each of its CPUs in turn. With --trunk, or under three CPUs, it s
 six other chains of a trunk. With --control all have `carries = "none"`.
 """
 
+# Open: H414
 # Open: N2320
 # Shows: by timing
 
