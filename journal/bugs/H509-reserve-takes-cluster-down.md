@@ -16,3 +16,6 @@ Class: CRASH
 **Cost.** More flushes and compactions on disks under 40 GiB. We did not measure them.
 
 **Test.** `RocksStoreTest.H509_WritesAndErasesWithinItsReserve`. The tester's script no longer fills its disks in time, since the store now compacts as it goes; its control passes. With 51 MiB of ballast in place of 44, and 30 s more of traffic, it gave three 200s at 5,584 KiB free, and on 27175e74 three 503s (one run each).
+
+**Its test was unsteady, and the store was at fault.** It failed once in CI, and in 7 of 120 loaded copies. When compaction is starved, the upper levels grow past their sizes, and one merge then wrote more than the reserve.
+We first guessed that level 0 alone was the cause; with that bounded, 13 of 320 still failed. On a disk under 40 GiB writes now also wait while compaction is behind, and 0 of 300 failed. The test is unchanged. What the waiting costs was not measured.

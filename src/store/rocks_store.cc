@@ -80,6 +80,11 @@ void fit_to_reserve(uint64_t reserve, rocksdb::Options& options) {
   options.target_file_size_base = reserve / 64;
   options.max_bytes_for_level_base = reserve / 16;
   options.max_manifest_file_size = reserve / 16;
+  // A small disk's buffers fill faster than a starved compaction merges them, and a level that has grown
+  // meanwhile is rewritten whole. So writes wait.
+  if (reserve == kMostReserve) return;
+  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 5;
+  options.soft_pending_compaction_bytes_limit = options.hard_pending_compaction_bytes_limit = reserve / 2;
 }
 
 rocksdb::Options make_options(GapFinder& gaps) {

@@ -6,7 +6,6 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
-#include <future>
 
 #include "net/authority.h"
 
@@ -38,7 +37,8 @@ class Couriers : public testing::Test {
                       receipt = std::move(given);
                       home.stop();
                     });
-    stream.emplace(listener.accept(), tls);
+    // On a thread, since the analyser loses track of Asio's locks and would then object to each read.
+    std::thread([this] { stream.emplace(listener.accept(), tls); }).join();
     setsockopt(stream->next_layer().native_handle(), IPPROTO_TCP, TCP_CORK, &is_corked, sizeof is_corked);
     std::ignore = stream->handshake(asio::ssl::stream_base::server, error);
   }
