@@ -1,6 +1,6 @@
 # H509: When verdicts fill small ledger disks to their reserve, the whole cluster stops, and the retention can no longer be shortened.
 
-Status: fixed
+Status: open
 Class: CRASH
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -19,3 +19,8 @@ Class: CRASH
 
 **Its test was unsteady, and the store was at fault.** It failed once in CI, and in 7 of 120 loaded copies. When compaction is starved, the upper levels grow past their sizes, and one merge then wrote more than the reserve.
 We first guessed that level 0 alone was the cause; with that bounded, 13 of 320 still failed. On a disk under 40 GiB writes now also wait while compaction is behind, and 0 of 300 failed. The test is unchanged. What the waiting costs was not measured.
+
+**The fix is undone.** With buffers that small, `LosesNothingOnAFullDisk` took minutes, and once aborted: the disk filled as RocksDB changed logs, and Debian's build then failed an assertion in its file writer.
+We did not trace that. The store has its 128 MiB buffer again, and that test is as it was in 27175e74. The attempt is in 50d39c9b.
+
+**The test now** is `RocksStoreTest.Open_H509_*`, which is expected to fail.

@@ -70,23 +70,6 @@ bool is_damage(const rocksdb::Status& status) {
   return status.IsCorruption() || status.IsPathNotFound() || unreadable;
 }
 
-// A flush or a compaction writes its output before it frees its input, so all that can be under way must fit
-// in the reserve: three buffers and their logs, and a compaction of 25 tables. That is under two thirds of
-// it.
-void fit_to_reserve(uint64_t reserve, rocksdb::Options& options) {
-  // Large, since each append rewrites its chain's head and only the last copy in a buffer is flushed.
-  options.write_buffer_size = reserve / 32;
-  options.max_write_buffer_number = 3;
-  options.target_file_size_base = reserve / 64;
-  options.max_bytes_for_level_base = reserve / 16;
-  options.max_manifest_file_size = reserve / 16;
-  // A small disk's buffers fill faster than a starved compaction merges them, and a level that has grown
-  // meanwhile is rewritten whole. So writes wait.
-  if (reserve == kMostReserve) return;
-  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 5;
-  options.soft_pending_compaction_bytes_limit = options.hard_pending_compaction_bytes_limit = reserve / 2;
-}
-
 rocksdb::Options make_options(GapFinder& gaps) {
   rocksdb::Options options;
   // Writes then touch only memory, and the disk is met in sync(), off the runtime's thread.
@@ -99,6 +82,9 @@ rocksdb::Options make_options(GapFinder& gaps) {
   options.statistics = std::make_shared<FailedReads>();
   options.max_bgerror_resume_count = 0;
   options.allow_fallocate = false;
+  // Large, since each append rewrites its chain's head and only the last copy in a buffer is flushed.
+  options.write_buffer_size = 128 << 20;
+  options.max_write_buffer_number = 3;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
   options.max_open_files = 512;
@@ -290,9 +276,6 @@ Status RocksStore::open() {
   fs::create_directories(folder_, error);  // Opening says why, if this failed.
   rocksdb::Options options = make_options(gaps_);
   options.create_if_missing = true;
-  // A file system with no limit gives its size as 0.
-  const uint64_t capacity = fs::space(folder_, error).capacity;
-  fit_to_reserve(capacity == 0 ? kMostReserve : disk_reserve(capacity), options);
   rocksdb::DB* db = nullptr;
   const rocksdb::Status opened = rocksdb::DB::Open(options, folder_, &db);
   db_.reset(db);
