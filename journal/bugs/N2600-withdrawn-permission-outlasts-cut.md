@@ -1,0 +1,16 @@
+# N2600: While a witness is cut off or paused, its function can use a permission that was withdrawn, and the blocks read clean under the new settings.
+
+Status: open
+Class: CLEAN
+
+**Found by.** A tester (a model), on the real programs of d532ee2e.
+
+**How it showed.** chains.md says "A permission holds for 3 s after it is withdrawn", and "No block is clean while a tap is cut off from the cluster and lacks the new settings".
+A witness is cut off, and its function's `trailer` is withdrawn; the command exits 1, and the change stands. From 5 to 8 s later the function appends bytes to 30 packets.
+All 30 are vouched for, with the new `settings_version`, and there is no finding or doubt (6 runs of 6). It lasts as long as the cut. Without the cut all 30 are told (2 runs of 2).
+A pause did the same, and so did a cut from the ledger alone (1 run each). It is a regression: 27175e74 vouched for none of them (1 run).
+
+**Cause.** By reading: the witness applies `trailer`, `link_talk`, `reject` and `flush` itself. `Grants::apply` notes in `relied_on_` only permissions that were gained,
+so `Recovery::is_lost` takes a log that was made under a withdrawn one as good. Only `trailer` was tried.
+
+**Test.** `tests/finds/history/withdrawn_permission_outlasts_cut.py`.
