@@ -127,6 +127,11 @@ const REASONS = {
     'The records needed to check these packets could no longer be had.',
     IF_REPEATED,
   ],
+  unchecked_change: [
+    'A change could not be checked',
+    'A function changed or answered a packet, and ChainWitness cannot tell whether it was allowed to.',
+    IF_REPEATED,
+  ],
   tap_overflow: [
     'A checkpoint was overloaded',
     'ChainWitness’s own checkpoint lost packets, so their absence accuses no one.',

@@ -38,6 +38,7 @@ enum class Reason : uint8_t {
   kFunctionSilent,   // The function in `where` let nothing out: it dropped everything, or was stalled.
   kNotCaptured,      // Capture files only: they could not show that all of some packet was unchanged.
   kVerdictsLost,     // The ledger was restored, and has lost whatever verdicts it had for this time.
+  kUncheckedChange,  // The witness in `where` cannot tell whether what its function did is allowed.
 };
 
 // Another kind and hop that the evidence for a finding allows.

@@ -20,7 +20,7 @@ constexpr auto kKinds = std::to_array<std::string_view>({"drop", "modify", "inje
 constexpr auto kReasons = std::to_array<std::string_view>(
     {"none", "too_few_carriers", "timing_noise", "no_evidence", "tap_overflow", "tap_blind",
      "tagger_restarted", "settings_changed", "late_or_injected", "chain_removed", "identical_copies",
-     "function_silent", "not_captured", "verdicts_lost"});
+     "function_silent", "not_captured", "verdicts_lost", "unchecked_change"});
 
 constexpr std::string_view kNotIp = "non-IP";
 constexpr size_t kLogDigits = 16;

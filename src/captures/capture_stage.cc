@@ -78,7 +78,11 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   log_ties(placed.packet);
   if (const uint32_t untied = placed.packet.untied; untied > 0)
     verifier_.add(point_,
-                  {.from = placed.bounds.lo, .to = placed.bounds.hi + kOvertakenLimit, .packets = untied}, 0);
+                  {.kind = tap::Lapse::Kind::kUnchecked,
+                   .from = placed.bounds.lo,
+                   .to = placed.bounds.hi + kOvertakenLimit,
+                   .packets = untied},
+                  0);
   hold_closed_run();
   last_ = placed;
 

@@ -44,7 +44,6 @@ class Driver {
   std::unique_ptr<TaggerStage> tagger_;
   std::vector<std::unique_ptr<CaptureStage>> captures_;
   std::vector<Stage*> stages_;  // By point.
-  bool missed_some_ = false;    // Some capture says so.
   Status status_;               // The first error. After it, every input reads as ended.
 };
 
@@ -65,7 +64,6 @@ Driver::Driver(const Recording& recording)
   stages_.push_back(tagger_.get());
   for (const Capture& capture : recording.captures) {
     const size_t point = stages_.size();
-    missed_some_ |= capture.missed_some;
     const tap::Role role = point == recording.captures.size() ? tap::Role::kExit : tap::Role::kWitness;
     captures_.push_back(std::make_unique<CaptureStage>(
         context_of(point), role, nat_at(point, recording.chain), capture, steady(capture.packets),
@@ -146,8 +144,8 @@ void Driver::decide(const std::function<void(const Verdict&)>& emit) {
   do {
     for (Verdict& verdict : verifier_.advance()) {
       if (!status_) return;
-      // Other gaps stand for packets that the captures could not tie.
-      if (verdict.reason == Reason::kTapOverflow && !missed_some_) verdict.reason = Reason::kNotCaptured;
+      // In files, a way of capturing may be why a packet has no tie.
+      if (verdict.reason == Reason::kUncheckedChange) verdict.reason = Reason::kNotCaptured;
       doubts_.apply(verdict);
       emit(verdict);
     }

@@ -182,6 +182,7 @@ uint64_t Counter::entered_as(const Sighting& exit) const {
 
 void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   last_exit_ = exit.hi;
+  if (exit.role == Sighting::kUntied) return;
   if (exit.role == Sighting::kOwn) {
     return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
   }

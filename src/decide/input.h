@@ -33,9 +33,10 @@ struct Names {
 // One packet at one source. It is an exit of the hop above, and an entry of those below.
 struct Sighting : Names {
   enum Role : uint8_t {
-    kWhole,  // It stands for a packet that entered, or is its last piece.
-    kPiece,  // It holds bytes of a packet that has yet to leave whole.
-    kOwn,    // The function may make it, as with an answer to a packet that it rejects.
+    kWhole,   // It stands for a packet that entered, or is its last piece.
+    kPiece,   // It holds bytes of a packet that has yet to leave whole.
+    kOwn,     // The function may make it, as with an answer to a packet that it rejects.
+    kUntied,  // Its witness cannot tell what it is. The caller tells of that.
   };
 
   // It passed between these times, whatever the error of its tap's clock.

@@ -110,7 +110,7 @@ void Log::transfer(Archive& archive, Fates& fates, Nanos now) {
     if (source_.point == 0 && sighting.again) continue;  // It is sifted.
     archive.names(sighting);
     if (is_tied) archive.name(sighting.was);
-    if (is_tied) archive.number(sighting.role, Sighting::kOwn);
+    if (is_tied) archive.number(sighting.role, Sighting::kUntied);
     if (is_unwell) archive.number(sighting.health, Health::kSpoilt);
     if (has_ttl) archive.number(sighting.ttl);
     if (is_short) archive.number(sighting.unpadded);

@@ -207,6 +207,7 @@ struct Lapse {
     kUnwatched,   // Any number may have done so, whatever `packets` says.
     kRemoved,     // The same, because the chain has been removed.
     kOverloaded,  // The tap has no time for the chain, so its other taps need spend none. It excuses nothing.
+    kUnchecked,   // A witness cannot judge what left its function, so `packets` that entered may seem lost.
   };
 
   Kind kind = Kind::kOverflow;

@@ -98,7 +98,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   for (const Digest digest : tied.entered) tick_off(digest, time);
   for (const Edit& edit : tied.edits) out_.tie(edit);
   if (tied.untied > 0)
-    logs_.lapses().add({Lapse::Kind::kOverflow, Side::kOut, time, time, tied.untied, settings_.chain});
+    logs_.lapses().add({Lapse::Kind::kUnchecked, Side::kOut, time, time, tied.untied, settings_.chain});
 }
 
 void Witness::tell_ties_of_lapses() {

@@ -103,7 +103,7 @@ std::pair<Reason, std::string> Attribution::reason_of(decide::Cause cause, int h
   if (cause == decide::kByTwin) return {Reason::kIdenticalCopies, ""};
   if (cause == decide::kMayBeOld) return {Reason::kLateOrInjected, layout_.hop_name(hop)};
   const auto [source, reason] = recover::Cause::unpack(cause);
-  if (reason == Reason::kNone || reason > Reason::kVerdictsLost) return {Reason::kNoEvidence, ""};
+  if (reason == Reason::kNone || reason > Reason::kUncheckedChange) return {Reason::kNoEvidence, ""};
   return {reason, reason == Reason::kLateOrInjected ? layout_.hop_name(hop) : layout_.source_name(source)};
 }
 

@@ -24,17 +24,20 @@ void Gaps::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nan
   using enum tap::Lapse::Kind;
   const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
   if (tap::is_boundless(lapse)) return add_blind(source, time);
-  if (lapse.kind == kDoubt && lapse.packets == 0)
-    return add(source, Gap::kUnlogged, time, 0, Reason::kTapBlind);
+  const Reason reason = lapse.kind == kDoubt       ? Reason::kTapBlind
+                        : lapse.kind == kUnchecked ? Reason::kUncheckedChange
+                                                   : Reason::kTapOverflow;
+  if (reason != Reason::kTapOverflow && lapse.packets == 0)
+    return add(source, Gap::kUnlogged, time, 0, reason);
   // What a tagger never received was never in the chain.
   if (lapse.packets == 0 || (lapse.kind == kOverflow && source.point == 0)) return;
-  const Gap::Kind kind = lapse.kind == kOverflow     ? Gap::kRefused
-                         : lapse.kind == kSendFailed ? Gap::kUnsent
-                                                     : Gap::kUnlogged;
+  const Gap::Kind kind = lapse.kind == kOverflow || lapse.kind == kUnchecked ? Gap::kRefused
+                         : lapse.kind == kSendFailed                         ? Gap::kUnsent
+                                                                             : Gap::kUnlogged;
   const Counted counted{source,
                         static_cast<uint8_t>(static_cast<int>(lapse.kind) * 2 + (lapse.chain == 0 ? 0 : 1)),
                         lapse.to, lapse.to + offset - error};
-  add(source, kind, time, lapse.packets, lapse.kind == kDoubt ? Reason::kTapBlind : Reason::kTapOverflow);
+  add(source, kind, time, lapse.packets, reason);
   waiting_.back().lapse = counted;
 }
 

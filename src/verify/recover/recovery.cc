@@ -475,7 +475,7 @@ void Recovery::read_ties(Source& source, bool is_new) {
     if (remark.kind != packet::TieKind::kForgotten || !is_new || seen.lo <= start_) continue;
     unchecked_.push_back({.hop = hop,
                           .seen = {source.id, seen.connection, seen.lo, seen.hi},
-                          .cause = Cause{source.id, Reason::kTapOverflow}.packed()});
+                          .cause = Cause{source.id, Reason::kUncheckedChange}.packed()});
   }
 }
 

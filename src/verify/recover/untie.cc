@@ -44,8 +44,10 @@ void add_tied(const tap::Edit& edit, const FieldCode& code, const FieldCode& cor
       break;
     case TieKind::kAnswer:
     case TieKind::kChatter:
-    case TieKind::kForgotten:
       sighting.role = Sighting::kOwn;
+      break;
+    case TieKind::kForgotten:
+      sighting.role = Sighting::kUntied;
       break;
     case TieKind::kRefused:
       sighting.was = kNoClass | trace.digest;

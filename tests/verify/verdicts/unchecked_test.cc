@@ -1,0 +1,52 @@
+// What a function does that its witness can neither allow nor accuse.
+#include "lab/traffic/rewrite.h"
+#include "tests/verify/verdicts/played_chain.h"
+
+namespace cw::lab {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Not;
+using Datagram = PlayedChain::Datagram;
+using Change = std::function<Frame(Frame, uint32_t nth)>;
+
+Datagram changed(const Change& change, uint32_t nth) {
+  Datagram datagram = PlayedChain::packet(nth);
+  const Frame frame = change({datagram.begin() + packet::kVxlanSize, datagram.end()}, nth);
+  datagram.resize(packet::kVxlanSize);
+  datagram.insert(datagram.end(), frame.begin(), frame.end());
+  return datagram;
+}
+
+// Sends 2,000 packets through the firewall, and returns the reasons of the blocks of unknown contents.
+std::set<Reason> play(PlayedChain& chain, const Change& enters, const Change& leaves) {
+  chain.play = [&chain, leaves, nth = 0U](size_t hop, const Datagram&) mutable {
+    if (hop == PlayedChain::kFirewall) chain.deliver(hop, changed(leaves, nth++));
+    return hop == PlayedChain::kFirewall;
+  };
+  chain.send([&](uint32_t nth) { return changed(enters, nth); }, 2 * kMillisecond, 4 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  std::set<Reason> reasons;
+  for (const Verdict& verdict : chain.saved().verdicts) {
+    if (verdict.outcome == Outcome::kUnverifiable && !verdict.intact) reasons.insert(verdict.reason);
+  }
+  return reasons;
+}
+
+TEST(Unchecked, H824_H833_APacketThatANatPassesUntranslatedIsNoOverflowAndNoPolicy) {
+  const Change enters = [](Frame frame, uint32_t nth) {
+    frame[kIpAt + packet::kIpv4Size + 6] ^= nth == 700 ? 1 : 0;
+    return frame;
+  };
+  PlayedChain chain(1, {"nat"});
+  EXPECT_EQ(play(chain, enters,
+                 [&](const Frame& frame, uint32_t nth) {
+                   return nth == 700 ? enters(frame, nth) : masqueraded(frame);
+                 }),
+            std::set{Reason::kUncheckedChange});
+  EXPECT_THAT(chain.saved().verdicts, Not(Contains(testing::Field(&Verdict::policy_sends, Not(0)))));
+}
+
+}  // namespace
+}  // namespace cw::lab
