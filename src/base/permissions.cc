@@ -53,6 +53,12 @@ Permissions permissions_of(const pb::Function& function) {
   return permissions & kAllPermissions;
 }
 
+bool rewrites_fields(const pb::Chain& settings) {
+  return std::ranges::any_of(settings.functions(), [](const pb::Function& function) {
+    return (permissions_of(function) & kRewrites) != 0;
+  });
+}
+
 std::vector<std::string> selectors_for(const pb::Function& function, Permissions permission) {
   std::vector<std::string> selectors;
   for (const std::string& text : function.allow()) {

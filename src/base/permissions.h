@@ -37,6 +37,9 @@ Result<Allowance> parse_allowance(std::string_view text);
 // Those of kAllPermissions that it has for any packets. Entries that are not well formed give none.
 Permissions permissions_of(const pb::Function& function);
 
+// Whether some function has any of kRewrites. Packets are then named otherwise (packet/field_code.h).
+bool rewrites_fields(const pb::Chain& settings);
+
 // None unless the function has this permission for some packets only.
 std::vector<std::string> selectors_for(const pb::Function& function, Permissions permission);
 

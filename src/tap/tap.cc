@@ -91,12 +91,6 @@ std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::st
   return std::nullopt;
 }
 
-bool rewrites_fields(const pb::Chain& settings) {
-  return std::ranges::any_of(settings.functions(), [](const pb::Function& function) {
-    return (permissions_of(function) & (kNat | kNormalize)) != 0;
-  });
-}
-
 std::unique_ptr<Tap> Tap::make(const TapOptions& options, Outlet& outlet) {
   if (options.role == Role::kTagger) return std::make_unique<EntryTap>(options, outlet);
   if (options.role == Role::kWitness) return std::make_unique<WitnessTap>(options, outlet);

@@ -68,9 +68,6 @@ std::optional<Place> find_place(const pb::Chain& chain, Role role, const std::st
 // Whether a log that begins with these settings may not be the chain's first at its point.
 inline bool had_a_log(const pb::Chain& settings) { return settings.version() > 1 || settings.remembered(); }
 
-// Whether all the chain's taps give packets the digests and tags of a packet::FieldCode.
-bool rewrites_fields(const pb::Chain& settings);
-
 struct TapOptions {
   Role role = Role::kExit;
   std::string node;   // As the chains' settings name this tap.
