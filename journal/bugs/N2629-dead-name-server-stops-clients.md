@@ -1,0 +1,13 @@
+# N2629: While the first of two name servers is down, no command reaches a gateway by its name, and nobody can sign in.
+
+Status: open
+Class: OTHER
+
+**Found by.** A tester (a model), on the real programs of d532ee2e.
+
+**How it showed.** The brief: "A fault may cost time or coverage". The first server in resolv.conf is silent, and the system's resolver still answers, from the second.
+`incidents` exits 2 with "Resolving timed out", `observe --follow` prints no verdict, and each sign-in gets 503. 5 of 5 runs; the control passed. N2383 is the same fault for push.
+
+**Cause.** Only read. The resolver waits 5 s for the first server. The look-up counts towards `kConnectLimit` (net/http_client.cc, 2 s) and `kRequestMs` (gateway/sign_in/fetcher.cc, 4 s), and each try begins anew.
+
+**Test.** `tests/finds/clients/dead_name_server_stops_clients.py`, which is expected to fail.
