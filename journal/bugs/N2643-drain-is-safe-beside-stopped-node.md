@@ -9,6 +9,6 @@ Class: WRONG
 Of three ledger nodes, one was drained, stopped and undrained, as in a scripted restart whose node is slow to come up. The next was then called safe to stop. Once it was stopped, reads got 503. Nothing was lost.
 It showed in about one try of four: in 5 of 5 runs of several tries with the commands, and in 5 of 5 with their requests. With a pause of 3 s it passed in both runs.
 
-**Cause.** Only read. `leave_in_place` in `src/control/drain.cc` goes by the last report of each leader, which may be from before the drain began, and from before the other node stopped. `not_serving`, which guards an expulsion, reads the same reports; that was not tried.
+**Cause.** Only read. `leave_in_place` in `src/control/drain.cc` goes by the last report of each leader, which may be from before the drain began, and from before the other node stopped. `not_serving`, which guards an expulsion, reads the same reports (N2648).
 
 **Test.** `tests/finds/ledger/drain_is_safe_beside_stopped_node.py`.

@@ -8,7 +8,6 @@ Class: WRONG
 **How it showed.** operations.md: a verifier is "Safe once their new verifiers have them". failures.md, for a verifier that fails midway: "Repeat `node drain` until it says that it is safe."
 The only spare hung as the drain began. The chain was given to it, and the drain exited 0. The chain then had no verifier, though the drained one still ran.
 It showed in 6 of 6 runs, and in 1 of 1 each with a spare that was killed, or that a firewall kept from the taps. With a spare that had hung for 4 s, the drain said "NOT safe".
-In the first such control, `status` was not healthy for 40 s after the spare was resumed. Its logs were not kept, and 66 more rounds did not repeat that.
 
 **Cause.** Only read. `drain_verifier` in `src/control/drain.cc` waits only for heirs that are steady, so one that falls silent counts as having confirmed. Nor does it ask whether an heir has claimed the chains.
 
