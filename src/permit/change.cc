@@ -47,6 +47,19 @@ bool is_error(const Connection& ends, Bytes segment) {
   return ends.family == 4 ? type == 3 || type == 11 || type == 12 : type >= 1 && type <= 4;
 }
 
+// Of an error. Routers from before RFC 4884 state no length, and quote the least that it allows.
+size_t extension_size(const Connection& ends, Bytes segment) {
+  constexpr size_t kLeastQuote = 128;
+  constexpr size_t kLeastExtension = 8;
+  constexpr uint16_t kVersion = 0x2000;
+  const size_t stated = ends.family == 4 ? 4 * segment[5] : segment[0] % 2 == 1 ? 8 * segment[4] : 0;
+  const size_t at = kIcmpSize + std::max(stated, kLeastQuote);
+  if (segment.size() < at + kLeastExtension || load_be16(&segment[at]) != kVersion) return 0;
+  const bool is_sound =
+      load_be16(&segment[at + 2]) == 0 ? stated != 0 : fold(sum_words(segment.subspan(at))) == kRightSum;
+  return is_sound ? segment.size() - at : 0;
+}
+
 void zero(std::span<uint8_t> bytes, size_t at, size_t size) {
   if (at < bytes.size()) std::fill_n(&bytes[at], std::min(size, bytes.size() - at), 0);
 }
@@ -98,6 +111,7 @@ Shape::Shape(const Parsed& packet) : fragment(packet.fragment), follows(fragment
   says_unjoined = segment[0] == (ends.family == 4 ? 11 : 3) && segment[1] == 1 && quote.fragment &&
                   fragment_of(quote).offset == 0;
   data = whole.subspan(data.data() - whole.data());  // With any padding and extensions after the quote.
+  if (const size_t bytes = extension_size(ends, segment); bytes <= data.size()) extension = bytes;
 }
 
 Connection Shape::split(const Parsed& packet, bool is_quote) {

@@ -73,6 +73,9 @@ struct Shape : Header {
   // records in IPv4 options.
   boost::container::small_vector<uint8_t, 64> rest;
   Bytes data;
+  uint32_t extension = 0;  // So many bytes at the end of an error's `data` follow its quote (RFC 4884).
+
+  Bytes quoted_data() const { return data.first(data.size() - extension); }
 
  private:
   Connection split(const Parsed& packet, bool is_quote);

@@ -31,8 +31,8 @@ bool echoes_list(Bytes theirs, Bytes ours, Bytes open) {
   return true;
 }
 
-bool echoes_ip(const Shape& dropped, Bytes ours) {
-  if (dropped.ends.family == 4) return echoes_list(dropped.ip_options, ours, kOpenInIpv4);
+bool echoes_ip(const Shape& dropped, Bytes ours, Bytes open) {
+  if (dropped.ends.family == 4) return echoes_list(dropped.ip_options, ours, open);
   if (ours.empty() || std::ranges::equal(ours, dropped.ip_options)) return true;
   // A function may have taken a whole packet's fragment header off, as `rest` has.
   return dropped.atomic_id &&
@@ -42,10 +42,14 @@ bool echoes_ip(const Shape& dropped, Bytes ours) {
 
 }  // namespace
 
-bool echoes_options(const Shape& dropped, const Shape& answer, Permissions allowed) {
-  if (!echoes_ip(dropped, answer.own_ip_options) || !echoes_ip(dropped, answer.ip_options)) return false;
-  return (allowed & kNormalize) != 0 ||
-         echoes_list(dropped.options, answer.options, answer.quoted ? Bytes() : Bytes(kOpenInTcp));
+Echo echo_of_options(const Shape& dropped, const Shape& answer, Permissions allowed) {
+  const auto echoes = [&](Bytes open_in_ip, Bytes open_in_tcp) {
+    return echoes_ip(dropped, answer.own_ip_options, open_in_ip) &&
+           echoes_ip(dropped, answer.ip_options, open_in_ip) &&
+           ((allowed & kNormalize) != 0 || echoes_list(dropped.options, answer.options, open_in_tcp));
+  };
+  if (echoes({}, {})) return Echo::kSame;
+  return echoes(kOpenInIpv4, answer.quoted ? Bytes() : Bytes(kOpenInTcp)) ? Echo::kFilledIn : Echo::kOther;
 }
 
 }  // namespace cw::packet

@@ -14,7 +14,9 @@ std::shared_ptr<Family> Families::find(uint64_t key, Nanos time) const {
 
 std::shared_ptr<Family> Families::join(std::shared_ptr<Family> family, uint64_t key, const Header& member,
                                        Digest name, Nanos time) {
-  if (!family) family = std::make_shared<Family>(Family{.key = key, .name = name, .first = member});
+  if (!family)
+    family =
+        std::make_shared<Family>(Family{.key = key, .number = ++founded_, .name = name, .first = member});
   const Header& first = family->first;
   family->mixed_ends |= member.ends != first.ends || member.vlans != first.vlans;
   family->mixed_seq |= member.seq != first.seq;

@@ -12,7 +12,8 @@ namespace cw::packet {
 // may change. A verifier counts them as copies of one packet, so it does not matter which is taken.
 struct Family {
   uint64_t key = 0;
-  Digest name = 0;  // The caller's name for the first of them.
+  uint64_t number = 0;  // Counts the families from 1.
+  Digest name = 0;      // The caller's name for the first of them.
   Header first;
   uint32_t inside = 0;
 
@@ -51,6 +52,7 @@ class Families {
 
  private:
   Nanos longest_stay_;
+  uint64_t founded_ = 0;
   RecentTable<std::shared_ptr<Family>> table_;
 };
 

@@ -60,31 +60,33 @@ void Forgotten::add_unjoined(const Held& packet) {
     added.header.extras = std::max(shape.extras, old->header.extras);
     added.unanswered += old->unanswered;
     added.differ = old->differ || old->quotable != added.quotable;
+  } else if (const Unjoined* older = unjoined_.find(key)) {
+    add_overdue(*older);
   }
   put_unjoined(added);
 }
 
 void Forgotten::put_unjoined(Unjoined first) {
-  unjoined_.put(first.key, first, first.time, [&](const Unjoined& old) {
-    if (old.unanswered == 0 || old.time + kJoinLimit < first.time) return;
-    const bool has_room = pushed_out_.size() < kMostUnjoinedMarks;
-    if (has_room) pushed_out_.add(old.key, old.time);
-    if (old.unanswered > 1 || !has_room) lose_fragments(old.unanswered - (has_room ? 1 : 0), old.time);
-  });
+  unjoined_.put(first.key, first, first.time, [&](const Unjoined& old) { add_overdue(old); });
 }
 
-void Forgotten::lose_fragments(uint64_t count, Nanos time) {
-  if (time > lost_until_) lost_fragments_ = 0;
-  lost_fragments_ += count;
-  lost_until_ = std::max(lost_until_, time + kJoinLimit);
+void Forgotten::add_overdue(const Unjoined& first) {
+  if (first.unanswered != 0) overdue_[first.key % kOverdueKeys] += first.unanswered;
+}
+
+bool Forgotten::take_overdue(uint64_t key) {
+  const auto found = overdue_.find(key % kOverdueKeys);
+  if (found == overdue_.end()) return false;
+  if (--found->second == 0) overdue_.erase(found);
+  return true;
 }
 
 bool Forgotten::take_lost_fragment(const Keyed& error, Nanos time) {
   if (!error.says_unjoined || error.ends.dest != error.quoted->src) return false;
-  if (pushed_out_.take(combined(hash_(*error.quoted), error.id, error.seq))) return true;
-  if (lost_fragments_ == 0 || time > lost_until_) return false;
-  --lost_fragments_;
-  return true;
+  const uint64_t key = combined(hash_(*error.quoted), error.id, error.seq);
+  if (const Unjoined* old = unjoined_.find(key)) add_overdue(*old);
+  unjoined_.erase(key);
+  return take_overdue(key) || time <= lost_until_;
 }
 
 const Forgotten::Unjoined* Forgotten::find_unjoined(uint64_t key, Nanos time) const {
@@ -109,8 +111,9 @@ Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
   }
   if (answer_to_header(first->header, error) == Answer::kNone) return Answers::kNo;
   const Quotable& data = first->quotable;
-  const Bytes beyond = error.data.subspan(std::min(data.size(), error.data.size()));
-  if (!first->differ && (!data.may_begin(error.data, hash_) || !is_padding(beyond))) return Answers::kNo;
+  const Bytes quote = error.quoted_data();
+  const Bytes beyond = quote.subspan(std::min(data.size(), quote.size()));
+  if (!first->differ && (!data.may_begin(quote, hash_) || !is_padding(beyond))) return Answers::kNo;
   const bool is_equal = error.data.empty() || data.is(error.data, hash_);
   const bool echoes = error.own_ip_options.empty() && hash_(error.ip_options) == first->ip_options &&
                       (error.options.empty() || hash_(error.options) == first->options);
@@ -120,7 +123,6 @@ Forgotten::Answers Forgotten::take_unjoined(const Keyed& error, Nanos time) {
 
 void Forgotten::expire(Nanos now, bool is_catching_up) {
   untraced_.expire(now);
-  pushed_out_.expire(now);
   short_quotes_.expire(now);
   for (; !traces_.empty(); traces_.pop_front(), ++first_) {
     const Trace& oldest = traces_.front();
@@ -260,7 +262,7 @@ bool Forgotten::take_traced(const Keyed& left, const Translations::Way* way) {
       Trace& trace = traces_[(*entry)[2] - first_];
       const auto kind = static_cast<uint8_t>(answer_to_header(trace.header, answer));
       if ((kind & ~trace.answers) == 0 || (left.quoted && trace.is_first_fragment)) continue;
-      if (left.quoted && !may_quote(left.data, entry, steps)) continue;
+      if (left.quoted && !may_quote(left.quoted_data(), entry, steps)) continue;
       trace.answers |= kind;
       return true;
     }

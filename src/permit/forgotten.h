@@ -17,7 +17,7 @@ class Forgotten {
   static constexpr Nanos kJoinLimit = 260 * kSecond;  // A reassembly timer may be set from the TTL.
   static constexpr size_t kMostTraces = 1 << 17;
   static constexpr size_t kMostDataBytes = 16 << 20;
-  static constexpr size_t kMostUnjoinedMarks = 1 << 20;
+  static constexpr size_t kOverdueKeys = 1 << 20;
 
   // A function holds no packet for longer than `longest_stay`, unless it has stalled.
   Forgotten(Permissions allowed, Nanos longest_stay, const Translations& translations, HeldPackets& held,
@@ -32,8 +32,8 @@ class Forgotten {
   // While packets that waited in a stall may be unread, `now` says nothing of when those left.
   void expire(Nanos now, bool is_catching_up);
 
-  // So many first fragments may have entered by this time, of which nothing is known.
-  void lose_fragments(uint64_t count, Nanos time);
+  // First fragments may have entered by this time, of which nothing is known.
+  void lose_fragments(Nanos time) { lost_until_ = time + kJoinLimit; }
 
   // How much a packet has kept of what `normalize` may change.
   enum class Match : uint8_t { kNone, kLookalike, kSameNumbers, kSameOptions, kTranslated, kUnchanged };
@@ -97,6 +97,8 @@ class Forgotten {
 
   void add_unjoined(const Held& packet);
   void put_unjoined(Unjoined first);
+  void add_overdue(const Unjoined& first);
+  bool take_overdue(uint64_t key);
   const Unjoined* find_unjoined(uint64_t key, Nanos time) const;
   void spend_unjoined(uint64_t key, Nanos time);
   bool take_lost_fragment(const Keyed& error, Nanos time);
@@ -122,9 +124,9 @@ class Forgotten {
   size_t data_bytes_ = 0;
   std::set<Entry> index_;
   RecentTable<Unjoined> unjoined_{kJoinLimit};
-  Marks pushed_out_{kJoinLimit};    // The keys of those for which it had no room.
+  // How many it no longer has, by a part of their keys. Each may be answered once, however late.
+  boost::unordered_flat_map<uint32_t, uint32_t> overdue_;
   Marks short_quotes_{kJoinLimit};  // Of the packets whose ports Linux would not quote.
-  uint64_t lost_fragments_ = 0;
   Nanos lost_until_ = kLongAgo;
   Marks untraced_{longest_stay_};  // Those whose traces were given up too, while they may well be inside.
 };

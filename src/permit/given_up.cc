@@ -22,8 +22,7 @@ auto pages_of(uint32_t seq, uint32_t size) {
 void GivenUp::add(const Held& packet, Nanos now) {
   const Keyed& shape = packet.shape;
   const Nanos until = packet.time + longest_stay_;
-  const bool is_datagram = shape.fragment || !fragment_of(packet.parsed).forbidden;
-  if (until < now || (!is_datagram && !is_stream_data(shape))) return;
+  if (until < now) return;
 
   const auto mark = [&](auto... parts) {
     marks_.add(combined(parts..., shape.connection), packet.time);
@@ -34,9 +33,9 @@ void GivenUp::add(const Held& packet, Nanos now) {
     for (const uint32_t page : pages_of(shape.seq, shape.size))
       marks_.add(combined(kPage, page, shape.connection), packet.time);
   }
-  if (is_datagram && !shape.follows) mark(shape.fragment ? kFirstFragment : kWhole, shape.opening);
-  if (is_datagram && !shape.follows && shape.ends.proto == kTcp) mark(kTcpStart, shape.fragment);
-  if (shape.fragment || (is_datagram && !packet.is_whole()))
+  if (!shape.follows) mark(shape.fragment ? kFirstFragment : kWhole, shape.opening);
+  if (!shape.follows && shape.ends.proto == kTcp) mark(kTcpStart, shape.fragment);
+  if (shape.fragment || !packet.is_whole())
     marks_.add(combined(kDatagram, held_.datagram_of(packet)), packet.time);
 
   const uint64_t key = hosts_key(shape);

@@ -65,6 +65,13 @@ void HeldPackets::let_out(Held& packet) {
   overtake(packet);
 }
 
+// A caller may ask about one leaving packet several times.
+void HeldPackets::note_altered(const Held& packet, Digest left) {
+  const auto last = std::exchange(last_altered_, std::pair(packet.number, left));
+  if (last && last->second != left)
+    indexes_[static_cast<size_t>(By::kAll)].entries.erase({0, 0, last->first});
+}
+
 bool HeldPackets::is_inside(Held& packet) {
   if (!packet.left && !packet.altered && is_gone_ && is_gone_(packet)) {
     packet.left = true;
@@ -173,7 +180,6 @@ uint64_t HeldPackets::datagram_of(const Held& packet) const {
 std::optional<HeldPackets::Entry> HeldPackets::entry_of(By by, const Held& packet) const {
   const Keyed& shape = packet.shape;
   if ((by == By::kStream || by == By::kHead) && !is_stream_data(shape)) return std::nullopt;
-  if (by >= By::kDatagram && !shape.fragment && fragment_of(packet.parsed).forbidden) return std::nullopt;
   if (by == By::kOpening && shape.follows) return std::nullopt;
   if (by == By::kDatagram)
     return Entry{datagram_of(packet), fragment_of(packet.parsed).offset, packet.number};

@@ -90,7 +90,7 @@ class HeldPackets {
     kStream,  // The connection. They have their sequence numbers as places.
     kHead,    // The first kHeadSize bytes.
 
-    // Of fragments, and of packets that may be cut into some.
+    // Of fragments, and of whole packets, which may be cut into some.
     kDatagram,  // They have their offsets as places.
     kHosts,     // And whether they are fragments, as for the next.
     kProtocol,
@@ -107,6 +107,9 @@ class HeldPackets {
   void count(Held& packet, size_t more_bytes);
   void overtake(const Held& packet) { next_ = std::max(next_, packet.number + 1); }
   void let_out(Held& packet);
+  // `left` was proven to be none that entered, and seems to be this one, altered. Such packets pile up, so
+  // from the next call on By::kAll passes it over.
+  void note_altered(const Held& packet, Digest left);
 
   // Frees the bytes of those that have left.
   void tidy();
@@ -181,6 +184,7 @@ class HeldPackets {
   uint64_t next_ = 0;  // After the latest that has left.
   size_t bytes_ = 0;
   std::vector<uint64_t> to_free_;
+  std::optional<std::pair<uint64_t, Digest>> last_altered_;
   std::array<Index, static_cast<size_t>(By::kOpening) + 1> indexes_;
   int64_t steps_ = kMostSteps;
   bool fell_short_ = false;

@@ -8,7 +8,7 @@ Interior::Interior(const Digester& digester, Settings settings)
       held_(hash_, settings_.allowed, families_, settings_.is_gone),
       forgotten_(settings_.allowed, kMemory, translations_, held_, hash_),
       given_up_(settings_.allowed, kMemory, held_, hash_) {
-  if (settings_.lacks_past) forgotten_.lose_fragments(UINT32_MAX, settings_.began);
+  if (settings_.lacks_past) forgotten_.lose_fragments(settings_.began);
 }
 
 Digest Interior::enter(Packet packet) {

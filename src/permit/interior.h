@@ -3,6 +3,7 @@
 #include "permit/datagram_part.h"
 #include "permit/forgotten.h"
 #include "permit/given_up.h"
+#include "permit/lookalike_ends.h"
 #include "permit/tie.h"
 
 namespace cw::packet {
@@ -196,6 +197,7 @@ class Interior {
   bool take_displaced(const Leaving& left, bool of_any_connection);
   static bool take_displaced(Family* family);
   bool differs_from_last(const Held& packet, Known known, const Leaving& left);
+  bool fits_no_member(const Held& packet, Known known, const Leaving& left);
   Choice weigh_lookalikes(Choice choice, const Leaving& left);
 
   // interior_answers.cc
@@ -236,6 +238,7 @@ class Interior {
   const std::shared_ptr<Translations> table_ = std::make_shared<Translations>(hash_, allows(kFlush));
   Translations& translations_ = *table_;
   Families families_{kMemory};
+  LookalikeEnds lookalike_ends_;
   HeldPackets held_;
   Forgotten forgotten_;
   GivenUp given_up_;

@@ -21,8 +21,8 @@ std::unique_ptr<Refusal>* place_for(HeldPackets& held, const Shape& answer, Held
       return &packet.answers.front();
   }
   const Answer kind = answer_to_header(packet.shape, answer);
-  if (kind == Answer::kNone || !echoes_options(packet.shape, answer, allowed)) return nullptr;
-  if (answer.quoted && !quotes_data(held, answer.data, &packet)) return nullptr;
+  if (kind == Answer::kNone || echo_of_options(packet.shape, answer, allowed) == Echo::kOther) return nullptr;
+  if (answer.quoted && !quotes_data(held, answer.quoted_data(), &packet)) return nullptr;
   return &packet.answers[kind == Answer::kToSender ? 0 : 1];
 }
 
@@ -107,6 +107,9 @@ std::optional<Interior::Tie> Interior::tie_answer(const Leaving& left) {
   *best_place = std::move(refusal);
   best->surely_answered |= fitting == 1;
   held_.overtake(*best);
+  // Nothing can check the bytes that the function has written itself.
+  is_unchecked |=
+      answer.extension != 0 || echo_of_options(best->shape, answer, settings_.allowed) == Echo::kFilledIn;
   if (is_unchecked) return Tie{.kind = TieKind::kForgotten, .like = &best->identity};
   return Tie{.kind = TieKind::kAnswer, .rejected = best, .surely_rejected = fitting == 1};
 }

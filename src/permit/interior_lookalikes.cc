@@ -40,9 +40,17 @@ Digest Interior::join_family(Held& packet) {
     found = families_.find(family_key(shape, shape.connection, shape, {}), packet.time);
     if (found && (found->connections & bit) == 0) found = nullptr;
   }
+  const bool was_mixed = found && found->mixed_ends;
   packet.lookalikes = families_.join(std::move(found), key, shape, packet.identity.digest, packet.time);
   packet.lookalikes->repeated |= packet.lookalikes->connections & bit;
   packet.lookalikes->connections |= bit;
+  if (const Family& family = *packet.lookalikes; family.mixed_ends && allows(kNat)) {
+    const auto count = [&](const Header& member) {
+      lookalike_ends_.enter(shape.contents, hash_(with_vlans(member.ends, member.vlans)), packet.time);
+    };
+    count(shape);
+    if (!was_mixed) count(family.first);
+  }
   // Whichever SYN is taken to leave, it may be any of them.
   if (const Family& family = *packet.lookalikes; shape.opens() && family.mixed_ends && !shape.quoted) {
     translations_.reopen(shape, packet.time);
@@ -133,6 +141,14 @@ bool Interior::differs_from_last(const Held& packet, Known known, const Leaving&
   if (packet.lookalikes->mixed_ends) return false;
   if (!known.ends) unproven_.put(key, left.connection, left.time);
   return differs;
+}
+
+// A SYN begins anew, and a packet that was not seen to enter may be of any connection.
+bool Interior::fits_no_member(const Held& packet, Known known, const Leaving& left) {
+  if (known.ends || left.opens() || may_hold_unseen(left.time)) return false;
+  const Family& family = *packet.lookalikes;
+  return family.mixed_ends && family.displaced == 0 &&
+         !lookalike_ends_.admit(family, left.contents, hash_(with_vlans(left.ends, left.vlans)), packet.time);
 }
 
 // For a caller that gives `timing_of`, and datagrams that differ only in their ends. A packet that is early

@@ -56,7 +56,9 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
         By::kHead, held_.key_of(By::kHead, left),
         [&](const Held& first) { return attempt(first, first.shape.seq); },
         (settings_.allowed & (kNat | kNormalize)) != 0 ? SIZE_MAX : kGlance);
+    bool keeps_numbers = false;  // No segment is given another's by chance, so it is that one.
     const auto within = [&](const Held& first) {
+      keeps_numbers |= left.seq != 0 && first.shape.same_numbers(left) && first.shape.size == left.size;
       if (attempt(first, left.seq)) return true;
       if (!is_stream_data(first.shape) || first.shape.seq == left.seq) return false;
       const std::optional<uint32_t> from = find_start(left.data, first.shape.data, 0);
@@ -69,7 +71,8 @@ std::optional<Interior::Recut> Interior::find_segments(const Leaving& left, bool
       held_.each(By::kAll, 0, within, allows(kNat | kNormalize) ? kMostOthers : kGlance);
     // A piece that is not found is held against the function, so only the work that is left may end the
     // search.
-    if (!best && way == nullptr && allows(kNat | kNormalize)) held_.each(By::kAll, 0, within);
+    if (!best && !keeps_numbers && way == nullptr && allows(kNat | kNormalize))
+      held_.each(By::kAll, 0, within);
   }
   if (!best) return std::nullopt;
   const bool is_placed = !needs_rival || (left.seq != 0 && best->entered->seq == left.seq);

@@ -119,7 +119,9 @@ Interior::Tie Interior::take_whole(const Choice& choice, const Leaving& left) {
   const Known known = known_from(choice, left);
   const bool breaks = breaks_earlier(packet.shape, left, packet.time);
   const bool is_telling = !breaks && choice.fit != Fit::kBreaks && (choice.needs != 0 || !is_unsure);
-  const bool is_odd = breaks || (!left.quoted && !left.follows && differs_from_last(packet, known, left));
+  const bool is_odd =
+      breaks || (!left.quoted && !left.follows &&
+                 (differs_from_last(packet, known, left) || fits_no_member(packet, known, left)));
   if (is_telling && !left.quoted && !left.follows) learn(packet.shape, packet, left, known);
   if (left.fragment) {
     const Family* family = packet.lookalikes.get();
@@ -189,7 +191,9 @@ const Digested* Interior::find_like(const Leaving& left) {
         return false;
       },
       kMostNamed);
-  return best == nullptr ? nullptr : &best->identity;
+  if (best == nullptr) return nullptr;
+  if (left.size != 0 && best->shape.size == left.size) held_.note_altered(*best, left.digest);
+  return &best->identity;
 }
 
 }  // namespace cw::packet

@@ -53,6 +53,21 @@ RecentExtras& Witness::extras() {
   return *known_.extras;
 }
 
+bool Witness::watches_vlans(Bytes frame, Nanos time) {
+  if (!known_.vlans && VlanWatch::is_tagged(frame)) [[unlikely]]
+    known_.vlans = std::make_unique<VlanWatch>(time, known_.has_passed);
+  return known_.vlans != nullptr;
+}
+
+bool Witness::keeps_vlans(Bytes frame, const Tied& tied, Nanos time) {
+  if (!known_.vlans) return true;
+  bool keeps = true;
+  for (const Digest entered : tied.entered) keeps &= known_.vlans->admit(frame, entered, false, time);
+  for (const Edit& edit : tied.edits)
+    keeps &= edit.kind != TieKind::kPiece || known_.vlans->admit(frame, edit.rest.digest, true, time);
+  return keeps;
+}
+
 void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nanos handed) {
   Digest family = 0;
   if (known_.ties) [[unlikely]] {
@@ -64,6 +79,8 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
     extras().add_trailer(frame, time);
   if (tells_chatter(packet)) [[unlikely]]
     extras().add_chatter(frame, time);
+  if (watches_vlans(frame, time)) [[unlikely]]
+    known_.vlans->enter(frame, packet.digest, packet.tag, time);
   if (lister_) return lister_->enter(packet, family, time);
   ++inside_;
   inside_sum_ += packet.digest;
@@ -73,11 +90,12 @@ void Witness::enter(Bytes frame, const packet::Digested& packet, Nanos time, Nan
 
 void Witness::leave(Bytes frame, const packet::Digested& packet, Nanos time) {
   out_.add(packet, time);
-  if (known_.ties || packet.has_trailer || tells_chatter(packet)) [[unlikely]] {
+  if (watches_vlans(frame, time) || known_.ties || packet.has_trailer || tells_chatter(packet)) [[unlikely]] {
     leave_with_care(frame, packet, time);
   } else {
     tick_off(packet.digest, time);
   }
+  known_.has_passed = true;
   if (lister_) lister_->log_due(time);
 }
 
@@ -97,7 +115,7 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
   }
   for (const Digest digest : tied.entered) tick_off(digest, time);
   for (const Edit& edit : tied.edits) out_.tie(edit);
-  if (tied.untied > 0)
+  if (!keeps_vlans(frame, tied, time) || tied.untied > 0)
     logs_.lapses().add({Lapse::Kind::kUnchecked, Side::kOut, time, time, tied.untied, settings_.chain});
 }
 

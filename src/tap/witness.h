@@ -3,6 +3,7 @@
 #include "tap/absence_lister.h"
 #include "tap/logs.h"
 #include "tap/recent_extras.h"
+#include "tap/vlan_watch.h"
 #include "tap/witness_ties.h"
 
 namespace cw::tap {
@@ -33,6 +34,8 @@ class Witness {
   struct Knowledge {
     Permissions allowed = 0;
     std::unique_ptr<WitnessTies> ties;
+    std::unique_ptr<VlanWatch> vlans;
+    bool has_passed = false;  // Some frame has left the function.
     std::unique_ptr<RecentExtras> extras;
     uint64_t unlogged = 0;  // As many as the ties have been told of.
     Nanos suspected_until = kLongAgo;
@@ -73,6 +76,8 @@ class Witness {
     return packet.chatter != packet::Chatter::kNone && !settings_.may_send;
   }
   RecentExtras& extras();
+  bool watches_vlans(Bytes frame, Nanos time);
+  bool keeps_vlans(Bytes frame, const Tied& tied, Nanos time);
 
   void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time);
   void tell_ties_of_lapses();

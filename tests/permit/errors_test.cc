@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "packet/checksum.h"
 #include "tests/packet/frames.h"
 #include "tests/permit/played_function.h"
 
@@ -264,15 +265,16 @@ TEST(Errors, NorInIpOptionsThatAreNotItsToFillIn) {
       return Function(kReject).pass(sent, frame).kind == kAnswer;
     };
     EXPECT_TRUE(is_answer(with_option(error_about(sent), kind, 0)));
-    EXPECT_EQ(is_answer(with_option(error_about(sent), kind, 9)), kind == kRecordedRoute);
-    EXPECT_EQ(is_answer(error_about(with_option(plain, kind, 9))), kind == kRecordedRoute);
+    for (const Frame& filled :
+         {with_option(error_about(sent), kind, 9), error_about(with_option(plain, kind, 9))})
+      EXPECT_EQ(Function(kReject).pass(sent, filled).kind, kind == kRecordedRoute ? kForgotten : kUnknown);
     EXPECT_FALSE(is_answer(with_option(error_about(sent), 68, 0)));
   }
   const Frame once = with_option(plain, kRecordedRoute, 0);
   const Frame twice = with_option(once, kRecordedRoute, 0);
   const Frame error = error_about(with_option(once, kRecordedRoute, 9));
-  EXPECT_EQ(Function(kReject).pass(twice, error).kind, kAnswer);
-  EXPECT_NE(Function(kReject).pass(once, error).kind, kAnswer);
+  EXPECT_EQ(Function(kReject).pass(twice, error).kind, kForgotten);
+  EXPECT_EQ(Function(kReject).pass(once, error).kind, kUnknown);
 }
 
 // What a function makes of an error about the first of these packets, whose copies have been given up.
@@ -448,6 +450,62 @@ TEST(AtomicFragments, NoFunctionMayPutTheirHeaderOn) {
     for (const uint8_t id : {0, 7})
       EXPECT_EQ(Function(kPacketPermissions).pass(plain, atomic(plain, id)).kind, kUnknown);
     EXPECT_TRUE(is_allowed(Function(kNormalize).pass(atomic(plain, 7), atomic(plain, 8))));
+  }
+}
+
+TEST(Errors, N408_AResetThatFillsInAnOptionIsInDoubt) {
+  const auto multipath = [](const Frame& frame, uint16_t contents) {
+    return lab::rewritten(with_mss(frame, contents), [](Frame& bytes) { bytes[kIpAt + 40] = 30; });
+  };
+  const Frame syn = multipath(segment(kInner, 0, 0, 0, kTcpSyn), 1);
+  const Frame answer = reset(reversed(kInner), 0, 1001);
+  EXPECT_EQ(Function(kReject).pass(syn, multipath(answer, 1)).kind, kAnswer);
+  EXPECT_EQ(Function(kReject).pass(syn, multipath(answer, 2)).kind, kForgotten);
+}
+
+// Its quote is cut or padded to 128 bytes, and an interface's index follows (RFC 4884 and 5837).
+Frame extended(const Frame& error, bool states_length) {
+  const Parsed packet = parse(error);
+  const bool is_six = packet.connection.family == 6;
+  return lab::rewritten(error, [&](Frame& bytes) {
+    const size_t icmp = kIpAt + packet.transport;
+    bytes.resize(icmp + 8 + 128);
+    if (states_length) bytes[icmp + (is_six ? 4 : 5)] = is_six ? 16 : 32;
+    Frame extension{0x20, 0, 0, 0, 0, 8, 2, 8, 0, 0, 0, 7};
+    store<uint16_t>(&extension[2], ~fold(sum_words(extension)));
+    bytes.insert(bytes.end(), extension.begin(), extension.end());
+    store_be16(&bytes[kIpAt + (is_six ? 4 : 2)], bytes.size() - kIpAt - (is_six ? kIpv6Size : 0));
+  });
+}
+
+TEST(Errors, H814_OneWithAnExtensionIsInDoubtIfItsQuoteIsRight) {
+  for (const auto& [ends, states_length] :
+       {std::pair(udp(kInner), true), {udp(kInner), false}, {kSix, true}}) {
+    for (const auto& [sent, other] : {std::pair(segment(ends, 0, 32), segment(ends, 1, 32)),
+                                      {segment(ends, 0, 900), segment(ends, 1, 900)},
+                                      {fragments(ends, 1480)[0], fragments(ends, 1480, 10)[0]}}) {
+      const Frame error = extended(error_about(sent), states_length);
+      const Frame forged = extended(error_about(other), states_length);
+      EXPECT_EQ(Function(kReject).pass(sent, error).kind, kForgotten);
+      EXPECT_EQ(late_answer({sent}, error), kForgotten);
+      EXPECT_EQ(Function(kReject).pass(sent, forged).kind, kUnknown);
+      EXPECT_EQ(late_answer({sent}, forged), kUnknown);
+      EXPECT_EQ(Function(kNat).pass(sent, error).lacks, kReject);
+      EXPECT_EQ(Function(kPacketPermissions).pass(error, with_last_byte_flipped(error)).kind, kUnknown);
+    }
+  }
+}
+
+TEST(Errors, N380_EachUnjoinedFragmentExcusesOneErrorHoweverLate) {
+  for (const Nanos wait : {270 * kSecond, 3600 * kSecond}) {
+    Function function(kReject);
+    const Frame first = fragments(udp(kInner), 1480)[0];
+    function.enter(first);
+    for (uint16_t id = 100; function.now < wait; function.now += 10 * kSecond)
+      function.enter(fragments(udp(kInner), 1480, id++)[0]);
+    EXPECT_EQ(function.leave(unjoined(fragments(udp(kInner), 1480, 10)[0])).kind, kUnknown);
+    EXPECT_EQ(function.leave(unjoined(first)).kind, kForgotten);
+    EXPECT_EQ(function.leave(unjoined(first)).kind, kUnknown);
   }
 }
 

@@ -334,5 +334,55 @@ TEST(Lookalikes, KeepalivesFromBeforeTheWitnessLeaveNoneOver) {
   });
 }
 
+TEST(Lookalikes, H833_EverySegmentOfAnAlteredStreamIsNamed) {
+  for (const uint32_t offset : {0, 4321}) {
+    for (const size_t altered_at : {0, 99}) {
+      Function function(kNat | kNormalize);
+      size_t named = 0;
+      for (uint32_t nth = 0; nth < 2000; ++nth) {
+        lab::PacketSpec spec{.connection = kInner,
+                             .payload = stream(3 * nth, 100),
+                             .ip_id = static_cast<uint16_t>(nth + 1),
+                             .tcp_seq = 1000 + 100 * nth,
+                             .tcp_ack = 7};
+        function.enter(lab::build_frame(spec));
+        spec.connection = kOuter;
+        spec.tcp_seq += offset;
+        const Interior::Tie tie = function.leave(lab::rewritten(
+            lab::build_frame(spec), [&](Frame& bytes) { bytes[kIpAt + 40 + altered_at] ^= 1; }));
+        named += tie.kind == kUnknown && name_of(tie, kOuter) == kInner;
+      }
+      EXPECT_EQ(named, 2000) << offset << " " << altered_at;
+    }
+  }
+}
+
+// Three connections' keepalives are inside together, and leave from these ports. Returns how many are in
+// doubt.
+size_t leave_together(Function& nat, const std::vector<uint16_t>& ports, Nanos pause = 250 * kMillisecond) {
+  nat.now += pause;
+  for (const uint16_t port : {1, 2, 3}) nat.enter(keepalive(kInner, port));
+  return std::ranges::count_if(
+      ports, [&](uint16_t port) { return !is_allowed(nat.leave(keepalive(kOuter, port))); });
+}
+
+TEST(Lookalikes, U12_ConnectionsThatSendNothingElseKeepOneTranslationEach) {
+  for (const Nanos pause : {250 * kMillisecond, 20 * kSecond}) {
+    for (const std::vector<uint16_t>& odd : {std::vector<uint16_t>{11, 11, 13}, {11, 99, 13}, {99}}) {
+      Function nat(kNat);
+      EXPECT_EQ(leave_together(nat, {11, 12, 13}, pause), 0);
+      EXPECT_EQ(leave_together(nat, {13, 11, 12}, pause), 0);
+      EXPECT_GT(leave_together(nat, odd, pause), 0);
+    }
+  }
+}
+
+TEST(Lookalikes, TheyMayBeBlockedOrBeginAnewAfterASilence) {
+  Function nat(kNat);
+  for (const std::vector<uint16_t>& ports : {std::vector<uint16_t>{12}, {12, 11}, {}, {13, 12, 11}})
+    EXPECT_EQ(leave_together(nat, ports), 0);
+  EXPECT_EQ(leave_together(nat, {21, 22, 11}, 26 * kSecond), 0);
+}
+
 }  // namespace
 }  // namespace cw::packet::played

@@ -410,5 +410,22 @@ TEST(Pieces, ResentSegmentsThatOverlapMayBeCutInAnyOrder) {
   }
 }
 
+Frame with_dont_fragment(const Frame& frame) {
+  return lab::rewritten(frame, [&](Frame& bytes) { bytes[kIpAt + 6] |= 0x40; });
+}
+
+TEST(Fragments, N2424_APacketMayBeCutOnceItsFlagIsCleared) {
+  for (const Connection& ends : {udp(kInner), kInner}) {
+    const Frame whole =
+        with_dont_fragment(lab::build_frame({.connection = ends, .payload = stream(0, 4000), .ip_id = 9}));
+    std::vector<Frame> cut = fragments(ends, 1480);
+    EXPECT_EQ(Function(kNormalize).recut({whole}, cut), Counts(1, 0));
+    EXPECT_EQ(Function(kNat).recut({whole}, cut), Counts(0, 3));
+    EXPECT_EQ(Function({.allowed = kNormalize, .most_bytes = 1}).recut({whole}, cut), Counts(0, 0));
+    for (Frame& fragment : cut) fragment = with_dont_fragment(fragment);
+    EXPECT_EQ(Function(kNormalize).recut({whole}, cut), Counts(0, 3));
+  }
+}
+
 }  // namespace
 }  // namespace cw::packet::played

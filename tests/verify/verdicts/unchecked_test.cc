@@ -48,5 +48,42 @@ TEST(Unchecked, H824_H833_APacketThatANatPassesUntranslatedIsNoOverflowAndNoPoli
   EXPECT_THAT(chain.saved().verdicts, Not(Contains(testing::Field(&Verdict::policy_sends, Not(0)))));
 }
 
+// Packet 700 is in the `odd` VLAN, and all others in the `usual` one. 0 is none.
+Change in_vlans(uint8_t usual, uint8_t odd, bool is_routed = false) {
+  return [=](Frame frame, uint32_t nth) {
+    if (const uint8_t vlan = nth == 700 ? odd : usual) frame.insert(frame.begin() + 12, {0x81, 0, 0, vlan});
+    frame[11] ^= is_routed ? 1 : 0;
+    return frame;
+  };
+}
+
+TEST(Unchecked, H804_AFrameThatLeavesItsConnectionsVlanIsNotVouchedFor) {
+  for (const auto [enters, usual, odd] :
+       {std::array<uint8_t, 3>{30, 30, 40}, {30, 30, 0}, {0, 0, 40}, {30, 40, 30}}) {
+    for (const bool is_routed : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} to {} and {}, routed {}", enters, usual, odd, is_routed));
+      PlayedChain chain;
+      const Nanos sent = chain.tap(0).steady_wall() + 1400 * kMillisecond;
+      play(chain, in_vlans(enters, enters), in_vlans(usual, odd, is_routed));
+      EXPECT_EQ(chain.block_of(20000, sent).reason, Reason::kUncheckedChange);
+    }
+  }
+}
+
+TEST(Unchecked, H804_NorIsOneThatANatMoves) {
+  PlayedChain chain(1, {"nat"});
+  const Change leaves = [](const Frame& frame, uint32_t nth) {
+    return in_vlans(30, 40)(masqueraded(frame), nth);
+  };
+  EXPECT_EQ(play(chain, in_vlans(30, 30), leaves), std::set{Reason::kUncheckedChange});
+}
+
+TEST(Unchecked, AFunctionMayMoveAWholeVlan) {
+  for (const auto [enters, leaves] : {std::array<uint8_t, 2>{30, 30}, {30, 40}, {30, 0}, {0, 40}}) {
+    PlayedChain chain;
+    EXPECT_THAT(play(chain, in_vlans(enters, enters), in_vlans(leaves, leaves)), IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace cw::lab

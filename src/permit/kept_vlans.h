@@ -1,0 +1,47 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "packet/parser.h"
+#include "packet/sighting.h"
+#include "permit/recent_table.h"
+
+namespace cw::packet {
+
+// The VLANs into which a function has been sending frames, which is how it must go on. A router may choose
+// one for each connection. A bridge keeps the link addresses, and may choose one for each pair of those.
+//
+// A route may change, so a frame that breaks this is in doubt, and no finding.
+class KeptVlans {
+ public:
+  static constexpr Nanos kMemory = 25 * kSecond;  // After the last frame that went that way.
+
+  // Where a frame is on its link.
+  struct Place {
+    static Place of(Bytes frame, const Parsed& outermost);
+    bool operator==(const Place&) const = default;
+
+    Vlans vlans{};
+    uint32_t addresses = 0;  // A hash.
+  };
+
+  struct Entry {
+    bool operator==(const Entry&) const = default;
+
+    Place place;
+    Tag connection = 0;
+  };
+
+  // Whether a frame that entered as one of these may leave so. It learns only from a sole entry.
+  bool admit(std::span<const Entry> entries, const Place& left, Nanos time);
+
+ private:
+  struct Choice {
+    Vlans vlans{};
+    Nanos used = 0;
+  };
+
+  RecentTable<Choice> choices_{kMemory};
+};
+
+}  // namespace cw::packet

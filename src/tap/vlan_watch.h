@@ -1,0 +1,42 @@
+#pragma once
+
+#include "packet/bytes.h"
+#include "permit/kept_vlans.h"
+
+namespace cw::tap {
+
+// Holds a live function to its VLANs (permit/kept_vlans.h). Most chains have no tags, so a witness makes this
+// only at the first tagged frame.
+class VlanWatch {
+ public:
+  // With `had_untagged`, frames have left the function, and nothing says whose they were.
+  VlanWatch(Nanos now, bool had_untagged) : learns_until_(had_untagged ? now + kLearning : kLongAgo) {}
+
+  // All take Ethernet frames.
+  static bool is_tagged(Bytes frame) {
+    const uint16_t type = frame.size() < packet::kEthernetSize ? 0 : packet::load_be16(&frame[12]);
+    return type != packet::kEtherIpv4 && type != packet::kEtherIpv6 &&
+           packet::parse(frame).connection.vlans != Vlans{};
+  }
+  void enter(Bytes frame, Digest digest, Tag connection, Nanos time);
+  // Whether the frame may leave in its VLANs. It holds all or the rest of the one that `entered`, or a piece.
+  bool admit(Bytes frame, Digest entered, bool is_piece, Nanos time);
+
+ private:
+  using KeptVlans = packet::KeptVlans;
+
+  // For so long the connections that were untagged get to show it, and no frame may gain a tag.
+  static constexpr Nanos kLearning = 2 * kSecond;
+  static constexpr size_t kMostEntries = 16;
+
+  struct Copies {
+    boost::container::small_vector<KeptVlans::Entry, 1> entries;  // They all differ.
+    uint32_t inside = 0;
+  };
+
+  Nanos learns_until_;
+  packet::RecentTable<Copies> inside_{KeptVlans::kMemory};  // By digest.
+  KeptVlans kept_;
+};
+
+}  // namespace cw::tap
