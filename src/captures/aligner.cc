@@ -34,6 +34,12 @@ void Aligner::add(Landmark landmark) {
   if (run_ends_) run_ends_->add(landmark);
 }
 
+void Aligner::enter(const Passage& passage) {
+  inside_.enter(class_of(passage.digest), {passage.bounds, passage.time, passage.clock});
+  while (!ahead_.empty() && ahead_.front().bounds.lo <= last_.lo) ahead_.pop_front();
+  ahead_.push_back(passage);
+}
+
 bool Aligner::have_packet(size_t index) {
   while (waiting_.size() <= index && !source_ended_) {
     std::optional<CapturedPacket> packet = source_();
@@ -222,6 +228,7 @@ std::optional<Aligner::Placed> Aligner::next() {
     place_anchor(placed);
   } else if (!place_between(placed)) {
     place_unknown(placed);
+    if (!run_ends_) follow_its_connection(placed);
   }
   placed.bounds.lo = std::max(placed.bounds.lo, last_.lo);
   placed.bounds.hi = std::max(placed.bounds.hi, placed.bounds.lo);

@@ -9,6 +9,7 @@
 #include "captures/landmarks.h"
 #include "captures/lookalikes.h"
 #include "captures/run_ends.h"
+#include "captures/slips.h"
 #include "verify/spells.h"
 
 namespace cw::verify {
@@ -39,6 +40,7 @@ class Aligner {
 
     // It is a copy that fits its place only if another is missing or extra, or if the clock is wrong.
     bool unsure = false;
+    std::optional<Nanos> slipped_since;  // See Slips.
 
     // If it matched none and is an altered packet: when that was sent, whatever the clock says.
     Spells::Spell sent{};
@@ -54,9 +56,12 @@ class Aligner {
 
   // Needs `by_markers`. See RunEnds.
   void note_equal_totals() { run_ends_->note_equal_totals(); }
+  void note_longest_hold(Nanos hold) { slips_.allow_for(hold); }
 
   // A packet at the point just before.
-  void enter(Digest digest, Bounds bounds) { inside_.enter(class_of(digest), bounds); }
+  void enter(const Passage& passage);
+  // The hop from there may drop packets.
+  void note_policy_drops() { may_drop_ = true; }
 
   // Nothing at the capture's end, or once it is unrelated().
   std::optional<Placed> next();
@@ -120,6 +125,7 @@ class Aligner {
   void place_anchor(Placed& placed);
   bool place_between(Placed& placed);
   void follow_its_entry(Placed& placed);
+  void follow_its_connection(Placed& placed);
   void note_in_order(Nanos clock, Nanos time);
   bool is_late(Nanos sent, Nanos since_last) const;
   void note_if_held(Placed& placed, Landmark landmark);
@@ -133,6 +139,9 @@ class Aligner {
   bool source_ended_ = false;
   Landmarks landmarks_;
   Inside inside_;
+  std::deque<Passage> ahead_;  // Those that entered after the frontier.
+  Slips slips_;
+  bool may_drop_ = false;
   std::deque<Landmark> markers_;  // Those that have not been passed.
   std::optional<RunEnds> run_ends_;
   Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.

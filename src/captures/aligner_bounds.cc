@@ -98,9 +98,37 @@ void Aligner::place_unknown(Placed& placed) const {
                                                                           : time};
 }
 
+// One connection's path may be faster than the anchors'. So an unknown packet may be its connection's next,
+// altered, if that one does not come.
+void Aligner::follow_its_connection(Placed& placed) {
+  constexpr size_t kMostUnknown = 64;  // Longer stretches have wide bounds anyway.
+  if (!anchor_->landmark || anchor_->index > kMostUnknown || placed.packet.tie > packet::TieKind::kSame)
+    return;
+  const Nanos until = placed.bounds.hi + kOvertakenLimit;
+  cover(until, kMaxCover);
+  const auto first = std::ranges::partition_point(
+      ahead_, [&](const Passage& each) { return each.bounds.lo <= placed.bounds.lo; });
+  const auto last = first + std::min<ptrdiff_t>(ahead_.end() - first, kMostLooks);
+  const auto found = std::ranges::find(first, last, placed.packet.digested.tag, &Passage::tag);
+  if (found == last || found->bounds.lo <= placed.bounds.hi || found->bounds.lo > until) return;
+  const Passage next = *found;
+  for (size_t index = 1;
+       have_packet(index) && waiting_[index].clock <= placed.packet.clock + 2 * kOvertakenLimit; ++index) {
+    if (index == 2 * kMostLooks || class_of(waiting_[index].digested.digest) == class_of(next.digest)) return;
+  }
+  placed.bounds.hi = next.bounds.lo;
+}
+
 void Aligner::place_anchor(Placed& placed) {
   const Landmark landmark = *anchor_->landmark;
   const Nanos clock = placed.packet.clock;
+  // Without an entry, only the count says which copy ends a run.
+  if (run_ends_ && landmark.run_count != 0 && run_ends_->is_repeated(placed.packet)) {
+    placed.slipped_since = slips_.note(0, landmark.time, clock - landmark.time, landmark.run_count);
+  } else if (run_ends_) {
+    slips_.anchor(clock - landmark.time);
+  }
+
   if (landmark.time >= landmarks_.frontier()) {
     note_in_order(clock, landmark.time);
     const Nanos moved = offset_ ? std::abs(clock + *offset_ - landmark.time) : 0;
@@ -146,7 +174,7 @@ bool Aligner::place_between(Placed& placed) {
 void Aligner::follow_its_entry(Placed& placed) {
   Bounds& bounds = placed.bounds;
   const uint64_t name = class_of(placed.packet.digested.digest);
-  std::optional<Bounds> entry;
+  std::optional<Inside::Entry> entry;
   for (const Nanos until : {bounds.hi, bounds.hi + kOvertakenLimit}) {
     if (until > bounds.hi && !placed.due) break;
     cover(until, kMaxCover);
@@ -157,7 +185,13 @@ void Aligner::follow_its_entry(Placed& placed) {
   const Digest digest = placed.packet.digested.digest;
   // The core knows a packet that went round a NAT by its digest, which is not its family's.
   placed.packet.doubtful |= !entry && placed.due && lookalikes_.family_of(digest) != digest;
-  if (!entry || entry->lo <= bounds.hi) return;
+  if (!entry) return;
+  if (const Nanos delay = placed.packet.clock - entry->clock; anchor_->index == 0) {
+    slips_.anchor(delay);
+  } else if (!may_drop_) {
+    placed.slipped_since = slips_.note(name, entry->time, delay);
+  }
+  if (entry->lo <= bounds.hi) return;
   placed.unsure = !copies_of(placed.packet).times.empty();
   bounds.hi = placed.unsure ? bounds.hi + kOvertakenLimit : entry->lo;
 }

@@ -50,6 +50,17 @@ FILE* open_maybe_gzip(const std::string& path, bool& cut_off) {
   return fopencookie(new Gzip{file, &cut_off}, "r", {.read = read_gzip, .close = close});
 }
 
+// libpcap cuts each frame to its file's snap length, which some writers exceed. This returns that field as it
+// is stored, and leaves 0 to be read in its place, which stands for the most.
+uint32_t hide_snap_size(FILE* file) {
+  std::array<uint32_t, 5> header{};
+  const size_t size = std::fread(header.data(), 1, sizeof header, file);
+  const uint32_t stated = std::exchange(header.back(), 0);
+  for (size_t at = size; at > 0; --at)
+    std::ungetc(reinterpret_cast<const uint8_t*>(header.data())[at - 1], file);
+  return stated;
+}
+
 std::string explain(std::string_view pcap_error) {
   return std::string(pcap_error.ends_with(std::strerror(EBADMSG)) ? "its gzip data is corrupt" : pcap_error);
 }
@@ -109,6 +120,7 @@ Status CaptureReader::start(FILE* file) {
     format_.link_type = *link_type;
     return {};
   }
+  const uint32_t stated = hide_snap_size(file);
   std::array<char, PCAP_ERRBUF_SIZE> error{};
   handle_.reset(pcap_fopen_offline_with_tstamp_precision(file, PCAP_TSTAMP_PRECISION_NANO, error.data()));
   if (!handle_) {
@@ -116,6 +128,9 @@ Status CaptureReader::start(FILE* file) {
     return Error{Code::kInvalid, error.data()};
   }
   format_ = {pcap_datalink(handle_.get()), pcap_snapshot(handle_.get())};
+  if (stated != 0)
+    format_.snap_size =
+        std::min<uint32_t>(pcap_is_swapped(handle_.get()) ? __builtin_bswap32(stated) : stated, INT_MAX);
   return {};
 }
 

@@ -222,7 +222,9 @@ void CaptureSet::check_envelopes(Stream<ManifestRun> manifest, Recording& record
       trial.envelopes = &counter;
       std::ignore = verify_recording(trial, [](const Verdict&) {});
     }
-    return counter.take_habits();
+    LinkHabits habits = counter.take_habits();
+    habits.receivers.take_names_of(named_);
+    return habits;
   });
 }
 
@@ -266,6 +268,7 @@ LinkHabits CaptureSet::read_first(const CaptureInput& first, const std::vector<C
     }
     habits = std::move(originals_->link_habits);
     habits.read_again();
+    habits.receivers.take_names_of(named_);
   }
   reconcilers_.clear();
   originals_.reset();
@@ -289,20 +292,24 @@ Status CaptureSet::open_streams(const CaptureInput& first, const std::vector<Cap
     if (i >= skipped) {
       const Result<CaptureInput> ordered = in_true_order(captures[i], own, first, compared, digester_);
       if (!ordered) return ordered.error();
+      const pb::Function& function =
+          i % 2 == 1 ? recording.chain.functions(i / 2) : pb::Function::default_instance();
+      const bool is_exit = i + 1 == captures.size();
       packets = reconciled(
           *ordered, reference,
           {.point = i + 1 - skipped,
            .after_function = i % 2 == 1,
-           .before_change = i % 2 == 0 && i + 1 < captures.size() &&
-                            (permissions_of(recording.chain.functions(i / 2)) & (kNat | kNormalize)) != 0,
-           .is_exit = i + 1 == captures.size(),
-           .may_drop = i % 2 == 1 && recording.chain.functions(i / 2).may_drop(),
-           .may_send = i % 2 == 1 && recording.chain.functions(i / 2).may_send(),
-           .allowed = i % 2 == 1 ? static_cast<Permissions>(permissions_of(recording.chain.functions(i / 2)) &
-                                                            (kPacketPermissions | kFlush))
-                                 : Permissions{0},
+           .before_change =
+               i % 2 == 0 && !is_exit && (permissions_of(recording.chain.functions(i / 2)) & kRewrites) != 0,
+           .is_exit = is_exit,
+           .may_drop = function.may_drop(),
+           .may_send = function.may_send(),
+           .allowed = static_cast<Permissions>(permissions_of(function) & (kPacketPermissions | kFlush)),
+           .extras = static_cast<Permissions>(permissions_of(function) & (kLinkTalk | kTrailer)),
            .behind_nat = layout.is_behind_nat(i + 1),
-           .of_chain = allowed_});
+           .of_chain = allowed_,
+           .next = is_exit ? nullptr : &surveys_.at(captures[i + 1].name),
+           .exit = &surveys_.at(captures.back().name)});
       if (!packets) return packets.error();
     }
     recording.captures.push_back(

@@ -27,12 +27,16 @@ void CaptureStage::add(Landmark landmark) {
   if (covered_ != kForever) aligner_.add(landmark);
 }
 
-void CaptureStage::enter(Digest digest, Bounds bounds) {
-  if (covered_ != kForever) aligner_.enter(digest, bounds);
+void CaptureStage::enter(const Passage& passage) {
+  if (covered_ != kForever) aligner_.enter(passage);
 }
 
 Status CaptureStage::step() {
-  while (const std::optional<Aligner::Placed> placed = aligner_.next()) {
+  while (std::optional<Aligner::Placed> placed = aligner_.next()) {
+    if (CapturedPacket& packet = placed->packet; packet.may_be_lookalike) {
+      if (!lookalikes_.are_several(packet.fixed_contents)) packet.fixed_contents = 0;
+      packet.doubtful |= packet.fixed_contents != 0;
+    }
     const size_t held_before = held_.size();
     log(*placed);
     if (held_.size() == held_before) continue;
@@ -63,6 +67,8 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   const bool too_late = placed.held && *placed.due <= excused_until_;
   if (placed.packet.doubtful || too_late) doubts_.add(placed);
   if (placed.unsure) doubts_.add(placed, Reason::kIdenticalCopies);
+  if (placed.slipped_since)
+    doubts_.add({Reason::kIdenticalCopies}, *placed.slipped_since, placed.time + kOvertakenLimit);
   if (placed.packet.only_doubt || too_late) return;
   for (const Watch& watch : watches_) watch(&placed);
   excuse_missed(last_ ? last_->bounds.lo : 0, placed.bounds.hi, placed.packet.lost_before);
@@ -74,7 +80,7 @@ void CaptureStage::log(const Aligner::Placed& placed) {
   if (!placed.due || placed.by_marker)
     lookalikes_.add(digested.digest, placed.packet.fixed_contents, placed.time);
   log_.add(digested.at(clock), digested.connection);
-  note_bounds(digested.digest, placed.bounds);
+  note_passage({digested.digest, digested.tag, placed.bounds, placed.time, clock});
   log_ties(placed.packet);
   if (const uint32_t untied = placed.packet.untied; untied > 0)
     verifier_.add(point_,

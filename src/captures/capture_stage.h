@@ -20,7 +20,9 @@ class CaptureStage : public Stage {
 
   // From the earlier stages.
   void add(Landmark landmark);
-  void enter(Digest digest, Bounds bounds);
+  void enter(const Passage& passage);
+  void note_longest_hold(Nanos hold) { aligner_.note_longest_hold(hold); }
+  void note_policy_drops() { aligner_.note_policy_drops(); }
 
   // `watch` hears of each packet before the verifier does, and then of null.
   using Watch = std::function<void(const Aligner::Placed*)>;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/permissions.h"
+#include "captures/receivers.h"
 #include "packet/digester.h"
 #include "permit/tie.h"
 
@@ -21,10 +22,11 @@ struct LinkChange {
   uint64_t resettable = 0;  // The field, if a link may give every packet the same value there.
   uint64_t like = 0;        // The field, and what it held if it is a mark.
   uint64_t how = 0;
-  uint64_t exactly = 0;             // Where `how` leaves a choice, the one that was made.
-  uint64_t given = 0;               // What the field held, on which that choice may depend.
-  std::array<uint32_t, 2> hosts{};  // It may depend on one of these too.
-  uint64_t pair = 0;                // Or on both the source and the destination.
+  uint64_t exactly = 0;                       // Where `how` leaves a choice, the one that was made.
+  uint64_t given = 0;                         // What the field held, on which that choice may depend.
+  std::array<uint32_t, 2> hosts{};            // It may depend on one of these too.
+  uint64_t pair = 0;                          // Or on both the source and the destination.
+  std::optional<Receivers::Choice> receiver;  // If the change is to that.
 };
 
 struct Uncovered;
@@ -36,11 +38,12 @@ struct CapturedPacket {
   bool doubtful = false;     // The captures cannot show that all of it is unchanged.
   bool of_entry = false;     // It stands for a packet of the entry capture.
   bool killed = false;       // Set only in the first capture, without an entry: it could not be delivered.
-  uint32_t most_merged = 1;  // The most packets that a frame has held so far.
+  uint32_t most_merged = 1;  // The most packets that have depended on one frame so far.
 
   // See Lookalikes. If there is a NAT, it is set in the first capture, and wherever a doubt is about them
   // all.
   uint64_t fixed_contents = 0;
+  bool may_be_lookalike = false;  // If several packets have those contents, they are all in doubt.
 
   std::vector<LinkChange> changes;            // Only until the Reconciler has judged them.
   std::shared_ptr<const Uncovered> envelope;  // Set only where `killed` may be.

@@ -2,6 +2,7 @@
 
 #include <zlib.h>
 
+#include "packet/enveloper.h"
 #include "packet/service_header.h"
 #include "packet/vxlan.h"
 
@@ -49,8 +50,16 @@ bool ends_inside(const Parsed& packet) {
          (packet.ether_type != packet::kEtherArp || packet.body.size() < kArpSize);
 }
 
-// A service header, or VXLAN on a port of its own. layers_of() must not know these, since manifests name
-// packets by it.
+std::optional<Parsed> service_header_in(const Parsed& datagram, Bytes payload) {
+  constexpr uint16_t kVxlanGpePort = 4790;
+  constexpr uint8_t kGpeServiceHeader = 4;
+  if (wrap_of(datagram) == Wrap::kTunnel) return packet::inside_tunnel(datagram);
+  if (datagram.connection.dest_port != kVxlanGpePort || payload[3] != kGpeServiceHeader) return std::nullopt;
+  return packet::parse_body(payload.subspan(packet::kVxlanSize), packet::kEtherNsh);
+}
+
+// A service header, a UDP tunnel that holds one, or VXLAN on a port of its own. layers_of() must not know
+// these, since manifests name packets by it.
 std::optional<Parsed> look_further(const Parsed& outer) {
   if (packet::has_service_header(outer)) {
     const Bytes rest = outer.body.subspan(std::min<size_t>(4 * (outer.body[1] & 0x3f), outer.body.size()));
@@ -61,9 +70,12 @@ std::optional<Parsed> look_further(const Parsed& outer) {
                      : packet::parse_body(whole, next == 1 ? packet::kEtherIpv4 : packet::kEtherIpv6);
   }
   const Bytes payload = outer.body.subspan(outer.payload);
-  if (outer.connection.proto != packet::kUdp || outer.fragment || payload.size() < packet::kVxlanSize ||
-      packet::load_be32(payload.data()) != packet::kVxlanHasVni << 24 || payload[7] != 0)
+  if (outer.connection.proto != packet::kUdp || outer.fragment || payload.size() < packet::kVxlanSize)
     return std::nullopt;
+  if (const std::optional<Parsed> inner = service_header_in(outer, payload);
+      inner && packet::has_service_header(*inner))
+    return inner;
+  if (packet::load_be32(payload.data()) != packet::kVxlanHasVni << 24 || payload[7] != 0) return std::nullopt;
   const Parsed inner = packet::parse(payload.subspan(packet::kVxlanSize));
   return inner.cut == outer.cut ? std::optional(inner) : std::nullopt;
 }
@@ -73,11 +85,15 @@ packet::Layers all_layers_of(const Parsed& outermost) {
   while (layers.size() < packet::Layers::capacity()) {
     std::optional<Parsed> inner = packet::look_inside(layers.back());
     if (!inner) inner = look_further(layers.back());
-    if (!inner || inner->connection.family == 0) break;
+    const std::optional<Parsed> ip =
+        inner && packet::has_service_header(*inner) ? look_further(*inner) : inner;
+    if (!inner || !ip || ip->connection.family == 0) break;
     layers.push_back(*inner);
   }
   return layers;
 }
+
+bool is_ip(const Parsed& layer) { return layer.connection.family != 0; }
 
 // For one of those layers that has another inside.
 Wrap wrap_around(const Parsed& layer) {
@@ -95,6 +111,7 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
   packet::Layers layers = all_layers_of(packet::parse(sent, frame.link));
   vitals = Vitals::of(layers.back());
   mend_length(layers, frame.link);
+  const bool is_mended = partial || bytes.size() != frame.bytes.size();
   outer = inner = layers.back();
 
   // Netfilter's log and a switch's mirror cut a packet before it is captured, and some tools lose its wire
@@ -106,11 +123,22 @@ Dissected::Dissected(const packet::CapturedFrame& frame, const packet::Digester&
     wraps.push_back(wrap_between(layer->connection, wrap));
     wrapping = hash_of(wrapping, wraps.back());
     cut_by_copying |= wrap == Wrap::kMirror;
-    if (wrap == Wrap::kMirror) continue;
-    if (tunnels.empty()) outer = *layer;
-    const auto is_ip = [](const Parsed& each) { return each.connection.family != 0; };
-    add_tunnel({&*layer, &*std::find_if(layer + 1, layers.end() - 1, is_ip) + 1}, digester);
+    if (wrap != Wrap::kMirror && tunnels.empty()) outer = *layer;
+    const Tunnel tunnel =
+        tunnel_of({&*layer, &*std::find_if(layer + 1, layers.end() - 1, is_ip) + 1}, digester);
+    if (wrap == Wrap::kMirror) {
+      mirrors.push_back(tunnel);
+    } else {
+      tunnels.push_back(tunnel);
+    }
   }
+  if (const Parsed& first = *std::find_if(layers.begin(), layers.end() - 1, is_ip);
+      frame.link != Link::kNflog && !first.body.empty() && !is_mended) {
+    const Bytes rest = packet::trailer_of(sent, first);
+    trailer_size = rest.size();
+    trailer = hash_bytes(rest);
+  }
+
   const bool ends_early = frame.wire_size > bytes.size() || frame.fills_snap_length;
   snapped = (ends_early && (ends_inside(inner) || outer.cut)) || (cut_by_copying && inner.cut) ||
             (frame.link == Link::kNflog && inner.connection.family == 0 && ends_inside(inner));
@@ -163,7 +191,7 @@ bool looks_merged(const Dissected& frame) {
 }
 
 // From the tunnel to the next IP header.
-void Dissected::add_tunnel(std::span<const Parsed> layers, const packet::Digester& digester) {
+Tunnel Dissected::tunnel_of(std::span<const Parsed> layers, const packet::Digester& digester) const {
   const Parsed& tunnel = layers.front();
   const Parsed& inside = layers.back();
   Vitals state = Vitals::of(tunnel);
@@ -186,7 +214,7 @@ void Dissected::add_tunnel(std::span<const Parsed> layers, const packet::Digeste
   if (tunnel.connection.family == 4) packet::store<uint16_t>(&header[2], 0);
   packet::store<uint16_t>(&header[4], 0);
   if (tunnel.connection.proto == packet::kUdp) packet::store<uint16_t>(&header[tunnel.transport + 4], 0);
-  tunnels.push_back({wraps.back(), digester.digest(around).digest, whole, state});
+  return {wraps.back(), digester.digest(around).digest, whole, state};
 }
 
 Digest Dissected::digest_of_first(size_t size, const packet::Digester& digester) const {

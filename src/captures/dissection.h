@@ -35,6 +35,7 @@ struct Dissected {
   packet::Parsed outer;  // The outermost tunnel, or else the same as `inner`.
   packet::Parsed inner;
   boost::container::small_vector<Tunnel, 1> tunnels;  // Outermost first.
+  std::vector<Tunnel> mirrors;
   Wraps wraps;            // Hashes of the addresses of each tunnel and mirror, outermost first.
   uint64_t wrapping = 0;  // Of all those; 0 with none.
 
@@ -51,6 +52,10 @@ struct Dissected {
   uint64_t tail = 0;
   bool partial = false;  // The tail was more segments, left for an offload, and `inner` now includes it.
 
+  // Of all that follows the outermost packet, but for zero padding and a check sequence.
+  uint32_t trailer_size = 0;
+  uint64_t trailer = 0;  // A hash.
+
   uint64_t sender = 0;   // A hash of the link's source address, if it has one.
   uint64_t vantage = 0;  // Differs for each interface, direction and netfilter hook.
   Nanos clock = 0;
@@ -58,7 +63,7 @@ struct Dissected {
 
  private:
   void mend_length(packet::Layers& layers, packet::Link link);
-  void add_tunnel(std::span<const packet::Parsed> layers, const packet::Digester& digester);
+  Tunnel tunnel_of(std::span<const packet::Parsed> layers, const packet::Digester& digester) const;
 };
 
 // Whether the frame shows an offload's traces, and so may stand for several packets on the wire.

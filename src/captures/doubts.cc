@@ -76,7 +76,8 @@ std::optional<Doubts::Cause> Doubts::take_cause(const Verdict& verdict) {
 void Doubts::apply(Verdict& verdict) {
   std::optional<Cause> cause = take_cause(verdict);
   const auto is_excused = [&](const Finding& finding) {
-    return finding.where == unentered_ && (finding.kind != Kind::kInject || !shows_time_);
+    return finding.where == unentered_ &&
+           (finding.kind != Kind::kInject || !shows_time_ || overlap(explained_, verdict));
   };
   if (std::erase_if(verdict.findings, is_excused) > 0 && verdict.findings.empty()) {
     cause = {Reason::kNoEvidence};

@@ -37,6 +37,9 @@ class Doubts {
     shows_time_ = shows_time;
   }
 
+  // This stretch has packets too many on that hop, and a neighbouring one is short of them.
+  void explain_surplus(Nanos from, Nanos to) { explained_.add(from, to); }
+
   // About the blocks of this stretch of the timeline.
   void add(const Cause& cause, Nanos from, Nanos to) { spells_[cause].add(from, to); }
 
@@ -66,6 +69,7 @@ class Doubts {
   std::map<Cause, Spells> spells_;
   std::optional<std::string> unentered_;
   bool shows_time_ = false;
+  Spells explained_;
   std::set<Nanos> wall_offsets_{0};
 };
 

@@ -78,6 +78,8 @@ Driver::Driver(const Recording& recording)
 
 void Driver::add_watches(const Recording& recording) {
   if (!recording.entry) captures_.front()->watch(std::bind_front(&FirstLinkWatch::arrived, &first_link_));
+  // A manifest's times are from before the holds.
+  if (!recording.entry) captures_.front()->note_longest_hold(recording.chain.max_delay_us() * kMicrosecond);
   if (recording.envelopes)
     captures_.front()->watch(std::bind_front(&EnvelopeCheck::arrived, recording.envelopes));
   size_t in = 0;
@@ -85,6 +87,7 @@ void Driver::add_watches(const Recording& recording) {
     if (function.may_drop()) {
       FunctionWatch& watch = functions_.emplace_back(doubts_, function, recording.captures[in].missed_some);
       captures_[in]->watch(std::bind_front(&FunctionWatch::entered, &watch));
+      captures_[in + 1]->note_policy_drops();
       captures_[in + 1]->watch(std::bind_front(&FunctionWatch::left, &watch));
     }
     in += 2;
@@ -120,8 +123,8 @@ Stage::Context Driver::context_of(size_t point) {
   const auto announce = [this, point](Landmark landmark) {
     for (const auto& later : std::span(captures_).subspan(point)) later->add(landmark);
   };
-  const auto pass_on = [this, point](Digest digest, Bounds bounds) {
-    if (point < captures_.size()) captures_[point]->enter(digest, bounds);
+  const auto pass_on = [this, point](const Passage& passage) {
+    if (point < captures_.size()) captures_[point]->enter(passage);
   };
   return {verifier_, doubts_, lookalikes_, point, announce, pass_on};
 }

@@ -13,6 +13,8 @@ constexpr uint8_t kIpInIp = 4;
 constexpr uint8_t kIpv6InIp = 41;
 constexpr uint8_t kRouting = 43;
 constexpr size_t kLongestTag = 32;
+constexpr std::array kPlainProtocols{packet::kTcp, packet::kUdp, packet::kIcmp, packet::kIcmp6,
+                                     packet::kSctp};
 
 bool holds_ip(const Parsed& packet) {
   return packet.connection.proto == kIpInIp || packet.connection.proto == kIpv6InIp;
@@ -27,6 +29,24 @@ std::optional<Parsed> ip_at(Bytes bytes) {
   return std::nullopt;
 }
 
+// The IP packet that ends with this datagram, but for padding and a check sequence.
+std::optional<Parsed> ip_in_udp(const Parsed& packet) {
+  constexpr size_t kLongestHeaders = 96;
+  constexpr size_t kMostAfter = 30;
+  if (packet.connection.proto != packet::kUdp || packet.fragment) return std::nullopt;
+  const size_t end = stated_size(packet);
+  for (size_t at = packet.payload;
+       at <= packet.payload + kLongestHeaders && at + packet::kIpv4Size <= packet.body.size(); ++at) {
+    const Bytes ip = packet.body.subspan(at);
+    // IPv6 has no checksum, so it must fit more exactly.
+    const bool fits = ip[0] >> 4 == 4
+                          ? end - at - packet::load_be16(&ip[2]) <= kMostAfter
+                          : ip[0] >> 4 == 6 && end - at == packet::kIpv6Size + packet::load_be16(&ip[4]);
+    if (const std::optional<Parsed> inner = fits ? ip_at(ip) : std::nullopt) return inner;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Form form_of(const Dissected& frame) {
@@ -37,6 +57,10 @@ Form form_of(const Dissected& frame) {
   if (packet.connection.family == 6 && packet.body[6] == kRouting && packet.transport > packet::kIpv6Size)
     return {hash_of(kRouting, packet.body[packet::kIpv6Size + 3]), "packets at one segment of an IPv6 route"};
   if (holds_ip(packet)) return {hash_of(kIpInIp, kIpInIp, packet.connection.proto), "IP-in-IP packets"};
+  if (ip_in_udp(packet))
+    return {hash_of(0, packet::kUdp), "IP packets in a kind of UDP that is not read, such as TZSP or GTP-U"};
+  if (const uint8_t proto = packet.connection.proto; std::ranges::count(kPlainProtocols, proto) == 0)
+    return {hash_of(0, proto), "packets of an IP protocol that is not read, such as ESP or L2TP"};
   return {};
 }
 
@@ -45,6 +69,7 @@ Core::Core(const Dissected& frame) : packet_(frame.inner) {
        ++tag)
     packet_ = ip_at(packet_.body.subspan(tag)).value_or(packet_);
   if (holds_ip(packet_)) packet_ = ip_at(packet_.body.subspan(packet_.transport)).value_or(packet_);
+  packet_ = ip_in_udp(packet_).value_or(packet_);
 }
 
 // A route changes the destination.

@@ -7,14 +7,14 @@ constexpr size_t kMinSweepPeriod = 1 << 12;
 
 }  // namespace
 
-void Inside::enter(uint64_t name, Bounds bounds) { coming_.emplace_back(name, bounds); }
+void Inside::enter(uint64_t name, Entry entry) { coming_.emplace_back(name, entry); }
 
-std::optional<Bounds> Inside::leave(uint64_t name, Nanos since, Nanos until) {
+std::optional<Inside::Entry> Inside::leave(uint64_t name, Nanos since, Nanos until) {
   const auto found = classes_.find(name);
   if (found == classes_.end()) return std::nullopt;
   auto& [all, gone] = found->second;
   while (gone + 1 < all.size() && all[gone].hi < since) ++gone;
-  const Bounds oldest = all[gone];
+  const Entry oldest = all[gone];
   if (oldest.lo > until) return std::nullopt;
   if (++gone == all.size()) {
     classes_.erase(found);

@@ -20,6 +20,7 @@ void Lookalikes::add(Digest digest, uint64_t fixed_contents, Nanos time) {
   if (fixed_contents == 0) return;
   Member& latest = by_contents_.try_emplace(fixed_contents, digest).first->second;
   latest.time = time;
+  latest.has_others |= latest.family != digest;
   if (latest.family != digest) by_digest_[digest] = latest;
 }
 

@@ -22,6 +22,12 @@ class Lookalikes {
     return found == by_digest_.end() ? digest : found->second.family;
   }
 
+  // Whether packets that differ have these contents.
+  bool are_several(uint64_t fixed_contents) const {
+    const auto found = by_contents_.find(fixed_contents);
+    return found != by_contents_.end() && found->second.has_others;
+  }
+
   // No point has a packet from before this time left. They are forgotten in time.
   void forget_before(Nanos time);
 
@@ -29,6 +35,7 @@ class Lookalikes {
   struct Member {
     Digest family = 0;
     Nanos time = 0;  // Of the latest.
+    bool has_others = false;
   };
 
   boost::unordered_flat_map<uint64_t, Member> by_contents_;

@@ -74,6 +74,7 @@ struct Original {
   // As later points had it, for the other ends of their links; and what differed, until it is passed on.
   std::vector<std::pair<size_t, Uncovered>> uncovered;
   std::vector<LinkChange> changes;
+  std::vector<std::pair<size_t, uint64_t>> trailers;  // Where the end of a link had another.
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
   Cover* cover_at(size_t at) {

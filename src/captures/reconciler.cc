@@ -30,18 +30,23 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
       recut_(originals, place_.point, !place_.after_function),
       other_subnet_(survey.on_another_subnet_than(reference)),
       other_ttls_(survey.is_routed_from(reference)),
+      exit_is_bridged_(!place_.exit->on_another_subnet_than(reference) &&
+                       !place_.exit->is_routed_from(reference)),
+      adds_trailers_(place_.next != nullptr && survey.adds_trailers(*place_.next)),
       interior_(digester, {.allowed = place_.allowed,
                            .segments_free = true,
                            .is_gone =
                                [this](const packet::Interior::Packet& packet) {
                                  return is_gone(*Given::of(packet).original);
                                },
-                           .timing_of = std::bind_front(&Reconciler::timing_of, this)}) {
+                           .timing_of = std::bind_front(&Reconciler::timing_of, this)}),
+      tunnels_(digester, {.allowed = place_.allowed}) {
   const auto pair_with = [&](const Survey& earlier) {
     pairs_.push_back({earlier,
                       {survey.wrappings, earlier.wrappings},
                       {earlier.wrappings, survey.wrappings},
-                      survey.recuts_datagrams_of(earlier)});
+                      survey.recuts_datagrams_of(earlier),
+                      survey.shares_mirrors_with(earlier)});
     other_forms_ |= survey.differs_in_forms_from(earlier);
   };
   pair_with(reference);
@@ -111,6 +116,7 @@ bool Reconciler::step() {
   const bool is_tied = tied.kind != packet::TieKind::kUnknown && tied.kind != packet::TieKind::kForgotten &&
                        !is_only_recut(tied);
   Match found = is_tied ? Match() : match(waiting_.front());
+  if (may_be_shifted(waiting_.front(), found.pieces)) found.pieces.clear();
   if (place_.allowed == 0 && found.whole == nullptr && found.pieces.empty()) {
     if (searched_ == 0) searched_ = search();
     // It may be a packet that an earlier capture was the first to hold.
@@ -134,6 +140,7 @@ bool Reconciler::step() {
     Original::Cover seen{.doubtful = !compared || frame.snapped ||
                                      fit(frame, *original, true) == Likeness::kDoubtful};
     if (compared) note_health(frame, *original, Offloads::Cut::kAsItWas, seen);
+    seen.doubtful |= is_odd_around(frame, *original);
     note_uncovered(frame, *original, true);
     take(frame, *original, seen);
   } else if (!found.pieces.empty()) {
@@ -248,24 +255,6 @@ bool Reconciler::same_packet(const Dissected& frame, const Dissected& original) 
   return frame.digest_of_first(both, digester_) == original.digest_of_first(both, digester_);
 }
 
-// Of all that is around the innermost packet. A tunnel that both captures have is covered like that packet.
-Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool whole) const {
-  const Dissected& first = original.packet;
-  const Pair& pair = pairs_[original.point];
-  whole = whole && !frame.snapped && !first.snapped;
-  for (size_t depth = 1; depth <= std::min(frame.tunnels.size(), first.tunnels.size()); ++depth) {
-    const Tunnel& ours = *(frame.tunnels.end() - depth);
-    const Tunnel& theirs = *(first.tunnels.end() - depth);
-    if (ours.ends == theirs.ends && (whole ? ours.whole != theirs.whole : ours.header != theirs.header))
-      return Likeness::kChanged;
-  }
-  const bool tails_fit = (whole && frame.tail == first.tail) ||
-                         (frame.tail == 0 ? first.tail == 0 || first.partial || pair.earlier.has_trailers()
-                                          : first.tail == 0 && !frame.partial && survey_.has_trailers());
-  return std::max(OwnWraps::compare(frame, pair.ours, first, pair.theirs),
-                  tails_fit ? Likeness::kSame : Likeness::kDoubtful);
-}
-
 Original* Reconciler::find(const Dissected& frame) const {
   Original* same = find_same(frame);
   return same == nullptr && other_forms_ ? find_in_another_form(frame) : same;
@@ -377,6 +366,7 @@ void Reconciler::note_route(const Dissected& frame, const Dissected& original) {
 
 void Reconciler::take(const Dissected& frame, Original& original, const Original::Cover& seen) {
   original.taken |= uint32_t{1} << place_.point;
+  most_merged_ = std::max(most_merged_, 1 + original.merged.size());
   const Dissected& first = original.packet;
   note_route(frame, first);
   const auto excuse = [&](std::string_view what) {
@@ -384,6 +374,9 @@ void Reconciler::take(const Dissected& frame, Original& original, const Original
   };
   if (!seen.ranges.empty() && !seen.changed) excuse("been cut or joined");
   if (frame.wrapping != first.wrapping) excuse("gained, lost or changed a tunnel");
+  if (frame.wrapping == first.wrapping &&
+      !std::ranges::equal(frame.mirrors, first.mirrors, {}, &Tunnel::header, &Tunnel::header))
+    excuse("other headers on their mirror");
   if (seen.health <= first.identity.health && !frame.snapped && !first.snapped && seen.ranges.empty() &&
       std::ranges::count(frame.vitals.checksums, Checksum::kUnfinished) !=
           std::ranges::count(first.vitals.checksums, Checksum::kUnfinished))
@@ -422,10 +415,17 @@ bool Reconciler::stays_on_its_link(Chatter chatter) const {
 }
 
 void Reconciler::pass_unknown(Dissected frame, packet::Interior::Tie tie) {
-  // A function's own chatter is no injection unless it leaves the chain.
+  // A neighbour's own chatter counts only if it leaves the chain.
   if (frame.chatter != Chatter::kNone && !reference_.hears(frame) && pairs_[0].ours.explain(frame) &&
-      (!place_.is_exit || stays_on_its_link(frame.chatter)))
+      (place_.is_exit
+           ? stays_on_its_link(frame.chatter)
+           : frame.chatter == Chatter::kOneLink || !exit_is_bridged_ || !place_.exit->has_chatter(frame)))
     return originals_.excuses.add(0, place_.point, "been added by a neighbour, as with LLDP or ARP");
+
+  if (frame.chatter != Chatter::kNone && place_.after_function && tie.kind == packet::TieKind::kUnknown &&
+      !pairs_.back().earlier.has_chatter(frame))
+    tie = (place_.extras & kLinkTalk) != 0 ? packet::Interior::Tie{packet::TieKind::kChatter}
+                                           : packet::Interior::Tie{.lacks = kLinkTalk};
   if (tie.kind == packet::TieKind::kUnknown) excuse_if_untiable(frame, tie);
   name_as_sent(frame, tie);
   // A piece's health is passed on to its packet, so an offload must not read as harm.

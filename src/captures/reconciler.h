@@ -10,6 +10,7 @@
 #include "captures/recut.h"
 #include "captures/survey.h"
 #include "permit/interior.h"
+#include "permit/kept_vlans.h"
 #include "verify/limits.h"
 
 namespace cw::verify {
@@ -31,8 +32,11 @@ class Reconciler {
     bool may_drop = false;  // These are that function's.
     bool may_send = false;
     Permissions allowed = 0;
+    Permissions extras = 0;  // kLinkTalk and kTrailer, which `allowed` leaves out.
     bool behind_nat = false;
-    Permissions of_chain = 0;  // What any of its functions is allowed.
+    Permissions of_chain = 0;      // What any of its functions is allowed.
+    const Survey* next = nullptr;  // Of the capture after this one, if any.
+    const Survey* exit = nullptr;
     std::vector<Reconciler*> earlier;
   };
 
@@ -64,6 +68,7 @@ class Reconciler {
     OwnWraps ours;
     OwnWraps theirs;
     bool recuts_datagrams;
+    bool shares_mirrors;
     std::optional<Nanos> offset;  // From this capture's clock to that one's.
   };
 
@@ -110,6 +115,7 @@ class Reconciler {
   void note_sure_tie(const Dissected& frame, const Original& original);
   void excuse_if_untiable(const Dissected& frame, packet::Interior::Tie& tie) const;
   void doubt_lookalikes(const Dissected& frame);
+  bool may_be_shifted(const Dissected& frame, const std::vector<Piece>& pieces) const;
   packet::Interior::Tie tie(const Dissected& frame);
   packet::Interior::Tie tie_in_reach(const Dissected& frame);
   bool is_only_recut(const packet::Interior::Tie& tie) const;
@@ -117,6 +123,12 @@ class Reconciler {
   bool take_tied(Dissected& frame, packet::Interior::Tie& tie);
   void note_unfinished(const packet::Interior::Tie& tie);
   void name_as_sent(Dissected& frame, const packet::Interior::Tie& tie);
+
+  // These are in reconciler_around.cc.
+  Likeness fit(const Dissected& frame, const Original& original, bool whole) const;
+  std::optional<Likeness> fit_changed_tunnel(const Dissected& frame, const packet::Interior::Packet& entered);
+  bool is_odd_around(const Dissected& frame, Original& original);
+  bool has_own_trailer(const Dissected& frame, const Original& original);
 
   // These are in reconciler_pieces.cc.
   std::vector<Piece> pieces_of(const Dissected& frame) const;
@@ -132,7 +144,6 @@ class Reconciler {
   Original* find_same(const Dissected& frame) const;
   Original* find_in_another_form(const Dissected& frame) const;
   bool same_packet(const Dissected& frame, const Dissected& original) const;
-  Likeness fit(const Dissected& frame, const Original& original, bool whole) const;
   void note_health(const Dissected& frame, const Original& original, Offloads::Cut cut,
                    Original::Cover& seen) const;
 
@@ -157,6 +168,8 @@ class Reconciler {
   bool reconciles_ = false;  // Some frame has taken another identity than its own.
   bool other_subnet_;
   bool other_ttls_;
+  bool exit_is_bridged_;  // It is on the reference's subnet.
+  bool adds_trailers_;
   bool may_recut_datagrams_ = false;  // A NAT before this point may have been given them in other sizes.
   bool other_forms_ = false;          // Than some earlier capture.
 
@@ -164,6 +177,8 @@ class Reconciler {
   std::optional<packet::Interior> all_read_;  // See enter_those_of().
   uint64_t next_read_ = 0;
   Twins twins_;
+  packet::Interior tunnels_;  // Of the outer packets whose inner ones have been tied.
+  packet::KeptVlans kept_vlans_;
   GuessedEnds guessed_ends_;
   uint64_t noted_ = 0;                                       // The serial of the next Original to join those
   std::multimap<Nanos, std::shared_ptr<Original>> outside_;  // that are not yet due to enter it.

@@ -30,6 +30,11 @@ bool keeps_frames_whole(const Cover& cover, const Cover& part) {
 
 std::vector<Piece> Reconciler::pieces_of(const Dissected& frame) const {
   std::vector<Piece> pieces = recut_.pieces_of(frame, whereabouts_of(frame), reached_ - kOvertakenLimit);
+  // With no sign of an offload, a segment that has other bytes after its own was lengthened, and not merged.
+  const auto is_strange = [](const Piece& piece) { return piece.original == nullptr || piece.altered; };
+  if (pieces.size() > 1 && !frame.inner.fragment && most_merged_ == 1 && !looks_merged(frame) &&
+      std::ranges::count_if(pieces, is_strange) + 1 == std::ssize(pieces))
+    return {};
   for (Piece& piece : pieces) {
     if (piece.original == nullptr) continue;
     const Dissected& original = piece.original->packet;
@@ -71,7 +76,9 @@ Reconciler::Match Reconciler::match(const Dissected& frame) const {
 
 void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) {
   std::vector<Original::Part> parts;
-  most_merged_ = std::max(most_merged_, pieces.size());
+  size_t packets = pieces.size();
+  for (const Piece& piece : pieces) packets += piece.original != nullptr ? piece.original->merged.size() : 0;
+  most_merged_ = std::max(most_merged_, packets);
   const bool merged = pieces.size() > 1 && !frame.inner.fragment;
   for (const Piece& piece : pieces) {
     if (piece.original == nullptr) {
@@ -80,13 +87,14 @@ void Reconciler::take_pieces(Dissected frame, const std::vector<Piece>& pieces) 
       continue;
     }
     Original& original = *piece.original;
+    const bool is_odd = is_odd_around(frame, original);
     const bool begins = original.cover_at(place_.point) == nullptr;
     if (begins) original.covers.push_back({.point = place_.point, .fragment_id = piece.fragment_id});
     Cover& cover = *original.cover_at(place_.point);
     cover.ranges.emplace_back(piece.from, piece.to);
     cover.size += piece.to - piece.from;
     cover.altered |= piece.altered;
-    cover.doubtful |= piece.doubtful || frame.snapped;
+    cover.doubtful |= piece.doubtful || frame.snapped || is_odd;
     note_health(frame, original, merged ? Offloads::Cut::kMerged : Offloads::Cut::kOther, cover);
     note_uncovered(frame, original, false);
     cover.last_clock = clock_;

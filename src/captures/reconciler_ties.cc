@@ -209,15 +209,29 @@ void Reconciler::excuse_if_untiable(const Dissected& frame, Interior::Tie& tie) 
   if (may_recut_datagrams_ && frame.inner.connection.proto == packet::kUdp) {
     tie = {.kind = TieKind::kForgotten, .stands_for = UINT32_MAX};
   } else if (std::ranges::any_of(pairs_, is_cut_otherwise)) {
-    tie = {.kind = TieKind::kForgotten, .stands_for = 1};
+    tie = {.kind = TieKind::kForgotten, .stands_for = looks_merged(frame) ? UINT32_MAX : 1};
   }
+}
+
+// A segment with other numbers seems to be cut from its neighbours, and what was not captured cannot say
+// otherwise. So one that cannot be tied is believed only if it goes on where the stream has come to.
+bool Reconciler::may_be_shifted(const Dissected& frame, const std::vector<Piece>& pieces) const {
+  if (pieces.empty() || (place_.allowed & kNormalize) == 0 || frame.inner.connection.proto != packet::kTcp)
+    return false;
+  Interior::Tie tie;
+  excuse_if_untiable(frame, tie);
+  return tie.kind == TieKind::kForgotten && std::ranges::any_of(pieces, [&](const Piece& piece) {
+           if (piece.original == nullptr || piece.altered) return true;
+           const Original::Cover* cover = piece.original->cover_at(place_.point);
+           return piece.from != (cover != nullptr ? cover->size : 0);
+         });
 }
 
 // The frame was last passed on, and may be any of them.
 void Reconciler::doubt_lookalikes(const Dissected& frame) {
   CapturedPacket& passed = *ready_.back();
   passed.fixed_contents = fixed_contents(frame, place_.of_chain, digester_);
-  passed.doubtful |= passed.fixed_contents != 0;
+  passed.may_be_lookalike = true;
 }
 
 // At kLongAgo an Interior allows for packets from before the captures began. That would excuse any altered
@@ -340,13 +354,18 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   if (tie.kind == TieKind::kUnknown || tie.entered.empty()) return false;
   for (const Interior::Packet* entered : tie.entered) pass_unheard(original_of(*entered).number);
   const size_t first_passed = ready_.size();
-  const bool same = tie.kind == TieKind::kSame;
+  bool same = tie.kind == TieKind::kSame;
   const Original& chosen = original_of(*tie.entered.front());
   if (chosen.of_reference && (!tie.guess || sure_offsets_.empty())) note_sure_tie(frame, chosen);
   std::vector<Left> left;
   for (const Interior::Packet* entered : tie.entered) {
     Original& given = original_of(*entered);
-    const Likeness around = fit(frame, given, same);
+    Likeness around = fit(frame, given, same);
+    if (const auto outer = around != Likeness::kSame ? fit_changed_tunnel(frame, *entered) : std::nullopt) {
+      around = *outer;
+      same = false;
+    }
+    if (is_odd_around(frame, given)) around = std::max(around, Likeness::kDoubtful);
     Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
                          .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};
     using enum Offloads::Cut;
@@ -381,7 +400,9 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   note_unfinished(tie);
   const uint64_t contents =
       (place_.allowed & kNat) != 0 ? fixed_contents(frame, place_.of_chain, digester_) : 0;
-  if (contents != 0 && guessed_ends_.is_one_too_many({contents, chosen.packet.tag, frame.tag, chosen.time}))
+  if (contents != 0 &&
+      (guessed_ends_.is_one_too_many({contents, chosen.packet.tag, frame.tag, chosen.time}) ||
+       tie.entered.front()->doubtful))
     doubt_lookalikes(frame);
   const Original& first = *left.front().first;
   frame.identity = ready_[first_taken]->digested;

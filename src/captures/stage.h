@@ -23,7 +23,7 @@ class Stage {
     Lookalikes& lookalikes;
     size_t point = 0;
     std::function<void(Landmark)> announce;       // To all the stages that follow.
-    std::function<void(Digest, Bounds)> pass_on;  // To the next one, for each packet.
+    std::function<void(const Passage&)> pass_on;  // To the next one, for each packet.
   };
 
   virtual ~Stage() = default;
@@ -67,10 +67,10 @@ class Stage {
         log_(logs_.begin({}, kSettingsVersion, kLongAgo)) {}
 
   // Call it after adding each packet to the log.
-  void note_bounds(Digest digest, Bounds bounds) {
+  void note_passage(const Passage& passage) {
     bounds_.resize(log_.open_run() + 1 - first_bounded_);
-    bounds_.back().push_back(bounds);
-    pass_on_(digest, bounds);
+    bounds_.back().push_back(passage.bounds);
+    pass_on_(passage);
   }
 
   // The packets that have been logged may all have passed by this time.
@@ -92,7 +92,7 @@ class Stage {
   Lookalikes& lookalikes_;
   size_t point_;
   std::function<void(Landmark)> announce_;
-  std::function<void(Digest, Bounds)> pass_on_;
+  std::function<void(const Passage&)> pass_on_;
   tap::Logs logs_;
   tap::Log& log_;
   Nanos covered_ = kLongAgo;

@@ -35,6 +35,12 @@ class SnappedReader : public packet::FrameReader {
   std::set<size_t> sizes_;
 };
 
+size_t trailer_past_padding(const Dissected& frame) {
+  constexpr size_t kPaddedBody = 46;
+  const size_t body = frame.outer.body.size();
+  return std::max(body + frame.trailer_size, kPaddedBody) - std::max(body, kPaddedBody);
+}
+
 // A first fragment shows its ports, though the parser gives it none.
 bool begins_tunnel_packet(const packet::Parsed& packet) {
   if (!packet.fragment || packet.body.size() < packet.transport + packet::kUdpSize) return false;
@@ -115,6 +121,13 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   }
   tails += frame.tail != 0 && !frame.partial;
   uncovered_sum += hash_of(frame.digest, Uncovered::of(frame, true).hash());
+  for (const Tunnel& mirror : frame.mirrors) {
+    if (mirrored_.size() < kMaxHabitKeys) mirrored_.insert(hash_of(frame.digest, mirror.whole));
+  }
+  if (frame.trailer_size != 0) {
+    if (++trailers_ < kMaxHabitKeys) trailed_.insert(hash_of(frame.digest, frame.trailer));
+    ++trailer_sizes_[trailer_past_padding(frame)];
+  }
   offloads.note(frame);
   note_segment(frame);
   if (frame.inner.connection.family != 0) ip_bytes_ += stated_size(frame.inner);
@@ -156,6 +169,22 @@ void Survey::note_segment(const Dissected& frame) {
                     stated_size(packet)};
   const Segment before = std::exchange(segments_[now.start % segments_.size()], now);
   cut_twice += before.start == now.start && before.vantage != now.vantage && before.size != now.size;
+}
+
+bool Survey::shares(const Hashes& ours, const Hashes& theirs) {
+  const uint64_t both = std::ranges::count_if(ours, [&](uint64_t each) { return theirs.contains(each); });
+  return both != 0 && is_large(both, std::min(ours.size(), theirs.size()));
+}
+
+bool Survey::adds_trailers(const Survey& next) const {
+  return nearly_all(trailers_, frames - snapped) && !shares(trailed_, next.trailed_);
+}
+
+// A short frame is padded either before it gets a tag, or after.
+bool Survey::has_usual_trailer(const Dissected& frame) const {
+  return std::ranges::any_of(trailer_sizes_, [&](const auto& each) {
+    return trailer_past_padding(frame) <= each.first && is_large(each.second, trailers_);
+  });
 }
 
 bool Survey::is_routed_from(const Survey& other) const {
@@ -206,7 +235,12 @@ bool Survey::recuts_datagrams_of(const Survey& other) const {
 
 std::optional<std::string_view> Survey::form_beyond(const Survey& other) const {
   for (const auto& [key, form] : forms_) {
-    if (form.frames >= std::max(kHabit, frames / kFormShare) && !other.forms_.contains(key)) return form.name;
+    // If the other has next to nothing in their place, they were dropped or added, and wrap none of its
+    // frames.
+    const bool may_wrap =
+        other.frames >= frames - form.frames + std::min(form.frames, other.frames) / kFormShare;
+    if (may_wrap && form.frames >= std::max(kHabit, frames / kFormShare) && !other.forms_.contains(key))
+      return form.name;
   }
   return std::nullopt;
 }

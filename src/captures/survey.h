@@ -47,6 +47,19 @@ class Survey {
   // Whether the capture has this chatter, or any of its kind from its sender.
   bool hears(const Dissected& chatter) const;
 
+  // Whether it has this very frame of chatter.
+  bool has_chatter(const Dissected& chatter) const {
+    return subnet_chatter_.contains(chatter.digest) || link_chatter_.contains(chatter.digest);
+  }
+
+  // Whether both have the same packets in the same mirror headers. These are then the traffic's own, since a
+  // switch that mirrors two ports numbers each copy anew.
+  bool shares_mirrors_with(const Survey& other) const { return shares(mirrored_, other.mirrored_); }
+
+  // Whether nearly every frame has a trailer, and `next`, at the other end of a link, does not have the same.
+  bool adds_trailers(const Survey& next) const;
+  bool has_usual_trailer(const Dissected& frame) const;
+
   // Whether both have chatter of one subnet, and none from the same sender.
   bool on_another_subnet_than(const Survey& other) const;
 
@@ -101,6 +114,7 @@ class Survey {
 
   static Result<Survey> read(const CaptureInput& input, const packet::Digester& digester);
   void note(const packet::CapturedFrame& captured, const Dissected& frame);
+  static bool shares(const Hashes& ours, const Hashes& theirs);
   void note_segment(const Dissected& frame);
   bool has_datagrams_beyond(const Survey& other) const;
 
@@ -115,6 +129,10 @@ class Survey {
   boost::unordered_flat_map<uint64_t, FormCount> forms_;
   Hashes link_chatter_;  // Senders and digests.
   Hashes subnet_chatter_;
+  Hashes mirrored_;  // The first frames in mirrors, with their headers.
+  Hashes trailed_;   // The first with trailers.
+  Counts trailer_sizes_;
+  uint64_t trailers_ = 0;
 };
 
 }  // namespace cw::verify

@@ -64,7 +64,7 @@ Status TaggerStage::read_entry(const tap::Run& run) {
     const Nanos time = std::min(packet->clock + offset, run.last);
     log_.add(digested.at(time), digested.connection);
     lookalikes_.add(digested.digest, packet->fixed_contents, time);
-    note_bounds(digested.digest, {time, time});
+    note_passage({digested.digest, digested.tag, {time, time}, time, packet->clock});
     announce_({lookalikes_.family_of(digested.digest), time});
     doubts_.sent(*packet, time);
   }

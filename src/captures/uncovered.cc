@@ -139,6 +139,8 @@ Uncovered Uncovered::of(const Dissected& frame, bool whole) {
   return parts;
 }
 
+uint32_t Uncovered::hash_of_address(Bytes address) { return hash_bytes(address); }
+
 uint64_t Uncovered::hash() const {
   return hash_of(values, rests ? hash_of(rests->front().padding, rests->front().trailer) : 0);
 }
@@ -153,6 +155,10 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
     ++in_connections_[key_in(tag, key)];
   };
   if (!links_counted_) ++on_links_[link];
+  // Where the first capture shows no receiver, the sender tells the two directions apart.
+  const Receivers::Choice receiver{hash_of(link, before.receiver != 0 ? before.receiver : after.sender),
+                                   after.receiver, after.destination};
+  if (!links_counted_) receivers.count(receiver);
   const auto note_field = [&](size_t field, std::optional<uint32_t> from, std::optional<uint32_t> to,
                               uint64_t given, uint64_t choice) {
     if (!from || !to) return;
@@ -177,7 +183,8 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
                             hash_of(how, given, 0),
                             {field == kReceiver ? after.destination : after.source,
                              field == kSender ? after.source : after.destination},
-                            hash_of(after.source, after.destination)};
+                            hash_of(after.source, after.destination),
+                            field == kReceiver && choice != 0 ? std::optional(receiver) : std::nullopt};
     changes.push_back(change);
     count(how);
     count(change.exactly);
@@ -262,6 +269,8 @@ bool LinkHabits::is_usual_choice(const LinkChange& change) const {
 }
 
 bool LinkHabits::is_habit(const LinkChange& change) const {
+  if (change.receiver && receivers.is_named(*change.receiver)) return true;
+  if (change.receiver && !receivers.needs_no_name(*change.receiver)) return false;
   if (const auto results = results_.find(change.resettable);
       results != results_.end() && !results->second.vary)
     return true;

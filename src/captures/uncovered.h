@@ -26,6 +26,7 @@ struct Uncovered {
 
   // Unless it is `whole`, the frame is compared with one of another length.
   static Uncovered of(const Dissected& frame, bool whole);
+  static uint32_t hash_of_address(Bytes address);
 
   // One way to divide what follows the packet.
   struct Rest {
@@ -71,6 +72,8 @@ class LinkHabits {
   // Whether it befell nearly all like packets of its connection, and many and a tenth of the link's; or else
   // every packet leaves the link with that value.
   bool is_habit(const LinkChange& change) const;
+
+  Receivers receivers;
 
  private:
   using Counts = boost::unordered_flat_map<uint64_t, uint64_t>;

@@ -31,6 +31,7 @@ void FunctionWatch::left(const Aligner::Placed* placed) {
   }
   // The function's own packets do not show that it forwards.
   using enum packet::TieKind;
+  if (placed->packet.tie == kChatter) return;
   if (!placed->due && (placed->packet.tie == kSame || placed->packet.tie == kUnknown)) {
     // The verifier looks for its original only near the time that the clock gave it.
     if (!may_send_) doubts_.add({.of_policy_drops = true}, placed->sent.from, placed->sent.to);
@@ -57,7 +58,7 @@ void FirstLinkWatch::sent(const tap::Run& run) {
 void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
   if (placed != nullptr) {
     const CapturedPacket& packet = placed->packet;
-    ++seen_.packets;
+    if (seen_.packets++ == 0) first_arrived_ = placed->time;
     last_arrived_ = placed->time;
     last_clock_ = packet.clock;
     if (clocks_.size() < tap::kMaxRunPackets) clocks_.push_back(packet.clock);
@@ -81,7 +82,7 @@ void FirstLinkWatch::arrived(const Aligner::Placed* placed) {
             sent.unhealthy_sum - run.unhealthy_sum, sent.packets - run.packets};
   }
   settle_debts({std::min(sent.first, last_arrived_), std::max(sent.last, last_arrived_), last_clock_,
-                -static_cast<int32_t>(sent.packets)});
+                -static_cast<int32_t>(sent.packets), first_arrived_});
   if (seen_.first != kForever && (spoilt_ || sent.unhealthy != 0 || sent.unhealthy_sum != 0))
     doubts_.add({Reason::kNoEvidence}, sent.first, sent.last);
   seen_ = {};
@@ -106,6 +107,8 @@ void FirstLinkWatch::settle_debts(Debt stretch) {
       if (came - debt.clock + debt.last - debt.first > kOvertakenLimit)
         doubts_.add({Reason::kNoEvidence}, debt.first, debt.last);
     }
+    const Debt& surplus = debt.packets < 0 ? debt : stretch;
+    doubts_.explain_surplus(std::min(surplus.first, surplus.first_arrived), surplus.last);
     const int64_t moved = debt.packets > 0 ? both : -both;
     stretch.packets += moved;
     debt.packets -= moved;

@@ -56,6 +56,7 @@ class FirstLinkWatch {
     Nanos last = 0;
     Nanos clock = 0;  // Of its last packet.
     int64_t packets = 0;
+    Nanos first_arrived = 0;
   };
 
   void settle_debts(Debt stretch);
@@ -66,6 +67,7 @@ class FirstLinkWatch {
   std::deque<Stretch> runs_;
   Stretch seen_;  // Since the last run ended. Its times are those of its killed packets.
   bool spoilt_ = false;
+  Nanos first_arrived_ = 0;
   Nanos last_arrived_ = 0;
   Nanos last_clock_ = 0;
 };

@@ -85,6 +85,10 @@ Status open_captures(const VerifyOptions& options, verify::CaptureSet& set, veri
     function->mutable_allow()->Add(grant->allow.begin(), grant->allow.end());
   }
 
+  for (const std::string& address : options.receivers) {
+    if (Status named = set.name_receiver(address); !named) return named;
+  }
+
   paths->push_back(options.exit);
   Inputs inputs;
   std::vector<verify::CaptureInput> captures;
@@ -184,7 +188,10 @@ void add_verify(CLI::App& app) {
            "Captures on both sides of a function; in chain order");
   add_list("--may-drop", options->may_drop, "NAME", "A function whose drops are policy");
   add_list("--may-send", options->may_send, "NAME", "A function whose own packets are policy");
-  add_list("--allow", options->allow, "NAME=WHAT[,WHAT]", "What a function may do: nat, normalize or reject");
+  add_list("--allow", options->allow, "NAME=WHAT[,WHAT]",
+           "What a function may do: nat, normalize, reject, link_talk, trailer or flush");
+  add_list("--receiver", options->receivers, "MAC",
+           "A next hop to which a link may send packets, if it has several");
   command.add_flag("--json", options->json, "One JSON object a line");
   command.footer(
       "Exits 1 on tampering, 2 on an error, 3 if no block is clean or some contents are unknown, else 0.");

@@ -20,6 +20,7 @@ struct VerifyOptions {
   std::vector<std::string> functions;  // "NAME=IN,OUT", in chain order.
   std::vector<std::string> may_drop;
   std::vector<std::string> may_send;
+  std::vector<std::string> receivers;
   std::vector<std::string> allow;  // "NAME=WHAT[,WHAT]".
   bool json = false;
 };

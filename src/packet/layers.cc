@@ -87,6 +87,8 @@ std::optional<Parsed> inside_gre(Bytes gre) {
   return after(gre, size, type == kErspan2 || type == kErspan3 ? kEtherBridged : type);
 }
 
+}  // namespace
+
 std::optional<Parsed> inside_tunnel(const Parsed& outer) {
   const Bytes tunnel = outer.body.subspan(outer.payload);
   if (tunnel.size() < kVxlanSize) return std::nullopt;
@@ -94,8 +96,6 @@ std::optional<Parsed> inside_tunnel(const Parsed& outer) {
   if (outer.connection.dest_port != kGenevePort) return after(tunnel, kVxlanSize, kEtherBridged);
   return after(tunnel, 8 + 4 * (tunnel[0] & 0x3f), load_be16(&tunnel[2]));
 }
-
-}  // namespace
 
 Wrap wrap_of(const Parsed& packet) {
   if (!may_wrap(packet) || packet.fragment) return Wrap::kNone;

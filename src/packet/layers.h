@@ -42,6 +42,9 @@ inline bool has_gre_checksum(const Parsed& packet) {
 // has its own, or is in a tunnel. Accepts any packet.
 std::optional<Parsed> look_inside(const Parsed& outer);
 
+// What a tunnel or a mirror says that it holds, whether or not that is known for a packet.
+std::optional<Parsed> inside_tunnel(const Parsed& outer);
+
 // A packet and all that it wraps, outermost first. Anything deeper is the last one's payload.
 using Layers = boost::container::static_vector<Parsed, 6>;
 Layers layers_of(const Parsed& outermost);

@@ -6,17 +6,6 @@
 #include "permit/keyed_hash.h"
 
 namespace cw::packet {
-namespace {
-
-boost::container::static_vector<uint64_t, 2> keys_of(const KeptVlans::Entry& entry,
-                                                     const KeptVlans::Place& left) {
-  const auto vlans = std::bit_cast<uint32_t>(entry.place.vlans);
-  if (entry.place.addresses != left.addresses || left.addresses == 0)
-    return {combined(vlans, entry.connection)};
-  return {combined(vlans, entry.connection), combined(vlans, left.addresses, 0)};
-}
-
-}  // namespace
 
 // Only Ethernet has both addresses.
 KeptVlans::Place KeptVlans::Place::of(Bytes frame, const Parsed& outermost) {
@@ -26,15 +15,22 @@ KeptVlans::Place KeptVlans::Place::of(Bytes frame, const Parsed& outermost) {
   return place;
 }
 
-bool KeptVlans::admit(std::span<const Entry> entries, const Place& left, Nanos time) {
+bool KeptVlans::admit(std::span<const Place> entries, const Place& left, uint64_t connection, Nanos time) {
+  const auto keys_of = [&](const Place& entry) {
+    const auto vlans = std::bit_cast<uint32_t>(entry.vlans);
+    boost::container::static_vector<uint64_t, 2> keys{combined(vlans, connection)};
+    if (entry.addresses == left.addresses && left.addresses != 0)
+      keys.push_back(combined(vlans, left.addresses, 0));
+    return keys;
+  };
   const auto is_kept = [&](uint64_t key) {
     const Choice* choice = choices_.find(key);
     return choice == nullptr || choice->vlans == left.vlans || time > choice->used + kMemory;
   };
-  const auto fits = [&](const Entry& entry) { return std::ranges::all_of(keys_of(entry, left), is_kept); };
+  const auto fits = [&](const Place& entry) { return std::ranges::all_of(keys_of(entry), is_kept); };
   if (std::ranges::none_of(entries, fits)) return false;
   if (entries.size() > 1) return true;
-  for (const uint64_t key : keys_of(entries.front(), left)) choices_.put(key, {left.vlans, time}, time);
+  for (const uint64_t key : keys_of(entries.front())) choices_.put(key, {left.vlans, time}, time);
   return true;
 }
 

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
 #include "packet/parser.h"
-#include "packet/sighting.h"
 #include "permit/recent_table.h"
 
 namespace cw::packet {
@@ -25,15 +22,8 @@ class KeptVlans {
     uint32_t addresses = 0;  // A hash.
   };
 
-  struct Entry {
-    bool operator==(const Entry&) const = default;
-
-    Place place;
-    Tag connection = 0;
-  };
-
-  // Whether a frame that entered as one of these may leave so. It learns only from a sole entry.
-  bool admit(std::span<const Entry> entries, const Place& left, Nanos time);
+  // Whether a frame that entered at one of these may leave so, in this connection. Only a sole one teaches.
+  bool admit(std::span<const Place> entries, const Place& left, uint64_t connection, Nanos time);
 
  private:
   struct Choice {

@@ -2,8 +2,8 @@
 
 namespace cw::tap {
 
-void VlanWatch::enter(Bytes frame, Digest digest, Tag connection, Nanos time) {
-  const KeptVlans::Entry entry{KeptVlans::Place::of(frame, packet::parse(frame)), connection};
+void VlanWatch::enter(Bytes frame, Digest digest, Nanos time) {
+  const KeptVlans::Place entry = KeptVlans::Place::of(frame, packet::parse(frame));
   const Copies* known = inside_.find(digest);
   Copies& copies = inside_.put(digest, known != nullptr ? *known : Copies(), time);
   ++copies.inside;
@@ -11,7 +11,7 @@ void VlanWatch::enter(Bytes frame, Digest digest, Tag connection, Nanos time) {
     copies.entries.push_back(entry);
 }
 
-bool VlanWatch::admit(Bytes frame, Digest entered, bool is_piece, Nanos time) {
+bool VlanWatch::admit(Bytes frame, Tag connection, Digest entered, bool is_piece, Nanos time) {
   const KeptVlans::Place left = KeptVlans::Place::of(frame, packet::parse(frame));
   const Copies* known = inside_.find(entered);
   Copies copies = known != nullptr ? *known : Copies();
@@ -20,12 +20,12 @@ bool VlanWatch::admit(Bytes frame, Digest entered, bool is_piece, Nanos time) {
     if (--copies.inside > 0) inside_.put(entered, copies, time);
   }
   const auto& entries = copies.entries;
-  const auto is_untagged = [](const KeptVlans::Entry& entry) { return entry.place.vlans == Vlans{}; };
+  const auto is_untagged = [](const KeptVlans::Place& entry) { return entry.vlans == Vlans{}; };
   if (time < learns_until_ && left.vlans != Vlans{} && std::ranges::all_of(entries, is_untagged))
     return false;
   // A broadcast may be the same on every VLAN of a trunk.
   return entries.empty() || entries.size() == kMostEntries ||
-         kept_.admit({entries.data(), entries.size()}, left, time);
+         kept_.admit({entries.data(), entries.size()}, left, connection, time);
 }
 
 }  // namespace cw::tap

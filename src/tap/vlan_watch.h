@@ -1,6 +1,9 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "packet/bytes.h"
+#include "packet/sighting.h"
 #include "permit/kept_vlans.h"
 
 namespace cw::tap {
@@ -18,9 +21,9 @@ class VlanWatch {
     return type != packet::kEtherIpv4 && type != packet::kEtherIpv6 &&
            packet::parse(frame).connection.vlans != Vlans{};
   }
-  void enter(Bytes frame, Digest digest, Tag connection, Nanos time);
+  void enter(Bytes frame, Digest digest, Nanos time);
   // Whether the frame may leave in its VLANs. It holds all or the rest of the one that `entered`, or a piece.
-  bool admit(Bytes frame, Digest entered, bool is_piece, Nanos time);
+  bool admit(Bytes frame, Tag connection, Digest entered, bool is_piece, Nanos time);
 
  private:
   using KeptVlans = packet::KeptVlans;
@@ -30,7 +33,7 @@ class VlanWatch {
   static constexpr size_t kMostEntries = 16;
 
   struct Copies {
-    boost::container::small_vector<KeptVlans::Entry, 1> entries;  // They all differ.
+    boost::container::small_vector<KeptVlans::Place, 1> entries;  // They all differ.
     uint32_t inside = 0;
   };
 

@@ -77,7 +77,7 @@ class Witness {
   }
   RecentExtras& extras();
   bool watches_vlans(Bytes frame, Nanos time);
-  bool keeps_vlans(Bytes frame, const Tied& tied, Nanos time);
+  bool keeps_vlans(Bytes frame, Tag tag, const Tied& tied, Nanos time);
 
   void leave_with_care(Bytes frame, const packet::Digested& packet, Nanos time);
   void tell_ties_of_lapses();

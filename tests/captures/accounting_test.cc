@@ -359,6 +359,9 @@ TEST_F(Accounting, AFunctionThatLetsNothingOutIsSilent) {
 }
 
 // Each changes something that no digest covers.
+// A function may make the first so many at will, but not those to a VLAN (H804) or a trailer (N1051).
+constexpr size_t kFreeChanges = 5;
+
 std::vector<Change> uncovered_changes() {
   const auto marked = [](uint8_t bits) {
     return each([=](Frame frame) {
@@ -405,7 +408,7 @@ TEST_F(Accounting, AFunctionOrALinksHabitMayChangeWhatIsUncovered) {
   for (size_t index = 0; const Change& change : uncovered_changes()) {
     SCOPED_TRACE(index++);
     const Trace odd = with_one(sent, change);
-    EXPECT_EQ(verify(odd, {{"ids", sent, odd}}).exit_code, 0);
+    EXPECT_EQ(verify(odd, {{"ids", sent, odd}}).exit_code, index <= kFreeChanges ? 0 : 3);
     EXPECT_EQ(verify(change(sent)).exit_code, 0);
     EXPECT_EQ(verify(change(sent), {{"ids", sent, sent}}).exit_code, 0);
   }
@@ -450,7 +453,9 @@ TEST_F(Accounting, K10_WithoutAnEntryOnePacketsUncoveredChangeIsNotVouchedFor) {
       EXPECT_EQ(of_victim(sent, odd), "unknown");
       EXPECT_GT(verify(odd).clean_share(sent), 0.7);
       EXPECT_EQ(of_victim(sent, odd, {{"ids", odd, odd}}), "unknown");
-      EXPECT_EQ(verify(odd, {{"ids", honest, odd}}).blocks(Outcome::kClean), clean);
+      const Verified by_function = verify(odd, {{"ids", honest, odd}});
+      EXPECT_EQ(by_function.blocks(Outcome::kClean) == clean, index <= kFreeChanges);
+      EXPECT_EQ(by_function.of(sent[kVictim].block), index <= kFreeChanges ? "clean" : "unknown");
       EXPECT_EQ(verify(change(honest)).blocks(Outcome::kClean), clean);
     }
   }

@@ -255,8 +255,7 @@ TEST_F(Captured, AFunctionsChatterIsNoInjectionUnlessItLeavesTheChain) {
   const Trace in = tag_and_cross();
   const Trace out = with_chatter(arp(), 3)(in);
   EXPECT_THAT(verify(in, {{"firewall", out, out}}).findings(), IsEmpty());
-  EXPECT_THAT(verify(out, {{"firewall", in, out}}).findings(),
-              ElementsAre(Pair("inject at firewall>exit", 6)));
+  EXPECT_THAT(verify(out, {{"firewall", in, out}}).findings(), ElementsAre(Pair("inject at firewall", 6)));
 }
 
 TEST_F(Captured, AFunctionsOwnPacketsAreKnownInALaterSnappedCapture) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "lab/traffic/random.h"
@@ -162,6 +164,47 @@ TEST_F(Keepalives, OneOfTenASecondIsBlockedAndTheExitsClockIsALittleOff) {
   verify_options_.may_drop = {"firewall"};
   const Verified verified = verify(stepped(out, 20, -5 * kMillisecond), {{"firewall", sent, out}});
   EXPECT_THAT(verified.findings(), IsEmpty());
+}
+
+class OnlyCopies : public CaptureTest {};
+
+TEST_F(OnlyCopies, N580_ADropAndAFarReplayAreNotVouchedFor) {
+  for (const Nanos period : {2 * kMillisecond, 20 * kMillisecond, 300 * kMillisecond}) {
+    Trace input;
+    for (int i = 0; i < 3000; ++i) input.push_back(made_up(kStart + i * period, 1));
+    const Trace sent = tag(input);
+    const std::string entry = verify_options_.entry;
+    for (const std::string& given : {std::string(), entry}) {
+      if (given.empty() && period == 2 * kMillisecond) continue;
+      SCOPED_TRACE(fmt::format("period {}, entry '{}'", period, given));
+      verify_options_.entry = given;
+      for (const auto [dropped, replayed] : {std::array{600, 2100}, {2100, 600}}) {
+        Trace exit = sent;
+        exit[dropped] = sent[replayed];
+        sort_by_time(exit);
+        const Verified verified = verify(exit);
+        EXPECT_THAT(verified.findings(), testing::IsEmpty()) << "An honest queue writes the same file.";
+        EXPECT_EQ(verified.of(sent[dropped].block), "unknown") << dropped;
+      }
+    }
+    EXPECT_THAT(verify(cross_reference_path(sent)).of(sent[2100].block), testing::AnyOf("clean", "intact"));
+    Trace exit = sent;
+    exit.erase(exit.begin() + 600);
+    const Verified alone = verify(exit);
+    EXPECT_THAT(alone.findings(), testing::ElementsAre(testing::Pair("drop at tagger>exit", 1)));
+    EXPECT_THAT(alone.of(sent[600].block), testing::AnyOf("tampered", "unknown"));
+  }
+}
+
+TEST_F(OnlyCopies, Open_N580_NorAreTheyWithoutAnEntryIfTheyAreCloserThanTheHolds) {
+  Trace input;
+  for (int i = 0; i < 3000; ++i) input.push_back(made_up(kStart + i * 2 * kMillisecond, 1));
+  const Trace sent = tag(input);
+  Trace exit = sent;
+  exit[2100] = sent[600];
+  sort_by_time(exit);
+  verify_options_.entry.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verify(exit).of(sent[2100].block), "unknown"), "");
 }
 
 }  // namespace

@@ -143,5 +143,47 @@ TEST_F(Entering, H819_NorForWhatAProxyBeforeItSends) {
   EXPECT_THAT(verify(out, {{"proxy", sent, in}, {"nat", in, out}}).findings(), IsEmpty());
 }
 
+TEST_F(Entering, H823_ANatThatMisdeliversADatagramWithNoLookalikeIsTold) {
+  const Trace sent = tag(bulk(ends(packet::kUdp, 1), 100)());
+  Trace out = each(lab::masqueraded)(sent);
+  Connection astray = packet::parse(out[kVictim].bytes).connection;
+  ++astray.dest[3];
+  out[kVictim].bytes = lab::with_ends(out[kVictim].bytes, astray);
+  verify_options_.allow = {"nat=nat"};
+  EXPECT_THAT(verify(out, {{"nat", sent, out}}).findings(),
+              testing::Contains(testing::Key(testing::EndsWith("at nat"))));
+}
+
+TEST_F(Entering, H830_ASnappedCaptureOfAShiftedStreamAccusesNobody) {
+  const Trace sent = tag_beside_bulk(call_traffic());
+  const Trace out = each([](const Frame& frame) {
+    if (packet::parse(frame).connection.proto != packet::kTcp) return frame;
+    return lab::rewritten(frame, [](Frame& bytes) {
+      packet::store_be32(&bytes[lab::kIpAt + 24], packet::load_be32(&bytes[lab::kIpAt + 24]) + 4321);
+    });
+  })(sent);
+  verify_options_.allow = {"box=normalize"};
+  for (const size_t kept : {54, 128}) {
+    for (const Trace& exit : {out, snapped(kept)(out)})
+      EXPECT_EQ(verify(exit, {{"box", sent, snapped(kept)(out)}}).exit_code, 3) << kept;
+  }
+}
+
+TEST_F(Entering, H831_ALostFrameExcusesAllThatANatsMergedFrameHeld) {
+  const Trace sent = tag_beside_bulk({});
+  const Trace out = each(lab::masqueraded)(sent);
+  verify_options_.allow = {"nat=nat"};
+  for (const bool says_when : {false, true}) {
+    for (size_t lost = kVictim; lost < kVictim + 3; ++lost) {
+      Trace exit = out;
+      exit.erase(exit.begin() + lost)->lost_before = says_when;
+      const Verified verified =
+          verify_file(write_pcapng("lossy", exit, {1}, !says_when), {{"nat", sent, merged(3)(out)}});
+      EXPECT_THAT(verified.findings(), IsEmpty()) << says_when << lost;
+      EXPECT_EQ(verified.of(sent[lost].block), "unknown");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cw::test

@@ -135,5 +135,16 @@ TEST_F(Tag, ADamagedManifestIsAnError) {
   }
 }
 
+class SnapLength : public CaptureTest {};
+
+TEST_F(SnapLength, H818_AFrameThatIsLongerThanItsFileSaysIsTaggedWhole) {
+  const Trace input = call_and_queries(kSecond);
+  format_.snap_size = 60;
+  const std::string file = write("short", input);
+  const Trace tagged = tag_file(file);
+  EXPECT_EQ(std::filesystem::file_size(verify_options_.entry), std::filesystem::file_size(file));
+  EXPECT_TRUE(std::ranges::equal(tagged, input, {}, &Packet::bytes, &Packet::bytes));
+}
+
 }  // namespace
 }  // namespace cw::test

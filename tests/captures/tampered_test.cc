@@ -299,5 +299,47 @@ TEST_F(Tampered, WithoutEntryAClockStepIsNotTampering) {
   }
 }
 
+class TwoPaths : public CaptureTest {
+ protected:
+  static Packet datagram(int millisecond, uint16_t port) {
+    return {kStart + millisecond * kMillisecond,
+            lab::build_frame(
+                {.connection = lab::make_connection(packet::kUdp, "192.0.2.1", port, "198.51.100.9", 7),
+                 .ip_id = static_cast<uint16_t>(millisecond + 1)})};
+  }
+
+  // Port 1's path is longer by so much.
+  static Trace crossed(Trace trace, Nanos longer) {
+    for (Packet& each : trace) each.time += packet::parse(each.bytes).connection.src_port == 1 ? longer : 0;
+    sort_by_time(trace);
+    return trace;
+  }
+};
+
+TEST_F(TwoPaths, H825_AChangeOnTheFasterIsOneModification) {
+  Trace input;
+  for (int at = 0; at < 4000; at += 10) input.push_back(datagram(at, at % 500 == 300 ? 2 : 1));
+  const Trace sent = tag(input);
+  for (const Nanos longer : {15 * kMillisecond, 200 * kMillisecond}) {
+    for (const size_t victim : {30, 180}) {
+      Trace exit = sent;
+      exit[victim].bytes = datagram(9999, 2).bytes;
+      EXPECT_THAT(verify(crossed(exit, longer)).findings(),
+                  testing::ElementsAre(testing::Pair("modify at tagger>exit", 1)));
+    }
+  }
+}
+
+TEST_F(TwoPaths, H827_WithoutAnEntryASurplusFrameMakesNoInjectionOfAnOvertaker) {
+  Trace input;
+  for (const int at : {0, 500, 665, 904, 931, 967})
+    input.push_back(datagram(at, at == 665 || at == 931 ? 2 : 1));
+  Trace exit = tag(input);
+  exit.push_back(datagram(250, 1));
+  verify_options_.entry.clear();
+  EXPECT_THAT(verify(crossed(exit, 30 * kMillisecond)).findings(),
+              testing::ElementsAre(testing::Pair("inject at tagger>exit", 1)));
+}
+
 }  // namespace
 }  // namespace cw::test

@@ -17,12 +17,13 @@ struct Routed {
     habits.read_again();
   }
 
-  LinkChange route(uint32_t host, Tag connection, uint32_t receiver) {
+  LinkChange route(uint32_t host, Tag connection, uint8_t receiver) {
     Uncovered before;
     before.values[Uncovered::kReceiver] = 0;
     before.destination = host;
     Uncovered after = before;
-    after.values[Uncovered::kReceiver] = after.receiver = receiver;
+    after.values[Uncovered::kReceiver] = after.receiver =
+        Uncovered::hash_of_address(std::array<uint8_t, 6>{2, 0, 0, 0, 0, receiver});
     std::vector<LinkChange> changes;
     habits.note(0, connection, before, after, changes);
     return changes.at(0);
@@ -35,6 +36,8 @@ struct Routed {
 
 TEST(LinkHabits, AmongManyHostsOnlyAWholeHostMayHaveARareReceiver) {
   Routed routed(100'000);
+  EXPECT_FALSE(routed.habits.is_habit(routed.whole_host)) << "N772: beside a next hop it may be a stranger.";
+  ASSERT_TRUE(routed.habits.receivers.name("02:00:00:00:00:01"));
   EXPECT_TRUE(routed.habits.is_habit(routed.whole_host));
   EXPECT_FALSE(routed.habits.is_habit(routed.odd_connection));
 }

@@ -21,6 +21,7 @@ constexpr Nanos kBlockedWait = 100 * kMillisecond;
 
 // How many traces a search without details passes over.
 constexpr uint64_t kFarReach = 8 * tap::kMaxRunPackets;
+constexpr size_t kLaterRuns = 16;
 
 bool is_brief(const PointLog::Run& run) { return run.summary.last - run.summary.first <= kBriefRun; }
 bool is_repeat(const Trace& trace) { return trace.is(Trace::kRepeat); }
@@ -188,8 +189,7 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
     return Result::kWaitsForBelow;
   traces.clear();
   // While there are sums, a cut would only take traces that they could prove to be the next run's.
-  if (unchecked) cut_by_marker(log, traces);
-  return Result::kLost;
+  return unchecked && cut_by_marker(log, traces) ? Result::kUnchecked : Result::kLost;
 }
 
 // After a run that was lost, nothing says where the next one's traces begin.
@@ -211,7 +211,8 @@ std::optional<uint64_t> Rebuilder::find_by_sum(const PointLog::Run& run) const {
 }
 
 // Takes the traces up to the one that has the run's marker, or failing that, those that came in its time.
-void Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
+// Returns whether the marker has only changed places, so that they are worth trying the MAC on.
+bool Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
   const PointLog::Run& run = log.runs().front();
   const size_t count = run.summary.count;
   std::vector<uint64_t> places;
@@ -229,6 +230,14 @@ void Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
     if (ends(length, run) && (marked == 0 || distance(length) < distance(marked))) marked = length;
   }
 
+  // Nothing is missing or extra by the end of some later run.
+  size_t end = count;
+  bool has_moved =
+      marked != 0 && count != 0 &&
+      std::ranges::any_of(log.runs() | std::views::drop(1) | std::views::take(kLaterRuns),
+                          [&](const PointLog::Run& later) {
+                            return later.summary.count != 0 && ends(end += later.summary.count, later);
+                          });
   if (marked == 0) {
     const auto too_late = [&](uint64_t place) {
       return delay_ && below[place].delivered()
@@ -236,8 +245,11 @@ void Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
                  : below.segment_of(place).lo > run.bounds().hi;
     };
     places.erase(std::ranges::find_if(places, too_late), places.end());
-  } else if (log.runs().size() > 1 && ends(count + log.runs()[1].summary.count, log.runs()[1])) {
-    // Nothing is missing or extra by the end of the next run, so the marker only changed places.
+  } else if (has_moved) {
+    // A copy from the next run could stand in for one that was dropped.
+    for (size_t at = std::min(marked, count) - 1; at < std::max(marked, count) && has_moved; ++at)
+      has_moved = std::ranges::count(places, below[places[at]].digest,
+                                     [&](uint64_t place) { return below[place].digest; }) == 1;
     if (marked > count) places[count - 1] = places[marked - 1];
     places.resize(count);
   } else {
@@ -250,6 +262,7 @@ void Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
     below[place].flags |= Trace::kTaken;
   }
   if (!places.empty()) awaited.overtake(below, places.back() + 1);
+  return has_moved;
 }
 
 }  // namespace cw::recover

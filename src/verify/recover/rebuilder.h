@@ -57,7 +57,7 @@ class Rebuilder {
   Fit try_from(uint64_t place, const PointLog::Run& run, std::vector<Trace>& traces);
   Result without_details(const PointLog& log, std::vector<Trace>& traces);
   std::optional<uint64_t> find_by_sum(const PointLog::Run& run) const;
-  void cut_by_marker(const PointLog& log, std::vector<Trace>& traces);
+  bool cut_by_marker(const PointLog& log, std::vector<Trace>& traces);
   void take_guess(const PointLog::Run& run, std::vector<Trace>& traces);
   void take_details(const PointLog::Run& run, std::vector<Trace>& traces);
   void add_absent(const PointLog::Run& run, std::vector<Trace>& traces);

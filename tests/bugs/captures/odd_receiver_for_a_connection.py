@@ -2,7 +2,7 @@
 """A router sends one small connection, from its first packet on, to a receiver that it uses for no other.
 
 Those blocks may be neither clean nor intact. Routers that choose by host or by a hash must still leave all vouched for.
-Control: only those routers.
+The latter's next hops are named (N772). Control: only those routers.
 """
 # Fixed: N683
 from files import CONTROL, MS, main, paced, read_pcap, tag, text, udp, verify, write_pcap
@@ -19,11 +19,11 @@ def frame(n):
     return udp(n, text(n), (2000 + connection, 53), **ends)
 
 
-def through(receiver_of):
+def through(receiver_of, named=0):
     """`receiver_of` is given a packet's connection and host."""
     sent = read_pcap("tagged")
     write_pcap("exit", [(t, b"\2\0\0\0\0" + bytes([receiver_of(f[29], f[33])]) + f[6:]) for t, f in sent])
-    done = verify()
+    done = verify(*(f"--receiver=02:00:00:00:00:{number:02x}" for number in range(named)))
     assert done.code != 2, done.err
     return done
 
@@ -32,7 +32,7 @@ def check():
     tag(paced(map(frame, range(PACKETS)), 2 * MS))
     honest = {
         "by host": through(lambda connection, host: host).code,
-        "by hash": through(lambda connection, host: connection % 16).code,
+        "by hash": through(lambda connection, host: connection % 16, named=16).code,
     }
     odd = {
         "among one receiver": through(lambda connection, host: connection == 50).of_packet(2050),

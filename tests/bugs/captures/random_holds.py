@@ -6,7 +6,6 @@ No honest link may be accused, and a held packet's block may be neither clean no
 --mostly-clean: three quarters of the honest links' packets must be clean, over eight taggings of each.
 """
 # Fixed: N1370 --seeds 1 100
-# Open: U38 --mostly-clean --seeds 24 24
 import collections
 import random
 import sys

@@ -1,0 +1,89 @@
+// The part of a Reconciler that judges what is around the innermost packet.
+
+#include "captures/reconciler.h"
+
+namespace cw::verify {
+namespace {
+
+// Of the tunnels that two frames are both in.
+bool any_of_both(const auto& ours, const auto& theirs, const auto& holds) {
+  for (size_t depth = 1; depth <= std::min(ours.size(), theirs.size()); ++depth) {
+    const Tunnel& one = *(ours.end() - depth);
+    const Tunnel& other = *(theirs.end() - depth);
+    if (one.ends == other.ends && holds(one, other)) return true;
+  }
+  return false;
+}
+
+// No offload fills in a mirror's checksums.
+bool is_killed(const Tunnel& ours, const Tunnel& theirs) {
+  const auto is_spoilt = [&](Vitals::Field field) {
+    return theirs.vitals.checksums[field] == Checksum::kRight &&
+           ours.vitals.checksums[field] > Checksum::kUnchecked;
+  };
+  return is_harm(theirs.vitals.ttl, ours.vitals.ttl) || is_spoilt(Vitals::kHeader) ||
+         is_spoilt(Vitals::kTransport);
+}
+
+}  // namespace
+
+// Of all that is around the innermost packet. A tunnel that both captures have is covered like that packet.
+Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool whole) const {
+  const Dissected& first = original.packet;
+  const Pair& pair = pairs_[original.point];
+  whole = whole && !frame.snapped && !first.snapped;
+  const auto differ = [&](const Tunnel& ours, const Tunnel& theirs) {
+    return whole ? ours.whole != theirs.whole : ours.header != theirs.header;
+  };
+  if (any_of_both(frame.tunnels, first.tunnels, differ) ||
+      (pair.shares_mirrors && (any_of_both(frame.mirrors, first.mirrors, differ) ||
+                               any_of_both(frame.mirrors, first.mirrors, is_killed))))
+    return Likeness::kChanged;
+
+  const bool tails_fit = (whole && frame.tail == first.tail) ||
+                         ((place_.of_chain & kTrailer) != 0 && !frame.partial) ||
+                         (frame.tail == 0 ? first.tail == 0 || first.partial || pair.earlier.has_trailers()
+                                          : first.tail == 0 && !frame.partial && survey_.has_trailers());
+  return std::max(OwnWraps::compare(frame, pair.ours, first, pair.theirs),
+                  tails_fit ? Likeness::kSame : Likeness::kDoubtful);
+}
+
+// A live witness ties the outermost packet. Nothing unless the function may have changed that one so.
+std::optional<Likeness> Reconciler::fit_changed_tunnel(const Dissected& frame,
+                                                       const packet::Interior::Packet& entered) {
+  const std::shared_ptr<Original>& given = Given::of(entered).original;
+  const Dissected& first = given->packet;
+  if (frame.tunnels.empty() || first.tunnels.empty()) return std::nullopt;
+  tunnels_.enter({given, first.outer, digester_.digest_of(first.outer), first.identity, given->time});
+  const packet::Interior::Tie tied =
+      tunnels_.leave(frame.outer, digester_.digest_of(frame.outer), given->time);
+  if (tied.kind != packet::TieKind::kChanged || tied.entered.front()->altered) return std::nullopt;
+  return tied.entered.front()->doubtful ? Likeness::kDoubtful : Likeness::kSame;
+}
+
+// Whether the function before this point has given the frame a VLAN or a trailer that it may not. A switch in
+// front of the capture may have done either, so that is only a doubt.
+bool Reconciler::is_odd_around(const Dissected& frame, Original& original) {
+  if (!place_.after_function) {
+    if (frame.trailer != original.packet.trailer) original.trailers.emplace_back(place_.point, frame.trailer);
+    return false;
+  }
+  const auto place_of = [](const Dissected& each) {
+    packet::KeptVlans::Place place = packet::KeptVlans::Place::of(each.bytes, each.outer);
+    if (place.vlans == Vlans{}) place.vlans = each.inner.connection.vlans;
+    return place;
+  };
+  return !kept_vlans_.admit(std::array{place_of(original.packet)}, place_of(frame),
+                            hash_of(frame.tag, frame.vantage), frame.clock) ||
+         has_own_trailer(frame, original);
+}
+
+bool Reconciler::has_own_trailer(const Dissected& frame, const Original& original) {
+  if (frame.trailer_size == 0 || frame.trailer == original.packet.trailer ||
+      (place_.extras & kTrailer) != 0 || (adds_trailers_ && survey_.has_usual_trailer(frame)))
+    return false;
+  if (!place_.earlier.empty()) place_.earlier.back()->run_until(original.time);
+  return std::ranges::count(original.trailers, std::pair(place_.point - 1, frame.trailer)) == 0;
+}
+
+}  // namespace cw::verify
