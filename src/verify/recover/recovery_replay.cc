@@ -11,6 +11,18 @@ namespace {
 constexpr Nanos kSavedAhead = decide::kTick + tap::kMaxRunTime;
 constexpr Nanos kDriftDivisor = 1000;
 
+// How many of a point's lives are of logs before the one that the saved core was in, which may itself be
+// gone. That core has had no packet after `until`.
+uint32_t count_earlier(const std::vector<PointLog::Life>& lives, const Place::Point* saved, Nanos until) {
+  if (saved == nullptr || saved->later_log == 0) return 0;
+  uint32_t life = 0;
+  for (; life < lives.size() && lives[life].start.log != saved->later_log; ++life) {
+    const bool has_ended = life + 1 < lives.size() && lives[life + 1].after <= until;
+    if (!has_ended && lives[life].start.log != saved->log) break;
+  }
+  return life;
+}
+
 }  // namespace
 
 // The first life of the log that the saved core was in.
@@ -76,6 +88,12 @@ std::optional<Nanos> Recovery::resume() {
   }
   if (now.lo == kForever) return std::nullopt;
   seam_error_ = now.hi - now.lo + (std::max(options_.began, now.lo) - now.lo) / kDriftDivisor;
+  const auto earlier_lives = [&](const Source& source) {
+    return count_earlier(source.log.lives(), source.saved, now.lo + seam_error_ + kSavedAhead);
+  };
+  for (const Source& tagger : sources_ | std::views::take(taggers())) {
+    if (!goes_on(tagger) && earlier_lives(tagger) > 0) return std::nullopt;
+  }
 
   for (Source& source : sources_) {
     const PointLog::Life& life = life_of(source);
@@ -91,7 +109,11 @@ std::optional<Nanos> Recovery::resume() {
     } else if (saved == nullptr && life.start.run == 0) {
       gaps_.add_first_start(source.id, life.since_at_most());
     } else {
-      gaps_.add_blind(source.id, {kLongAgo, life.since_at_most()}, Reason::kTapBlind,
+      // The core has had the earlier logs, though it cannot go on where it was.
+      source.first_new = {earlier_lives(source), 0};
+      const auto& lives = source.log.lives();
+      const PointLog::Life& first = lives[std::min<size_t>(source.first_new.life, lives.size() - 1)];
+      gaps_.add_blind(source.id, {kLongAgo, first.since_at_most()}, Reason::kTapBlind,
                       lets_out_unknown_[source.id.point] && !has_its_log(source));
       // The lost part may also have said that the saved core's last packets were not sent.
       if (saved != nullptr && !has_its_log(source))
