@@ -143,7 +143,7 @@ function blocksOf(chain, incident, stop) {
         getVerdicts(chain, 'verdicts', {cursor, before: end, flow, verdict, limit: PAGE}, stop),
       next: ({more, cursor}) => (more ? cursor : undefined),
       rows: ({verdicts}) => verdicts.filter((each) => isPartOf(incident, each)).map((each) => verdictRow(each)),
-      none: 'None is left',
+      none: type === 'stalled' ? 'It has none' : 'None is left',
       more: 'Show later',
     },
     stop,

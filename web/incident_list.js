@@ -15,7 +15,7 @@ const REDRAW_MS = 500;
 /** @type {Record<string, [string, Query]>} */
 const CHOICES = {
   serious: ['Serious', {type: 'tampering,blackout,drop', min_drop_rate: HEAVY_DROP_RATE}],
-  open: ['Not yet acknowledged', {type: 'tampering,blackout,drop,coverage_lost,congestion', unacknowledged: 'true'}],
+  open: ['Not yet acknowledged', {type: 'tampering,blackout,drop,coverage_lost,stalled,congestion', unacknowledged: 'true'}],
   all: ['All kinds', {}],
   tampering: ['Altered, injected, rerouted', {type: 'tampering'}],
   drop: ['Loss', {type: 'drop'}],

@@ -14,6 +14,7 @@ export const TYPES = {
   congestion: 'Congestion',
   blackout: 'Blackout',
   coverage_lost: 'Not verified',
+  stalled: 'Stalled',
   settings_changed: 'Settings',
 };
 

@@ -94,7 +94,7 @@ interface IncidentNote {
 
 interface Incident {
   id: string;
-  type: 'tampering' | 'drop' | 'congestion' | 'blackout' | 'coverage_lost' | 'settings_changed';
+  type: 'tampering' | 'drop' | 'congestion' | 'blackout' | 'coverage_lost' | 'stalled' | 'settings_changed';
   severity: 'minor' | 'info' | 'warning' | 'critical';
   acknowledged?: IncidentNote;
   other_notes?: IncidentNote[];

@@ -225,6 +225,14 @@ export function aboutIncident(incident) {
       action: `If you did not mean to block it all, check the rules and the health of ${incident.where}.`,
     };
   }
+  if (incident.type === 'stalled') {
+    return {
+      tone: 'warn',
+      title: 'Verdicts stopped coming',
+      meaning: 'Nobody was told what happened to packets from then on. Verdicts for that time may come late, or say that it was not checked.',
+      action: 'If the chain is still behind, tell your provider.',
+    };
+  }
   return {tone: 'plain', title: incident.change ?? incident.summary, meaning: '', action: ''};
 }
 

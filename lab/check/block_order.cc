@@ -25,7 +25,7 @@ BlockOrder::Flow& BlockOrder::find(const Verdict& verdict) {
 Result<uint64_t> BlockOrder::add(const Verdict& verdict, const ConnectionIds& ids) {
   Flow& flow = find(verdict);
   const uint64_t expected = std::exchange(flow.next_block, verdict.block + 1);
-  if (verdict.connection) flow.connection = ids.of(*verdict.connection);
+  if (verdict.connection && !verdict.mixed) flow.connection = ids.of(*verdict.connection);
   const bool is_gap = verdict.open_ended && verdict.reason == Reason::kTapBlind;
   Gaps& gaps = gaps_[verdict.log];
   const bool lived_in_gap = verdict.flow == kPoolFlow || (verdict.flow >= kFirstOwnFlow &&

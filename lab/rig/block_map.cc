@@ -48,7 +48,7 @@ void BlockMap::index_flows() {
       wrong_.push_back("out of order: " + format_line("", verdict, false));
     next = verdict.block + 1;
     previous = block;
-    if (verdict.connection) connection = verdict.connection;
+    if (verdict.connection && !verdict.mixed) connection = verdict.connection;
     if (!connection && may_skip && verdict.flow >= kFirstOwnFlow) connection = connection_of(verdict);
     if (verdict.open_ended) {
       open_ended_.push_back(block);

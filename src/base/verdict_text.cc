@@ -211,7 +211,7 @@ std::string describe(const Verdict& verdict) {
   if (verdict.trailers != 0) text += fmt::format(" [{} given a trailer]", verdict.trailers);
   if (verdict.link_talk != 0) text += fmt::format(" [link talk: {}]", verdict.link_talk);
   if (verdict.carried_by_neighbour) text += " [another chain carried its MAC]";
-  if (verdict.connection) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
+  if (verdict.connection && !verdict.mixed) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
   return text;
 }
 
@@ -272,7 +272,7 @@ void append_json(std::string& out, std::string_view chain, const Verdict& verdic
          R"(","block":)", verdict.block, R"(,"packets":)", verdict.packets);
   append_outcome(out, verdict);
   if (verdict.carried_by_neighbour) out += R"(,"carried_by_neighbour":true)";
-  if (verdict.connection) append_json_members(out, *verdict.connection);
+  if (verdict.connection && !verdict.mixed) append_json_members(out, *verdict.connection);
   append(out, R"(,"first_time":")", Time{moved(verdict.first_time, -verdict.waits.first)},
          R"(","last_time":")", Time{moved(verdict.last_time, -verdict.waits.last)}, R"(","policy_drops":)",
          verdict.policy_drops);

@@ -9,6 +9,7 @@ namespace {
 using Acknowledgement = pb::Incident::Acknowledgement;
 
 constexpr int kIdsKept = 16;
+constexpr uint64_t kListedIds = 1000;
 constexpr uint64_t kGrowthThatLapses = 10;
 
 bool names(const pb::Acknowledge& asked, const pb::Incident& incident) {
@@ -27,6 +28,18 @@ pb::Incident* find_in_head(const pb::Acknowledge& asked, pb::ChainHead& head) {
 bool covers(const Acknowledgement& seen, const pb::Incident& incident) {
   return static_cast<uint32_t>(severity_of(incident)) <= seen.severity() &&
          (!seen.has_harm() || harm_of(incident) / kGrowthThatLapses < std::max<uint64_t>(seen.harm(), 1));
+}
+
+// By this list a restore tells which copy of a group holds most.
+void list_id(uint64_t id, Transaction& transaction) {
+  const RowKey table(Table::kAcknowledgement);
+  uint64_t number = 0;
+  transaction.rows.scan(table, table.end(), true, [&](std::string_view key, auto) {
+    number = last_number(key) + 1;
+    return false;
+  });
+  transaction.changes.put(table / number, std::to_string(id));
+  if (number >= kListedIds) transaction.changes.erase(table / (number - kListedIds));
 }
 
 }  // namespace
@@ -66,21 +79,30 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
   return {};
 }
 
-Status acknowledge(const pb::Acknowledge& asked, ChainList& chain, Transaction& transaction) {
+Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain, Transaction& transaction) {
   pb::Incident closed;
   pb::Incident* open = find_in_head(asked, chain.head());
   if (open == nullptr)
     closed.ParseFromString(transaction.rows.get(incident_key(chain.id(), asked.position())).value_or(""));
   pb::Incident& incident = open != nullptr ? *open : closed;
-  if (!names(asked, incident)) return fail(Code::kUnavailable, "the incident has just changed; try again");
+  const Error changed = fail(Code::kUnavailable, "the incident has just changed; try again");
+  if (!names(asked, incident)) return changed;
   if (!asked.has_id()) {
     *incident.mutable_acknowledgement() = asked.acknowledgement();
-  } else if (Status added = add_acknowledgement(asked, incident); !added) {
-    return added;
+  } else if (std::ranges::count(incident.acknowledgement_ids(), asked.id()) == 0) {
+    if (withdrawals.last_of(asked.account()) > asked.admitted_at())
+      return fail(Code::kUnavailable, "one of this account's tokens has just been withdrawn; try again");
+    if (last_acknowledgement_id(incident) != asked.follows()) return changed;
+    if (Status added = add_acknowledgement(asked, incident); !added) return added;
+    list_id(asked.id(), transaction);
   }
   transaction.changes.put(incident_key(chain.id(), incident.position()), incident.SerializeAsString());
   if (open != nullptr) chain.save(transaction.changes);
   return {};
+}
+
+uint64_t last_acknowledgement_id(const pb::Incident& incident) {
+  return incident.acknowledgement_ids().empty() ? 0 : *incident.acknowledgement_ids().rbegin();
 }
 
 uint64_t harm_of(const pb::Incident& incident) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/chain_list.h"
+#include "ledger/withdrawals.h"
 
 // An acknowledgement covers what its author saw, and erases no note but the one that it names. The provider's
 // counts only for the provider.
@@ -9,13 +10,14 @@ namespace cw::ledger {
 inline constexpr size_t kMaxNoteBytes = 1000;
 inline constexpr int kMaxEarlierNotes = 4;  // Of the tenant, and of the provider.
 
-// The incident keeps its position. Fails with kUnavailable if it has moved and closed since the asker read
-// it.
-Status acknowledge(const pb::Acknowledge& asked, ChainList& chain, Transaction& transaction);
+// The incident keeps its position. Fails if, since the asker read it, it has had another acknowledgement or has moved and closed, or if a token of the asker's account has been withdrawn since the request came.
+Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain, Transaction& transaction);
 
 // A repeat changes nothing. Past kMaxEarlierNotes the same author's oldest goes, or else it fails with
 // kConflict.
 Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident);
+
+uint64_t last_acknowledgement_id(const pb::Incident& incident);
 
 // The packets that its findings name, or all of its packets if it has no findings.
 uint64_t harm_of(const pb::Incident& incident);

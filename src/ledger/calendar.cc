@@ -40,6 +40,13 @@ Nanos Calendar::date_of_present(Nanos clock) const {
   return clock + saved_.stretches().rbegin()->least_offset();
 }
 
+Nanos Calendar::date_of(Nanos clock) const {
+  assert(!empty());
+  const auto& all = saved_.stretches();
+  const auto next = std::ranges::lower_bound(all.begin() + 1, all.end(), clock, {}, &pb::Calendar::Stretch::from);
+  return clock + std::prev(next)->least_offset();
+}
+
 std::optional<Calendar::Span> Calendar::times_of(Nanos since, Nanos until) const {
   const auto& all = saved_.stretches();
   std::optional<Span> dated;

@@ -38,6 +38,7 @@ class Calendar {
   // The rest need a calendar that is not empty.
 
   Nanos date_of_present(Nanos clock) const;
+  Nanos date_of(Nanos clock) const;  // The first that it had.
 
   // From the first time that was dated in [since, until] to the last. Dates that were skipped, as in an
   // outage, lie where that happened. Nothing if they are from before the calendar began.

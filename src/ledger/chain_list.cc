@@ -21,7 +21,7 @@ Zone window_of(const pb::ChainHead& head) {
 }  // namespace
 
 std::optional<Arrival> Transaction::arrival(Age age) const {
-  return calendar.empty() ? std::nullopt : std::optional(Arrival{meta.clock(), age});
+  return calendar.empty() ? std::nullopt : std::optional(Arrival{meta.clock(), age, rules});
 }
 
 std::string Transaction::checkpoint(ChainId chain) {
@@ -74,8 +74,8 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   const uint64_t incidents = transaction.meta.incidents();
   if (opens_window) head_.set_window_opened(transaction.meta.clock());
   const Nanos date = step.arrival ? transaction.calendar.date_of_present(step.arrival->clock) : 0;
-  const bool opens_hour = step.arrival && open_hour(id_, date, head_, changes);
-  const Nanos block_end = fold(step, transaction.meta, changes, &transaction.rows);
+  if (step.arrival && step.arrival->rules == 0) enter_hour(date, changes);
+  const Nanos block_end = fold(step, transaction.meta, changes, &transaction);
   const bool is_first_block = step.arrival && block_end != 0 && !head_.has_first_lead();
   if (is_first_block) head_.set_first_lead(std::max<Nanos>(bounded(block_end) - date, 0));
   indexer_.flush(changes);
@@ -84,7 +84,7 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   if (head_.window_appends() >= layout_.window_appends || window_.size() >= layout_.window_verdicts) {
     close_window(transaction);
   }
-  if (is_first_block || opens_hour || opens_window || window_.end != sealed ||
+  if (is_first_block || opened_hour_ || opens_window || window_.end != sealed ||
       head_.appends() - saved_appends_ > kStepRows)
     return save(changes);
 
@@ -96,11 +96,12 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   if (step.arrival) {
     out.varint(step.arrival->clock);
     out.varint(step.arrival->age);
+    if (step.arrival->rules > 0) out.varint(step.arrival->rules);
   }
   changes.put(RowKey(Table::kStep, id_) / (head_.appends() % kStepRows), std::move(row));
 }
 
-// A step sealed no page, and the rows that it wrote are in the store. So only the head is left to change.
+// A step sealed no page and opened no hour, and the rows that it wrote are in the store. So only the head is left to change.
 bool ChainList::catch_up(std::span<const std::string> rows) {
   std::map<uint64_t, Reader> steps;
   for (const std::string& row : rows) {
@@ -113,6 +114,7 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
     meta.set_incidents(in.varint());
     Step step{in.varint(), in.text(), in.text()};
     if (!in.done()) step.arrival = {static_cast<Nanos>(in.varint()), static_cast<Age>(in.varint())};
+    if (step.arrival && !in.done()) step.arrival->rules = in.varint();
     if (!in.ok() || number != head_.appends() + 1 || !apply_patch(head_.mark(), step.mark)) return false;
     raft::Batch written;
     fold(step, meta, written, nullptr);
@@ -120,8 +122,12 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
   return true;
 }
 
-// Given no rows, it indexes nothing. Returns the date of the last verdict if that is of a block, and else 0.
-Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows) {
+void ChainList::enter_hour(Nanos date, raft::Batch& changes) { opened_hour_ |= open_hour(id_, date, head_, changes); }
+
+// Given no transaction, it indexes nothing. Returns the date of the last verdict if that is of a block, and else 0.
+Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Transaction* transaction) {
+  const bool is_dated = step.arrival && step.arrival->rules > 0;
+  if (is_dated) head_.set_complete_at(std::max(head_.complete_at(), step.arrival->complete_at()));
   PageReader reader(step.page, unpack_context(head_.context()));
   IncidentWriter incidents(id_, head_, meta, changes, reader.version(), step.arrival);
   const uint64_t first = next_sequence();
@@ -129,7 +135,9 @@ Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& chang
   for (Verdict verdict; reader.next(verdict);) {
     block_end =
         verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
-    if (rows != nullptr) indexer_.add(verdict, next_sequence(), *rows, changes);
+    if (transaction != nullptr) indexer_.add(verdict, next_sequence(), transaction->rows, changes);
+    if (transaction != nullptr && is_dated)
+      enter_hour(date_to_count(verdict, head_.complete_at(), step.arrival->clock, transaction->calendar), changes);
     count_coverage(verdict, head_);
     if (step.arrival) count_in_hour(verdict, next_sequence(), step.arrival->clock, *head_.mutable_hour());
     note_lost_span(verdict, next_sequence(), head_);
@@ -200,6 +208,7 @@ void ChainList::save_alone(raft::Batch& changes) {
 
 void ChainList::save(raft::Batch& changes) {
   saved_appends_ = head_.appends();
+  opened_hour_ = false;
   head_.set_window(pack(window_));
   head_.set_tail(tail_.bytes());
   changes.put(RowKey(Table::kHead) / id_, head_.SerializeAsString());

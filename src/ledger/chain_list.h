@@ -17,6 +17,7 @@ struct Transaction {
   raft::Batch& changes;
   pb::LedgerMeta& meta;
   const Calendar& calendar;                    // Empty until the group's first stamp.
+  uint32_t rules = 0;
   std::map<ChainId, std::string> checkpoints;  // Those in `changes`, which `rows` does not show yet.
 
   // Of a write to a chain of that age. Nothing if an earlier release logged the command.
@@ -88,7 +89,8 @@ class ChainList {
   void save_alone(raft::Batch& changes);
 
  private:
-  Nanos fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Rows* rows);
+  Nanos fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Transaction* transaction);
+  void enter_hour(Nanos date, raft::Batch& changes);
   void seal_tail(raft::Batch& changes);
   void put_zones(raft::Batch& changes);
 
@@ -100,6 +102,7 @@ class ChainList {
   PageWriter tail_;
   std::string new_zones_;  // Of the pages that this command has sealed.
   FlowIndexer indexer_;
+  bool opened_hour_ = false;  // Since the head was saved.
   uint64_t saved_appends_;  // Those that the stored head includes.
 };
 

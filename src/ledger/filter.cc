@@ -48,7 +48,7 @@ pb::AddressFilter filter_for(const Connection& connection) {
 }
 
 bool in_scope(const pb::VerdictFilter& filter, const Verdict& verdict) {
-  if (filter.has_pools()) return verdict.flow == kPoolFlow;
+  if (filter.has_pools()) return verdict.flow == kPoolFlow || is_shared(verdict);
   if (!filter.has_flow()) return true;
   return verdict.log == filter.flow().log() && (verdict.flow == filter.flow().flow() || closes_log(verdict));
 }

@@ -22,6 +22,10 @@ Message parse_row(std::string_view row, Rows& rows) {
 
 }  // namespace
 
+Nanos date_to_count(const Verdict& verdict, Nanos complete_at, Nanos arrived, const Calendar& calendar) {
+  return std::min(std::max(verdict.last_time, calendar.date_of(complete_at)), calendar.date_of_present(arrived));
+}
+
 bool open_hour(ChainId chain, Nanos date, pb::ChainHead& head, raft::Batch& changes) {
   const pb::Hour& open = head.hour();
   if (head.has_hour() && open.number() == hour_of(date)) return false;
@@ -51,7 +55,7 @@ void add_hour(const pb::Hour& part, pb::Hour& sum) {
   for (int kind = 0; kind < part.found_size(); ++kind) add_found(kind, part.found(kind), sum);
 }
 
-// An hour has several parts if a leader's wall clock went back.
+// An hour has several parts if its verdicts did not all come in a row.
 pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows& rows) {
   pb::HourList list;
   std::map<uint64_t, pb::Hour> sums;
@@ -77,14 +81,27 @@ pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows
   return list;
 }
 
+uint64_t first_grown_hour(const ChainList& chain, uint64_t from, uint64_t to, uint64_t sequence, Rows& rows) {
+  if (sequence >= chain.next_sequence()) return to;
+  const pb::Hour& open = chain.head().hour();
+  if (open.verdicts() > 0 && open.number() >= from) to = std::min(to, open.number());
+  const RowKey table(Table::kHour, chain.id());
+  rows.scan(table / from, table / to, [&](std::string_view key, std::string_view row) {
+    if (last_number(key) < sequence) return true;
+    to = parse_row<pb::Hour>(row, rows).number();
+    return false;
+  });
+  return to;
+}
+
 bool expire_history(ChainList& chain, Nanos clock, const std::function<bool()>& has_budget,
                     Transaction& transaction) {
   pb::ChainHead& head = chain.head();
   Rows& rows = transaction.rows;
   Nanos oldest_kept = transaction.meta.clock();
   bool erased = false;
-  const auto goes = [&](Nanos grew_at, uint64_t last_sequence) {
-    const bool is_due = grew_at <= clock && last_sequence < head.oldest_sequence() && has_budget();
+  const auto goes = [&](Nanos grew_at, uint64_t end) {
+    const bool is_due = grew_at <= clock && end <= head.oldest_sequence() && has_budget();
     if (!is_due) oldest_kept = std::min(oldest_kept, grew_at);
     erased |= is_due;
     return is_due;
@@ -96,7 +113,7 @@ bool expire_history(ChainList& chain, Nanos clock, const std::function<bool()>& 
   rows.scan(incident_key(chain.id(), head.expired_incident() + 1), RowKey(Table::kIncident, chain.id()).end(),
             [&](std::string_view key, std::string_view row) {
               const auto incident = parse_row<pb::Incident>(row, rows);
-              if (!goes(std::max(incident.grew_at(), upgraded_at), incident.last_sequence())) return false;
+              if (!goes(std::max(incident.grew_at(), upgraded_at), incident.last_sequence() + 1)) return false;
               head.set_expired_incident(incident.position());
               if (incident.has_grew_at()) head.mutable_last_expired()->set_grew_at(incident.grew_at());
               if (incident.has_chain_latest())
@@ -106,7 +123,7 @@ bool expire_history(ChainList& chain, Nanos clock, const std::function<bool()>& 
             });
 
   const auto hour_goes = [&](const pb::Hour& hour) {
-    if (!goes(hour.grew_at(), hour.last_sequence())) return false;
+    if (!goes(hour.grew_at(), hour.last_sequence() + 1)) return false;
     head.set_hours_expired(std::max(head.hours_expired(), hour.number() + 1));
     return true;
   };

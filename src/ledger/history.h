@@ -9,6 +9,9 @@ inline constexpr Nanos kHour = 3600 * kSecond;
 
 inline uint64_t hour_of(Nanos date) { return std::max<Nanos>(date, 0) / kHour; }
 
+// The tagger's date, as far as the ledger's own clock allows: the block ended after its chain was complete without it, and before it arrived.
+Nanos date_to_count(const Verdict& verdict, Nanos complete_at, Nanos arrived, const Calendar& calendar);
+
 // Makes the head's hour that of `date`, and moves any other to a row. Returns whether the head has changed.
 bool open_hour(ChainId chain, Nanos date, pb::ChainHead& head, raft::Batch& changes);
 
@@ -17,6 +20,9 @@ void add_hour(const pb::Hour& part, pb::Hour& sum);
 
 // The hours in [from, to) that have verdicts. It fills in all but the age.
 pb::HourList list_hours(const ChainList& chain, uint64_t from, uint64_t to, Rows& rows);
+
+// The first hour in [from, to) that counts that verdict or a later one, or else `to`.
+uint64_t first_grown_hour(const ChainList& chain, uint64_t from, uint64_t to, uint64_t sequence, Rows& rows);
 
 // Erases what last grew at `clock` or before and has no verdicts left, for as long as `has_budget`. Returns
 // whether the head has changed.

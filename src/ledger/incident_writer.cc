@@ -11,6 +11,9 @@ namespace {
 // The position of an incident that has grown since its row was written.
 constexpr uint64_t kUnpublished = 0;
 
+// No verdict begins so many incidents.
+constexpr uint32_t kFirstPartOfStalls = 1'000'000;
+
 // Whether the verdict is of the incident's flow, or lost coverage for its cause.
 bool concerns(const pb::Incident& incident, const Verdict& verdict) {
   if (incident.type() == pb::Incident::FLOW_TAMPERED) {
@@ -108,6 +111,22 @@ void IncidentWriter::add(const Verdict& verdict, uint64_t sequence) {
   if (verdict.packets == 0 && verdict.outcome == Outcome::kUnverifiable && !verdict.intact) forget_bursts();
   if (verdict.packets == 0 || first_rules_) return;
   third_rules_ ? watch_for_blackout(verdict, sequence) : watch_in_list_order(verdict, sequence);
+}
+
+void IncidentWriter::add_stall(uint64_t sequence, Nanos date) {
+  pb::Incident incident;
+  incident.set_type(pb::Incident::STALLED);
+  incident.set_chain(chain_);
+  incident.set_first_sequence(sequence);
+  incident.set_last_sequence(sequence - 1);  // It has no verdict. This may wrap.
+  incident.set_part(kFirstPartOfStalls + head_.stalls());
+  incident.set_first_time(date - arrival_->age * kMillisecond);
+  incident.set_last_time(date);
+  incident.set_complete_at(std::max<Nanos>(arrival_->complete_at(), 1));
+  head_.set_stalls(head_.stalls() + 1);
+  head_.set_stalled_at(arrival_->clock);
+  if (!head_.has_latest()) begin_keeping_times({});
+  publish(incident);
 }
 
 void IncidentWriter::begin_keeping_times(const Verdict& first) {
@@ -274,7 +293,7 @@ void IncidentWriter::begin(pb::Incident& incident, pb::Incident::Type type, cons
   incident.set_last_time(verdict.last_time);
   incident.set_reason(static_cast<uint32_t>(verdict.reason));
   incident.set_where(verdict.where);
-  if (arrival_) incident.set_complete_at(std::max<Nanos>(arrival_->complete_at(), 0));
+  if (arrival_) incident.set_complete_at(std::max(arrival_->complete_at(), head_.complete_at()));
 }
 
 void IncidentWriter::unpublish(pb::Incident& incident) {

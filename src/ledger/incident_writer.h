@@ -53,6 +53,9 @@ class IncidentWriter {
   void add(const Verdict& verdict, uint64_t sequence);
   void finish();
 
+  // The chain has been behind for the arrival's age, at that date, and its list ends at `sequence`.
+  void add_stall(uint64_t sequence, Nanos date);
+
   // Tells the blackouts that were waiting only for later verdicts. `listed` is a time on the tagger's clock
   // by which every closed block has its verdict. Returns whether the head has changed.
   bool settle_blackouts(Nanos listed);

@@ -14,6 +14,7 @@ bool among(uint32_t types, IncidentType type) { return types == 0 || (types & bi
 IncidentType type_of(const pb::Incident& incident) {
   if (incident.type() == pb::Incident::COVERAGE_LOST) return IncidentType::kCoverageLost;
   if (incident.type() == pb::Incident::BLACKOUT) return IncidentType::kBlackout;
+  if (incident.type() == pb::Incident::STALLED) return IncidentType::kStalled;
   if (incident.congestion()) return IncidentType::kCongestion;
   const auto is_drop = [](const auto& finding) { return static_cast<Kind>(finding.kind()) == Kind::kDrop; };
   const bool only_drops = !incident.findings().empty() && std::ranges::all_of(incident.findings(), is_drop);
@@ -56,6 +57,8 @@ void note_latest(const pb::Incident& incident, pb::LatestIncidents& latest) {
       return latest.set_blackout(later(latest.blackout()));
     case IncidentType::kCongestion:
       return latest.set_congestion(later(latest.congestion()));
+    case IncidentType::kStalled:
+      return latest.set_stalled(later(latest.stalled()));
     case IncidentType::kSettingsChanged:
       return;
   }
@@ -92,7 +95,7 @@ Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
                    of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
                    of(IncidentType::kCoverageLost, latest.coverage_lost()),
                    of(IncidentType::kBlackout, latest.blackout()),
-                   of(IncidentType::kCongestion, latest.congestion())});
+                   of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled())});
 }
 
 }  // namespace cw::ledger

@@ -12,7 +12,8 @@ enum class IncidentType : uint8_t {
   kCoverageLost,
   kSettingsChanged,
   kBlackout,
-  kCongestion
+  kCongestion,
+  kStalled
 };
 
 // A chain that loses this share of its packets has more than a network's ordinary loss.

@@ -208,6 +208,7 @@ bool Machine::is_new(const pb::SteadyClock& steady) const {
 
 pb::LedgerCommand::Stamp Machine::stamp(const pb::LedgerCommand& command, Nanos now) const {
   pb::LedgerCommand::Stamp stamp;
+  stamp.set_rules(kRules);
   stamp.set_clock_ms(clock_at(now) / kMillisecond);
   const pb::SteadyClock steady = leadership_.steady.value_or(pb::SteadyClock());
   if (is_new(steady)) *stamp.mutable_steady() = steady;
@@ -238,7 +239,7 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   const pb::LedgerCommand& command = *parsed;
   must_know_format(command.format(), kFormat);
   take_stamp(command.stamp(), changes);
-  Transaction transaction{Rows(state_), changes, meta_, calendar_};
+  Transaction transaction{Rows(state_), changes, meta_, calendar_, command.stamp().rules()};
   pb::LedgerResult result;
   std::map<ChainId, int> writes_for;
   size_t answered = 0;
@@ -255,7 +256,7 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
   }
   if (command.has_acknowledge() && chains_.contains(command.acknowledge().chain())) {
     const Status done =
-        acknowledge(command.acknowledge(), chains_.at(command.acknowledge().chain()), transaction);
+        acknowledge(command.acknowledge(), withdrawals_, chains_.at(command.acknowledge().chain()), transaction);
     if (!done) result.add_writes()->set_refusal(done.error().message);
   }
   if (command.restored() != 0) disown_chains(chains_, command.restored(), transaction);
@@ -282,6 +283,7 @@ bool Machine::tick(const pb::LedgerCommand::Tick& tick, Transaction& transaction
                              transaction.arrival(age));
     if (incidents.settle_blackouts()) chain->second.save(transaction.changes);
   }
+  tell_stalls(chains_, tick, transaction);
   withdrawals_.add(tick.withdrawn(), transaction.changes);
   meta_.set_orders(std::max(meta_.orders(), tick.orders()));
   const bool ended = end_lists(chains_, tick, transaction);

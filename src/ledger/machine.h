@@ -5,6 +5,7 @@
 #include "ledger/expiry.h"
 #include "ledger/freshness.h"
 #include "ledger/poll.h"
+#include "ledger/stalls.h"
 #include "ledger/withdrawals.h"
 #include "raft/state_machine.h"
 
@@ -40,6 +41,7 @@ class Machine final : public raft::StateMachine {
     std::optional<Freshness> freshness;
     std::optional<pb::SteadyClock> steady;
     Nanos offset = 0;  // From the ledger's clock to the leader's wall clock.
+    StallWatch stalls;
     bool ticking = false;
     bool tick_again = false;  // There are orders that the tick under way lacks.
   };

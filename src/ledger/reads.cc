@@ -10,8 +10,12 @@ namespace cw::ledger {
 Result<pb::HourList> read_hours(const Machine& machine, const pb::VerdictQuery& query, Nanos now) {
   Rows rows(machine.state());
   const Calendar::Span dates = Period(machine, query, now).dates(machine, now);
-  pb::HourList list = list_hours(machine.chain(query.chain()), std::max(query.from(), hour_of(dates.first)),
-                                 hour_of(dates.last - 1) + 1, rows);
+  const ChainList& chain = machine.chain(query.chain());
+  const uint64_t first = hour_of(dates.first);
+  uint64_t from = std::max(query.from(), first);
+  if (query.has_grown_from()) from = first_grown_hour(chain, first, from, query.grown_from(), rows);
+  pb::HourList list = list_hours(chain, from, hour_of(dates.last - 1) + 1, rows);
+  list.set_next_sequence(chain.next_sequence());
   if (!rows.status()) return rows.status().error();
   list.set_age(machine.age(query.chain(), now));
   return list;

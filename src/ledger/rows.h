@@ -24,6 +24,7 @@ enum class Table : char {
   kIncident = 'i',
   kHour = 'o',
   kWithdrawal = 'x',
+  kAcknowledgement = 'q',
 };
 
 // Builds a key whose parts sort as their numbers do.

@@ -225,7 +225,11 @@ void Service::tick(raft::GroupId group, bool routine) {
   orders_(*machine(group), *command.mutable_tick());
   command.mutable_tick()->set_seals_cursors(true);
   *command.mutable_stamp() = machine_on_time(group)->stamp(command, now);
-  if (routine) add_ages(*machine(group), now, *command.mutable_tick());
+  if (routine) {
+    const Machine& led = *machine(group);
+    add_ages(led, now, *command.mutable_tick());
+    leadership.stalls.look(led.chains(), [&](const ChainList& chain) { return led.age(chain, now); }, led.clock_at(now), *command.mutable_tick());
+  }
   host_.propose(group, command.SerializeAsString(), [this, group](const Result<std::string>& bytes) {
     if (machine(group) == nullptr) return;
     machine(group)->leadership().ticking = false;

@@ -26,6 +26,8 @@ Severity severity_of(const pb::Incident& incident) {
       return chain_drop_rate(incident) >= kHeavyDropRate ? Severity::kWarning : Severity::kInfo;
     case IncidentType::kCoverageLost:
       return is_long_gap(incident) ? Severity::kWarning : Severity::kInfo;
+    case IncidentType::kStalled:
+      return Severity::kWarning;
     case IncidentType::kSettingsChanged:
       return Severity::kInfo;
     case IncidentType::kCongestion:

@@ -9,10 +9,14 @@
 // complete then. The newest entries are in the head, and the rest in rows, none of which spans two windows.
 namespace cw::ledger {
 
+// A leader stamps each command with the rules of its release, so that a stored one writes the same rows whenever it is applied. From 1, an append of unknown age is dated by how far its chain was last known to be complete, and a verdict counts in its own hour.
+inline constexpr uint32_t kRules = 1;
+
 // When an append reached the leader, on the ledger's clock.
 struct Arrival {
   Nanos clock = 0;
   Age age = kUnknownAge;  // Of its chain, without it.
+  uint32_t rules = 0;
 
   // The append holds no block that left the chain before this. kLongAgo if that is unknown.
   Nanos complete_at() const { return moment_of(age, clock); }

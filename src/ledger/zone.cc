@@ -16,6 +16,7 @@ void Zone::add(const Verdict& verdict) {
   if (verdict.flow >= kFirstOwnFlow) {
     least_flow = std::min(least_flow, verdict.flow);
     greatest_flow = std::max(greatest_flow, verdict.flow);
+    if (is_shared(verdict)) holds |= kPool;
   } else {
     holds |= verdict.flow == kPoolFlow ? kPool : kStrays;
     if (closes_log(verdict)) holds |= kLogClosed;

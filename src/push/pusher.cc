@@ -14,6 +14,12 @@ constexpr Nanos kOfferEvery = 300 * kMillisecond;
 constexpr Nanos kSaveEvery = 500 * kMillisecond;
 constexpr Nanos kHandover = kOfferEvery + kSaveEvery;
 constexpr Nanos kProbeEvery = kSecond;
+constexpr Nanos kGiveWayEvery = 30 * kSecond;  // At most, since each move writes to group 0.
+
+uint64_t place_in(const pb::PushOffer& offer, uint64_t destination) {
+  const auto found = std::ranges::equal_range(offer.failures(), destination, {}, &pb::PushOffer::Failure::destination);
+  return found.empty() ? 0 : found.front().place();
+}
 
 }  // namespace
 
@@ -37,6 +43,12 @@ void Pusher::offer() {
   pb::PushOffer own;
   own.set_gateway(agent_.self().name());
   own.mutable_unreadable()->Add(unreadable_.begin(), unreadable_.end());
+  give_way();
+  for (const auto& [destination, setback] : setbacks_) {
+    pb::PushOffer::Failure& failure = *own.add_failures();
+    failure.set_destination(destination);
+    failure.set_place(setback.place);
+  }
   groups_.set_members(kControlGroup, agent_.directory().group_addresses(kControlGroup));
   raft::call<pb::PushOffers>(groups_, kControlGroup, control::kOfferToPush, own,
                              [this, go_on, asked_at = world_.runtime.now()](Result<pb::PushOffers> offers) {
@@ -68,10 +80,22 @@ void Pusher::probe(const std::string& tenant) {
 // the incidents, one still has the destination, and says why it fails.
 bool Pusher::is_own(const std::string& tenant, uint64_t destination) const {
   const auto first = std::ranges::min_element(offers_.offers(), {}, [&](const pb::PushOffer& offer) {
-    return std::pair(std::ranges::binary_search(offer.unreadable(), tenant),
+    return std::tuple(std::ranges::binary_search(offer.unreadable(), tenant), place_in(offer, destination),
                      control::hash_token(fmt::format("{} {}", destination, offer.gateway())));
   });
   return first != offers_.offers().end() && first->gateway() == agent_.self().name();
+}
+
+void Pusher::give_way() {
+  const Nanos now = world_.runtime.now();
+  for (const auto& [destination, lease] : leases_) {
+    if (lease.subscription == nullptr || lease.subscription->failures() == 0) continue;
+    Setback& setback = setbacks_[destination];
+    if (now < setback.at + kGiveWayEvery) continue;
+    setback.at = now;
+    for (const pb::PushOffer& offer : offers_.offers())
+      setback.place = std::max(setback.place, place_in(offer, destination) + 1);
+  }
 }
 
 void Pusher::take_share() {
@@ -79,10 +103,12 @@ void Pusher::take_share() {
   const std::pair basis(agent_.directory().revision(), offers_.SerializeAsString());
   if (std::exchange(shared_by_, basis) == basis) return;
   auto former = std::exchange(leases_, {});
+  auto setbacks = std::exchange(setbacks_, {});
   any_destination_ = false;
   for (const auto& [name, tenant] : agent_.directory().tenants()) {
     for (const pb::Destination& destination : tenant.push().destinations()) {
       any_destination_ = true;
+      setbacks_.insert(setbacks.extract(destination.id()));
       if (!is_own(name, destination.id())) continue;
       leases_.insert(former.extract(destination.id()));
       const Lease fresh{world_.runtime.now() + kHandover};

@@ -10,7 +10,7 @@ namespace cw::push {
 
 // A gateway's share of the pushing. Each gateway keeps telling group 0's leader that it can push, and whose
 // incidents it cannot read. A destination falls to one of those that can read it, and is served only while
-// the leader keeps saying so. It must last until the runtime has stopped.
+// the leader keeps saying so. One that fails to deliver goes behind the others. It must last until the runtime has stopped.
 class Pusher {
  public:
   Pusher(Runtime& runtime, const control::Agent& agent, ReadNews read, Deliver deliver);
@@ -23,11 +23,17 @@ class Pusher {
     std::shared_ptr<Subscription> subscription;
   };
 
+  struct Setback {
+    uint64_t place = 0;  // As in an offer.
+    Nanos at = kLongAgo;
+  };
+
   void offer();
   void read(const std::string& tenant, const std::optional<std::string>& cursor,
             const std::function<void(Result<News>)>& done);
   void probe(const std::string& tenant);
   bool is_own(const std::string& tenant, uint64_t destination) const;
+  void give_way();
   void take_share();
   void serve(Lease& lease, const pb::TenantRecord& tenant, const pb::Destination& destination);
   void collect_progress(const Lease& lease);
@@ -46,6 +52,7 @@ class Pusher {
 
   // By the destination's id.
   std::map<uint64_t, Lease> leases_;
+  std::map<uint64_t, Setback> setbacks_;
   std::map<uint64_t, pb::PushReport::Entry> unsaved_;
 };
 

@@ -101,8 +101,8 @@ void Subscription::take(const News& news, const Receipt& receipt) {
   note_outcome(error.empty() && news.partial
                    ? "some of its incidents cannot be read: the ledger does not answer"
                    : error);
-  failures_ = error.empty() ? 0 : std::min(failures_ + 1, kMostPausesToRetry);
-  if (!whole) return poll_after(failures_ * kPollPause);
+  failures_ = error.empty() ? 0 : failures_ + 1;
+  if (!whole) return poll_after(std::min(failures_, kMostPausesToRetry) * kPollPause);
 
   // Only now, or a page that takes longer than that to deliver would begin again.
   std::erase_if(told_, [&](const auto& told) { return told.second.at <= now - kRemindAfter; });

@@ -46,6 +46,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   // Its progress, if that has news since the last call.
   std::optional<pb::PushReport::Entry> report();
 
+  int failures() const { return failures_; }
+
   // False once another's progress has been saved in its place.
   bool follows(const pb::PushProgress& saved) const;
 

@@ -284,7 +284,7 @@ void Judge::tell_block(const Round& round, Block& block, Sitting& sitting) {
                   .trailers = block.trailers,
                   .link_talk = take_link_talk(block),
                   .mixed = block.closed.mixed};
-  if (block.connection && !block.closed.mixed) verdict.connection = *block.connection;
+  if (block.connection) verdict.connection = *block.connection;
 
   // Unless its packets are known, its findings may be another block's.
   const bool is_known = !block.guessed && !block.miscounted();

@@ -23,10 +23,23 @@ class Acknowledgements : public testing::Test, public Cluster {
     return get("/v1/incidents?unacknowledged=true", token)->body["incidents"];
   }
 
+  std::shared_ptr<Exchange> begin_put(const Json& body, uint64_t through, const std::string& token = "acme") {
+    return send("/v1/incidents/1.0/acknowledgement", token, through, body.dump(), "PUT");
+  }
+
+  // Gateway 0 has found the incident, and the network is slow with its write.
+  std::shared_ptr<Exchange> hold_put(const Json& body) {
+    world.network().filter = [](const sim::Packet& packet) {
+      return packet.method == ledger::kAcknowledge ? 200 * kMillisecond : 0;
+    };
+    const auto exchange = begin_put(body, 0);
+    world.run_for(50 * kMillisecond);
+    world.network().filter = {};
+    return exchange;
+  }
+
   int put(const Json& body, const std::string& token = "acme") {
-    const std::string id = incident()["id"];
-    const auto exchange =
-        send(fmt::format("/v1/incidents/{}/acknowledgement", id), token, 1, body.dump(), "PUT");
+    const auto exchange = begin_put(body, 1, token);
     EXPECT_TRUE(world.run_until([&] { return exchange->status != 0; }, 20 * kSecond));
     return exchange->status;
   }
@@ -74,6 +87,40 @@ TEST_F(Acknowledgements, H1207_OfTheProviderNeitherSilenceNorOverwriteTheTenant)
   ASSERT_EQ(put({{"note", "a real attack"}}), 200);
   ASSERT_EQ(put({{"note", "no"}, {"replaces", incident()["acknowledged"]["time"]}}, "operator"), 200);
   EXPECT_EQ(incident()["acknowledged"]["note"], "a real attack");
+}
+
+TEST_F(Acknowledgements, N2342_WhoseClientHasHungUpAreNotSaved) {
+  ASSERT_EQ(put({{"note", "a real attack"}}), 200);
+  begin_put({{"note", "false alarm"}}, 0)->ended = true;
+  world.run_for(5 * kSecond);
+  EXPECT_EQ(incident()["acknowledged"]["note"], "a real attack");
+}
+
+TEST_F(Acknowledgements, N2342_ThatAreOnTheirWayDoNotFollowALaterOne) {
+  hold_put({{"note", "false alarm"}})->ended = true;
+  ASSERT_EQ(put({{"note", "a real attack"}}), 200);
+  world.run_for(5 * kSecond);
+  EXPECT_EQ(incident()["acknowledged"]["note"], "a real attack");
+}
+
+TEST_F(Acknowledgements, ThatCrossAreBothSaved) {
+  const auto slow = hold_put({{"note", "slow"}});
+  ASSERT_EQ(put({{"note", "quick"}}), 200);
+  world.run_for(5 * kSecond);
+  EXPECT_EQ(slow->status, 200);
+  EXPECT_EQ(slow->body, incident());
+  EXPECT_THAT(column(incident()["other_notes"], "note"), ElementsAre("quick"));
+}
+
+TEST_F(Acknowledgements, N2343_AreNotSavedOnceTheirTokenMayHaveBeenWithdrawn) {
+  const auto slow = hold_put({{"note", "by a thief"}});
+  pb::LedgerCommand tick;
+  tick.set_format(ledger::kFormat);
+  (*tick.mutable_tick()->mutable_withdrawn())["acme"] = directory.directory().revision() + 1;
+  leader(1)->program<Replica>()->host.propose(1, tick.SerializeAsString(), [](const auto&) {});
+  world.run_for(5 * kSecond);
+  EXPECT_EQ(slow->status, 503);
+  EXPECT_THAT(unacknowledged("operator"), SizeIs(1));
 }
 
 pb::Acknowledge note_by(const std::string& author, uint64_t id) {

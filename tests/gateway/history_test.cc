@@ -2,15 +2,12 @@
 
 #include "ledger/history.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/text.h"
 #include "tests/gateway/fixture.h"
 
 namespace cw::node::test {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 using testing::SizeIs;
 
@@ -124,12 +121,34 @@ TEST_F(Hours, N2023_ACursorGivesTheLastHourAgainWhileItMayGrow) {
   EXPECT_THAT(read_on(), ElementsAre(1));
 }
 
-TEST_F(Hours, Open_N2200_ACursorGivesAnHourThatGrewAfterTheClockWentBack) {
+TEST_F(Hours, N2200_ACursorGivesAnHourThatGrewAfterTheClockWentBack) {
   save(kWeb, {clean(2, 0)});
   read("");
   step_ledgers(-ledger::kHour);
   save(kWeb, {tampered(2, 1), tampered(2, 2)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_on(), Contains(2)), "read_on");
+  EXPECT_THAT(read_on(), ElementsAre(2, 1));
+  EXPECT_THAT(read_on(), ElementsAre(1));
+}
+
+TEST_F(Hours, U21_ABacklogCountsInTheHoursOfItsPackets) {
+  const auto dated = [&](uint64_t block, Nanos ago) {
+    Verdict verdict = clean(2, block);
+    verdict.first_time = verdict.last_time = (gateway(0).wall() - ago) / kSecond * kSecond;
+    return verdict;
+  };
+  save(kWeb, {dated(0, 0)});
+  read("");
+  complete_at[kWeb] = [](Nanos) { return kLongAgo; };
+  world.run_for(10 * kSecond);
+  step_ledgers(ledger::kHour);
+  gateway(0).step_wall(ledger::kHour);
+  world.run_for(10 * kSecond);
+  // The first is dated by a wrong clock, before the chain was last complete.
+  save(kWeb, {dated(1, 9 * ledger::kHour), dated(2, ledger::kHour), dated(3, 0)});
+  save(kWeb, {dated(4, 0)});
+  for (int i = 0; i < kReplicas; ++i) replica(i).restart();
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(read_on(), ElementsAre(3, 2));
 }
 
 TEST_F(Hours, H506_SayLostIfTheyReachBackToARestore) {

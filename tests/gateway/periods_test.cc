@@ -1,7 +1,5 @@
 // Holds reads by a duration to when each block really was, through steps of the tagger's clock and outages.
 
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "base/text.h"
@@ -222,11 +220,12 @@ TEST_F(UnknownAge, N2020_PutsAnIncidentInNoPeriodThatWasCompleteBeforeIt) {
   EXPECT_THAT(incidents_until("8s"), SizeIs(1));
 }
 
-TEST_F(UnknownAge, Open_N2020_NorOnceTheVerdictsHaveExpired) {
+TEST_F(UnknownAge, N2020_NorOnceTheVerdictsHaveExpired) {
   retention = 20 * kSecond;
   orders.set_history(kForever);
   world.run_for(100 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(incidents_until("130s"), SizeIs(0)), "incidents_until");
+  EXPECT_THAT(incidents_until("130s"), SizeIs(0));
+  EXPECT_THAT(incidents_until("105s"), SizeIs(1));
 }
 
 }  // namespace

@@ -59,14 +59,18 @@ class Pushers : public testing::Test {
   }
 
   void deliver(int number, const Batch& batch, const std::function<void(Receipt)>& done) {
-    owner = number;
+    moves += static_cast<int>(std::exchange(owner, number) != number);
+    if (unreaching.contains(number))
+      return gateway(number).after(kMillisecond, [done] { done({0, "no route"}); });
     for (const Json& incident : batch.incidents) received.push_back(incident["id"]);
     gateway(number).after(kMillisecond, [done, all = batch.incidents.size()] { done({all}); });
   }
 
   std::vector<Json> feed;
   std::set<int> cut_off;  // From the verdicts.
+  std::set<int> unreaching;  // The receiver.
   std::vector<std::string> received;
+  int moves = 0;
   int owner = 0;
   fleet::Started fleet{{}, 0};
 };
@@ -90,6 +94,26 @@ TEST_F(Pushers, H703_ADestinationThatNoneCanServeShowsAsFailing) {
   EXPECT_THAT(saved().error(), HasSubstr("cannot be read"));
   cut_off = {};
   fleet.world().run_for(10 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a", "b"));
+}
+
+TEST_F(Pushers, N2381_ADestinationGoesToAGatewayThatReachesItsReceiver) {
+  for (const char* id : {"b", "c"}) {
+    unreaching = {owner};
+    raise(id, 5 * kSecond);
+    EXPECT_EQ(received.back(), id);
+  }
+  EXPECT_THAT(received, ElementsAre("a", "b", "c"));
+  EXPECT_EQ(saved().error(), "");
+}
+
+TEST_F(Pushers, N2381_OneThatNoneReachesMovesSeldomAndIsFoundByAny) {
+  unreaching = {1, 2};
+  raise("b", 120 * kSecond);
+  EXPECT_EQ(saved().error(), "no route");
+  EXPECT_LT(moves, 12);
+  unreaching = {owner};
+  fleet.world().run_for(35 * kSecond);
   EXPECT_THAT(received, ElementsAre("a", "b"));
 }
 

@@ -97,7 +97,9 @@ class TenantApi {
   void find_incident(const tenant::Share& share, tenant::FeedQuery query,
                      const std::shared_ptr<http::Responder>& responder,
                      const std::function<void(const tenant::FeedItem&)>& found);
-  void save_acknowledgement(const tenant::Share& share, tenant::FeedItem item, pb::Acknowledge asked,
+  // Only onto the incident as it was read while the client still waited. So it follows no later request of
+  // that client's.
+  void save_acknowledgement(const tenant::FeedQuery& query, tenant::FeedItem item, pb::Acknowledge asked, int tries,
                             const std::shared_ptr<http::Responder>& responder);
 
   Runtime& runtime_;

@@ -10,6 +10,8 @@ using namespace tenant;
 
 namespace {
 
+constexpr int kTries = 5;  // While others get in first.
+
 // All but the incident. An author who does not say what it saw takes the incident as it is.
 Result<pb::Acknowledge> read_request(const TenantApi::Call& call) {
   pb::IncidentNote body;
@@ -42,14 +44,16 @@ Status TenantApi::acknowledge(Call& call) {
   auto asked = read_request(call);
   if (!asked) return asked.error();
   asked->set_id(runtime_.random());
+  asked->set_account(call.principal.tenant);
+  asked->set_admitted_at(directory_.revision());
   asked->mutable_acknowledgement()->set_time(runtime_.wall());
   FeedQuery query{.tenant = call.tenant, .limit = 1, .newest = true};
   if (Status named = query.name_incident(call.request.params.at("id")); !named) return named;
   if (query.revision) return fail(Code::kInvalid, "a change of settings takes no acknowledgement");
   find_incident(
       call.share(), query, call.responder,
-      [this, asked = *asked, by = call.principal, responder = call.responder](const FeedItem& item) {
-        const auto save = [=, this] { save_acknowledgement({by.tenant}, item, asked, responder); };
+      [this, query, asked = *asked, by = call.principal, responder = call.responder](const FeedItem& item) {
+        const auto save = [=, this] { save_acknowledgement(query, item, asked, kTries, responder); };
         const pb::Chain& chain = directory_.find_chain(item.chain)->chain();
         if (!by.is_operator || chain.staged()) return save();
         pb::ControlCommand command;
@@ -75,8 +79,10 @@ void TenantApi::find_incident(const Share& share, FeedQuery query,
   });
 }
 
-void TenantApi::save_acknowledgement(const Share& share, FeedItem item, pb::Acknowledge asked,
+void TenantApi::save_acknowledgement(const FeedQuery& query, FeedItem item, pb::Acknowledge asked, int tries,
                                      const std::shared_ptr<http::Responder>& responder) {
+  if (responder->closed()) return;
+  const Share share{asked.account()};
   if (directory_.find_chain(item.chain) == nullptr)
     return respond(*responder, fail(Code::kNotFound, "there is no such incident"));
   auto& incident = std::get<pb::Incident>(item.what);
@@ -84,6 +90,7 @@ void TenantApi::save_acknowledgement(const Share& share, FeedItem item, pb::Ackn
   asked.set_first_sequence(incident.first_sequence());
   asked.set_part(incident.part());
   asked.set_position(item.position);
+  asked.set_follows(ledger::last_acknowledgement_id(incident));
   pb::Incident::Acknowledgement& given = *asked.mutable_acknowledgement();
   given.set_severity(std::min(given.severity(), static_cast<uint32_t>(ledger::severity_of(incident))));
   given.set_harm(std::min(given.harm(), ledger::harm_of(incident)));
@@ -91,10 +98,13 @@ void TenantApi::save_acknowledgement(const Share& share, FeedItem item, pb::Ackn
     return respond(*responder, added.error());
   ledger_.read<pb::LedgerResult>(
       share, item.source, ledger::kAcknowledge, asked,
-      [responder, answer = incidents_.json_of(item, share)](const Result<pb::LedgerResult>& saved, Nanos) {
+      [=, this, answer = incidents_.json_of(item, share)](const Result<pb::LedgerResult>& saved, Nanos) {
         if (!saved) return respond(*responder, saved.error());
         if (saved->writes().empty()) return respond(*responder, answer);
-        respond(*responder, Error{Code::kUnavailable, saved->writes(0).refusal()});
+        if (tries == 1) return respond(*responder, Error{Code::kUnavailable, saved->writes(0).refusal()});
+        find_incident(share, query, responder, [=, this](const FeedItem& anew) {
+          save_acknowledgement(query, anew, asked, tries - 1, responder);
+        });
       });
 }
 

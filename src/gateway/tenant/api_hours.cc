@@ -22,15 +22,28 @@ bool reaches_restore(const control::Directory& directory, const pb::VerdictQuery
   });
 }
 
+// A cursor has the hour to go on from, and where the chain's verdicts ended. One of release 0.5.0 has only the first.
+Result<pb::VerdictQuery> parse_hours_cursor(ChainId chain, std::string_view text) {
+  const size_t end = std::ranges::count(text, '.') == 2 ? text.rfind('.') : text.size();
+  const auto hour = parse_cursor(chain, text.substr(0, end));
+  if (!hour) return hour.error();
+  pb::VerdictQuery query;
+  query.set_from(*hour);
+  if (end == text.size()) return query;
+  const auto sequence = parse_count(text.substr(end + 1), 0, INT64_MAX);
+  if (!sequence) return sequence.error();
+  query.set_grown_from(*sequence);
+  return query;
+}
+
 }  // namespace
 
 Status TenantApi::list_hours(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
-  pb::VerdictQuery query;
+  auto query = call.params.get("cursor", std::bind_front(parse_hours_cursor, chain->id)).value_or(pb::VerdictQuery());
   query.set_chain(chain->id);
   call.params.period(*query.mutable_filter());
-  query.set_from(call.params.cursor("cursor", chain->id).value_or(0));
   if (Status valid = call.params.status(); !valid) return valid;
 
   const auto answer = [this, query, responder = call.responder](const Result<HourRange>& hours) {
@@ -40,7 +53,7 @@ Status TenantApi::list_hours(Call& call) {
     const uint64_t next =
         list.hours().empty() ? query.from() : list.hours().rbegin()->number() + (list.more() ? 1 : 0);
     Json json{{"hours", Json::array()},
-              {"cursor", format_cursor(query.chain(), next)},
+              {"cursor", fmt::format("{}.{}", format_cursor(query.chain(), next), list.next_sequence())},
               {"more", list.more()},
               {"expired", list.expired()},
               {"freshness", freshness_json(hours->standing.complete_at, runtime_.now())}};

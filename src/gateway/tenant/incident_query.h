@@ -8,7 +8,7 @@ namespace cw::node::tenant {
 
 // The names of ledger::IncidentType.
 inline constexpr auto kIncidentTypes = std::to_array<std::string_view>(
-    {"tampering", "drop", "coverage_lost", "settings_changed", "blackout", "congestion"});
+    {"tampering", "drop", "coverage_lost", "settings_changed", "blackout", "congestion", "stalled"});
 
 std::string incident_id(const pb::Incident& incident);
 

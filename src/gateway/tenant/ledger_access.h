@@ -93,7 +93,7 @@ class LedgerAccess {
 
   template <typename Query>
   std::string with_revision(Query query) const {
-    // An acknowledgement has none. The read that found its incident had.
+    // An acknowledgement has that of its request instead.
     if constexpr (requires { query.revision(); }) query.set_revision(directory_.revision());
     return query.SerializeAsString();
   }

@@ -230,9 +230,10 @@ TEST(Tags, K16_NoBlockThatHoldsTwoConnectionsIsNamedAfterOne) {
   EXPECT_THAT(chain.findings(), testing::IsEmpty());
   size_t named = 0;
   for (const Verdict& verdict : chain.saved().verdicts) {
-    named += verdict.connection ? 1 : 0;
+    named += verdict.connection && !verdict.mixed ? 1 : 0;
     if (verdict.flow < kFirstOwnFlow || verdict.last_time < second_began + kMillisecond) continue;
-    EXPECT_TRUE(verdict.mixed && !verdict.connection);
+    EXPECT_TRUE(verdict.mixed);
+    EXPECT_THAT(format_line("", verdict, false), testing::Not(testing::HasSubstr("flow is")));
   }
   EXPECT_GT(named, 0);
 }

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "ledger/expiry.h"
+
+// A chain whose tagger or verifier is dead saves no verdict, so no verdict can raise its incident. Its
+// group's leader does that, once for each time that the chain stays behind for kStalledAfter.
+namespace cw::ledger {
+
+inline constexpr Nanos kStalledAfter = 30 * kSecond;
+
+// Lasts for one leader's time in office.
+class StallWatch {
+ public:
+  // Adds the chains whose stalls are yet to be told.
+  void look(const Chains& chains, const std::function<Age(const ChainList&)>& age_of_chain, Nanos clock,
+            pb::LedgerCommand::Tick& tick);
+
+ private:
+  std::map<ChainId, Nanos> behind_from_;  // On the ledger's clock.
+};
+
+void tell_stalls(Chains& chains, const pb::LedgerCommand::Tick& tick, Transaction& transaction);
+
+}  // namespace cw::ledger
