@@ -17,7 +17,7 @@ struct Act {
 };
 
 constexpr Nanos kFirstAct = 4 * kSecond;
-constexpr Nanos kBetweenActs = 1500 * kMillisecond;
+constexpr Nanos kBetweenActs = 2500 * kMillisecond;  // A verdict may take 2 s.
 constexpr std::array kActs = {
     Act{1, {Attack::kDrop, 1}, "A link drops one packet of a call, between the firewall and the IDS"},
     Act{0, {Attack::kModify, 2}, "A link alters one DNS query, between the IDS and the DPI"},

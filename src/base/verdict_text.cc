@@ -211,7 +211,8 @@ std::string describe(const Verdict& verdict) {
   if (verdict.trailers != 0) text += fmt::format(" [{} given a trailer]", verdict.trailers);
   if (verdict.link_talk != 0) text += fmt::format(" [link talk: {}]", verdict.link_talk);
   if (verdict.carried_by_neighbour) text += " [another chain carried its MAC]";
-  if (verdict.connection && !verdict.mixed) text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
+  if (verdict.connection && !verdict.mixed)
+    text += fmt::format(" [flow is {}]", format_connection(*verdict.connection));
   return text;
 }
 

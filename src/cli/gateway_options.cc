@@ -2,10 +2,14 @@
 
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <boost/url/parse.hpp>
 
 #include "access/standing.h"
 #include "cli/data_flags.h"
+#include "net/authority.h"
 #include "os/files.h"
+#include "os/host.h"
+#include "setup/gateway_list.h"
 
 namespace cw::cli {
 namespace {
@@ -30,6 +34,39 @@ Result<std::string> find_token(const GatewayOptions& options, const node::DataFo
     if (token || token.error().code != Code::kNotFound) return token;
   }
   return fail(Code::kInvalid, "no token was given. Use --token-file, or set CHAINWITNESS_TOKEN");
+}
+
+// A proxy has no standing to show. But only a server has a certificate from a cluster's authority, which also
+// serves for a tunnel's end on loopback.
+Status check_named(const std::string& url, const node::DataFolder& data, bool has_folder,
+                   const std::filesystem::path& for_tls) {
+  const std::string host = boost::urls::parse_absolute_uri(url)->host_address();
+  if (has_folder && node::knows_gateway(data, url, host))
+    return node::check_standing(url, data.authority(), for_tls);
+  const auto authority = io::read_file(for_tls);
+  const bool is_server = !io::is_loopback(host) && authority && io::is_cluster_authority(*authority);
+  return is_server ? node::check_standing(url, for_tls, for_tls) : Status();
+}
+
+Result<std::unique_ptr<http::Client>> open_client(const GatewayOptions& given, std::string probe,
+                                                  bool as_operator) {
+  const node::DataFolder data = data_folder(given.data_dir);
+  auto urls = given.gateways.empty() ? local_gateways(data) : given.gateways;
+  if (!urls) return urls.error();
+  auto token = find_token(given, data);
+  if (!token) return token.error();
+  http::Client::Options options{std::move(*urls), std::move(*token), given.authority, given.timeout};
+  options.probe = std::move(probe);
+  const bool is_listed = given.gateways.empty();
+  const bool has_folder = is_listed || named_data_folder(given.data_dir);
+  if (given.authority.empty() && has_folder) options.authority = data.authority();
+  if (is_listed || as_operator) {
+    options.approve = [=, for_tls = options.authority](const std::string& url) {
+      return is_listed ? node::check_standing(url, data.authority(), for_tls)
+                       : check_named(url, data, has_folder, for_tls);
+    };
+  }
+  return http::Client::open(std::move(options));
 }
 
 }  // namespace
@@ -63,20 +100,11 @@ std::optional<node::DataFolder> GatewayOptions::own_folder() const {
 }
 
 Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe) const {
-  const node::DataFolder data = data_folder(data_dir);
-  auto urls = gateways.empty() ? local_gateways(data) : gateways;
-  if (!urls) return urls.error();
-  auto token = find_token(*this, data);
-  if (!token) return token.error();
-  http::Client::Options options{std::move(*urls), std::move(*token), authority, timeout};
-  options.probe = std::move(probe);
-  if (authority.empty() && (gateways.empty() || named_data_folder(data_dir)))
-    options.authority = data.authority();
-  if (gateways.empty())
-    options.approve = [data, for_tls = options.authority](const std::string& url) {
-      return node::check_standing(url, data.authority(), for_tls);
-    };
-  return http::Client::open(std::move(options));
+  return open_client(*this, std::move(probe), own_folder().has_value());
+}
+
+Result<std::unique_ptr<http::Client>> GatewayOptions::connect_as_operator() const {
+  return open_client(*this, {}, true);
 }
 
 }  // namespace cw::cli

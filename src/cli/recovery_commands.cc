@@ -109,7 +109,7 @@ void print_next_steps(const node::Restored& restored, const std::string& bundles
       change_over, data.tenant_token("").parent_path().string(), data.authority().string());
   if (restored.holds_retention)
     fmt::print(
-        "  4. Set each time again with `chainwitness retention`, that for history first. Until then nothing "
+        "  4. Set each time again with `chainwitness retention`, that for history too. Until then nothing "
         "is erased.\n");
 }
 

@@ -32,6 +32,7 @@ void Agent::start(const std::string& cache, uint64_t incarnation) {
       if (!saved->has_mark()) saved->clear_revision();
       changeover_.load(*saved);
       mark_ = saved->mark();
+      cluster_ = saved->cluster();
       learn_trust(*saved);
       learn(*saved);
     } else {
@@ -63,13 +64,15 @@ void Agent::on_update(pb::SyncUpdate update, Nanos asked_at) {
   if (is_tap(self_.role())) changeover_.sift(update, directory_);
   if (update.mark().revision() > mark_.revision()) mark_ = update.mark();
   answered_ = true;
+  const bool is_named = cluster_.empty() && !update.cluster().empty();
+  if (is_named) cluster_ = update.cluster();
   if (!update.more()) synced_at_ = asked_at;
   const bool trust_changed = learn_trust(update);
   const uint64_t before = directory_.whole_revision();
   learn(update);
   // Only a tap's cache holds chains, so only their news is worth a write.
   const bool chains_changed = is_tap(self_.role()) && update.has_keep();
-  if (hooks_.save && (chains_changed || trust_changed || !update.groups().empty())) save(before);
+  if (hooks_.save && (is_named || chains_changed || trust_changed || !update.groups().empty())) save(before);
 }
 
 // A node starts again from its cache, so it has not confirmed a change until that is saved.
@@ -128,6 +131,7 @@ std::string Agent::cache() const {
   saved.set_format(kFormat);
   const auto control = directory_.groups().find(kControlGroup);
   if (control != directory_.groups().end()) *saved.add_groups() = control->second;
+  saved.set_cluster(cluster_);
   saved.set_servers(directory_.servers());
   directory_.trust().tell(0, saved);
   *saved.mutable_mark() = mark_;

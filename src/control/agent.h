@@ -74,7 +74,8 @@ class Agent {
   const uint64_t life_;
   Directory directory_;
   Changeover changeover_{self_.name(), 0};
-  pb::Mark mark_;  // The latest that it has had.
+  pb::Mark mark_;        // The latest that it has had.
+  std::string cluster_;  // The name of the first that answered. The cache is that one's.
   Nanos synced_at_ = kLongAgo;
   bool answered_ = false;
   std::optional<uint64_t> saved_;  // As in NodeReport.

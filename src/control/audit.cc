@@ -30,6 +30,19 @@ void redact(google::protobuf::Message& message) {
   }
 }
 
+// For a field of nanoseconds.
+class TimePrinter final : public google::protobuf::TextFormat::FastFieldValuePrinter {
+ public:
+  explicit TimePrinter(std::string (*format)(Nanos)) : format_(format) {}
+
+  void PrintInt64(int64_t time, google::protobuf::TextFormat::BaseTextGenerator* out) const override {
+    out->PrintString(time == 0 ? "forever" : format_(time));
+  }
+
+ private:
+  std::string (*format_)(Nanos);
+};
+
 std::string tenant_concerned(const pb::ControlCommand& command) {
   return command.key().tenant() + command.sign_in().tenant() + command.push().tenant() +
          command.acknowledge().tenant() + command.retention().tenant() + command.rotate_token().name();
@@ -62,6 +75,12 @@ void describe_for_audit(pb::ControlCommand& command) {
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseUtf8StringEscaping(true);
+  printer.RegisterFieldValuePrinter(pb::AccessKey::descriptor()->FindFieldByName("expires"),
+                                    new TimePrinter(format_time));
+  for (const char* name : {"retention", "history"}) {
+    printer.RegisterFieldValuePrinter(pb::RetentionChange::descriptor()->FindFieldByName(name),
+                                      new TimePrinter(format_duration));
+  }
   std::string text;
   printer.PrintFieldValueToString(shown, action, -1, &text);
   size_t size = std::min(text.size(), kMostDetailBytes);

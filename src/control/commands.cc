@@ -131,6 +131,7 @@ Status change_retention(Edit edit, const pb::RetentionChange& change) {
     if (change.has_retention()) settings.set_retention(change.retention());
     if (change.has_retention()) settings.clear_retention_held();
     if (change.has_history()) settings.set_history(change.history());
+    if (change.has_history()) settings.clear_history_held();
   } else {
     if (change.has_history()) return fail(Code::kInvalid, "the time for history is the same for all tenants");
     if (!state.tenants().contains(change.tenant()))

@@ -1,12 +1,14 @@
 #include "control/incarnation.h"
 
 #include "base/restore_stamp.h"
+#include "base/text.h"
 #include "control/audit.h"
 #include "control/edit.h"
 #include "control/limits.h"
 #include "control/protocol.h"
 #include "control/rollback.h"
 #include "control/spec_rules.h"
+#include "control/token.h"
 #include "control/upgrade.h"
 
 namespace cw::control {
@@ -132,8 +134,10 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
     state.put(std::move(tenant));
   }
 
+  bool tenants_erase = false;
   for (auto [name, tenant] : std::map(state.tenants())) {
     if (tenant.retention() == 0) continue;
+    tenants_erase = true;
     tenant.set_retention_held(true);
     state.put(std::move(tenant));
   }
@@ -146,6 +150,7 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
   settings.set_retention(old.retention());
   settings.set_retention_held(old.retention() != 0);
   if (old.has_history()) settings.set_history(old.history());
+  settings.set_history_held(old.has_history() ? old.history() != 0 : old.retention() != 0 || tenants_erase);
   settings.set_export_key(old.export_key().empty() ? new_export_key(edit) : old.export_key());
   settings.set_restored_at(restore.lost_until());
   *settings.mutable_restores() = old.restores();
@@ -155,9 +160,14 @@ Status reincarnate(ClusterState& state, const pb::Restore& restore, const pb::Co
   return {};
 }
 
+std::string cluster_name(const ClusterState& state) {
+  return format_hex(hash_token("the cluster with " + state.settings().export_key()));
+}
+
 std::vector<std::string> held_retentions(const ClusterState& state) {
   std::vector<std::string> owners;
   if (state.settings().retention_held()) owners.emplace_back("the cluster");
+  if (state.settings().history_held()) owners.emplace_back("history");
   for (const auto& [name, tenant] : state.tenants()) {
     if (tenant.retention_held()) owners.push_back(fmt::format("tenant '{}'", name));
   }

@@ -14,6 +14,9 @@
 // - Settings' versions go to the stamp's second.
 namespace cw::control {
 
+// Tells clusters apart, and is the same in all incarnations of one. It is no secret.
+std::string cluster_name(const ClusterState& state);
+
 // What is known of the incarnations that a restore ends.
 struct Past {
   Nanos backed_up_at = 0;    // 0 if it is unknown.

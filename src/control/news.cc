@@ -166,9 +166,9 @@ pb::SyncUpdate news_for(const ClusterState& state, const pb::NodeSpec& node, uin
   const bool needs_settings = node.role() == pb::NodeSpec::GATEWAY || node.role() == pb::NodeSpec::LEDGER;
   if (needs_settings) add_tenants(state, node, since, update);
   if (needs_settings && state.settings().revision() > since) *update.mutable_settings() = state.settings();
-  if (node.role() == pb::NodeSpec::LEDGER && update.settings().retention_held()) {
-    update.mutable_settings()->set_retention(0);
-    update.mutable_settings()->set_history(0);
+  if (node.role() == pb::NodeSpec::LEDGER) {
+    if (update.settings().retention_held()) update.mutable_settings()->set_retention(0);
+    if (update.settings().history_held()) update.mutable_settings()->set_history(0);
   }
   *update.mutable_mark() = mark_of(state);
   return update;

@@ -1,5 +1,6 @@
 #include "control/sync_server.h"
 
+#include "control/incarnation.h"
 #include "control/limits.h"
 #include "control/news.h"
 #include "control/protocol.h"
@@ -85,6 +86,12 @@ void SyncServer::on_sync(pb::SyncRequest request, SyncAnswer answer) {
   if (state == nullptr || !router_.serves(node.role())) return answer(router_.redirect(node.role()));
 
   registrar_.check_mark(*state, request);
+  if (request.first() && !state->settings().export_key().empty()) {
+    answer = [name = cluster_name(*state), answer = std::move(answer)](Result<pb::SyncUpdate> update) {
+      if (update) update->set_cluster(name);
+      answer(std::move(update));
+    };
+  }
 
   const pb::NodeRecord* known = state->node(node.name());
   if (known == nullptr || !same_spec(known->spec(), node)) {

@@ -79,7 +79,8 @@ Status add_acknowledgement(const pb::Acknowledge& asked, pb::Incident& incident)
   return {};
 }
 
-Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain, Transaction& transaction) {
+Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain,
+                   Transaction& transaction) {
   pb::Incident closed;
   pb::Incident* open = find_in_head(asked, chain.head());
   if (open == nullptr)

@@ -10,8 +10,10 @@ namespace cw::ledger {
 inline constexpr size_t kMaxNoteBytes = 1000;
 inline constexpr int kMaxEarlierNotes = 4;  // Of the tenant, and of the provider.
 
-// The incident keeps its position. Fails if, since the asker read it, it has had another acknowledgement or has moved and closed, or if a token of the asker's account has been withdrawn since the request came.
-Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain, Transaction& transaction);
+// The incident keeps its position. Fails if, since the asker read it, it has had another acknowledgement or
+// has moved and closed, or if a token of the asker's account has been withdrawn since the request came.
+Status acknowledge(const pb::Acknowledge& asked, const Withdrawals& withdrawals, ChainList& chain,
+                   Transaction& transaction);
 
 // A repeat changes nothing. Past kMaxEarlierNotes the same author's oldest goes, or else it fails with
 // kConflict.

@@ -43,7 +43,8 @@ Nanos Calendar::date_of_present(Nanos clock) const {
 Nanos Calendar::date_of(Nanos clock) const {
   assert(!empty());
   const auto& all = saved_.stretches();
-  const auto next = std::ranges::lower_bound(all.begin() + 1, all.end(), clock, {}, &pb::Calendar::Stretch::from);
+  const auto next =
+      std::ranges::lower_bound(all.begin() + 1, all.end(), clock, {}, &pb::Calendar::Stretch::from);
   return clock + std::prev(next)->least_offset();
 }
 

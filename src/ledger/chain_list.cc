@@ -101,7 +101,8 @@ void ChainList::append(const Step& step, Transaction& transaction) {
   changes.put(RowKey(Table::kStep, id_) / (head_.appends() % kStepRows), std::move(row));
 }
 
-// A step sealed no page and opened no hour, and the rows that it wrote are in the store. So only the head is left to change.
+// A step sealed no page and opened no hour, and the rows that it wrote are in the store. So only the head is
+// left to change.
 bool ChainList::catch_up(std::span<const std::string> rows) {
   std::map<uint64_t, Reader> steps;
   for (const std::string& row : rows) {
@@ -122,10 +123,14 @@ bool ChainList::catch_up(std::span<const std::string> rows) {
   return true;
 }
 
-void ChainList::enter_hour(Nanos date, raft::Batch& changes) { opened_hour_ |= open_hour(id_, date, head_, changes); }
+void ChainList::enter_hour(Nanos date, raft::Batch& changes) {
+  opened_hour_ |= open_hour(id_, date, head_, changes);
+}
 
-// Given no transaction, it indexes nothing. Returns the date of the last verdict if that is of a block, and else 0.
-Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes, Transaction* transaction) {
+// Given no transaction, it indexes nothing. Returns the date of the last verdict if that is of a block, and
+// else 0.
+Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& changes,
+                      Transaction* transaction) {
   const bool is_dated = step.arrival && step.arrival->rules > 0;
   if (is_dated) head_.set_complete_at(std::max(head_.complete_at(), step.arrival->complete_at()));
   PageReader reader(step.page, unpack_context(head_.context()));
@@ -137,7 +142,8 @@ Nanos ChainList::fold(const Step& step, pb::LedgerMeta& meta, raft::Batch& chang
         verdict.packets > 0 && verdict.flow != kStrayFlow && !verdict.open_ended ? verdict.last_time : 0;
     if (transaction != nullptr) indexer_.add(verdict, next_sequence(), transaction->rows, changes);
     if (transaction != nullptr && is_dated)
-      enter_hour(date_to_count(verdict, head_.complete_at(), step.arrival->clock, transaction->calendar), changes);
+      enter_hour(date_to_count(verdict, head_.complete_at(), step.arrival->clock, transaction->calendar),
+                 changes);
     count_coverage(verdict, head_);
     if (step.arrival) count_in_hour(verdict, next_sequence(), step.arrival->clock, *head_.mutable_hour());
     note_lost_span(verdict, next_sequence(), head_);

@@ -16,7 +16,7 @@ struct Transaction {
   Rows rows;
   raft::Batch& changes;
   pb::LedgerMeta& meta;
-  const Calendar& calendar;                    // Empty until the group's first stamp.
+  const Calendar& calendar;  // Empty until the group's first stamp.
   uint32_t rules = 0;
   std::map<ChainId, std::string> checkpoints;  // Those in `changes`, which `rows` does not show yet.
 
@@ -103,7 +103,7 @@ class ChainList {
   std::string new_zones_;  // Of the pages that this command has sealed.
   FlowIndexer indexer_;
   bool opened_hour_ = false;  // Since the head was saved.
-  uint64_t saved_appends_;  // Those that the stored head includes.
+  uint64_t saved_appends_;    // Those that the stored head includes.
 };
 
 }  // namespace cw::ledger

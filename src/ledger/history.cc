@@ -23,7 +23,8 @@ Message parse_row(std::string_view row, Rows& rows) {
 }  // namespace
 
 Nanos date_to_count(const Verdict& verdict, Nanos complete_at, Nanos arrived, const Calendar& calendar) {
-  return std::min(std::max(verdict.last_time, calendar.date_of(complete_at)), calendar.date_of_present(arrived));
+  return std::min(std::max(verdict.last_time, calendar.date_of(complete_at)),
+                  calendar.date_of_present(arrived));
 }
 
 bool open_hour(ChainId chain, Nanos date, pb::ChainHead& head, raft::Batch& changes) {
@@ -113,7 +114,8 @@ bool expire_history(ChainList& chain, Nanos clock, const std::function<bool()>& 
   rows.scan(incident_key(chain.id(), head.expired_incident() + 1), RowKey(Table::kIncident, chain.id()).end(),
             [&](std::string_view key, std::string_view row) {
               const auto incident = parse_row<pb::Incident>(row, rows);
-              if (!goes(std::max(incident.grew_at(), upgraded_at), incident.last_sequence() + 1)) return false;
+              if (!goes(std::max(incident.grew_at(), upgraded_at), incident.last_sequence() + 1))
+                return false;
               head.set_expired_incident(incident.position());
               if (incident.has_grew_at()) head.mutable_last_expired()->set_grew_at(incident.grew_at());
               if (incident.has_chain_latest())

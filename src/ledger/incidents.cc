@@ -95,7 +95,8 @@ Nanos latest_of(const pb::LatestIncidents& latest, uint32_t types) {
                    of(IncidentType::kTampering, latest.tampering()), of(IncidentType::kDrop, latest.drop()),
                    of(IncidentType::kCoverageLost, latest.coverage_lost()),
                    of(IncidentType::kBlackout, latest.blackout()),
-                   of(IncidentType::kCongestion, latest.congestion()), of(IncidentType::kStalled, latest.stalled())});
+                   of(IncidentType::kCongestion, latest.congestion()),
+                   of(IncidentType::kStalled, latest.stalled())});
 }
 
 }  // namespace cw::ledger

@@ -255,8 +255,8 @@ Result<std::string> Machine::apply(std::string_view bytes, raft::Batch& changes)
     if (!done) answer.set_refusal(done.error().message);
   }
   if (command.has_acknowledge() && chains_.contains(command.acknowledge().chain())) {
-    const Status done =
-        acknowledge(command.acknowledge(), withdrawals_, chains_.at(command.acknowledge().chain()), transaction);
+    const Status done = acknowledge(command.acknowledge(), withdrawals_,
+                                    chains_.at(command.acknowledge().chain()), transaction);
     if (!done) result.add_writes()->set_refusal(done.error().message);
   }
   if (command.restored() != 0) disown_chains(chains_, command.restored(), transaction);

@@ -9,8 +9,8 @@ constexpr int kStallsPerTick = 2'000;
 
 }  // namespace
 
-void StallWatch::look(const Chains& chains, const std::function<Age(const ChainList&)>& age_of_chain, Nanos clock,
-                      pb::LedgerCommand::Tick& tick) {
+void StallWatch::look(const Chains& chains, const std::function<Age(const ChainList&)>& age_of_chain,
+                      Nanos clock, pb::LedgerCommand::Tick& tick) {
   const auto before = std::exchange(behind_from_, {});
   for (const auto& [id, chain] : chains) {
     const pb::ChainHead& head = chain.head();

@@ -9,7 +9,9 @@
 // complete then. The newest entries are in the head, and the rest in rows, none of which spans two windows.
 namespace cw::ledger {
 
-// A leader stamps each command with the rules of its release, so that a stored one writes the same rows whenever it is applied. From 1, an append of unknown age is dated by how far its chain was last known to be complete, and a verdict counts in its own hour.
+// A leader stamps each command with the rules of its release, so that a stored one writes the same rows
+// whenever it is applied. From 1, an append of unknown age is dated by how far its chain was last known to be
+// complete, and a verdict counts in its own hour.
 inline constexpr uint32_t kRules = 1;
 
 // When an append reached the leader, on the ledger's clock.

@@ -22,7 +22,9 @@ class Withdrawals {
   void add(const Map& news, raft::Batch& changes);
 
   uint64_t last() const { return tenants_.empty() ? 0 : tenants_.rbegin()->first; }
-  uint64_t last_of(const std::string& tenant) const { return revisions_.contains(tenant) ? revisions_.at(tenant) : 0; }
+  uint64_t last_of(const std::string& tenant) const {
+    return revisions_.contains(tenant) ? revisions_.at(tenant) : 0;
+  }
   void list_after(uint64_t revision, Map& found) const;
 
  private:

@@ -6,7 +6,8 @@
 
 namespace cw::ledger {
 
-// Whether it holds connections that no index lists, as a pool's block does. One of release 0.5.0 has no connection, and is in no zone as such.
+// Whether it holds connections that no index lists, as a pool's block does. One of release 0.5.0 has no
+// connection, and is in no zone as such.
 inline bool is_shared(const Verdict& verdict) { return verdict.mixed && verdict.connection; }
 
 // Whether a verdict is the open-ended record that closes every flow of its log.

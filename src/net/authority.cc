@@ -56,10 +56,12 @@ bool add_extensions(X509* certificate, X509* issuer, const Extensions& extension
   return true;
 }
 
+constexpr const char* kAuthorityName = "ChainWitness cluster";
+
 // With no `holder` and no `issuer`, it is the authority's own.
 Result<Certificate> make_certificate(const pb::Identity* holder, EVP_PKEY* key, const Extensions& extensions,
                                      X509* issuer, EVP_PKEY* issuer_key) {
-  const std::string name = holder ? "ChainWitness server" : "ChainWitness cluster";
+  const std::string name = holder ? "ChainWitness server" : kAuthorityName;
   const Nanos end =
       holder ? std::max(wall_now(), holder->issued()) + holder->life() : wall_now() + kAuthorityLife;
   Certificate certificate(X509_new(), X509_free);
@@ -153,6 +155,16 @@ std::string Authority::sign(std::string_view text) const {
   const bool made = EVP_DigestSignInit(digest.get(), nullptr, EVP_sha256(), nullptr, key_.get()) == 1 &&
                     EVP_DigestSign(digest.get(), signature.data(), &size, bytes_of(text), text.size()) == 1;
   return {signature.data(), signature.data() + (made ? size : 0)};
+}
+
+bool is_cluster_authority(const std::string& pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(pem.c_str(), -1), BIO_free);
+  const Certificate certificate(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  std::array<char, 64> name{};
+  if (certificate)
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName, name.data(),
+                              name.size());
+  return std::string_view(name.data()) == kAuthorityName && pem.find("-----BEGIN") == pem.rfind("-----BEGIN");
 }
 
 bool is_signed_by(const std::string& certificate_pem, std::string_view text, std::string_view signature) {

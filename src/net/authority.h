@@ -51,6 +51,9 @@ class Authority {
   std::shared_ptr<EVP_PKEY> key_;
 };
 
+// Whether the text holds one certificate, and Authority::create() made that.
+bool is_cluster_authority(const std::string& pem);
+
 bool is_signed_by(const std::string& certificate_pem, std::string_view text, std::string_view signature);
 
 }  // namespace cw::io

@@ -1,5 +1,6 @@
 #include "net/names.h"
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <mutex>
@@ -64,6 +65,17 @@ void Names::shutdown() {
     mailbox_->open = false;
   }
   names_.clear();
+}
+
+bool has_only_ipv6(const std::string& host, Nanos patience) {
+  asio::io_context context;
+  const auto waiting = asio::make_work_guard(context);
+  bool only_ipv6 = false;
+  asio::use_service<Names>(context).find(host, 0, [&](const Names::Addresses& found) {
+    only_ipv6 = found && std::ranges::none_of(*found, &asio::ip::address::is_v4);
+  });
+  context.run_one_for(std::chrono::nanoseconds(patience));
+  return only_ipv6;
 }
 
 }  // namespace cw::io

@@ -49,4 +49,7 @@ class Names final : public boost::asio::io_context::service {
   std::map<std::string, Name> names_;
 };
 
+// Whether an answer comes within that time, and has no IPv4 address.
+bool has_only_ipv6(const std::string& host, Nanos patience);
+
 }  // namespace cw::io

@@ -9,6 +9,7 @@
 #include "access/identity.h"
 #include "gateway/sign_in/fetcher.h"
 #include "net/http_server.h"
+#include "net/names.h"
 #include "net/thread_pool.h"
 #include "node/monitor.h"
 #include "node/roles/gateway_node.h"
@@ -149,7 +150,7 @@ class RunningNode {
         },
         raft::Limits(), name_of_boot());
     auto& ledger = static_cast<LedgerNode&>(*service_);
-    ledger.watch_disk(data_.store(node_.name));
+    ledger.watch_disk(data_.store(node_.name), *store_);
     keep_reclaiming(ledger);
     take_write_offs(*runtime_, ledger.host(), data_.write_offs(node_.name));
     take_token_resets(*runtime_, ledger.client(), data_.token_reset(node_.name));
@@ -224,7 +225,13 @@ Status run_node(const RunOptions& options, Ending& ending, const std::function<v
                 options.data.root.string());
   }
   raise_descriptor_limit();
-  return RunningNode(options).run(ending, on_start);
+  RunOptions bound = options;
+  const Nanos patience =
+      options.node.is_tap() ? 300 * kMillisecond : 5 * kSecond;  // A tap must forward soon.
+  if (options.node.listen == "0.0.0.0" && !io::is_ip_address(options.node.host) &&
+      io::has_only_ipv6(options.node.host, patience))
+    bound.node.listen = "::";
+  return RunningNode(bound).run(ending, on_start);
 }
 
 }  // namespace

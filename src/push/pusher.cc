@@ -17,7 +17,8 @@ constexpr Nanos kProbeEvery = kSecond;
 constexpr Nanos kGiveWayEvery = 30 * kSecond;  // At most, since each move writes to group 0.
 
 uint64_t place_in(const pb::PushOffer& offer, uint64_t destination) {
-  const auto found = std::ranges::equal_range(offer.failures(), destination, {}, &pb::PushOffer::Failure::destination);
+  const auto found =
+      std::ranges::equal_range(offer.failures(), destination, {}, &pb::PushOffer::Failure::destination);
   return found.empty() ? 0 : found.front().place();
 }
 
@@ -81,7 +82,7 @@ void Pusher::probe(const std::string& tenant) {
 bool Pusher::is_own(const std::string& tenant, uint64_t destination) const {
   const auto first = std::ranges::min_element(offers_.offers(), {}, [&](const pb::PushOffer& offer) {
     return std::tuple(std::ranges::binary_search(offer.unreadable(), tenant), place_in(offer, destination),
-                     control::hash_token(fmt::format("{} {}", destination, offer.gateway())));
+                      control::hash_token(fmt::format("{} {}", destination, offer.gateway())));
   });
   return first != offers_.offers().end() && first->gateway() == agent_.self().name();
 }

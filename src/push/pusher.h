@@ -10,7 +10,8 @@ namespace cw::push {
 
 // A gateway's share of the pushing. Each gateway keeps telling group 0's leader that it can push, and whose
 // incidents it cannot read. A destination falls to one of those that can read it, and is served only while
-// the leader keeps saying so. One that fails to deliver goes behind the others. It must last until the runtime has stopped.
+// the leader keeps saying so. One that fails to deliver goes behind the others. It must last until the
+// runtime has stopped.
 class Pusher {
  public:
   Pusher(Runtime& runtime, const control::Agent& agent, ReadNews read, Deliver deliver);

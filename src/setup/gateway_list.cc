@@ -44,6 +44,14 @@ void add_bar(Words& bars, const pb::NodeSpec& node) {
   if (!is_barred(bars, node)) bars.push_back(mark_of(node.host(), node.name()));
 }
 
+bool knows_gateway(const DataFolder& data, const std::string& url, const std::string& host) {
+  const auto listed = io::read_words(data.gateways());
+  const auto marks = read_marks(data);
+  return (listed && std::ranges::count(*listed, url.substr(0, url.find_last_not_of('/') + 1)) > 0) ||
+         (marks &&
+          std::ranges::any_of(*marks, [&](const auto& mark) { return mark.starts_with(mark_of(host)); }));
+}
+
 Words leave_out_barred(const Words& bars, Settings& settings) {
   Words names;
   std::erase_if(settings.nodes, [&](const NodeSettings& node) {

@@ -28,6 +28,9 @@ std::optional<pb::Expulsion> bar_on(const std::vector<std::string>& bars, const 
 void add_bar(std::vector<std::string>& bars, const pb::NodeSpec& node);
 Status write_bars(const DataFolder& data, const std::vector<std::string>& bars);
 
+// Whether the folder lists that URL, or has barred a node on that host.
+bool knows_gateway(const DataFolder& data, const std::string& url, const std::string& host);
+
 // Takes the barred nodes out of the settings, and names them.
 std::vector<std::string> leave_out_barred(const std::vector<std::string>& bars, Settings& settings);
 

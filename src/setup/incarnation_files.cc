@@ -2,8 +2,7 @@
 
 #include <google/protobuf/text_format.h>
 
-#include "base/text.h"
-#include "control/token.h"
+#include "control/incarnation.h"
 #include "os/files.h"
 #include "setup/founding.h"
 #include "setup/setup.h"
@@ -32,13 +31,9 @@ Status replace(const fs::path& fresh, const DataFolder& data, const fs::path& as
 
 }  // namespace
 
-std::string cluster_name(const control::ClusterState& state) {
-  return format_hex(control::hash_token("the cluster with " + state.settings().export_key()));
-}
-
 std::string read_cluster_name(const DataFolder& data) {
   const auto name = io::read_trimmed(data.cluster());
-  return name && *name != cluster_name({}) ? *name : "";
+  return name && *name != control::cluster_name({}) ? *name : "";
 }
 
 Result<pb::Restore> read_last_restore(const DataFolder& data) {

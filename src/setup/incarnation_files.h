@@ -6,8 +6,6 @@
 // What a set-up folder keeps of its cluster's incarnations (control/incarnation.h).
 namespace cw::node {
 
-// Tells clusters apart, and is the same in all incarnations of one. It is no secret.
-std::string cluster_name(const control::ClusterState& state);
 // Empty in a new folder, and in one of a release whose clusters had no names.
 std::string read_cluster_name(const DataFolder& data);
 

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "control/commands.h"
+#include "control/incarnation.h"
 #include "control/protocol.h"
 #include "control/seed.h"
 #include "control/token.h"
@@ -141,6 +142,7 @@ Status set_up_locked(const Settings& settings, Reissue reissue) {
   if (!lock) return lock.error();
   Status status = finish_restore(data);
   if (!status) return status;
+  const std::set<std::string> elders = elders_of(data);
   if (is_there(data.unfinished()) || !is_there(data.authority())) {
     status = found_cluster(settings);
     reissue = Reissue::kStale;
@@ -149,7 +151,7 @@ Status set_up_locked(const Settings& settings, Reissue reissue) {
     status = change_authority(settings);
   if (status) status = issue_certificates(settings, reissue);
   if (!is_there(data.authority_key())) return status;  // A bundle, whose settings lack the other machines.
-  if (status) status = write_owner(data);
+  if (status) status = write_owner(data, elders);
   if (status) status = sync_disk(data.root);
   return status ? list_gateways(settings) : status;
 }

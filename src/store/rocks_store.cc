@@ -125,6 +125,7 @@ class RocksStore final : public raft::Store {
   Status failure() const override;
   Status reopen() override;
   void reclaim_room();
+  uint64_t bytes() const;
   Status open_to_read();
   bool has_gap() const { return gaps_.found(); }
 
@@ -211,6 +212,15 @@ void RocksStore::reclaim_room() {
   options.allow_write_stall = true;
   db_->Flush(options).PermitUncheckedError();
   rocksdb::experimental::SuggestCompactRange(db_.get(), nullptr, nullptr).PermitUncheckedError();
+}
+
+uint64_t RocksStore::bytes() const {
+  if (failed_) return 0;
+  uint64_t tables = 0;
+  uint64_t buffers = 0;
+  db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &tables);
+  db_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &buffers);
+  return tables + buffers;
 }
 
 Status RocksStore::failure() const {
@@ -387,7 +397,11 @@ Result<StoreCopy> read_rocks_store(const fs::path& folder) {
   return StoreCopy{std::move(store), std::move(damage)};
 }
 
-uint64_t disk_reserve(uint64_t capacity) { return std::min(capacity / 10, kMostReserve); }
+uint64_t disk_reserve(uint64_t capacity, uint64_t store_bytes) {
+  return std::min(capacity / 10 + store_bytes, kMostReserve);
+}
+
+uint64_t bytes_of(const raft::Store& store) { return dynamic_cast<const RocksStore&>(store).bytes(); }
 
 void reclaim_room(raft::Store& store) { dynamic_cast<RocksStore&>(store).reclaim_room(); }
 

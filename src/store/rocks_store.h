@@ -28,8 +28,13 @@ struct StoreCopy {
 // in use, or that has no sound first part. A last write that a crash has torn is no damage.
 Result<StoreCopy> read_rocks_store(const std::filesystem::path& folder);
 
-// The room that a store needs free on a disk of that size, to go on writing and erasing.
-uint64_t disk_reserve(uint64_t capacity);
+// The room that a store needs free on a disk of that size, to go on writing and erasing. A flush, a
+// compaction or a start writes its output before it frees its input, and in a small store that may be all of
+// it.
+uint64_t disk_reserve(uint64_t capacity, uint64_t store_bytes);
+
+// Of its tables and buffers. `store` is from open_rocks_store().
+uint64_t bytes_of(const raft::Store& store);
 
 // Begins to give back the room of erased rows, which otherwise waits for further writes. `store` is from
 // open_rocks_store().

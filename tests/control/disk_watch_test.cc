@@ -11,7 +11,7 @@ TEST(DiskWatch, ForecastsByTheTrendAndNotByACompaction) {
   DiskWatch watch;
   for (uint64_t minute = 0; minute <= 30 * uint64_t{60}; ++minute) {
     const uint64_t free = 154 * kGiB - minute * kGiB / 60 - (minute % 7 == 3 ? 20 * kGiB : 0);
-    watch.note({1000 * kGiB, free, free}, static_cast<Nanos>(minute) * 60 * kSecond);
+    watch.note({1000 * kGiB, free, free}, 800 * kGiB, static_cast<Nanos>(minute) * 60 * kSecond);
   }
   EXPECT_FALSE(watch.room().is_short());
   EXPECT_NEAR(watch.room().hours_left(), 120, 1);

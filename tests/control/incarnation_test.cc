@@ -376,11 +376,32 @@ TEST_F(Incarnations, H1112_EraseByNoRetentionTimeUntilItIsSetAgain) {
   back_up();
   restore();
   EXPECT_THAT(ordered(), testing::Pair(0, 0));
-  EXPECT_THAT(problems(), testing::ElementsAre(HasSubstr("`retention`: the cluster, tenant 'acme'")));
+  EXPECT_THAT(problems(),
+              testing::ElementsAre(HasSubstr("`retention`: the cluster, history, tenant 'acme'")));
   set("");
   EXPECT_THAT(ordered(), testing::Pair(kSecond, 0));
   set("acme");
   EXPECT_THAT(ordered(), testing::Pair(kSecond, kSecond));
+  EXPECT_THAT(problems(), testing::ElementsAre(testing::EndsWith("`retention`: history")));
+}
+
+TEST_F(Incarnations, N2364_EraseNoHistoryUntilItsOwnTimeIsSetAgain) {
+  pb::ControlCommand tenants;
+  tenants.mutable_retention()->set_tenant("acme");
+  tenants.mutable_retention()->set_retention(kSecond);
+  pb::ControlCommand history;
+  history.mutable_retention()->set_history(kSecond);
+  const auto ordered_after = [&](const pb::ControlCommand& command) {
+    fleet_.must(command);
+    fleet_.world().run_for(3 * kSecond);
+    return fleet_.agent("ledger-0").directory().history();
+  };
+  fleet_.must(tenants);
+  EXPECT_EQ(ordered_after(history), kSecond);
+  back_up();
+  restore();
+  EXPECT_EQ(ordered_after(tenants), 0);
+  EXPECT_EQ(ordered_after(history), kSecond);
   EXPECT_THAT(problems(), IsEmpty());
 }
 

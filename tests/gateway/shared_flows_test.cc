@@ -20,7 +20,8 @@ TEST(SharedFlows, N2024_AreFoundByEitherConnectionAndShowNeither) {
   first.src_port = 1000;
   first.dest_port = 53;
   cluster.save(Cluster::kWeb, {shared});
-  for (const char* read : {"connection?src_port=1000", "connection?src_port=1001", "verdicts?src_port=1000"}) {
+  for (const char* read :
+       {"connection?src_port=1000", "connection?src_port=1001", "verdicts?src_port=1000"}) {
     const auto answer = cluster.get(
         fmt::format("/v1/chains/web/{}&src_ip=10.0.0.1&dest_ip=10.0.0.2&dest_port=53&proto=UDP", read));
     EXPECT_THAT(column(answer->body["verdicts"], "src_ip"), ElementsAre(Json())) << read;

@@ -67,7 +67,7 @@ class Pushers : public testing::Test {
   }
 
   std::vector<Json> feed;
-  std::set<int> cut_off;  // From the verdicts.
+  std::set<int> cut_off;     // From the verdicts.
   std::set<int> unreaching;  // The receiver.
   std::vector<std::string> received;
   int moves = 0;

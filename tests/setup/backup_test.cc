@@ -184,6 +184,19 @@ TEST_F(Copies, H501_AnOldStoreWinsNothingByALaterTerm) {
   EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
 }
 
+TEST_F(Copies, N2363_AnOldStoreDoesNotWinOverAnAcknowledgement) {
+  ledger_.append({ledger::test::tampered(2, 0)}, 1);
+  add_store("sunday", ledger_.store(), 9);
+  pb::LedgerCommand command;
+  command.set_format(ledger::kFormat);
+  command.mutable_acknowledge()->set_chain(1);
+  command.mutable_acknowledge()->set_id(7);
+  ASSERT_TRUE(ledger_.apply(command).writes().empty());
+  add_backup(ledger_);
+  EXPECT_EQ(taken(), "0");
+  EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
+}
+
 TEST_F(Copies, H501_TwoHistoriesConflictHoweverLongEitherIs) {
   Ledger other;
   run(other, 50);

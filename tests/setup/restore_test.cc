@@ -95,6 +95,14 @@ class RestoreTest : public testing::Test {
              fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   }
 
+  // As a node saves it. An earlier release's names no cluster.
+  void write_cache(const std::string& node, const std::string& cluster) {
+    pb::SyncUpdate cache;
+    cache.set_format(1);
+    cache.set_cluster(cluster);
+    ASSERT_TRUE(io::write_file(machine_.cache(node), cache.SerializeAsString()));
+  }
+
   Settings another_cluster() {
     Settings other = settings_;
     other.data.root = folder_.path() / "other";
@@ -272,6 +280,49 @@ TEST_F(RestoreTest, H603_H604_H609_ANodeUsesNothingThatAnotherClusterLeft) {
     EXPECT_FALSE(exists(file)) << file;
     EXPECT_TRUE(exists(file += kept)) << file;
   }
+}
+
+TEST_F(RestoreTest, N2360_ANodeThatHadNoBundleSinceItsUpgradeGoesByItsCache) {
+  const Settings other = another_cluster();
+  write_cache("ledger-a", owner_of(other.data));
+  fs::remove(other.data.owner());
+  install(other);
+  ASSERT_TRUE(claim_state(machine_, "ledger-a") && open_store(machine_, "ledger-a", 0));
+  install(settings_);
+  ASSERT_TRUE(claim_state(machine_, "ledger-a"));
+  EXPECT_FALSE(exists(machine_.cache("ledger-a")) || exists(machine_.store("ledger-a")));
+}
+
+TEST_F(RestoreTest, H603_OnlyANodeThatAnEarlierReleaseSetUpAdoptsWhatSuchAReleaseLeft) {
+  fs::remove(data_.owner());
+  settings_.nodes.push_back(make_node("added", Role::kGateway, "a", 7600));
+  ASSERT_TRUE(set_up(settings_) && set_up(settings_) && restore_in_place());
+  install(settings_);
+  for (const char* node : {"ledger-a", "added"}) {
+    write_cache(node, "");
+    ASSERT_TRUE(claim_state(machine_, node));
+  }
+  EXPECT_TRUE(exists(machine_.cache("ledger-a")));
+  EXPECT_FALSE(exists(machine_.cache("added")));
+}
+
+TEST_F(RestoreTest, AnEarlierReleasesCacheOutlastsARestoreIntoANewFolder) {
+  Settings fresh = settings_;
+  fresh.data.root = folder_.path() / "fresh";
+  ASSERT_TRUE(restore_from(all_, fresh));
+  install(fresh);
+  write_cache("ledger-a", "");
+  EXPECT_TRUE(claim_state(machine_, "ledger-a") && exists(machine_.cache("ledger-a")));
+}
+
+TEST_F(RestoreTest, N2361_AStoreThatIsRenamedBackAfterAWrongBundleStays) {
+  install(settings_);
+  ASSERT_TRUE(claim_state(machine_, "ledger-a") && open_store(machine_, "ledger-a", 0));
+  install(another_cluster());
+  ASSERT_TRUE(claim_state(machine_, "ledger-a"));
+  install(settings_);
+  fs::rename(machine_.store("ledger-a") += ".of-" + owner_of(data_).substr(0, 8), machine_.store("ledger-a"));
+  EXPECT_TRUE(claim_state(machine_, "ledger-a") && exists(machine_.store("ledger-a")));
 }
 
 TEST_F(RestoreTest, H609_AnotherClustersSeedFoundsNothing) {

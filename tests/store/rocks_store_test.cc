@@ -1,7 +1,6 @@
 #include "store/rocks_store.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <thread>
@@ -133,13 +132,25 @@ void fill_while_syncing(const fs::path& disk) {
   }
 }
 
-// A ledger takes verdicts until the disk is down to its reserve, and must then still work.
+// A ledger takes verdicts until the disk is down to its reserve, and must then still write and erase.
 void fill_to_the_reserve(const fs::path& disk) {
   const std::unique_ptr<raft::Store> store = std::move(*open_rocks_store(disk / "store"));
-  const uint64_t reserve = disk_reserve(fs::space(disk).capacity);
-  for (int row = 0; fs::space(disk).available > reserve; ++row)
+  const uint64_t capacity = fs::space(disk).capacity;
+  for (int row = 0; fs::space(disk).available > disk_reserve(capacity, bytes_of(*store)); ++row)
     ASSERT_TRUE(save(*store, fmt::format("v{}/{:08}", row % 7, row), noise(row, 500)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(store->reopen()), "reopen");
+  for (int round = 0; round < 20; ++round) {
+    reclaim_room(*store);
+    for (int i = 0; i < 50; ++i) ASSERT_TRUE(save(*store, "settings", noise(i, 500))) << round;
+  }
+  ASSERT_TRUE(store->reopen());
+  raft::Batch expiry;
+  expiry.erase_range("v", "w");
+  ASSERT_TRUE(store->write(expiry));
+  while (fs::space(disk).available < capacity * 3 / 4) {
+    reclaim_room(*store);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    ASSERT_TRUE(save(*store, "settings", ""));
+  }
 }
 
 TEST_F(RocksStoreTest, LosesNothingOnAFullDisk) {
@@ -149,7 +160,7 @@ TEST_F(RocksStoreTest, LosesNothingOnAFullDisk) {
   });
 }
 
-TEST_F(RocksStoreTest, Open_H509_RestartsWithinItsReserve) { with_small_disk(fill_to_the_reserve); }
+TEST_F(RocksStoreTest, H509_WritesAndErasesWithinItsReserve) { with_small_disk(fill_to_the_reserve); }
 
 }  // namespace
 }  // namespace cw::io

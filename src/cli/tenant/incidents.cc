@@ -346,9 +346,9 @@ void add_incidents(CLI::App& app) {
       ->type_name("FILE")
       ->excludes(cursor);
   options->flags.add(command, "--chain", "Only this chain")->type_name("NAME");
-  options->flags.add(
-      command, "--type",
-      "Only these, with commas: tampering, drop, congestion, blackout, coverage_lost, stalled, settings_changed");
+  options->flags.add(command, "--type",
+                     "Only these, with commas: tampering, drop, congestion, blackout, coverage_lost, "
+                     "stalled, settings_changed");
   options->flags
       .add(command, "--min-drop-rate",
            "Leave out drops while a chain loses less than this share, such as 0.001")

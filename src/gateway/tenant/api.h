@@ -99,8 +99,8 @@ class TenantApi {
                      const std::function<void(const tenant::FeedItem&)>& found);
   // Only onto the incident as it was read while the client still waited. So it follows no later request of
   // that client's.
-  void save_acknowledgement(const tenant::FeedQuery& query, tenant::FeedItem item, pb::Acknowledge asked, int tries,
-                            const std::shared_ptr<http::Responder>& responder);
+  void save_acknowledgement(const tenant::FeedQuery& query, tenant::FeedItem item, pb::Acknowledge asked,
+                            int tries, const std::shared_ptr<http::Responder>& responder);
 
   Runtime& runtime_;
   const control::Directory& directory_;

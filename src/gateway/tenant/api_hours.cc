@@ -22,7 +22,8 @@ bool reaches_restore(const control::Directory& directory, const pb::VerdictQuery
   });
 }
 
-// A cursor has the hour to go on from, and where the chain's verdicts ended. One of release 0.5.0 has only the first.
+// A cursor has the hour to go on from, and where the chain's verdicts ended. One of release 0.5.0 has only
+// the first.
 Result<pb::VerdictQuery> parse_hours_cursor(ChainId chain, std::string_view text) {
   const size_t end = std::ranges::count(text, '.') == 2 ? text.rfind('.') : text.size();
   const auto hour = parse_cursor(chain, text.substr(0, end));
@@ -41,7 +42,8 @@ Result<pb::VerdictQuery> parse_hours_cursor(ChainId chain, std::string_view text
 Status TenantApi::list_hours(Call& call) {
   const auto chain = placed_chain(call);
   if (!chain) return chain.error();
-  auto query = call.params.get("cursor", std::bind_front(parse_hours_cursor, chain->id)).value_or(pb::VerdictQuery());
+  auto query =
+      call.params.get("cursor", std::bind_front(parse_hours_cursor, chain->id)).value_or(pb::VerdictQuery());
   query.set_chain(chain->id);
   call.params.period(*query.mutable_filter());
   if (Status valid = call.params.status(); !valid) return valid;

@@ -138,8 +138,9 @@ Json incident_json(const pb::Chain& chain, const pb::Incident& incident, bool fo
   } else if (incident.type() == pb::Incident::BLACKOUT) {
     add_blackout(json, incident);
   } else if (incident.type() == pb::Incident::STALLED) {
-    json["summary"] = fmt::format("the chain's verdicts fell behind, and had not caught up after {}",
-                                  format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
+    json["summary"] =
+        fmt::format("the chain's verdicts fell behind, and had not caught up after {}",
+                    format_duration((incident.last_time() - incident.first_time()) / kSecond * kSecond));
   } else {
     add_tampering(json, incident);
   }

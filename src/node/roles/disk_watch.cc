@@ -13,13 +13,13 @@ constexpr size_t kMostSamples = 26;
 
 }  // namespace
 
-void DiskWatch::note(const std::filesystem::space_info& space, Nanos now) {
+void DiskWatch::note(const std::filesystem::space_info& space, uint64_t store_bytes, Nanos now) {
   free_ = space.available;
   if (samples_.empty() || samples_.back().hour != now / kHour) samples_.push_back({now / kHour});
   samples_.back().most_free = std::max(samples_.back().most_free, free_);
   if (samples_.size() > kMostSamples) samples_.pop_front();
 
-  const uint64_t reserve = io::disk_reserve(space.capacity);
+  const uint64_t reserve = io::disk_reserve(space.capacity, store_bytes);
   room_.Clear();
   room_.set_is_short(free_ < reserve);
   if (room_.is_short()) return room_.set_hours_left(0);

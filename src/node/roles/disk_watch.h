@@ -11,7 +11,7 @@ namespace cw::node {
 // and for erasing them.
 class DiskWatch {
  public:
-  void note(const std::filesystem::space_info& space, Nanos now);
+  void note(const std::filesystem::space_info& space, uint64_t store_bytes, Nanos now);
 
   uint64_t free_bytes() const { return free_; }
   const pb::DiskRoom& room() const { return room_; }

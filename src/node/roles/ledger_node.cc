@@ -6,6 +6,7 @@
 #include "access/verdict_writes.h"
 #include "base/verdict_text.h"
 #include "control/protocol.h"
+#include "store/rocks_store.h"
 
 namespace cw::node {
 namespace {
@@ -83,10 +84,11 @@ LedgerNode::LedgerNode(GatedRuntime& runtime, raft::Store& store, Membership mem
   keep_exercising_disks();
 }
 
-void LedgerNode::watch_disk(const std::filesystem::path& folder) {
+void LedgerNode::watch_disk(const std::filesystem::path& folder, const raft::Store& store) {
   std::error_code error;
-  if (const auto space = std::filesystem::space(folder, error); !error) disk_.note(space, runtime_.now());
-  runtime_.after(kSecond, [this, folder] { watch_disk(folder); });
+  if (const auto space = std::filesystem::space(folder, error); !error)
+    disk_.note(space, io::bytes_of(store), runtime_.now());
+  runtime_.after(kSecond, [this, folder, &store] { watch_disk(folder, store); });
 }
 
 // The verdict groups' ticks do the same for them.

@@ -20,8 +20,8 @@ class LedgerNode final : public Service {
   Status health() override;
   void report(io::Metrics& metrics) override;
 
-  // From now on it looks at the room on the file system of that folder.
-  void watch_disk(const std::filesystem::path& folder);
+  // From now on it looks at the room for the RocksDB store in that folder.
+  void watch_disk(const std::filesystem::path& folder, const raft::Store& store);
   bool is_short_of_room() const { return disk_.room().is_short(); }
 
   raft::Host& host() { return role_.host(); }

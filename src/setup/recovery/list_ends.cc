@@ -14,7 +14,8 @@ using ledger::Rows;
 using ledger::Table;
 
 // These decide what a command adds to the lists.
-constexpr std::array kHeadTables{Table::kMeta, Table::kCalendar, Table::kHead, Table::kStep};
+constexpr std::array kHeadTables{Table::kMeta, Table::kCalendar, Table::kHead, Table::kStep,
+                                 Table::kAcknowledgement};
 
 using Numbered = std::optional<std::pair<uint64_t, std::string>>;
 
@@ -40,6 +41,21 @@ bool has_entry(Rows& rows, const ListEnd& end) {
   const Numbered entry = entry_before(rows, end.tenant, end.number + 1);
   return entry ? *entry == std::pair(end.number, end.sum)
                : entry_before(rows, end.tenant, UINT64_MAX).has_value();
+}
+
+Numbered last_acknowledgement(Rows& rows) {
+  const RowKey table(Table::kAcknowledgement);
+  return last_row(rows, table, table.end());
+}
+
+// One in the log is looked for by its id, since it cannot be applied without its incident.
+bool has_acknowledgement(Rows& rows, std::span<const std::string> commands, const ListEnd& end) {
+  if (const Numbered last = last_acknowledgement(rows); last && last->first >= end.number)
+    return rows.get(RowKey(Table::kAcknowledgement) / end.number).value_or(end.sum) == end.sum;
+  return std::ranges::any_of(commands, [&](const std::string& bytes) {
+    const auto command = parse_message<pb::LedgerCommand>(bytes);
+    return command && std::to_string(command->acknowledge().id()) == end.sum;
+  });
 }
 
 // Empty if there is no such verdict.
@@ -101,6 +117,7 @@ Result<ListEnds> lacking_verdicts(const raft::View& saved, std::span<const std::
   apply_all(commands, machine, later);
   Rows added(later);
   std::erase_if(ends, [&](const ListEnd& end) {
+    if (end.is_acknowledgement) return has_acknowledgement(rows, commands, end);
     const ledger::ChainList& list = machine.chain(end.chain);
     return end.number < list.head().oldest_sequence() || sum_of_verdict(added, list, end.number) == end.sum ||
            sum_of_verdict(rows, list, end.number) == end.sum;
@@ -111,6 +128,7 @@ Result<ListEnds> lacking_verdicts(const raft::View& saved, std::span<const std::
 }  // namespace
 
 std::string ListEnd::describe() const {
+  if (is_acknowledgement) return "an acknowledgement of an incident";
   if (chain != 0) return fmt::format("verdict {} of chain {}", number, chain);
   return fmt::format("change {} in the audit trail of {}", number, tenant.empty() ? "the provider" : tenant);
 }
@@ -134,6 +152,8 @@ Result<ListEnds> list_ends(raft::GroupId group, const raft::View& saved) {
       if (list.next_sequence() > list.head().oldest_sequence())
         ends.push_back({id, "", last, sum_of_verdict(rows, list, last)});
     }
+    if (const Numbered last = last_acknowledgement(rows))
+      ends.push_back({0, "", last->first, last->second, true});
   }
   return rows.status() ? Result<ListEnds>(std::move(ends)) : rows.status().error();
 }

@@ -10,8 +10,8 @@
 
 // Whether one copy of a group holds all that another does. Raft's terms and indexes cannot tell, since a
 // store that was put back and started has a history of its own. So copies are compared by their lists, which
-// grow only at their ends: each chain's verdicts, and in group 0 the audit trails. A copy that has another's
-// last item at the same number has those before it too.
+// grow only at their ends: each chain's verdicts, each group's acknowledgements, and in group 0 the audit
+// trails. A copy that has another's last item at the same number has those before it too.
 namespace cw::node {
 
 struct ListEnd {
@@ -19,6 +19,7 @@ struct ListEnd {
   std::string tenant;  // or else whose trail. The provider's has no name.
   uint64_t number = 0;
   std::string sum;  // Of the item.
+  bool is_acknowledgement = false;
 
   bool operator==(const ListEnd&) const = default;
   std::string describe() const;

@@ -207,7 +207,12 @@ Status make_draft(Salvage& salvage, const DataFolder& draft, bool force, Restore
   if (status) status = write_last_restore(draft, *restore);
   if (status) status = io::write_file(draft.founding(), founding_hash(restored.members));
   if (status) status = io::write_file(draft.cluster(), cluster_name(state));
-  if (status) status = write_owner(draft);
+  std::set<std::string> elders = elders_of(data);
+  if (!exists(data.owner())) {
+    for (const NodeSettings& node : settings.nodes) elders.insert(node.name);
+    for (const auto& [name, node] : state.nodes()) elders.insert(name);
+  }
+  if (status) status = write_owner(draft, std::move(elders));
   if (status) status = issue_certificates(settings, Reissue::kLedgers);
 
   restored.restore = *restore;

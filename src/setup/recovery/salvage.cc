@@ -1,5 +1,6 @@
 #include "setup/recovery/salvage.h"
 
+#include "control/incarnation.h"
 #include "control/protocol.h"
 #include "raft/layout.h"
 #include "raft/saved_state.h"
