@@ -74,10 +74,11 @@ sanitize: promtool
 	  -L "^($$(echo $(UNITS) | tr ' ' '|'))$$" -LE '^kernel$$' -E '^RestartModel\.'
 	$(CTEST) --test-dir build-sanitize $(KERNEL_PASS)
 
+# `make fuzz FUZZ=-runs=0` runs only the seeds.
 fuzz:
 	@tools/install-packages build
 	@tools/install-packages fuzz
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/fuzz
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/fuzz $(FUZZ)
 
 # `make lint SINCE=COMMIT` gives clang-tidy only the files that have changed since.
 lint: configure

@@ -70,7 +70,8 @@ foreach(path ${paths})
 endforeach()
 
 if(CMAKE_BUILD_TYPE STREQUAL "Fuzz")
-  add_executable(fuzzer fuzz/libfuzzer/main.cc fuzz/http_requests.cc fuzz/ledger_commands.cc fuzz/lying_tap.cc fuzz/targets.cc)
+  add_executable(fuzzer fuzz/libfuzzer/main.cc fuzz/http_requests.cc fuzz/ledger_commands.cc fuzz/lying_tap.cc
+                        fuzz/outside_services.cc fuzz/targets.cc)
   target_include_directories(fuzzer PRIVATE ${CMAKE_SOURCE_DIR})
   target_link_libraries(fuzzer cw_models -fsanitize=fuzzer)
 endif()

@@ -1,8 +1,11 @@
 // An incident's notes, and the form with which it is acknowledged.
 
-import {acknowledge, causeOf, isRefusal} from './api.js';
+import {acknowledge, causeOf, isRefusal, session} from './api.js';
 import {html, note, show} from './dom.js';
 import {moment} from './format.js';
+
+// What was last typed, and for which visit and incident.
+let draft = {about: '', text: ''};
 
 /** @type {(what: string, written: IncidentNote) => HTMLElement} */
 const noteLine = (what, {by, time, note: text}) =>
@@ -19,12 +22,14 @@ export function acknowledgementForm(onSaved, stop) {
   /** @type {Incident} */
   let seen;
   let saving = false;
+  const about = () => `${session.visit} ${seen.id}`;
+  text.addEventListener('input', () => (draft = {about: about(), text: text.value}));
 
   async function save() {
     const typed = text.value;
     try {
       const saved = await acknowledge(seen, typed, stop);
-      if (text.value === typed) text.value = '';
+      if (text.value === typed) text.value = draft.text = '';
       onSaved(saved);
       return saved.acknowledged ? '' : 'It has grown since you saw it, so it is not acknowledged. Look again.';
     } catch (error) {
@@ -44,9 +49,11 @@ export function acknowledgementForm(onSaved, stop) {
   });
 
   return {
-    box: html('div', {class: 'stack', id: 'acknowledgement'}, notes, form, trouble),
+    box: html('div', {class: 'stack', id: 'acknowledgement'}, notes, session.mayAcknowledge && form, trouble),
     draw(incident) {
+      const isFirst = seen === undefined;
       const {acknowledged, other_notes: others = []} = (seen = incident);
+      if (isFirst && draft.about === about()) text.value = draft.text;
       show(notes, others.map((each) => noteLine('Noted', each)), acknowledged && noteLine('Acknowledged', acknowledged));
       show(button, acknowledged ? 'Add the note' : 'Acknowledge');
     },

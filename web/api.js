@@ -35,6 +35,7 @@ export const session = {
     sessionStorage.setItem('visit', crypto.getRandomValues(new Uint32Array(2)).join());
   },
   readsAll: false, // Whether the token is the operator's.
+  mayAcknowledge: true,
   // Runs when the gateway says that the token is wrong. No other failure casts doubt on it.
   onRefused() {},
 };
@@ -97,6 +98,7 @@ export async function getChains(query, signal) {
   const answer = await get('chains', query, signal);
   clockOffset = Date.parse(answer.time) - Date.now();
   session.readsAll = answer.all_tenants;
+  session.mayAcknowledge = answer.may_acknowledge;
   for (const chain of /** @type {Chain[]} */ (answer.chains)) {
     if (chain.idle_ms !== undefined) chain.grewAt = now() - chain.idle_ms;
   }

@@ -7,7 +7,9 @@ const nodesOf = (children) =>
   children.flatMap((child) => {
     if (Array.isArray(child)) return nodesOf(child);
     if (!child) return [];
-    return typeof child === 'string' ? [new Text(child)] : [child];
+    if (typeof child !== 'string') return [child];
+    // An IPv6 address may fill a phone's line. Its port then goes to the next, whole.
+    return child.split(/(?<=\]:)/).flatMap((part, i) => [...(i > 0 ? [html('wbr')] : []), new Text(part)]);
   });
 
 /** The page's policy allows a style to be set only through its object.

@@ -38,7 +38,7 @@ const STANDINGS = {
     sort: 'contents_unknown',
     name: 'Gaps',
     tone: 'warn',
-    text: 'Some packets could not be checked',
+    text: 'Some of the time went unchecked',
   },
   unsorted: {
     sort: 'unsorted',

@@ -38,7 +38,7 @@ const scatter = (title, values, range) =>
 
 /** @type {(timing: Timing, verdict: Verdict) => Child} */
 export function plotTiming({carriers, needed_bits: needed, period_us: period}, {verdict}) {
-  if (carriers.length === 0) return note('No packet followed this block in time to carry its proof.');
+  if (carriers.length === 0) return note('No packet carried this block’s proof: too few followed it, or the path was too noisy to try.');
   const gaps = carriers.map(({gap_us}) => gap_us / 1000);
   const bits = carriers.map((carrier) => carrier.bits);
   const errors = carriers.map(({error_us}) => error_us);

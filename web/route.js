@@ -4,6 +4,7 @@ import {now} from './api.js';
 import {moment} from './format.js';
 
 const [MINUTE, HOUR, DAY] = [60e3, 3600e3, 86400e3];
+const LAST_TIME = Date.UTC(2261); // The gateway takes times from 1970 to this year.
 
 /** @type {Record<string, {length: number, words: string}>} */
 export const PERIODS = {
@@ -57,15 +58,15 @@ export const periodOf = ({period = ''}) => (Object.hasOwn(PERIODS, period) ? per
 /** @type {(at: Route) => Span} */
 export function spanOf(at) {
   let [from, to] = [Date.parse(at.from ?? ''), Date.parse(at.to ?? '')];
-  if (to >= 0 && from > to) [from, to] = [to, from];
-  if (from >= 0 || to >= 0) {
+  if (from > to) [from, to] = [to, from];
+  if (!isNaN(from) || !isNaN(to)) {
     /** @type {(time: number) => string | undefined} */
-    const exact = (time) => (time >= 0 ? new Date(time).toISOString() : undefined);
+    const exact = (time) => (isNaN(time) ? undefined : new Date(Math.min(Math.max(time, 0), LAST_TIME)).toISOString());
     return {
       query: {since: exact(from), until: exact(to)},
-      words: `the time${from >= 0 ? ` from ${moment(from)}` : ''}${to >= 0 ? ` to ${moment(to)}` : ''}`,
-      from: () => (from >= 0 ? from : -Infinity),
-      to: () => (to >= 0 ? to : Infinity),
+      words: `the time${isNaN(from) ? '' : ` from ${moment(from)}`}${isNaN(to) ? '' : ` to ${moment(to)}`}`,
+      from: () => (isNaN(from) ? -Infinity : from),
+      to: () => (isNaN(to) ? Infinity : to),
     };
   }
   const {length, words} = PERIODS[periodOf(at)];

@@ -130,6 +130,7 @@ interface ChainsAnswer extends Answer {
   chains: Chain[];
   time: string;
   all_tenants: boolean;
+  may_acknowledge: boolean;
 }
 interface IncidentsAnswer extends Answer {
   incidents: Incident[];

@@ -57,7 +57,7 @@ class Scripted(Browser):
             own = [each for each in own if each["name"] == query.get("name", each["name"])]
             place = {"cursor": str(own[:1000][-1]["id"] if own else 0), "more": len(own) > 1000}
             now = ago(-86400 * self.days_later)
-            return page(chains=own[:1000], time=now, all_tenants=token == "operator", **place)
+            return page(chains=own[:1000], time=now, all_tenants=token == "operator", may_acknowledge=True, **place)
         if path == "incidents":
             time.sleep(self.incidents_take)
             found = [each for each in self.incidents if each["type"] in query.get("type", each["type"])]

@@ -11,6 +11,7 @@
 #include "tap/tagger_settings.h"
 #include "tests/fuzz/http_requests.h"
 #include "tests/fuzz/ledger_commands.h"
+#include "tests/fuzz/outside_services.h"
 #include "tests/packet/frames.h"
 
 namespace cw::test {
@@ -193,6 +194,8 @@ std::span<const FuzzTarget> fuzz_targets() {
       {"answer", answer_seeds, run_decoder<decode_answer>},
       {"http", http_request_seeds, run_http_request},
       {"ledger", ledger_command_seeds, run_ledger_commands},
+      {"push", push_seeds, run_push},
+      {"sign_in", sign_in_seeds, run_sign_in},
   });
   return kTargets;
 }

@@ -1,29 +1,14 @@
 #include "gateway/sign_in/id_token.h"
 
-#include <cjose/cjose.h>
 #include <gmock/gmock.h>
+
+#include "tests/gateway/signing.h"
 
 namespace cw::node::sign_in {
 namespace {
 
 using nlohmann::json;
 using testing::HasSubstr;
-using Jwk = std::shared_ptr<cjose_jwk_t>;
-
-Jwk new_key() { return {cjose_jwk_create_EC_random(CJOSE_JWK_EC_P_256, nullptr), cjose_jwk_release}; }
-
-std::string sign(const json& claims, const Jwk& key, const char* algorithm = "ES256") {
-  const std::shared_ptr<cjose_header_t> header(cjose_header_new(nullptr), cjose_header_release);
-  cjose_header_set(header.get(), "alg", algorithm, nullptr);
-  const std::string text = claims.dump();
-  const std::shared_ptr<cjose_jws_t> jws(
-      cjose_jws_sign(key.get(), header.get(), reinterpret_cast<const uint8_t*>(text.data()), text.size(),
-                     nullptr),
-      cjose_jws_release);
-  const char* token = "";
-  EXPECT_TRUE(cjose_jws_export(jws.get(), &token, nullptr));
-  return token;
-}
 
 class IdTokens : public testing::Test {
  protected:
@@ -38,9 +23,7 @@ class IdTokens : public testing::Test {
       grant.set_claim("groups");
       grant.set_value(group);
     }
-    const std::shared_ptr<char> text(cjose_jwk_to_json(key.get(), true, nullptr), cjose_get_dealloc());
-    const auto session = read_id_token(token, {{"keys", json::array({json::parse(text.get())})}}, settings,
-                                       "once", 1000 * kSecond);
+    const auto session = read_id_token(token, key_set(key), settings, "once", 1000 * kSecond);
     return session ? session->user() + " " + pb::AccessKey::Scope_Name(session->scope())
                    : session.error().message;
   }

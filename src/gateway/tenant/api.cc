@@ -202,13 +202,16 @@ Status TenantApi::list_chains(Call& call) {
   if (Status known = streams_.absence_known(); page.empty() && !known) return known;
   work_.charge(call.principal.tenant,
                std::ssize(all) * kWorkPerChainSearched + std::ssize(page) * kWorkPerChainListed);
-  read_overview(
-      ledger_, call.share(), page, streams_.synced_at(),
-      [after, more, all_tenants = call.tenant.empty(), responder = call.responder](Result<Json> overview) {
-        if (!overview) return respond(*responder, overview.error());
-        overview->update({{"cursor", std::to_string(after)}, {"more", more}, {"all_tenants", all_tenants}});
-        respond(*responder, *overview);
-      });
+  read_overview(ledger_, call.share(), page, streams_.synced_at(),
+                [after, more, all_tenants = call.tenant.empty(), scope = call.principal.scope,
+                 responder = call.responder](Result<Json> overview) {
+                  if (!overview) return respond(*responder, overview.error());
+                  overview->update({{"cursor", std::to_string(after)},
+                                    {"more", more},
+                                    {"all_tenants", all_tenants},
+                                    {"may_acknowledge", scope >= pb::AccessKey::RESPOND}});
+                  respond(*responder, *overview);
+                });
   return {};
 }
 
