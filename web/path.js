@@ -39,15 +39,23 @@ function stopsOf({entry, functions, exit}, direction) {
   ];
 }
 
+/** From which of these stops a packet may go straight to the next, nearest first. It may go past a selector or a mirror.
+ * @type {(before: ReturnType<typeof stopsOf>) => string[]} */
+function sendersIn(before) {
+  const {name, select, mirror} = before[before.length - 1];
+  return before.length > 1 && (select || mirror) ? [name, ...sendersIn(before.slice(0, -1))] : [name];
+}
+
 /** `bound` goes before each count that is not exact.
  * @type {(chain: Chain, incidents: Incident[], bound: string) => Child} */
 export function drawPath(chain, incidents, bound) {
   const findings = summed(incidents.flatMap((incident) => incident.findings ?? []));
   const unplaced = new Set(findings);
 
-  /** @type {(style: string, place: string, shape: HTMLElement) => HTMLElement} */
-  function part(style, place, shape) {
-    const here = findings.filter((found) => isAt(found, place));
+  /** @type {(style: string, places: string[], shape: HTMLElement) => HTMLElement} */
+  function part(style, places, shape) {
+    const [place] = places;
+    const here = findings.filter((found) => places.some((each) => isAt(found, each)));
     for (const found of here) unplaced.delete(found);
     const marks = here.map(
       ({kind, packets, or}) =>
@@ -73,12 +81,12 @@ export function drawPath(chain, incidents, bound) {
       i > 0 &&
         part(
           'link',
-          `${stops[i - 1].name}>${name}`,
+          sendersIn(stops.slice(0, i)).map((sender) => `${sender}>${name}`),
           html('div', {class: 'arrow', role: 'img', 'aria-label': routed ? 'routed link' : 'link'}),
         ),
       part(
         'stop',
-        name,
+        [name],
         html(
           'div',
           {class: 'box'},

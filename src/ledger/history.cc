@@ -23,8 +23,9 @@ Message parse_row(std::string_view row, Rows& rows) {
 }  // namespace
 
 Nanos date_to_count(const Verdict& verdict, Nanos complete_at, Nanos arrived, const Calendar& calendar) {
-  return std::min(std::max(verdict.last_time, calendar.date_of(complete_at)),
-                  calendar.date_of_present(arrived));
+  const Nanos present = calendar.date_of_present(arrived);
+  if (!is_behind(complete_at, arrived)) return present;
+  return std::min(std::max(verdict.last_time, calendar.date_of(complete_at)), present);
 }
 
 bool open_hour(ChainId chain, Nanos date, pb::ChainHead& head, raft::Batch& changes) {

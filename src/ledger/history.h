@@ -9,8 +9,8 @@ inline constexpr Nanos kHour = 3600 * kSecond;
 
 inline uint64_t hour_of(Nanos date) { return std::max<Nanos>(date, 0) / kHour; }
 
-// The tagger's date, as far as the ledger's own clock allows: the block ended after its chain was complete
-// without it, and before it arrived.
+// That of its arrival, unless its chain was behind. Then it is the tagger's date, as far as the ledger's own
+// clock allows: the block ended after its chain was complete without it, and before it arrived.
 Nanos date_to_count(const Verdict& verdict, Nanos complete_at, Nanos arrived, const Calendar& calendar);
 
 // Makes the head's hour that of `date`, and moves any other to a row. Returns whether the head has changed.

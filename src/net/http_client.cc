@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "net/names.h"
 #include "os/clock.h"
 #include "os/files.h"
 #include "os/host.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxBodyBytes = 1 << 30;  // Or of one streamed line.
 constexpr Nanos kConnectLimit = 2 * kSecond;
+constexpr Nanos kOldestAddress = 60 * kSecond;
 constexpr Nanos kProbeAfter = kSecond;
 constexpr Nanos kProbeLimit = 3 * kSecond;
 constexpr long kReuseSeconds = 10;  // Well before a server closes an idle connection.
@@ -112,17 +114,29 @@ class CurlClient final : public Client {
   Result<Response> exchange(std::string_view method, const MakeTarget& target, const std::string& body,
                             Nanos silence, const LineHandler& on_line) {
     std::vector<std::string> causes;
-    while (causes.size() < options_.urls.size()) {
+    // A server whose name is slow to be answered is waited for only once all others have been tried.
+    std::set<size_t> slow;
+    for (size_t turn = 0; turn < servers() || !slow.empty(); ++turn) {
       const std::string& url = options_.urls[current_];
-      if (const Status approved = approve(url); !approved) {
-        causes.push_back(approved.error().message);
+      const bool is_patient = turn >= servers();
+      if (is_patient && slow.erase(current_) == 0) {
+        move_on();
+        continue;
+      }
+      Status ready = look_up(url, is_patient ? io::kLongestLookUp : std::min(silence, kConnectLimit));
+      if (!ready && ready.error().code == Code::kLimit && !is_patient) slow.insert(current_);
+      if (ready) ready = approve(url);
+      if (!ready) {
+        if (!slow.contains(current_)) causes.push_back(ready.error().message);
         move_on();
         continue;
       }
       const Owned<CURL, curl_easy_cleanup> easy(curl_easy_init());
       Transfer transfer{easy.get(), on_line};
       prepare(transfer, std::string(method), url + target(), body, std::min(silence, kConnectLimit));
+      curl_easy_setopt(easy.get(), CURLOPT_RESOLVE, addresses_.at(url).get());
       const Status done = perform(transfer, silence);
+      if (!done) addresses_.erase(url);
       transfer.take_head();
       if (!done || transfer.response.status == 503) move_on();
       if (done) return std::move(transfer.response);
@@ -132,6 +146,28 @@ class CurlClient final : public Client {
       causes.push_back(fmt::format("cannot reach {}: {}", url, done.error().message));
     }
     return fail(Code::kUnavailable, "{}", fmt::join(causes, "; "));
+  }
+
+  // The library would count its own look-up as time spent connecting.
+  Status look_up(const std::string& url, Nanos patience) {
+    if (addresses_.contains(url)) return {};
+    const auto parts = *boost::urls::parse_absolute_uri(url);
+    const std::string host = parts.host_address();
+    if (io::is_ip_address(host) || io::is_loopback(host)) {
+      addresses_[url] = nullptr;
+      return {};
+    }
+    const auto found = io::await_addresses(host, kOldestAddress, patience);
+    if (!found)
+      return fail(found.error().code, "cannot reach {}: cannot resolve its name: {}", url,
+                  found.error().message);
+    const int usual_port = parts.scheme() == "https" ? 443 : 80;
+    std::string entry = fmt::format("{}:{}:", host, parts.has_port() ? parts.port_number() : usual_port);
+    for (const auto& address : *found)
+      entry += address.is_v4() ? address.to_string() + "," : "[" + address.to_string() + "],";
+    entry.pop_back();
+    addresses_[url].reset(curl_slist_append(nullptr, entry.c_str()));
+    return {};
   }
 
   Status approve(const std::string& url) {
@@ -218,6 +254,7 @@ class CurlClient final : public Client {
   const Owned<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};  // It keeps the connections.
   std::array<char, CURL_ERROR_SIZE> cause_{};
   std::set<std::string> approved_;
+  std::map<std::string, decltype(headers_)> addresses_;  // By URL, until a request to it fails.
   size_t current_ = 0;
   Nanos sent_at_ = kLongAgo;
 };

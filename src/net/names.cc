@@ -67,15 +67,17 @@ void Names::shutdown() {
   names_.clear();
 }
 
-bool has_only_ipv6(const std::string& host, Nanos patience) {
-  asio::io_context context;
-  const auto waiting = asio::make_work_guard(context);
-  bool only_ipv6 = false;
-  asio::use_service<Names>(context).find(host, 0, [&](const Names::Addresses& found) {
-    only_ipv6 = found && std::ranges::none_of(*found, &asio::ip::address::is_v4);
-  });
-  context.run_one_for(std::chrono::nanoseconds(patience));
-  return only_ipv6;
+Names::Addresses await_addresses(const std::string& host, Nanos max_age, Nanos patience) {
+  thread_local asio::io_context context;
+  thread_local const auto waiting = asio::make_work_guard(context);
+  context.poll();
+  const auto answer = std::make_shared<std::optional<Names::Addresses>>();
+  asio::use_service<Names>(context).find(host, max_age,
+                                         [answer](const Names::Addresses& found) { *answer = found; });
+  const auto end = std::chrono::steady_clock::now() + std::chrono::nanoseconds(patience);
+  while (!*answer && context.run_one_until(end) > 0) {
+  }
+  return answer->value_or(fail(Code::kLimit, "no name server has answered in time"));
 }
 
 }  // namespace cw::io

@@ -49,7 +49,11 @@ class Names final : public boost::asio::io_context::service {
   std::map<std::string, Name> names_;
 };
 
-// Whether an answer comes within that time, and has no IPv4 address.
-bool has_only_ipv6(const std::string& host, Nanos patience);
+// The system's resolver waits 5 s for each name server that is down, and may have three.
+inline constexpr Nanos kLongestLookUp = 11 * kSecond;
+
+// For a thread with no event loop. If `patience` ends first it fails with kLimit, and the look-up goes on,
+// for that thread's next call.
+Names::Addresses await_addresses(const std::string& host, Nanos max_age, Nanos patience);
 
 }  // namespace cw::io

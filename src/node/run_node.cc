@@ -212,6 +212,14 @@ class RunningNode {
   std::unique_ptr<http::Server> monitor_server_;
 };
 
+bool has_only_ipv6(const NodeSettings& node) {
+  if (io::is_ip_address(node.host)) return false;
+  // A tap must forward soon.
+  const auto found =
+      io::await_addresses(node.host, 0, node.is_tap() ? 300 * kMillisecond : io::kLongestLookUp);
+  return found && std::ranges::none_of(*found, &boost::asio::ip::address::is_v4);
+}
+
 Status run_node(const RunOptions& options, Ending& ending, const std::function<void()>& on_start = [] {}) {
   std::error_code ignored;
   if (exists(options.data.unfinished(), ignored) ||
@@ -226,11 +234,7 @@ Status run_node(const RunOptions& options, Ending& ending, const std::function<v
   }
   raise_descriptor_limit();
   RunOptions bound = options;
-  const Nanos patience =
-      options.node.is_tap() ? 300 * kMillisecond : 5 * kSecond;  // A tap must forward soon.
-  if (options.node.listen == "0.0.0.0" && !io::is_ip_address(options.node.host) &&
-      io::has_only_ipv6(options.node.host, patience))
-    bound.node.listen = "::";
+  if (options.node.listen == "0.0.0.0" && has_only_ipv6(options.node)) bound.node.listen = "::";
   return RunningNode(bound).run(ending, on_start);
 }
 

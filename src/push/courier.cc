@@ -83,6 +83,8 @@ class Errand : public std::enable_shared_from_this<Errand> {
       receipt_.error = verdict == X509_V_OK
                            ? error.code().message()
                            : fmt::format("its certificate: {}", X509_verify_cert_error_string(verdict));
+      // HTTP lets a receiver close its connection after any answer.
+      if (receipt_.delivered > 0 && !timed_out_) receipt_.error.clear();
     } catch (const std::exception& error) {
       receipt_.error = error.what();
     }
@@ -171,6 +173,7 @@ class Errand : public std::enable_shared_from_this<Errand> {
       std::optional<Answer> answer;
       while (!answer || answer->get().result_int() / 100 == 1) {
         answer.emplace().body_limit(UINT64_MAX);
+        answer->header_limit(kMaxAnswerBytes);
         co_await beast::http::async_read_header(stream_, buffer, *answer, use_awaitable);
       }
       if (answer->get().result_int() / 100 != 2)

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Nanos kPollPause = kSecond;
 constexpr int kMostPausesToRetry = 3;
-constexpr int kMostToldSaved = 256;  // Over two pages.
+constexpr int kMostToldSaved = 256;          // Over two pages.
+constexpr const char* kEveryIncident = "*";  // As the id in a saved Told.
 
 std::string id_of(const Json& incident) { return incident.value("id", ""); }
 std::string standing_of(const Json& incident) {
@@ -28,6 +29,10 @@ Subscription::Subscription(const World& world, std::string tenant, pb::Destinati
     : world_(world), tenant_(std::move(tenant)), destination_(std::move(destination)) {
   pb::PushProgress& progress = *destination_.mutable_progress();
   for (const pb::PushProgress::Told& told : progress.told()) {
+    if (told.id() == kEveryIncident) {
+      all_told_at_ = told.at();
+      continue;
+    }
     const Nanos age = std::clamp<Nanos>(world_.runtime.wall() - told.at(), 0, kRemindAfter);
     told_[told.id()] = {told.as(), world_.runtime.now() - age};
   }
@@ -48,6 +53,7 @@ bool Subscription::follows(const pb::PushProgress& saved) const {
 void Subscription::poll_after(Nanos delay) {
   world_.runtime.after(delay, [this, alive = weak_from_this()] {
     if (alive.expired()) return;
+    read_at_ = world_.runtime.wall();
     world_.read(tenant_, destination_.progress().cursor(), [this, alive](Result<News> news) {
       if (alive.expired()) return;
       if (news && world_.is_leased()) return send(std::move(*news));
@@ -61,7 +67,11 @@ bool Subscription::is_due(const Json& incident) const {
   const auto severity = ledger::parse_severity(incident.value("severity", ""));
   if (static_cast<uint32_t>(*severity) < destination_.severity()) return false;
   const auto told = told_.find(id_of(incident));
-  return told == told_.end() || told->second.as != standing_of(incident);
+  if (!incident.contains("acknowledged"))
+    return told == told_.end() || told->second.as != standing_of(incident);
+  if (told != told_.end()) return !told->second.as.starts_with(standing_of(incident));
+  const auto acknowledged_at = parse_time(incident["acknowledged"].value("time", ""));
+  return !acknowledged_at || *acknowledged_at >= all_told_at_;
 }
 
 void Subscription::send(News news) {
@@ -71,8 +81,8 @@ void Subscription::send(News news) {
   unsaved_ |= !news.incidents.empty() && failures_ == 0;
   for (const Json& incident : news.incidents) {
     if (const auto told = told_.find(id_of(incident));
-        told != told_.end() && incident.contains("acknowledged"))
-      told->second.at = world_.runtime.now();
+        told != told_.end() && incident.contains("acknowledged") && !is_due(incident))
+      told->second = {standing_of(incident) + " acknowledged", world_.runtime.now()};
   }
   std::erase_if(news.incidents, [&](const Json& incident) { return !is_due(incident); });
   if (news.incidents.empty()) return take(news, {});
@@ -107,6 +117,7 @@ void Subscription::take(const News& news, const Receipt& receipt) {
   // Only now, or a page that takes longer than that to deliver would begin again.
   std::erase_if(told_, [&](const auto& told) { return told.second.at <= now - kRemindAfter; });
   progress.set_cursor(news.cursor);
+  if (!news.more && !news.partial) all_told_at_ = read_at_;
   poll_after(news.more ? 0 : kPollPause);
 }
 
@@ -134,6 +145,9 @@ std::optional<pb::PushReport::Entry> Subscription::report() {
     std::ranges::sort(listed, std::greater(), &pb::PushProgress::Told::at);
     listed.erase(listed.begin() + kMostToldSaved, listed.end());
   }
+  pb::PushProgress::Told& all = *listed.Add();
+  all.set_id(kEveryIncident);
+  all.set_at(all_told_at_);
   return entry;
 }
 

@@ -24,8 +24,8 @@ using ReadNews = std::function<void(const std::string& tenant, const std::option
 // Serves one destination for as long as it is held. The ledger is its queue: the cursor passes an incident
 // only once the receiver has taken it.
 //
-// An incident is sent when it is new, when its type or severity changes, and every kRemindAfter while it
-// grows unacknowledged.
+// An incident is sent when it is new, when its type or severity changes, when its acknowledgement is seen to
+// lapse, and every kRemindAfter while it grows unacknowledged.
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
   static constexpr Nanos kRemindAfter = 300 * kSecond;
@@ -53,7 +53,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
  private:
   struct Told {
-    std::string as;  // Its type and severity.
+    std::string as;  // Its type and severity, and whether it has since been seen acknowledged.
     Nanos at = 0;
   };
 
@@ -69,6 +69,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   const uint64_t began_from_ = destination_.progress().author();
   std::vector<std::string> allowed_;
   std::map<std::string, Told> told_;  // By the incident's id.
+  Nanos read_at_ = 0;                 // These two are on the wall clock. When the latest read began,
+  Nanos all_told_at_ = 0;             // and when the last did that left nothing to send.
   std::stop_source delivery_;
   int failures_ = 0;  // In a row.
   bool unsaved_ = false;

@@ -41,6 +41,21 @@ class Claims(unittest.TestCase):
         self.assertEqual([json.loads(line)["id"] for line in out.splitlines()], ["1.1", "1.2", "1.3"])
         self.assertIn("--cursor end", err)
 
+    def test_n2620_the_last_incidents_include_one_that_grew_between_pages(self) -> None:
+        def answer(_: str, query: Any, __: str) -> Any:
+            if "cursor" in query:
+                return page(incidents=[incident(1)], cursor="later")
+            return page(incidents=[]) if "before" in query else page(incidents=[], earlier="a", cursor="end")
+
+        self.assertIn("number 1", self.finish(answer, "incidents", "--last=3")[1])
+
+    def test_n2626_a_resumed_look_up_repeats_no_finding(self) -> None:
+        harmed = [verdict(n, "tampered", findings=incident(0)["findings"]) for n in (3, 6)]
+        answer = page(verdicts=[verdict(5)], findings=harmed, more_findings=False)
+        ends = ["--src-ip=192.0.2.1", "--src-port=1", "--dest-ip=192.0.2.2", "--dest-port=2", "--proto=UDP"]
+        _, out, _ = self.finish(lambda *_: answer, "observe", "web", "--json", "--cursor=1.5", *ends)
+        self.assertEqual([json.loads(line)["sequence"] for line in out.splitlines()], [5, 6])
+
     def test_none_is_said_plainly_only_of_a_whole_answer(self) -> None:
         for things, words in [("incidents", []), ("verdicts", ["web"]), ("flows", ["web"])]:
             for gap in [{"freshness": BEHIND}, {"expired": True}, {"lost": True}]:

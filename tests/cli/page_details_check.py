@@ -98,6 +98,13 @@ class Details(Scripted):
         self.visit("chain=web&to=2999-01-02T00:00:00Z")
         self.see("#answer h2", "2999")
 
+    def test_n2621_a_link_past_a_selector_or_a_mirror_is_marked(self):
+        self.chains[0]["functions"][1:] = [{"name": "ids", "mirror": True}, {"name": "ips", "select": ["tcp"]}]
+        self.incidents = [incident(1, where="fw>exit"), incident(2, "inject", where="tagger>exit")]
+        self.visit("chain=web")
+        self.see("#path .marks", "1 altered")
+        self.assertRegex(self.texts("#path p")[0], "^On an earlier path: 1 packet injected[^;]*$")
+
     def test_a_stall_is_explained(self):
         self.incidents = [incident(1, type="stalled", severity="warning", start="1.0", end="1.0")]
         del self.incidents[0]["findings"]

@@ -123,6 +123,19 @@ TEST_F(Acknowledgements, N2343_AreNotSavedOnceTheirTokenMayHaveBeenWithdrawn) {
   EXPECT_THAT(unacknowledged("operator"), SizeIs(1));
 }
 
+TEST_F(Acknowledgements, N2627_ForWhichThereIsNoRoomAreAConflict) {
+  pb::SyncUpdate update;
+  pb::TenantRecord& tenant = *update.add_tenants() = directory.directory().tenants().at("acme");
+  for (const std::string name : {"a", "b", "c", "d", "e", "f"}) {
+    pb::AccessKey& key = *tenant.add_keys();
+    key.set_name(name);
+    key.set_token_hash(control::hash_token(name));
+    key.set_scope(pb::AccessKey::RESPOND);
+    directory.apply(update);
+    EXPECT_EQ(put({{"note", name}}, name), name == "f" ? 409 : 200);
+  }
+}
+
 pb::Acknowledge note_by(const std::string& author, uint64_t id) {
   pb::Acknowledge asked;
   asked.set_id(id);

@@ -145,5 +145,27 @@ TEST(DatedStreams, H721_AllGetAnIncidentOfTheirPeriodHoweverManyTheyAre) {
   EXPECT_THAT(past->lines_with("id"), SizeIs(0));
 }
 
+TEST(LongFeed, N2620_ItsNewestIncludeOneThatGrowsDuringTheSearch) {
+  Cluster cluster;
+  cluster.directory.add_chain(5, "acme", "harmed", 1);
+  cluster.save(5, {tampered(2, 0, Kind::kModify)});
+  for (uint64_t batch = 0; batch < 25; ++batch) {
+    std::vector<Verdict> slight;
+    for (uint64_t n = 0; n < 100; ++n) slight.push_back(own_incident(2, batch * 100 + n));
+    cluster.save(Cluster::kWeb, slight);
+  }
+  cluster.get("/v1/incidents?last=1");
+  cluster.world.network().filter = [](const sim::Packet& packet) {
+    return packet.method == ledger::kReadIncidents && packet.is_reply ? 600 * kMillisecond : 0;
+  };
+  const auto read = cluster.send("/v1/incidents?last=10&severity=critical");
+  cluster.world.run_for(10 * kMillisecond);
+  cluster.world.network().filter = {};
+  cluster.save(5, {tampered(2, 1, Kind::kModify)});
+  ASSERT_EQ(read->status, 0);
+  cluster.world.run_for(3 * kSecond);
+  EXPECT_THAT(column(read->body["incidents"], "id"), ElementsAre("5.0"));
+}
+
 }  // namespace
 }  // namespace cw::node::test

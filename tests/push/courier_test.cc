@@ -145,5 +145,20 @@ TEST_F(Couriers, N2380_TakeACloseThatComesUnaskedForARefusal) {
   EXPECT_EQ(await_receipt().delivered, 0);
 }
 
+TEST_F(Couriers, N2624_CountAnAnswerWithLongHeaders) {
+  accept("https");
+  answer("HTTP/1.0 200 OK\r\npolicy: " + std::string(20'000, 'x') + "\r\n\r\n");
+  EXPECT_EQ(await_receipt().delivered, 1);
+}
+
+TEST_F(Couriers, N2625_TakeAnUnannouncedCloseAfterAnAnswerForNoFailure) {
+  accept("https");
+  answer("HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n");
+  answer("");
+  stream.reset();
+  EXPECT_EQ(await_receipt().delivered, 1);
+  EXPECT_EQ(receipt.error, "");
+}
+
 }  // namespace
 }  // namespace cw::push

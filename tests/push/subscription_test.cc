@@ -27,6 +27,11 @@ class Subscriptions : public testing::Test {
     feed.push_back({{"id", id}, {"type", "drop"}, {"severity", severity}});
   }
 
+  void raise_acknowledged(const std::string& id, Nanos at) {
+    raise(id);
+    feed.back()["acknowledged"] = {{"time", format_time(at)}};
+  }
+
   pb::PushProgress progress() const {
     return subscription->report().value_or(pb::PushReport::Entry()).progress();
   }
@@ -167,6 +172,49 @@ TEST_F(Subscriptions, H709_CallOffADeliveryWhenTheyEndOrAreForbidden) {
     ends ? subscription.reset() : subscription->allow({});
     EXPECT_TRUE(last_stop.stop_requested());
   }
+}
+
+TEST_F(Subscriptions, N2622_SendAnIncidentWhoseAcknowledgementHasLapsed) {
+  subscribe();
+  raise("a");
+  world.run_for(10 * kSecond);
+  const Nanos acknowledged_at = parts.runtime.wall();
+  for (int n = 0; n < 40; ++n) {
+    raise_acknowledged("a", acknowledged_at);
+    world.run_for(10 * kSecond);
+  }
+  raise("a");
+  world.run_for(3 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a", "a"));
+}
+
+TEST_F(Subscriptions, N2623_N2630_NeverRepeatTheAcknowledgedHoweverManyOrOld) {
+  subscribe();
+  for (int n = 0; n < 400; ++n) raise(std::to_string(n));
+  world.run_for(10 * kSecond);
+  const Nanos acknowledged_at = parts.runtime.wall();
+  const auto grow_all = [&](Nanos then) {
+    for (int n = 0; n < 400; ++n) raise_acknowledged(std::to_string(n), acknowledged_at);
+    world.run_for(then);
+    EXPECT_EQ(received.size(), 400);
+  };
+  grow_all(10 * kSecond);
+  pb::Destination saved;
+  *saved.mutable_progress() = progress();
+  subscribe(saved);
+  grow_all(400 * kSecond);
+  grow_all(10 * kSecond);
+}
+
+TEST_F(Subscriptions, SendWhatWasAcknowledgedWhileTheReceiverWasDown) {
+  subscribe();
+  world.run_for(10 * kSecond);
+  takes = 0;
+  raise_acknowledged("a", parts.runtime.wall());
+  world.run_for(400 * kSecond);
+  takes = SIZE_MAX;
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a"));
 }
 
 }  // namespace

@@ -222,6 +222,8 @@ bool has_age(const Json& page) { return !page.value("/freshness/age_ms"_json_poi
 // silent, so that its part stays unsearched.
 Result<bool> page_back(ApiReader& api, http::Fields query, size_t wanted, Json& page) {
   Json& found = page["incidents"];
+  if (found.size() >= wanted || !page.contains("earlier")) return true;
+  http::Fields onward = query;
   for (std::string before = page.value("earlier", ""); found.size() < wanted && !before.empty();) {
     query["before"] = before;
     query["last"] = std::to_string(std::min<size_t>(wanted - found.size(), ledger::kMaxReadIncidents));
@@ -231,7 +233,19 @@ Result<bool> page_back(ApiReader& api, http::Fields query, size_t wanted, Json& 
     before = earlier->value("earlier", "");
     if (before == query["before"]) return false;
   }
-  return true;
+
+  // One that has grown meanwhile has moved past the first page.
+  onward.erase("last");
+  onward["cursor"] = page.value("cursor", "");
+  std::set<Json> ids;
+  for (const Json& one : found) ids.insert(one.value("id", Json()));
+  const auto moved = api.get_all("/v1/incidents", onward, [&](const Json& later) {
+    for (const Json& one : later.at("incidents")) {
+      if (ids.insert(one.value("id", Json())).second) found.push_back(one);
+    }
+    return Status();
+  });
+  return moved ? Result<bool>(true) : moved.error();
 }
 
 // The incidents of the time that was waited. They are read backward, since only that shows a silent group: a

@@ -50,6 +50,10 @@ class Observer {
           "note: a pooled connection shows here only where a finding names it; for the pool's verdicts, "
           "give both addresses, both ports and --proto, without --follow\n");
     }
+    if (given("cursor")) {
+      const std::string& cursor = query_.at("cursor");
+      resumed_at_ = std::strtoull(cursor.substr(cursor.find('.') + 1).c_str(), nullptr, 10);
+    }
     if (options_.last || !(options_.all || given("since") || given("cursor"))) {
       if (Status found = find_start(options_.last.value_or(kDefaultLast)); !found) return found;
     }
@@ -119,7 +123,8 @@ class Observer {
       if (page.at("more_findings") && !std::exchange(told_of_more_, true))
         fmt::print(stderr, "note: it has earlier findings too; see them with --until\n");
       for (const Json& verdict : page.at("findings")) {
-        if (is_new(verdict)) findings_[verdict.at("sequence")] = verdict;
+        if (verdict.at("sequence") >= resumed_at_ && is_new(verdict))
+          findings_[verdict.at("sequence")] = verdict;
       }
     }
     for (const Json& verdict : page.at("verdicts")) {
@@ -170,6 +175,7 @@ class Observer {
   http::Fields query_;
   VerdictPrinter printer_;
   std::optional<Json> newest_page_;  // That fixed where a listing of the last verdicts ends.
+  uint64_t resumed_at_ = 0;          // The sequence number in the user's cursor, which the gateway checks.
   uint64_t shown_ = 0;
   bool looked_up_ = false;
   bool told_of_more_ = false;

@@ -54,9 +54,11 @@ void SignInApi::add_routes(http::Router& router, TenantApi& reads, OperatorApi& 
     changes.submit(std::move(change), call.principal, call.responder);
     return {};
   });
-  router.add("POST", "/v1/sessions", [this](const http::Request& request, const Responder& responder) {
-    if (const Status begun = sign_in(request, responder); !begun) tenant::respond(*responder, begun.error());
-  });
+  router.add("POST", "/v1/sessions",
+             [this, &reads](const http::Request& request, const Responder& responder) {
+               if (const Status begun = sign_in(reads, request, responder); !begun)
+                 tenant::respond(*responder, begun.error());
+             });
 }
 
 // Nothing is saved unless the provider answers.
@@ -82,13 +84,16 @@ Status SignInApi::set_provider(Call& call, OperatorApi& changes) {
   return {};
 }
 
-Status SignInApi::sign_in(const http::Request& request, const Responder& responder) {
+Status SignInApi::sign_in(const TenantApi& reads, const http::Request& request, const Responder& responder) {
   pb::SignInStep step;
   if (Status parsed = parse_body(request, step); !parsed) return parsed;
   if (!directory_.loaded()) return fail(Code::kUnavailable, "this gateway has yet to reach the cluster");
   const auto tenant = directory_.tenants().find(step.tenant());
-  if (tenant == directory_.tenants().end() || !tenant->second.has_sign_in())
-    return fail(Code::kNotFound, "no tenant of that name has an identity provider");
+  if (tenant == directory_.tenants().end() || !tenant->second.has_sign_in()) {
+    return reads.absence_known()
+               ? fail(Code::kNotFound, "no tenant of that name has an identity provider")
+               : fail(Code::kUnavailable, "this gateway is out of touch with the cluster; try another");
+  }
   if (step.code().empty() != step.secret().empty())
     return fail(Code::kInvalid, "a code and a secret go together");
   rooms_[step.tenant()].enter(request.origin, responder, [this, step, responder](const auto& leave) {

@@ -26,7 +26,7 @@ class SignInApi {
   using Answer = Result<nlohmann::json>;
 
   Status set_provider(TenantApi::Call& call, OperatorApi& changes);
-  Status sign_in(const http::Request& request, const Responder& responder);
+  Status sign_in(const TenantApi& reads, const http::Request& request, const Responder& responder);
 
   Result<sign_in::Provider> provider_of(const std::string& tenant, const pb::SignIn& settings);
 

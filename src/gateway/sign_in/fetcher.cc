@@ -4,10 +4,14 @@
 
 #include <map>
 
+#include "net/names.h"
+#include "os/clock.h"
+
 namespace cw::node::sign_in {
 namespace {
 
-constexpr long kRequestMs = 4'000;
+constexpr Nanos kRequestLimit = 4 * kSecond;  // From when its name has been looked up.
+constexpr int kBusyMs = 100;
 constexpr int kIdleMs = 3'600'000;
 constexpr size_t kMaxAnswerBytes = 256 << 10;
 
@@ -16,8 +20,7 @@ CURLM* new_multi() {
   return curl_multi_init();
 }
 
-curl_socket_t open_if_allowed(void* data, curlsocktype /*purpose*/, curl_sockaddr* to) {
-  const auto& query = *static_cast<const Query*>(data);
+curl_socket_t open_if_allowed(const Query& query, curl_sockaddr* to) {
   std::array<char, NI_MAXHOST> text{};
   getnameinfo(&to->addr, to->addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
   const auto address = parse_ip(text.data());
@@ -36,18 +39,32 @@ struct Fetcher::Exchange {
   Fetched done;
   std::string answer;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl{curl_easy_init(), curl_easy_cleanup};
+  Nanos deadline = kForever;
+
+  static curl_socket_t open(Exchange* self, curlsocktype /*purpose*/, curl_sockaddr* to) {
+    self->deadline = std::min(self->deadline, io::monotonic_now() + kRequestLimit);
+    return open_if_allowed(self->query, to);
+  }
+
+  static int is_overdue(Exchange* self, curl_off_t /*to receive*/, curl_off_t /*received*/,
+                        curl_off_t /*to send*/, curl_off_t /*sent*/) {
+    return static_cast<int>(io::monotonic_now() > self->deadline);
+  }
 
   void prepare() {
     const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(curl.get(), option, value); };
     set(CURLOPT_URL, fmt::format("https://{}{}", format_host_port(query.host), query.target).c_str());
     set(CURLOPT_PROXY, "");
     set(CURLOPT_NOSIGNAL, 1L);
-    set(CURLOPT_TIMEOUT_MS, kRequestMs);
+    set(CURLOPT_TIMEOUT_MS, (io::kLongestLookUp + kRequestLimit) / kMillisecond);
+    set(CURLOPT_NOPROGRESS, 0L);
+    set(CURLOPT_XFERINFOFUNCTION, is_overdue);
+    set(CURLOPT_XFERINFODATA, this);
     set(CURLOPT_QUICK_EXIT, 1L);     // Or the thread would wait for a name server that hangs.
     set(CURLOPT_FRESH_CONNECT, 1L);  // Another tenant's connection has not passed this one's allowance.
     set(CURLOPT_FORBID_REUSE, 1L);
-    set(CURLOPT_OPENSOCKETFUNCTION, open_if_allowed);
-    set(CURLOPT_OPENSOCKETDATA, &query);
+    set(CURLOPT_OPENSOCKETFUNCTION, open);
+    set(CURLOPT_OPENSOCKETDATA, this);
     set(CURLOPT_WRITEFUNCTION, take_bytes);
     set(CURLOPT_WRITEDATA, &answer);
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // The system's bundle is then read only once.
@@ -67,7 +84,7 @@ struct Fetcher::Exchange {
     if (code == CURLE_OK)
       return done(http::Response{.status = static_cast<int>(status), .body = std::move(answer)});
     done(fail(Code::kUnavailable, "cannot ask the provider at {}: {}", format_host_port(query.host),
-              curl_easy_strerror(code)));
+              curl_easy_strerror(code == CURLE_ABORTED_BY_CALLBACK ? CURLE_OPERATION_TIMEDOUT : code)));
   }
 };
 

@@ -57,6 +57,9 @@ class TenantApi {
                      std::function<void()> saved)>
       put_in_trails;
 
+  // Fails while what this gateway does not know may just be new.
+  Status absence_known() const { return streams_.absence_known(); }
+
   // For pushing, which needs no token.
   void read_news(const std::string& tenant, const std::optional<std::string>& cursor,
                  const std::function<void(Result<push::News>)>& done);

@@ -37,6 +37,13 @@ Result<pb::Acknowledge> read_request(const TenantApi::Call& call) {
   return asked;
 }
 
+// Answers by itself if the incident has no room for it.
+bool add_or_refuse(const pb::Acknowledge& asked, pb::Incident& incident, http::Responder& responder) {
+  const Status added = ledger::add_acknowledgement(asked, incident);
+  if (!added) responder.respond(http::error_response(409, added.error().message));
+  return bool(added);
+}
+
 }  // namespace
 
 Status TenantApi::acknowledge(Call& call) {
@@ -56,6 +63,7 @@ Status TenantApi::acknowledge(Call& call) {
         const auto save = [=, this] { save_acknowledgement(query, item, asked, kTries, responder); };
         const pb::Chain& chain = directory_.find_chain(item.chain)->chain();
         if (!by.is_operator || chain.staged()) return save();
+        if (auto trial = std::get<pb::Incident>(item.what); !add_or_refuse(asked, trial, *responder)) return;
         pb::ControlCommand command;
         command.mutable_acknowledge()->set_tenant(chain.tenant());
         command.mutable_acknowledge()->set_incident(incident_id(std::get<pb::Incident>(item.what)));
@@ -94,8 +102,7 @@ void TenantApi::save_acknowledgement(const FeedQuery& query, FeedItem item, pb::
   pb::Incident::Acknowledgement& given = *asked.mutable_acknowledgement();
   given.set_severity(std::min(given.severity(), static_cast<uint32_t>(ledger::severity_of(incident))));
   given.set_harm(std::min(given.harm(), ledger::harm_of(incident)));
-  if (const Status added = ledger::add_acknowledgement(asked, incident); !added)
-    return respond(*responder, added.error());
+  if (!add_or_refuse(asked, incident, *responder)) return;
   ledger_.read<pb::LedgerResult>(
       share, item.source, ledger::kAcknowledge, asked,
       [=, this, answer = incidents_.json_of(item, share)](const Result<pb::LedgerResult>& saved, Nanos) {

@@ -23,6 +23,12 @@ bool wanted(const FeedQuery& query, const pb::SettingsChange& change) {
          shown >= query.filter.since() && (!query.filter.has_until() || shown <= query.filter.until());
 }
 
+bool is_same_incident(const FeedItem& one, const FeedItem& other) {
+  const auto& a = std::get<pb::Incident>(one.what);
+  const auto& b = std::get<pb::Incident>(other.what);
+  return a.chain() == b.chain() && a.first_sequence() == b.first_sequence() && a.part() == b.part();
+}
+
 // What one source has for a read.
 struct Offer {
   std::deque<FeedItem> items;  // In the direction of the read.
@@ -143,8 +149,44 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                                         ledger_.runtime().now() < deadline_;
                                      if (query_.newest ? first : !again)
                                        note_freshness(*asked, *list, asked_at);
-                                     again ? ask(group, asked, false) : finish_one();
+                                     if (again) return ask(group, asked, false);
+                                     if (first || !query_.newest || query_.before) return finish_one();
+                                     asked->set_newest(false);
+                                     asked->clear_through();
+                                     asked->set_limit(ledger::kMaxReadIncidents);
+                                     ask_for_moved(group, asked);
                                    });
+  }
+
+  // An incident that grows moves to the end of the feed, and so may have eluded a search of several reads.
+  void ask_for_moved(Source group, const std::shared_ptr<pb::IncidentQuery>& asked) {
+    asked->set_now(ledger_.runtime().now());
+    asked->set_after(offers_.at(group).position);
+    const auto take_moved = [this, alive = shared_from_this(), group, asked](Result<pb::IncidentList> list,
+                                                                             Nanos) {
+      if (!list) return give_up(group, list.error());
+      Offer& offer = offers_.at(group);
+      offer.position = std::max(offer.position, list->position());
+      for (FeedItem& item : items_of(group, *list)) {
+        std::erase_if(offer.items, std::bind_front(is_same_incident, std::cref(item)));
+        offer.items.push_front(std::move(item));
+      }
+      if (list->more() && ledger_.runtime().now() < deadline_) return ask_for_moved(group, asked);
+      if (list->more()) page_.complete_at = kLongAgo;
+      finish_one();
+    };
+    ledger_.read<pb::IncidentList>(share_, group, ledger::kReadIncidents, *asked, take_moved);
+  }
+
+  std::vector<FeedItem> items_of(Source group, pb::IncidentList& list) const {
+    std::vector<FeedItem> items;
+    for (pb::Incident& incident : *list.mutable_incidents()) {
+      const pb::ChainRecord* record = ledger_.directory().find_chain(incident.chain());
+      if (record == nullptr || !is_in_feed_of(query_.tenant, record->chain())) continue;
+      items.push_back(
+          {group, incident.position(), incident.chain(), incident.last_time(), std::move(incident)});
+    }
+    return items;
   }
 
   void give_up(Source group, const Error& error) {
@@ -175,12 +217,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     }
     asked.set_limit(asked.limit() - std::min<uint32_t>(asked.limit(), list.incidents_size()));
     query_.newest ? asked.set_through(list.earlier()) : asked.set_after(list.position());
-    for (pb::Incident& incident : *list.mutable_incidents()) {
-      const pb::ChainRecord* record = ledger_.directory().find_chain(incident.chain());
-      if (record == nullptr || !is_in_feed_of(query_.tenant, record->chain())) continue;
-      FeedItem item{group, incident.position(), incident.chain(), incident.last_time(), std::move(incident)};
-      offer.items.push_back(std::move(item));
-    }
+    std::ranges::move(items_of(group, list), std::back_inserter(offer.items));
   }
 
   void note_freshness(const pb::IncidentQuery& asked, const pb::IncidentList& list, Nanos asked_at) {
