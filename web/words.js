@@ -114,7 +114,7 @@ const IF_REPEATED =
 const REASONS = {
   too_few_carriers: [
     'Too quiet to confirm',
-    'The proof travels in the timing of the packets that follow, and too few followed.',
+    'The proof travels in the timing of the packets that follow, and too few followed, or the chain’s settings let none be delayed.',
     'Nothing. This is normal on a quiet chain and just before a pause. Steady traffic of 25 packets a second is enough, or a busier chain with the same entry and exit.',
   ],
   timing_noise: [

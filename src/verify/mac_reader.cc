@@ -20,7 +20,10 @@ constexpr uint64_t kLeastFlood = 100;
 }  // namespace
 
 MacReader::MacReader(const pb::Chain& chain, FoldBoard* board)
-    : keys_(chain), mac_bits_(chain.mac_bits()), board_(board) {
+    : keys_(chain),
+      mac_bits_(chain.mac_bits()),
+      may_be_held_(chain.carries() != pb::CARRIES_NONE),
+      board_(board) {
   if (board != nullptr) desk_.emplace(*board, chain);
 }
 
@@ -93,6 +96,7 @@ std::shared_ptr<Carry> MacReader::end_round(const tap::Round& round, uint64_t ru
       !round.guests.empty() && desk_
           ? std::make_shared<HostCarry>(*desk_, keys_, mac_bits_, log_, run, round, mac)
           : std::make_shared<SpellCarry>(mac, timing::round_bits(mac_bits_), round.first_number);
+  carry->may_be_held = may_be_held_;
   carries_.push({carry, spoiled});
   catch_up();
   return carry;

@@ -71,6 +71,7 @@ class MacReader {
 
   timing::Keys keys_;
   uint32_t mac_bits_;
+  bool may_be_held_;
   LogId log_ = 0;
   Nanos last_ = kLongAgo;  // When the last packet reached the tagger.
   timing::RoundMac mac_;

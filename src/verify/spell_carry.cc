@@ -12,6 +12,7 @@ constexpr double kMostBitsEach = 5;
 constexpr double kDearCost = 3;
 
 constexpr int64_t kUsualJitterUs = 1500;
+constexpr uint32_t kLoudNoiseUs = kUsualJitterUs / 2;
 
 }  // namespace
 
@@ -131,10 +132,11 @@ bool SpellCarry::falls_short() const {
          (paused_ || report_.sent_bits > kDearCost * std::max<double>(report_.read_bits, needed_bits_ / 2));
 }
 
-// If packets were plenty and none was held, the tagger had given up on the path's noise.
+// If packets were plenty and carried little or nothing, the tagger had backed off from the path's noise.
 bool SpellCarry::had_carriers() const {
-  return report_.sent_bits > 0 ? report_.sent_bits >= needed_bits_ * 5 / 4
-                               : report_.delivered >= 3 * timing::kFewestPackets;
+  if (report_.sent_bits >= needed_bits_ * 5 / 4) return true;
+  return may_be_held && report_.delivered >= 3 * timing::kFewestPackets &&
+         (report_.sent_bits == 0 || report_.noise_us > kLoudNoiseUs);
 }
 
 bool SpellCarry::within_reach(uint64_t packets) const {

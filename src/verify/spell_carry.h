@@ -58,6 +58,8 @@ class SpellCarry : public Carry {
   bool awaited() override { return !report_.final && (!reader_ || in_doubt()); }
   void end() override { report_.final = true; }
 
+  bool may_be_held = true;  // By the chain's settings.
+
  protected:
   void try_mac(const timing::Mac& mac);  // From the first run, at the next catch_up().
   Nanos confirmed_at() const { return confirmed_at_; }

@@ -61,7 +61,8 @@ class History : public Cluster {
                                      fmt::format("?since={}&until={}s&last=1000", date(since), until)}) {
       reads.push_back(column(get("/v1/chains/web/verdicts" + query)->body["verdicts"], "sequence"));
       reads.emplace_back();
-      for (const Json& id : column(get("/v1/incidents" + query + "&chain=web")->body["incidents"], "id"))
+      for (const Json& id :
+           column(get("/v1/incidents" + query + "&chain=web&type=tampering")->body["incidents"], "id"))
         reads.back().emplace_back(std::stoi(id.get<std::string>().substr(2)));
     }
     return reads;
