@@ -27,6 +27,8 @@ std::string doubt_after_restore(const ClusterState& state, const std::string& na
 DrainProgress drain_tap(const ClusterState& state, const std::string& name) {
   const std::set<ChainId>& chains = state.work(name).chains;
   if (chains.empty()) {
+    if (const size_t left = state.work(name).left.size(); left > 0)
+      return {false, fmt::format("its logs of {} former chain(s) are still to be read", left)};
     std::string doubt = doubt_after_restore(state, name);
     return {doubt.empty(), std::move(doubt)};
   }
@@ -108,6 +110,12 @@ DrainProgress drain_ledger(const ClusterState& state, const Roster& roster, cons
     }
     if (DrainProgress progress = leave_in_place(group, roster, node, now); !progress.safe_to_stop)
       return progress;
+    // The leader's report may be from before the drain began.
+    for (const pb::GroupMember& member : group.members()) {
+      const Roster::Entry* heard = roster.find(member.node());
+      if (member.node() != node.name() && (heard == nullptr || heard->revision < state.revision()))
+        return {false, fmt::format("{} has yet to show that it is up", member.node())};
+    }
     ++kept;
   }
   if (kept == 0) return {true};

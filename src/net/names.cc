@@ -4,6 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "os/clock.h"

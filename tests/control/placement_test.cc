@@ -1,3 +1,4 @@
+#include "control/drain.h"
 #include "tests/control/fixture.h"
 
 namespace cw::fleet {
@@ -281,6 +282,21 @@ TEST(Drain, TapNamesItsChains) {
   fleet.drain("witness-0");
   EXPECT_FALSE(fleet.status_of("witness-0").safe_to_stop());
   EXPECT_THAT(fleet.status_of("witness-0").drain_note(), HasSubstr("acme/chain-0, acme/chain-3"));
+}
+
+TEST(Drain, N2642_ATapIsNotSafeWhileItsLogsOfAFormerChainAreUnread) {
+  control::ClusterState state;
+  pb::NodeRecord former;
+  *former.mutable_spec() = node_spec(pb::NodeSpec::EXIT, 0, "server");
+  state.put(former);
+  pb::ChainRecord record;
+  record.mutable_chain()->set_id(1);
+  record.add_earlier()->mutable_exit()->set_node(former.spec().name());
+  for (const bool is_read : {false, true}) {
+    if (is_read) record.clear_earlier();
+    state.put(record);
+    EXPECT_EQ(control::drain_progress(state, {}, former.spec(), 0).safe_to_stop, is_read);
+  }
 }
 
 }  // namespace

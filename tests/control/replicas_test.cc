@@ -242,6 +242,18 @@ TEST(Drain, LedgerNodeWithNoSpareHandsOverAndIsSafeOnlyWhileTheOthersAreHealthy)
   EXPECT_THAT(fleet.status_of(first).drain_note(), HasSubstr(other));
 }
 
+TEST(Drain, N2643_ALedgerNodeIsNotSafeJustAfterAnotherHasStopped) {
+  Started fleet({}, 3);
+  std::vector<std::string> followers = fleet.ledgers();
+  std::erase_if(followers, [&](const std::string& node) {
+    const raft::Host& host = fleet.ledger(node).host();
+    return host.leads(0) || host.leads(1) || host.leads(2);
+  });
+  fleet.process(followers.at(0)).kill();
+  fleet.drain(followers.at(1));
+  EXPECT_FALSE(fleet.becomes_safe(followers[1], 10 * kSecond));
+}
+
 // Random faults, commands and lossy links. Once they end, everything must come into step.
 class Churn {
  public:

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "os/temp_folder.h"
+#include "raft/layout.h"
 #include "raft/snapshot.h"
 #include "setup/recovery/salvage.h"
 #include "store/rocks_store.h"
@@ -144,6 +145,7 @@ class Copies : public IncrementalBackup {
       raft::SavedState state(**store, group_);
       raft::Batch all = state.new_changes();
       for (const auto& [key, value] : rows_of(rows)) all.put(key, value);
+      all.put("i", raft::layout::number(incarnation_));
       raft::pb::Position position;
       position.set_term(term);
       position.set_index(1);
@@ -171,6 +173,7 @@ class Copies : public IncrementalBackup {
   }
 
   raft::GroupId group_ = 1;
+  uint64_t incarnation_ = 0;
   Salvage salvage_;
   Ledger ledger_;
 };
@@ -223,6 +226,24 @@ TEST_F(Copies, H501_GroupZeroGoesByItsTrails) {
   }
   EXPECT_EQ(taken(), "monday");
   EXPECT_THAT(salvage_.doubts(), testing::IsEmpty());
+}
+
+TEST_F(Copies, N2644_AChangeThatOnlyAnEarlierIncarnationHasIsAConflict) {
+  group_ = 0;
+  for (const char* change : {"add_tenant", "restore"}) {
+    control::ClusterState state;
+    raft::MemoryStore rows;
+    pb::AuditEntry entry;
+    entry.set_time(change);
+    state.add_to_trail("", entry);
+    raft::Batch changes;
+    state.flush(changes);
+    ASSERT_TRUE(rows.write(changes));
+    add_store(change, rows, 2);
+    ++incarnation_;
+  }
+  EXPECT_EQ(taken(), "restore");
+  EXPECT_THAT(salvage_.doubts(), testing::ElementsAre(testing::HasSubstr("lacks change")));
 }
 
 TEST_F(Copies, ALogCountsForItsOwnCopyAndAgainstNoOther) {

@@ -80,7 +80,7 @@ class Check : public std::enable_shared_from_this<Check> {
     query_.set_from(range.to);
     for (const auto& each : range.verdicts) {
       const Verdict& verdict = each.verdict;
-      if (verdict.settings_version != chain_.version()) continue;
+      if (verdict.settings_version < chain_.version()) continue;
       std::ranges::remove_copy_if(verdict.findings, std::back_inserter(told_.findings), &Finding::congestion);
       if (verdict.reason == Reason::kLateOrInjected) {
         told_.undecided.insert(verdict.where);
@@ -106,6 +106,7 @@ class Check : public std::enable_shared_from_this<Check> {
       return responder_->respond({.body = to_json(check) + "\n"});
     surveys_.clear();
     told_ = {};
+    if (const pb::ChainRecord* record = ledger_.directory().find_chain(chain_.id())) chain_ = record->chain();
     survey(length);
   }
 

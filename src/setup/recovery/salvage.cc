@@ -190,12 +190,11 @@ Status Salvage::fetch_pages(Source& source) {
 }
 
 // Moves the chosen one to the front. What a copy has not applied may never have been confirmed, so that need
-// not be in any other. Nor need an earlier incarnation's changes, which the operator has made anew.
+// not be in any other.
 Status Salvage::choose_among(raft::GroupId group, std::vector<Copy>& copies,
                              const control::ClusterState& state) {
   ListEnds all;
   for (const Copy& copy : copies) {
-    if (group == kControlGroup && std::get<0>(copy.end) < std::get<0>(copies.front().end)) break;
     std::ranges::copy_if(copy.applied, std::back_inserter(all), [&](const ListEnd& end) {
       return state.chain(end.chain) == nullptr || !state.chain(end.chain)->freed();
     });

@@ -10,7 +10,8 @@ namespace cw::node {
 // Has a running ledger node of this machine make `token` the operator's, and waits until it has.
 Status reset_operator_token(const Settings& settings, std::string_view token);
 
-// Looks for the file every second, and removes it once the cluster has taken it.
+// Looks for the file every second, and removes it once the cluster has taken it. It passes over one whose
+// command no longer waits.
 void take_token_resets(Runtime& runtime, control::Client& client, const std::filesystem::path& file);
 
 }  // namespace cw::node

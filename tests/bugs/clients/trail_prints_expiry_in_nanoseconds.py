@@ -2,7 +2,7 @@
 
 Control: no key is made.
 """
-# Open: U43
+# Fixed: U43
 
 import re
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A gateway's server is expelled, and a command in the set-up folder names it by --gateway. It must get no token."""
-# Open: N886
+# Fixed: N886
 
 import socket
 
