@@ -45,8 +45,9 @@ export function verdictList(listing, stop) {
   async function readPage() {
     const wanted = rows.length + PAGE;
     for (let reads = 0; reads < READS_PER_PRESS && rows.length < wanted; ++reads) {
+      const askedAt = now();
       const answer = await listing.read(place);
-      if (!first) [first, newest, readAt] = [answer, answer, now()];
+      if (!first) [first, newest, readAt] = [answer, answer, askedAt - (answer.freshness.age_ms ?? 0)];
       rows.push(...take(answer));
       place = listing.next(answer);
       if (place === undefined) return;
@@ -56,11 +57,12 @@ export function verdictList(listing, stop) {
   async function readNewer() {
     if (!newest || !listing.readNewer) return;
     for (let reads = 0; reads < READS_PER_PRESS && roomForNewer > 0; ++reads) {
+      const askedAt = now();
       newest = await listing.readNewer(newest.cursor);
       rows.unshift(...take(newest));
       roomForNewer -= newest.verdicts.length;
       if (newest.more) continue;
-      readAt = now();
+      readAt = askedAt - (newest.freshness.age_ms ?? 0);
       return;
     }
   }

@@ -48,15 +48,14 @@ Status check_named(const std::string& url, const node::DataFolder& data, bool ha
   return is_server ? node::check_standing(url, for_tls, for_tls) : Status();
 }
 
-Result<std::unique_ptr<http::Client>> open_client(const GatewayOptions& given, std::string probe,
-                                                  bool as_operator) {
+Result<std::unique_ptr<http::Client>> open_client(const GatewayOptions& given, bool as_operator) {
   const node::DataFolder data = data_folder(given.data_dir);
   auto urls = given.gateways.empty() ? local_gateways(data) : given.gateways;
   if (!urls) return urls.error();
   auto token = find_token(given, data);
   if (!token) return token.error();
   http::Client::Options options{std::move(*urls), std::move(*token), given.authority, given.timeout};
-  options.probe = std::move(probe);
+  options.probe = "/v1/signer";  // It needs no ledger.
   const bool is_listed = given.gateways.empty();
   const bool has_folder = is_listed || named_data_folder(given.data_dir);
   if (given.authority.empty() && has_folder) options.authority = data.authority();
@@ -99,12 +98,12 @@ std::optional<node::DataFolder> GatewayOptions::own_folder() const {
   return gateways.empty() || (used && own && *used == *own) ? std::optional(data) : std::nullopt;
 }
 
-Result<std::unique_ptr<http::Client>> GatewayOptions::connect(std::string probe) const {
-  return open_client(*this, std::move(probe), own_folder().has_value());
+Result<std::unique_ptr<http::Client>> GatewayOptions::connect() const {
+  return open_client(*this, own_folder().has_value());
 }
 
 Result<std::unique_ptr<http::Client>> GatewayOptions::connect_as_operator() const {
-  return open_client(*this, {}, true);
+  return open_client(*this, true);
 }
 
 }  // namespace cw::cli

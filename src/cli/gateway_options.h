@@ -20,7 +20,7 @@ struct GatewayOptions {
   // Adds --gateway, --token-file, --ca and --data-dir. This object must outlive the parsing.
   void add_to(CLI::App& command);
 
-  Result<std::unique_ptr<http::Client>> connect(std::string probe = {}) const;  // As in the client's options.
+  Result<std::unique_ptr<http::Client>> connect() const;
 
   // A gateway that is named must then show its standing too, unless the name may be a proxy's.
   Result<std::unique_ptr<http::Client>> connect_as_operator() const;

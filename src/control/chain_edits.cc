@@ -58,6 +58,13 @@ void add_chain(Edit edit, pb::Chain chain) {
   chain.set_version(new_version(record));
   chain.set_key(new_key(edit, chain));
   chain.set_added_at(edit.command.time());
+  for (const pb::Tap* tap : taps_of(chain)) {
+    for (const pb::Leftover& leftover : edit.state.node(tap->node())->leftovers().list()) {
+      if (leftover.state() == pb::Leftover::RUNNING && leftover.tenant() == chain.tenant() &&
+          leftover.name() == chain.name())
+        record.mutable_was()->set_has_heir(true);
+    }
+  }
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), "chain added");
 }

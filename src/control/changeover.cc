@@ -41,6 +41,11 @@ void erase_from(List& list, const Test& test) {
 }  // namespace
 
 void Changeover::load(pb::SyncUpdate& cache) {
+  // A later incarnation, such as a drill's, is no part of this one's past.
+  if (cache.incarnation() > incarnation_) {
+    cache.clear_chains();
+    cache.clear_leftovers();
+  }
   for (const pb::Leftover& leftover : cache.leftovers()) {
     const bool declined = leftover.state() == pb::Leftover::DECLINED;
     (declined ? declined_[leftover.chain()] : vnis_[leftover.vni()]) = leftover;

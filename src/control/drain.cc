@@ -43,14 +43,9 @@ DrainProgress drain_tap(const ClusterState& state, const std::string& name) {
                              fmt::join(names, ", "), chains.size() > names.size() ? ", ..." : "")};
 }
 
-bool can_take_over(const ClusterState& state, const Roster& roster, const std::string& node, Nanos now) {
-  return !state.draining().contains(node) && roster.steady(node, now);
-}
-
 DrainProgress drain_verifier(const ClusterState& state, const Roster& roster, const std::string& name,
                              Nanos now) {
   const ClusterState::Work& work = state.work(name);
-  const auto is_open = [&](const std::string& other) { return can_take_over(state, roster, other, now); };
   if (!work.chains.empty()) {
     const VerifierPool pool(state, roster, now);
     size_t stranded = 0;
@@ -64,8 +59,9 @@ DrainProgress drain_verifier(const ClusterState& state, const Roster& roster, co
                 : fmt::format("no other verifier is up to take its {} chain(s); start a spare", stranded)};
   }
   for (const std::string& other : state.verifiers()) {
-    if (is_open(other) &&
-        roster.find(other)->revision < std::min(work.revision, state.work(other).revision)) {
+    const Roster::Entry* heard = roster.find(other);
+    if (!state.work(other).chains.empty() &&
+        (heard == nullptr || heard->revision < std::min(work.revision, state.work(other).revision))) {
       return {false, fmt::format("{} has yet to confirm its chains", other)};
     }
   }

@@ -95,7 +95,7 @@ void LedgerRole::serve_commands() {
     answer(std::move(turn));
   });
   host_.serve(kCommand, [this](raft::GroupId, std::string command, Runtime::Reply reply) {
-    take_command(std::move(command), std::move(reply));
+    take_command(std::move(command), runtime_.now(), std::move(reply));
   });
   raft::serve<pb::Mark, pb::Mark>(host_, kRevision,
                                   [this](raft::GroupId, const pb::Mark&, const auto& answer) {
@@ -109,13 +109,19 @@ void LedgerRole::serve_commands() {
                                   });
 }
 
-// Only the leader knows who is down, so it adds that to an expulsion.
-void LedgerRole::take_command(std::string command, Runtime::Reply reply) {
+// Only the leader knows who is down, so it adds that to an expulsion. It first waits until each ledger node
+// has been heard again, or counts as down.
+void LedgerRole::take_command(std::string command, Nanos came_at, Runtime::Reply reply) {
   auto parsed = parse_message<pb::ControlCommand>(command);
   const ClusterState* state = state_on(host_);
   if (state == nullptr) return reply(no_state());
   if (parsed && (parsed->has_expel_server() || parsed->has_expel_node())) {
     const NodeNames down = not_serving(*state, roster_, runtime_.now());
+    const auto may_have_died = [&](const std::string& node) {
+      return !down.contains(node) && roster_.find(node)->heard_at < came_at;
+    };
+    if (std::ranges::any_of(state->ledgers(), may_have_died))
+      return runtime_.after(raft::kBeat, [=, this] { take_command(command, came_at, reply); });
     parsed->mutable_down()->Assign(down.begin(), down.end());
     command = parsed->SerializeAsString();
   }

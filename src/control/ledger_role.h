@@ -50,7 +50,7 @@ class LedgerRole {
   raft::HostOptions host_options(const Options& options);
   AgentHooks agent_hooks(const Options& options);
   void serve_commands();
-  void take_command(std::string command, Runtime::Reply reply);
+  void take_command(std::string command, Nanos came_at, Runtime::Reply reply);
   void write_off_the_expelled();
   void offer_a_vote();
   void tick();

@@ -15,6 +15,10 @@ std::string standing_of(const Json& incident) {
   return incident.value("type", "") + incident.value("severity", "");
 }
 
+bool is_critical(const Json& incident) {
+  return incident.value("severity", "") == severity_name(ledger::Severity::kCritical);
+}
+
 Json notice_of_expiry(const std::string& tenant, const std::string& cursor) {
   return {{"id", "missed." + cursor},
           {"type", "incidents_missed"},
@@ -54,7 +58,8 @@ void Subscription::poll_after(Nanos delay) {
   world_.runtime.after(delay, [this, alive = weak_from_this()] {
     if (alive.expired()) return;
     read_at_ = world_.runtime.wall();
-    world_.read(tenant_, destination_.progress().cursor(), [this, alive](Result<News> news) {
+    const std::string& cursor = looks_ahead_ ? *ahead_ : destination_.progress().cursor();
+    world_.read(tenant_, cursor, [this, alive](Result<News> news) {
       if (alive.expired()) return;
       if (news && world_.is_leased()) return send(std::move(*news));
       if (!news) note_outcome("its incidents cannot be read: " + news.error().message);
@@ -75,7 +80,8 @@ bool Subscription::is_due(const Json& incident) const {
 }
 
 void Subscription::send(News news) {
-  if (news.expired)
+  if (looks_ahead_) std::erase_if(news.incidents, std::not_fn(is_critical));
+  if (news.expired && !looks_ahead_)
     news.incidents.insert(news.incidents.begin(),
                           notice_of_expiry(tenant_, destination_.progress().cursor()));
   unsaved_ |= !news.incidents.empty() && failures_ == 0;
@@ -112,10 +118,21 @@ void Subscription::take(const News& news, const Receipt& receipt) {
                    ? "some of its incidents cannot be read: the ledger does not answer"
                    : error);
   failures_ = error.empty() ? 0 : failures_ + 1;
-  if (!whole) return poll_after(std::min(failures_, kMostPausesToRetry) * kPollPause);
+  if (!whole) {
+    looks_ahead_ |= error.empty() && !is_critical(news.incidents[receipt.delivered]);
+    if (looks_ahead_ && !ahead_) ahead_ = progress.cursor();
+    return poll_after(std::min(failures_, kMostPausesToRetry) * kPollPause);
+  }
+  if (looks_ahead_) {
+    std::tie(ahead_, looks_ahead_) = std::pair(news.cursor, news.more);
+    return poll_after(0);
+  }
 
-  // Only now, or a page that takes longer than that to deliver would begin again.
-  std::erase_if(told_, [&](const auto& told) { return told.second.at <= now - kRemindAfter; });
+  // Only now, or the reminders of a backlog that takes longer than that would keep it going.
+  if (!news.more) {
+    std::erase_if(told_, [&](const auto& told) { return told.second.at <= now - kRemindAfter; });
+    ahead_.reset();
+  }
   progress.set_cursor(news.cursor);
   if (!news.more && !news.partial) all_told_at_ = read_at_;
   poll_after(news.more ? 0 : kPollPause);

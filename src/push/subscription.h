@@ -25,7 +25,8 @@ using ReadNews = std::function<void(const std::string& tenant, const std::option
 // only once the receiver has taken it.
 //
 // An incident is sent when it is new, when its type or severity changes, when its acknowledgement is seen to
-// lapse, and every kRemindAfter while it grows unacknowledged.
+// lapse, and every kRemindAfter while it grows unacknowledged. One that grows moves to the end of the feed,
+// so while slighter ones wait, a second cursor runs ahead for the critical.
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
   static constexpr Nanos kRemindAfter = 300 * kSecond;
@@ -71,6 +72,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   std::map<std::string, Told> told_;  // By the incident's id.
   Nanos read_at_ = 0;                 // These two are on the wall clock. When the latest read began,
   Nanos all_told_at_ = 0;             // and when the last did that left nothing to send.
+  std::optional<std::string> ahead_;
+  bool looks_ahead_ = false;
   std::stop_source delivery_;
   int failures_ = 0;  // In a row.
   bool unsaved_ = false;

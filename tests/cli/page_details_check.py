@@ -1,5 +1,7 @@
 """The web page's forms, filters and layout, in Chromium."""
 
+import re
+import time
 import unittest
 
 from page_claims_check import HARMED, Scripted
@@ -32,6 +34,9 @@ class Details(Scripted):
             return 400, "not an address"
         if not all("1970" < query[end] < "2262" for end in ("since", "until") if ":" in query.get(end, "")):
             return 400, "not a time"
+        if query.get("ip") == "192.0.2.98" and query["verdict"] == "clean":
+            self.asked_at = time.time()
+            time.sleep(2.5)
         answer = super().answer(path, query, token)
         if path == "chains" and not self.stalled:
             answer["may_acknowledge"] = self.may_acknowledge
@@ -104,6 +109,14 @@ class Details(Scripted):
         self.visit("chain=web")
         self.see("#path .marks", "1 altered")
         self.assertRegex(self.texts("#path p")[0], "^On an earlier path: 1 packet injected[^;]*$")
+
+    def test_n2632_a_slow_search_is_dated_by_when_it_was_asked(self):
+        self.browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "UTC"})
+        self.visit("chain=web&find=192.0.2.98&verdict=clean")
+        self.browser.refresh()
+        self.see("[data-outcomes=clean]", "as of")
+        hour, minute, second = map(int, re.findall(r"(\d\d):(\d\d):(\d\d)", self.texts("[data-outcomes=clean]")[0])[0])
+        self.assertLess((self.asked_at - (hour * 3600 + minute * 60 + second)) % 86400, 3600)
 
     def test_a_stall_is_explained(self):
         self.incidents = [incident(1, type="stalled", severity="warning", start="1.0", end="1.0")]

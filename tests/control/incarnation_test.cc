@@ -2,6 +2,7 @@
 
 #include "control/limits.h"
 #include "control/rollback.h"
+#include "gateway/tenant/lost_time.h"
 #include "raft/saved_state.h"
 #include "tests/control/fixture.h"
 #include "tests/control/refound.h"
@@ -229,6 +230,27 @@ TEST_F(Changeovers, Open_U26_ATapsWordKeepsNoVniFromAChainOnOtherServers) {
   remove("chain-50");
   restore();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(apply(chain_of("acme", 77, 1))), "chain_of");
+}
+
+TEST_F(Changeovers, N2646_ALostChainsTimeIsLostUntilItIsAddedAgain) {
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  restore();
+  fleet_.world().run_for(60 * kSecond);
+  pb::VerdictFilter period;
+  period.set_since(fleet_.process("gateway-0").wall() - 10 * kSecond);
+  ASSERT_TRUE(apply(chain_of("globex", 77)));
+  const control::Directory& directory = fleet_.agent("gateway-0").directory();
+  EXPECT_TRUE(node::tenant::untold_loss(directory, last_id(), period, 0, 0).overlapped);
+  period.set_since(period.since() + 60 * kSecond);
+  EXPECT_FALSE(node::tenant::untold_loss(directory, last_id(), period, 0, 0).reached);
+}
+
+TEST(Changeover, N2649_KeepsNoChainOfALaterIncarnation) {
+  pb::SyncUpdate cache;
+  cache.set_incarnation(7);
+  cache.add_chains()->mutable_chain()->set_id(1);
+  control::Changeover("tagger", 0).load(cache);
+  EXPECT_THAT(cache.chains(), IsEmpty());
 }
 
 TEST_F(Changeovers, N2042_PuttingTapsBackToTheBackupsSettingsCountsAsAChange) {

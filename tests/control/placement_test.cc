@@ -299,5 +299,14 @@ TEST(Drain, N2642_ATapIsNotSafeWhileItsLogsOfAFormerChainAreUnread) {
   }
 }
 
+TEST(Drain, N2645_AVerifierIsNotSafeIfItsHeirDiesBeforeItHasTheChains) {
+  Started fleet({.servers = 1, .spares = 1}, 1);
+  for (const std::string& verifier : fleet.state()->verifiers()) {
+    if (verifier != "verifier-0") fleet.process(verifier).pause();
+  }
+  fleet.drain("verifier-0");
+  EXPECT_FALSE(fleet.becomes_safe("verifier-0", 10 * kSecond));
+}
+
 }  // namespace
 }  // namespace cw::fleet

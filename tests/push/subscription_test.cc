@@ -51,7 +51,7 @@ class Subscriptions : public testing::Test {
     last_stop = batch.stop;
     const size_t taken = std::min(batch.incidents.size(), takes);
     for (size_t i = 0; i < taken; ++i) received.push_back(batch.incidents[i]["id"]);
-    parts.runtime.after(delay, [=] { done({taken, "refused"}); });
+    parts.runtime.after(delay, [=, this] { done({taken, cause}); });
   }
 
   sim::World world{1};
@@ -61,7 +61,8 @@ class Subscriptions : public testing::Test {
   std::vector<Json> feed;
   ptrdiff_t expired_before = 0;
   std::vector<std::string> received;
-  size_t takes = SIZE_MAX;  // Of each batch.
+  size_t takes = SIZE_MAX;        // Of each batch.
+  std::string cause = "refused";  // Of not taking all.
   Nanos delay = kMillisecond;
   std::stop_token last_stop;
 };
@@ -215,6 +216,20 @@ TEST_F(Subscriptions, SendWhatWasAcknowledgedWhileTheReceiverWasDown) {
   takes = SIZE_MAX;
   world.run_for(10 * kSecond);
   EXPECT_THAT(received, ElementsAre("a"));
+}
+
+TEST_F(Subscriptions, N2631_SendACriticalIncidentAheadOfABacklog) {
+  subscribe();
+  takes = 3;
+  delay = kSecond;
+  cause = "";
+  for (int n = 0; n < 1300; ++n) raise(std::to_string(n), "info");
+  world.run_for(20 * kSecond);
+  raise("grave");
+  world.run_for(5 * kSecond);
+  EXPECT_THAT(received, testing::Contains("grave"));
+  world.run_for(600 * kSecond);
+  EXPECT_EQ(received.size(), 1301);
 }
 
 }  // namespace

@@ -145,7 +145,6 @@ class Copies : public IncrementalBackup {
       raft::SavedState state(**store, group_);
       raft::Batch all = state.new_changes();
       for (const auto& [key, value] : rows_of(rows)) all.put(key, value);
-      all.put("i", raft::layout::number(incarnation_));
       raft::pb::Position position;
       position.set_term(term);
       position.set_index(1);
@@ -156,7 +155,9 @@ class Copies : public IncrementalBackup {
       entry.set_command(command);
       log.put(2, entry);
       log.set_term(term);
-      ASSERT_TRUE((*store)->sync());
+      raft::Batch label;
+      if (incarnation_ != 0) label.put("i", raft::layout::number(incarnation_));
+      ASSERT_TRUE((*store)->write(label) && (*store)->sync());
     }
     ASSERT_TRUE(salvage_.add_store(folder_.path() / name));
   }

@@ -18,8 +18,7 @@ namespace {
 using Json = ApiReader::Json;
 using node::tenant::kPromptStart;
 
-constexpr const char* kAskedAt = "asked_at";         // Added to each page.
-constexpr const char* kQuickRequest = "/v1/signer";  // It needs no ledger.
+constexpr const char* kAskedAt = "asked_at";  // Added to each page.
 constexpr Nanos kLongestSearch = 120 * kSecond;
 constexpr Nanos kRetryFor = 5 * kSecond;
 constexpr Nanos kHastyWait = 3 * kSecond;
@@ -127,7 +126,7 @@ http::Fields QueryFlags::fields() const {
 }
 
 Result<ApiReader> ApiReader::open(const GatewayOptions& options) {
-  auto client = options.connect(kQuickRequest);
+  auto client = options.connect();
   if (!client) return client.error();
   return ApiReader(std::move(*client));
 }

@@ -27,7 +27,9 @@ LostTime untold_loss(const control::Directory& directory, ChainId chain, const p
   LostTime lost;
   const pb::ChainRecord* record = directory.find_chain(chain);
   for (const pb::Restore& restore : directory.restores()) {
-    if (record == nullptr || period.since() > restore.lost_until()) continue;
+    if (record == nullptr) continue;
+    if (period.since() > std::max(restore.lost_until(), record->has_was() ? record->chain().added_at() : 0))
+      continue;
     if (!borders_on(directory, *record, restore, from, end)) continue;
     lost.reached = true;
     lost.overlapped |= !period.has_until() || period.until() >= restore.lost_from();

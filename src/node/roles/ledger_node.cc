@@ -105,8 +105,8 @@ void LedgerNode::give_orders(const ledger::Machine& machine, pb::LedgerCommand::
 
   // A stale setting could expire what the operator has since chosen to keep. The group may have confirmed a
   // later one under another leader.
-  if (!check_contact(agent(), runtime_.now()) || directory.revision() != directory.whole_revision() ||
-      directory.revision() < machine.meta().orders())
+  if (!check_contact(agent(), runtime_.now()) || directory.went_back() ||
+      directory.revision() != directory.whole_revision() || directory.revision() < machine.meta().orders())
     return;
   tick.set_retention(directory.retention());
   tick.set_history(directory.history() == 0 ? kForever : directory.history());
