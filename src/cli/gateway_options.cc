@@ -55,7 +55,7 @@ Result<std::unique_ptr<http::Client>> open_client(const GatewayOptions& given, b
   auto token = find_token(given, data);
   if (!token) return token.error();
   http::Client::Options options{std::move(*urls), std::move(*token), given.authority, given.timeout};
-  options.probe = "/v1/signer";  // It needs no ledger.
+  options.probe = kQuickRequest;
   const bool is_listed = given.gateways.empty();
   const bool has_folder = is_listed || named_data_folder(given.data_dir);
   if (given.authority.empty() && has_folder) options.authority = data.authority();

@@ -8,6 +8,8 @@
 
 namespace cw::cli {
 
+inline constexpr const char* kQuickRequest = "/v1/signer";  // It needs no ledger.
+
 // How a command reaches the gateways. What the flags and the environment leave unsaid comes from the data
 // folder of a local cluster: its gateways, its certificate authority and its operator's token.
 struct GatewayOptions {
