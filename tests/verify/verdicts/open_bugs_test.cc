@@ -1,6 +1,7 @@
 // Answers that are known to fall short. journal/bugs has an entry for each.
 #include <gtest/gtest-spi.h>
 
+#include "base/verdict_text.h"
 #include "lab/check/findings.h"
 #include "lab/traffic/rewrite.h"
 #include "packet/digester.h"
