@@ -25,6 +25,19 @@ cluster first, and a tap that refuses drops packets. State that no program of th
 
 A store is checked and labelled in a hook that runs at each opening. That replaced the draft store, and covers the two paths that had gone round the check: a refill, and a full disk.
 
+## State that names no cluster
+
+Adopting all such state was wrong twice over (N2360). An upgrade brings no bundle, so an upgraded node's note named no cluster either. And a trial on 27175e74 left state that any cluster took for its own.
+
+| Option | Outcome |
+|---|---|
+| List a cluster's former authorities in `owner` | A restore into a new folder does not know them, and taps would drop their chains. |
+| **The cluster tells each node its name, and the cache keeps it** | Chosen for nodes that have run this release. |
+| Adopt only if an earlier release founded the cluster | Such a cluster could still be stopped by a gateway that is added on a used machine. |
+| **Adopt only on the nodes that had certificates before this release's first `init`** | Chosen for the rest. `owner` lists them. |
+
+What is left is one of those nodes being moved to a machine where an earlier release ran another cluster's node of the same name. Its files then say nothing of either cluster.
+
 ## Choosing among copies
 
 | Option | Outcome |
@@ -35,7 +48,7 @@ A store is checked and labelled in a hook that runs at each opening. That replac
 | A running hash of the log | Exact, but stored copies have none, and logs are trimmed. |
 | **The latest in Raft's order of those that hold every list end which any copy has applied** | Chosen. Within one history it picks what it always did. |
 
-The lists are each chain's verdicts, and in group 0 the audit trails. An item is compared by its contents, so parted histories conflict. Acknowledgements are in no list, and a group 0 from before
+The lists are each chain's verdicts, and in group 0 the audit trails. An item is compared by its contents, so parted histories conflict. Acknowledgements were at first in no list (N2363). Those of 27175e74 still are not, and a group 0 from before
 27175e74 has no trail, so copies that differ only in those still go by Raft's order. Where a group has several copies, each backup that is no other's base is read up to twice more.
 
 ## Damage

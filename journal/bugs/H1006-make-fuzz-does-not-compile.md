@@ -1,6 +1,6 @@
 # H1006: make fuzz does not compile.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -10,4 +10,6 @@ docs/install.md: "Fuzzes the packet and message parsers." clang 19 stops at src/
 
 **H1007 to H1009 come from a build with that line changed, and were not shown on the real programs.** Each input failed again when replayed. To repeat one, put its input in a file in a new folder, and run `build-fuzz/fuzzer TARGET FOLDER -runs=0`.
 
-**Test.** None yet.
+**What closed it.** The line that clang refused had gone with other work. CI now builds the fuzzers and runs their seeds. There are new targets for what push and sign-in read.
+
+**Test.** `make fuzz FUZZ=-runs=0`, in `.ci/run`.

@@ -1,6 +1,6 @@
-# H1112: After a restore, incidents can still be erased by the backup's old time for history (N2364).
+# H1112: After a restore, verdicts and incidents were erased by the backup's old retention times.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -15,8 +15,12 @@ Class: LOSS
 
 **Cost.** One command for each time, and a `degraded` status until then.
 
-**Test.** `Incarnations.H1112_*`. The tester's script passes, with and without `--control`.
+**The earlier test.** `Incarnations.H1112_*`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2364](N2364-restore-leaves-history-time-unheld.md).
 
 **Mended in part.** It was found as: "A restore from a store and an older backup erases the store's verdicts by the backup's retention time, before the operator can lengthen it again." That case passes. The entry stays open for what its title says.
+
+**What closed it.** The fix of [N2364](N2364-restore-leaves-history-time-unheld.md).
+
+**Test.** `Incarnations.H1112_*` and `Incarnations.N2364_*`.

@@ -1,6 +1,6 @@
 # H1212: A jammed, steady chain's blocks are explained as too quiet, with the advice to do nothing.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -10,4 +10,8 @@ Class: WRONG
 - **Seen.** For 759 of 1,200 packets: "Too quiet to confirm", "What to do: Nothing", and that 25 a second is enough. One said "No packet followed".
 - **Cause.** src/verify/spell_carry.cc decides by bits sent; web/words.js leaves out the jitter; web/plots.js takes no carriers for no packets
 
-**Test.** `tests/bugs/clients/jammed_stream_reads_too_quiet.py`, which is expected to fail. It reads the reason from the API, which gave it for 761 of 1,200 packets, and for 26 with no jam.
+**The earlier test.** `tests/bugs/clients/jammed_stream_reads_too_quiet.py`, which is expected to fail. It reads the reason from the API, which gave it for 761 of 1,200 packets, and for 26 with no jam.
+
+**What closed it.** A block with plenty of packets after it reads `timing_noise` if the path's measured noise is over 0.75 ms, however few bits the tagger tried to send. The plot no longer says that no packet followed.
+
+**Test.** `Reasons.H1212_*`.

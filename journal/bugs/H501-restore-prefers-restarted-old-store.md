@@ -1,6 +1,6 @@
-# H501: A restore can still take a once-started disk snapshot over a newer backup that has only an acknowledgement more, and drops that (N2363).
+# H501: A restore took a once-started disk snapshot over a newer backup.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -15,8 +15,12 @@ Class: LOSS
 
 **Cost.** Up to two more reads of a backup that has rivals.
 
-**Test.** `Copies.H501_*`. The tester's script passes, with and without `--control`.
+**The earlier test.** `Copies.H501_*`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2363](N2363-restore-drops-acknowledgement.md).
 
 **Mended in part.** It was found as: "A restore takes an old disk snapshot over a newer backup if the snapshot was started once, and drops what the backup held." That case passes. The entry stays open for what its title says.
+
+**What closed it.** The fix of [N2363](N2363-restore-drops-acknowledgement.md).
+
+**Test.** `Copies.H501_*` and `Copies.N2363_*`.

@@ -1,6 +1,6 @@
-# H603: Adding a gateway on a machine where an earlier release ran another cluster can still stop the running cluster (N2360).
+# H603: Adding a gateway on a machine where another cluster once ran stopped the running cluster.
 
-Status: open
+Status: fixed
 Class: CRASH
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -14,8 +14,12 @@ Class: CRASH
 
 **Fix.** Bundles name their cluster, and each node notes that beside its state. It renames what another cluster left before it reads anything. State that only an earlier release has opened names no cluster, and is adopted once. See [whose state](../whose-state.md).
 
-**Test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
+**The earlier test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2360](N2360-upgraded-store-takes-other-clusters-name.md).
 
 **Mended in part.** It was found as: "Adding a gateway on a machine where the default cluster was once tried makes a running cluster refuse every read and change, restarts included, and ask for a restore." That case passes. The entry stays open for what its title says.
+
+**What closed it.** The fix of N2360, and a rule for state that only an earlier release has opened: [just the nodes that such a release set up adopt it](../whose-state.md#state-that-names-no-cluster).
+
+**Test.** `RestoreTest.H603_*` and `RestoreTest.N2360_*`. We did not run the new ones without the fix.

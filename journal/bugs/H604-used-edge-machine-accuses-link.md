@@ -1,6 +1,6 @@
-# H604: Taps on a machine where an earlier release ran another cluster can still run that cluster's chain, and lose every packet (N2360).
+# H604: Taps on a machine where another cluster once ran went on running that cluster's chain, and lost every packet.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run.
@@ -13,8 +13,12 @@ Class: HARM
 
 **Fix.** Bundles name their cluster, and each node notes that beside its state. It renames what another cluster left before it reads anything. State that only an earlier release has opened names no cluster, and is adopted once. See [whose state](../whose-state.md).
 
-**Test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
+**The earlier test.** `RestoreTest.H603_H604_H609_*` and `tests/bugs/operator/used_machines_run_another_clusters_state.py`. The tester's script passes, with and without `--control`.
 
 **Left.** A part of it still stands, as [N2360](N2360-upgraded-store-takes-other-clusters-name.md).
 
 **Mended in part.** It was found as: "Taps on a machine where the default cluster was once tried go on running that cluster's chain and show as up, so every packet is lost and the link can be accused." That case passes. The entry stays open for what its title says.
+
+**What closed it.** The fix of N2360, and a rule for state that only an earlier release has opened: [just the nodes that such a release set up adopt it](../whose-state.md#state-that-names-no-cluster).
+
+**Test.** `RestoreTest.H603_*` and `RestoreTest.N2360_*`. We did not run the new ones without the fix.

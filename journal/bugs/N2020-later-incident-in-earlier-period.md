@@ -1,6 +1,6 @@
 # N2020: Once its verdicts have expired, an incident that began just after a verifier's restart is listed in earlier periods and reports
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
@@ -21,4 +21,8 @@ a read of verdicts does. That also mends stored incidents.
 `IncidentWriter::begin` to save the last complete time that the index has. That changes what a logged command writes, so it needs a new version of the rules for
 old logs to replay alike. It was not tried.
 
-**Test.** `UnknownAge.N2020_*` fails without the first part. `UnknownAge.Open_N2020_*` shows what is left.
+**The earlier test.** `UnknownAge.N2020_*` fails without the first part. `UnknownAge.Open_N2020_*` shows what is left.
+
+**What closed it.** A leader now stamps each command with the version of its rules. Under rules 1 a chain's head keeps how far it was last known to be complete, and an incident that begins at an unknown age takes that. Incidents that 0.5.0 saved have only the first mend.
+
+**Test.** `UnknownAge.N2020_*`. We saw it fail without the fix.

@@ -1,6 +1,6 @@
 # N2024: A connection that is in two VLANs is looked up as pooled, and most of its blocks, unknown ones too, are in no search for it
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 2904ccd1.
@@ -17,4 +17,6 @@ flow. Such a flow is not the pool, is not in the index of connections, and fails
 and `matches_address` find it. That serves two VLANs, whose addresses are the same. For two connections whose tags collide, the look-up also needs a filter for
 mixed blocks in `VerdictFilter`, and a bit for them in `Zone`.
 
-**Test.** `tests/finds/clients/look_up_misses_shared_flows.py`, which is expected to fail.
+**What closed it.** A mixed verdict keeps its flow's connection, and no text shows it. So the indexes find it. It also counts among the pool's blocks, where the other connection of a colliding tag is looked up. Making every mixed block match every address would have mended stored verdicts too, but would fill each search on a chain with two VLANs. What 0.5.0 saved has lost its connection for good.
+
+**Test.** `SharedFlows.N2024_*`. We saw it fail without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2342: An acknowledgement whose client has hung up replaces a later one that was confirmed.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs.
@@ -10,4 +10,7 @@ Class: WRONG
 
 **Cause.** Only read. Acknowledgements go straight to the verdict group, with no turn. Neither `save_acknowledgement` nor `OperatorApi::record` looks whether the client still waits.
 
-**Test.** `tests/finds/clients/abandoned_acknowledgement_lands_later.py`, which is expected to fail.
+**What closed it.** An acknowledgement names the last one that its gateway read, and the ledger saves it only onto that. The gateway looks whether its client still waits after that read. So a later request either was read, and the client had gone by then, or makes the ledger refuse. On a refusal the gateway reads again, up to five times, so two colleagues' notes are still both saved.
+Group 0's turns would also serve, but need a queue at every verdict group's leader.
+
+**Test.** `Acknowledgements.N2342_*`. We saw it fail without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2343: An acknowledgement that the network has delayed is saved after its key was withdrawn.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model), on the real programs.
@@ -11,4 +11,6 @@ had exited 0, and 1 of 1 before the fix of H702. The control passed once.
 
 **Cause.** Only read. `pb::Acknowledge` has no credential, and the verdict group does not compare it with the withdrawals that it has saved.
 
-**Test.** `tests/finds/clients/withdrawn_key_acknowledges.py`, which is expected to fail.
+**What closed it.** The command carries its account and the revision by which its token was taken. The ledger refuses it if it has saved a later withdrawal of that account. It does not know which token that was, so an innocent request of that moment gets a 503.
+
+**Test.** `Acknowledgements.N2343_*`. We saw it fail without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2360: A ledger machine that was upgraded in place gives its store to any cluster whose bundle it gets.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -13,3 +13,7 @@ It showed in 3 of 3 runs: after 27175e74, after 207f277, and with `owner` left o
 `claim_state` adopts them, and `Starter::claim` writes the wrong name into the store. H603, H604 and H609 therefore stand for each machine that has had no bundle since its upgrade, and not only for those that never ran this release.
 
 **Mended in part.** Only a new store is now given a name, so this one restores again (`RestoreTest.AnAdoptedStoreIsGivenNoClustersName`). The tester's script checked only that, and passed. The node still uses the other cluster's store, and that has no test yet.
+
+**What closed it.** Each node learns its cluster's name with its first answer, and keeps it in its cache. That counts for more than the note. See [whose state](../whose-state.md#state-that-names-no-cluster).
+
+**Test.** `RestoreTest.N2360_*`. We did not run it without the fix.

@@ -1,6 +1,6 @@
 # N2361: A store that is renamed back after a wrong bundle, as the manual says, is set aside again under the name of the other cluster.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -10,6 +10,8 @@ The only copies then bear a name which says that they belong to the other cluste
 
 **Cause.** Only read. `claim_state` goes by `state/NODE/owner`, which the wrong start overwrote, and never looks at the name in the store.
 
-**Test.** `tests/finds/ledger/store_renamed_back_is_set_aside.py`.
-
 **Since then.** The manual also says to remove `state/NODE/owner`. The node still does not go by the name in the store.
+
+**What closed it.** Before it renames a store, a node reads the name in it, and leaves its own alone.
+
+**Test.** `RestoreTest.N2361_*`. We did not run it without the fix; the script did fail there. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2363: A restore takes a snapshot that was started once over a later backup, and drops an acknowledgement without a word.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -10,4 +10,6 @@ It takes a group that saved no verdict between the two copies. It showed in 2 of
 
 **Cause.** Acknowledgements are in no list that `list_ends` compares. [Whose state](../whose-state.md) says so, but the manual and the entry of H501 do not.
 
-**Test.** `tests/finds/ledger/restore_drops_acknowledgement.py`.
+**What closed it.** Each verdict group lists the ids of its last 1,000 acknowledgements, and a restore compares that list like the others. Those that 0.5.0 saved have no ids, so copies that differ only in those still go by Raft's order.
+
+**Test.** `Copies.N2363_*`. We did not run it without the fix; the script did fail there. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2364: After a restore, setting the time of one tenant erases its incidents by a time for history that was withdrawn since the backup.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -11,4 +11,6 @@ The output of `restore` does advise setting history first. It showed in 2 of 2 r
 
 **Cause.** Only read. `reincarnate` holds the history only through `retention_held`, which it sets only if the cluster has a time of its own.
 
-**Test.** `tests/finds/ledger/restore_leaves_history_time_unheld.py`.
+**What closed it.** The time for history is held by a flag of its own, which only setting that time clears. Holding it with the cluster's time would still have brought the old value back at the first `retention`. It costs one more command after a restore.
+
+**Test.** `Incarnations.N2364_*`. We did not run it without the fix; the script did fail there. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2381: A gateway that cannot reach a receiver keeps its destination, though another gateway could serve it
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of aeb6e0c4.
@@ -10,4 +10,6 @@ Class: LATE
 
 **Cause.** Only read. An offer lists only the tenants that its gateway cannot read. A failed delivery never moves a destination (`Pusher::is_own`).
 
-**Test.** `tests/finds/clients/push_stays_on_gateway_cut_from_receiver.py`, which is expected to fail.
+**What closed it.** A gateway whose delivery fails takes a place behind the others in its offer, and the destination goes to the first. Each gives way at most once in 30 s, since a move writes to group 0. So a receiver that only one gateway reaches is found within seconds at first, and within 30 s of coming back.
+
+**Test.** `Pushers.N2381_*`. We saw it fail without the fix. The tester's script passes.

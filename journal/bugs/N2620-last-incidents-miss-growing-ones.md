@@ -1,6 +1,6 @@
 # N2620: With over 2,000 open incidents, `incidents --last` leaves out critical ones that grow while it searches, and says `current`.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -12,4 +12,6 @@ With no fault, 29 to 48% of the listings of `incidents --severity critical --las
 **Cause.** Only read. An incident that grows moves to the end of the feed. A backward search takes several reads, one for each 2,000 rows passed over (`kMaxRowsPassedOver`) or 1,000 given.
 What moves between two of them is in neither, and the freshness is that of the first (`Gathering::ask`, and `page_back` in cli/tenant/incidents.cc). A reader that goes on from the cursor would get it.
 
-**Test.** `tests/finds/clients/last_incidents_miss_growing_ones.py`, which is expected to fail.
+**What closed it.** A backward search of several reads ends with a forward read from where it began, and takes in what has moved. The command does the same after paging back. The manual tells other readers to.
+
+**Test.** `LongFeed.N2620_*` and `test_n2620_*` in `tests/cli/commands_claims_check.py`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2621: The page says that tampering on a link past a function with a selector was "On an earlier path", and marks nothing.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ A switch alters 10 UDP packets on `fw>exit`. In Chromium the headline is right, 
 
 **Cause.** Only read. `drawPath` (web/path.js) draws links only between neighbours in the list, and takes any other place for a former one. By the code the same holds for the link that a mirror is on.
 
-**Test.** `tests/finds/networks/page_calls_live_link_earlier_path.py`, which is expected to fail.
+**What closed it.** A link is also marked for findings that begin before a selector or a mirror.
+
+**Test.** `test_n2621_*` in `tests/cli/page_details_check.py`. We did not run it without the fix. The tester's script passes.

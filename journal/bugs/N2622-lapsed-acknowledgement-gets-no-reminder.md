@@ -1,6 +1,6 @@
 # N2622: Tampering that grows 300-fold for over four minutes after its acknowledgement has lapsed is never pushed again.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ From 300 s to 570 s it gains 100 a second, so the acknowledgement lapses within 
 
 **Cause.** Only read. `Subscription::send` sets the time of the last message whenever it reads an acknowledged growth. So the five minutes count from the lapse, and what ends sooner is never told. This is left of H1201.
 
-**Test.** `tests/finds/clients/reminders_ignore_acknowledgements.py`, which is expected to fail.
+**What closed it.** An incident that was seen acknowledged, and no longer is, is sent at once.
+
+**Test.** `Subscriptions.N2622_*`. We did not run it without the fix. The tester's script passes.

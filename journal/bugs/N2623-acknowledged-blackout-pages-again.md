@@ -1,6 +1,6 @@
 # N2623: An acknowledged blackout is pushed again when it grows after five quiet minutes.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ Class: WRONG
 
 **Cause.** Only read. `Subscription::take` forgets what it told five minutes ago, and `is_due` does not look at the acknowledgement. This is left of H708.
 
-**Test.** `tests/finds/clients/reminders_ignore_acknowledgements.py --quiet`, which is expected to fail.
+**What closed it.** A destination saves when it last had nothing left to send. An incident that was acknowledged before then has been sent, so it needs no entry of its own. Never sending an acknowledged one would have kept it from a log whose receiver was down. Gateways' wall clocks are compared, so an error in one may repeat or leave out an incident that somebody has already seen.
+
+**Test.** `Subscriptions.N2623_N2630_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2624: A webhook whose 200 has over 8 KB of headers gets its first incident for ever, and never a later one.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ Class: LATE
 
 **Cause.** Only read. `Errand::post_each` leaves the parser's `header_limit` at 8 KB. This is left of H705.
 
-**Test.** `tests/finds/clients/webhook_with_large_head_never_counts.py`, which is expected to fail.
+**What closed it.** Headers may take 256 KB.
+
+**Test.** `Couriers.N2624_*`. We did not run it without the fix. The tester's script passes.

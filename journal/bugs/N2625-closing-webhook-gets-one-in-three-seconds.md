@@ -1,6 +1,6 @@
 # N2625: A webhook that answers 200 and then closes, without saying that it will, gets one incident in 3 s.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -9,4 +9,6 @@ Class: LATE
 
 **Cause.** Only read. `Errand::post_each` takes the end of a reused connection for a failure, and `Subscription::take` then waits, though the batch has delivered something.
 
-**Test.** `tests/finds/clients/closing_webhook_gets_one_in_three_seconds.py`, which is expected to fail.
+**What closed it.** A connection that ends after an answer is no failure, so the rest follow at once.
+
+**Test.** `Couriers.N2625_*`. We did not run it without the fix. The tester's script passes.

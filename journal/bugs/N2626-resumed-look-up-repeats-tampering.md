@@ -1,6 +1,6 @@
 # N2626: `observe --cursor` of one connection prints its earlier tampered verdicts again on every run.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ gave the sequence numbers 1 2 3, then 3 4 5 6, then 3 7 8 9. Number 3 is the tam
 
 **Cause.** Only read. The `findings` of `/connection` do not go by the cursor, and `Observer::show_page` prints them all among the verdicts.
 
-**Test.** `tests/finds/clients/resumed_look_up_repeats_tampering.py`, which is expected to fail.
+**What closed it.** The command leaves out findings before the cursor that it was given.
+
+**Test.** `test_n2626_*` in `tests/cli/commands_claims_check.py`. We did not run it without the fix. The tester's script passes.

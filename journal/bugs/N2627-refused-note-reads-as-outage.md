@@ -1,6 +1,6 @@
 # N2627: A note for which an incident has no room gets 503 and not 409, and the provider's is in the tenant's trail though it was refused.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ The tenant's trail had six acknowledgements by the provider, of which five were 
 
 **Cause.** Only read. `status_of` (gateway/tenant/answers.cc) has no case for `kConflict`. `TenantApi::acknowledge` writes the trails before it tries the note.
 
-**Test.** `tests/finds/clients/refused_note_reads_as_outage.py`, which is expected to fail.
+**What closed it.** The refusal is a 409, and comes before the trail is written. If another note takes the last room in between, the trail still has the try.
+
+**Test.** `Acknowledgements.N2627_*`. We did not run it without the fix. The tester's script passes.

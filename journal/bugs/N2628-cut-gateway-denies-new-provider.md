@@ -1,6 +1,6 @@
 # N2628: A gateway that is cut off from group 0 tells a user that the tenant has no identity provider, though it has.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ Class: WRONG
 
 **Cause.** Only read. `SignInApi::sign_in` asks only whether the directory was ever loaded.
 
-**Test.** `tests/finds/clients/cut_gateway_denies_new_provider.py`, which is expected to fail.
+**What closed it.** It answers 503 while it is out of touch, as it does for tokens and chains.
+
+**Test.** `tests/bugs/clients/cut_gateway_denies_provider.py`. We saw it fail without the fix.

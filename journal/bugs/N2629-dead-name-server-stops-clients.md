@@ -1,6 +1,6 @@
 # N2629: While the first of two name servers is down, no command reaches a gateway by its name, and nobody can sign in.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ Class: OTHER
 
 **Cause.** Only read. The resolver waits 5 s for the first server. The look-up counts towards `kConnectLimit` (net/http_client.cc, 2 s) and `kRequestMs` (gateway/sign_in/fetcher.cc, 4 s), and each try begins anew.
 
-**Test.** `tests/finds/clients/dead_name_server_stops_clients.py`, which is expected to fail.
+**What closed it.** A command looks names up itself. It tries the other gateways after 2 s, and then waits up to 11 s more for the slow ones. A gateway's 4 s for a provider count from the end of the look-up.
+
+**Test.** `tests/bugs/clients/dead_name_server_stops_clients.py`. We saw it fail without the fix.

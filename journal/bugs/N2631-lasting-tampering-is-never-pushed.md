@@ -1,6 +1,6 @@
 # N2631: While a webhook has a backlog, tampering that goes on keeps losing its place, and is not pushed.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -12,4 +12,6 @@ It had not come after 40 s in 5 of 5 runs. In the control only one packet is alt
 **Cause.** Only read. Each growth moves an incident to the end of the feed, and `Subscription` sends in the feed's order, whatever the severity. So what grows most often is always last.
 The reminders of 1,300 incidents take over five minutes, so the backlog never ends.
 
-**Test.** `tests/finds/clients/lasting_tampering_is_never_pushed.py`, which is expected to fail.
+**What closed it.** While slighter incidents wait, a second cursor runs ahead and sends the critical ones. Reminders wait until the backlog is gone, so they cannot keep it going. A growing warning can still be last in a backlog, but that now ends.
+
+**Test.** `Subscriptions.N2631_*`. We did not run it without the fix. The tester's script passes.

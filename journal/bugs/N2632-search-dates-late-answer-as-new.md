@@ -1,6 +1,6 @@
 # N2632: A search on the page whose answer was held on its way says "None", as of a time at which a tampered block had been saved.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ Under "Current", Chromium then showed "None in the last hour, as of" a time 2.5 
 
 **Cause.** Only read. `verdictList` (web/verdict_list.js) dates an answer when it arrives, and takes `freshness.behind` as it stands.
 
-**Test.** `tests/finds/clients/search_dates_late_answer_as_new.py`, which is expected to fail.
+**What closed it.** A list is dated by when it was asked for, less the answer's age.
+
+**Test.** `test_n2632_*` in `tests/cli/page_details_check.py`. We did not run it without the fix. The tester's script passes.

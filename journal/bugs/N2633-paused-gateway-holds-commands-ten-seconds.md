@@ -1,6 +1,6 @@
 # N2633: `acknowledge`, `audit`, `key` and `push` wait 10 s for a paused gateway, where the manual says 3 s.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,4 +10,6 @@ Class: LATE
 
 **Cause.** Only read. Only `ApiReader::fetch` has the short first wait.
 
-**Test.** `tests/finds/clients/paused_gateway_holds_commands_ten_seconds.py`, which is expected to fail.
+**What closed it.** Every command now probes a silent gateway, as the readers did, and passes over it after about 4 s.
+
+**Test.** `test_n2633_*` in `tests/cli/commands_claims_check.py`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2640: A `reset-operator-token` that was interrupted takes effect later, and ends a token that was confirmed since.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ It showed in 6 of 6 runs, one of them with SIGTERM. The control, in which the fi
 
 **Cause.** Only read. `reset_operator_token` leaves a file in the state of the node, and removes it only when its own wait ends. `take_token_resets` submits whatever file it finds, for good, each time as a new command. The file says neither when it was left nor which token it replaces.
 
-**Test.** `tests/finds/ledger/abandoned_reset_undoes_later_token.py`.
+**What closed it.** The command holds a lock while it waits, and the node sends the reset in its turn only while that is held.
+
+**Test.** `TokenReset.N2640_*`. We did not run it without the fix. The tester's script passes.

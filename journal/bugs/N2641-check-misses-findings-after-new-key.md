@@ -1,6 +1,6 @@
 # N2641: `chain check` says "no mistake was seen" of tampered packets, if the chain gets a new key or setting while it watches.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ It showed in 6 of 6 runs, and in 1 of 1 with a new `max_delay`. Without the chan
 
 **Cause.** Only read. `Check::take` in `src/gateway/tenant/api_check.cc` passes over each verdict of another settings version than the one that the check began with, later ones too, and still takes the time for whole.
 
-**Test.** `tests/finds/ledger/check_misses_findings_after_new_key.py`.
+**What closed it.** The check passes over only earlier settings' verdicts. When it watches again it takes the chain's present settings; before, the taps would have refused it.
+
+**Test.** `tests/bugs/clients/check_misses_findings_after_new_key.py`. We saw it fail without the fix.

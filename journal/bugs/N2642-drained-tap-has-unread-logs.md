@@ -1,6 +1,6 @@
 # N2642: `node drain` calls a tap safe to stop while no verifier has read its log, so earlier drops get no finding.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ It showed in 6 of 6 runs, and in 1 of 1 with a tagger. With the former exit left
 
 **Cause.** Only read. `drain_tap` looks only at the present chains of the tap. It does not look at `Work::left`, the chains whose earlier settings still name it and whose verifier has not caught up.
 
-**Test.** `tests/finds/operators/drained_tap_has_unread_logs.py`.
+**What closed it.** A tap is not safe while any chain's earlier settings name it.
+
+**Test.** `Drain.N2642_*`. We did not run it without the fix. The tester's script passes.

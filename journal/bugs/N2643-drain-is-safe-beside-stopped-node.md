@@ -1,6 +1,6 @@
 # N2643: `node drain` calls a ledger node safe to stop just after another has stopped.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ It showed in about one try of four: in 5 of 5 runs of several tries with the com
 
 **Cause.** Only read. `leave_in_place` in `src/control/drain.cc` goes by the last report of each leader, which may be from before the drain began, and from before the other node stopped. `not_serving`, which guards an expulsion, reads the same reports (N2648).
 
-**Test.** `tests/finds/ledger/drain_is_safe_beside_stopped_node.py`.
+**What closed it.** Every other member must have been heard at the present revision, which the drain itself raised. An expulsion still goes by reports of up to 1.4 s ago.
+
+**Test.** `Drain.N2643_*`. We did not run it without the fix. The tester's script passes.

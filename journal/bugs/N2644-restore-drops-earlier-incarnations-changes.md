@@ -1,6 +1,6 @@
 # N2644: A restore drops the changes in a backup that it was given, without a word, if another source is of a later restore.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ The chain was idle. By the code, one with verdicts would make its own group conf
 
 **Cause.** Only read. `Salvage::choose_among` leaves the copies of group 0 from earlier incarnations out of the comparison, on the guess that the operator has made their changes anew.
 
-**Test.** `tests/finds/ledger/restore_drops_earlier_incarnations_changes.py`.
+**What closed it.** The exception is gone. Such sources now conflict, and `--force` takes the later incarnation.
+
+**Test.** `Copies.N2644_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2645: `node drain` calls a verifier safe to stop when its heir has died without taking its chains.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ It showed in 6 of 6 runs, and in 1 of 1 each with a spare that was killed, or th
 
 **Cause.** Only read. `drain_verifier` in `src/control/drain.cc` waits only for heirs that are steady, so one that falls silent counts as having confirmed. Nor does it ask whether an heir has claimed the chains.
 
-**Test.** `tests/finds/ledger/drain_is_safe_with_dead_heir.py`.
+**What closed it.** Every verifier that has chains must have confirmed them, silent or not. An heir that hears of its chains but cannot reach their taps still counts as having them.
+
+**Test.** `Drain.N2645_*`. We did not run it without the fix. The tester's script passes.

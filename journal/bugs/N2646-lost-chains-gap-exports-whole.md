@@ -1,6 +1,6 @@
 # N2646: The time from a restore until a lost chain is added again has no record, and its export checks as whole.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ A signed export of the time of the drops was `VALID`, with exit 0 and no verdict
 
 **Cause.** Only read. `untold_loss` ends the lost time at the first start of the new incarnation. A lost chain has no verdicts until it is added again, which may be days later, and its new record does not say that its taps had been running it.
 
-**Test.** `tests/finds/operators/lost_chains_gap_exports_whole.py`.
+**What closed it.** A chain that is added while its taps run a lost one of its name is marked so. Its lost time then lasts until it was added.
+
+**Test.** `Changeovers.N2646_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2647: Ledgers that know that they have gone back in time go on erasing, by a retention time that was withdrawn.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ After 48 s of that they were restored from the stores, and a verdict that had be
 
 **Cause.** Only read. `news_for` hides the retention times from ledger nodes only under `retention_held`, and `LedgerNode::give_orders` does not look at `went_back`. So the ticks of the verdict groups go on erasing, and `retention` is refused meanwhile.
 
-**Test.** `tests/finds/ledger/stuck_snapshots_go_on_erasing.py`.
+**What closed it.** Ticks carry no retention time once the ledgers know that they have gone back.
+
+**Test.** `tests/bugs/operator/stuck_snapshots_go_on_erasing.py`. We saw it fail without the fix.

@@ -1,6 +1,6 @@
 # N2648: An expulsion just after a ledger node has failed is accepted, and costs every group its majority.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ It showed in 5 of 5 runs, and in 1 of 1 with a killed node and the command; ther
 
 **Cause.** Only read. `not_serving` in `src/control/expulsion_plan.cc` goes by the last heartbeats and reports, as in [N2643](N2643-drain-is-safe-beside-stopped-node.md), and the node that is expelled helps to commit its own expulsion.
 
-**Test.** `tests/finds/ledger/expulsion_costs_majority_after_a_death.py`.
+**What closed it.** The leader holds an expulsion until each ledger node has been heard again, or counts as down. That takes 0.4 s, or 1.4 s if one has just died.
+
+**Test.** `Expulsions.N2648_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2649: Taps that move to a machine which was used in a restore drill decline a chain for good, and nothing says so.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -11,4 +11,6 @@ The new chain got no verdict in the 30 s that were watched. `status` said only t
 
 **Cause.** Only read. `claim_state` keeps the cache, since a drill has the name of its cluster. `Changeover::load` takes a later incarnation for an earlier one and keeps its chains, which displace the new one. `add_to` reports no leftovers to a cluster that was never restored.
 
-**Test.** `tests/finds/operators/drill_machine_declines_chain_unseen.py`.
+**What closed it.** A tap keeps no chain from a cache of a later incarnation than its certificate's.
+
+**Test.** `Changeover.N2649_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N886: A gateway that is named by --gateway gets the operator's token even if it was expelled.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model), on the real programs.
@@ -15,8 +15,12 @@ A whole fix needs gateways to prove that they are still admitted before a client
 
 **Fix.** See [taking trust away](../taking-trust-away.md).
 
-**Test.** `tests/bugs/operator/upgrade_trusts_expelled_gateway.py --no-mark`, also with `--relay`.
+**The earlier test.** `tests/bugs/operator/upgrade_trusts_expelled_gateway.py --no-mark`, also with `--relay`.
 
 **Reopened.** This entry was "a gateway that an earlier release expelled is still sent the operator's token", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A gateway that is named by `--gateway` gets the operator's token even if it was expelled.
 
-**Still open.** `tests/bugs/operator/named_gateway_is_trusted_though_expelled.py` shows it. No fix was built. The proof of standing names the gateway's host, so demanding it of a named URL would refuse every proxy and load balancer. It needs a setting that says which names stand for the gateways.
+**It stayed open for a time.** `tests/bugs/operator/named_gateway_is_trusted_though_expelled.py` shows it. No fix was built. The proof of standing names the gateway's host, so demanding it of a named URL would refuse every proxy and load balancer. It needs a setting that says which names stand for the gateways.
+
+**What closed it.** An operator's command now demands the proof of a named URL too, unless that may be a proxy. It is none if the data folder lists it or has barred its host, or if its certificate must come from a cluster's authority, which certifies only servers. That needed no setting. A gateway with a public certificate, named without its data folder, is still the operator's own choice, as any URL is.
+
+**Test.** The script above, which failed without the fix.

@@ -56,6 +56,12 @@ class Claims(unittest.TestCase):
         _, out, _ = self.finish(lambda *_: answer, "observe", "web", "--json", "--cursor=1.5", *ends)
         self.assertEqual([json.loads(line)["sequence"] for line in out.splitlines()], [5, 6])
 
+    def test_n2633_any_command_probes_a_silent_gateway(self) -> None:
+        asked: list[str] = []
+        silent = Gateway(self, lambda path, *_: asked.append(path) or time.sleep(30) or {})
+        code, _, _ = self.finish(lambda *_: {}, "acknowledge", "1.1", first=silent.url + ",")
+        self.assertEqual((code, asked[1:]), (0, ["signer"]))
+
     def test_none_is_said_plainly_only_of_a_whole_answer(self) -> None:
         for things, words in [("incidents", []), ("verdicts", ["web"]), ("flows", ["web"])]:
             for gap in [{"freshness": BEHIND}, {"expired": True}, {"lost": True}]:

@@ -254,6 +254,18 @@ TEST(Drain, N2643_ALedgerNodeIsNotSafeJustAfterAnotherHasStopped) {
   EXPECT_FALSE(fleet.becomes_safe(followers[1], 10 * kSecond));
 }
 
+TEST(Expulsions, N2648_JustAfterADeathDoNotCostAGroupItsMajority) {
+  Started fleet({}, 0);
+  std::vector<std::string> followers = fleet.ledgers();
+  std::erase(followers, fleet.leader());
+  for (const int dead : {0, 1}) fleet.process(followers.at(dead)).pause();
+  pb::ControlCommand command;
+  command.set_expel_node(followers.at(2));
+  const auto refused = fleet.submit(command);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("majority"));
+}
+
 // Random faults, commands and lossy links. Once they end, everything must come into step.
 class Churn {
  public:

@@ -1,4 +1,5 @@
 
+#include "base/verdict_text.h"
 #include "tests/verify/verdicts/played_chain.h"
 #include "tests/verify/verdicts/stock_firewall.h"
 
@@ -322,8 +323,9 @@ TEST(Vlans, F64_AFlowOfTwoIsNamedAfterNeither) {
       },
       kGap, 6 * kSecond);
   ASSERT_THAT(chain.findings(), testing::IsEmpty());
-  const auto named = std::ranges::count_if(
-      chain.saved().verdicts, [](const Verdict& each) { return each.connection && each.packets > 1; });
+  const auto named = std::ranges::count_if(chain.saved().verdicts, [](const Verdict& each) {
+    return format_line("", each, false).find("flow is") != std::string::npos && each.packets > 1;
+  });
   EXPECT_EQ(named, 0);
   EXPECT_THAT(chain.saved().verdicts, testing::Contains(testing::Field(&Verdict::mixed, true)));
 }
