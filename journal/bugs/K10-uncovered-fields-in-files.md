@@ -1,7 +1,7 @@
 # K10: In capture files, what a link does to all its traffic's TTLs, marks or tags reads clean, and is only named as `not judged`.
 
-
-Status: limit
+Status: open
+Class: CLEAN
 
 **Found by.** It was a stated limit of release 9bb1a7a.
 
@@ -19,9 +19,15 @@ block `not_captured`. It is no finding, since honest links mark ECN and choose a
 
 Mended last: the first link without `--entry`. [The manifest lists the envelopes](../envelopes-in-the-manifest.md), and the same rule judges them.
 
-What is left is a limit. A link that changes a field in all its packets writes the same files as a router, and to doubt both is to doubt every routed capture. `verify` names each such habit, and the manual states it.
+What is left was taken for a limit. A link that changes a field in all its packets writes the same files as a router, and to doubt both is to doubt every routed capture. `verify` names each such habit, and the manual states it.
 A second developer (a model) [agrees](../test-reviews.md#limits-of-capture-files). Manifests that were written before version 5 lack the evidence, and `verify` says so.
 
 **Test.** `Accounting.K10_*`, `APacketThatEnteredWeakCanBeSpoilt`, `OnePacketsUncoveredChangeOnALinkIsNotVouchedFor`, `ALinksHabitExplainsNoOtherChange`, `OnePiecesUncoveredChangeIsNotVouchedFor` and `WhatALinkDoesToAllTrafficIsNamed`.
 
 **Cost.** Honest blocks are `not_captured` if a link marks congestion in them, marks or routes under a tenth of its packets differently, or changes its route in the middle of a connection.
+
+**Reopened.** A third model does not accept the limit. The files are the same as an honest link's, so no *finding* is possible. But "unknown" is, and `verify` has already found each habit when it prints `not judged`.
+Nor need it doubt every routed capture: a router's TTL and link addresses can be accepted, and any other habit only if the user declares it. The live system works so, and calls another DSCP or VLAN `modify` even on a routed link.
+On d532ee2e a link that moved all of 1,000 packets to the lowest class of service got clean blocks and exit 0, in 5 of 5 runs. With `--json` only stderr tells of it.
+
+**Test of what is open.** `tests/bugs/captures/remarked_link_reads_clean.py`, which is expected to fail.

@@ -24,3 +24,6 @@ verifier. So a lease breaks that promise, and no lease breaks this one. Passing 
 
 **Not tried since.** A long lease would give a stated time, and would stop verdicts only in a longer outage of group 0. But a node that restarts while it is cut off would have to refuse its verifiers from the start.
 `InEffect.Open_K67_*` shows what is left, and is expected to fail.
+
+**It is no limit.** A second model checked the argument. It holds that no node can refuse *at once*. But the lease is a fix, and gives a stated time after which `server expel` can truly say "everywhere".
+Its price is availability, which a fault may cost. That verdicts outlast group 0 is the manual's promise alone: the requirements ask only that packets keep flowing, and a tap can forward while it refuses its logs.

@@ -24,3 +24,6 @@ It remains for a server that joined after the backup: [N1124](N1124-restore-reus
 **Reopened.** This entry was "a lost chain's id is given again before its taps are heard", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: Two restores without the set-up folder can give a chain id again, at odds of n in 4 million for n ids.
 
 **Still open.** `Incarnations.Open_N1034_*` shows it with two chosen draws. Two restores of one backup with no folder share nothing but the clock, and an incarnation may give out millions of ids, so 32 bits cannot keep them apart by time. A fix needs wider ids, or cursors that carry the incarnation. Neither was built.
+
+**It is no limit.** A second model agrees that 32 bits cannot keep the two apart. But each restore already has a stamp in microseconds, and a cursor that carried it would be refused by the other incarnation.
+That changes a format, which is a cost and no proof. With a clock that went back, 64 random bits would do as well.

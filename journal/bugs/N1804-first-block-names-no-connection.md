@@ -11,3 +11,7 @@ On a third machine it could fit no packets to blocks that were `tap_blind`, with
 **Cause.** Not known. A block is left unnamed on purpose when two connections share a tag (K16), and the run had over 100 such pairs, so the checker may be wrong about the first two.
 
 **Test.** None.
+
+**Traced in part,** by a model that read the code. For the two unnamed blocks the checker has a fault that fits. `BlockOrder::add`, in lab/check/block_order.cc, objects with "its flow names no connection" to every own flow
+that was never named, and makes no exception for a mixed block. A mixed block names none and ends its flow, so the objection comes just when it is the flow's first, as in both cases.
+The checker should give such a block the packets of its tag. That the two were mixed is not shown, and the third machine's case is not traced.

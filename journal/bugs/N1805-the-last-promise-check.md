@@ -17,3 +17,13 @@ Class: WRONG
 | vxlan 22 | One late verdict; one finding with the wrong connection, beside an overflow |
 
 **Test.** `tests/live_check`.
+
+**Sorted since,** by a model that read the check. It had no record of these runs, so none of this is shown for them.
+
+| Violation | What the code says |
+|---|---|
+| Late verdicts | Of the kind of [K88](K88-stall-puts-quiet-chain-behind.md): a quiet chain has 0.35 s to spare. |
+| Held by a live tap | `check_packets` counts each packet that took over 0.1 s to cross a tap, and excuses only that tap's own pause, restart or overflow. So one wait for the CPU counts once for every packet in the socket, as does a backlog that the tap before it let go. |
+| The uncounted drop, and the counts of policy drops | [N1952](N1952-live-check-and-keepalives.md) has a fault of the check for each. It explains only a count that is too low, in a stream of copies. |
+| Unknown without a cause | `Troubles.heard` gives a restarted tap a fixed time to be of use, and no trouble stands for a verifier that skipped its backlog. Both were seen in [later runs](../last-promise-check.md). |
+| The wrong connection | Not traced. The check gives that name to any finding that is left over beside an untold deed of the same kind and hop, so it may be a real wrong answer. |

@@ -11,3 +11,9 @@ Both said `behind`, so promise 6 held, and that is the reason for the class. But
 **Cause.** Not traced. The check dates a packet's leaving after the exit has sent it on, so a starved inline exit may explain it.
 
 **Test.** None.
+
+**That guess cannot be right.** A model that read the check found that it takes the true age as the time of asking less the time of leaving. A later leaving makes that smaller, and so hides this fault.
+
+**A likelier cause, only read.** `OwnedChain::complete_through` allows for `clock_error()`, which is the error of the times that were placed *lately*. `TapLink` lets it fade by 0.25 ms with each answer, on the ground that
+times which a rougher clock placed soon get their verdicts. On a chain that is 25 or 50 s behind they do not. Its oldest block may have been placed some milliseconds late while the machine was starved, and the allowance is then gone.
+That fits both the size and that it showed only far behind. A fix would keep the greatest error since the oldest undecided time was placed. So this is probably the product's fault, and not the check's.

@@ -9,3 +9,11 @@ Class: TEST
 - Seed 31, with `--faults all clocks`: no block counts a keepalive that the firewall denied at 88.5 s, just before the traffic ended. Its block is `identical_copies`, so it is not vouched for. [N1701](N1701-loose-ends-of-the-live-check.md) has a like count.
 
 **Test.** None.
+
+**Traced since,** by a model. Both look like faults of the check.
+
+- The first is as it says, by reading: the window for trouble ends at `packet.done`, and should reach to the end of the verdict that told of it.
+- The second's symptom repeats on d532ee2e. On 18 inline chains a function with `may_drop` denied one keepalive of a stream. With no fault all 18 counted it. With a restart of the witness 8 to 18 s before the denial,
+  none of the 12 streams with a period of 20 or 250 ms did, and they were `identical_copies` to their ends. The six with a period of 1 s recovered, and counted it. That was one run of each.
+  The manual allows it: a stream that met a tap's trouble cannot be counted until it pauses. But `check_blocks` wants an exact count from every block with no trouble within 3.5 s.
+  It should leave out the blocks that `is_lost_in_a_stream` already excuses for tampering. Whether seed 31's stream had met such trouble is not known.

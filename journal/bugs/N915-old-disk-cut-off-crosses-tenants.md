@@ -17,5 +17,8 @@ Class: SECURITY
 
 **Reopened.** This entry was "the same as N914, with the cluster unreachable", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A tap with an old disk can still cross tenants on a VNI that an earlier release had given to a second tenant.
 
-**Why it may be a limit.** A tap must forward by an earlier release's cache at its first start after the upgrade, with the cluster unreachable too. An old image of its disk looks just the same. No second model has checked this.
+**Why it may be a limit.** A tap must forward by an earlier release's cache at its first start after the upgrade, with the cluster unreachable too. An old image of its disk looks just the same.
 `Upgrade.Open_N915_*` shows what is left, and is expected to fail.
+
+**It is no limit.** A second model agrees that the tap cannot tell. But the cluster can: at the upgrade, `note_vni_owners` walks every chain that ever had each VNI, so it sees which live inline chains are on one that another tenant had.
+The upgrade could name those, and not count as complete until each has a successor on a fresh VNI. An old disk then gets no packet of the second tenant. Today the operator is told nothing. This was read, and not built.

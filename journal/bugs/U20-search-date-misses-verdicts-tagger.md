@@ -10,3 +10,13 @@ A search by date misses verdicts if the tagger's and the leader's clocks were bo
 **How to see it.** no test
 
 **Test.** `tests/bugs/clients/two_wrong_clocks_hide_a_date.py`, which is expected to fail.
+
+**Why it may be a limit.** Once the clocks have stepped, the cluster cannot tell "slow, then corrected" from "right, then wrong".
+
+**It is no limit.** A second model agrees that the two look alike to the ledger. But one answer is right for both, since a period may hold more than was asked, and is already the union of two datings.
+
+- The calendar has the step. `Calendar::times_of` puts all the dates that were skipped at its one moment. It could also place them by the offset after the step, which finds this verdict.
+  A chain that has run for longer than the error needs the same for dates that were not skipped. The cost is a wider period for dates before such a step.
+- Or the answer could say that its dates are in doubt, when a step lies between them and the present. Today it is empty and current.
+
+In the script the gateway's and the verifier's clocks are right throughout, so there is more evidence too. A limit is left only where every clock is wrong alike, and has not stepped. This was read, and not built.
