@@ -190,9 +190,12 @@ std::optional<Auditor::Bypass> Auditor::weigh(Hook& hook, Balance::Sample sample
   sample.is_behind = hook.is_behind;
   sample.is_first = has_backlog && !has_changed && !hook.is_behind;
   const std::optional<Nanos> since = hook.balance->add(sample, [&] {
-    uint64_t frames = hook.direction == Direction::kTx ? queue_length(hook.interface) : 0;
-    for (const int shaper : hook.shapers) frames += queue_length(shaper);
-    return frames;
+    Balance::Queues queues{0, sample.delivered};
+    if (hook.direction == Direction::kRx) return queues;
+    for (const int shaper : hook.shapers) queues.waiting += queue_length(shaper);
+    queues.waiting += queue_length(hook.interface);
+    if (const std::optional<LinkCounter::Reading> later = counter.read()) queues.delivered = later->frames;
+    return queues;
   });
   if (!since) return std::nullopt;
   return Bypass{hook.interface, hook.direction, *since,

@@ -19,12 +19,17 @@ int64_t most_packets(int64_t frames, int64_t bytes) {
   return others + std::max<int64_t>(1, bytes - others * kLeastFrame - kLeastHeaders);
 }
 
+// The most surplus that there will be once the queues have delivered what the program had seen by the sample.
+int64_t coming_surplus(const Balance::Counts& sample, const Balance::Queues& queues) {
+  return static_cast<int64_t>(queues.waiting + queues.delivered - sample.seen_before);
+}
+
 }  // namespace
 
 std::optional<Nanos> Balance::add(const Sample& sample, const Queued& queued) {
   if (!last_) last_ = sample;
   if (opening_ < kSamples) {
-    const int64_t surplus = sample.most_surplus() + static_cast<int64_t>(queued());
+    const int64_t surplus = coming_surplus(sample, queued());
     base_ = opening_++ == 0 ? surplus : std::max(base_, surplus);
   }
   write_off_losses(sample, queued);
@@ -74,14 +79,22 @@ void Balance::write_off_losses(const Sample& sample, const Queued& queued) {
                : ring_;
   };
   if (ring_ > 0 && sample.is_behind && !last_->is_behind)
-    base_ = std::min(base_, last_->most_surplus() + in_ring(*last_) + static_cast<int64_t>(queued()));
+    base_ = std::min(base_, last_->most_surplus() + in_ring(*last_) + coming_surplus(sample, queued()) -
+                                sample.most_surplus());
   const int64_t surplus = sample.most_surplus() + in_ring(sample);
   if (surplus >= base_) return deficit_.reset();
-  if (!deficit_) deficit_ = Deficit{sample.time, 0, surplus};
+
+  // A merged frame that waits may yet be cut, so only an empty queue proves a loss. It is asked at both ends
+  // of the deficit, since either answer may miss a frame that is on its way from the queue to the counter.
+  const auto proven_surplus = [&] {
+    const Queues queues = queued();
+    return queues.waiting == 0 ? coming_surplus(sample, queues) + in_ring(sample) : INT64_MAX;
+  };
+  if (!deficit_) deficit_ = Deficit{sample.time, 0, proven_surplus()};
   deficit_->surplus = std::max(deficit_->surplus, surplus);
   if (++deficit_->samples < kSamples || sample.time - deficit_->since < (exact_ ? kSettling : kLongestLag))
     return;
-  if (queued() == 0) base_ = deficit_->surplus;
+  base_ = std::min(base_, std::max(deficit_->surplus, proven_surplus()));
   deficit_.reset();
 }
 
@@ -91,7 +104,7 @@ std::optional<Nanos> Balance::add_rough(const Sample& sample, const Queued& queu
   const bool sees = sample.seen_after != last_->seen_before;
   if (sees) {
     moves_ = 0;
-  } else if (sample.delivered != last_->delivered && queued() == 0) {
+  } else if (sample.delivered != last_->delivered && queued().waiting == 0) {
     ++moves_;
     ++doubts_;
   }

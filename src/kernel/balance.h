@@ -41,8 +41,13 @@ class Balance {
     bool is_first = false;   // Nothing has since the last sample, and the link receives through a backlog.
   };
 
-  // How many frames wait in a queue behind the hook.
-  using Queued = std::function<uint64_t()>;
+  // The queues behind the hook, some time after a sample. They may have emptied meanwhile, so their length
+  // goes only with a count that was read after it.
+  struct Queues {
+    uint64_t waiting = 0;
+    uint64_t delivered = 0;
+  };
+  using Queued = std::function<Queues()>;
 
   // Unless it is `exact`, the link's counter may lag, or count otherwise. Then it shows only frames that flow
   // while the program sees none. The link may keep `ring` frames uncounted for any time.
@@ -92,7 +97,7 @@ class Balance {
   struct Deficit {
     Nanos since = 0;
     int samples = 0;
-    int64_t surplus = 0;  // Their greatest.
+    int64_t surplus = 0;  // Their greatest, or INT64_MAX if frames were in a queue at the first.
   };
   std::optional<Deficit> deficit_;
 };

@@ -25,12 +25,18 @@ class BalanceTest : public testing::Test {
       sample.time += kStep;
       sample.seen_after = sample.seen_before += seen;
       sample.delivered += delivered;
-      if (const std::optional<Nanos> since = balance.add(sample, [this] { return queued; }))
+      if (const std::optional<Nanos> since = balance.add(sample, [this] { return ask_queues(); }))
         blind.push_back(*since);
     }
   }
 
+  Balance::Queues ask_queues() const {
+    return empties_before_asked ? Balance::Queues{0, sample.delivered + queued}
+                                : Balance::Queues{queued, sample.delivered};
+  }
+
   Balance balance{true, 0};
+  bool empties_before_asked = false;
   Balance::Sample sample{{.delivered = 1000}};
   uint64_t queued = 0;
   std::vector<Nanos> blind;
@@ -122,6 +128,36 @@ TEST_F(BalanceTest, AShapersQueueIsNoDrop) {
   EXPECT_THAT(blind, IsEmpty());
 }
 
+TEST_F(BalanceTest, N2580_AQueueMayEmptyJustAfterAnySample) {
+  for (int samples = 0; samples < 30; ++samples) {
+    queued = 50;
+    run(1, 80, 0);
+    run(samples);
+    empties_before_asked = true;
+    run(1);
+    empties_before_asked = false;
+    run(1, 0, std::exchange(queued, 0));
+    run(40);
+    ASSERT_THAT(blind, IsEmpty()) << samples;
+  }
+  run(1, 0, 1);
+  run(20);
+  EXPECT_EQ(blind.size(), 1);
+}
+
+TEST_F(BalanceTest, N2580_AFrameMayBeBetweenItsQueueAndTheCounterAtAnySample) {
+  for (int samples = 0; samples < 30; ++samples) {
+    queued = 1;
+    run(1, 1, 0);
+    run(samples);
+    queued = 0;
+    run(1);
+    run(1, 0, 1);
+    run(40);
+    ASSERT_THAT(blind, IsEmpty()) << samples;
+  }
+}
+
 TEST_F(BalanceTest, ARoughCounterMayLagAndCountOtherwise) {
   balance = {false, 0};
   run(30, 1, 45);
@@ -200,7 +236,8 @@ TEST_F(BalanceTest, H402_RuntsExcuseNothingOnABusyLink) {
     busy.bytes.delivered += 7500;
     busy.seen_after += 10;
     busy.bytes.seen_after += 15000;
-    if (balance.add(busy, [] { return 0; })) blind.push_back(balance.missed());
+    if (balance.add(busy, [&] { return Balance::Queues{0, busy.delivered}; }))
+      blind.push_back(balance.missed());
   }
   EXPECT_THAT(blind, ElementsAre(0, 0, 0));
 }
