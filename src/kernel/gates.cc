@@ -11,6 +11,7 @@
 
 #include "kernel/clearance.h"
 #include "kernel/kernel_fields.h"
+#include "kernel/room.h"
 #include "os/clock.h"
 
 namespace cw::kernel {
@@ -30,6 +31,10 @@ constexpr size_t kLeastQueues = 4;
 constexpr size_t kSpareQueues = 2;
 
 constexpr Nanos kLookEvery = 100 * kMillisecond;
+
+// Linux does not tell of every change to a queue, and a host may have thousands of them.
+constexpr Nanos kFindRoomEvery = 5 * kSecond;
+constexpr int kRestOverWork = 50;
 
 // A chain is unheld once its packets have met only obstacles for so long.
 constexpr Nanos kObstructedAfter = 500 * kMillisecond;
@@ -63,6 +68,7 @@ Result<std::unique_ptr<Gates>> Gates::open(const Program& program, Hooks::Owner 
     return fail(Code::kIo, "cannot map the tagger's gates: {}", std::system_category().message(errno));
   made->state_->secret = randombytes_random() | 1;
   made->state_->fields = *fields;
+  made->state_->room = {};
   made->announcement_ = announce_priority(program.id("hold_received"), kLastOfTaps);
   made->status_ = made->make_queues();
   return made;
@@ -124,6 +130,28 @@ void Gates::set_chain(ChainId chain, uint32_t slot, uint32_t max_delay_us) {
     shared(gate.distrusted_until) = shared(gate.distrusted_for) = shared(gate.unkept) = shared(gate.late) = 0;
   }
   shared(gates_[slot].max_delay) = max_delay_us;
+  if (max_delay_us * kMicrosecond <= longest_hold_) return;
+  longest_hold_ = max_delay_us * kMicrosecond;
+  room_rests_until_ = kLongAgo;
+  look_for_room(true);
+}
+
+void Gates::look_for_room(bool may_have_changed) {
+  const Nanos now = io::monotonic_now();
+  room_is_stale_ |= may_have_changed || now >= room_found_at_ + kFindRoomEvery;
+  if (!room_is_stale_ || now < room_rests_until_) return;
+  const Nanos before = io::read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const auto [room, limited_by] = find_room(longest_hold_);
+  room_rests_until_ = now + kRestOverWork * (io::read_clock(CLOCK_THREAD_CPUTIME_ID) - before);
+  room_found_at_ = now;
+  room_is_stale_ = false;
+  if (room != state_->room && !limited_by.empty()) {
+    spdlog::info("a spell holds under {} packets, {} frames and {} bytes, to fit the queues of {}",
+                 room.packets, room.frames, room.bytes, limited_by);
+  }
+  shared(state_->room.packets) = room.packets;
+  shared(state_->room.frames) = room.frames;
+  shared(state_->room.bytes) = room.bytes;
 }
 
 void Gates::remove_chain(ChainId chain) {
@@ -190,6 +218,7 @@ void Gates::hold_until(Nanos time) { shared(state_->holds_until) = time; }
 
 // Whatever took the last devices away may take each new one, so after a failure it tries only now and then.
 void Gates::mend(bool interfaces_changed) {
+  look_for_room(interfaces_changed);
   if (devices_ && (std::exchange(has_duds_, false) || (interfaces_changed && !devices_->work()))) {
     spdlog::warn("a hold device of the tagger's was removed or changed; making new ones");
     remove_queues();

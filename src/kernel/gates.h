@@ -63,7 +63,8 @@ class Gates {
   // Spells hold packets only until then.
   void hold_until(Nanos time);
 
-  // Adds the queues that are needed, and replaces devices that no longer work. Call it often.
+  // Adds the queues that are needed, replaces devices that no longer work, and fits spells to the host's
+  // queues. Call it often.
   void mend(bool interfaces_changed);
   const Status& status() const { return status_; }  // Why no spell holds a packet, if that has not helped.
 
@@ -89,6 +90,7 @@ class Gates {
   void await_queues(const std::function<bool(const Queue&)>& matters) const;
   void rest(__u64& until, const std::function<bool(const Queue&)>& matters) const;
   void look_at_gates(News& news);
+  void look_for_room(bool may_have_changed);
 
   Program program_;
   Hooks::Owner owner_;
@@ -105,6 +107,11 @@ class Gates {
   bool has_duds_ = false;
   Status status_;
   Nanos next_mending_ = kLongAgo;
+
+  Nanos longest_hold_ = 0;  // Of any chain so far.
+  Nanos room_found_at_ = kLongAgo;
+  Nanos room_rests_until_ = kLongAgo;
+  bool room_is_stale_ = true;
 
   Saturation saturation_;
   Nanos next_look_ = kLongAgo;

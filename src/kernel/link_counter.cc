@@ -1,16 +1,11 @@
 #include "kernel/link_counter.h"
 
-#include <linux/ethtool.h>
 #include <linux/if_link.h>
-#include <linux/sockios.h>
-#include <net/if.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
-#include <array>
 
+#include "kernel/features.h"
 #include "kernel/netlink.h"
-#include "os/udp.h"
 
 namespace cw::kernel {
 namespace {
@@ -24,36 +19,7 @@ constexpr uint32_t kUsualMostSegments = 0xffff;
 constexpr uint32_t kVhostBatch = 64;  // It takes so many frames out of a ring before it counts one.
 constexpr uint32_t kWithoutStats = RTEXT_FILTER_SKIP_STATS;
 
-// The names of the features that the interface has and that are switched off. None if the kernel does not
-// say.
-std::vector<std::string> features_off(Bytes link) {
-  const std::string name = text_in(link, IFLA_IFNAME);
-  constexpr uint32_t kBlocks = 4;
-  const io::Descriptor control(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  const auto ask = [&](void* question) {
-    ifreq request{};
-    name.copy(request.ifr_name, sizeof request.ifr_name - 1);
-    request.ifr_data = static_cast<char*>(question);
-    return ioctl(control.get(), SIOCETHTOOL, &request) == 0;
-  };
-  // The kernel's own structures end in arrays of no length.
-  struct {
-    uint32_t command = ETHTOOL_GSTRINGS, set = ETH_SS_FEATURES, count = 0;
-    std::array<std::array<char, ETH_GSTRING_LEN>, size_t{32} * kBlocks> names{};
-  } strings;
-  struct {
-    uint32_t command = ETHTOOL_GFEATURES, count = kBlocks;
-    std::array<ethtool_get_features_block, kBlocks> blocks{};
-  } features;
-  std::vector<std::string> off;
-  if (!ask(&features) || features.count > kBlocks || !ask(&strings)) return off;
-  for (uint32_t bit = 0; bit < strings.count; ++bit) {
-    const ethtool_get_features_block& block = features.blocks.at(bit / 32);
-    if (((block.available & ~block.active) >> bit % 32 & 1) != 0)
-      off.emplace_back(strings.names.at(bit).data());
-  }
-  return off;
-}
+std::vector<std::string> features_off(Bytes link) { return features_of(text_in(link, IFLA_IFNAME)).off; }
 
 bool keeps_frames_whole(const std::string& feature) {
   return feature.ends_with("-segmentation") || feature.starts_with("tx-scatter-gather") ||

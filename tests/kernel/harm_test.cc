@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include "kernel/netlink.h"
+#include "kernel/shapers.h"
 #include "tests/kernel/gates_fixture.h"
 
 // A tagger holds nothing where that could do harm, stops if it has done any, and says why.
@@ -162,6 +163,20 @@ TEST_P(HarmTest, N2320_ASpellsQueuesOnSeveralCpusShareOneLimit) {
   EXPECT_GT(stats().flushes, 0);
 }
 
+// The shaper keeps up with the sender, but takes only about 30 of its frames at once.
+TEST_P(HarmTest, N2323_WhatASpellLetsGoFitsAShapersShortQueue) {
+  add_bridge_and_cable();
+  OwnNetwork::run("tc qdisc add dev c root tbf rate 20mbit burst 2000 limit 2500");
+  start({{1, kLong}});
+  while (stats().flushes == 0) {
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits();
+    for (uint32_t i = 0; i < kMostPackets && stats().flushes == 0; ++i) send_slowly(1);
+    ASSERT_EQ(queue_drops().at(index_of("c")), 0);
+    ASSERT_NO_FATAL_FAILURE(wait_until([&] { return read_at.size() == sent; }));
+  }
+}
+
 // Only a kernel before 6.5 can fail this.
 TEST_P(HarmTest, N1391_AFloodFromASenderOfHighPriorityLosesNone) {
   start({{1, kShut}});
@@ -290,8 +305,33 @@ TEST_P(TrunkTest, AConnectionOfTwoChainsWaitsForTheSpellsOfBothInOrder) {
   expect_all_in_order();
 }
 
-class TrainTest : public HarmTest {};
+class TrainTest : public HarmTest {
+ protected:
+  // Returns how many packets it let go as it was ended early.
+  uint64_t fill_a_spell() {
+    std::vector<ChainId> train(50, 1);
+    train.back() = 2;
+    const Gates::Stats before = stats();
+    watcher->gates()->set_schedule(1, kLong);
+    send_until_one_waits(train);
+    for (int i = 0; i < 15 && stats().flushes == before.flushes; ++i) send(train);
+    expect_all_in_order();
+    return stats().flushes > before.flushes || HasFailure() ? stats().held - before.held : fill_a_spell();
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Points, TrainTest, testing::Values("b:rx:4789", "a:tx:4789"));
+
+TEST_P(TrainTest, N2440_ChainsThatShareTrainsHoldAllThatTheHostHasRoomFor) {
+  start({{1, {}}, {2, {}}});
+  EXPECT_EQ(fill_a_spell(), 500);
+}
+
+TEST_P(TrainTest, H414_TheyHoldNoMoreThanFitsTheRingOfAVethWithGro) {
+  add_bridge_and_cable();
+  OwnNetwork::run("ethtool -K c tso off tx-udp-segmentation off >/dev/null && ethtool -K d gro on");
+  start({{1, {}}, {2, {}}});
+  EXPECT_EQ(fill_a_spell(), 150);
+}
 
 TEST_P(TrainTest, U23_ATrainWithAChainThatCarriesNothingEndsTheSpell) {
   start({{1, kLong}});

@@ -33,8 +33,20 @@ constexpr bool is_for_tx(__u32 queue) { return queue >= kMaxQueues; }
 // The entries at which a queue drops its head. A received frame takes two.
 constexpr __u32 queue_limit(bool sent) { return sent ? 256 : 512; }
 
-// A spell ends early with the frame that brings it to this many wire packets, in all its queues. A merged
-// frame may have as many again, and the ring of a veth or of a small card has room for 256.
+// A spell ends early with the frame that fills its room, in all its queues. Each frame takes the greatest of
+// its shares of these. None is 0, and a CPU's backlog takes twice the most packets.
+struct Room {
+  __u32 packets = 500;  // On the wire.
+  __u32 frames = 500;
+  __u32 bytes = ~0U;
+
+  bool operator==(const Room&) const = default;
+};
+inline constexpr __u32 kWholeRoom = 1 << 16;
+
+// A ring that the tagger cannot see, as of another host's card, may take only 256. So only chains that are
+// mixing get room for more packets than this: they are held as one, and have no slower one to carry their
+// MACs.
 inline constexpr __u32 kMostPackets = 128;
 
 // So many spells in a row must fail before that is believed.
@@ -132,8 +144,8 @@ struct Queue {
   __u32 last_plug = 0;  // that of the last plug,
   __u32 out = 0;        // that of the last frame to leave,
   __u32 cleared = 0;    // and that of the last which is known to be through the backlog.
-  __u32 packets_in = 0;
-  __u32 packets_out = 0;
+  __u32 shares_in = 0;  // Of kWholeRoom.
+  __u32 shares_out = 0;
   __u32 flushed = 0;  // Its spell has been ended early.
   __u32 seeded = 0;   // The entries that the last seed became.
 };
@@ -179,7 +191,7 @@ struct HoldState {
   __u64 rests_until = 0;  // Nor before this.
   __u32 queues[2] = {};   // How many there are for rx, and for tx.
   __u32 secret = 0;       // Marks what the programs send to the tagger's devices.
-  __u32 unused = 0;
+  Room room;
   KernelFields fields;
 
   __u64 taken[2] = {};   // A bit for each queue that may be taken.

@@ -74,10 +74,22 @@ CW_INLINE bool is_mixing(const SlotGate& gate, __u64 now) {
   return queue != nullptr && is_after(*queue, gate.mixed_in.ticket, current(queue->cleared));
 }
 
+// The frame's share of kWholeRoom.
+extern "C" __attribute__((noinline)) __u32 share_of(__sk_buff* frame, const Passage* passage) {
+  const HoldState* state = hold_state();
+  if (state == nullptr || passage == nullptr) return kWholeRoom;
+  const auto share = [](__u64 amount, __u64 most) __attribute__((always_inline)) {
+    return amount < most ? (amount * kWholeRoom + most - 1) / most : kWholeRoom;
+  };
+  const Room room = state->room;
+  const __u32 packets = passage->mixing != 0 || room.packets < kMostPackets ? room.packets : kMostPackets;
+  return later(share(passage->packets, packets), later(share(1, room.frames), share(frame->len, room.bytes)));
+}
+
 struct Burst {
   const Passage* passage;
   __u64 candidates;
-  __u32 packets;
+  __u32 shares;
 };
 
 static long add_to_burst(__u32 index, Burst* burst) {
@@ -89,22 +101,22 @@ static long add_to_burst(__u32 index, Burst* burst) {
     return slot != kNoSlot && (queue->slot == slot || queue->other == slot);
   };
   if (has(passage.slot) || has(passage.other) || (passage.mixing & queue->mixed) != 0)
-    burst->packets += current(queue->packets_in) - current(queue->packets_out);
+    burst->shares += current(queue->shares_in) - current(queue->shares_out);
   return 0;
 }
 
-// The wire packets in all the queues of the frame's chains, which one spell's end opens together.
+// The shares in all the queues of the frame's chains, which one spell's end opens together.
 extern "C" __attribute__((noinline)) __u32 burst_of(const Passage* passage) {
   HoldState* state = hold_state();
   if (state == nullptr || passage == nullptr) return 0;
   Burst burst{passage, taken_bits(*state, passage->sent != 0), 0};
   call(BPF_FUNC_loop, kMaxQueues, add_to_burst, &burst, 0);
-  return burst.packets;
+  return burst.shares;
 }
 
 // Its limit must be reached only by its own CPU, which then finds a plug at its head.
-CW_INLINE bool is_full(const Queue& queue, __u32 room, __u32 burst) {
-  return current(queue.in) - current(queue.out) >= room || burst >= kMostPackets;
+CW_INLINE bool is_full(const Queue& queue, __u32 entries, __u32 burst) {
+  return current(queue.in) - current(queue.out) >= entries || burst >= kWholeRoom;
 }
 
 // The hub's program runs within this call. Returns whether it added anything to the queue.
@@ -243,7 +255,7 @@ static long try_to_take(__u32 index, Search* search) {
     return 0;
   if (__atomic_exchange_n(&queue->owed, 0, __ATOMIC_SEQ_CST) != 0) search->cheated = queue->slot;
   queue->out = queue->cleared = queue->last_plug = queue->in;
-  queue->packets_out = queue->packets_in;
+  queue->shares_out = queue->shares_in;
   queue->opens = queue->flushed = queue->mixed = 0;
   queue->moved_at = passage.time;
   queue->cpu = this_cpu();
@@ -316,12 +328,12 @@ extern "C" __attribute__((noinline)) int has_lost_frames(__sk_buff* frame, __u32
 extern "C" __attribute__((noinline)) __u32 choose_queue(__sk_buff* frame, const Passage* passage,
                                                         __u64 connection) {
   if (passage == nullptr) return kNoQueue;
-  const __u32 burst = burst_of(passage) + passage->packets;
+  const __u32 burst = burst_of(passage) + share_of(frame, passage);
   __u32 number = follow_other_cpu(frame, connection, burst);
   if (number != kNoQueue) return number;
   number = follow_this_cpu(passage);
   const bool begins = number == kNoQueue;
-  if (begins && burst < kMostPackets && passage->opens > read_clock()) number = take_queue(passage);
+  if (begins && burst < kWholeRoom && passage->opens > read_clock()) number = take_queue(passage);
   HoldState* state = hold_state();
   Queue* queue = queue_at(number);
   SlotGate* gate = gate_at(passage->slot);
@@ -398,7 +410,8 @@ extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passag
   if (queue == nullptr || index_of(device_of(number)) == 0) return 0;
   const __u32 entries = sent ? 1 : 2;
   const Place place{number, __sync_fetch_and_add(&queue->in, entries) + entries};
-  const __u32 packets = __sync_fetch_and_add(&queue->packets_in, passage->packets) + passage->packets;
+  const __u32 share = share_of(frame, passage);
+  const __u32 shares = __sync_fetch_and_add(&queue->shares_in, share) + share;
   call(BPF_FUNC_map_update_elem, &places, &connection, &place, BPF_ANY);
   if (passage->time < queue->opens) __sync_fetch_and_add(&state->held, passage->packets);
   const __u32 merged = frame->gso_size != 0 ? 1 : 0;
@@ -416,7 +429,7 @@ extern "C" __attribute__((noinline)) int admit(__sk_buff* frame, Passage* passag
     frame->queue_mapping = found.receive_queue + 1;
     kind = Label::kReceived;
   }
-  put_label(frame, *state, {kind, number, place.ticket, packets, frame->ifindex, merged});
+  put_label(frame, *state, {kind, number, place.ticket, shares, frame->ifindex, merged});
   return 1;
 }
 

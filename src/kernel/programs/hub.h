@@ -128,7 +128,7 @@ extern "C" __attribute__((noinline)) int count_out(__sk_buff* frame) {
     if (gate->late >= kRunOfFailures) note_harm(queue->slot, Obstacle::kLate, now);
   }
   queue->moved_at = now;
-  queue->packets_out = label.amount;
+  queue->shares_out = label.amount;
   queue->out = label.ticket;
   if (label.ticket != current(queue->in)) return 0;
 

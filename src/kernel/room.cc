@@ -1,0 +1,124 @@
+#include "kernel/room.h"
+
+#include <fmt/ranges.h>
+#include <linux/if_link.h>
+#include <linux/pkt_sched.h>
+
+#include <map>
+#include <set>
+
+#include "kernel/features.h"
+#include "kernel/netlink.h"
+
+namespace cw::kernel {
+namespace {
+
+using packet::load;
+
+constexpr uint64_t kVethRing = 256;
+constexpr Nanos kTcTick = 64;
+
+// One packet may always wait, until the next comes.
+constexpr Room kLeast{2, 2, 1600};
+
+// What one ring or queue takes.
+struct Capacity {
+  uint64_t packets = UINT64_MAX;
+  uint64_t frames = UINT64_MAX;
+  uint64_t bytes = UINT64_MAX;
+};
+
+// A veth receives through a ring if it has GRO or XDP, and its peer does not leave segmentation to it
+// (veth_xmit). Only one end may be in sight, so a sign at either will do.
+Capacity of_link(Bytes link) {
+  const std::string kind = text_in(value_in(link, IFLA_LINKINFO), IFLA_INFO_KIND);
+  const uint32_t length = number_in<uint32_t>(link, IFLA_TXQLEN).value_or(0);
+  if (kind == "tun" && length != 0) return {.packets = length};
+  Capacity capacity;
+  if (text_in(link, IFLA_QDISC) != "noqueue" && length != 0) capacity.frames = length;
+  if (kind != "veth") return capacity;
+  const Features features = features_of(text_in(link, IFLA_IFNAME));
+  if (std::ranges::count(features.on, "rx-gro") > 0 ||
+      std::ranges::count(features.on, "tx-tcp-segmentation") == 0 ||
+      number_in<uint8_t>(value_in(link, IFLA_XDP), IFLA_XDP_ATTACHED) == XDP_ATTACHED_DRV)
+    capacity.packets = kVethRing;
+  return capacity;
+}
+
+Capacity of_token_bucket(Bytes options, Nanos longest_hold) {
+  const auto bucket = number_in<tc_tbf_qopt>(options, TCA_TBF_PARMS);
+  if (!bucket) return {};
+  const double rate =
+      static_cast<double>(number_in<uint64_t>(options, TCA_TBF_RATE64).value_or(bucket->rate.rate)) / kSecond;
+  const double burst = bucket->peakrate.rate == 0 ? rate * bucket->buffer * kTcTick : 0;
+  const double bytes = bucket->limit + burst;
+  return 2 * rate * static_cast<double>(longest_hold) > bytes
+             ? Capacity{.bytes = static_cast<uint64_t>(bytes)}
+             : Capacity();
+}
+
+Capacity of_discipline(const std::string& kind, Bytes options, Nanos longest_hold) {
+  const auto field = [&](size_t at) {
+    return options.size() >= at + sizeof(uint32_t) ? Capacity{.frames = load<uint32_t>(&options[at])}
+                                                   : Capacity();
+  };
+  const auto attribute = [&](uint16_t type) {
+    return Capacity{.frames = number_in<uint32_t>(options, type).value_or(UINT32_MAX)};
+  };
+  if (kind == "tbf") return of_token_bucket(options, longest_hold);
+  if (kind == "bfifo") return {.bytes = field(offsetof(tc_fifo_qopt, limit)).frames};
+  if (kind == "pfifo" || kind == "pfifo_head_drop") return field(offsetof(tc_fifo_qopt, limit));
+  if (kind == "sfq") return field(offsetof(tc_sfq_qopt, limit));
+  if (kind == "netem") return field(offsetof(tc_netem_qopt, limit));
+  if (kind == "fq") return attribute(TCA_FQ_FLOW_PLIMIT);
+  if (kind == "fq_codel") return attribute(TCA_FQ_CODEL_LIMIT);
+  return {};
+}
+
+}  // namespace
+
+HostRoom find_room(Nanos longest_hold) {
+  Room room;
+  std::array<std::string, 3> shortest;
+  const auto fit = [&](const std::string& interface, const Capacity& capacity) {
+    const auto lower = [&](__u32& most, uint64_t takes, uint64_t least, std::string& by) {
+      if (takes / 2 >= most) return;
+      most = std::max(least, takes / 2);
+      by = interface;
+    };
+    lower(room.packets, capacity.packets, kLeast.packets, shortest[0]);
+    lower(room.frames, capacity.frames, kLeast.frames, shortest[1]);
+    lower(room.bytes, capacity.bytes, kLeast.bytes, shortest[2]);
+  };
+
+  std::map<int, std::string> names;
+  std::ignore = Netlink(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).send("list interfaces", [&](Bytes message) {
+    const Bytes link = message.subspan(sizeof(ifinfomsg));
+    const std::string name = text_in(link, IFLA_IFNAME);
+    if (name.starts_with("cwh") || name.starts_with("cwcut")) return;  // Taps' own.
+    names[load<ifinfomsg>(message.data()).ifi_index] = name;
+    fit(name, of_link(link));
+  });
+
+  // A token bucket may cut a merged frame before its inner queue gets it.
+  std::multimap<int, Capacity> queues;
+  std::set<int> cutting;
+  std::ignore = Netlink(RTM_GETQDISC, NLM_F_DUMP, tcmsg{}).send("list queues", [&](Bytes message) {
+    const int interface = load<tcmsg>(message.data()).tcm_ifindex;
+    if (!names.contains(interface)) return;
+    const Bytes discipline = message.subspan(sizeof(tcmsg));
+    const std::string kind = text_in(discipline, TCA_KIND);
+    if (kind == "tbf") cutting.insert(interface);
+    queues.emplace(interface, of_discipline(kind, value_in(discipline, TCA_OPTIONS), longest_hold));
+  });
+  for (auto& [interface, capacity] : queues) {
+    if (cutting.contains(interface)) capacity.packets = capacity.frames;
+    fit(names.at(interface), capacity);
+  }
+
+  std::set<std::string> limiting(shortest.begin(), shortest.end());
+  limiting.erase("");
+  return {room, fmt::format("{}", fmt::join(limiting, " and "))};
+}
+
+}  // namespace cw::kernel

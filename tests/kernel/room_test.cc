@@ -1,0 +1,44 @@
+#include "kernel/room.h"
+
+#include "tests/kernel/privilege.h"
+
+namespace cw::kernel {
+namespace {
+
+struct Host {
+  const char* command;
+  Room room;
+  const char* limited_by = "a";
+
+  friend void PrintTo(const Host& host, std::ostream* out) { *out << host.command; }
+};
+
+class RoomTest : public InOwnNetwork, public testing::WithParamInterface<Host> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Hosts, RoomTest,
+    testing::Values(Host{"true", {}, ""}, Host{"ethtool -K a gro on", {.packets = 128}},
+                    Host{"ethtool -K a tso off", {.packets = 128}},
+                    Host{"tc qdisc add dev a root pfifo limit 20", {.frames = 10}},
+                    Host{"tc qdisc add dev a root pfifo limit 0", {.frames = 2}},
+                    Host{"tc qdisc add dev a root bfifo limit 9000", {.bytes = 4500}},
+                    Host{"ip link set dev a txqueuelen 30 && tc qdisc add dev a root htb", {.frames = 15}},
+                    Host{"tc qdisc add dev a root tbf rate 100mbit burst 4001 limit 6001", {.bytes = 5000}},
+                    Host{"tc qdisc add dev a root tbf rate 1mbit burst 4000 limit 6000", {}, ""},
+                    Host{"tc qdisc add dev a root handle 1: tbf rate 1mbit burst 4000 limit 6000 && "
+                         "tc qdisc add dev a parent 1:1 pfifo limit 20",
+                         {.packets = 10, .frames = 10}}));
+
+TEST_P(RoomTest, N2323_IsHalfOfTheShortestQueueThatAHoldCouldFill) {
+  io::OwnNetwork::run(
+      fmt::format("ip link add name a up type veth peer name b && ip link set dev b up && {} >/dev/null",
+                  GetParam().command));
+  const auto [room, limited_by] = find_room(3 * kMillisecond);
+  EXPECT_EQ(room.packets, GetParam().room.packets);
+  EXPECT_EQ(room.frames, GetParam().room.frames);
+  EXPECT_EQ(room.bytes, GetParam().room.bytes);
+  EXPECT_EQ(limited_by, GetParam().limited_by);
+}
+
+}  // namespace
+}  // namespace cw::kernel
