@@ -11,6 +11,6 @@ Class: LATE
 
 **Fix.** In part. In [the full run](../full-fleet.md) the control plane had room, but servers that were short of CPU fell behind.
 
-**Test.** None, since no test may check speed. `chainwitness-lab bench` shows it.
+**Test.** None can show it in CI. It took 1,000 machines that were short of CPU. The simulator counts no CPU, and a real cluster that is starved on purpose would only test CI's speed.
 
 **Cost.** None.

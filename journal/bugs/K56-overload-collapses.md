@@ -11,6 +11,7 @@ Class: LATE
 
 **Fix.** In part: [whole chains are shed](../shedding.md). That kept 27 and 48% at twice the load where the verifier was short of time, and 2% or less where the taps alone filled the core.
 
-**Test.** `Shedding.K56_*` check the rule on a model. None shows what is left, since no test may check speed. `chainwitness-lab bench overload` does.
+**Test.** `Shedding.K56_*` check the rule on a model. None can show what is left in CI. It is a share of timely coverage, which `chainwitness-lab bench overload` measures on three or more quiet cores. On shared cores
+the lab's own jitter left 4% [with no overload at all](../shedding.md#the-second-attempt), so such a test would fail whether or not the bug stood.
 
 **Cost.** None.

@@ -9,4 +9,4 @@ Class: LATE
 
 **Cause.** Not traced. See [the runs](../control-at-full-size.md).
 
-**Test.** Those commands, which need more than CI has.
+**Test.** None can show it in CI. Both parts turn on the real time that group 0's thread needs for so many chains, which the simulator does not count. With the cause untraced, a smaller test would only check a guess.

@@ -13,4 +13,5 @@ repeated the command whenever it failed. Gateways refused the operator meanwhile
 
 **Until then,** apply chains a few servers at a time, as the lab now does.
 
-**Test.** None yet. Take the sort out of `add_remaining_chains`, and start only the control hosts of [the full plan](../fleet-rehearsal.md#sizing-the-full-run).
+**Test.** None can show it in CI. The leader is lost only if one command takes longer than an election's timeout, which turns on the machine's speed. In the simulator a command takes no time.
+To see it, take the sort out of `add_remaining_chains`, and start only the control hosts of [the full plan](../fleet-rehearsal.md#sizing-the-full-run).

@@ -94,6 +94,8 @@ Place Core::first_beside(Source tagger) const { return state_->first_beside(tagg
 bool Core::has_filters() const { return state_->sizes().filter_bytes > 0; }
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }
+size_t Core::told_bytes() const { return state_->told_bytes(); }
+void Core::forget_told() { state_->forget_told(); }
 void Core::rename(const std::function<void(Names&)>& rename) { state_->rename(rename); }
 
 std::string Core::save(size_t most_bytes, size_t filter_bytes) const {

@@ -78,6 +78,10 @@ class Core {
   bool idle() const;
   // About how much memory it holds.
   size_t bytes() const;
+  // Of that, what the missing and extra packets take that it has told of, and a way to free it. Findings that
+  // may be more of their deeds then become sequels.
+  size_t told_bytes() const;
+  void forget_told();
 
   // All that has been taken in, with times relative to now(). It names no other sighting. A core that loads
   // it, and is given each source's sightings from taken() on and the gaps past now(), puts out what this one

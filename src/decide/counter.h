@@ -95,13 +95,24 @@ class Counter {
     return std::max(
         {shadow_until(), exit_gaps_.widest().until, rules_.may_drop ? kLongAgo : forgotten_.until()});
   }
-  void for_each_inside(const auto& visit) const {
-    for (const auto& [key, copies] : classes_) visit(copies.names.digest);
-    for (const auto& [key, single] : singles_) visit(single.names.digest);
+  // From then on a plain packet is vouched for. In a shadow it must still be recalled.
+  Nanos unvouched_until() const {
+    if (lanes_.size() != 1 || !lanes_.front().shadow.is_long()) return troubled_until();
+    return std::max(lanes_.front().shadow.unvouched_until(), exit_gaps_.widest().until);
+  }
+  const Forgotten& forgotten() const { return forgotten_; }
+  void for_each_class(const auto& visit) const {  // With how many are inside.
+    for (const auto& [key, copies] : classes_) visit(copies.names, copies.size());
+    for (const auto& [key, single] : singles_) visit(single.names, 1);
   }
   std::array<const Recall*, 4> lists() const { return {&recall_, &expected_, &lost_, &displaced_}; }
-  // Until then a packet that seems to pass may be a forgotten twin, and the packet itself may follow.
-  Nanos recalls_until() const { return rules_.may_drop ? forgot_until_ : kLongAgo; }
+  // Until then a packet that seems to pass may be an unlogged or forgotten twin, and the packet itself may
+  // follow.
+  Nanos recalls_until(bool in_shadow) const {
+    const Nanos twins = is_one_to_one() ? std::min(shadow_until(), opaque_until_) : shadow_until();
+    return std::max(rules_.may_drop ? forgot_until_ : kLongAgo,
+                    in_shadow ? twins + kOvertakenLimit : kLongAgo);
+  }
   void recall_passed(const Sighting& entry, Nanos now) {
     recall_.add_unindexed(entry.digest, std::max(entry.hi, entry.sent_by), now);
   }
@@ -109,6 +120,7 @@ class Counter {
   // Whether several sources send into it, or it sends to several.
   void set_branched(bool is_branched) { is_branched_ = is_branched; }
 
+  bool is_branched() const { return is_branched_; }
   bool may_drop() const { return rules_.may_drop; }
   Nanos shadow_until() const;
   Nanos entry_gap_end() const { return lanes_.empty() ? kLongAgo : lanes_.front().shadow.gap_end(); }

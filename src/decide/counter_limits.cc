@@ -261,8 +261,8 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   if (claims_.capacity() > 8 * std::max(busiest_, claims_.size()) + 32) claims_.shrink_to_fit();
   if (passes_.capacity() > 8 * std::max(busiest_, passes_.size()) + 32) passes_.shrink_to_fit();
 
-  // Until then any exit may be a forgotten packet's, so it need not be asked which one's.
-  if (tick.now + kTick > forgot_until_) recall_.index();
+  // Until then any exit may be an unlogged or forgotten packet's, so it need not be asked which one's.
+  if (tick.now + kTick > std::max(forgot_until_, is_branched_ ? kLongAgo : shadow_until())) recall_.index();
   // The link below asks what this may have passed on, for as long as that link may hold it.
   const Nanos below = kind_ == Hop::kFunction && is_watched ? kStallLimit + kAskedWithin : 0;
   recall_.expire(rules_.may_drop ? bound - kBlockedKept - (is_watched ? kAskedWithin : 0)

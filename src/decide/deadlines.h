@@ -72,6 +72,7 @@ class Overtakers {
 class Shadow {
  public:
   static constexpr int64_t kLongRow = 16;
+  static constexpr int64_t kManyUnlogged = 20'000;
 
   void add(const Gap& gap);
   // A packet unlike any other has come out. `counts` if it must have overtaken all that entered before it.
@@ -81,6 +82,8 @@ class Shadow {
   Nanos until() const { return until_; }
   Nanos unbounded_until() const { return std::min(unbounded_until_, until_); }
   Nanos unvouched_until() const { return std::min(unvouched_until_, until_); }
+  // No count is likely to end it early.
+  bool is_long() const { return unlogged_ >= kManyUnlogged; }
   Nanos gap_end() const { return gap_end_; }
   Cause cause() const { return cause_; }
 

@@ -54,12 +54,13 @@ enum class News : uint8_t {
   kUnproven,  // The search ran out of time, or came near a half that is forgotten.
 };
 
-// An exit that took no entry. It becomes a half unless it is excused.
+// An exit that took no entry. It becomes a half unless it is excused or counted.
 struct Stranger : Half {
   bool excused = false;
   bool forgot = false;
   bool at_mirror = false;
-  bool is_owed = false;  // A link above has yet to let its bytes out.
+  bool is_owed = false;     // A link above has yet to let its bytes out.
+  bool is_counted = false;  // As one of a flood.
 };
 
 }  // namespace cw::decide

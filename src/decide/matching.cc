@@ -147,6 +147,12 @@ Matching::Number Matching::add(const Half& half, News& news) {
   return number;
 }
 
+void Matching::pass_over(const Half& half) {
+  budgets_.add(half, News::kNewDeed);
+  for (Nanos* to : {&forgotten_to_[half.extra], &forgotten_free_to_[half.extra]})
+    *to = std::max(*to, half.to);
+}
+
 // Looks, breadth first, for a path that ends at a free half, and on which every second step is a pair.
 News Matching::search(Number start) {
   struct Step {

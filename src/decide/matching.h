@@ -27,6 +27,13 @@ class Matching {
 
   // Returns the half's number.
   Number add(const Half& half, News& news);
+  // As if it had been added as a deed by itself, and forgotten.
+  void pass_over(const Half& half);
+  // Whether a forgotten half may fit it.
+  bool is_near_forgotten(const Half& half) const;
+  void for_each(const auto& visit) const {
+    for (const auto& [number, node] : nodes_) visit(node.half);
+  }
 
   Half& operator[](Number number) { return nodes_.at(number).half; }
   const Half& operator[](Number number) const { return nodes_.at(number).half; }
@@ -116,7 +123,6 @@ class Matching {
     Hop::Kind kind = Hop::kLink;
   };
 
-  bool is_near_forgotten(const Half& half) const;
   template <typename Each>
   void for_keys(const Half& half, Each each) const;
   template <typename Each>

@@ -48,7 +48,7 @@ struct Doubt {
   bool operator==(const Doubt&) const = default;
 };
 
-// No honest history fits the logs without a deed such as this one. It is about one packet.
+// No honest history fits the logs without a deed such as this one. It is about one packet, or a flood.
 struct Finding {
   struct Other {
     Kind kind = Kind::kDrop;
@@ -76,6 +76,7 @@ struct Finding {
   Nanos from = 0;  // The range: the deed was done between these times.
   Nanos to = 0;
   std::optional<uint64_t> envelope;  // The packet's, if `seen` is at an end of a link.
+  uint32_t counted = 0;  // If not 0, it stands for so many packets of a flood, and `seen` spans them all.
 
   bool operator==(const Finding&) const = default;
 };

@@ -5,6 +5,10 @@
 // no other packet in the logs or in a hop's memory has its digest. What it would have shown of other packets
 // is shown by those that are kept: the overtakers that set each limit, the last exit, and each stranger's
 // neighbour.
+//
+// A busy chain could not afford to count all through the shadow of a great gap. So it is sifted there too,
+// from when the shadow lets packets be vouched for. A stranger then ends that vouching only from the next
+// sifting on.
 #include <algorithm>
 #include <ranges>
 
@@ -15,7 +19,7 @@ namespace cw::decide {
 class Core::State::Sieve {
  public:
   // It takes in the sightings up to `until`. The logs are whole up to `through`.
-  void sift(State& state, Nanos until, Nanos through);
+  void sift(State& state, Nanos until, Nanos through, bool is_busy);
 
  private:
   // One of the taggers' packets, as far as it has been followed.
@@ -51,7 +55,8 @@ class Core::State::Sieve {
   void take_out(Source source, Log& log, std::span<const Index> indices);
 
   State* state_ = nullptr;
-  Nanos after_ = 0;  // No gap reaches past this.
+  Nanos after_ = 0;  // No gap keeps a later packet from being vouched for.
+  bool in_shadow_ = false;
   Nanos until_ = 0;
   Nanos through_ = 0;
   std::vector<Passage> passages_;
@@ -147,7 +152,11 @@ void Core::State::Sieve::spoil_known() {
     }
   }
   for (const auto& [where, counter] : state_->counters_) {
-    counter.for_each_inside([&](uint64_t digest) { spoil(digest); });
+    counter.for_each_class([&](const Names& names, uint32_t /*count*/) { spoil(names.digest); });
+    if (in_shadow_ && !counter.may_drop() && counter.forgotten().until() > state_->now) {
+      for (Passage& passage : passages_)
+        passage.kept |= passage.is_sifted() && counter.forgotten().may_have(passage.digest, state_->now);
+    }
     for (const Recall* list : counter.lists()) {
       if (4 * list->indexed() < passages_.size()) {
         list->for_each([&](uint64_t digest) { spoil(digest); });
@@ -162,7 +171,7 @@ void Core::State::Sieve::take_out(Source source, Log& log, std::span<const Index
   const auto is_sifted = [&](size_t at) { return passages_[indices[at]].is_sifted(); };
   if (source.point < state_->chain_.size()) {
     Counter& below = state_->counter(source.point, source.instance);
-    const std::span<const Sighting> entries = log.untaken(below.recalls_until());
+    const std::span<const Sighting> entries = log.untaken(below.recalls_until(in_shadow_));
     for (size_t at = 0; at < std::min(entries.size(), indices.size()); ++at) {
       if (is_sifted(at)) below.recall_passed(entries[at], state_->now);
     }
@@ -170,11 +179,15 @@ void Core::State::Sieve::take_out(Source source, Log& log, std::span<const Index
   log.sift(indices.size(), is_sifted, until_);
 }
 
-void Core::State::Sieve::sift(State& state, Nanos until, Nanos through) {
+void Core::State::Sieve::sift(State& state, Nanos until, Nanos through, bool is_busy) {
   state_ = &state;
   through_ = state.gaps_.empty() ? through : std::min(through, state.gaps_.begin()->first - 1);
   until_ = until = std::min(until, through_);
   after_ = state.troubled_until();
+  const auto counters = state.counters_ | std::views::values;
+  in_shadow_ = is_busy && after_ > state.now && state.unsent_.empty() &&
+               std::ranges::none_of(counters, &Counter::is_branched);
+  if (in_shadow_) after_ = std::ranges::max(counters | std::views::transform(&Counter::unvouched_until));
   if (std::max(after_, state.now) >= until) return;
 
   // A copy counts if it may have come before any sighting that is due.
@@ -219,7 +232,8 @@ void Core::State::sift(Nanos through, size_t least) {
   for (auto at = logs.begin(); at->first.point == 0; ++at) sent += at->second.untaken(until).size();
   if (sent < least || std::ranges::any_of(chain_, [](const Hop& hop) { return hop.rules.rewrites; })) return;
   thread_local Sieve sieve;  // So its memory stays in the cache from one chain to the next.
-  sieve.sift(*this, until, through);
+  constexpr size_t kBusy = 1024;
+  sieve.sift(*this, until, through, sent >= kBusy);
 }
 
 }  // namespace cw::decide

@@ -27,7 +27,7 @@ Core::State::State(Chain chain, Nanos start, Caps caps)
       chain_(completed(std::move(chain))),
       caps_(caps),
       hops_below_(chain_.size() + 1),
-      teller_(chain_) {
+      teller_(chain_, caps.named) {
   for (int hop = 0; hop < std::ssize(chain_); ++hop) {
     for (const int point : chain_[hop].from) hops_below_[point] |= 1U << (hop - point);
   }
@@ -299,10 +299,12 @@ void Core::State::trace_strangers(Output& out) {
     const auto below = std::ranges::upper_bound(strangers_, where.first, {}, &Stranger::hop);
     counter.trace(own, {below, strangers_.end()});
   }
+  for (int hop = 0; teller_.is_flooded(strangers_.size()) && hop < std::ssize(chain_); ++hop)
+    count_flood(hop, std::ranges::equal_range(strangers_, hop, {}, &Stranger::hop));
   for (const Stranger& stranger : strangers_) {
     if (stranger.excused)
       out.excused.push_back({stranger.hop, stranger.seen, stranger.cause, stranger.forgot});
-    if (!stranger.excused) teller_.add(stranger, fates);
+    if (!stranger.excused && !stranger.is_counted) teller_.add(stranger, fates);
   }
   strangers_.clear();
 }

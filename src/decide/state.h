@@ -26,6 +26,8 @@ class Core::State {
   bool has_drained(Nanos time) const;
   bool idle() const;
   size_t bytes() const;
+  size_t told_bytes() const { return teller_.told_bytes(); }
+  void forget_told() { teller_.forget(now, 0); }
   void rename(const std::function<void(Names&)>& rename);
 
   // Saves only so many recalled packets of each list, and so many halves.
@@ -79,6 +81,7 @@ class Core::State {
   void share_exits(Where where, const Counter& counter);
   void warn_function_below(int link, Counter& counter);
   void trace_strangers(Output& out);
+  void count_flood(int hop, std::span<Stranger> strangers);
   void sweep(Tick& tick);
   void tell(Output& out);
 

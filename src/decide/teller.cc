@@ -32,7 +32,26 @@ Kind Teller::kind_of(const Half& missing, const Half& extra) const {
   return is_late_arrival(missing, extra) ? Kind::kDrop : Kind::kModify;
 }
 
+// A gap's count is spent only by halves, so none is counted while that may pay for it.
+bool Teller::try_to_count(const Half& half) {
+  if ((half.near_gap && excuses_.can_pay(half)) || !floods_.is_one_of_many(half)) return false;
+  floods_.count(half, half.near_gap || half.may_be_late || half.is_echo || matching_.is_near_forgotten(half));
+  return true;
+}
+
+// Whether it is missing, no tagger sent it, and nothing shows yet what became of it.
+bool Teller::is_lost_junk(const Half& half, const Fates& fates) const {
+  if (half.extra || half.entry == Id::kNone || half.paired || half.near_gap || !half.lone ||
+      std::ranges::count(chain_, Hop::kMirror, &Hop::kind) > 0)
+    return false;
+  const auto origin = fates.origin(half.entry);
+  bool is_alone = origin && !origin->packet && !origin->is_guess;
+  if (is_alone) matching_.for_rivals(half, [&](const Half& /*rival*/) { is_alone = false; });
+  return is_alone;
+}
+
 void Teller::add(Half half, Fates& fates) {
+  if (is_flooded(1) && is_lost_junk(half, fates) && try_to_count(half)) return matching_.pass_over(half);
   const Id entry = std::exchange(half.entry, Id::kNone);
   News news{};
   const Number number = matching_.add(half, news);
@@ -313,6 +332,7 @@ void Teller::tell_alone_or_altered(std::span<const Number> numbers, Sitting& sit
 }
 
 void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output& out) {
+  floods_.tell(Readings(chain_, hops), out);
   Sitting sitting{now, hops, fates, out};
   std::vector<Number> numbers;
   numbers.reserve(untold_.size());
@@ -368,6 +388,7 @@ void Teller::tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output
 void Teller::forget(Nanos now, size_t most) {
   excuses_.forget(now - kLateLimit);
   spare_.clear();
+  floods_.end_tick();
   matching_.forget(now, most, untold_.empty() ? ~Number{0} : untold_.begin()->first);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "decide/floods.h"
 #include "decide/matching.h"
-#include "decide/readings.h"
 
 namespace cw::decide {
 
@@ -12,11 +12,17 @@ namespace cw::decide {
 // first, and then by their connection. What is told beyond that number is a sequel.
 class Teller {
  public:
-  explicit Teller(const Chain& chain) : chain_(chain), matching_(chain) {}
+  Teller(const Chain& chain, size_t most_named) : chain_(chain), most_named_(most_named), matching_(chain) {}
 
   void set_rules(int hop, const Rules& rules) { chain_[hop].rules = rules; }
 
   void add(Half half, Fates& fates);
+
+  // Whether so many more halves would be too many to name.
+  bool is_flooded(size_t more) const { return size() + more > most_named_; }
+  // In place of add(), for a half that has no other. Returns false if it must be added all the same.
+  bool try_to_count(const Half& half);
+  void for_each_half(const auto& visit) const { matching_.for_each(visit); }
 
   // Names an untold extra half after `suspect`, an entry that is not proven missing. Returns whether one
   // fitted.
@@ -28,12 +34,13 @@ class Teller {
   void tell(Nanos now, std::span<const Outlook> hops, Fates& fates, Output& out);
   void forget(Nanos now, size_t most);
 
-  bool idle() const { return untold_.empty() && blocked_.empty(); }
-  bool has_news() const { return !untold_.empty(); }
+  bool idle() const { return !has_news() && blocked_.empty(); }
+  bool has_news() const { return !untold_.empty() || !floods_.empty(); }
   Nanos told_through() const;
   Place first_beside(Source tagger) const;
   size_t size() const { return matching_.size(); }
   size_t bytes() const { return matching_.bytes(); }
+  size_t told_bytes() const { return bytes() / std::max<size_t>(size(), 1) * (size() - untold_.size()); }
   void rename(const std::function<void(Names&)>& rename) { matching_.rename(rename); }
   void transfer(Archive& archive, Fates& fates, Nanos now);
 
@@ -53,6 +60,7 @@ class Teller {
     Output& out;
   };
 
+  bool is_lost_junk(const Half& half, const Fates& fates) const;
   bool is_late_arrival(const Half& a, const Half& b) const;
   bool is_ready(const Half& half, Nanos now, std::span<const Outlook> hops) const;
   Number twin_of(Number number) const;
@@ -73,7 +81,9 @@ class Teller {
   void close(Number number, Sitting& sitting);
 
   Chain chain_;
+  size_t most_named_;
   Matching matching_;
+  Floods floods_;
   GapCounts excuses_;
   std::map<Number, bool> untold_;  // Whether each has proven one more deed.
   std::vector<Kept> blocked_;

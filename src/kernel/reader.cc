@@ -58,21 +58,31 @@ void Reader::close_slot(uint32_t slot) {
 }
 
 std::vector<Reader::Traffic> Reader::take_traffic() {
-  std::vector<Traffic> traffic;
+  std::map<ChainId, Traffic> news;
   for (size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
-    if (slot.lapse.chain == 0 || slot.lapse.side != tap::Side::kIn) continue;
-    const uint64_t packets = slot.read + slot.lost;
-    if (std::exchange(slot.taken, packets) != packets || counts_[index].shed != 0)
-      traffic.push_back({slot.lapse.chain, packets, slot.lost, last_time_});
+    const uint64_t missed = std::exchange(slot.missed, 0);
+    const uint64_t packets = std::exchange(slot.read, 0) + missed;
+    if (slot.lapse.chain == 0 || (packets == 0 && counts_[index].shed == 0)) continue;
+    Traffic& most = news[slot.lapse.chain];
+    if (packets >= most.packets) most = {slot.lapse.chain, packets, missed, last_time_};
   }
-  return traffic;
+  std::vector<Traffic> all;
+  all.reserve(news.size());
+  for (auto& [chain, traffic] : news) {
+    traffic.packets += traffic_[chain].packets;
+    traffic.missed += traffic_[chain].missed;
+    all.push_back(traffic);
+  }
+  traffic_ = std::move(news);
+  return all;
 }
 
 bool Reader::drain(Sink& sink) {
   const bool closes = ring_.is_read();
+  drained_at_ = io::monotonic_now();
   if (closes) {
-    closed_at_ = io::monotonic_now();
+    closed_at_ = drained_at_;
     ring_.close();
   }
   watch_shares();
@@ -125,8 +135,9 @@ void Reader::watch_shares() {
 bool Reader::sheds(const Record& record) const {
   const bool countable = record.segment_size == 0 || record.form == Record::kDatagrams ||
                          (record.flags & (Record::kMergedTcp | Record::kMergedUdp)) != 0;
-  return shedding_ && countable && record.packets < UINT16_MAX &&
-         flooded_.contains(slots_[record.slot].lapse.chain);
+  const bool is_in_the_way = (shedding_ && flooded_.contains(slots_[record.slot].lapse.chain)) ||
+                             (last_time_ + kLongestWait < drained_at_ && counts_[record.slot].shed != 0);
+  return is_in_the_way && countable && record.packets < UINT16_MAX;
 }
 
 // Makes the records that the program's walk would have.
@@ -273,6 +284,7 @@ void Reader::tell_count(uint32_t index, uint64_t lost, Nanos time, Sink& sink) {
   Slot& slot = slots_[index];
   if (lost <= slot.lost) return;
   const uint64_t packets = lost - std::exchange(slot.lost, lost);
+  slot.missed += packets;
   __atomic_store_n(&counts_[index].told, lost, __ATOMIC_RELEASE);
   const Nanos from = std::min(std::max(slot.whole_at, counted_at_), time);
   tell_loss(slot, from, time, packets, sink);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "kernel/frames.h"
@@ -33,10 +34,12 @@ class Sink {
 // that.
 //
 // A flood's records may take seconds to work through, while other chains' pile up behind them. So when one of
-// those is about to run out of room, it only counts the records of chains that have run out already.
+// those is about to run out of room, it only counts the records of chains that have run out already. It does
+// the same with those of a chain that is shed, once they have kept the others waiting for kLongestWait.
 class Reader {
  public:
   static constexpr size_t kBatch = 256;  // Datagrams. A merged frame may take it further.
+  static constexpr Nanos kLongestWait = 250 * kMillisecond;
 
   struct Stats {
     uint64_t unlogged = 0;  // Packets.
@@ -71,7 +74,7 @@ class Reader {
   // The sink has had every packet that passed up to this time, or its lapse.
   Nanos through() const { return through_; }
 
-  // One chain's packets so far, on their way in.
+  // One chain's packets so far, on whichever side has had more since the last call.
   struct Traffic {
     ChainId chain = 0;
     uint64_t packets = 0;
@@ -95,8 +98,8 @@ class Reader {
     uint64_t lost = 0;          // What has been told of its count.
     Nanos whole_at = kLongAgo;  // The count was no higher at this time.
     std::vector<Point> points{1};
-    uint64_t read = 0;   // Packets.
-    uint64_t taken = 0;  // Those and the lost ones, at the last take_traffic().
+    uint64_t read = 0;  // Packets since the last take_traffic(), as is the next.
+    uint64_t missed = 0;
   };
 
   void watch_shares();
@@ -119,13 +122,15 @@ class Reader {
   CouldSample could_sample_;
   std::vector<Slot> slots_{kFragmentsSlot + 1};
   std::deque<uint32_t> closed_;
-  Nanos closed_at_ = kLongAgo;  // Just before the ring last was.
+  std::map<ChainId, Traffic> traffic_;  // As last taken.
+  Nanos closed_at_ = kLongAgo;          // Just before the ring last was.
   Nanos through_;
   Nanos counted_at_;   // All losses before this time have been told,
   uint64_t lost_ = 0;  // and the shared count was this.
   Nanos last_time_ = kLongAgo;
   std::set<ChainId> flooded_;  // They have run out of room since the ring was last nearly empty.
   bool shedding_ = false;
+  Nanos drained_at_ = kLongAgo;  // When this drain began.
 
   TunnelHistory tunnels_;
   std::vector<Survey*> surveys_;

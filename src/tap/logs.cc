@@ -8,6 +8,11 @@ namespace cw::tap {
 Logs::Logs(Role role, uint64_t seed, size_t budget_bytes)
     : role_(role), budget_bytes_(budget_bytes), random_(seed), boot_(random_()) {}
 
+void Logs::forget(ChainId chain) {
+  tenants_.erase(chain);
+  lapses_.forget(chain);
+}
+
 Log& Logs::begin(LogKey key, uint32_t settings_version, Nanos since, bool follows) {
   end(key);
   const LogStart start{.log = (std::max<LogId>(random_(), 2) & ~LogId{1}) | (follows ? 1 : 0),
@@ -120,16 +125,32 @@ void Logs::evict(const size_t& used, size_t limit, size_t (Log::*held)() const, 
   for (const auto& [number, list] : retired_) {
     for (const Retired& each : list) logs.push_back(each.log.get());
   }
-  std::priority_queue<std::tuple<size_t, LogId, Log*>> biggest;
+  struct Share {
+    size_t bytes = 0;
+    std::priority_queue<std::tuple<size_t, LogId, Log*>> logs;
+  };
+  std::map<std::string_view, Share> shares;
   for (Log* log : logs) {
-    if (const size_t bytes = (log->*held)(); bytes > 0) biggest.emplace(bytes, log->id(), log);
+    const size_t bytes = (log->*held)();
+    if (bytes == 0) continue;
+    const auto tenant = tenants_.find(log->key().chain);
+    Share& share = shares[tenant != tenants_.end() ? tenant->second : std::string_view()];
+    share.bytes += bytes;
+    share.logs.emplace(bytes, log->id(), log);
   }
+  std::priority_queue<std::pair<size_t, std::string_view>> biggest;
+  for (const auto& [tenant, share] : shares) biggest.emplace(share.bytes, tenant);
   while (used > limit - limit / 256) {
-    Log& log = *std::get<Log*>(biggest.top());
+    const std::string_view tenant = biggest.top().second;
+    Share& share = shares.at(tenant);
+    const auto [before, id, log] = share.logs.top();
     biggest.pop();
-    (log.*evict_one)();
+    share.logs.pop();
+    (log->*evict_one)();
     ++evictions_;
-    biggest.emplace((log.*held)(), log.id(), &log);
+    share.bytes -= before - (log->*held)();
+    share.logs.emplace((log->*held)(), id, log);
+    biggest.emplace(share.bytes, tenant);
   }
 }
 

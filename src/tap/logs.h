@@ -20,13 +20,17 @@ constexpr uint64_t number_of(LogKey key) {
 // All that one tap remembers: a log for each of its points, and its lapses.
 //
 // Three quarters of the byte budget are for details and a quarter for summaries. When either is spent,
-// the log that holds most gives up its oldest, so a flood on one chain blinds only that chain.
+// the largest log of the tenant that holds most gives up its oldest, so a flood blinds only its own chains.
 class Logs {
  public:
   // `seed` must differ at every start of a live tap, since the boot and log ids come from it.
   Logs(Role role, uint64_t seed, size_t budget_bytes = kDefaultLogBytes);
   Logs(const Logs&) = delete;
   Logs& operator=(const Logs&) = delete;
+
+  // Whose share the chain's logs take, until it is forgotten.
+  void set_tenant(ChainId chain, std::string tenant) { tenants_[chain] = std::move(tenant); }
+  void forget(ChainId chain);  // With its lapses.
 
   // Begins a log with a new id, in place of any that has this key. It lives until it is replaced or ended.
   // `follows` is for follows_another().
@@ -90,6 +94,7 @@ class Logs {
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Log>> logs_;
   std::map<uint64_t, std::vector<Retired>> retired_;
   std::deque<std::pair<Nanos, LogKey>> expiries_;
+  boost::unordered_flat_map<ChainId, std::string> tenants_;
   LapseLog lapses_;
   std::function<void(LogKey)> listener_;
   size_t detail_bytes_ = 0;

@@ -9,6 +9,7 @@ namespace cw::tap {
 namespace {
 
 constexpr Nanos kBehind = 300 * kMillisecond;
+constexpr Nanos kBehindAlone = 1500 * kMillisecond;  // For a tenant that keeps no other waiting.
 constexpr Nanos kShortestTrial = 2 * Shedder::kLookEvery;
 constexpr Nanos kMostLost = 150 * kMillisecond;
 constexpr Nanos kMemory = 300 * kMillisecond;  // Of a chain's rate.
@@ -18,7 +19,13 @@ constexpr double kOverflowing = 0.01;  // Of the packets.
 constexpr double kLeastCut = 0.9;
 constexpr double kDeepestCut = 0.5;
 constexpr Nanos kWorkOffWithin = 4 * kSecond;  // The backlog, after a cut.
-constexpr double kAcceleration = 0.03;  // After t calm seconds, the room grows by t times this a second.
+constexpr double kAcceleration = 0.03;     // After t calm seconds, the room grows by t times this a second.
+constexpr double kSpared = 0.5;            // Of the busiest tenant's need.
+constexpr Nanos kAftermath = 5 * kSecond;  // For so long a shed chain may be why the others are behind.
+constexpr double kBusy = 0.1;
+constexpr double kSlowestPace = 0.02;
+// A chain that there is room for falls no further behind in the shadow of a gap, such as its own shedding.
+constexpr Nanos kMostLostToSettle = 5 * kSecond;
 
 double seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 
@@ -28,36 +35,61 @@ bool Shedder::is_watched(const Chain& chain) const {
   return !chain.load.shed_elsewhere && !shed_.contains(chain.load.chain);
 }
 
+// Its flood goes on, and to watch it again would only add to its backlog.
+bool Shedder::is_swamped(const Chain& chain) {
+  return chain.busy > 0 && chain.load.lag > kSecond && chain.rate > std::max(kLeastRate, chain.peak / 2);
+}
+
 Shedder::Strain Shedder::measure(Nanos now, std::span<const Load> loads) {
   const Nanos step = now - looked_at_;
   double rate = 0;
+  double judged = 0;
   double lag = 0;
   double growth = 0;
   double missed = 0;
+  std::set<std::string_view> waiting;
+  bool has_one_queue = false;
+  pressed_ = false;
   for (const Load& load : loads) {
     const auto [entry, is_new] = chains_.try_emplace(load.chain);
     Chain& chain = entry->second;
     const Load last = std::exchange(chain.load, load);
     chain.seen_at = now;
-    if (!is_watched(chain)) chain.unwatched_at = now;
+    (is_watched(chain) ? chain.watched_at : chain.unwatched_at) = now;
     if (is_new || load.packets < last.packets) continue;
     const auto packets = static_cast<double>(load.packets - last.packets);
     const double time = seconds(std::max<Nanos>(load.counted_through - last.counted_through, 0));
     const double memory = seconds(kMemory / haste_);
     chain.rate = (chain.rate * memory + packets) / (memory + time);
+    chain.peak = std::max(is_watched(chain) && load.lag <= kBehind ? 0 : chain.peak, chain.rate);
+    const auto follow = [&](double& mean, Nanos amount) {
+      mean = (mean * memory + seconds(amount)) / (memory + seconds(step));
+    };
+    const Nanos grown = std::min(load.lag - last.lag, step);
+    follow(chain.busy, load.spent - last.spent);
+    follow(chain.pace, step - grown);
+    if (load.shed_elsewhere && is_swamped(chain)) chain.kept_shed |= shed_.insert(load.chain).second;
+    if (!is_swamped(chain) && std::exchange(chain.kept_shed, false)) shed_.erase(load.chain);
     if (!is_watched(chain)) continue;
     rate += chain.rate;
+    if (load.spent > 0 && now - load.lag <= chain.unwatched_at) continue;  // No cut shortens an old backlog.
+    const bool has_eased = load.spent > 0 && chain.rate < chain.peak / 2;
+    if ((load.settling || last.settling || has_eased) && load.lag < kMostLostToSettle) continue;
+    pressed_ |= !load.settling && load.lag > kBehind / 2 && chain.busy > kBusy;
+    judged += chain.rate;
+    if (load.lag > kBehind) waiting.insert(load.tenant);
+    has_one_queue |= load.spent == 0;
     lag += chain.rate * static_cast<double>(load.lag);
-    growth += chain.rate * static_cast<double>(std::min(load.lag - last.lag, step));
+    growth += chain.rate * static_cast<double>(grown);
     if (packets > 0 && chain.unwatched_at + kSecond < now)
       missed += chain.rate * static_cast<double>(load.missed - last.missed) / packets;
   }
   std::erase_if(chains_, [now](const auto& each) { return each.second.seen_at != now; });
   std::erase_if(shed_, [this](ChainId id) { return !chains_.contains(id); });
-  if (rate < 1) return {};
-  return {rate, static_cast<Nanos>(lag / rate),
-          static_cast<Nanos>((growth + missed * static_cast<double>(step)) / rate),
-          missed > kOverflowing * rate};
+  if (judged < 1) return {rate};
+  return {rate, static_cast<Nanos>(lag / judged),
+          static_cast<Nanos>((growth + missed * static_cast<double>(step)) / judged),
+          missed > kOverflowing * rate, has_one_queue || waiting.size() > 1};
 }
 
 void Shedder::look(Nanos now, std::span<const Load> loads) {
@@ -66,9 +98,12 @@ void Shedder::look(Nanos now, std::span<const Load> loads) {
   const bool was_behind = std::exchange(behind_, strain.lag > kBehind / haste_ || strain.overflows);
   lost_ = was_behind && behind_ && now > settled_at_ ? std::max<Nanos>(lost_ + strain.lost, 0) : 0;
   if (lost_ == 0) losing_since_ = now;
-  if (behind_) calm_since_ = now;
+  (behind_ ? calm_since_ : behind_since_) = now;
 
-  if ((lost_ > kMostLost / haste_ || strain.overflows) && now >= losing_since_ + kShortestTrial / haste_ &&
+  // A long backlog is worked off in uneven steps.
+  const bool loses =
+      lost_ > std::max(kMostLost / haste_, strain.lag / 4) && (strain.is_shared || strain.lag > kBehindAlone);
+  if ((loses || strain.overflows) && now >= losing_since_ + kShortestTrial / haste_ &&
       strain.rate > kLeastRate) {
     const bool has_grown = !shed_.empty() && room_ * kLeastCut > cut_to_;
     const double excess = std::min(seconds(lost_) / seconds(now - losing_since_), kDeepestCut);
@@ -91,28 +126,46 @@ void Shedder::look(Nanos now, std::span<const Load> loads) {
   }
 }
 
-// Takes from whichever tenant then has most: its smallest chain that is enough, or else its busiest.
+// Takes from whichever tenant then needs most: its smallest chain that is enough, or else its busiest.
 void Shedder::cut(double watched, Nanos now) {
   struct Tenant {
-    double rate = 0;
+    double need = 0;     // Of its watched chains,
+    double backlog = 0;  // and of those that may have put the node behind.
     std::set<std::pair<double, ChainId>> chains;
   };
+  const auto time_needed = [](const Chain& chain) { return chain.busy / std::max(chain.pace, kSlowestPace); };
+  double time = 0;
+  for (const auto& [id, chain] : chains_) time += is_watched(chain) ? time_needed(chain) : 0;
+  const double all = time > 0 ? time : watched;
   std::map<std::string_view, Tenant> tenants;
+  double excess = all * (1 - room_ / watched);
+  double most = 0;
   for (const auto& [id, chain] : chains_) {
-    if (!is_watched(chain)) continue;
-    tenants[chain.load.tenant].rate += chain.rate;
-    tenants[chain.load.tenant].chains.emplace(chain.rate, id);
+    Tenant& tenant = tenants[chain.load.tenant];
+    const double need = time > 0 ? time_needed(chain) : chain.rate;
+    if (is_watched(chain)) {
+      tenant.need += need;
+      tenant.chains.emplace(need, id);
+    } else if (now < std::max(chain.watched_at, behind_since_) + kAftermath / haste_) {
+      tenant.backlog += std::max(need, all * chain.rate / watched);
+    }
+    most = std::max(most, tenant.need + tenant.backlog);
   }
-  while (watched > room_) {
-    Tenant& busiest =
-        std::ranges::max_element(tenants, {}, [](auto& each) { return each.second.rate; })->second;
-    auto chosen = busiest.chains.lower_bound({watched - room_, 0});
-    if (chosen == busiest.chains.end()) --chosen;
-    const auto [rate, id] = busiest.chains.extract(chosen).value();
-    busiest.rate -= rate;
-    watched -= rate;
+  std::erase_if(tenants, [&](const auto& each) {
+    return each.second.chains.empty() || each.second.need + each.second.backlog < kSpared * most;
+  });
+  while (excess > 0 && !tenants.empty()) {
+    const auto busiest = std::ranges::max_element(
+        tenants, {}, [](const auto& each) { return each.second.need + each.second.backlog; });
+    Tenant& tenant = busiest->second;
+    auto chosen = tenant.chains.lower_bound({excess, 0});
+    if (chosen == tenant.chains.end()) --chosen;
+    const auto [need, id] = tenant.chains.extract(chosen).value();
+    tenant.need -= need;
+    excess -= need;
     shed_.insert(id);
     chains_.at(id).shed_at = now;
+    if (tenant.chains.empty()) tenants.erase(busiest);
   }
 }
 
@@ -126,7 +179,8 @@ void Shedder::admit(double watched, Nanos now) {
   }
   std::vector<const Chain*> waiting;
   for (const ChainId id : shed_) {
-    if (now >= chains_.at(id).shed_at + kShortestSpan) waiting.push_back(&chains_.at(id));
+    const Chain& chain = chains_.at(id);
+    if (now >= chain.shed_at + kShortestSpan && !is_swamped(chain)) waiting.push_back(&chain);
   }
   std::ranges::stable_sort(
       waiting, {}, [&](const Chain* chain) { return std::pair(demands[chain->load.tenant], -chain->rate); });

@@ -11,7 +11,9 @@
 namespace cw::tap {
 
 // Chooses the chains that go unwatched while a tap or a verifier has more packets than time. One missing
-// packet spoils a block, so it sheds whole chains for seconds, and those of the busiest tenant first.
+// packet spoils a block, so it sheds whole chains for seconds, and those of the busiest tenant first. That is
+// the one that needs most time, or where time is not measured, has most packets. A tenant that is under half
+// as busy is spared.
 //
 // Only a backlog that keeps growing is overload. One that a pause or a failover left is worked off whole.
 // It reads no clock. journal/shedding.md has the reasons for its figures.
@@ -31,6 +33,8 @@ class Shedder {
     Nanos counted_through = 0;
     Nanos lag = 0;                // How long its packets wait for this node.
     bool shed_elsewhere = false;  // At another node's wish.
+    Nanos spent = 0;              // On its packets, by a node that gives each tenant its turns.
+    bool settling = false;        // Those at hand are dearer than the later ones will be.
   };
 
   // A cut leaves so much of what the node seemed able to watch. A node whose queue is short must look and
@@ -43,15 +47,22 @@ class Shedder {
   void look(Nanos now, std::span<const Load> loads);
 
   const std::set<ChainId>& shed() const { return shed_; }
+  // A watched chain is short of time, so the backlog of one that is shed or settling should wait.
+  bool is_pressed() const { return pressed_; }
 
  private:
   struct Chain {
     Load load;  // Its tenant is valid only during a look.
     double rate = 0;
+    double peak = 0;  // Of its rate, since it last kept up.
+    double busy = 0;  // The seconds that it takes in a second,
+    double pace = 1;  // and those of its traffic that it gets through.
     Nanos seen_at = 0;
     Nanos shed_at = kLongAgo;
     Nanos admitted_at = kLongAgo;
     Nanos unwatched_at = kLongAgo;  // The last look that found it so.
+    Nanos watched_at = kLongAgo;
+    bool kept_shed = false;  // Another node chose it, and this one has yet to work off its backlog.
   };
 
   // Of the watched chains, weighted by their rates.
@@ -60,9 +71,11 @@ class Shedder {
     Nanos lag = 0;
     Nanos lost = 0;  // The ground since the last look. Missed packets count as their share of that time.
     bool overflows = false;
+    bool is_shared = false;  // More than one tenant waits, or may soon.
   };
 
   bool is_watched(const Chain& chain) const;
+  static bool is_swamped(const Chain& chain);
   Strain measure(Nanos now, std::span<const Load> loads);
   void cut(double watched, Nanos now);
   void admit(double watched, Nanos now);
@@ -78,7 +91,9 @@ class Shedder {
   Nanos losing_since_ = 0;       // Since then it has been behind, and has lost `lost_`.
   Nanos lost_ = 0;
   Nanos calm_since_ = 0;
+  Nanos behind_since_ = 0;
   bool behind_ = false;
+  bool pressed_ = false;
 };
 
 }  // namespace cw::tap

@@ -158,6 +158,7 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   chain.new_fragment_ids = settings.new_fragment_ids();
   chain.has_offloads = has_kernel_tap(settings);
   chain.in_kernel = !place.points[0].empty();
+  logs_.set_tenant(chain.id, settings.tenant());
   logs_.lapses().set_in_kernel(chain.id, chain.in_kernel);
   if (is_seamless) std::ranges::for_each(logs_of(chain), &Log::set_seamless);
   return chain;
@@ -171,7 +172,7 @@ void Tap::remove_chain(ChainId id, Nanos now) {
 }
 
 void Tap::forget(ChainId id) {
-  logs_.lapses().forget(id);
+  logs_.forget(id);
   pulls_.forget(id);
 }
 

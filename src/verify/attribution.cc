@@ -208,10 +208,11 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   const Marks marks = found.envelope ? *found.envelope >> tap::Steering::kMarksAt |
                                            layout_.selected_before(found.seen.source.point)
                                      : Layout::kAnyPacket;
+  const uint32_t packets = std::max(found.counted, 1U);
   Finding finding{.kind = found.kind,
-                  .packets = is_sequel ? 0U : 1U,
+                  .packets = is_sequel ? 0 : packets,
                   .where = layout_.where(found.kind, found.hop, found.last_hop, back, marks),
-                  .sequels = is_sequel ? 1U : 0U};
+                  .sequels = is_sequel ? packets : 0};
   // Among copies on a link, nothing says which instance's it was.
   const bool has_instance =
       found.seen.source.point <= found.hop + 1 && (found.sure || Layout::is_function(found.hop));
@@ -237,6 +238,7 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
     add_way_back(found.kind, found.hop);
     for (const decide::Finding::Other& other : found.others) add_way_back(other.kind, other.hop);
   }
+  if (found.counted > 0) return add_flood(found, std::move(finding));
   if (Layout::is_function(found.hop) && found.kind != Kind::kReroute)
     finding.explained_by = recovery_.lacks(found.hop, found.seen.connection);
   if (found.kind == Kind::kDrop && !Layout::is_function(found.hop))
@@ -249,6 +251,12 @@ void Attribution::add(const decide::Finding& found, bool is_sequel) {
   if (found.sure || found.kind == Kind::kInject || !may_be_any_connections(found)) return;
   findings_.back().packet.reset();
   findings_.back().needs_name = false;
+}
+
+void Attribution::add_flood(const decide::Finding& found, Finding finding) {
+  Notes& notes = strays_.with_findings(found.from, found.to);
+  notes.extras += found.kind == Kind::kInject ? found.counted : 0;
+  notes.add(std::move(finding));
 }
 
 // An injected packet is named as it appeared. Any other is named as the tagger sent it, or not at all.

@@ -59,6 +59,7 @@ class Attribution {
   void add(const decide::Finding& found, bool is_sequel);
   bool was_lost_in_queue(const decide::Finding& drop);
   void add_excused(const decide::Extra& extra);
+  void add_flood(const decide::Finding& found, Finding finding);
   void add_sent(const decide::Extra& extra);
   bool try_to_place(LooseFinding& loose, const decide::Core& core);
   bool may_be_any_connections(const decide::Finding& found) const;

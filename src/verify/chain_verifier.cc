@@ -114,6 +114,9 @@ struct ChainVerifier::Parts {
     decide::Output output;
     core->advance(output, kWorthSifting);
     if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end.hi);
+    for (const auto* list : {&output.findings, &output.sequels}) {
+      if (std::ranges::any_of(*list, &decide::Finding::counted)) flooded_at = core->now();
+    }
     std::ranges::copy(recovery.take_unchecked(core->now()), std::back_inserter(output.excused));
     const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead().tagger);
     Nanos unnamed_from = kForever;
@@ -218,6 +221,7 @@ struct ChainVerifier::Parts {
   size_t last_sender = 0;
   recover::Bounds logs_end{kForever, kForever};
   Nanos found_at = kLongAgo;
+  Nanos flooded_at = kLongAgo;
   Nanos unsaved_lapse = kForever;  // When the earliest began whose record is in no checkpoint.
   bool unfinished = false;
   bool must_save = false;
@@ -383,6 +387,12 @@ bool ChainVerifier::idle() const {
 }
 
 Nanos ChainVerifier::worked_through() const { return parts_->recovery.through(); }
+
+bool ChainVerifier::is_settling() const {
+  const std::optional<decide::Core>& core = parts_->core;
+  return core && core->now() < std::max(core->troubled_until(), parts_->flooded_at) + kSecond;
+}
+
 size_t ChainVerifier::backlog() const { return parts_->recovery.backlog(); }
 
 // The queues have as much again of room to grow.
@@ -392,6 +402,12 @@ size_t ChainVerifier::bytes_held() const {
   for (const auto& entry : parts.entries) untimed += entry->assembler.untimed_packets();
   return parts.recovery.bytes_held() + (parts.core ? parts.core->bytes() : 0) +
          2 * (untimed * (sizeof(recover::Trace) + sizeof(Block*)) + open_blocks() * sizeof(Block));
+}
+
+size_t ChainVerifier::told_bytes() const { return parts_->core ? parts_->core->told_bytes() : 0; }
+
+void ChainVerifier::forget_told() {
+  if (parts_->core) parts_->core->forget_told();
 }
 
 void ChainVerifier::note_idle(Nanos until, std::optional<Nanos> wall_offset) {

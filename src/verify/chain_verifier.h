@@ -116,10 +116,15 @@ class ChainVerifier {
   Nanos complete_through() const;     // Every block that left the chain before this has its verdict.
   Nanos worked_through() const;       // It has worked through all logs this far.
   Nanos found_at() const;             // No finding, told or not, rests on later logs.
+  bool is_settling() const;           // It is beside a gap or in a flood of junk, where packets cost most.
   bool idle() const;                  // Nothing is half done, so only new runs can bring a verdict.
   size_t backlog() const;             // Packets read and not yet dealt into blocks.
   size_t bytes_held() const;          // Roughly, in what grows with the traffic.
   size_t open_blocks() const;         // Those that await a verdict.
+
+  // As in decide::Core.
+  size_t told_bytes() const;
+  void forget_told();
 
   Feedback take_feedback(size_t tagger);
   std::vector<Explanation> take_explanations();

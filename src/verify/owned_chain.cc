@@ -362,6 +362,7 @@ void OwnedChain::on_runs(size_t point, std::vector<tap::Run> runs, Nanos offset)
     packets_ += run.sightings.size();
     host_.counters.packets += run.sightings.size();
     unworked_packets_ += run.count;
+    if (feeds_.is_tagger(point)) sent_packets_ += run.count;
     if (heavy_) heavy_->waiting += run.sightings.size();
   }
   give([=, runs = std::move(runs), errors = std::move(errors)](ChainVerifier& verifier) mutable {
@@ -432,7 +433,7 @@ std::vector<OwnedChain::PlacedLapse> OwnedChain::take_lapses(size_t point) {
       tap_overloaded_at_ = std::max(tap_overloaded_at_, std::min(lapse.to + offset, now));
       return;
     }
-    if (lapse.kind == kUnlogged && feeds_.is_exit(point)) unlogged_packets_ += lapse.packets;
+    if (lapse.kind == kUnlogged && feeds_.is_tagger(point)) sent_packets_ += lapse.packets;
     PlacedLapse* last = shed_ && lapse.kind == kUnlogged && !lapses.empty() ? &lapses.back() : nullptr;
     if (last == nullptr || last->lapse.kind != kUnlogged || last->lapse.chain != lapse.chain ||
         last->offset != offset || lapse.from < last->lapse.from ||
@@ -477,7 +478,10 @@ void OwnedChain::work() {
       });
   if (clock_jumped_) return rewind();
   if (heavy_) return step_aside();
-  end_step(advance(*verifier_, host_.runtime, kLongestStep));
+  const Nanos began = host_.runtime.now();
+  std::vector<Verdict> verdicts = advance(*verifier_, host_.runtime, kLongestStep);
+  spent_ += host_.runtime.now() - began;
+  end_step(std::move(verdicts));
 }
 
 void OwnedChain::on_queued() {
@@ -492,9 +496,11 @@ void OwnedChain::make_heavy() {
 
 void OwnedChain::step_aside() {
   watch_memory(heavy_->backlog + heavy_->waiting);
+  if (heavy_->bytes > 0) count_memory(heavy_->bytes + heavy_->waiting * sizeof(Sighting));
   if (heavy_->away) return;
   // A shed chain's backlog is late already, and would make the others late too.
-  if (shed_ && host_.side_threads.has_waiting()) return stir();
+  heavy_->yields = (shed_ && host_.side_threads.has_waiting()) || ((shed_ || was_shed_) && host_.is_pressed);
+  if (heavy_->yields) return stir();
   if (list_->outbox().unsaved_bytes() > kEnoughUnsavedBytes) {
     heavy_->saving_since = std::min(heavy_->saving_since, host_.runtime.now());
     return host_.runtime.now() < heavy_->saving_since + kLongestWaitToSave ? stir() : set_aside();
@@ -523,6 +529,7 @@ void OwnedChain::step_aside() {
         heavy_->away = false;
         heavy_->backlog = verifier_->backlog();
         if (step->took >= kLongestStep) make_heavy();
+        spent_ += step->took;
         end_step(std::move(step->verdicts));
       });
 }
@@ -543,6 +550,8 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
   }
   const bool unfinished = verifier_->unfinished() || bytes_at_most(verdicts) >= Outbox::kBatchBytes;
   emit(std::move(verdicts));
+  settling_ = verifier_->is_settling();
+  was_shed_ = shed_ || (was_shed_ && settling_);
   const bool got_further =
       std::exchange(worked_through_, verifier_->worked_through()) < verifier_->worked_through();
   if (logs_ended_at_ < kForever && !unfinished) {
@@ -575,9 +584,10 @@ void OwnedChain::end_step(std::vector<Verdict> verdicts) {
     for (const Input& input : heavy_->inputs) input(*verifier_);
     heavy_.reset();
   }
-  // A light chain holds mostly packets in flight, so it would skip again and again and free nothing.
-  count_memory(heavy_ ? bytes : 0);
-  if (host_.memory.must_give_up() == settings_.id()) return give_up_memory();
+  // A light chain counts while it has something to forget. Its packets in flight would be back after a skip.
+  if (heavy_) heavy_->bytes = bytes;
+  count_memory(heavy_ || verifier_->told_bytes() >= kMemoryGrain ? bytes : 0);
+  if (heavy_ && host_.memory.must_give_up() == settings_.id()) return give_up_memory();
   idle_ = !more && !heavy_ && !next_path_ && !saved_check_ && feeds_.are_all_wanted() && verifier_->idle();
   forgets_at_ =
       bytes >= kMemoryGrain || history_.has_earlier() ? host_.runtime.now() + kForgetEvery : kForever;
@@ -593,6 +603,12 @@ void OwnedChain::count_memory(size_t bytes) {
 
 // What piles up while a tap is away can be read again when it is back.
 void OwnedChain::give_up_memory() {
+  if (!heavy_ || heavy_->bytes == 0) {
+    give([](ChainVerifier& verifier) { verifier.forget_told(); });
+    return count_memory(0);
+  }
+  // Only a checkpoint keeps what it has found and not yet told, so it is counted again when its step ends.
+  if (away()) return count_memory(0);
   if (!feeds_.all_give(host_.runtime.now())) return set_aside();
   skip_backlog("has more than its tenant's share of memory");
 }
@@ -656,12 +672,14 @@ void OwnedChain::tend(Nanos now) {
 
 void OwnedChain::watch_backlog(Nanos now) {
   // Waits for packets that may yet come can also keep a chain far behind, and those end in verdicts.
-  const bool overworked = (away() || backed_up_ || !reading_) && feeds_.all_give(now);
+  const bool overworked =
+      (away() || (heavy_ && heavy_->yields) || backed_up_ || !reading_) && feeds_.all_give(now);
   if (catch_up_.hopeless(now, decided_through(), overworked)) return skip_backlog("cannot catch up");
   list_->set_wasted(catch_up_.wasted() / kSecond, decided_through());
 }
 
-// What has yet to come from a tap is that tap's to answer for, so the lag counts only up to the slowest.
+// What has yet to come from a tap is that tap's to answer for, so the lag counts only up to the slowest. Only
+// what its taggers sent counts as its packets, so that junk cannot get a quiet chain shed.
 std::optional<tap::Shedder::Load> OwnedChain::load() const {
   if ((resting_ && !shed_) || worked_through_ <= kLongAgo) return std::nullopt;
   if (!std::ranges::all_of(taps_of(settings_), [](const pb::Tap* tap) { return in_kernel(*tap); }))
@@ -670,10 +688,12 @@ std::optional<tap::Shedder::Load> OwnedChain::load() const {
   const bool keeps_up = idle_ || worked_through_ >= offered;
   return {{.chain = settings_.id(),
            .tenant = tenant(),
-           .packets = packets_ + unlogged_packets_,
-           .counted_through = feeds_.through(),
+           .packets = sent_packets_,
+           .counted_through = feeds_.through(0),
            .lag = keeps_up ? 0 : offered - worked_through_,
-           .shed_elsewhere = is_shed_by_a_tap()}};
+           .shed_elsewhere = is_shed_by_a_tap(),
+           .spent = spent_,
+           .settling = settling_}};
 }
 
 bool OwnedChain::is_shed_by_a_tap() const {

@@ -52,6 +52,7 @@ class OwnedChain final : private TapLink::Reader {
     Alarm& fold_alarm;  // Has the chains work that `folds` has woken.
     // Past this, settings may have changed unheard of, and what they now allow must not be accused.
     Nanos lease_end = kForever;
+    bool is_pressed = false;  // As in tap::Shedder.
   };
 
   OwnedChain(Host& host, std::span<const pb::Chain> earlier, const pb::Chain& settings, uint32_t group,
@@ -129,7 +130,9 @@ class OwnedChain final : private TapLink::Reader {
     std::vector<Input> inputs;
     size_t backlog = 0;  // As ChainVerifier::backlog(), when the verifier was last seen.
     size_t waiting = 0;  // The exit's packets among the inputs.
+    size_t bytes = 0;    // Held after its last step as a heavy chain.
     bool away = false;
+    bool yields = false;            // It lets the watched chains go first.
     Nanos saving_since = kForever;  // Its next step waits for the ledger to take the verdicts that it has.
   };
 
@@ -213,7 +216,10 @@ class OwnedChain final : private TapLink::Reader {
   size_t counted_bytes_ = 0;       // In the host's `memory`.
   uint64_t first_sequence_ = 0;    // Of its verdicts.
 
-  uint64_t unlogged_packets_ = 0;       // At its exits.
+  uint64_t sent_packets_ = 0;  // By its taggers, logged or not.
+  Nanos spent_ = 0;            // In steps.
+  bool settling_ = false;
+  bool was_shed_ = false;               // Since it was last settled.
   Nanos worked_through_ = kLongAgo;     // As of `verifier_`'s last step.
   Nanos tap_overloaded_at_ = kLongAgo;  // When one last said so.
 

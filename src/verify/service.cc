@@ -142,6 +142,7 @@ void VerifierService::shed_overload() {
   });
   const size_t before = shedder_.shed().size();
   shedder_.look(now, loads);
+  host_.is_pressed = shedder_.is_pressed();
   if (shedder_.shed().size() > before)
     spdlog::warn("it is overloaded, so {} chains go unwatched", shedder_.shed().size());
   for_each_chain(chains_,

@@ -218,6 +218,28 @@ TEST_F(WatcherTest, AFloodsBacklogIsShedOnlyForAChainThatNeedsTheRoom) {
   }
 }
 
+TEST_F(WatcherTest, H904_AShedChainsBacklogIsOnlyCounted) {
+  for (const ChainId id : {1, 2}) watcher->set_chain(chain(id, {"a:tx:4789"}, {"a:rx:4789"}));
+  for (int i = 0; i < 1000; ++i) send(udp_frame(in_vxlan(numbered_frame(i), 1)));
+  const Packet neighbours = in_vxlan(numbered_frame(1), 2);
+  send(udp_frame(neighbours));
+  std::this_thread::sleep_for(std::chrono::nanoseconds(2 * Reader::kLongestWait));
+  watcher->set_shed(1, true);
+  drain();
+  EXPECT_THAT(sink.got[0], testing::ElementsAre(neighbours));
+  EXPECT_EQ(sink.unlogged(1), 1000);
+}
+
+TEST_F(WatcherTest, H908_WhatAFunctionSendsIsItsChainsLoad) {
+  watcher->set_chain(chain(1, {"a:rx"}, {"a:tx"}));
+  for (const uint64_t so_far : {100, 200}) {
+    for (int i = 0; i < 100; ++i) send(numbered_frame(i));
+    drain();
+    EXPECT_THAT(watcher->take_traffic(),
+                testing::ElementsAre(testing::Field(&Reader::Traffic::packets, so_far)));
+  }
+}
+
 // The process reads nothing meanwhile, as if it were paused.
 TEST_F(WatcherTest, Open_N642_AFloodCostsABulkyChainNoRecords) {
   start(1 << 18);

@@ -118,6 +118,19 @@ TEST(Logs, AFloodEvictsOnlyItsOwnChain) {
   EXPECT_GT(flooded.oldest_run(), 400);
 }
 
+TEST(Logs, H906_AFloodOnManyChainsEvictsOnlyItsOwnTenant) {
+  Logs logs(Role::kExit, 1, 1 << 20);
+  logs.set_tenant(1, "quiet");
+  Log& quiet = logs.begin({1}, 1, 0);
+  fill(quiet, 5, 0);
+  for (ChainId chain = 2; chain < 100; ++chain) {
+    logs.set_tenant(chain, "flooder");
+    fill(logs.begin({chain}, 1, 0), 4, 0);
+  }
+  EXPECT_GT(logs.evictions(), 200);
+  EXPECT_EQ(quiet.oldest_run(), 0);
+}
+
 TEST(Logs, SummariesOutliveDetailsButAreBoundedToo) {
   constexpr size_t kBudget = 1 << 20;
   Logs logs(Role::kWitness, 1, kBudget);

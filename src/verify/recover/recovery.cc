@@ -14,6 +14,8 @@ constexpr size_t kPacketsAtOnce = 4096;  // Of each point.
 
 // A point is recovered no further ahead of the others, so a backlog waits as runs and not in the core.
 constexpr Nanos kLead = kSecond;
+// With so many more packets in the core than the taggers can account for, it is only a tick ahead.
+constexpr decide::Place kMostAhead = 16'384;
 
 constexpr Nanos kLongestReplay = 10 * kSecond;
 
@@ -208,8 +210,8 @@ bool Recovery::advance(decide::Core& core) {
       core, std::ranges::min(sources_ | std::views::take(taggers()) | std::views::transform(read_through)));
 
   bool moved = false;
-  const Nanos lead = through() + seam_error_ + kLead;  // The slowest log's cursor is always within it.
-  for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, lead, core);
+  const Nanos slowest = through() + seam_error_;
+  for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, slowest, core);
 
   while (is_renaming() && overlap_is_over()) rename({versions_.back().key}, core);
 
@@ -228,9 +230,13 @@ bool Recovery::advance(decide::Core& core) {
 }
 
 // Returns whether it did anything that may let another call do more.
-bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
+bool Recovery::work_on(Source& source, Nanos slowest, decide::Core& core) {
   PointLog& log = source.log;
   const bool waited = std::exchange(source.waits_for_below, false);
+  const auto in_core = [&](const Source& each) { return core.added(each.id) - core.taken(each.id); };
+  decide::Place most_ahead = kMostAhead;
+  for (const Source& tagger : sources_ | std::views::take(taggers()))
+    most_ahead += in_core(tagger) + static_cast<decide::Place>(tagger.log.packets());
   size_t packets = 0;
   bool moved = false;
   for (source.held_back = false;; moved = true) {
@@ -238,6 +244,7 @@ bool Recovery::work_on(Source& source, Nanos lead, decide::Core& core) {
     if (source.id.point == 0) note_sent_starts(source);
     source.rebuilder.catch_up(log.cursor_time());
     if (log.runs().empty()) break;
+    const Nanos lead = slowest + (in_core(source) < most_ahead ? kLead : decide::kTick);
     const bool is_wanted =
         log.cursor_time() <= lead || waited || std::ranges::any_of(source.above, &Source::waits_for_below);
     source.held_back = packets >= kPacketsAtOnce || !is_wanted;

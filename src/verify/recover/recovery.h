@@ -293,7 +293,7 @@ class Recovery {
   static std::pair<RunId, size_t> first_not_taken(const Source& source, const decide::Core& core);
 
   Source* find(decide::Source id);
-  bool work_on(Source& source, Nanos lead, decide::Core& core);
+  bool work_on(Source& source, Nanos slowest, decide::Core& core);
   Version& version_of(uint32_t version);
   Version& version_of(const PointLog::Life& life) { return version_of(life.start.settings_version); }
   const packet::FieldCode& code_of(uint32_t key);

@@ -103,9 +103,11 @@ TEST(LightChains, Open_K59_CountTowardTheLimitTogether) {
   for (size_t chain = 0; chain < kChains; ++chain) rig.silence(chain);
   rig.finish();
   for (size_t chain = 0; chain < kChains; ++chain) EXPECT_THAT(rig.audit_of(chain).wrong, testing::IsEmpty());
+  EXPECT_EQ(rig.verifier_stats().backlogs_skipped, 0);
   const size_t with_verifier = heap_bytes();
   rig.verifier().kill();
   const size_t held = with_verifier - heap_bytes();
+  EXPECT_LT(held, 2 * kShared);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(held, kShared), "");
 }
 

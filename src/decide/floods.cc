@@ -1,0 +1,74 @@
+#include "decide/floods.h"
+
+#include <ranges>
+
+#include "decide/state.h"
+
+namespace cw::decide {
+
+void Floods::count(const Half& half, bool is_sequel) {
+  const Sort sort{half.hop, half.extra, half.seen.source, half.clue, half.clue_hop, half.lone, is_sequel};
+  auto& [all, packets] = counts_.try_emplace(sort, half).first->second;
+  all.seen.lo = std::min(all.seen.lo, half.seen.lo);
+  all.seen.hi = std::max(all.seen.hi, half.seen.hi);
+  all.from = std::min(all.from, half.from);
+  all.to = std::max(all.to, half.to);
+  all.may_be_late |= half.may_be_late;
+  all.lone &= half.extra;  // Nobody has waited to see where a missing one turns up.
+  ++packets;
+}
+
+void Floods::tell(const Readings& readings, Output& out) {
+  for (const auto& [sort, count] : std::exchange(counts_, {})) {
+    Finding finding = sort.extra ? readings.of_extra(count.all) : readings.of_missing(count.all);
+    finding.beside.reset();
+    finding.sure = finding.named = false;
+    finding.counted = count.packets;
+    (sort.is_sequel ? out.sequels : out.findings).push_back(std::move(finding));
+  }
+}
+
+// A stranger's other half can only be an entry that is inside a hop or already missing: one with its bytes,
+// or one of its connection in its own hop. So one stranger is kept for each such entry, and all the rest are
+// deeds by themselves. The latest are kept, since they fit every entry that an earlier one does.
+void Core::State::count_flood(int hop, std::span<Stranger> strangers) {
+  // Its link's half may be among the counted.
+  for (Stranger& stranger : strangers) stranger.is_echo = stranger.at_mirror;
+  if (strangers.size() <= Floods::kNamed || std::ranges::all_of(strangers, &Stranger::excused)) return;
+
+  boost::unordered_flat_map<uint64_t, uint32_t> by_bytes;
+  boost::unordered_flat_map<uint64_t, uint32_t> by_connection;
+  const auto connection_of = [&](const Names& names) {
+    return chain_[hop].rules.rewrites ? 0 : names.connection;
+  };
+  const auto can_reach = [&](int other) { return chain_[other].from.front() <= hop; };
+  const auto want_bytes = [&](const Names& names, uint32_t count) {
+    by_bytes[names.digest] += count;
+    if (names.family != names.digest) by_bytes[names.family] += count;
+  };
+  for (const auto& [where, counter] : counters_) {
+    if (!can_reach(where.first)) continue;
+    counter.for_each_class([&, is_own = where.first == hop](const Names& names, uint32_t count) {
+      want_bytes(names, count);
+      if (is_own) by_connection[connection_of(names)] += count;
+    });
+  }
+  teller_.for_each_half([&](const Half& half) {
+    if (half.budget == 0 &&
+        (half.extra ? chain_[half.hop].kind == Hop::kMirror && !half.is_echo : can_reach(half.hop)))
+      want_bytes(half.names, 1);
+  });
+
+  const auto take = [](auto& wanted, uint64_t key) {
+    const auto found = wanted.find(key);
+    return found != wanted.end() && found->second > 0 && found->second-- > 0;
+  };
+  for (Stranger& stranger : strangers | std::views::reverse) {
+    const Names& names = stranger.names;
+    stranger.is_counted = !stranger.excused && !stranger.was_lost && !take(by_bytes, names.digest) &&
+                          !take(by_bytes, names.family) && !take(by_connection, connection_of(names)) &&
+                          teller_.try_to_count(stranger);
+  }
+}
+
+}  // namespace cw::decide

@@ -1,0 +1,61 @@
+// A busy chain is sifted in the shadow of a great gap, and loses none of that shadow's caution by it.
+#include <gmock/gmock.h>
+
+#include "decide/core.h"
+
+namespace cw::decide {
+namespace {
+
+// One link, which carries 100,000 packets a second once both its taps are back.
+class BusyShadow : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr Nanos kBack = kSecond;
+  static constexpr Nanos kApart = 10 * kMicrosecond;
+
+  BusyShadow() {
+    for (const uint8_t point : {0, 1})
+      core_.add({.source = {point}, .from = 1, .to = kBack, .count = 1'000'000});
+  }
+
+  static Sighting seen(Nanos sent, Nanos time) {
+    const uint64_t name = sent * 0x9e37'79b9'7f4a'7c15;
+    return {{name, name}, time, time};
+  }
+
+  // At the end, the packet that was sent at `again` comes out once more.
+  void run_to(Nanos end, std::optional<Nanos> again = std::nullopt) {
+    while (now_ < end) {
+      std::vector<Sighting> sightings;
+      for (const Nanos until = now_ + kTick; now_ < until;)
+        now_ += kApart, sightings.push_back(seen(now_, now_));
+      core_.add({0}, sightings);
+      if (again && now_ == end) sightings.push_back(seen(*again, now_));
+      core_.add({1}, sightings);
+      for (const uint8_t point : {0, 1}) core_.reach({point}, now_);
+      core_.advance(out_, 1);
+    }
+  }
+
+  Core core_{Chain(1), 0, {.inside = GetParam()}};
+  Nanos now_ = kBack;
+  Output out_;
+};
+
+INSTANTIATE_TEST_SUITE_P(WithNamesOrFilters, BusyShadow, testing::Values(400'000, 20'000));
+
+TEST_P(BusyShadow, H907_APacketThatFollowsItsUnloggedTwinIsNotAccused) {
+  run_to(kBack + 3200 * kMillisecond, kBack + 2 * kSecond);
+  run_to(kBack + 4 * kSecond);
+  EXPECT_THAT(out_.findings, testing::IsEmpty());
+  EXPECT_THAT(out_.sequels, testing::IsEmpty());
+  EXPECT_THAT(out_.excused, testing::SizeIs(1));
+}
+
+TEST_P(BusyShadow, H907_AnInjectionJustAfterItIsTold) {
+  run_to(kBack + 3200 * kMillisecond, 1);
+  run_to(kBack + 4 * kSecond);
+  EXPECT_THAT(out_.findings, testing::ElementsAre(testing::Field(&Finding::kind, Kind::kInject)));
+}
+
+}  // namespace
+}  // namespace cw::decide
