@@ -1,9 +1,9 @@
 # H901: A link that injects 51 Mbit/s of junk gets a quiet chain shed, and packets that are dropped meanwhile get no finding (U5).
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 
 **Promise.** Promise 4: "flooding a tap ... hides nothing". The manual admits this only of "A tenant's own flood".
 
@@ -14,6 +14,8 @@ The verifier orders all taps to shed the chain, and none of 18 drops on another 
 
 **Runs.** 2 of 2. The control passed. **A regression:** in one run 207f277 told all 18 drops, and all the junk.
 
-**Fix.** Past a budget, only count a hop's extra packets that match nothing, and keep watching the tagger's packets.
+**Fix.** Past 8,192 named packets, the core [only counts junk](../who-pays-for-a-flood.md), also if a later link drops it. A verifier takes only what the taggers sent for a chain's packets.
 
-**Test.** `tests/finds/stress/junk_sheds_chain_and_hides_drops.py`, which is expected to fail.
+**Test.** `Junk.H901_*`. The tester's script then told all 18 drops and all 999,005 injected packets. Just before the fix it told no drop and 131,283.
+
+**Cost.** Most of a flood's packets have no connection in their finding. Junk still costs about 6 us a packet on a loaded machine, and more than a server can watch still costs that chain its coverage ([K56](K56-overload-collapses.md)).

@@ -1,9 +1,9 @@
 # H904: One tenant's 3 s flood of merged frames with tiny segments delays another tenant's verdicts by several seconds (K85).
 
-Status: open
+Status: fixed
 Class: LATE
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 
 **Promise.** Promise 9: "one tenant's flood does not delay another's verdicts".
 
@@ -15,6 +15,8 @@ The same bytes with a segment size of 1,500 leave them at 0.9 s.
 
 **Runs.** 2 of 2, at 8.0 and 7.7 s. The control passed. 207f277 was not run.
 
-**Fix.** Only count the waiting records of a chain that the tap has shed.
+**Fix.** A tap only counts the records of a shed chain once they are 250 ms old.
 
-**Test.** `tests/finds/stress/tiny_segments_delay_neighbour.py`, which is expected to fail.
+**Test.** `WatcherTest.H904_AShedChainsBacklogIsOnlyCounted`. In the tester's script the neighbour's slowest verdict then took 1.6 s. [K85](K85-flood-delays-neighbours.md) has the other floods.
+
+**Cost.** The flooding chain loses those packets' coverage too.

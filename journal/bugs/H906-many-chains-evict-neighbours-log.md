@@ -1,9 +1,9 @@
 # H906: While the verifier is down, a tenant's flood on many chains pushes a smaller tenant's log out of the taps, so that tenant's drops are never told.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 
 **Promise.** Promise 9, "Tenants are apart", and promise 4. docs/tap-protocol.md admits that "the log that holds most gives up its oldest", but not that this may be another tenant's.
 
@@ -14,6 +14,8 @@ b's blocks read `no_evidence` and `tap_blind`, and none of its 12 drops is told.
 
 **Runs.** 2 of 2. The control passed. 207f277 was not run.
 
-**Fix.** Evict from the largest log of the tenant that holds most, as `MemoryShares` does in the verifier.
+**Fix.** The largest log of the tenant that holds most gives up its oldest run.
 
-**Test.** `tests/finds/stress/many_chains_evict_neighbours_log.py`, which is expected to fail.
+**Test.** `Logs.H906_AFloodOnManyChainsEvictsOnlyItsOwnTenant`. The tester's script then told all 12 drops.
+
+**Cost.** None.

@@ -1,9 +1,9 @@
 # H907: After one burst of a second, a busy chain that was wholly watched is shed again and again for good, and its drops go untold.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 
 **Promise.** docs/operations.md, Overload: a server sheds when it "gets more packets than it can watch", and a chain "comes back when there seems to be room".
 
@@ -18,6 +18,10 @@ A neighbour's flood can start it too: in one run a chain of 250,000 packets/s wa
 The three of them that printed why had been shed. In a sixth, a control at 180,000, the chain was shed with no burst and lost all 15 drops, though it had needed 29% of a core. So something smaller can start it; what did was not traced.
 207f277 was not shed in one run, but told 1,895 drops in all for the 15, which was not traced.
 
-**Fix.** Let a returning chain's lag grow for as long as its shadow lasts before judging it, or sift in a shadow whose packets are doubted anyway.
+**Fix.** We measured the shadow at about seven times the usual cost. A busy chain is now sifted there, and may lose 5 s there before it is judged. A backlog from before a cut, or from a burst that is over, causes no cut.
+What started the cycle with no burst was a stall of half a second, so a tenant that keeps no other waiting may now be 1.5 s behind. [The attempts](../who-pays-for-a-flood.md).
 
-**Test.** `tests/finds/stress/one_burst_sheds_chain_for_good.py`, which is expected to fail.
+**Test.** `VerifierShedding.H907_*`. `BusyShadow.H907_*` check that sifting there accuses nobody falsely. Our machine was too loaded for the tester's 300,000 packets/s, so we ran its script at 180,000, with the drops 25 s after the burst.
+That told 6 of 15 with half the fix, and 15 with all of it. The burst itself still cost 26 s of coverage ([K56](K56-overload-collapses.md)).
+
+**Cost.** A lone tenant's verdicts get later before it is shed. A busy chain's shadow lasts its full 3 s, and an unlogged packet that comes out in it stops vouching up to a second later than it did.

@@ -1,9 +1,9 @@
 # H908: When one tenant's firewalls block a flood, the verifier sheds another, smaller tenant's chain, whose drops then go untold.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
-**Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
+**Found by.** A tester (a model), on the real programs of 27175e74. All before the fix is from its report, and is not our own run.
 
 **Promise.** docs/operations.md, Overload: it sheds "those of the busiest tenant first", and only "A tenant's own flood can so hide what is done to its chains". Promises 4 and 9.
 
@@ -16,6 +16,9 @@ So `Shedder::cut` takes b for the busiest tenant.
 **Runs.** 2 of 2, and the control, with a tiny flood, passed. With b at 120,000 it showed in 2 of 3, and in 0 of 2 when a's firewalls passed the same flood.
 With b at 250,000 it was shed whether they passed it or not, and once with the tiny flood too, while two other runs shared the cores. 207f277 was not run.
 
-**Fix.** Count a chain's load at its busiest point, or by the time that its steps take.
+**Fix.** A verifier ranks tenants by the time that their chains need, and spares one that is under half as busy as the busiest. A chain that is shed, or just back, waits while a watched one is short of time.
+A tap had the same mistake: it counted only what entered a function, so a function's own flood was nobody's load. [The attempts](../who-pays-for-a-flood.md).
 
-**Test.** `tests/finds/stress/blocked_flood_sheds_neighbour.py`, which is expected to fail.
+**Test.** `VerifierShedding.H908_*` and `WatcherTest.H908_*`. The tester's script then told all 15 drops in two runs. In the second b lost nothing. In the first, b's own witness ran short of CPU after the last drop, as other work began on the machine, and b lost 20 s.
+
+**Cost.** A second flood, of under half the first, is shed up to 5 s later.

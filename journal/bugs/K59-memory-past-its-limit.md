@@ -20,7 +20,10 @@ An idle chain now forgets them in time ([N871](N871-idle-chain-keeps-its-losses.
 The second stays. A step cannot be stopped halfway, nor a tap's answer be read in part, so a flood can pass the limit by what one step takes. Before that attempt,
 `lab/storms.py --servers 5 --chains 40 --memory-mib 512 swallowed injected chains` peaked at 398 MB on three cores, so the 1.46 GB did not recur at that size. With light chains counted and 256 MiB, the whole process peaked at 264 MB.
 
-**Test.** `LightChains.Open_K59_CountTowardTheLimitTogether` shows the first cause, and `FloodMemory.Open_K59_IfALinkSwallowsIt` the second, with a limit of 2 MiB.
+A third developer (a model) had a light chain count while it holds losses that it has told of, and forget those in place of a skip. The 24 chains then held 19.7 MB, with no skip and no wrong answer. Counting only those losses left 27 MB.
+What the last 3 MB over the limit are was not traced. Runs that wait for a heavy chain's step now count too. A light chain's packets in flight still do not, and a step can still pass the limit.
+
+**Test.** `LightChains.Open_K59_CountTowardTheLimitTogether` shows the first cause. `FloodMemory.K59_IfALinkSwallowsIt` passes.
 `MemoryShares.OneTenantsExcessCostsAnotherNothing` for what stays.
 
-**Cost.** None.
+**Cost.** When a tenant is short of memory, some of its findings become sequels.

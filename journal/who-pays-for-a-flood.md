@@ -1,0 +1,41 @@
+# Who pays for a flood
+
+Shedding went by the exit's packets, and the logs' room by chains. Neither is what costs, so junk hid drops (H901, H902), neighbours paid (H904, H906, H908), and a chain was shed for its own return (H907).
+A developer (a model) made these runs, once each, on five cores of a machine whose load was about 100. They compare only roughly.
+
+## Junk
+
+A missing or extra packet that is matched and named took about 80 us in the simulator, most of it in each tick that it waits. A plain one takes under 2.
+
+| Option | Outcome |
+|---|---|
+| Never shed a chain for junk | Not enough: it falls behind, and skips. It is a part of the fix. |
+| Tell a surplus from the counts of runs and lapses | Not built. A lapse's count is an upper bound, and the proof would have to repeat the core's rules for gaps, instances and leases. |
+| **Count in the core** | 150,000 packets took 1.5 s where they took 12, simulator included, with the same findings. |
+
+An extra packet can only be half of a greater deed if some entry fits it. So one is kept for each such entry, and the rest are deeds by themselves. Junk that is sent in the tenant's own connection gains nothing by that.
+A missing packet may still turn up, so counting one is like forgetting it: later extra ones are sequels.
+
+We thought that this would mend H902 too. On the real programs it did, but with 32 MiB the simulator still told nothing: a second of junk went into the core while the tagger's run was being fetched.
+We first limited every point to 16,384 packets ahead. That made a busy honest chain with distant taps late, so the limit is now on top of what the taggers sent.
+We also put off every skip until its step had ended. A step may never end, so only a skip for memory waits.
+
+## A chain that comes back
+
+| Change, each on top of the last | H907's drops told, of 15 |
+|---|---|
+| Let it lose 5 s in the shadow | 0 at 300,000 packets/s. It lost 11 s there. |
+| Sift in the shadow | 6 at 180,000. It lost 3.9 s, and was shed while it gained: a long backlog's lag is uneven by more than 150 ms. |
+| A cut needs a loss of a quarter of the lag; old backlogs and past bursts cause none | 15 |
+
+What the shadow still costs is mostly indexing the names that it recalls. The edge at which a chain's taps begin to shed is dear too, and its profile has no one cause.
+
+## Whom to shed
+
+| Change | H908's drops told, of 15 |
+|---|---|
+| Rank by time, and spare those under half of the busiest | 0. A tap had shed the flood before the verifier had timed it, and its backlog took the core. |
+| Price such a chain by its packets; its backlog waits for watched chains | 14. Two flooding chains came back, and their 5 s of grace were the neighbour's loss. |
+| Chains that are just back wait too, and shed ones count against their tenant for 5 s whenever the node falls behind | 15 |
+
+Time alone would not do. Tenants get equal time, so under overload all seem to take the same. A chain's need is its time over the seconds of traffic that it gets through.
