@@ -1,0 +1,13 @@
+# N2681: An incident that is acknowledged while its receiver is down is never pushed, if the gateways' clocks differ.
+
+Status: open
+Class: LOSS
+
+**Found by.** A tester (a model), on the real programs of 041d469f.
+
+**How it showed.** push.md: "Each incident arrives at least once". A webhook answered 503, and tampering was acknowledged through a gateway whose clock was two minutes slow. The webhook came back, and got later incidents but not that one. `push list` said `ok`.
+It showed in 5 of 5 runs. With a right clock it passed (1 run). On d532ee2e it passed once, and once no later push came within 40 s. The fix of N2630 caused it, and that entry foresees it.
+
+**Cause.** Only read. `Subscription::is_due` compares the acknowledging gateway's wall clock with `all_told_at_`, which is on the pusher's.
+
+**Test.** `tests/finds/clients/slow_clock_keeps_incident_from_push.py`, which is expected to fail.
