@@ -36,5 +36,5 @@ A dead instance is passed over up to 5 s later if the verifier has just had an o
 
 ## What is left
 
-By reading, not run: a new path, `nat`, `normalize` or a selector still takes a new core. A tagger that takes another's place is a gap at the entry. A chain so busy that it renames early has a gap if another key comes
+Some of this was mended [later](judging-by-time-of-entry.md). By reading, not run: a new path, `nat`, `normalize` or a selector still takes a new core. A tagger that takes another's place is a gap at the entry. A chain so busy that it renames early has a gap if another key comes
 before group 0 has heard of that. A core that holds filters, or over 4,096 names at a move, still forgets at the end of an overlap. A new owner whose wall clock is over a second from the ledger's believes no date.

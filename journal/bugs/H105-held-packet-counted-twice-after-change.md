@@ -1,4 +1,4 @@
-# H105: A packet that a link holds across a new `nat`, `normalize` or selector is counted as a drop and again as an injection.
+# H105: A packet that a link holds across a new path, or a new `drop` or `send` selector, is counted as a drop and again as an injection.
 
 Status: open
 Class: WRONG
@@ -11,8 +11,8 @@ Class: WRONG
 
 **Cause.** A new core, or an early renaming, forgot which packets a link had lost.
 
-**Fix.** The core goes on across a permission, and a second key keeps the former one. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
+**Fix.** The core goes on across a permission, now also `nat` and `normalize`, and a second key keeps the former one.
 
-**What is left.** By reading: A permission that takes a new core (`nat`, `normalize`, or one with a selector) still forgets what a link has lost. No test shows that yet.
+**What is left.** A new core still forgets what a link has lost.
 
-**Test.** `Changes.H105_*`. The tester's script, which failed before, passed on the real programs with the fix.
+**Test.** `Changes.H105_*`, and `ANewCore.Open_H105_*` for what is left.

@@ -1,4 +1,4 @@
-# H308: A new `nat`, `normalize` or selector hides 3 s of earlier drops as well as 3 s of later injections.
+# H308: A new `drop` or `send` selector hides 3 s of earlier drops and of later injections, and a new `nat` or `normalize` does so inside its function.
 
 Status: open
 Class: CLEAN
@@ -10,8 +10,8 @@ Class: CLEAN
 
 **Cause.** A permission ended one core with a gap, and began another with one.
 
-**Fix.** The running core takes other rules for that hop. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
+**Fix.** The running core takes other rules for that hop, now also for `nat`, `normalize`, and selectors on those and on `reject`. So the links have no gap. See [judging-by-time-of-entry.md](../judging-by-time-of-entry.md).
 
-**What is left.** `nat`, `normalize` and a permission with a selector still take a new core, and so cost 3 s on either side. The manual now says so. `AChange.Open_H308_*` shows it.
+**What is left.** `drop` or `send` for some packets, and `select`, change the legs and so take a new core. A witness still takes new ties for `nat`, `normalize`, `reject` and `flush`, which is a gap inside that function. Keeping the former ties was tried and undone.
 
-**Test.** `AChange.H308_*`, `AChange.OfPermissionsHoldsInItsOwnTime`. The tester's script, which failed before, passed on the real programs with the fix.
+**Test.** `AChange.H308_*`; two of them hid 150 and 45 deeds without the fix. `HeldPackets.H308_*` plays an honest NAT through such changes. `AChange.Open_H308_*` shows the selectors.

@@ -10,6 +10,8 @@ Class: CAUTIOUS
 
 **Cause.** New permissions take a new core and new ties ([new-keys.md](../new-keys.md)), and neither knows what was blocked before. The cure is to hand both on, as a new key does.
 
-**What is left.** The core now goes on across most permissions (`AChange.N1260_*`). A NAT that is given `reject` or `flush` still gets new ties, and `nat` or `normalize` a new core.
+**What is left.** The core now goes on across most permissions (`AChange.N1260_*`). A NAT that is given `reject`, `flush` or `normalize` still gets new ties.
+
+**Tried.** Keeping the former ties made the test pass, and accused honest functions in the simulator: [judging-by-time-of-entry.md](../judging-by-time-of-entry.md).
 
 **Test.** `HeldPackets.Open_N1260_OneThatLeavesTwiceAfterANewPermissionIsAnInjection`.

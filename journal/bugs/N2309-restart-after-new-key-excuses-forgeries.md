@@ -1,6 +1,6 @@
 # N2309: If the verifier restarts soon after a new key, a firewall that blocks thousands of packets can forge with no finding for 33 s.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs, with f04d657a.
@@ -12,8 +12,6 @@ In two longer runs, with a restart and with a ledger's pause of 4 s, the excuse 
 
 **Cause.** A checkpoint lacked the new names of what its core held, so the overlap's end counted as early.
 
-**Fix.** It has them, up to 4,096. [settings-as-a-history.md](../settings-as-a-history.md) has the design, its cost and its limits.
+**Fix.** A checkpoint has the new names of what its core holds, up to 32,768. While a key overlaps, a filter takes each blocked packet under both names, so it outlasts the renaming. For that time a checkpoint's filters have full room for half as many packets.
 
-**What is left.** By reading: A firewall that has blocked more names than a checkpoint holds, some thousands in 30 s, still gets the excuse. No test shows that yet.
-
-**Test.** `AChange.H204_OfKeyAndAMoveExcuseNoFirewall`. The tester's script, which failed before, passed on the real programs with the fix.
+**Test.** `AChange.H204_OfKeyAndAMoveExcuseNoFirewall`, and `AChangeOfKey.N2309_*`, which hid 14 of 50 forgeries without the filters' part.

@@ -1,6 +1,6 @@
 # N2400: Giving a function `may_drop` pardons its last 3 s of forbidden drops, and their blocks show no doubt of contents.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs, built with 0a58fc14's change just before its last rebase.
@@ -9,6 +9,8 @@ Class: CLEAN
 None gets a finding, and no block is of unknown contents (3 runs of 3). If the other function gets the permission, all 50 are told (2 runs of 2).
 It is a regression: before the fixes they were untold too, but read `settings_changed` (1 run).
 
-**Cause.** By reading: `Core::set_rules` applies also to what the function still holds, and a dropped packet counts as held for 3 s.
+**Cause.** `Core::set_rules` applies also to what the function still holds, and a dropped packet counts as held for 3 s.
 
-**Test.** `tests/finds/history/may_drop_pardons_earlier_drops.py`.
+**Fix.** The core is told the times in which the function might not drop, and it owes each packet that entered then. So a withdrawal pardons no later drop either. Copies from both sides of a change are of unknown contents. See [judging-by-time-of-entry.md](../judging-by-time-of-entry.md).
+
+**Test.** `AChange.N2400_*`. It failed without the fix. The tester's script passed on the real programs with the fix.

@@ -1,6 +1,6 @@
 # N2603: A change of path while the edge server is cut off discards the chain's whole backlog, with the tampering in it (H310).
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of d532ee2e.
@@ -10,7 +10,9 @@ The server with the tagger, exit and verifier is cut off for 17 s. After 10 s th
 None gets a finding, and one `settings_changed` record stands for 19 s (6 runs of 6). No log was lost. Without the change all 40 are told (1 run).
 Inserting a first function did the same (1 run). 27175e74 told none either (1 run), so this is what is left of H310.
 
-**Cause.** By reading: the heir had no lease, so it dates the change by the first log that has a successor. The witnesses' places in the path have changed, so that is a cut-off tap's, which is too late to agree with the date.
+**Cause.** The heir had no lease, so it dates the change by the first log that has a successor. The witnesses' places in the path have changed, so that is a cut-off tap's, which is too late to agree with the date.
 `OwnedChain::stale_from` is then `kLongAgo`, and at the first finding `end_step` drops the verdicts and ends the path. That fits two more runs: removing a later function lost nothing, and with all taps cut off every new path did.
 
-**Test.** `tests/finds/history/new_path_discards_heirs_backlog.py`.
+**Fix.** A tap whose log has no successor says when that ended, and that dates the change too. The verifier waits for a log that agrees with the date. What comes after it is a gap, so no step is thrown away with the true findings in it. If every tap was cut off too, the change has no date: that is [N2604](N2604-wrong-clock-backdates-permission.md).
+
+**Test.** `AChange.N2603_*`. We did not run it without the fix. The tester's script passed on the real programs with the fix.

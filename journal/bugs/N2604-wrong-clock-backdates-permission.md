@@ -1,4 +1,4 @@
-# N2604: If a gateway's clock is 2 s off, a new `may_drop` pardons all the forbidden drops in a verifier's backlog, with no doubt of contents.
+# N2604: If a gateway's clock is 2 s off, forbidden drops in a verifier's backlog get no finding before a new `may_drop`, and are of unknown contents.
 
 Status: open
 Class: CLEAN
@@ -13,4 +13,8 @@ It is a regression: at 27175e74 they were untold too, but read `settings_changed
 **Cause.** By reading: a change is dated by the clock of the gateway that took it. Unless a tap heard within 1 s of that date, `Change::not_before` falls back to the verifier's lease, which for a new owner is `kLongAgo`.
 `Grants::apply` grants the permission from then. That avoids accusing, but nothing keeps the uncertain time from being vouched for.
 
-**Test.** `tests/finds/history/wrong_clock_backdates_permission.py`.
+**Fix.** Between the earliest and the latest time of such a change, what only the permission allows now reads `settings_changed`. That ends the regression.
+
+**What is left.** The drops get no finding. Nor does anything in a backlog before a new path that cannot be dated. We weighed two bounds that need no wall clock. A tap's last sync is 4 to 8 s old. A verifier's lease, as a lower bound, accused falsely in a simulated seed where news came late. Next to try: group 0 sends each change's age, by its own steady clock.
+
+**Test.** `tests/finds/history/wrong_clock_backdates_permission.py` shows what is left, and `AnUndatedChange.N2604_*` the doubt.

@@ -20,7 +20,7 @@ since, since a checkpoint lists no blocked packet.
 A count of the lost records is no bound either, since a function can block as many as it likes. Only their digests would do.
 Keeping all records for 30 s had been tried before. It stops at 65,536, counts against the tenant's memory, and does not help a new verifier or key.
 
-**Test.** `HeldPackets.Open_N387_*` and `tests/bugs/verdicts/held_packet_still_reads_inject.py`.
+**Test.** `HeldPackets.Open_N387_*` shows what is left, at a function that may both drop and translate.
 
 **Cost.** None yet.
 

@@ -9,4 +9,4 @@ For about 30 s after an upgrade, a lost core or a move under tampering, real dee
 
 **How to see it.** `tests/live_check` allows it
 
-**Test.** None yet.
+**Test.** `AMove.Open_U16_*`: after 5,000 drops and a move, one injection is only a sequel.

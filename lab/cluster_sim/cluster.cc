@@ -87,7 +87,7 @@ Cluster::Cluster(uint64_t seed, const Options& options)
                .log_bytes = 8192};
   }
   if (dice.chance(0.5)) tap_sizes_.socket_datagrams = dice.between(5, 200);
-  if (dice.chance(options.small_logs ? 1 : 0.2))
+  if (dice.chance(options.small_logs ? 1 : 0.2) && !options.spares_taps)
     tap_sizes_.log_bytes = options.small_logs ? dice.between(15'000, 60'000) : dice.between(20'000, 200'000);
 
   const auto add = [&](Role::Role role, int64_t count) {

@@ -25,6 +25,7 @@ struct Arguments {
   bool fresh = false;
   bool verbose = false;
   bool small_logs = false;
+  bool spares_taps = false;
 };
 
 struct Totals {
@@ -94,8 +95,9 @@ Result<int> run(Arguments arguments) {
       const uint64_t seed = arguments.seed + begun++;
       lock.unlock();
       last_words = fmt::format("seed {} crashed\n", seed);
-      const Report report =
-          simulate(seed, {.list_verdicts = arguments.verbose, .small_logs = arguments.small_logs});
+      const Report report = simulate(seed, {.list_verdicts = arguments.verbose,
+                                            .small_logs = arguments.small_logs,
+                                            .spares_taps = arguments.spares_taps});
       lock.lock();
       print(seed, report, arguments.verbose);
       (void)std::fflush(stdout);
@@ -124,6 +126,8 @@ void add_simulate(CLI::App& app) {
                    "Also print the nodes' logs, the faults and the verdicts");
   command.add_flag("--small-logs", arguments->small_logs,
                    "Give every tap logs that overrun in a few seconds");
+  command.add_flag("--spare-taps", arguments->spares_taps,
+                   "Harm no tap, change settings in bursts, and allow no gap");
   cli::on_run(command, [arguments] { return run(*arguments); });
 }
 

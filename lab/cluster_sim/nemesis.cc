@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "control/cluster_state.h"
+#include "control/earlier.h"
 #include "control/groups.h"
 #include "control/protocol.h"
 #include "lab/cluster_sim/record.h"
@@ -14,6 +15,14 @@ using Role = pb::NodeSpec;
 
 Nemesis::Nemesis(Cluster& cluster, Report& report)
     : cluster_(cluster), report_(report), world_(cluster.world()), dice_(cluster.fault_dice()) {
+  if (cluster.options().spares_taps) {
+    faults_ = {&Nemesis::isolate, &Nemesis::kill, &Nemesis::pause, &Nemesis::drain, &Nemesis::move_chain};
+    faults_.insert(faults_.end(), 3, &Nemesis::change_in_a_burst);
+    roles_ = {Role::VERIFIER, Role::VERIFIER, Role::LEDGER, Role::GATEWAY};
+    may_open_gaps_ = dice_.chance(0.5);
+    for (Cluster::Chain& chain : cluster_.chains()) chain.path.set_mishaps({});
+    return;
+  }
   while (faults_.size() < 3) {
     for (const Fault fault :
          {&Nemesis::change_weather, &Nemesis::partition, &Nemesis::isolate, &Nemesis::kill, &Nemesis::kill,
@@ -257,6 +266,30 @@ void Nemesis::change_settings() {
   std::vector<std::string> functions;
   for (const pb::FunctionSpec& function : spec.functions()) functions.push_back(function.name());
   note("new_settings", fmt::format("{} through {}", spec.name(), fmt::join(functions, " ")));
+}
+
+// A permission that its function does not use allows no deed. All but the first two take new ties.
+void Nemesis::change_in_a_burst() {
+  static constexpr std::array kUnused{"trailer", "link_talk", "reject", "nat udp port 1", "normalize"};
+  const Cluster::Chain& chain = dice_.pick(cluster_.chains());
+  const size_t choices = !may_open_gaps_ ? 2 : kUnused.size() - (cluster_.options().allows_normalize ? 0 : 1);
+  std::vector<std::string> changes;
+  Nanos time = 0;
+  for (int64_t left = dice_.between(2, 5); left > 0 && changes_ < control::kMostEarlier; --left, ++changes_) {
+    pb::ControlCommand command;
+    if (dice_.chance(0.4) || chain.spec.functions().empty()) {
+      command.mutable_rotate_key()->set_name(chain.spec.name());
+      changes.emplace_back("key");
+    } else {
+      pb::ChainSpec& spec = *command.mutable_apply()->add_chains() = chain.spec;
+      spec.set_flows(static_cast<pb::FlowPolicy>(dice_.below(pb::FlowPolicy_ARRAYSIZE)));
+      changes.emplace_back(kUnused.at(dice_.below(choices)));
+      spec.mutable_functions(static_cast<int>(dice_.below(spec.functions_size())))->add_allow(changes.back());
+    }
+    later(time, [this, command] { cluster_.submit(command); });
+    time += dice_.between(0, dice_.chance(0.5) ? 50 * kMillisecond : kSecond);
+  }
+  note("burst", fmt::format("{}: {}", chain.spec.name(), fmt::join(changes, ", ")));
 }
 
 void Nemesis::jam() {

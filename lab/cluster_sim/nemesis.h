@@ -19,6 +19,8 @@ class Nemesis {
   // Kills every ledger node, and starts them all again.
   void cut_ledgers_power();
 
+  bool may_open_gaps() const { return may_open_gaps_; }
+
  private:
   using Node = Cluster::Node;
   using Fault = void (Nemesis::*)();
@@ -36,6 +38,7 @@ class Nemesis {
   void drain();
   void move_chain();
   void change_settings();
+  void change_in_a_burst();
   void jam();
 
   Node& victim();
@@ -58,6 +61,8 @@ class Nemesis {
   std::set<std::string> damaged_;
   std::map<std::string, std::vector<sim::Disk::Image>> backups_;
   std::map<std::string, std::string> first_caches_;
+  bool may_open_gaps_ = true;
+  int changes_ = 0;  // In bursts.
 };
 
 }  // namespace cw::cluster_sim

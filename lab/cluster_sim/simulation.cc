@@ -54,7 +54,8 @@ class Simulation {
     nemesis_.rage(storm);
 
     const Nanos end = world_.now();
-    for (const Record& record : records_) calms_.push_back({record.now() + kAftermath - kCalm, false});
+    const Nanos until_calm = nemesis_.may_open_gaps() ? kAftermath - kCalm : -storm;
+    for (const Record& record : records_) calms_.push_back({record.now() + until_calm, false});
     world_.after(kAftermath - kCalm - verify::kStallLimit, [this] { evictions_ = cluster_.evictions(); });
     if (!await_current("after the faults")) return;
     report_.recovery = world_.now() - end;

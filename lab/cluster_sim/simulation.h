@@ -15,6 +15,10 @@ struct Options {
   // The faults have dice of their own, so a change in the nodes' messages leaves a seed its story, and a
   // function may send resets. Without it, a seed draws as it did before those were added.
   bool own_dice = true;
+
+  // No tap has a fault, and settings change in bursts. Only a permission that takes new ties may open a gap.
+  bool spares_taps = false;
+  bool allows_normalize = false;  // In those bursts. It is off until journal/bugs/N2520 is fixed.
 };
 
 // Runs a whole cluster under traffic, tampering and faults, and checks the promises. A seed always gives the

@@ -1,7 +1,6 @@
 #include "lab/rig/network_rig.h"
 
 #include <numeric>
-#include <set>
 
 #include "base/legs.h"
 #include "base/verdict_text.h"
@@ -19,6 +18,8 @@ constexpr Nanos kSlack = 20 * kMillisecond;  // For the drift of the taps' wall 
 
 std::string letter(int instance) { return {static_cast<char>('a' + instance)}; }
 std::string node_at(int stage, int instance) { return sim_tap_name(stage) + letter(instance); }
+
+std::string new_key(Random& random) { return Key{}.derive(std::to_string(random.bits())).to_bytes(); }
 
 // Lowers the TTL, and sets the sender's Ethernet address.
 void route(std::vector<uint8_t>& datagram, int router) {
@@ -141,7 +142,7 @@ void NetworkRig::publish(Nanos verifier_lag) {
     for (const pb::Tap* listed : taps_at(settings_, stage)) tap(stage, static_cast<int>(listed->instance()));
   }
   for (const auto& [where, process] : taps_) {
-    if (process->up())
+    if (process->up() && !deaf_.contains(where))
       process->program<SimTap>()->set_chain(as_told_to(std::apply(node_at, where), settings_));
   }
   world_.after(verifier_lag, [this] {
@@ -157,15 +158,31 @@ void NetworkRig::list(int stage, const std::vector<int>& instances, Nanos verifi
   publish(verifier_lag);
 }
 
-void NetworkRig::change(const std::function<void(pb::Chain&)>& edit) {
+void NetworkRig::change(const std::function<void(pb::Chain&)>& edit, Nanos verifier_lag) {
   settings_.set_version(settings_.version() + 1);
+  const bool rewrote = rewrites_fields(settings_);
   edit(settings_);
+  if (rewrites_fields(settings_) != rewrote) settings_.set_key(new_key(random_));  // As group 0 does.
+  publish(verifier_lag);
+}
+
+void NetworkRig::set_deaf(int stage, int instance, bool is_deaf) {
+  is_deaf ? void(deaf_.emplace(stage, instance)) : void(deaf_.erase({stage, instance}));
   publish(0);
 }
 
+void NetworkRig::remove() {
+  settings_.set_removed(true);
+  publish(0);
+  for (const pb::Tap* listed : taps_at(settings_, 0)) {
+    sim::Process& tagger = tap(0, static_cast<int>(listed->instance()));
+    tagger.program<SimTap>()->tap().add_lapse(
+        {tap::Lapse::Kind::kRemoved, tap::Side::kIn, tagger.now(), tagger.now() + 3600 * kSecond, 0, kChain});
+  }
+}
+
 void NetworkRig::change_key() {
-  change(
-      [this](pb::Chain& chain) { chain.set_key(Key{}.derive(std::to_string(random_.bits())).to_bytes()); });
+  change([this](pb::Chain& chain) { chain.set_key(new_key(random_)); });
 }
 
 void NetworkRig::run_traffic(Nanos time) {
@@ -216,7 +233,7 @@ int NetworkRig::choose(int stage, const Flight& flight) const {
 void NetworkRig::send(const Flight& flight) {
   ++sent_;
   const int instance = choose(0, flight);
-  SimTap* tagger = tap(0, instance).program<SimTap>();
+  SimTap* tagger = settings_.removed() ? nullptr : tap(0, instance).program<SimTap>();
   const tap::Arrival arrival{
       .datagram = flight.datagram, .time = tap(0, instance).now(), .back = flight.back};
   tagger != nullptr ? tagger->handle(tap::Side::kIn, {&arrival, 1}) : leave_tagger(instance, flight.datagram);

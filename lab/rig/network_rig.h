@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/selector.h"
 #include "lab/rig/sim_chain.h"
@@ -64,7 +65,12 @@ class NetworkRig {
   // The settings list these. The taps hear at once, and the verifier so much later.
   void list(int stage, const std::vector<int>& instances, Nanos verifier_lag = 0);
   void change_key();
-  void change(const std::function<void(pb::Chain&)>& edit);  // With a new version.
+  void change(const std::function<void(pb::Chain&)>& edit, Nanos verifier_lag = 0);  // With a new version.
+
+  // A deaf tap hears of no change, and still answers its verifier.
+  void set_deaf(int stage, int instance, bool is_deaf);
+  // Its packets go on passing, as they do a tagger in the kernel.
+  void remove();
 
   // Lets every verdict come, and holds them against what was done.
   Report finish();
@@ -121,6 +127,7 @@ class NetworkRig {
   pb::ChainRecord record_;
   pb::ChainRecord verifier_record_;  // As far as that has heard.
   std::map<std::pair<int, int>, sim::Process*> taps_;
+  std::set<std::pair<int, int>> deaf_;
   sim::Process* verifier_ = nullptr;
   std::deque<Done> deeds_;
   Nanos wall_offset_ = 0;  // From the world's time.

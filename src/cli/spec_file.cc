@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <set>
+#include <thread>
 
 #include "control/spec_rules.h"
 #include "setup/chain_file.h"
@@ -10,6 +11,14 @@ namespace cw::cli {
 namespace {
 
 constexpr size_t kBatchBytes = 64 << 10;  // As protobuf. A few hundred chains, and some times more as JSON.
+
+// A chain in the kernel closes 10 s after its removal. A point that it lost sooner would hide its last drops.
+constexpr std::chrono::seconds kClosingPatience{20};
+constexpr std::chrono::seconds kClosingStep{2};
+
+bool awaits_closing(const Result<pb::ChangeAnswer>& answer) {
+  return !answer && answer.error().message.ends_with(control::kPointIsClosing);
+}
 
 Result<pb::ApplySpecs> read_spec_file(const std::string& path) {
   auto file = io::TomlReader::open(path);
@@ -104,6 +113,13 @@ Result<int> apply_file(OperatorClient& client, const std::string& path, ApplyOpt
     batch.set_dry_run(options.dry_run);
     repeat_tenants(new_tenants, batch);
     answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+    for (auto waited = kClosingStep; waited <= kClosingPatience && awaits_closing(answer);
+         waited += kClosingStep) {
+      if (signals && signals->any_waits()) break;
+      if (waited == kClosingStep) fmt::print(stderr, "waiting for a removed chain to give up its points\n");
+      std::this_thread::sleep_for(kClosingStep);
+      answer = client.ask<pb::ChangeAnswer>("POST", "apply", &batch);
+    }
     if (!answer) break;
     total.set_added(total.added() + answer->added());
     total.set_changed(total.changed() + answer->changed());

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/key.h"
+#include "base/permissions.h"
 #include "control/chain_settings.h"
 #include "control/earlier.h"
 #include "control/edit.h"
@@ -92,10 +93,12 @@ void begin_closing(Edit edit, pb::ChainRecord record) {
   put_with_history(edit, std::move(record), "chain removed");
 }
 
-Result<const pb::ChainRecord*> find_chain(const ClusterState& state, const pb::ChainName& name) {
+Result<const pb::ChainRecord*> find_chain(const ClusterState& state, const pb::ChainName& name,
+                                          bool is_closing = false) {
   const auto of = [&](const std::string& tenant) {
     const pb::ChainRecord* record = state.chain(tenant, name.name());
-    return record == nullptr || record->chain().removed() ? nullptr : record;
+    return record == nullptr || record->retired() || record->chain().removed() != is_closing ? nullptr
+                                                                                             : record;
   };
   if (!name.tenant().empty()) {
     if (const pb::ChainRecord* record = of(name.tenant())) return record;
@@ -166,13 +169,17 @@ void change_chain(Edit edit, pb::ChainRecord record, pb::Chain chain) {
   chain.set_key(record.chain().key());
   chain.set_added_at(record.chain().added_at());
   chain.set_former_key(record.chain().former_key());
+  chain.set_former_naming_differs(record.chain().former_naming_differs());
   chain.set_changed_at(record.chain().changed_at());
-  number_instances(record, chain);
+  number_instances(record, chain, edit.is_under(kEditionOfSeamlessChanges) ? 0 : 1);
   if (only_instances_differ(record.chain(), chain)) {
     chain.set_instances_version(chain.instances_version() + 1);
   } else {
     chain.set_version(new_version(record));
   }
+  // Its packets get other names, and only with a new key do the taps give both for a while.
+  if (rewrites_fields(chain) != rewrites_fields(record.chain()) && edit.is_under(kEditionOfSeamlessChanges))
+    chain.set_key(new_key(edit, chain));
   *record.mutable_chain() = std::move(chain);
   put_with_history(edit, std::move(record), what.empty() ? "a change was withdrawn" : std::move(what));
 }
@@ -229,8 +236,16 @@ void end_trial(Edit edit, pb::ChainRecord staged) {
   begin_closing(edit, std::move(staged));
 }
 
+// A repeat changes nothing, and waits as the first did.
 Status remove_chain(Edit edit, const pb::ChainName& name) {
   const auto found = find_chain(edit.state, name);
+  if (!found && found.error().code == Code::kNotFound && edit.command.has_remove_chain() &&
+      edit.is_under(kEditionOfSeamlessChanges)) {
+    if (const auto closing = find_chain(edit.state, name, true)) {
+      await_chain(edit, (*closing)->chain().id());
+      return {};
+    }
+  }
   if (!found) return found.error();
   await_chain(edit, (*found)->chain().id());
   begin_closing(edit, **found);

@@ -87,6 +87,9 @@ class Holds {
     const Place wanted = on_server(place);
     for (const auto& [rival, held] : edit_.state.rivals_for(wanted.tap, place, tenant)) {
       if (!held.tunnel.empty() && !edit_.is_under(kEditionOfHeldTunnels)) continue;
+      if (rival->chain().removed())
+        return fail(Code::kConflict, "{} was a point of {}, {}", held.text(), named(rival->chain()),
+                    kPointIsClosing);
       return fail(
           Code::kConflict,
           "{} was a point of {}. It is free some seconds after tap '{}' has heard so, or has been removed",
@@ -178,7 +181,7 @@ Status check_places(const Holds& holds, const Watchers& watchers, const pb::Chai
     }
     if (const pb::Chain* rival = watchers.rival_of(chain, place)) {
       return fail(Code::kConflict, "{} of tap '{}' belongs to {}{}", place.hook + format_slice(place.slice),
-                  place.tap, named(*rival), rival->removed() ? ", which is still closing" : "");
+                  place.tap, named(*rival), rival->removed() ? fmt::format(", {}", kPointIsClosing) : "");
     }
   }
   return {};

@@ -1,5 +1,7 @@
 #include "control/earlier.h"
 
+#include "base/permissions.h"
+
 namespace cw::control {
 namespace {
 
@@ -21,16 +23,22 @@ void keep_earlier(const pb::ChainRecord& old, pb::ChainRecord& record, Nanos tim
   if (record.earlier_size() == kMostEarlier) record.mutable_earlier()->DeleteSubrange(0, 1);
   *record.add_earlier() = before;
   chain.set_former_key(before.former_key());
-  if (before.key() == chain.key()) return;
-  if (before.former_key().empty() || time >= old.key_changed_at() + kFormerKeyStays)
-    chain.set_former_key(before.key());
-  record.set_key_changed_at(time);
+  bool former_rewrites = rewrites_fields(before) != before.former_naming_differs();
+  if (before.key() != chain.key()) {
+    if (before.former_key().empty() || time >= old.key_changed_at() + kFormerKeyStays) {
+      chain.set_former_key(before.key());
+      former_rewrites = rewrites_fields(before);
+    }
+    record.set_key_changed_at(time);
+  }
+  chain.set_former_naming_differs(!chain.former_key().empty() && former_rewrites != rewrites_fields(chain));
 }
 
 void forget_earlier(pb::ChainRecord& record) {
   record.clear_earlier();
   record.clear_key_changed_at();
   record.mutable_chain()->clear_former_key();
+  record.mutable_chain()->clear_former_naming_differs();
 }
 
 NodeNames former_taps(const pb::ChainRecord& record) {

@@ -101,10 +101,10 @@ std::vector<pb::InstanceSpec> instances_at(const pb::ChainSpec& spec, int stage)
   return {one};
 }
 
-void number_instances(const pb::ChainRecord& record, pb::Chain& chain) {
+void number_instances(const pb::ChainRecord& record, pb::Chain& chain, int first_stage) {
   std::vector<const pb::Chain*> past{&record.chain()};
   for (const pb::Chain& earlier : record.earlier() | std::views::reverse) past.push_back(&earlier);
-  for (int stage = 1; stage <= exit_stage(chain); ++stage) {
+  for (int stage = first_stage; stage <= exit_stage(chain); ++stage) {
     std::map<uint32_t, std::string> holders = number_holders(past, chain, stage);
     uint32_t next = 0;
     for (pb::Tap* tap : mutable_taps_at(chain, stage)) {

@@ -18,9 +18,9 @@ std::string stage_title(const auto& chain, int stage) {
 }
 
 // Gives each tap of `chain` the number that it has had in the record's settings, earlier ones included, and a
-// new one the lowest that none of those uses. Where a stage keeps no tap, the numbers begin at 0. Taggers
-// stay numbered as they are listed.
-void number_instances(const pb::ChainRecord& record, pb::Chain& chain);
+// new one the lowest that none of those uses. Where a stage keeps no tap, the numbers begin at 0. Stages
+// before `first_stage` stay numbered as they are listed.
+void number_instances(const pb::ChainRecord& record, pb::Chain& chain, int first_stage = 0);
 
 // Whether instances have only joined, left or been renamed, so that the others' logs can go on. `after` must
 // have its numbers, and the id, key and versions of `before`.

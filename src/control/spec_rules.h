@@ -9,6 +9,11 @@
 // The rules that specs must meet whatever the cluster holds.
 namespace cw::control {
 
+// Ends the refusal of a point at which a removed chain's last packets are still being judged.
+inline constexpr std::string_view kPointIsClosing =
+    "which is still closing. The point is free once its taps have heard that it has closed, or have been "
+    "removed";
+
 std::string_view role_name(pb::NodeSpec::Role role);
 
 // A name is any text of 1 to `most_bytes` bytes without control characters, except "." and "..", which

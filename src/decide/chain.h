@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -30,10 +31,23 @@ struct Rules {
   // With `may_drop`: a packet that it has held this long counts as blocked. At most kStallLimit.
   Nanos patience = kStallLimit;
 
+  // With `may_drop`: the times, first to last, in which it did not have that. It owes what entered then.
+  std::vector<std::pair<Nanos, Nanos>> without_drops;
+
+  bool owes(Nanos first_entry, Nanos last_entry) const {
+    return !may_drop || std::ranges::any_of(without_drops, [=](const auto& time) {
+      return time.first <= first_entry && last_entry < time.second;
+    });
+  }
+
   void take_permissions(const Rules& other) {
     may_drop = other.may_drop;
     may_send = other.may_send;
     may_answer = other.may_answer;
+    rewrites = other.rewrites;
+    recuts = other.recuts;
+    keeps_addresses = other.keeps_addresses;
+    without_drops = other.without_drops;
   }
 
   bool translates() const { return rewrites && !keeps_addresses; }

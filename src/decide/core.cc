@@ -26,6 +26,7 @@ Chain with_permissions(Chain chain, std::string_view shape) {
     if (chain[hop].kind != Hop::kFunction) continue;
     chain[hop].rules.may_drop = (shape[hop + 1] & 4) != 0;
     chain[hop].rules.may_send = (shape[hop + 1] & 2) != 0;
+    chain[hop].rules.rewrites = (shape[hop + 1] & 1) != 0;
   }
   return chain;
 }
@@ -91,7 +92,7 @@ bool Core::has_drained(Nanos time) const { return state_->has_drained(time); }
 Nanos Core::troubled_until() const { return state_->troubled_until(); }
 Nanos Core::told_through() const { return state_->told_through(); }
 Place Core::first_beside(Source tagger) const { return state_->first_beside(tagger); }
-bool Core::has_filters() const { return state_->sizes().filter_bytes > 0; }
+void Core::expect_rename(NextName next_name) { state_->next_name = std::move(next_name); }
 bool Core::idle() const { return state_->idle(); }
 size_t Core::bytes() const { return state_->bytes(); }
 size_t Core::told_bytes() const { return state_->told_bytes(); }

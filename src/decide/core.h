@@ -35,8 +35,8 @@ class Core {
   // It gets none after `until`, and all its sightings and gaps have been added. Say so again after a load.
   void leave(Source source, Nanos until);
 
-  // From now on the function of this hop has these rules' `may_drop`, `may_send` and `may_answer`, also for
-  // what it still holds.
+  // From now on the function of this hop has these rules' permissions, also for what it still holds, but for
+  // Rules::without_drops.
   void set_rules(int hop, const Rules& rules);
 
   // Appends to a source's log. Bounds never fall along a log, nor back to what was reached: one that would is
@@ -90,15 +90,17 @@ class Core {
   // chain takes 20 to 30 bytes more. If there are over twice `most_bytes` of those, the result is empty.
   std::string save(size_t most_bytes = SIZE_MAX, size_t filter_bytes = SIZE_MAX) const;
   // `now` is the saved core's now(), on the caller's timeline. Refuses bytes that no core of this chain
-  // saved. Its functions may drop and send as they could then.
+  // saved. Its functions may drop, send and rewrite as they could then.
   static Result<Core> load(const Chain& chain, Nanos now, std::string_view bytes, Caps caps = {});
 
   // For a new key, once the taps have logged under both for kKeyOverlap. `rename` gets each name that the
   // core holds, added or taken in. It maps each field by itself, and leaves alone one that it does not know,
   // such as 0. A sighting's `was` is renamed as a family.
   void rename(const std::function<void(Names&)>& rename);
-  // Whether it holds names in filters. Those cannot be renamed, and would then excuse any extra packet.
-  bool has_filters() const;
+  // Filters cannot be renamed, and would then excuse any extra packet. So during an overlap those of
+  // functions that may drop take each digest under its next name too. Say so before any such packet is added,
+  // and again after a load or a rename.
+  void expect_rename(NextName next_name);
 
  private:
   class State;

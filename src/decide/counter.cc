@@ -86,6 +86,11 @@ void Counter::enter(const Sighting& entry, Id id, Tick& tick) {
     own.connection = std::exchange(own.left_as, 0);
     return enter(own, id, tick);
   }
+  if (!entry.has_family && kind_ == Hop::kFunction && entry.family != entry.digest) {
+    Sighting plain = entry;
+    plain.family = entry.digest;
+    return enter(plain, id, tick);
+  }
   if (tick.room <= 0) {
     tick.fates.worsen(id, ending(Fate::kGap, kOverCap));
     const Nanos sent_by = std::max(entry.hi, entry.sent_by);
@@ -170,6 +175,11 @@ Counter::Excuse Counter::shadow_over(const Sighting& exit, uint8_t instance, con
   return excuse;
 }
 
+bool Counter::knows(uint64_t name, const Sighting& exit) const {
+  return holds(key_of(name, exit.envelope, exit.ttl)) || recall_.has(name) || owed_.has(name) ||
+         lost_.has(name) || forgotten_.may_have(name, exit.lo);
+}
+
 // The name under which it entered.
 uint64_t Counter::entered_as(const Sighting& exit) const {
   const uint64_t name = exit.was != 0 ? exit.was : name_of(exit);
@@ -185,6 +195,14 @@ void Counter::leave(const Sighting& exit, Id id, Tick& tick) {
   if (exit.role == Sighting::kUntied) return;
   if (exit.role == Sighting::kOwn) {
     return tick.out.sent.push_back({hop_, {source_of(id), exit.connection, exit.lo, exit.hi}});
+  }
+  // A packet keeps the name under which it entered, though the function has since got or lost `rewrites`.
+  if (exit.digest != exit.family && exit.was == 0 && kind_ == Hop::kFunction && rules_.rewrites) {
+    Sighting plain = exit;
+    plain.family = exit.digest;
+    const bool is_plain = exit.has_family ? !knows(exit.family, exit) && knows(exit.digest, exit)
+                                          : knows(exit.digest, exit) || !knows(exit.family, exit);
+    if (is_plain) return leave(plain, id, tick);
   }
   const uint64_t name = entered_as(exit);
   const uint64_t key = key_of(name, exit.envelope, exit.ttl);
@@ -515,12 +533,12 @@ void Counter::expect_any(Nanos until, Unlogged& above) {
 
 bool Counter::may_pass_on(const Sighting& packet) const {
   if (rules_.may_send || rules_.may_answer || rules_.rewrites) return true;
-  const auto knows = [&](uint64_t name) {
+  const auto has = [&](uint64_t name) {
     return holds(name) || recall_.has(name) || expected_.has(name) ||
            forgotten_.may_have(name, packet.lo - kStallLimit);
   };
-  return packet.lo <= std::max(opaque_until_, forgot_until_ + kStallLimit) || knows(packet.digest) ||
-         (packet.alias != 0 && knows(packet.alias));
+  return packet.lo <= std::max(opaque_until_, forgot_until_ + kStallLimit) || has(packet.digest) ||
+         (packet.alias != 0 && has(packet.alias));
 }
 
 }  // namespace cw::decide

@@ -78,10 +78,10 @@ class Counter {
   // Settles the entries whose exits are settled.
   void resolve(Tick& tick);
   // Keeps at most so many in each list of recalled packets.
-  void shed(size_t most);
+  void shed(size_t most, const NextName& next_name);
   // The same for a copy, whose filters have so many bits for each of filtered(most) names.
-  Counter shed_copy(size_t most, double bits);
-  size_t filtered(size_t most) const;
+  Counter shed_copy(size_t most, double bits, const NextName& next_name);
+  size_t filtered(size_t most, const NextName& next_name) const;
   size_t filter_bytes() const { return forgotten_.bytes(); }
 
   // These are for the sieve. The first says whether an exit with the entry's digest is unharmed, and so soon
@@ -136,7 +136,7 @@ class Counter {
   }
   size_t unindexed() const { return recall_.size() - recall_.indexed(); }
   size_t bytes() const;
-  void rename(const std::function<void(Names&)>& rename);
+  void rename(const std::function<void(Names&)>& rename, bool was_expected);
   void transfer(Archive& archive, Fates& fates, Nanos now);
 
  private:
@@ -177,6 +177,7 @@ class Counter {
   Half half_of(const Copies& copies, uint32_t index, Nanos to) const;
   void note_gap(const Gap& gap, bool extra, Nanos reach, Tick& tick);
 
+  bool knows(uint64_t name, const Sighting& exit) const;
   uint64_t entered_as(const Sighting& exit) const;
   bool pass_single(const Single& single, const Sighting& exit, Id id, Tick& tick);
   void unfold(uint64_t key, const Single& single);
@@ -192,6 +193,7 @@ class Counter {
   Nanos first_single() const;
   bool holds(uint64_t key) const { return singles_.contains(key) || classes_.contains(key); }
 
+  bool owes(const Copies& copies) const { return rules_.owes(copies.born, copies.entries.back().hi); }
   ExitGaps::Reach gaps_of(const Copies& copies) const;
   bool is_harmed(const Copies& copies, const Sighting& exit) const;
   bool pay(Copies* copies, uint64_t name, const Sighting& exit, Id id, Nanos now);

@@ -12,6 +12,12 @@ constexpr Nanos kBlockedKept = kLateLimit + kStallLimit;
 // What a function was to get by some time has passed it and the link below this much later.
 constexpr Nanos kExpectedKept = 2 * kStallLimit;
 
+// The names under which a filter must have a packet.
+boost::container::small_vector<uint64_t, 2> names_of(uint64_t name, const NextName& next_name) {
+  if (const uint64_t next = next_name ? next_name(name) : name; next != name) return {name, next};
+  return {name};
+}
+
 }  // namespace
 
 // A function that may drop leaves no missing half when its packet is altered or led round it. So a packet
@@ -51,18 +57,19 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
   boost::unordered_flat_set<const Stranger*> owed;
   const Nanos shadow = shadow_until();
   for (auto& [key, copies] : classes_) {
-    if (!rules_.may_drop &&
-        (copies.left >= copies.entered || copies.born <= std::max(shadow, gaps_of(copies).until)))
+    const bool is_owed = owes(copies);
+    if (is_owed && (copies.left >= copies.entered || copies.born <= std::max(shadow, gaps_of(copies).until)))
       continue;
     for (const auto& [index, name] :
          {std::pair(&by_name, name_of(copies.names)), {&by_connection, connection_of(copies.names)}}) {
       const auto found = index->find(name);
-      if (found == index->end()) continue;
+      if (found == index->end() || (is_owed && index == &by_connection)) continue;
       for (Stranger* stranger : found->second) {
+        if (is_owed && stranger->near_gap && stranger->hop != hop_) continue;
         copies.turned_up |= index == &by_name;
         if (index == &by_name && !owed.insert(stranger).second)
-          stranger->lone = false;                                 // In several envelopes.
-        if (!rules_.may_drop && stranger->hop == hop_) continue;  // Its missing half will tell.
+          stranger->lone = false;                        // In several envelopes.
+        if (is_owed && stranger->hop == hop_) continue;  // Its missing half will tell.
         // It may be an altered fragment, which has no ports.
         stranger->lone &=
             rules_.translates() || index == &by_name || stranger->names.connection == copies.names.connection;
@@ -73,7 +80,7 @@ void Counter::trace(std::span<Stranger> own, std::span<Stranger> below) {
         const Cause cause = stranger->forgot ? kMayBeOld : stranger->cause;
         copies.suspicion.worsen(stranger->excused || stranger->near_gap ? ending(Fate::kGap, cause)
                                                                         : ending(fate));
-        stranger->is_owed |= !rules_.may_drop;
+        stranger->is_owed |= is_owed;
       }
     }
   }
@@ -102,12 +109,14 @@ Counter::Limits Counter::limits_of(const Copies& copies, Nanos bound, Nanos now)
   // that.
   const Nanos led_round =
       last_detour_ + kStallLimit >= now ? std::max(bound, now - kDetourWait) : now - kDetourWait;
-  Limits limits{{bound - rules_.patience}, led_round, {bound - rules_.patience}};
+  const bool is_owed = owes(copies);
+  const Cutoff too_long{bound - (is_owed ? kStallLimit : rules_.patience)};
+  Limits limits{too_long, led_round, too_long};
   if (!copies.mixed) {
     const Lane& lane = lane_of(copies.source);
     limits.hidden.overtaken = lane.likely_overdue();
     // A function that may drop is accused of nothing by its limit.
-    limits.overdue.overtaken = rules_.may_drop ? lane.likely_overdue() : lane.overdue();
+    limits.overdue.overtaken = is_owed ? lane.overdue() : lane.likely_overdue();
     // Its limit will soon prove it missing. Were the wait to race that, the clocks would choose its finding.
     if (copies.entered == 1 && copies.is_past(0, {.overtaken = lane.overtaken()}))
       limits.led_round = kLongAgo;
@@ -198,6 +207,8 @@ void Counter::expire_kept(Copies& copies, Limits limits, Tick& tick) {
     } else if (copies.suspects > 0 && entry.lo <= copies.suspect_until) {
       fate = copies.suspicion;
       if (due >= copies.must) give_clue(copies, due, tick);
+    } else if (rules_.owes(entry.lo, entry.hi)) {
+      fate = ending(Fate::kCopies);  // It may have blocked only a copy of another time.
     } else if (was_silent_on(entry)) {
       fate = ending(Fate::kSilent);
     } else if (due >= copies.must) {
@@ -247,7 +258,7 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
     const auto found = classes_.find(key);
     Copies& copies = found->second;
     const Limits limits = limits_of(copies, bound, tick.now);
-    rules_.may_drop ? expire_kept(copies, limits, tick) : expire(copies, limits, bound, is_watched, tick);
+    owes(copies) ? expire(copies, limits, bound, is_watched, tick) : expire_kept(copies, limits, tick);
     inside_ -= copies.size();
     copies.trim();
     inside_ += copies.size();
@@ -276,11 +287,13 @@ void Counter::sweep(Nanos bound, std::span<const uint8_t> instances, bool is_wat
   parted_.expire(bound - kStallLimit);
 }
 
-void Counter::shed(size_t most) {
+void Counter::shed(size_t most, const NextName& next_name) {
   constexpr size_t kLeastFiltered = 1024;
   recall_.for_oldest(most, [&](uint64_t name, Nanos entered) {
-    if (!forgotten_.is_open()) forgotten_.open(std::max(most, kLeastFiltered));
-    forgotten_.add(name, entered + longest_hold());
+    for (const uint64_t each : names_of(name, next_name)) {
+      if (!forgotten_.is_open()) forgotten_.open(std::max(most, kLeastFiltered));
+      forgotten_.add(each, entered + longest_hold());
+    }
   });
   expected_.for_oldest(
       most, [&](uint64_t, Nanos by) { opaque_until_ = std::max(opaque_until_, by + kExpectedKept); });
@@ -294,11 +307,12 @@ size_t Counter::room_in_copy(size_t most) const {
                                                                                          : most;
 }
 
-size_t Counter::filtered(size_t most) const {
-  return forgotten_.size() + recall_.size() - std::min(recall_.size(), room_in_copy(most));
+size_t Counter::filtered(size_t most, const NextName& next_name) const {
+  return forgotten_.size() +
+         (next_name ? 2 : 1) * (recall_.size() - std::min(recall_.size(), room_in_copy(most)));
 }
 
-Counter Counter::shed_copy(size_t most, double bits) {
+Counter Counter::shed_copy(size_t most, double bits, const NextName& next_name) {
   most = room_in_copy(most);
   Recall recalled = std::exchange(recall_, recall_.newest(most));
   Recall owed = std::exchange(owed_, owed_.newest(most));
@@ -307,10 +321,14 @@ Counter Counter::shed_copy(size_t most, double bits) {
   recall_ = std::move(recalled);
   owed_ = std::move(owed);
   forgotten_ = std::move(forgotten);
-  if (recall_.size() > most) copy.forgotten_.open(recall_.size() - most, std::min(bits, Forgotten::kBits));
-  recall_.for_oldest(
-      most, [&](uint64_t name, Nanos entered) { copy.forgotten_.add(name, entered + longest_hold()); });
-  copy.shed(most);
+  std::vector<std::pair<uint64_t, Nanos>> left_out;
+  recall_.for_oldest(most, [&](uint64_t name, Nanos entered) {
+    for (const uint64_t each : names_of(name, next_name))
+      left_out.emplace_back(each, entered + longest_hold());
+  });
+  if (!left_out.empty()) copy.forgotten_.open(left_out.size(), std::min(bits, Forgotten::kBits));
+  for (const auto& [name, until] : left_out) copy.forgotten_.add(name, until);
+  copy.shed(most, next_name);
   return copy;
 }
 
@@ -323,10 +341,14 @@ void Counter::look(Outlook& outlook, Nanos now) const {
   outlook.last_stranger = std::max(outlook.last_stranger, last_stranger_);
   outlook.last_recalled = std::max(outlook.last_recalled, last_recalled_);
   if (gaps_from_ != kLongAgo) outlook.gaps_from = std::min(outlook.gaps_from, gaps_from_);
-  if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, first_single());
+  if (!rules_.may_drop || !rules_.without_drops.empty()) {
+    for (const auto& [key, single] : singles_) {
+      if (rules_.owes(single.lo, single.hi)) outlook.owed = std::min(outlook.owed, single.lo);
+    }
+  }
   for (const auto& [key, copies] : classes_) {
     const Nanos owed = copies.must < copies.size() ? copies.entries[copies.must].lo : kForever;
-    if (!rules_.may_drop) outlook.owed = std::min(outlook.owed, owed);
+    if (owes(copies)) outlook.owed = std::min(outlook.owed, owed);
     if (copies.turned_up && owed != kForever) {
       Nanos& since = outlook.owing.try_emplace(name_of(copies.names), copies.born).first->second;
       since = std::min(since, copies.born);

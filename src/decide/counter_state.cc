@@ -50,7 +50,7 @@ size_t Counter::bytes() const {
          owed_.bytes() + displaced_.bytes() + parted_.bytes() + forgotten_.bytes();
 }
 
-void Counter::rename(const std::function<void(Names&)>& rename) {
+void Counter::rename(const std::function<void(Names&)>& rename, bool was_expected) {
   const auto renamed = [&](Names names) { return rename(names), names; };
   unfold_if([](const Single&) { return true; });
   Classes old = std::exchange(classes_, {});
@@ -65,7 +65,7 @@ void Counter::rename(const std::function<void(Names&)>& rename) {
   }
   const auto new_name = [&](uint64_t name) { return name_of(renamed({name, name})); };
   for (Recall* list : {&recall_, &expected_, &lost_, &owed_, &displaced_}) list->rename(new_name);
-  forgotten_.lose_names();
+  if (!was_expected || !rules_.may_drop) forgotten_.lose_names();
   parted_.rename(
       [&](uint64_t tag) { return renamed({.connection = static_cast<uint32_t>(tag)}).connection; });
   for (Lane& lane : lanes_) lane.rename(new_name);
@@ -110,7 +110,7 @@ void Counter::transfer_lists(Archive& archive, Nanos now) {
     });
     if (rules_.may_drop) owed_ = recall_;
   }
-  if (rules_.recuts) parted_.transfer(archive, now);
+  if (archive.format() > 2 ? kind_ == Hop::kFunction : rules_.recuts) parted_.transfer(archive, now);
 }
 
 void Counter::transfer(Archive& archive, Fates& fates, Nanos now) {

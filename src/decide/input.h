@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 
 #include "base/health.h"
 #include "base/time.h"
@@ -29,6 +30,9 @@ struct Names {
 
   bool operator==(const Names&) const = default;
 };
+
+// Gives a digest under the chain's next key, or the same if it does not know that.
+using NextName = std::function<uint64_t(uint64_t)>;
 
 // One packet at one source. It is an exit of the hop above, and an entry of those below.
 struct Sighting : Names {
@@ -63,6 +67,7 @@ struct Sighting : Names {
   Nanos sent_by = kLongAgo;  // If its tap held it past `hi`, the limits of the hops below count from this.
   // The length of a short frame, if nothing else gives that. A link may only pad it, which makes this 0.
   uint8_t unpadded = 0;
+  bool has_family = true;  // If not, its witness gives none as yet, and a function counts it by its digest.
   // If not 0, its own connection. `connection` is then the one that it seems to be of, to the hop above.
   uint32_t left_as = 0;
   uint32_t label = 0;  // At a tagger: the caller's own note. It comes back in a Packet, and is never renamed.
@@ -89,6 +94,7 @@ struct Gap {
     kRefused,   // They came, and were neither logged nor passed on: it overflowed, or is inline and was dead.
     kUnsent,    // They were logged and not passed on.
     kForgot,    // None is missing, but what was blocked or lost below, before it, is no longer known.
+    kUntied,    // At a function's entry. None is missing, but the function may let out as many that are new.
   };
 
   Source source;

@@ -328,6 +328,14 @@ size_t Matching::bytes() const {
   return nodes_.size() * (sizeof(Node) + kLinks) + index_.size() * (sizeof(Listing) + kLinks);
 }
 
+void Matching::set_rules(int hop, const Rules& rules) {
+  if (shapes_[hop].rewrites == rules.rewrites && shapes_[hop].translates == rules.translates()) return;
+  for (const auto& [number, node] : nodes_) list(number, node, false);
+  shapes_[hop].rewrites = rules.rewrites;
+  shapes_[hop].translates = rules.translates();
+  for (const auto& [number, node] : nodes_) list(number, node, true);
+}
+
 void Matching::rename(const std::function<void(Names&)>& rename) {
   for (auto& [number, node] : nodes_) {
     list(number, node, false);

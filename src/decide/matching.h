@@ -84,6 +84,7 @@ class Matching {
 
   size_t size() const { return nodes_.size(); }
   size_t bytes() const;
+  void set_rules(int hop, const Rules& rules);
   void rename(const std::function<void(Names&)>& rename);
   void transfer(Archive& archive);
 

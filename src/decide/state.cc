@@ -154,13 +154,15 @@ void Core::State::step(Output& out) {
   fates.trim();
   for (auto& [source, log] : logs) log.trim();
   // What any other hop recalls may still be inside it.
-  for (auto& [where, counter] : counters_) counter.shed(counter.may_drop() ? caps_.recalled : caps_.inside);
+  for (auto& [where, counter] : counters_)
+    counter.shed(counter.may_drop() ? caps_.recalled : caps_.inside, next_name);
   teller_.forget(now, caps_.halves);
 }
 
 void Core::State::admit(const Gap& gap, Tick& tick) {
   const auto [point, instance] = gap.source;
   if (gap.kind == Gap::kForgot) return counter(point, instance).forget(gap);
+  if (gap.kind == Gap::kUntied) return counter(point, instance).add_entry_gap(gap, tick);
   if (gap.kind != Gap::kUnsent && point > 0) counter(point - 1, instance).add_exit_gap(gap, tick);
   for (uint32_t below = hops_below_[point]; below != 0; below &= below - 1) {
     const int index = point + std::countr_zero(below);
@@ -343,10 +345,11 @@ void Core::State::tell(Output& out) {
 
 void Core::State::save_newest(Archive& archive, size_t recalled, size_t halves, size_t filter_bytes) {
   size_t filtered = 1;
-  for (const auto& [where, counter] : counters_) filtered += counter.filtered(recalled);
+  for (const auto& [where, counter] : counters_) filtered += counter.filtered(recalled, next_name);
   const double bits = 8 * static_cast<double>(filter_bytes) / static_cast<double>(filtered);
   std::map<Where, Counter> counters;
-  for (auto& [where, counter] : counters_) counters.emplace(where, counter.shed_copy(recalled, bits));
+  for (auto& [where, counter] : counters_)
+    counters.emplace(where, counter.shed_copy(recalled, bits, next_name));
   Teller teller = teller_;
   teller_.forget(now, halves);
   counters_.swap(counters);
@@ -397,7 +400,8 @@ size_t Core::State::bytes() const {
 
 void Core::State::rename(const std::function<void(Names&)>& rename) {
   for (auto& [source, log] : logs) log.rename(rename);
-  for (auto& [where, counter] : counters_) counter.rename(rename);
+  for (auto& [where, counter] : counters_) counter.rename(rename, next_name != nullptr);
+  next_name = nullptr;
   teller_.rename(rename);
 }
 
@@ -432,7 +436,7 @@ void Core::State::transfer(Archive& archive) {
   for (auto at = gaps_.begin(); at != gaps_.end() && at->first <= now; ++at) begun.push_back(at->second);
   archive.list(begun, [&](Gap& gap) {
     transfer_source(gap.source);
-    archive.number(gap.kind, gap.source.point < chain_.size() ? Gap::kForgot : Gap::kUnsent);
+    archive.number(gap.kind, gap.source.point < chain_.size() ? Gap::kUntied : Gap::kUnsent);
     archive.time(gap.from);
     archive.time(gap.to);
     archive.number(gap.count);

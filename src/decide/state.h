@@ -46,6 +46,7 @@ class Core::State {
   Nanos now;
   Fates fates;
   std::map<Source, Log> logs;
+  NextName next_name;  // Empty unless a rename is expected.
 
  private:
   // A counter goes by its hop, and at a function also by its instance.

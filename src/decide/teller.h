@@ -14,7 +14,10 @@ class Teller {
  public:
   Teller(const Chain& chain, size_t most_named) : chain_(chain), most_named_(most_named), matching_(chain) {}
 
-  void set_rules(int hop, const Rules& rules) { chain_[hop].rules = rules; }
+  void set_rules(int hop, const Rules& rules) {
+    chain_[hop].rules = rules;
+    matching_.set_rules(hop, rules);
+  }
 
   void add(Half half, Fates& fates);
 

@@ -200,6 +200,9 @@ void EntryTap::take(EntryChain& chain, const packet::Digested& packet, const Arr
 void EntryTap::add_to_batch(EntryChain& chain, const packet::Digested& packet, Bytes datagram, Nanos came,
                             Nanos arrived, bool pinned) {
   batch_.emplace_back(chain.tagged, chain.next, datagram, packet, came, arrived);
+  // No chain may be called complete past these packets, whose blocks tell of the wait only as they close.
+  if (arrived < came - kMaxRunTime && tells_waits_until_ < came)
+    add_lapse({Lapse::Kind::kStall, Side::kIn, arrived, came});
   if (arrived < came - kStall) tells_waits_until_ = came + kStall;
   if (!regroups_) return;
 

@@ -59,7 +59,7 @@ class Logs {
   // Forgets those whose time is up. Returns the chains that they were of.
   std::vector<ChainId> expire(Nanos now);
 
-  // A process hands on no log that may have runs from so long after a new key's overlap, or a sleep.
+  // A process hands on no log that may have runs from so long after a sleep.
   static constexpr Nanos kReadWithin = 60 * kSecond;
 
   // It goes on from another process's logs, on the same clock. That had the packets before about `time`.

@@ -39,8 +39,9 @@ class PackedPackets {
   void add(const packet::Digested& packet, Nanos time) {
     add(packet.at(time), packet.connection);
     if (packet.has_former) [[unlikely]]
-      formers_.push_back(packet.former);
+      add_former(packet.former);
   }
+  void add_former(const KeyedName& name) { formers_.push_back(name); }  // Of the last packet.
   void clear();
 
   // Fetches the memory that the next add() writes.

@@ -209,7 +209,9 @@ PullService::Reading PullService::begin_reading(Cursor& cursor, const PullAnswer
   if (log == nullptr) {
     // A reader that had the log must not take the chain for an idle one.
     if (std::exchange(cursor.started, false))
-      reading.news.start = LogStart{.since = answer.now, .follows_end = follows_end};
+      reading.news.start = LogStart{
+          .since = follows_end ? logs_.retired(cursor.key).back().until - Logs::kRetiredLife : answer.now,
+          .follows_end = follows_end};
     return reading;
   }
   reading.end_run = log->open_run();

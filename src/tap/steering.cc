@@ -69,6 +69,11 @@ int Steering::end_of_link(int stage, bool leaves, Marks packet) const {
   return leaves || steps_[step].mirror ? next_step(step, packet) : step;
 }
 
+bool Steering::routes_like(const Steering& other) const {
+  const auto routing = [](const Step& step) { return std::pair(step.routed, step.routes_rejections); };
+  return std::ranges::equal(steps_, other.steps_, {}, routing, routing);
+}
+
 // All links to a step are one hop. If only another packet's link is routed, the keyed bits must hold the TTL.
 Envelope Steering::marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const {
   if (!is_routed && steps_[end_of_link].routed.any())

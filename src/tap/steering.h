@@ -43,6 +43,8 @@ class Steering {
     return steps_[step].routed[packet] ||
            (is_rejection && packet >= kBackMark && steps_[step].routes_rejections);
   }
+  // For settings with the same legs. On the way back, permissions may change which links are routed.
+  bool routes_like(const Steering& other) const;
   Envelope marked(Envelope envelope, int end_of_link, Marks packet, bool is_routed) const;
 
  private:

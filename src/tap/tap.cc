@@ -122,11 +122,13 @@ Status Tap::set_chain(const pb::Chain& settings, Nanos now) {
   chain->removed = settings.removed();
   follow_instances(*chain, settings);
   for (Log* log : logs_of(*chain)) log->set_instances_version(settings.instances_version());
-  if (settings.evicted() || (settings.shut() && !chain->in_kernel)) stop_admitting(*chain);
-  if (!settings.removed() || (wind_down(*chain, loggable(now)) && !settings.evicted())) return {};
+  if (!settings.removed()) return {};
+  const bool logs_on = wind_down(*chain, loggable(now));
+  if (logs_on && !settings.evicted() && (chain->in_kernel || !settings.shut())) return {};
   stop_admitting(*chain);
   // While it waits for its last verdicts, its packets still pass the kernel. Some are in the ring already.
-  if (chain->in_kernel) {
+  // An inline tap below the tagger may yet get those that waited in a stalled one, and discards them.
+  if (chain->in_kernel || logs_on) {
     add_lapse({Lapse::Kind::kRemoved, Side::kIn, std::min(now, complete_through(now, now)),
                now + kLongerThanRemoval, 0, chain->id});
   }
@@ -145,7 +147,8 @@ Tap::Chain& Tap::begin_version(const pb::Chain& settings, const Key& key, const 
   if (undrained_vnis_.erase(settings.vni()) > 0) own.set_remembered(true);
   Chain& chain = *(chains_[settings.id()] = begin(own, key, place, loggable(now)));
   if (const Result<Key> former = Key::from_bytes(settings.former_key())) {
-    chain.former_namer = std::make_unique<Namer>(*former, rewrites_fields(settings));
+    chain.former_namer =
+        std::make_unique<Namer>(*former, rewrites_fields(settings) != settings.former_naming_differs());
     chain.overlap_until = overlap_until;
   }
   chain.wiring = std::move(wiring);

@@ -25,7 +25,10 @@ struct SavedLog {
     PackedPackets packets;
     for (size_t index = 0; Run & run : news->runs) {
       packets.clear();
-      for (const Detail& packet : evidence[index++].details) packets.add(packet.sighting, packet.connection);
+      for (const auto& [sighting, connection, former] : evidence[index++].details) {
+        packets.add(sighting, connection);
+        if (former) packets.add_former(*former);
+      }
       run.sightings.clear();
       log.restore(run, packets, run.sum);
     }
@@ -51,9 +54,7 @@ std::string Tap::save_logs(const std::set<ChainId>& chains, Nanos now) {
   LapseLog::Position lapses;
   for (const auto& [id, logs] : logs_.by_chain()) {
     const Chain& chain = *find(id);
-    // Neither the former key nor the names that it gave are passed on.
-    const bool has_new_key = now < chain.overlap_until + Logs::kReadWithin;
-    if (!chains.contains(id) || chain.removed || has_new_key || remembers(chain, now)) continue;
+    if (!chains.contains(id) || chain.removed || remembers(chain, now)) continue;
     lapses.follow(id);
     for (Log* log : logs) {
       for (const Logs::Retired& earlier : logs_.retired(log->key()))

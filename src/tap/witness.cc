@@ -7,6 +7,12 @@ namespace cw::tap {
 using packet::TieKind;
 using Entered = RecentExtras::Entered;
 
+namespace {
+
+constexpr Nanos kLongestHold = 3 * kSecond;
+
+}  // namespace
+
 Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& known)
     : in_(logs.begin({settings.chain, settings.leg, Side::kIn}, settings.version, since, settings.follows)),
       out_(logs.begin({settings.chain, settings.leg, Side::kOut}, settings.version, since, settings.follows)),
@@ -22,6 +28,8 @@ Witness::Witness(Logs& logs, const Settings& settings, Nanos since, Knowledge& k
   if (needs_ties() && !known_.ties)
     known_.ties = std::make_unique<WitnessTies>(settings.key, allowed, settings.follows ? since : kLongAgo,
                                                 std::move(tables));
+  for (auto& [permission, until] : known_.holds_until)
+    until = (settings.allowed & permission) != 0 ? kForever : std::min(until, since + kLongestHold);
   if (!settings.may_drop) return;
   lister_.emplace(in_, [this](const Sighting& absent) {
     if (needs_ties() || settings_.may_send) return;
@@ -105,7 +113,9 @@ void Witness::leave_with_care(Bytes frame, const packet::Digested& packet, Nanos
     tell_ties_of_lapses();
     tied = known_.ties->leave(frame, packet, time);
   }
-  const Permissions allowed = settings_.allowed & ~packet.denied;
+  Permissions allowed = settings_.allowed;
+  for (const auto& [permission, until] : known_.holds_until) allowed |= time <= until ? permission : 0;
+  allowed &= ~packet.denied;
   const bool is_untied = tied.edits.empty() || tied.edits.front().kind == TieKind::kUnknown;
   if (is_untied && tells_chatter(packet) && extras().has_chatter(frame, time) == Entered::kNo) {
     const bool is_allowed = (allowed & kLinkTalk) != 0;

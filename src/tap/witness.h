@@ -37,6 +37,8 @@ class Witness {
     std::unique_ptr<VlanWatch> vlans;
     bool has_passed = false;  // Some frame has left the function.
     std::unique_ptr<RecentExtras> extras;
+    // What entered while the function had one of these may leave with its use until then.
+    std::array<std::pair<Permissions, Nanos>, 2> holds_until{{{kTrailer, kLongAgo}, {kLinkTalk, kLongAgo}}};
     uint64_t unlogged = 0;  // As many as the ties have been told of.
     Nanos suspected_until = kLongAgo;
   };

@@ -135,7 +135,7 @@ void Attribution::add_excused(const decide::Extra& extra) {
   Block* block = assembler_.block_during(lo, hi, tag);
   // What another tagger may have let in is in no pool of this one's.
   const decide::Source blind = recover::Cause::unpack(extra.cause).source;
-  const bool is_of_tagger = blind.point == 0 && !extra.forgot && blind.instance < recovery_.taggers();
+  const bool is_of_tagger = blind.point == 0 && !extra.forgot && recovery_.index_of(blind);
   if (block != nullptr && !(block->is_pool && is_of_tagger && blind != assembler_.source()))
     block->noted().doubt(reason, where);
   // The packets of a tagger's run that could not be recovered are all extra, and their blocks count them.
@@ -145,14 +145,15 @@ void Attribution::add_excused(const decide::Extra& extra) {
   // This core has matched the packets of its own blocks on the first link, so they are not extra there.
   const bool is_among_told = sent < (extra.hop == 0 ? told_before_.value_or(kLongAgo) : told_.any);
   const bool may_be_counted =
-      reason == Reason::kTapBlind && (is_among_told || sent < recovery_.doubt_until() ||
-                                      (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
+      (reason == Reason::kTapBlind || (reason == Reason::kSettingsChanged && extra.hop > 0)) &&
+      (is_among_told || sent < recovery_.doubt_until() ||
+       (extra.hop > 0 && assembler_.has_block_during(sent, hi)));
   // What a full core had no room for was logged above, and is counted there. So may a twin have been.
   const bool was_logged =
       (extra.cause == decide::kOverCap || extra.cause == decide::kByTwin) && !extra.forgot;
   // A silent tagger may yet give the blocks of that time.
   const bool may_get_block =
-      is_of_tagger && lo <= recovery_.written_off(blind.instance) + decide::kStallLimit;
+      is_of_tagger && lo <= recovery_.written_off(*recovery_.index_of(blind)) + decide::kStallLimit;
   strays_.with_doubt(lo, hi, reason, where).extras +=
       !may_be_counted && !may_get_block && !was_logged && counts(extra.seen, reason == Reason::kTapBlind) ? 1
                                                                                                           : 0;

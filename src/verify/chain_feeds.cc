@@ -121,11 +121,9 @@ void ChainFeeds::subscribe(TapLink::Reader& reader, const recover::Span& span, c
       feed.first_list = std::max(span.stays(point.source).front().first_list(), fits ? span.first_list() : 0);
     }
     // The logs before the mark's have had their verdicts.
-    if (is_tagger(index) && index <= mark.others.size()) {
-      const Mark& own = index == 0 ? mark : mark.others[index - 1];
-      if (own.log != 0 && span.has_version(own.settings_version))
-        feed.settings_version = own.settings_version;
-    }
+    const Mark* own = is_tagger(index) ? mark.of_tagger(point.source.instance) : nullptr;
+    if (own != nullptr && own->log != 0 && span.has_version(own->settings_version))
+      feed.settings_version = own->settings_version;
     feed.next.settings_version = feed.settings_version;
     if (from_the_present) feed.next.run = tap::Subscribe::kNextRun;
     point.moved_at = now;
@@ -274,9 +272,12 @@ Nanos ChainFeeds::ended_at(size_t point) const {
   return feed.is_continued && feed.succeeded_at ? *feed.succeeded_at - kClockError : kLongAgo;
 }
 
-Nanos ChainFeeds::first_succeeded() const {
+Nanos ChainFeeds::first_ended() const {
   Nanos first = kForever;
-  for (const Point& point : points_) first = std::min(first, point.feed.succeeded_at.value_or(kForever));
+  for (const Point& point : points_) {
+    first = std::min(first, point.feed.succeeded_at.value_or(kForever));
+    if (point.unlisted_by == kForever && point.feed.has_ended) first = std::min(first, point.feed.ended_at);
+  }
   return first;
 }
 

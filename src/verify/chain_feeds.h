@@ -104,7 +104,7 @@ class ChainFeeds {
   bool is_given_up(size_t point, Nanos now) const { return is_given_up(points_[point], now); }
   // How far its log is complete, if one of later settings follows on its end. Otherwise kLongAgo.
   Nanos ended_at(size_t point) const;
-  Nanos first_succeeded() const;  // When the first tap began a log of later settings, or kForever.
+  Nanos first_ended() const;  // When the first tap ended its log for later settings, or kForever.
 
   bool all_answer(Nanos now) const;
   bool all_give(Nanos now) const;   // They answer, and have the chain's logs.

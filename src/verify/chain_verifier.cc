@@ -18,6 +18,24 @@ constexpr size_t kFilterBytes = 256 << 10;  // For the names that the first has 
 
 constexpr size_t kWorthSifting = 12;  // Packets. Of fewer, the sieve would have to keep most.
 
+constexpr decide::Source kNoTagger{1};
+
+// Taps in the kernel watch a removed chain's points until its last packets are decided. What else passes them
+// is no longer the chain's. One that may still have been is a doubt, and no finding.
+void end_at_removal(Nanos removed_at, decide::Output& output) {
+  if (removed_at == kForever) return;
+  for (std::vector<decide::Extra>* extras : {&output.sent, &output.excused})
+    std::erase_if(*extras, [&](const decide::Extra& extra) { return extra.seen.lo > removed_at; });
+  for (std::vector<decide::Finding>* findings : {&output.findings, &output.sequels}) {
+    std::erase_if(*findings, [&](const decide::Finding& found) {
+      if (found.packet || found.seen.hi < removed_at) return false;
+      const recover::Cause cause{found.seen.source, Reason::kSettingsChanged};
+      if (found.seen.lo <= removed_at) output.excused.push_back({found.hop, found.seen, cause.packed()});
+      return true;
+    });
+  }
+}
+
 // Under other settings a checkpoint says nothing of the logs, but its findings are still to be told.
 Checkpoint for_settings(Checkpoint saved, const recover::Span& span) {
   if (!saved.fits(span)) saved.place = {};
@@ -55,7 +73,8 @@ struct ChainVerifier::Parts {
         recovery(span, recovery_options(span, options, saved.place)),
         lost_time(
             layout, saved,
-            {options.began, in_kernel(chain.tagger()) ? options.added_by : kForever, options.wall_offset}),
+            {options.began, in_kernel(chain.tagger()) && options.mark.log == 0 ? options.added_by : kForever,
+             options.wall_offset}),
         is_catching_up(span.changes().size() > 1) {
     for (size_t index = 0; index < layout.sources().size(); ++index) {
       const decide::Source source = layout.sources()[index].id;
@@ -65,12 +84,20 @@ struct ChainVerifier::Parts {
     for (size_t tagger = 0; tagger < recovery.taggers(); ++tagger) {
       entries.push_back(std::make_unique<Entry>(
           chain, tagger, layout, recovery,
-          Entry::Options{mark_of(options.mark, tagger, chain),
+          Entry::Options{mark_of(options.mark, layout.sources()[tagger].id.instance, chain),
                          {options.wall_offset, std::min(options.began, options.called_complete)},
                          options.folds}));
     }
-    for (size_t tagger = entries.size(); tagger <= options.mark.others.size(); ++tagger)
-      unlisted.push_back(options.mark.others[tagger - 1]);
+    unlisted = options.mark.others;
+    unlisted.push_back(mark_of(options.mark, options.mark.instance, chain));
+    std::erase_if(unlisted,
+                  [&](const Mark& mark) { return mark.log == 0 || recovery.index_of({0, mark.instance}); });
+  }
+
+  // Null unless that source is a tagger, which has not been forgotten.
+  Entry* entry_of(size_t index) const {
+    const auto found = std::ranges::find(entries, index, &Entry::tagger);
+    return found != entries.end() ? found->get() : nullptr;
   }
 
   // It tells of what concerns no tagger.
@@ -92,15 +119,22 @@ struct ChainVerifier::Parts {
     if (!start) return false;
     if (!core) core.emplace(shape, start->time);
     began_at = start->time;
-    std::vector<Checkpoint> shares = std::exchange(saved.others, {});
-    shares.insert(shares.begin(), std::exchange(saved, {}));
-    for (; shares.size() > entries.size(); shares.pop_back())
-      lead().attribution.inherit(shares.back(), std::nullopt);
-    shares.resize(entries.size());
+    std::multimap<decide::Source, Checkpoint> shares;
+    for (size_t index = 1; Checkpoint & other : std::exchange(saved.others, {})) {
+      shares.emplace(index < saved.place.points.size() ? saved.place.source(index) : kNoTagger,
+                     std::move(other));
+      ++index;
+    }
+    const decide::Source first = saved.place.source(0);
+    shares.emplace(first, std::exchange(saved, {}));
+    for (const auto& [tagger, share] : shares) {
+      if (tagger.point != 0 || !recovery.index_of(tagger)) lead().attribution.inherit(share, std::nullopt);
+    }
     for (const auto& entry : entries) {
       const bool resumes = lost_time.tagger_resumes(entry->tagger);
       entry->judge.note_start(lost_time.tagger_since(entry->tagger), resumes);
-      entry->attribution.inherit(std::move(shares[entry->tagger]),
+      const auto share = shares.find(entry->assembler.source());
+      entry->attribution.inherit(share != shares.end() ? std::move(share->second) : Checkpoint(),
                                  start->resumes && resumes ? std::optional(began_at) : std::nullopt);
     }
     return true;
@@ -113,20 +147,23 @@ struct ChainVerifier::Parts {
 
     decide::Output output;
     core->advance(output, kWorthSifting);
-    if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end.hi);
     for (const auto* list : {&output.findings, &output.sequels}) {
       if (std::ranges::any_of(*list, &decide::Finding::counted)) flooded_at = core->now();
     }
     std::ranges::copy(recovery.take_unchecked(core->now()), std::back_inserter(output.excused));
-    const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead().tagger);
+    recovery.doubt_sends(output);
+    end_at_removal(recovery.removed_at(), output);
+    if (!output.findings.empty() || !output.sequels.empty()) found_at = std::min(core->now(), logs_end.hi);
+    const std::vector<decide::Output> shares = share_out(std::move(output), entries, lead());
     Nanos unnamed_from = kForever;
-    for (const auto& entry : entries) {
-      entry->attribution.add(shares[entry->tagger], *core, entry->judge.told());
+    for (size_t index = 0; const auto& entry : entries) {
+      entry->attribution.add(shares[index++], *core, entry->judge.told());
       unnamed_from = std::min(unnamed_from, entry->attribution.unnamed_from());
     }
     recovery.keep_names_from(unnamed_from);
     for (const recover::LostLog& lost : recovery.take_lost_logs(core->now())) lost_time.add(lost);
-    for (const recover::LinkTalk& talk : recovery.take_link_talk()) entries[last_sender]->judge.add(talk);
+    for (const recover::LinkTalk& talk : recovery.take_link_talk())
+      (last_sender != nullptr ? *last_sender : lead()).judge.add(talk);
     write_lost_time();
 
     for (const auto& entry : entries) read_timing(*entry);
@@ -140,7 +177,7 @@ struct ChainVerifier::Parts {
   void deal(Entry& entry) {
     for (Fifo<recover::SentRun>& sent = recovery.sent(entry.tagger); !sent.empty(); sent.pop()) {
       if (on_sent) on_sent(sent.front());
-      if (sent.front().count > 0) last_sender = entry.tagger;
+      if (sent.front().count > 0) last_sender = &entry;
       const Nanos error = sent.front().error;
       const Nanos time = sent.front().last + sent.front().offset;
       entry.assembler.deal(std::move(sent.front()));
@@ -181,15 +218,14 @@ struct ChainVerifier::Parts {
   // A tagger that has left keeps its entry, and its part of the mark, until all its blocks have their
   // verdicts.
   void pass_changes() {
-    size_t needed = entries.size();
-    while (needed > 1 && entries[needed - 1]->has_told_all()) --needed;
-    recovery.pass_lists(*core, needed);
-    for (; recovery.is_forgotten(entries.size() - 1); entries.pop_back()) {
-      const Entry& entry = *entries.back();
-      const bool is_whole = entry.assembler.idle() && !recovery.is_silent(entry.tagger);
-      unlisted.push_back(is_whole ? Mark() : entry.judge.mark());
-      last_sender = 0;
-    }
+    recovery.pass_lists(*core, [this](size_t tagger) { return entry_of(tagger)->has_told_all(); });
+    std::erase_if(entries, [&](const std::unique_ptr<Entry>& entry) {
+      if (!recovery.is_forgotten(entry->tagger)) return false;
+      if (!entry->assembler.idle() || recovery.is_silent(entry->tagger))
+        unlisted.push_back(entry->judge.mark());
+      last_sender = nullptr;
+      return true;
+    });
   }
 
   // A record stands for the open blocks of a silent tagger.
@@ -198,6 +234,12 @@ struct ChainVerifier::Parts {
     Nanos through = std::min({logs_end.lo, core->told_through(), recovery.through()});
     for (const auto& entry : entries) {
       if (!recovery.is_silent(entry->tagger)) through = entry->complete_through(through);
+    }
+    // A block is dated by when its packets came, and logged by when the tagger got to them.
+    const Nanos logged = through;
+    for (const auto& entry : entries) {
+      if (logged > kLongAgo && !(recovery.idle() && entry->assembler.idle()))
+        through = std::min(through, recovery.stalls(entry->tagger).less_waits(logged, tap::kMaxBlockTime));
     }
     return through;
   }
@@ -218,7 +260,7 @@ struct ChainVerifier::Parts {
   bool is_catching_up;  // With a change of settings.
   Entries entries;
   std::vector<Mark> unlisted;  // Of taggers that have left, until their logs are closed.
-  size_t last_sender = 0;
+  Entry* last_sender = nullptr;
   recover::Bounds logs_end{kForever, kForever};
   Nanos found_at = kLongAgo;
   Nanos flooded_at = kLongAgo;
@@ -244,7 +286,7 @@ void ChainVerifier::start(size_t index, const tap::LogStart& start, Nanos offset
 }
 
 void ChainVerifier::add(size_t index, tap::Run&& run, Nanos offset, Nanos error) {
-  if (index < parts_->entries.size()) parts_->entries[index]->assembler.note_listed(run.count);
+  if (Entry* entry = parts_->entry_of(index)) entry->assembler.note_listed(run.count);
   parts_->recovery.add(index, std::move(run), offset, error);
 }
 
@@ -264,7 +306,7 @@ void ChainVerifier::progress(size_t index, Nanos through, Nanos error) {
   parts_->recovery.progress(index, through, error);
   const Nanos surely = through == kForever ? kForever : through - error;
   parts_->lost_time.progress(index, surely);
-  if (index < parts_->entries.size()) parts_->entries[index]->assembler.note_listed_through(surely);
+  if (Entry* entry = parts_->entry_of(index)) entry->assembler.note_listed_through(surely);
 }
 
 void ChainVerifier::write_off(size_t index, Nanos through) {
@@ -274,7 +316,7 @@ void ChainVerifier::write_off(size_t index, Nanos through) {
 
 void ChainVerifier::leave(size_t index) {
   parts_->recovery.leave(index);
-  if (index < parts_->entries.size()) parts_->entries[index]->assembler.note_listed_through(kForever);
+  if (Entry* entry = parts_->entry_of(index)) entry->assembler.note_listed_through(kForever);
 }
 
 bool ChainVerifier::take_caught_up() {
@@ -292,6 +334,8 @@ void ChainVerifier::set_offset(size_t index, Nanos offset) {
   parts_->recovery.set_offset(index, offset);
   parts_->lost_time.set_offset(index, offset);
 }
+
+void ChainVerifier::outdate(Nanos from, Nanos now) { parts_->recovery.outdate(from, now); }
 
 // A tap that has given no log leaves the others' to be judged all the same.
 void ChainVerifier::end_logs(Nanos now) {
@@ -319,7 +363,7 @@ std::vector<ChainVerifier::Question> ChainVerifier::take_questions() {
 
 void ChainVerifier::answer(size_t index, tap::Evidence evidence) {
   if (!evidence.question.shares) return parts_->recovery.answer(index, std::move(evidence));
-  if (index < parts_->entries.size()) parts_->entries[index]->assembler.macs().answer(evidence);
+  if (Entry* entry = parts_->entry_of(index)) entry->assembler.macs().answer(evidence);
 }
 
 std::vector<Verdict> ChainVerifier::advance(size_t most_bytes, const std::function<bool()>& out_of_time) {
@@ -345,10 +389,9 @@ Checkpoint ChainVerifier::checkpoint() {
   parts.must_save = false;
   parts.unsaved_lapse = kForever;
   const decide::Core& core = *parts.core;
-  std::vector<recover::Recovery::Replay> replays;
-  replays.reserve(parts.entries.size());
+  std::vector<recover::Recovery::Replay> replays(parts.recovery.taggers(), {.sent = kForever});
   for (const auto& entry : parts.entries)
-    replays.push_back(entry->assembler.replay_from(parts.recovery.sent_through(entry->tagger)));
+    replays[entry->tagger] = entry->assembler.replay_from(parts.recovery.sent_through(entry->tagger));
   Checkpoint checkpoint{.core = core.save(kCoreBytes, kFilterBytes),
                         .recorded_until = parts.lost_time.recorded_until(),
                         .others = std::vector<Checkpoint>(parts.entries.size() - 1)};
@@ -363,11 +406,11 @@ Checkpoint ChainVerifier::checkpoint() {
     if (Result<decide::Core> saved = decide::Core::load(parts.shape, core.now(), checkpoint.core))
       parts.recovery.save_names(std::move(*saved), checkpoint.place);
   }
-  for (const auto& entry : parts.entries) {
-    Checkpoint& own = entry->tagger == 0 ? checkpoint : checkpoint.others[entry->tagger - 1];
+  for (size_t index = 0; const auto& entry : parts.entries) {
+    Checkpoint& own = index == 0 ? checkpoint : checkpoint.others[index - 1];
     own.now = tap::ceil_to(core.now() + entry->strays.wall_offset(), kMillisecond);
     own.open_since = std::min(entry->judge.mark().last_time, own.now);
-    entry->attribution.save(own, core.now(), checkpoint.place.points[entry->tagger].first_sent);
+    entry->attribution.save(own, core.now(), checkpoint.place.points[index++].first_sent);
     if (own.blocks.empty() && own.findings.empty()) own.now = own.open_since = 0;
   }
   if (core.now() > parts.logs_end.hi) {
@@ -418,9 +461,14 @@ void ChainVerifier::note_idle(Nanos until, std::optional<Nanos> wall_offset) {
 }
 
 Mark ChainVerifier::mark() const {
-  Mark mark = parts_->entries.front()->judge.mark();
-  for (const auto& entry : parts_->entries | std::views::drop(1)) mark.others.push_back(entry->judge.mark());
-  std::ranges::copy(parts_->unlisted, std::back_inserter(mark.others));
+  std::vector<Mark> all;
+  for (const auto& entry : parts_->entries) all.push_back(entry->judge.mark());
+  std::ranges::copy(parts_->unlisted, std::back_inserter(all));
+  // The first stands for the chain, so it is not that of a tagger which has just joined.
+  const auto first = std::ranges::max_element(all, {}, [](const Mark& each) { return each.log != 0; });
+  Mark mark = std::move(*first);
+  all.erase(first);
+  mark.others = std::move(all);
   return mark;
 }
 
@@ -431,8 +479,8 @@ size_t ChainVerifier::open_blocks() const {
 }
 
 Feedback ChainVerifier::take_feedback(size_t tagger) {
-  return tagger < parts_->entries.size() ? parts_->entries[tagger]->assembler.macs().take_feedback()
-                                         : Feedback();
+  Entry* entry = parts_->entry_of(tagger);
+  return entry != nullptr ? entry->assembler.macs().take_feedback() : Feedback();
 }
 
 std::vector<Explanation> ChainVerifier::take_explanations() {

@@ -90,6 +90,9 @@ class ChainVerifier {
   // Dates what no manifest does, such as an idle chain's strays. It is as in Options, to within `error`.
   void set_wall_offset(Nanos offset, Nanos error);
 
+  // From then on packets may take a new path, so the logs of taps that have not heard of it prove nothing.
+  void outdate(Nanos from, Nanos now);
+
   // The path has changed, so no more runs will come. All that the logs prove is still told: advance() it
   // until it has_ended(). What was inside the chain at their ends is unknown.
   void end_logs(Nanos now);

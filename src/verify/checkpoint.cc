@@ -10,7 +10,8 @@ namespace cw::verify {
 namespace {
 
 constexpr uint8_t kMarkFormat = 2;
-constexpr uint8_t kSeveralMarksFormat = 3;
+constexpr uint8_t kSeveralMarksFormat = 3;  // Its taggers have the numbers 0, 1 and so on.
+constexpr uint8_t kNumberedMarksFormat = 4;
 constexpr uint8_t kCheckpointFormat = 6;
 
 constexpr Nanos kLongestOpen = 1600 * kMillisecond;
@@ -199,7 +200,7 @@ bool read_own_part(Reader& in, uint8_t format, size_t points, Checkpoint& checkp
 void read_checkpoint(Reader& in, uint8_t format, Checkpoint& checkpoint) {
   if (format < 5) return read_old_checkpoint(in, format, checkpoint);
   const uint64_t others = read_own_part(in, format, 0, checkpoint) ? in.varint() : 0;
-  if (others >= kMostInstances) in.fail();
+  if (others >= kInstanceNumbers) in.fail();
   checkpoint.others.resize(in.ok() ? others : 0);
   for (Checkpoint& other : checkpoint.others) {
     if (in.fixed(1) != format || read_own_part(in, format, checkpoint.place.points.size(), other)) in.fail();
@@ -216,6 +217,7 @@ void write_numbers(Writer& out, const Mark& mark) {
 }
 
 void read_numbers(Reader& in, uint8_t format, Mark& mark) {
+  if (format >= kNumberedMarksFormat) mark.instance = in.fixed(1);
   mark.log = in.fixed(8);
   mark.settings_version = in.varint();
   mark.next_block = in.varint();
@@ -227,23 +229,37 @@ void read_numbers(Reader& in, uint8_t format, Mark& mark) {
 
 }  // namespace
 
+const Mark* Mark::of_tagger(uint8_t number) const {
+  const auto other = std::ranges::find(others, number, &Mark::instance);
+  return number == instance ? this : other != others.end() ? &*other : nullptr;
+}
+
 std::string encode(const Mark& mark) {
   std::string bytes;
   Writer out(bytes);
-  out.fixed(mark.others.empty() ? kMarkFormat : kSeveralMarksFormat, 1);
-  write_list(out, mark.others, [&](const Mark& other) { write_numbers(out, other); });
-  write_numbers(out, mark);
+  const bool is_numbered = mark.instance != 0 || !mark.others.empty();
+  out.fixed(is_numbered ? kNumberedMarksFormat : kMarkFormat, 1);
+  if (is_numbered) out.varint(mark.others.size());
+  const auto write = [&](const Mark& each) {
+    if (is_numbered) out.fixed(each.instance, 1);
+    write_numbers(out, each);
+  };
+  std::ranges::for_each(mark.others, write);
+  write(mark);
   out.varint(mark.wasted_seconds);
   if (mark.age_ms != 0) out.varint(mark.age_ms);
   return bytes;
 }
 
 Result<Mark> decode_mark(std::string_view bytes) {
-  return decode<Mark>(bytes, "mark", kSeveralMarksFormat, [](Reader& in, uint8_t format, Mark& mark) {
-    const uint64_t others = format == kSeveralMarksFormat ? in.varint() : 0;
-    if (others >= kMostInstances) in.fail();
+  return decode<Mark>(bytes, "mark", kNumberedMarksFormat, [](Reader& in, uint8_t format, Mark& mark) {
+    const uint64_t others = format >= kSeveralMarksFormat ? in.varint() : 0;
+    if (others >= kInstanceNumbers) in.fail();
     mark.others.resize(in.ok() ? others : 0);
-    for (Mark& other : mark.others) read_numbers(in, format, other);
+    for (uint8_t place = 1; Mark & other : mark.others) {
+      other.instance = place++;
+      read_numbers(in, format, other);
+    }
     read_numbers(in, format, mark);
     if (format > 1) mark.wasted_seconds = in.varint();
     if (format > 1 && mark.log == 0 && !in.done()) mark.age_ms = in.varint();

@@ -33,7 +33,10 @@ struct Mark {
   // spare ones until the log ends.
   bool stands_in() const { return next_pool_block >= kSpareBlocks; }
 
+  uint8_t instance = 0;      // The tagger's number.
   std::vector<Mark> others;  // Of the chain's further taggers. These have no `others`, age or wasted time.
+
+  const Mark* of_tagger(uint8_t number) const;  // This or one of the others, or null.
 
   bool operator==(const Mark&) const = default;
 };

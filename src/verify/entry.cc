@@ -5,8 +5,10 @@
 namespace cw::verify {
 namespace {
 
-pb::Chain with_tagger(pb::Chain chain, size_t tagger) {
-  if (tagger > 0) chain.mutable_tagger()->Swap(chain.mutable_more_taggers(static_cast<int>(tagger) - 1));
+pb::Chain with_tagger(pb::Chain chain, uint32_t instance) {
+  for (pb::Tap& other : *chain.mutable_more_taggers()) {
+    if (other.instance() == instance) chain.mutable_tagger()->Swap(&other);
+  }
   return chain;
 }
 
@@ -15,7 +17,7 @@ pb::Chain with_tagger(pb::Chain chain, size_t tagger) {
 Entry::Entry(const pb::Chain& chain, size_t tagger, const Layout& layout, recover::Recovery& recovery,
              Options options)
     : tagger(tagger),
-      assembler(with_tagger(chain, tagger), options.folds,
+      assembler(with_tagger(chain, layout.sources()[tagger].id.instance), options.folds,
                 [&recovery](Tag tag) { return recovery.own_tag(tag); }),
       strays(std::move(options.strays)),
       attribution(layout, recovery, assembler, strays),
@@ -29,29 +31,35 @@ Nanos Entry::complete_through(Nanos limit) const {
   return std::min(through, judge.mark().last_time - strays.wall_offset());
 }
 
-Mark mark_of(const Mark& chain, size_t tagger, const pb::Chain& settings) {
-  if (tagger > 0 && tagger <= chain.others.size()) return chain.others[tagger - 1];
-  if (tagger > 0 && (chain.log != 0 || !chain.stands_in())) {
+Mark mark_of(const Mark& chain, uint8_t instance, const pb::Chain& settings) {
+  const Mark* saved = chain.of_tagger(instance);
+  if (saved == nullptr && (chain.log != 0 || !chain.stands_in())) {
     // A record for the time before a tagger's first log is of log 0, and needs a number that no other has
     // had.
     const uint64_t changes = uint64_t{settings.version()} + settings.instances_version();
     return {.settings_version = settings.version(),
-            .next_pool_block = changes * kMostInstances + tagger,
-            .last_time = chain.last_time};
+            .next_pool_block = changes * kInstanceNumbers + instance,
+            .last_time = chain.last_time,
+            .instance = instance};
   }
-  Mark own = chain;
+  Mark own = saved != nullptr ? *saved : chain;
+  own.instance = instance;
   own.others.clear();
   return own;
 }
 
-std::vector<decide::Output> share_out(decide::Output output, const Entries& entries, size_t lead) {
+std::vector<decide::Output> share_out(decide::Output output, const Entries& entries, const Entry& lead) {
   std::vector<decide::Output> shares(entries.size());
+  const auto place_of = [&](decide::Source tagger) -> size_t {
+    const auto source_of = [](const auto& entry) { return entry->assembler.source(); };
+    return std::ranges::find(entries, tagger, source_of) - entries.begin();
+  };
   // A saved core may hold packets of a tagger that has left.
   const auto is_listed = [&](const decide::Packet& packet) {
-    return packet.source.instance < entries.size();
+    return place_of(packet.source) < entries.size();
   };
   const auto share_for = [&](const decide::Seen& seen) -> decide::Output& {
-    size_t chosen = lead;
+    size_t chosen = place_of(lead.assembler.source());
     for (size_t tagger = 0; entries.size() > 1 && tagger < entries.size(); ++tagger) {
       const Block* block = entries[tagger]->assembler.block_during(seen.lo, seen.hi, seen.connection);
       // The open blocks of a silent tagger last for ever.
@@ -64,16 +72,16 @@ std::vector<decide::Output> share_out(decide::Output output, const Entries& entr
     return shares[chosen];
   };
   for (const decide::Doubt& doubt : output.doubts) {
-    if (is_listed(doubt.packet)) shares[doubt.packet.source.instance].doubts.push_back(doubt);
+    if (is_listed(doubt.packet)) shares[place_of(doubt.packet.source)].doubts.push_back(doubt);
   }
   for (const decide::Blocked& blocked : output.blocked) {
     if (blocked.packet && is_listed(*blocked.packet))
-      shares[blocked.packet->source.instance].blocked.push_back(blocked);
+      shares[place_of(blocked.packet->source)].blocked.push_back(blocked);
   }
   for (const auto list : {&decide::Output::findings, &decide::Output::sequels}) {
     for (decide::Finding& found : output.*list) {
       if (found.packet && !is_listed(*found.packet)) found.packet.reset();
-      decide::Output& share = found.packet ? shares[found.packet->source.instance] : share_for(found.seen);
+      decide::Output& share = found.packet ? shares[place_of(found.packet->source)] : share_for(found.seen);
       (share.*list).push_back(std::move(found));
     }
   }

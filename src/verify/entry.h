@@ -13,7 +13,7 @@ struct Entry {
     FoldBoard* folds = nullptr;
   };
 
-  // `tagger` is its place in the chain's list, and so its source's index.
+  // `tagger` is its source's index.
   Entry(const pb::Chain& chain, size_t tagger, const Layout& layout, recover::Recovery& recovery,
         Options options);
   Entry(const Entry&) = delete;
@@ -35,11 +35,11 @@ struct Entry {
 using Entries = std::vector<std::unique_ptr<Entry>>;
 
 // That tagger's part of a chain's mark.
-Mark mark_of(const Mark& chain, size_t tagger, const pb::Chain& settings);
+Mark mark_of(const Mark& chain, uint8_t instance, const pb::Chain& settings);
 
 // Shares out what the core has said. What is of no tagger's packet goes to an entry that had the connection
 // or else any packets at that time, and failing that to `lead`.
-std::vector<decide::Output> share_out(decide::Output output, const Entries& entries, size_t lead);
+std::vector<decide::Output> share_out(decide::Output output, const Entries& entries, const Entry& lead);
 
 // Stands for all the blocks of a log that is read no more. `until` is on the wall clock.
 Verdict closing_record(const Mark& mark, uint32_t settings_version, Nanos until, Reason reason);

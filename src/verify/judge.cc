@@ -186,7 +186,10 @@ void Judge::close_log(const Round& next, Sitting& sitting) {
     tell_lost_blocks(next, changed ? Reason::kSettingsChanged : Reason::kTaggerRestarted, sitting);
   }
   // If the new log's start is gone too, nothing says when its first blocks began.
-  mark_ = {.log = next.log, .settings_version = settings_version_, .last_time = mark_.last_time};
+  mark_ = {.log = next.log,
+           .settings_version = settings_version_,
+           .last_time = mark_.last_time,
+           .instance = mark_.instance};
   if (next.whole) date_mark(next.last - kClockError, next);
 }
 

@@ -10,6 +10,9 @@ namespace {
 // A tagger may take this long to hear of a new chain and attach.
 constexpr Nanos kTimeToAttach = 5 * kSecond;
 
+// A silent tagger's last blocks wait for it to return. They began at most this long before.
+constexpr Nanos kOpenFor = tap::kMaxBlockTime + timing::kCarryLimit;
+
 }  // namespace
 
 LostTime::LostTime(const Layout& layout, const Checkpoint& saved, Options options)
@@ -69,13 +72,13 @@ void LostTime::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos er
 void LostTime::write_off(size_t index, Nanos through) {
   Point& point = points_[index];
   if (point.through <= kLongAgo) {
-    note_gap(layout_.sources()[index].id, {options_.began, through, !point.has_joined});
+    const bool has_open_blocks =
+        layout_.sources()[index].id.point == 0 && point.cursor.log != 0 && !point.cursor.written_off;
+    note_gap(layout_.sources()[index].id,
+             {options_.began, through, !point.has_joined, has_open_blocks ? kOpenFor : 0});
   } else if (point.through < through) {
-    // A tagger's last blocks wait for it to return.
     const bool has_open_blocks = layout_.sources()[index].id.point == 0 && point.written_off < point.through;
-    spells_.push_back({index,
-                       point.through - (has_open_blocks ? tap::kMaxBlockTime + timing::kCarryLimit : 0),
-                       through, Reason::kTapBlind});
+    spells_.push_back({index, point.through - (has_open_blocks ? kOpenFor : 0), through, Reason::kTapBlind});
   }
   progress(index, through);
   point.written_off = point.through;
@@ -83,8 +86,8 @@ void LostTime::write_off(size_t index, Nanos through) {
 
 void LostTime::note_gap(decide::Source source, Gap gap) {
   Gap& sum = gaps_.try_emplace(layout_.source_name(source), gap).first->second;
-  sum = {std::min(sum.from, gap.from), std::max(sum.until, gap.until),
-         sum.since_verdict || gap.since_verdict};
+  sum = {std::min(sum.from, gap.from), std::max(sum.until, gap.until), sum.since_verdict || gap.since_verdict,
+         std::max(sum.earlier, gap.earlier)};
 }
 
 // Every new chain in the kernel has such a moment. A short one counts as a change of its settings, which
@@ -127,8 +130,11 @@ Nanos LostTime::write(const Judge& judge, Strays& strays) {
     earliest = std::min(earliest, from);
   }
   // Readers may have been told that the chain was complete up to `began`, so a record reaches that far.
-  for (const auto& [tap, gap] : std::exchange(gaps_, {}))
-    strays.add(judge.lost_log(tap, gap.from, std::max(gap.until, options_.began), gap.since_verdict));
+  for (const auto& [tap, gap] : std::exchange(gaps_, {})) {
+    Stray record = judge.lost_log(tap, gap.from, std::max(gap.until, options_.began), gap.since_verdict);
+    record.first = std::max<Nanos>(record.first - gap.earlier, 0);
+    strays.add(std::move(record));
+  }
   return earliest;
 }
 

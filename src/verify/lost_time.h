@@ -79,6 +79,7 @@ class LostTime {
     Nanos from;
     Nanos until;
     bool since_verdict = false;
+    Nanos earlier = 0;  // It begins so much before either.
   };
 
   void note_gap(decide::Source source, Gap gap);

@@ -160,6 +160,7 @@ recover::Span OwnedChain::link_feeds() {
   feeds_.link(span, host_.link_to, now);
   linked_ = span.changes().back().chain;
   next_path_.reset();
+  is_outdated_ = false;
   logs_ended_at_ = kForever;
   if (const recover::Change* next = history_.after(*linked_)) {
     next_path_ = *next;
@@ -194,11 +195,18 @@ void OwnedChain::watch_end() {
 }
 
 // Taps that are cut off from the cluster log on under the old path, while its packets may have taken the new.
-Nanos OwnedChain::stale_from() const {
-  if (!next_path_ || next_path_->vouched == next_path_->heard) return kForever;
-  const Nanos tap_heard = feeds_.first_succeeded();
-  if (!next_path_->is_dated_by(tap_heard)) return next_path_->vouched;
-  return next_path_->not_before(tap_heard) + recover::Change::kHeardWithin;
+// Returns false while the end of a log may yet show that the old path lasted longer.
+bool OwnedChain::date_next_path() {
+  if (!next_path_ || is_outdated_) return true;
+  const Nanos tap_heard = feeds_.first_ended();
+  const bool is_dated = next_path_->is_dated_by(tap_heard);
+  const bool heard_in_time = next_path_->vouched == next_path_->heard;
+  if (!heard_in_time && !is_dated && logs_ended_at_ == kForever) return false;
+  const Nanos from = heard_in_time ? next_path_->heard + recover::Change::kHeardWithin
+                     : is_dated    ? next_path_->not_before(tap_heard) + recover::Change::kHeardWithin
+                                   : next_path_->vouched;
+  give([from, now = host_.runtime.now()](ChainVerifier& verifier) { verifier.outdate(from, now); });
+  return is_outdated_ = true;
 }
 
 // No verifier may be running.
@@ -469,9 +477,7 @@ void OwnedChain::work() {
     if (feeds_.try_to_leave(point)) give([point](ChainVerifier& verifier) { verifier.leave(point); });
   }
   watch_end();
-  // The end of a log may yet show that the old path lasted longer.
-  if (stale_from() < kForever && feeds_.first_succeeded() == kForever && logs_ended_at_ == kForever)
-    return stir();
+  if (!date_next_path()) return stir();
   give(
       [offset = feeds_.link(0).wall_offset(), error = feeds_.link(0).worst_error()](ChainVerifier& verifier) {
         if (offset) verifier.set_wall_offset(*offset, error);
@@ -540,10 +546,6 @@ void OwnedChain::rewind() {
 }
 
 void OwnedChain::end_step(std::vector<Verdict> verdicts) {
-  if (verifier_->found_at() > stale_from()) {
-    drop_verifier();
-    return finish_path();
-  }
   if (verifier_->found_at() > host_.lease_end) {
     needs_lease_until_ = verifier_->found_at();
     return drop_verifier();

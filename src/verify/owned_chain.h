@@ -158,7 +158,7 @@ class OwnedChain final : private TapLink::Reader {
   recover::Span link_feeds();
   void follow_history();
   void watch_end();
-  Nanos stale_from() const;
+  bool date_next_path();
   void finish_path();
   bool rejects_saved();
   void watch_backlog(Nanos now);
@@ -202,6 +202,7 @@ class OwnedChain final : private TapLink::Reader {
   std::shared_ptr<const pb::Chain> linked_;   // The last settings whose logs the feeds read,
   std::optional<recover::Change> next_path_;  // and any that follow.
   uint32_t finished_version_ = 0;             // No replay reads the logs up to this one.
+  bool is_outdated_ = false;                  // The verifier knows from when packets may take the next path.
   Nanos logs_ended_at_ = kForever;            // When `verifier_` was told so, or last got further since.
   Nanos needs_lease_until_ = kLongAgo;        // For a finding that it has had to drop.
   uint32_t group_;

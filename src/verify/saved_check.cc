@@ -17,11 +17,11 @@ void SavedCheck::add(size_t point, std::span<const tap::Run> runs) {
 }
 
 bool SavedCheck::is_ahead(const Mark& mark) const {
-  for (size_t tagger = 0; tagger <= mark.others.size() && tagger < ends_.size(); ++tagger) {
-    const Mark& own = tagger == 0 ? mark : mark.others[tagger - 1];
-    if (own.log == ends_[tagger].log && own.next_block > ends_[tagger].blocks) return true;
-  }
-  return false;
+  const auto is_past_its_log = [&](const Mark& own) {
+    const auto end = std::ranges::find(ends_, own.log, &End::log);
+    return end != ends_.end() && own.next_block > end->blocks;
+  };
+  return is_past_its_log(mark) || std::ranges::any_of(mark.others, is_past_its_log);
 }
 
 bool SavedCheck::is_ahead(const Checkpoint& checkpoint, Nanos now) const {

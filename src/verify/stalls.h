@@ -20,6 +20,16 @@ class Stalls {
     return after == stalls_.begin() ? kLongAgo : std::prev(after)->to;
   }
 
+  // What is logged at `time`, or up to `reach` before it, may have waited. Returns `time` less the longest
+  // such wait, or else the time before which none of those packets came.
+  Nanos less_waits(Nanos time, Nanos reach) const {
+    Nanos least = time;
+    for (auto stall = std::ranges::lower_bound(stalls_, time - reach, {}, &Stall::to);
+         stall != stalls_.end() && stall->from < least; ++stall)
+      least = std::min(least, stall->from + std::max<Nanos>(time - stall->to, 0));
+    return least;
+  }
+
   bool empty() const { return stalls_.empty(); }
 
   void forget_before(Nanos time) {

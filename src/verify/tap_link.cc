@@ -308,6 +308,7 @@ void TapLink::take_start(Feed& feed, tap::LogStart start) {
     feed.is_continued = start.continues;
   }
   feed.has_ended |= start.follows_end;
+  if (start.follows_end) feed.ended_at = start.since + clock_.offset();
   if (succeeds || start.log == 0) return feed.reader->on_end();
   if (start.settings_version < feed.settings_version || start.instances_version < feed.first_list ||
       (start.settings_version > feed.settings_version &&

@@ -51,6 +51,7 @@ class TapLink : public std::enable_shared_from_this<TapLink> {
     std::optional<Nanos> succeeded_at;     // A log of still later settings began then, on the timeline.
     bool is_continued = false;             // By that one, with no packet missing.
     bool has_ended = false;                // It has brought all of its log, which has no more.
+    Nanos ended_at = kForever;             // When its tap ended that.
     uint64_t sent_in_sweep = 0;            // Or last got a start that it has no use for.
     uint64_t serial = 0;                   // Tells it from earlier feeds with its key.
     std::optional<tap::Placing> placing;   // From its first start.

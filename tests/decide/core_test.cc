@@ -385,7 +385,9 @@ TEST_F(Firewall, SavesNothingIfFarTooMuchIsInside) {
 TEST_F(Firewall, RefusesAnotherChainsStateAndAnotherFormat) {
   std::string bytes = core.save();
   EXPECT_FALSE(Core::load(plain_chain(std::vector<Rules>(2)), 0, bytes));
-  EXPECT_FALSE(Core::load(plain_chain(std::vector<Rules>{{.may_drop = true, .rewrites = true}}), 0, bytes));
+  Chain mirrored = chain;
+  mirrored[0].kind = Hop::kMirror;
+  EXPECT_FALSE(Core::load(mirrored, 0, bytes));
   EXPECT_FALSE(Core::load(chain, 0, ""));
   ++bytes[0];
   EXPECT_EQ(Core::load(chain, 0, bytes).error().message, "the saved counts are of an unknown format");

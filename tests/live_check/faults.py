@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cluster import FILTERED, TAPS, Cluster, wait_until
-from topology import CHAINS, FLOODED, NODES, PORTS, Chain, chain_settings, device, host, named
+from topology import CHAINS, FLOODED, NODES, PERMISSIONS, PORTS, Chain, chain_settings, device, host, named
 
 LEDGERS, VERIFIERS, GATEWAYS = named("ledger"), named("verifier"), named("gateway")
 LONG_S = (32, 38)  # Past the 30 s for which sessions, late packets and tokens are remembered.
@@ -330,15 +330,24 @@ class Settings(Lane):
             self.rotate_keys([chain])
             self.hold(0, 1)
 
-    def do_apply_settings(self) -> None:
-        chains, file = self.rng.sample(CHAINS, 4), self.cluster.folder / "change.toml"
+    def apply(self, chains: list[Chain]) -> None:
+        """No deed needs the permissions that come and go."""
+        allowed = PERMISSIONS if self.cluster.nat else ()
+        allowed += tuple(each for each in ("link_talk", "trailer") if self.rng.random() < 0.5)
+        file, bits = self.cluster.folder / "change.toml", (32, 33, 34)
         file.write_text(
-            "\n".join(
-                chain_settings(chain, self.cluster.attach, self.cluster.nat, self.rng.choice((32, 33, 34)))
-                for chain in chains
-            )
+            "\n".join(chain_settings(chain, self.cluster.attach, allowed, self.rng.choice(bits)) for chain in chains)
         )
         self.change(chains, "apply", str(file))
+
+    def do_apply_settings(self) -> None:
+        self.apply(self.rng.sample(CHAINS, 4))
+
+    def do_burst_of_changes(self) -> None:
+        chains = self.rng.sample(CHAINS, 4)
+        for _ in range(self.rng.randint(3, 6)):
+            self.rng.choice((self.apply, self.rotate_keys))(chains)
+            self.hold(0, self.rng.choice((0.05, 1)))
 
 
 class Clocks(Lane):

@@ -1,6 +1,7 @@
 """The cluster's nodes and chains, and their addresses inside the harness's own namespaces."""
 
 import json
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 HUB = "10.203.0.1"
@@ -110,7 +111,7 @@ def points(chain: Chain, attach: str, tap: str, side: int, arrival: bool) -> str
     return json.dumps({"inline": [], "vxlan": [vxlan], "plain": [plain]}[way])
 
 
-def chain_settings(chain: Chain, attach: str, nat: bool, mac_bits: int = 32) -> str:
+def chain_settings(chain: Chain, attach: str, allowed: Sequence[str], mac_bits: int = 32) -> str:
     def station(number: int) -> str:
         return f'"{HUB}:{(SINK_PORT if chain is FLOODED else WIRE_PORT) + number}"'
 
@@ -137,7 +138,7 @@ def chain_settings(chain: Chain, attach: str, nat: bool, mac_bits: int = 32) -> 
             f"via = {station(2 * index)}",
             f"address = {station(2 * index + 1)}",
             f"may_drop = {str(index == 0).lower()}",
-            f"allow = {json.dumps(PERMISSIONS if nat and index == 0 else [])}",
+            f"allow = {json.dumps(allowed if index == 0 else [])}",
             f"enters = {points(chain, attach, witness, 0, True)}",
             f"leaves = {points(chain, attach, witness, 1, False)}",
         ]
@@ -151,4 +152,5 @@ def settings(attach: str, nat: bool, certificate_life: str) -> str:
         lines += ["[[node]]", f'name = "{node}"', f'role = "{role}"', f'host = "{host(node)}"', f"port = {NODE_PORT}"]
     for tenant in (*TENANTS, FLOODED.tenant):
         lines += ["[[tenant]]", f'name = "{tenant}"']
-    return "\n".join([*lines, *(chain_settings(chain, attach, nat) for chain in (*CHAINS, FLOODED))])
+    allowed = PERMISSIONS if nat else []
+    return "\n".join([*lines, *(chain_settings(chain, attach, allowed) for chain in (*CHAINS, FLOODED))])

@@ -20,7 +20,7 @@ ROOMY_BYTES = (
 
 @dataclass
 class Trouble:
-    # restart and change lose a log; overflow, loss and unhooked lose only their own time; lateness is the harness's
+    # restart loses a log; overflow, loss and unhooked lose only their own time; lateness is the harness's
     kind: str
     tap: str
     since: float
@@ -28,7 +28,7 @@ class Trouble:
 
     @property
     def loses_log(self) -> bool:
-        return self.kind in ("restart", "change")
+        return self.kind == "restart"
 
 
 def last_handover(packet: Packet, chain: Chain) -> tuple[str, float]:
@@ -52,18 +52,6 @@ def filled_at(record: Record, tap: str, since: float, until: float) -> float | N
     return next((at for (at, _), total in zip(sizes, totals) if total > ROOMY_BYTES), None)
 
 
-def changes(record: Record, chain: Chain) -> list[Trouble]:
-    """A change lasts until every node can have heard of it, so until the faults of that time are over."""
-    found, since = [], 0.0
-    for at, what, names in record.run["events"]:
-        if what.startswith("change") and chain.name in names.split():
-            since = at if what == "change" else since
-            for fault in record.faults if what != "change" else ():
-                at = max(at, fault.end) if fault.start < at + RESTART_S else at
-            found += [Trouble("change", "", since, at + RESTART_S)] * (what != "change")
-    return found
-
-
 def held_too_long(packets: list[Packet]) -> list[float]:
     """When the harness's own links came near a limit at which the manual lets a late packet count as dropped."""
     return [
@@ -83,7 +71,8 @@ def held_too_long(packets: list[Packet]) -> list[float]:
 
 class Troubles:
     def __init__(self, record: Record, chain: Chain) -> None:
-        self.all, self.settled = changes(record, chain), lambda time: time
+        self.all: list[Trouble] = []
+        self.settled = lambda time: time
         for tap in chain.taps:
             inline = chain.way(record.run["attach"], tap) == "inline"
             self.all += [

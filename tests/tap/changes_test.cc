@@ -68,5 +68,40 @@ TEST_F(AWitness, N2004_HandsItsEarlierLogsToItsNextProcess) {
   EXPECT_TRUE(next_start().value_or(LogStart()).continues);
 }
 
+TEST_F(AWitness, N2005_SaysThatItDiscardsTheChainsPacketsIfItIsInline) {
+  chain.mutable_functions(0)->mutable_witness()->clear_points();
+  chain.mutable_functions(0)->mutable_witness()->clear_return_points();
+  chain.set_removed(true);
+  tap = start(2, 0);
+  chain.set_shut(true);
+  ASSERT_TRUE(tap->set_chain(chain, kSecond));
+  const Result<PullAnswer> answer =
+      tap->pull({.session = 1, .subscribe = {{.key = {chain.id()}}}}, 2 * kSecond, 2 * kSecond);
+  ASSERT_EQ(answer->lapses.size(), 1);
+  EXPECT_EQ(answer->lapses[0].kind, Lapse::Kind::kRemoved);
+  EXPECT_EQ(answer->lapses[0].from, kSecond);
+}
+
+TEST_F(AWitness, N2404_HandsOnBothNamesOfEachPacketAfterANewKey) {
+  chain.set_version(chain.version() + 1);
+  chain.set_former_key(chain.key());
+  chain.set_key(Key{}.derive("next").to_bytes());
+  ASSERT_TRUE(tap->set_chain(chain, kSecond));
+  std::vector<uint8_t> datagram(100, 7);
+  packet::write_vxlan(datagram.data(), chain.vni());
+  const Arrival arrival{datagram, 2 * kSecond};
+  tap->watch(Side::kIn, {&arrival, 1}, arrival.time);
+
+  const std::string saved = tap->save_logs({chain.id()}, 3 * kSecond);
+  tap = start(2, 3 * kSecond);
+  ASSERT_EQ(tap->continue_logs(saved, {chain.id()}, 3 * kSecond), 1);
+  const LogId log =
+      next_start({{.key = {chain.id()}, .settings_version = chain.version()}}).value_or(LogStart()).log;
+  const Result<PullAnswer> answer = tap->pull(
+      {.session = 1, .sequence = pulls++, .questions = {{{chain.id()}, log, 0}}}, 9 * kSecond, 9 * kSecond);
+  ASSERT_EQ(answer->evidence.at(0).details.size(), 1);
+  EXPECT_TRUE(answer->evidence[0].details[0].former);
+}
+
 }  // namespace
 }  // namespace cw::tap

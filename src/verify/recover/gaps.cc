@@ -23,7 +23,8 @@ bool Gaps::concerns(decide::Source source, const tap::Lapse& lapse) const {
 void Gaps::add(decide::Source source, const tap::Lapse& lapse, Nanos offset, Nanos error) {
   using enum tap::Lapse::Kind;
   const Bounds time{lapse.from + offset - error, lapse.to + offset + error};
-  if (tap::is_boundless(lapse)) return add_blind(source, time);
+  if (tap::is_boundless(lapse))
+    return add_blind(source, time, lapse.kind == kRemoved ? Reason::kSettingsChanged : Reason::kTapBlind);
   const Reason reason = lapse.kind == kDoubt       ? Reason::kTapBlind
                         : lapse.kind == kUnchecked ? Reason::kUncheckedChange
                                                    : Reason::kTapOverflow;
@@ -45,6 +46,14 @@ void Gaps::add_blind(decide::Source source, Bounds time, Reason reason, bool for
   add(source, Gap::kUnlogged, time, Gap::kUnbounded, reason);
   waiting_.back().forgot = forgot;
   blind_until_[source.point] = std::max(blind_until_[source.point], time.hi);
+}
+
+void Gaps::add_untied(decide::Source exit, Bounds time, uint64_t count, bool changed) {
+  // With no count it excuses nothing, and only keeps what left from being vouched for.
+  if (count == 0) return add(exit, Gap::kUnlogged, time, 0, Reason::kSettingsChanged);
+  add({static_cast<uint8_t>(exit.point - 1), exit.instance}, Gap::kUntied, time, count,
+      Reason::kSettingsChanged);
+  if (changed) add(exit, Gap::kRefused, time, count, Reason::kSettingsChanged);
 }
 
 bool Gaps::ends_near(decide::Source source, Bounds run) const {
@@ -98,7 +107,8 @@ void Gaps::give(decide::Core& core, Seam seam, const std::function<const PointLo
     if (gap.lapse && was_counted(*gap.lapse)) continue;
     const PointLog* log = log_of(gap.source);
     // Only a packet that the tap passed on can have waited in its stall.
-    if (log != nullptr && gap.kind == Gap::kUnlogged) gap.to = log->sent_by(gap.to);
+    if (log != nullptr && (gap.kind == Gap::kUnlogged || gap.kind == Gap::kUntied))
+      gap.to = log->sent_by(gap.to);
     if (gap.listed > kLongAgo) gap.listed -= seam.error;
     // The seam's error matters only against what a saved core holds.
     const Nanos held_until = seam.start + 2 * decide::kStallLimit;

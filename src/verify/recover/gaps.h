@@ -46,6 +46,15 @@ class Gaps {
     add(source, decide::Gap::kUnsent, time, decide::Gap::kUnbounded, reason);
   }
 
+  // The witness whose exit side this is could not tie so many packets. Each may be the function's own, or
+  // with `changed` one that entered. Its links have no gap.
+  void add_untied(decide::Source exit, Bounds time, uint64_t count, bool changed);
+
+  // Nothing says whether the function before this point was allowed to drop in that time.
+  void add_undated_drops(decide::Source exit, Bounds time) {
+    add(exit, decide::Gap::kRefused, time, decide::Gap::kUnbounded, Reason::kSettingsChanged);
+  }
+
   // The point's first log of the chain began then.
   void add_first_start(decide::Source source, Nanos since);
 

@@ -2,11 +2,26 @@
 
 #include <ranges>
 
+#include "verify/limits.h"
+
 namespace cw::recover {
 namespace {
 
+// Each packet that entered under a grant has been decided so long after the next.
+constexpr Nanos kKept = decide::kStallLimit + 2 * kSecond;
+
 auto rights_of(const pb::Function& function) {
-  return std::tuple(function.may_drop(), function.may_send(), permissions_of(function));
+  return std::tuple(function.may_drop(), function.may_send(),
+                    std::vector(function.allow().begin(), function.allow().end()));
+}
+
+// Those that `other` has for packets for which `function` may not have them.
+Permissions beyond(const pb::Function& function, const pb::Function& other) {
+  pb::Function more;
+  for (const std::string& text : other.allow()) {
+    if (std::ranges::count(function.allow(), text) == 0) more.add_allow(text);
+  }
+  return permissions_of(more);
 }
 
 }  // namespace
@@ -25,46 +40,102 @@ void Grants::note_log(uint32_t version, Nanos since) {
   }
 }
 
-Nanos Grants::apply(decide::Core& core, Nanos read) {
-  if (std::exchange(is_applied_, true) && grants_.size() == 1) return kForever;
-  const Nanos tick = core.now() + decide::kTick;
-  const auto ends_the_last = [](const Grant& grant) {
-    return std::min(grant.tap_heard, grant.change.heard) + decide::kStallLimit;
-  };
-  Nanos until = kForever;
-  size_t begun = 1;
-  for (; begun < grants_.size(); ++begun) {
-    const auto& [change, version, shape, tap_heard] = grants_[begun];
-    const Nanos from = change.not_before(tap_heard);
-    // A log that has yet to be read may date it better.
-    if (from > tick || (tap_heard == kForever && change.vouched < change.heard && read < change.heard)) {
-      until = from > tick ? from : core.now();
-      break;
-    }
-    for (int function = 0; function < change.chain->functions_size(); ++function) {
-      const Permissions had = permissions_of(grants_[begun - 1].change.chain->functions(function));
-      if ((permissions_of(change.chain->functions(function)) & ~had) != 0)
-        relied_on_[{function, change.chain->version()}] =
-            std::max(from, change.vouched) + Change::kHeardWithin;
-    }
-  }
-  for (; begun > 1 && ends_the_last(grants_[1]) <= tick; --begun) grants_.erase(grants_.begin());
-  for (int hop = 0; hop < std::ssize(grants_.front().shape); ++hop) {
-    if (grants_.front().shape[hop].kind != decide::Hop::kFunction) continue;
-    decide::Rules rules = grants_.front().shape[hop].rules;
-    for (const Grant& grant : grants_ | std::views::take(begun)) {
-      rules.may_drop |= grant.shape[hop].rules.may_drop;
-      rules.may_send |= grant.shape[hop].rules.may_send;
-      rules.may_answer |= grant.shape[hop].rules.may_answer;
-    }
-    core.set_rules(hop, rules);
-  }
-  return begun > 1 ? std::min(until, ends_the_last(grants_[1])) : until;
+// A log that has yet to be read may date a change better.
+bool Grants::awaits_date(Nanos read) const {
+  return std::ranges::any_of(grants_ | std::views::drop(1), [&](const Grant& grant) {
+    return grant.tap_heard == kForever && grant.change.vouched < grant.change.heard &&
+           read < grant.change.heard;
+  });
 }
 
-Nanos Grants::outdated_at(uint32_t version, int function) const {
-  const auto next = relied_on_.upper_bound({function, version});
-  return next != relied_on_.end() && next->first.first == function ? next->second : kForever;
+Nanos Grants::apply(decide::Core& core) {
+  if (std::exchange(is_applied_, true) && grants_.size() == 1) return kForever;
+  for (size_t index = 1; index < grants_.size(); ++index)
+    note_for_witnesses(grants_[index - 1], grants_[index]);
+  const Nanos tick = core.now() + decide::kTick;
+  size_t begun = 1;
+  for (; begun < grants_.size() && grants_[begun].earliest() <= tick; ++begun) {
+    if (!std::exchange(grants_[begun].has_begun, true)) note_if_undated(grants_[begun - 1], grants_[begun]);
+  }
+  const Nanos until = begun < grants_.size() ? grants_[begun].earliest() : kForever;
+  for (; begun > 1 && grants_[1].latest() + kKept <= tick; --begun) grants_.erase(grants_.begin());
+
+  // What entered under earlier permissions has its time to leave.
+  const auto has_emptied = [&](size_t grant) { return grants_[grant + 1].latest() + decide::kStallLimit; };
+  size_t first = 0;
+  while (first + 1 < begun && has_emptied(first) <= tick) ++first;
+  for (int hop = 0; hop < std::ssize(grants_.front().shape); ++hop) {
+    if (grants_.front().shape[hop].kind == decide::Hop::kFunction)
+      core.set_rules(hop, rules_of(hop, first, begun));
+  }
+  return first + 1 < begun ? std::min(until, has_emptied(first)) : until;
+}
+
+void Grants::note_for_witnesses(const Grant& before, const Grant& grant) {
+  const pb::Chain& chain = *grant.change.chain;
+  for (int function = 0; function < chain.functions_size(); ++function) {
+    const pb::Function& had = before.change.chain->functions(function);
+    const pb::Function& has = chain.functions(function);
+    if (std::ranges::equal(had.allow(), has.allow())) continue;
+    news_[{function, chain.version()}] = {
+        .gained = {beyond(had, has), std::max(grant.earliest(), grant.change.vouched) + Change::kHeardWithin},
+        .lost = {beyond(has, had), grant.earliest() + verify::kClockError + decide::kStallLimit}};
+  }
+}
+
+void Grants::note_if_undated(const Grant& before, const Grant& grant) {
+  if (grant.earliest() + 2 * Change::kHeardWithin >= grant.latest()) return;
+  for (int hop = 0; hop < std::ssize(grant.shape); ++hop) {
+    const decide::Rules& had = before.shape[hop].rules;
+    const decide::Rules& has = grant.shape[hop].rules;
+    undated_.push_back({hop,
+                        {grant.earliest(), grant.latest()},
+                        has.may_drop != had.may_drop,
+                        has.may_send != had.may_send});
+  }
+}
+
+decide::Rules Grants::rules_of(int hop, size_t first, size_t end) const {
+  decide::Rules rules = grants_[first].shape[hop].rules;
+  for (size_t index = first + 1; index < end; ++index) {
+    const decide::Rules& later = grants_[index].shape[hop].rules;
+    rules.may_drop |= later.may_drop;
+    rules.may_send |= later.may_send;
+    rules.may_answer |= later.may_answer;
+    rules.rewrites |= later.rewrites;
+    rules.recuts |= later.recuts;
+    rules.keeps_addresses &= later.keeps_addresses;
+  }
+  const auto may_drop = [&](size_t grant) { return grants_[grant].shape[hop].rules.may_drop; };
+  for (size_t index = 0; rules.may_drop && index < end; ++index) {
+    if (may_drop(index)) continue;
+    if (index == 0 || may_drop(index - 1))
+      rules.without_drops.emplace_back(index == 0 ? kLongAgo : grants_[index].latest() + verify::kClockError,
+                                       0);
+    rules.without_drops.back().second = index + 1 < end ? grants_[index + 1].earliest() : kForever;
+  }
+  return rules;
+}
+
+bool Grants::changes_names(int hop, Nanos time) const {
+  return std::ranges::any_of(grants_, [&](const Grant& grant) {
+    return grant.earliest() <= time + Change::kHeardWithin &&
+           grant.shape[hop].rules.rewrites != grants_.front().shape[hop].rules.rewrites;
+  });
+}
+
+Grants::News Grants::unheard_of(uint32_t version, int function, Nanos time) const {
+  News all;
+  for (auto next = news_.upper_bound({function, version});
+       next != news_.end() && next->first.first == function; ++next) {
+    for (const auto part : {&News::gained, &News::lost}) {
+      const News::Part& each = next->second.*part;
+      if (each.from >= time) continue;
+      (all.*part).permissions |= each.permissions;
+      (all.*part).from = std::min((all.*part).from, each.from);
+    }
+  }
+  return all;
 }
 
 }  // namespace cw::recover

@@ -44,7 +44,7 @@ struct Place {
 
   // Of the core's names for packets (renamer.h). Keys go by a version of the settings that has them.
   struct Renaming {
-    static constexpr size_t kMostNames = 4096;
+    static constexpr size_t kMostNames = 32 << 10;
 
     uint32_t key = 0;        // 0 before format 6, which means that of the checkpoint.
     uint32_t next_key = 0;   // 0 unless the core has had packets under a later one.

@@ -43,6 +43,13 @@ decide::Sighting sighting_of(const Trace& trace, Bounds bounds) {
   return sighting;
 }
 
+Permissions may_rest_on(const tap::Edit& edit) {
+  using enum packet::TieKind;
+  return (edit.kind == kChanged || edit.kind == kPiece ? kRewrites | kFlush : 0) |
+         (edit.kind == kAnswer ? kReject : 0) | (edit.kind == kChatter ? kLinkTalk : 0) |
+         (edit.trailer ? kTrailer : 0);
+}
+
 template <typename T>
 std::vector<T> take_if(std::vector<T>& items, const auto& is_due) {
   const auto due = std::ranges::stable_partition(items, std::not_fn(is_due));
@@ -72,9 +79,14 @@ Recovery::Recovery(const Span& span, Options options)
   for (const Change& change : span.changes()) add_settings(change);
 }
 
-Recovery::Source* Recovery::find(decide::Source id) {
+std::optional<size_t> Recovery::index_of(decide::Source id) const {
   const auto found = std::ranges::lower_bound(sources_, id, {}, &Source::id);
-  return found != sources_.end() && found->id == id ? &*found : nullptr;
+  return found != sources_.end() && found->id == id ? std::optional(index_of(*found)) : std::nullopt;
+}
+
+Recovery::Source* Recovery::find(decide::Source id) {
+  const std::optional<size_t> index = index_of(id);
+  return index ? &sources_[*index] : nullptr;
 }
 
 void Recovery::add_settings(const Change& change) {
@@ -127,11 +139,13 @@ bool Recovery::start(size_t index, const tap::LogStart& given, Nanos offset, Nan
   const Bounds between{life.after, std::max(life.after, life.since_at_most())};
   if (!start.continues) {
     gaps_.add_blind(source.id, between, Reason::kTapBlind, forgot);
-  } else if (source.function >= 0 &&
+  } else if (source.function >= 0 && source.id.point % 2 == 0 &&
              !tap::Witness::keeps_ties(permissions_of(version_of(last).settings->functions(source.function)),
                                        permissions_of(settings.functions(source.function)))) {
-    gaps_.add_blind(source.id, {std::max(between.lo, life.since() - error), between.hi},
-                    Reason::kSettingsChanged, forgot);
+    const Bounds change{std::max(between.lo, life.since() - error), between.hi};
+    gaps_.add_untied(source.id, change, decide::Gap::kUnbounded, true);
+    const decide::Source entry = source.above.front()->id;
+    if (lets_out_unknown_[entry.point]) gaps_.add_forgetting(entry, change.hi, Reason::kSettingsChanged);
   }
   return start.continues;
 }
@@ -146,6 +160,8 @@ void Recovery::add(size_t index, const tap::Lapse& lapse, Nanos offset, Nanos er
     return sources_[index].log.stalls.add(lapse.from + offset - error, lapse.to + offset + error);
   if (lapse.kind == tap::Lapse::Kind::kCongested)
     return queue_losses_.add(sources_[index].id, lapse, offset, error);
+  if (lapse.kind == tap::Lapse::Kind::kRemoved)
+    sources_[index].removed_at = std::min(sources_[index].removed_at, lapse.from + offset - error);
   gaps_.add(sources_[index].id, lapse, offset, error);
 }
 
@@ -154,6 +170,12 @@ void Recovery::progress(size_t index, Nanos through, Nanos error) {
 }
 
 void Recovery::set_offset(size_t index, Nanos offset) { sources_[index].log.set_offset(offset); }
+
+void Recovery::outdate(Nanos from, Nanos now) {
+  constexpr Nanos kLongerThanAnyWait = 24 * 3600 * kSecond;
+  for (const Source& source : sources_)
+    gaps_.add_blind(source.id, {from, now + kLongerThanAnyWait}, Reason::kSettingsChanged);
+}
 
 // The gaps last until every packet that was logged is past its limit, so the core says all that it can.
 Bounds Recovery::end_logs(Nanos now) {
@@ -169,7 +191,7 @@ Bounds Recovery::end_logs(Nanos now) {
   const Nanos until = ends.hi + kSeam;
   for (Source& source : sources_) {
     if (source.left_at) continue;
-    if (source.log.lives().empty()) write_off(&source - sources_.data(), ends.hi);
+    if (source.log.lives().empty()) write_off(index_of(source), ends.hi);
     // A tap says that a retired log is complete only as far as it was last pulled.
     const Nanos last_run =
         source.log.runs().empty() ? source.latest - kSecond : source.log.runs().back().bounds().lo;
@@ -206,14 +228,20 @@ bool Recovery::advance(decide::Core& core) {
   }
 
   const auto read_through = [](const Source& each) { return each.log.through(); };
-  rules_until_ = grants_.apply(
-      core, std::ranges::min(sources_ | std::views::take(taggers()) | std::views::transform(read_through)));
+  if (!has_ended_ && grants_.awaits_date(std::ranges::min(sources_ | std::views::take(taggers()) |
+                                                          std::views::transform(read_through)))) {
+    rules_until_ = now_;
+    return false;
+  }
+  rules_until_ = grants_.apply(core);
+  excuse_undated_grants();
 
   bool moved = false;
   const Nanos slowest = through() + seam_error_;
   for (Source& source : sources_ | std::views::reverse) moved |= work_on(source, slowest, core);
 
   while (is_renaming() && overlap_is_over()) rename({versions_.back().key}, core);
+  if (is_renaming()) core.expect_rename([this](uint64_t digest) { return renamer_.next_digest(digest); });
 
   gaps_.give(core, {start_, seam_error_}, [&](decide::Source id) {
     const Source* source = find(id);
@@ -265,12 +293,62 @@ bool Recovery::work_on(Source& source, Nanos slowest, decide::Core& core) {
   return moved || (source.waits_for_below && !waited);
 }
 
-// For its first run. A witness that has not heard of a permission would take its use for tampering.
-bool Recovery::is_lost(const Source& source) const {
+// For its first run.
+bool Recovery::is_lost(const Source& source) {
+  return source.log.runs().front().bounds().lo <= source.written_off;
+}
+
+// A witness that has not heard of a change judges its function by the permissions before. It still logs each
+// packet, so its links have no gap, and only what the difference could explain is in doubt.
+void Recovery::excuse_unheard_of(const Source& source, Bounds bounds) {
+  using enum packet::TieKind;
   const PointLog::Run& run = source.log.runs().front();
   const uint32_t version = source.log.lives()[run.id.life].start.settings_version;
-  return run.bounds().lo <= source.written_off ||
-         run.bounds().hi > grants_.outdated_at(version, source.function);
+  const auto [gained, lost] = grants_.unheard_of(version, source.function, bounds.hi);
+  // The core no longer knows packets by the families that such a witness gives.
+  if ((grants_.unheard_of(version, source.function, bounds.hi + kLead).lost.permissions & kRewrites) != 0)
+    gaps_.add_untied(source.id, bounds, decide::Gap::kUnbounded, true);
+  if ((gained.permissions | lost.permissions) == 0 || run.summary.count == 0) return;
+  uint64_t refused = 0;
+  uint64_t talk = 0;
+  Permissions used = 0;
+  for (size_t tie = 0; tie < run.summary.ties.size(); ++tie) {
+    const tap::Edit edit = run.summary.ties.edit(tie);
+    refused += edit.kind == kRefused && (gained.permissions & kTrailer) != 0 ? 1 : 0;
+    talk += (edit.lacks & gained.permissions & kLinkTalk) != 0 ? 1 : 0;
+    used |= may_rest_on(edit);
+  }
+  if ((gained.permissions & (kPacketPermissions | kFlush)) != 0)
+    gaps_.add_untied(source.id, bounds, decide::Gap::kUnbounded,
+                     (gained.permissions & (kRewrites | kFlush)) != 0);
+  if (refused > 0) gaps_.add_untied(source.id, bounds, refused, true);
+  if (talk > 0) gaps_.add_untied(source.id, bounds, talk, false);
+  if ((used & lost.permissions) == 0) return;
+  const Bounds withdrawn{std::max(bounds.lo, lost.from), bounds.hi};
+  gaps_.add_untied(source.id, withdrawn, 0, false);
+  doubted_sends_.emplace_back(source.id.point - 1, withdrawn);
+}
+
+void Recovery::excuse_undated_grants() {
+  std::erase_if(doubted_sends_, [&](const auto& each) { return each.second.hi + kSeam < now_; });
+  for (const auto& [hop, time, drops, sends] : grants_.take_undated()) {
+    if (sends) doubted_sends_.emplace_back(hop, Bounds{time.lo, time.hi + decide::kStallLimit});
+    for (const Source& exit : sources_) {
+      if (drops && exit.id.point == hop + 1) gaps_.add_undated_drops(exit.id, time);
+    }
+  }
+}
+
+void Recovery::doubt_sends(decide::Output& output) const {
+  if (doubted_sends_.empty()) return;
+  const auto is_in_doubt = [&](const decide::Extra& sent) {
+    return std::ranges::any_of(doubted_sends_, [&](const auto& each) {
+      return each.first == sent.hop && each.second.lo <= sent.seen.hi && sent.seen.lo <= each.second.hi;
+    });
+  };
+  for (const decide::Extra& sent : take_if(output.sent, is_in_doubt))
+    output.excused.push_back(
+        {sent.hop, sent.seen, Cause{sent.seen.source, Reason::kSettingsChanged}.packed()});
 }
 
 const packet::FieldCode& Recovery::code_of(uint32_t key) {
@@ -312,14 +390,28 @@ void Recovery::rename(const Renamer::Keys& keys, decide::Core& core) {
   const Nanos unnamed_until = renamer_.finish(core, keys);
   const Nanos now = std::max(core.now(), through());
   const bool may_be_inside = now < unnamed_until + kSeam && !core.has_drained(unnamed_until);
+  // What a function may have blocked was named by its own witness, or by a tap just above.
+  const bool has_all_names = options_.saved.cursors_only || options_.saved.renaming.next_key == 0 ||
+                             options_.saved.renaming.unnamed_for > 0;
+  const auto named_since = [&](const Source* source) {
+    const size_t life =
+        std::ranges::find(source->keys, renamer_.key(), &Renamer::Keys::own) - source->keys.begin();
+    if (!has_all_names || life == source->keys.size()) return unnamed_until;
+    return std::min(unnamed_until, sent_by(*source, source->log.lives()[life].since_at_most()));
+  };
   for (const Source& source : sources_) {
     const size_t point = source.id.point;
+    Nanos named = named_since(&source);
+    for (const Source* above : source.above) named = std::max(named, named_since(above));
     if (may_be_inside) {
       gaps_.add_blind(source.id, {core.now(), std::max(core.now(), unnamed_until)}, Reason::kSettingsChanged,
                       may_drop_[point]);
-    } else if (may_drop_[point] && now < unnamed_until + decide::kLateLimit) {
+    } else if (may_drop_[point] && now < named + decide::kLateLimit) {
       gaps_.add_forgetting(source.id, std::max(core.now(), unnamed_until), Reason::kSettingsChanged);
     }
+    // A packet that is counted by its digest in place of a family is not renamed.
+    if (source.function >= 0 && point % 2 == 0 && grants_.changes_names(source.id.point - 1, now))
+      gaps_.add_untied(source.id, {core.now(), now + kLead}, decide::Gap::kUnbounded, true);
   }
 }
 
@@ -372,13 +464,14 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   bounds.hi = source.latest = std::max(source.latest, bounds.hi);
 
   if (point == 0 && is_new)
-    sending_[source.id.instance].next =
+    sending_[index_of(source)].next =
         core.added(source.id) -
         static_cast<decide::Place>(run.id == source.first_new ? source.sightings_had : 0);
   sight(source, result);
   for (decide::Sighting& sighting : packets_.sightings) sighting.sent_by = sent_by(source, sighting.hi);
   if (result != Result::kLost && run.summary.count > 0) name_for_core(source, bounds);
   if (is_new && run.summary.link_talk > 0) link_talk_.push_back({bounds.lo, run.summary.link_talk});
+  if (is_new && source.function >= 0 && point % 2 == 0) excuse_unheard_of(source, bounds);
   if (result == Result::kLost && is_new) lose_run(source, bounds);
   if (result != Result::kLost && !run.summary.ties.empty()) read_ties(source, is_new);
 
@@ -386,7 +479,7 @@ void Recovery::give_run(Source& source, Result result, decide::Core& core) {
   const auto had = !is_new                      ? count
                    : run.id == source.first_new ? std::min<ptrdiff_t>(source.sightings_had, count)
                                                 : 0;
-  const decide::Place place = point == 0 ? sending_[source.id.instance].next : core.added(source.id) - had;
+  const decide::Place place = point == 0 ? sending_[index_of(source)].next : core.added(source.id) - had;
   if (had < count) core.add(source.id, std::span(packets_.sightings).subspan(had));
   source.given.add({run.id, {bounds.lo, sent_by(source, bounds.hi)}, place, place + count});
 
@@ -423,7 +516,7 @@ void Recovery::sight(Source& source, Result result) {
     // The tagger's packets keep their places, so that each is answered for.
     while (source.id.point == 0 && sightings.size() < run.summary.count)
       sightings.push_back(sighting_of({.digest = kNoPacket | uint64_t{source.id.instance} << 56 |
-                                                 (sending_[source.id.instance].next + sightings.size())},
+                                                 (sending_[index_of(source)].next + sightings.size())},
                                       whole));
     return;
   }
@@ -449,6 +542,10 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
   const PointLog::Run& run = source.log.runs().front();
   const Renamer::Keys& keys = source.keys[run.id.life];
   renamer_.note_given(keys, sent_by(source, bounds.hi));
+  const bool gives_families =
+      keys.own == renamer_.key() || source.function < 0 ||
+      (permissions_of(version_of(source.log.lives()[run.id.life]).settings->functions(source.function)) &
+       kRewrites) != 0;
   if (!run.summary.aliases.empty()) give_aliases(run.summary.aliases, keys.own);
   for (size_t index = 0; keys.own != renamer_.key() && index < run.details.size(); ++index) {
     const tap::KeyedName& former = *run.details[index].former;
@@ -456,6 +553,7 @@ void Recovery::name_for_core(const Source& source, Bounds bounds) {
         keys.own,
         sighting_of({.digest = former.digest, .envelope = former.envelope, .tag = former.tag}, bounds),
         packets_.sightings[index]);
+    packets_.sightings[index].has_family = gives_families;
   }
 }
 
@@ -499,7 +597,7 @@ void Recovery::lose_run(const Source& source, Bounds bounds) {
 
 void Recovery::note_sent_starts(const Source& tagger) {
   const PointLog& log = tagger.log;
-  Sending& sending = sending_[tagger.id.instance];
+  Sending& sending = sending_[index_of(tagger)];
   for (; sending.lives <= log.cursor().life; ++sending.lives) {
     const PointLog::Life& life = log.lives()[sending.lives];
     if (life.start.log == kUnknownLog) continue;
@@ -517,7 +615,7 @@ void Recovery::note_sent_starts(const Source& tagger) {
 
 void Recovery::note_sent(Source& tagger, Result result) {
   PointLog::Run& run = tagger.log.runs().front();
-  Sending& sending = sending_[tagger.id.instance];
+  Sending& sending = sending_[index_of(tagger)];
   using enum SentRun::Certainty;
   sending.runs.push({.life = run.id.life,
                      .run = run.id.number,
@@ -546,6 +644,14 @@ Nanos Recovery::through() const {
   return least;
 }
 
+Nanos Recovery::removed_at() const {
+  Nanos last = kLongAgo;
+  for (const Source& tagger : sources_ | std::views::take(taggers())) {
+    if (!tagger.left_at && !tagger.is_silent()) last = std::max(last, tagger.removed_at);
+  }
+  return last > kLongAgo ? last : kForever;
+}
+
 bool Recovery::settle(size_t tagger, SentRun& run, bool at_once) {
   for (Trace& trace : run.traces) {
     while (trace.is(Trace::kAwaited)) {
@@ -568,14 +674,14 @@ std::optional<std::optional<Connection>> Recovery::name(decide::Source at, Tag t
 }
 
 std::optional<std::optional<Connection>> Recovery::name(const decide::Packet& packet) {
-  Source& tagger = sources_[packet.source.instance];
+  Source& tagger = sources_[*index_of(packet.source)];
   const Given::Run* run = tagger.given.holding(packet.place);
   if (run == nullptr) return std::optional<Connection>();
   return tagger.given.name(packet.label, run->bounds, tagger.log);
 }
 
 Nanos Recovery::sent_by(const decide::Packet& packet) const {
-  const Given::Run* run = sources_[packet.source.instance].given.holding(packet.place);
+  const Given::Run* run = sources_[*index_of(packet.source)].given.holding(packet.place);
   return run != nullptr ? run->bounds.hi : kLongAgo;
 }
 
@@ -627,7 +733,7 @@ bool Recovery::idle() const {
   return gaps_.empty() && lost_logs_.empty() && unchecked_.empty() &&
          std::ranges::all_of(sources_, [&](const Source& source) {
            return source.log.runs().empty() &&
-                  (source.id.point > 0 || sending_[source.id.instance].lives == source.log.lives().size());
+                  (source.id.point > 0 || sending_[index_of(source)].lives == source.log.lives().size());
          });
 }
 

@@ -110,8 +110,9 @@ class Recovery {
   // The core is past every change, so a replay from here should need only the last settings.
   bool has_caught_up() const;
 
-  // Forgets the lists of instances that the core is past, as long as those keep the first so many taggers.
-  void pass_lists(const decide::Core& core, size_t taggers_needed);
+  // Forgets the lists of instances that the core is past, as long as those keep each tagger that has verdicts
+  // to give.
+  void pass_lists(const decide::Core& core, const std::function<bool(size_t tagger)>& has_told_all);
   // It left with one of those, and is in no Place.
   bool is_forgotten(size_t index) const { return is_forgotten(sources_[index]); }
 
@@ -136,6 +137,8 @@ class Recovery {
   // tampering.
   void leave(size_t index);
 
+  void outdate(Nanos from, Nanos now);  // As in verify::ChainVerifier.
+
   // No log has any more, since the path has changed. Returns when the first and the last of them end.
   Bounds end_logs(Nanos now);
 
@@ -154,11 +157,18 @@ class Recovery {
   // It has yet to read all that a saved core has had.
   bool is_replaying() const { return through() <= start_; }
 
+  std::optional<size_t> index_of(decide::Source id) const;
+
+  // No packet that came after this is the chain's, since that has been removed. Or kForever.
+  Nanos removed_at() const;
+
   // The taggers are the first sources.
   size_t taggers() const { return sending_.size(); }
   bool is_silent(size_t index) const { return sources_[index].is_silent(); }
   bool has_left(size_t index) const { return sources_[index].left_at.has_value(); }
   Nanos written_off(size_t index) const { return sources_[index].written_off; }
+
+  const verify::Stalls& stalls(size_t index) const { return sources_[index].log.stalls; }
 
   // A tagger's log in order. A run is here no later than the core has it. The caller pops.
   verify::Fifo<SentRun>& sent(size_t tagger) { return sending_[tagger].runs; }
@@ -197,6 +207,10 @@ class Recovery {
       Nanos now);  // Runs that could not be recovered. Starts show the other losses.
   std::vector<decide::Extra> take_unchecked(
       Nanos now);  // Packets that left a function whose witness could not check them.
+
+  // A packet that a function made is excused, and not allowed, if nothing says that it had the permission by
+  // then.
+  void doubt_sends(decide::Output& output) const;
 
   // A replay reads a tagger from this run, or else from the end of that life. It was sent no earlier than
   // that.
@@ -246,6 +260,7 @@ class Recovery {
     Given given;
     ClockShift shift;                 // Of an exit but the first.
     std::vector<Renamer::Keys> keys;  // By life.
+    Nanos removed_at = kForever;      // A tagger's. From then on its packets are no longer the chain's.
     Nanos latest = kLongAgo;          // The highest bound so far.
     Nanos last_lookalike = kLongAgo;
     RunId read_from;  // By the last place().
@@ -292,13 +307,16 @@ class Recovery {
   Place::Point point_of(Source& source, const decide::Core& core, RunId wanted);
   static std::pair<RunId, size_t> first_not_taken(const Source& source, const decide::Core& core);
 
+  size_t index_of(const Source& source) const { return &source - sources_.data(); }
   Source* find(decide::Source id);
   bool work_on(Source& source, Nanos slowest, decide::Core& core);
   Version& version_of(uint32_t version);
   Version& version_of(const PointLog::Life& life) { return version_of(life.start.settings_version); }
   const packet::FieldCode& code_of(uint32_t key);
   bool is_renaming() const { return renamer_.key() != versions_.back().key; }
-  bool is_lost(const Source& source) const;
+  static bool is_lost(const Source& source);
+  void excuse_unheard_of(const Source& source, Bounds bounds);
+  void excuse_undated_grants();
   bool overlap_is_over() const;
   Renamer::Way find_way(const Source& source, decide::Core& core);
   void rename(const Renamer::Keys& keys, decide::Core& core);
@@ -323,10 +341,11 @@ class Recovery {
   std::vector<Version> versions_;
   Renamer renamer_;
   Grants grants_;
-  Nanos rules_until_ = kForever;        // The core waits there for other rules.
-  Nanos last_heard_ = kLongAgo;         // Of a change.
-  Nanos max_delay_ = 0;                 // The longest of any settings.
-  std::vector<bool> may_drop_;          // By the point above the function.
+  std::vector<std::pair<int, Bounds>> doubted_sends_;  // Hops and times.
+  Nanos rules_until_ = kForever;                       // The core waits there for other rules.
+  Nanos last_heard_ = kLongAgo;                        // Of a change.
+  Nanos max_delay_ = 0;                                // The longest of any settings.
+  std::vector<bool> may_drop_;                         // By the point above the function.
   std::vector<bool> lets_out_unknown_;  // Likewise: only its witness can tie a blocked packet that returns.
   std::vector<Source> sources_;         // By index.
   uint32_t instances_version_;          // Of the oldest list that is still needed,

@@ -94,13 +94,13 @@ bool Recovery::is_forgotten(const Source& source) const {
   return left && left->chain->instances_version() <= instances_version_;
 }
 
-void Recovery::pass_lists(const decide::Core& core, size_t taggers_needed) {
+void Recovery::pass_lists(const decide::Core& core, const std::function<bool(size_t tagger)>& has_told_all) {
   for (; !later_lists_.empty(); later_lists_.pop_front()) {
     const uint32_t list = later_lists_.front().chain->instances_version();
     const auto is_needed = [&](const Source& source) {
       const std::optional<Change>& left = source.stays.back().left;
       return left && left->chain->instances_version() == list &&
-             (!source.left_at || (source.id.point == 0 && source.id.instance < taggers_needed));
+             (!source.left_at || (source.id.point == 0 && !has_told_all(index_of(source))));
     };
     if (core.now() <= later_lists_.front().heard + kChangeReach || std::ranges::any_of(sources_, is_needed))
       return;

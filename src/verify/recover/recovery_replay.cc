@@ -202,7 +202,7 @@ std::pair<Place, uint32_t> Recovery::place(const decide::Core& core, const std::
   for (Source& source : sources_) {
     if (is_forgotten(source)) continue;
     const Given::Run* reaching = source.given.reaching(reach);
-    const RunId wanted = source.id.point == 0  ? taggers[source.id.instance].run
+    const RunId wanted = source.id.point == 0  ? taggers[index_of(source)].run
                          : reaching != nullptr ? reaching->id
                                                : source.log.cursor();
     place.points.push_back(point_of(source, core, wanted));
@@ -257,7 +257,7 @@ Place::Point Recovery::point_of(Source& source, const decide::Core& core, RunId 
       .congested = queue_losses_.used(source.id, core.now())};
   if (source.id.point == 0) {
     const Given::Run* sent = source.given.from(source.read_from);
-    point.first_sent = sent != nullptr ? sent->place : sending_[source.id.instance].next;
+    point.first_sent = sent != nullptr ? sent->place : sending_[index_of(source)].next;
   }
   return point;
 }

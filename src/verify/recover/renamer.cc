@@ -37,6 +37,13 @@ void Renamer::give_former(uint32_t key, const decide::Names& former, decide::Nam
   sighting.connection = former_or_own(names[kTags], former.connection, sighting.connection);
 }
 
+Digest Renamer::next_digest(Digest former) const {
+  if (later_.empty()) return former;
+  const Names& names = later_.rbegin()->second.names[kDigests];
+  const auto found = names.find(former);
+  return found != names.end() ? found->second : former;
+}
+
 Tag Renamer::own_tag(Tag former) const {
   for (const Later& later : later_ | std::views::values | std::views::reverse) {
     if (const auto found = later.names[kTags].find(former); found != later.names[kTags].end())

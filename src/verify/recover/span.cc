@@ -15,12 +15,13 @@ bool agree(Nanos one, Nanos other) {
          other <= one + Change::kHeardWithin;
 }
 
-// A permission for some packets only marks those, and one to rewrite changes their names.
+// A permission to drop or send only some packets gives those a leg of their own.
 pb::Chain path_of(pb::Chain chain) {
   chain.clear_version();
   chain.clear_changed_at();
   chain.clear_key();
   chain.clear_former_key();
+  chain.clear_former_naming_differs();
   chain.clear_flows();
   chain.clear_max_delay_us();
   chain.clear_mac_bits();
@@ -33,8 +34,8 @@ pb::Chain path_of(pb::Chain chain) {
     function.clear_may_drop();
     function.clear_may_send();
     for (const std::string& text : std::exchange(*function.mutable_allow(), {})) {
-      const Result<Permissions> for_all = parse_permission(text);
-      if (!for_all || (*for_all & kRewrites) != 0) function.add_allow(text);
+      const Result<Allowance> allowed = parse_allowance(text);
+      if (!allowed || (allowed->permission & (kDrop | kSend)) != 0) function.add_allow(text);
     }
   }
   return chain;
@@ -59,8 +60,11 @@ Nanos Change::not_before(Nanos tap_heard) const {
 }
 
 bool goes_on_under(const pb::Chain& before, const pb::Chain& after) {
-  return after.version() == before.version() ||
-         google::protobuf::util::MessageDifferencer::Equals(path_of(before), path_of(after));
+  if (after.version() == before.version()) return true;
+  // Only with a new key do the taps give each packet both its names.
+  if (rewrites_fields(before) != rewrites_fields(after) && before.key() == after.key()) return false;
+  return google::protobuf::util::MessageDifferencer::Equals(path_of(before), path_of(after)) &&
+         tap::Steering(before).routes_like(tap::Steering(after));
 }
 
 Span::Span(const pb::Chain& only) : Span({{std::make_shared<pb::Chain>(only)}}, 0) {}
@@ -83,7 +87,7 @@ Span::Span(std::vector<Change> changes, uint32_t first_list)
   }
 }
 
-// Group 0 keeps a leaver's number for it, but for a tagger's, which is its place in the list.
+// Group 0 keeps a leaver's number for it, while it has enough.
 void Span::add_leavers(const pb::Chain& earlier, int stage) {
   for (const pb::Tap* tap : taps_at(earlier, stage)) {
     if (lists(chain_, stage, *tap)) continue;
@@ -91,7 +95,7 @@ void Span::add_leavers(const pb::Chain& earlier, int stage) {
     const auto clashes = [&](const pb::Tap* each) {
       return each->instance() == tap->instance() || each->rpc_address() == tap->rpc_address();
     };
-    if (std::ranges::any_of(listed, clashes) || (stage == 0 && tap->instance() != listed.size())) {
+    if (std::ranges::any_of(listed, clashes)) {
       incomplete_.insert(stage);
       continue;
     }

@@ -26,8 +26,8 @@ struct Change {
   Nanos not_before(Nanos tap_heard) const;
 };
 
-// Whether one core can go on from the logs of the one settings to those of the other. It takes the same path,
-// and the same way of naming a rewritten packet.
+// Whether one core can go on from the logs of the one settings to those of the other. It takes the same path
+// and legs.
 bool goes_on_under(const pb::Chain& before, const pb::Chain& after);
 
 // Settings that follow one another, and that one core goes through.

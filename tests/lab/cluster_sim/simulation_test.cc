@@ -31,6 +31,18 @@ TEST_P(Simulations, KeepEveryPromise) {
     EXPECT_GT(counts[name], 0) << name;
 }
 
+// The same with --spare-taps.
+TEST_P(Simulations, LoseNoEvidenceToBurstsOfChanges) {
+  constexpr uint64_t kSeeds = 5;
+  uint64_t bursts = 0;
+  for (uint64_t seed = GetParam() * kSeeds + 1; seed <= (GetParam() + 1) * kSeeds; ++seed) {
+    Report report = simulate(seed, {.spares_taps = true});
+    EXPECT_THAT(report.violations, IsEmpty()) << "seed " << seed;
+    bursts += report.counts["faults/burst"];
+  }
+  EXPECT_GT(bursts, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Simulations, testing::Range<uint64_t>(0, kShards));
 
 // The seeds below were found with these options, and others would draw them other clusters and faults.
@@ -39,6 +51,14 @@ constexpr Options kPinnedWithSmallLogs{.small_logs = true, .tries_carriers = fal
 
 TEST_F(Simulations, TellAReplayInAKeepaliveUnderANewOwner) {
   EXPECT_THAT(simulate(4005480, kPinned).violations, IsEmpty());
+}
+
+TEST_F(Simulations, Open_N2520_AccuseNoFunctionThatMayNormalizeAndChangesNothing) {
+  size_t accused = 0;
+  for (const uint64_t seed : {4, 82, 140, 238, 253})
+    accused += simulate(seed, {.spares_taps = true, .allows_normalize = true})
+                   .kinds.count("finding_on_untouched_traffic");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "accused");
 }
 
 TEST_F(Simulations, K39_AccuseNobodyWithSmallLogs) {

@@ -39,8 +39,8 @@ class AChange : public testing::Test {
     }
   }
 
-  void allow(const std::string& permission) {
-    rig.change([&](pb::Chain& chain) { chain.mutable_functions(0)->add_allow(permission); });
+  void allow(const std::string& permission, int stage = kFirewall) {
+    rig.change([&](pb::Chain& chain) { chain.mutable_functions(stage - 1)->add_allow(permission); });
   }
 
   void cut_off_ids() { rig.world().network().isolate(rig.tap(kIds, 0).address()); }
@@ -50,12 +50,18 @@ class AChange : public testing::Test {
     run(5);
     const NetworkRig::Report report = rig.finish();
     EXPECT_THAT(report.wrongs, IsEmpty());
-    EXPECT_EQ(report.hidden.size(), 0) << "beside " << report.findings.size() << " findings";
+    EXPECT_EQ(report.hidden.size(), 0)
+        << "beside " << report.findings.size() << " findings, first " << name_of(report.hidden.front().kind)
+        << " at " << report.hidden.front().time;
     EXPECT_EQ(report.in_blocks, report.sent);
   }
 
   void expect_no_gap() {
     expect_all_told();
+    expect_known_contents();
+  }
+
+  void expect_known_contents() {
     for (const Verdict& verdict : std::span(rig.verdicts()).subspan(settled)) {
       EXPECT_TRUE(verdict.outcome != Outcome::kUnverifiable || verdict.intact ||
                   verdict.reason == Reason::kFunctionSilent)
@@ -201,6 +207,23 @@ TEST_F(AChange, H1122_ThatAddsATaggerAndTakesItAwayInABacklog) {
   expect_no_gap();
 }
 
+TEST_F(AChange, N2404_ThatTakesTheFirstTaggerAwayAndBringsItBack) {
+  for (const int next : {1, 0, 2}) {
+    const int last = next == 0 ? 1 : 0;
+    rig.list(0, {last, next});
+    run(5);
+    tamper_for(2, kFirewall);
+    rig.steer(0, {next});
+    rig.list(0, {next});
+    tamper_for(2, kFirewall);
+    if (next == 2) rig.verifier().restart();
+    tamper_for(12, kExit);
+    rig.verifier().restart();
+    run(2);
+  }
+  expect_no_gap();
+}
+
 TEST_F(AChange, H308_OfPermissions) {
   tamper_for(3, kFirewall);
   allow("trailer");
@@ -208,13 +231,201 @@ TEST_F(AChange, H308_OfPermissions) {
   expect_no_gap();
 }
 
-TEST_F(AChange, Open_H308_OfAPermissionToRewrite) {
+TEST_F(AChange, H308_OfPermissionsToRewriteOrAnswer) {
+  for (const char* permission : {"normalize", "nat", "reject udp port 53", "flush"}) {
+    tamper_for(3, kFirewall);
+    allow(permission);
+    tamper_for(3, kIds);
+  }
+  rig.change([](pb::Chain& chain) { chain.mutable_functions(0)->clear_allow(); });
+  tamper_for(3, kExit);
+  expect_all_told();
+}
+
+TEST_F(AChange, H308_OfAPermissionToRewriteDuringAFailover) {
+  for (const char* permission : {"nat", "normalize"}) {
+    rig.verifier().kill();
+    tamper_for(3, kFirewall);
+    allow(permission);
+    tamper_for(1, kIds);
+    rig.verifier().start();
+    tamper_for(2, kIds);
+  }
+  expect_all_told();
+}
+
+TEST_F(AChange, Open_H308_OfWhichPacketsAFunctionMayDrop) {
   tamper_for(3, kFirewall);
-  allow("normalize");
+  allow("drop tcp port 80", kIds);
   tamper_for(3, kExit);
   run(5);
   const size_t hidden = rig.finish().hidden.size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden, 0), "hidden");
+}
+
+// Nothing overtakes these packets, so each is awaited for 3 s.
+TEST_F(AChange, N2400_OfMayDropJudgesEachPacketByWhenItEntered) {
+  const auto drop_alone = [&] {
+    rig.world().run_for(300 * kMillisecond);
+    for (int step = 0; step < 10; ++step) {
+      rig.tamper({.kind = Kind::kDrop, .stage = kIds, .inside = true});
+      rig.world().run_for(300 * kMillisecond);
+    }
+  };
+  for (const bool moves : {false, true}) {
+    drop_alone();
+    rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(true); });
+    rig.world().run_for(500 * kMillisecond);
+    if (moves) rig.verifier().restart();
+    run(10);
+    rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(false); });
+    drop_alone();
+  }
+  expect_no_gap();
+}
+
+// Without a lease, a new owner cannot date a change by a wrong clock.
+struct AnUndatedChange : AChange {
+  AnUndatedChange() {
+    rig.verifier().kill();
+    rig.verifier().step_wall(2 * kSecond);
+    for (const Kind kind : {Kind::kDrop, Kind::kInject}) {
+      run(3);
+      rig.tamper({.kind = kind, .stage = kIds, .inside = true});
+    }
+    run(7);
+    rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_drop(true); });
+    rig.change([](pb::Chain& chain) { chain.mutable_functions(1)->set_may_send(true); });
+    run(1);
+    rig.verifier().start();
+    run(5);
+  }
+};
+
+TEST_F(AnUndatedChange, N2604_VouchesForNothingThatItAloneAllows) {
+  EXPECT_THAT(rig.finish().wrongs, IsEmpty());
+}
+
+// A command exits 0 once the taps have heard. Otherwise it takes longer than any lease.
+TEST_F(AChange, N1261_ThatOnlyTheTapsHaveHeardMayBeReliedOnAtOnce) {
+  const auto rely_on = [&](Kind kind, const std::function<void(pb::Function&)>& edit) {
+    rig.change([&](pb::Chain& chain) { edit(*chain.mutable_functions(1)); }, 5 * kSecond);
+    for (int step = 0; step < 60; ++step) {
+      rig.tamper({.kind = kind, .stage = kIds, .inside = true});
+      run(0.1);
+    }
+  };
+  rely_on(Kind::kDrop, [](pb::Function& ids) { ids.set_may_drop(true); });
+  rely_on(Kind::kInject, [](pb::Function& ids) { ids.add_allow("send udp"); });
+  EXPECT_THAT(rig.finish().findings, IsEmpty());
+}
+
+TEST_F(AChange, N2607_ThatNobodyHearsOfLeavesTheWithdrawnPermissionsUseInDoubt) {
+  const auto let_ids = [&](bool may) {
+    rig.change([&](pb::Chain& chain) {
+      chain.mutable_functions(1)->set_may_drop(may);
+      chain.mutable_functions(1)->set_may_send(may);
+    });
+  };
+  const auto set_all_deaf = [&](bool is_deaf) {
+    for (const int stage : {0, kFirewall, kIds, kExit}) rig.set_deaf(stage, 0, is_deaf);
+    rig.set_deaf(kFirewall, 1, is_deaf);
+    is_deaf ? rig.verifier().kill() : rig.verifier().start();
+  };
+  let_ids(true);
+  run(10);
+  set_all_deaf(true);
+  let_ids(false);
+  for (const Kind kind : {Kind::kDrop, Kind::kInject}) {
+    run(4);
+    rig.tamper({.kind = kind, .stage = kIds, .inside = true});
+  }
+  run(3);
+  set_all_deaf(false);
+  run(5);
+  EXPECT_THAT(rig.finish().wrongs, IsEmpty());
+}
+
+TEST_F(AChange, N2610_OfKeyThatTheExitHearsLateExcusesNoFirewall) {
+  rig.set_deaf(kExit, 0, true);
+  rig.change_key();
+  run(11);
+  rig.set_deaf(kExit, 0, false);
+  firewall_forges_for(45);
+  expect_all_told();
+}
+
+TEST_F(AChange, N2608_ThatListsANewTaggerFirst) {
+  rig.list(0, {1, 0});
+  rig.steer(0, {0, 1});
+  expect_no_gap();
+}
+
+TEST_F(AChange, N2611_ToAnOwnerThatNeverHearsOneTaggerCoversItsOpenBlocks) {
+  rig.list(0, {0, 1});
+  run(10);
+  rig.steer(0, {1});
+  const Nanos sent = rig.tap(0, 1).wall();
+  run(0.02);
+  rig.steer(0, {0});
+  run(1.2);
+  rig.world().network().isolate(rig.tap(0, 1).address());
+  rig.verifier().restart();
+  run(15);
+  const LogId first_taggers = rig.verdicts().at(settled).log;
+  EXPECT_TRUE(std::ranges::any_of(rig.verdicts(), [&](const Verdict& verdict) {
+    return (verdict.where == "tagger[b]" || verdict.log != first_taggers) &&
+           verdict.first_time <= sent + 25 * kMillisecond && sent <= verdict.last_time;
+  }));
+}
+
+// Only the IDS hears, and its log has no successor, since its leg gets another number.
+TEST_F(AChange, N2603_OfPathThatOneTapHearsKeepsTheBacklog) {
+  const auto cut_the_rest_off = [&](bool is_cut) {
+    for (const int stage : {0, kFirewall, kExit}) rig.set_deaf(stage, 0, is_cut);
+    rig.set_deaf(kFirewall, 1, is_cut);
+    is_cut ? rig.verifier().kill() : rig.verifier().start();
+  };
+  cut_the_rest_off(true);
+  tamper_for(4, kExit);
+  run(5);
+  allow("send tcp port 1");
+  run(7);
+  cut_the_rest_off(false);
+  run(5);
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  EXPECT_EQ(report.findings.size(), 40);
+}
+
+TEST_F(AChange, N2402_ThatAWitnessLacksExcusesOnlyWhatItCouldExplain) {
+  rig.set_deaf(kIds, 0, true);
+  for (const char* permission : {"trailer", "link_talk", "reject"}) {
+    allow(permission, kIds);
+    for (int step = 0; step < 10; ++step) {
+      rig.tamper({.kind = Kind::kDrop, .stage = kIds, .inside = true});
+      run(0.5);
+    }
+  }
+  run(3);
+  allow("nat", kIds);
+  tamper_for(4, kIds);
+  tamper_for(4, kExit);
+  rig.set_deaf(kIds, 0, false);
+  expect_all_told();
+}
+
+TEST_F(AChange, N2001_N2049_ThatRemovesTheChainEndsItWithItsLastPacket) {
+  tamper_for(2, kExit);
+  rig.world().run_for(300 * kMillisecond);
+  rig.remove();
+  rig.world().run_for(300 * kMillisecond);
+  for (const int stage : {kFirewall, kIds, kExit}) tamper_for(2, stage);
+  rig.verifier().restart();
+  for (const int stage : {kFirewall, kIds}) rig.tamper({Kind::kReroute, stage});
+  tamper_for(2, kExit);
+  EXPECT_EQ(rig.finish().findings.size(), 20);
+  expect_known_contents();
 }
 
 TEST_F(AChange, N1260_OfPermissionsExcusesNoFirewall) {
@@ -276,6 +487,32 @@ TEST_F(AChange, H310_OfPathWaitsForATapThatIsCutOffAndOutlastsAFailover) {
   heal();
   tamper_for(2, kExit);
   expect_all_told();
+}
+
+TEST_F(AChange, N2050_OfPathThatAWitnessLacksCountsNoPacketTwice) {
+  rig.set_deaf(kIds, 0, true);
+  rig.change([](pb::Chain& chain) { chain.set_new_fragment_ids(true); });
+  run(4);
+  rig.set_deaf(kIds, 0, false);
+  run(5);
+  const uint64_t sent = rig.finish().sent;
+  uint64_t counted = 0;
+  for (const Verdict& verdict : rig.verdicts()) counted += verdict.packets;
+  EXPECT_EQ(counted, sent);
+}
+
+TEST(AChangeOfKey, N2309_AndAMoveExcuseNoBusyFirewall) {
+  NetworkRig rig(1, {{"tagger"}, {.name = "fw", .blocks = 0.5}, {"exit"}}, 2000);
+  rig.run_traffic(36 * kSecond);
+  rig.change_key();
+  for (int second = 0; second < 50; ++second) {
+    if (second == 14 || second == 25) rig.verifier().restart();
+    rig.tamper({.kind = Kind::kInject, .stage = kFirewall, .inside = true});
+    rig.run_traffic(kSecond);
+  }
+  const NetworkRig::Report report = rig.finish();
+  EXPECT_THAT(report.wrongs, IsEmpty());
+  EXPECT_EQ(report.hidden.size(), 0);
 }
 
 TEST(AChangeThatIsUnheardOf, H219_ShedsNoChain) {

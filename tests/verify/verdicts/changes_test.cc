@@ -1,4 +1,6 @@
 // The chain gets a new key, or a new permission, under traffic.
+#include <gtest/gtest-spi.h>
+
 #include "tests/verify/verdicts/played_chain.h"
 
 namespace cw::lab {
@@ -93,6 +95,7 @@ TEST_P(Changes, H105_APacketThatALinkHoldsAcrossThemIsCountedOnce) {
     return is_held;
   };
   GetParam() % 2 == 0 ? chain.allow("trailer") : rotate_at(6 * kSecond);
+  if (GetParam() % 4 < 2) chain.allow("nat");
   rotate_at(4 * kSecond);
   send_for(18 * kSecond);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop firewall>ids", 1)));
@@ -110,6 +113,58 @@ TEST_P(Changes, G10_NoneSwallowsABypassThatCameBeforeIt) {
   rotate_at(3 * kSecond);
   chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kGap, 8 * kSecond);
   EXPECT_THAT(chain.findings(), ElementsAre(Pair("reroute ids", 500)));
+}
+
+TEST(ANewCore, Open_H105_CountsAPacketThatALinkHoldsOnce) {
+  PlayedChain chain;
+  Random random(1);
+  chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+    if (hop == PlayedChain::kLastLink) chain.deliver(hop, datagram, 14 * kSecond);
+    return hop == PlayedChain::kLastLink;
+  };
+  chain.send(PlayedChain::packet(1));
+  chain.world.run_for(6 * kSecond);
+  chain.allow("send tcp port 1");
+  chain.rotate_key(random);
+  const PlayedChain::Counts findings = chain.findings();
+  ASSERT_TRUE(findings.contains("drop dpi>exit"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains("inject dpi>exit")), "findings");
+}
+
+TEST(AMove, Open_U16_AfterManyDropsLetsAnInjectionBeCounted) {
+  PlayedChain chain;
+  chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+    return hop == PlayedChain::kLastLink && PlayedChain::serial(datagram) % 2 == 0;
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 2000, 5 * kSecond);
+  chain.world.run_for(5 * kSecond);
+  chain.verifier->restart();
+  chain.deliver(PlayedChain::kLastLink, PlayedChain::packet(1'000'000, 7), 5 * kSecond);
+  PlayedChain::Counts findings = chain.findings();
+  ASSERT_EQ(findings["inject dpi>exit"] + findings["sequel inject dpi>exit"], 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings["inject dpi>exit"], 1), "findings");
+}
+
+// A reader takes every block that began a block's length before the chain's progress to have its verdict.
+TEST(APausedTagger, N2002_KeepsTheChainBehindThePacketsThatWaited) {
+  PlayedChain chain;
+  chain.play = [](size_t hop, const PlayedChain::Datagram& datagram) {
+    return hop == PlayedChain::kLastLink && PlayedChain::serial(datagram) >= 1000;
+  };
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth); }, kSecond / 100, kSecond);
+  chain.world.run_for(3 * kSecond);
+  chain.tap(0).pause();
+  chain.world.run_for(kSecond);
+  const Nanos came = chain.world.now();
+  chain.send([](uint32_t nth) { return PlayedChain::packet(1000 + nth); }, kSecond / 100, kSecond / 10);
+  chain.world.run_for(5 * kSecond);
+  chain.tap(0).resume();
+  for (int step = 0; step < 500 && chain.saved().verdicts.back().findings.empty(); ++step) {
+    ASSERT_LE(chain.world.now() - chain.lag() - tap::kMaxBlockTime, came);
+    chain.world.run_for(20 * kMillisecond);
+  }
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("drop dpi>exit", 10)));
+  EXPECT_LT(chain.lag(), 2 * kSecond);
 }
 
 // The verifier hears nothing from the cluster after 2 s. A link drops 500 packets from 3 s on.
@@ -133,7 +188,7 @@ struct CutOff : Changes {
 };
 
 TEST_P(CutOff, N1261_NothingIsAccusedUnderSettingsThatMayHaveChanged) {
-  chain.allow("normalize");  // It takes a new core, as a new path does.
+  chain.allow("send tcp port 1");  // It takes a new core, as a new path does.
   chain.world.after(2 * kSecond, [this] { chain.rotate_key(random, 5 * kSecond); });
   set_lease_at(7100 * kMillisecond, 60 * kSecond);
   send();
@@ -143,7 +198,7 @@ TEST_P(CutOff, N1261_NothingIsAccusedUnderSettingsThatMayHaveChanged) {
 }
 
 TEST_P(CutOff, N1261_NorByANewOwner) {
-  chain.allow("normalize");
+  chain.allow("send tcp port 1");
   chain.world.after(2 * kSecond, [this] {
     chain.rotate_key(random, 5 * kSecond);
     chain.verifier->kill();
@@ -155,7 +210,7 @@ TEST_P(CutOff, N1261_NorByANewOwner) {
 }
 
 TEST_P(CutOff, H310_AllIsToldThatProvesToBeFromBeforeTheChange) {
-  chain.allow("normalize");
+  chain.allow("send tcp port 1");
   rotate_at(7 * kSecond);
   set_lease_at(7100 * kMillisecond, 60 * kSecond);
   send();

@@ -126,11 +126,11 @@ TEST(HeldPackets, OneIsFollowedThroughANewKeyAndANewPermissionInEitherOrder) {
     Hold hold{
         .allowed = {"nat"}, .new_keys = {1, 3}, .may_reject = {permitted}, .leaves = {8}, .leaves_to = 81};
     EXPECT_THAT(findings_of(hold), IsEmpty());
-    // A new permission is a gap, after which nobody knows what was blocked. It is then never clean.
+    // New ties do not know what was blocked, so the translated one of its two exits is in doubt.
     hold.leaves_unchanged = {10};
     uint64_t doubted = 0;
     EXPECT_THAT(findings_of(hold, &doubted), IsEmpty());
-    EXPECT_EQ(doubted, 2);
+    EXPECT_EQ(doubted, 1);
     hold.leaves = {};
     EXPECT_THAT(findings_of(hold), IsEmpty());
   }
@@ -151,6 +151,129 @@ TEST(HeldPackets, N750_OneThatEntersAfterANewKeyMayNotLeaveTwiceEither) {
   EXPECT_THAT(findings_of(hold), one_injection());
   hold.new_keys = {-1};
   EXPECT_THAT(findings_of(hold), one_injection());
+}
+
+// It holds each packet for a while, some for seconds, and translates those that entered well within its
+// permission.
+TEST(HeldPackets, H308_AnHonestNatIsNotAccusedAsItsPermissionsChange) {
+  const std::vector<std::vector<std::string>> steps{
+      {}, {"nat"}, {"nat", "reject"}, {"nat", "normalize"}, {"nat"}, {}, {"normalize"}, {"nat"}, {}};
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    PlayedChain chain(seed, {},
+                      [&](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(seed % 2 == 0); });
+    Random random(seed);
+    const Nanos hold = seed % 3 == 0 ? kSecond : 20 * kMillisecond;
+    const uint32_t lookalikes = seed > 8 ? 4 : 1;
+    std::map<PlayedChain::Datagram, PlayedChain::Datagram> leaves_as;
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      if (hop != PlayedChain::kFirewall) return false;
+      chain.deliver(hop, leaves_as.at(datagram), seed % 2 == 0 && random.chance(0.02) ? 9 * kSecond : hold);
+      return true;
+    };
+    uint32_t serial = 0;
+    for (uint16_t ports = 1000; const std::vector<std::string>& allowed : steps) {
+      chain.set_allowed(allowed);
+      chain.rotate_key(random);
+      const auto make = [&](uint32_t nth) {
+        const bool translates = std::ranges::count(allowed, "nat") > 0 && nth >= 400 && nth < 700;
+        const uint16_t port = (translates ? ports : 500) + serial % lookalikes;
+        const uint32_t contents = serial++ / lookalikes;
+        const PlayedChain::Datagram sent = PlayedChain::packet(contents, port);
+        leaves_as[sent] = PlayedChain::packet(contents, translates ? port + 5000 : port);
+        return sent;
+      };
+      if (seed % 4 == 1) chain.world.after(random.below(4 * kSecond), [&] { chain.verifier->restart(); });
+      chain.send(make, kSecond / 200, (seed % 5 == 0 ? 36 : 4) * kSecond);
+      ports += 10;
+    }
+    EXPECT_THAT(chain.findings(), IsEmpty()) << seed;
+  }
+}
+
+TEST(HeldPackets, N2602_ANatIsNotAccusedWhileItsWitnessLacksThePermission) {
+  for (const std::string permission : {"nat", "drop udp"}) {
+    PlayedChain chain(1, {}, [](pb::Chain& each) { each.mutable_functions(0)->set_may_drop(false); });
+    Random random(1);
+    chain.play = [&](size_t hop, const PlayedChain::Datagram& datagram) {
+      const uint32_t serial = PlayedChain::serial(datagram);
+      if (hop != PlayedChain::kFirewall || serial < 600) return false;
+      if (permission == "nat") chain.deliver(hop, PlayedChain::packet(serial, 81), 50 * kMillisecond);
+      return true;
+    };
+    chain.world.after(kSecond, [&] {
+      chain.deaf = PlayedChain::kFirewall;
+      chain.world.network().isolate(chain.tap(1).address());
+      chain.allow(permission);
+      chain.rotate_key(random);
+    });
+    chain.world.after(8 * kSecond, [&] {
+      chain.deaf.reset();
+      chain.world.network().heal();
+      chain.rotate_key(random);
+    });
+    chain.send([](uint32_t nth) { return PlayedChain::packet(nth, nth < 600 ? 79 : 80); }, kSecond / 200,
+               12 * kSecond);
+    EXPECT_THAT(chain.findings(), IsEmpty()) << permission;
+  }
+}
+
+// The witness's one run begins before the change. Returns the verdict on a packet that got a trailer 5 s
+// after it.
+Verdict add_a_trailer_unheard(const std::vector<std::string>& before, const std::vector<std::string>& after) {
+  PlayedChain chain(1, before);
+  Random random(1);
+  Nanos sent = 0;
+  chain.play = [&](size_t hop, PlayedChain::Datagram datagram) {
+    if (hop != PlayedChain::kFirewall || PlayedChain::serial(datagram) != 90) return false;
+    sent = chain.tap(0).steady_wall();
+    datagram.insert(datagram.end(), 8, 7);
+    chain.deliver(hop, datagram);
+    return true;
+  };
+  chain.world.after(kSecond, [&] { chain.world.network().isolate(chain.tap(1).address()); });
+  chain.world.after(4 * kSecond, [&] {
+    chain.deaf = PlayedChain::kFirewall;
+    chain.set_allowed(after);
+    chain.rotate_key(random);
+  });
+  chain.world.after(11 * kSecond, [&] {
+    chain.deaf.reset();
+    chain.world.network().heal();
+    chain.rotate_key(random);
+  });
+  chain.send([](uint32_t nth) { return PlayedChain::packet(nth, kHeldPort); }, kSecond / 10, 16 * kSecond);
+  EXPECT_THAT(chain.findings(), IsEmpty());
+  return chain.block_of(kHeldPort, sent);
+}
+
+TEST(AWitnessThatIsCutOff, N2601_AccusesNobodyOfANewPermission) {
+  EXPECT_EQ(add_a_trailer_unheard({}, {"trailer"}).reason, Reason::kSettingsChanged);
+}
+
+TEST(AWitnessThatIsCutOff, N2600_VouchesForNoUseOfAWithdrawnOne) {
+  EXPECT_EQ(add_a_trailer_unheard({"trailer"}, {}).reason, Reason::kSettingsChanged);
+}
+
+TEST(HeldPackets, N2609_OneMayLeaveWithATrailerForThreeSecondsAfterThatIsWithdrawn) {
+  PlayedChain chain(1, {"trailer"});
+  Random random(1);
+  chain.play = [&](size_t hop, PlayedChain::Datagram datagram) {
+    if (hop != PlayedChain::kFirewall) return false;
+    datagram.insert(datagram.end(), 8, 7);
+    chain.deliver(hop, datagram, kSecond);
+    return true;
+  };
+  chain.send(PlayedChain::packet(1));
+  chain.set_allowed({});
+  chain.rotate_key(random);
+  chain.world.run_for(3 * kSecond);
+  chain.send(PlayedChain::packet(2));
+  EXPECT_THAT(chain.findings(), ElementsAre(Pair("modify firewall", 1)));
+}
+
+TEST(HeldPackets, Open_N387_AForgeryLongAfterANatsWitnessRestartedIsTold) {
+  const auto findings = findings_of({.allowed = {"nat"}, .restarts = {3}, .forgeries = {15}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, one_injection()), "findings");
 }
 
 void expect_n387(const Hold& hold) { EXPECT_THAT(findings_of(hold), IsEmpty()); }
