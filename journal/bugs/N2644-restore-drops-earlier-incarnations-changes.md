@@ -11,6 +11,6 @@ The chain was idle. By the code, one with verdicts would make its own group conf
 
 **Cause.** Only read. `Salvage::choose_among` leaves the copies of group 0 from earlier incarnations out of the comparison, on the guess that the operator has made their changes anew.
 
-**What closed it.** The exception is gone. Such sources now conflict, and `--force` takes the later incarnation.
+**What closed it.** The exception is gone. That alone did not pass the script: a trail took any entry before its first for expired, though a restore makes its numbers leap. Now only later entries of the same incarnation push one out. Such sources now conflict, and `--force` takes the later incarnation.
 
 **Test.** `Copies.N2644_*`. We did not run it without the fix. The tester's script passes.

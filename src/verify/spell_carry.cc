@@ -135,8 +135,8 @@ bool SpellCarry::falls_short() const {
 // If packets were plenty and carried little or nothing, the tagger had backed off from the path's noise.
 bool SpellCarry::had_carriers() const {
   if (report_.sent_bits >= needed_bits_ * 5 / 4) return true;
-  return may_be_held && report_.delivered >= 3 * timing::kFewestPackets &&
-         (report_.sent_bits == 0 || report_.noise_us > kLoudNoiseUs);
+  if (report_.sent_bits == 0) return may_be_held && report_.delivered >= 3 * timing::kFewestPackets;
+  return report_.delivered >= timing::kFewestPackets && report_.noise_us > kLoudNoiseUs;
 }
 
 bool SpellCarry::within_reach(uint64_t packets) const {

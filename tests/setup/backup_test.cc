@@ -236,12 +236,15 @@ TEST_F(Copies, N2644_AChangeThatOnlyAnEarlierIncarnationHasIsAConflict) {
     raft::MemoryStore rows;
     pb::AuditEntry entry;
     entry.set_time(change);
+    pb::ClusterSettings settings;
+    if (incarnation_ != 0) settings.add_restores()->set_stamp(incarnation_);
+    state.put(settings);
     state.add_to_trail("", entry);
     raft::Batch changes;
     state.flush(changes);
     ASSERT_TRUE(rows.write(changes));
     add_store(change, rows, 2);
-    ++incarnation_;
+    incarnation_ = uint64_t{1} << 50;
   }
   EXPECT_EQ(taken(), "restore");
   EXPECT_THAT(salvage_.doubts(), testing::ElementsAre(testing::HasSubstr("lacks change")));

@@ -1,5 +1,6 @@
 #include "setup/recovery/list_ends.h"
 
+#include "base/restore_stamp.h"
 #include "control/machine.h"
 #include "control/protocol.h"
 #include "ledger/machine.h"
@@ -37,10 +38,12 @@ Numbered entry_before(Rows& rows, const std::string& tenant, uint64_t number) {
   return row;
 }
 
+// Only later entries of the same incarnation push one out of its trail. A restore makes the numbers leap.
 bool has_entry(Rows& rows, const ListEnd& end) {
   const Numbered entry = entry_before(rows, end.tenant, end.number + 1);
-  return entry ? *entry == std::pair(end.number, end.sum)
-               : entry_before(rows, end.tenant, UINT64_MAX).has_value();
+  if (entry && entry->first == end.number) return entry->second == end.sum;
+  const Numbered later = entry_before(rows, end.tenant, end.number + kLeastLeap);
+  return later && later->first > end.number;
 }
 
 Numbered last_acknowledgement(Rows& rows) {
