@@ -12,6 +12,6 @@ Class: WRONG
 
 **The earlier test.** `tests/bugs/clients/jammed_stream_reads_too_quiet.py`, which is expected to fail. It reads the reason from the API, which gave it for 761 of 1,200 packets, and for 26 with no jam.
 
-**What closed it.** A block with 13 packets or more after it reads `timing_noise` if the path's measured noise is over 0.75 ms, however few bits the tagger tried to send. We first asked for 39, but the verifier gives up on a hopeless MAC before it has seen so many. The plot no longer says that no packet followed.
+**What closed it.** A block with 13 packets or more after it reads `timing_noise` if the path's measured noise is over 0.75 ms, however few bits the tagger tried to send. We first asked for 39, but the verifier gives up on a hopeless MAC before it has seen so many. The real, steady stream then still failed: its tagger rests for whole rounds, so the noise is taken from the rounds before too. The plot no longer says that no packet followed.
 
 **Test.** `Reasons.H1212_*`, which failed with that first try.

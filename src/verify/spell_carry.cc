@@ -48,6 +48,7 @@ void SpellCarry::try_mac(const timing::Mac& mac) {
 
 void SpellCarry::catch_up(const timing::PathModel& path) {
   if (reader_) return;
+  earlier_noise_us_ = path.noise_us().value_or(0);
   reader_ =
       std::make_unique<timing::Reader>(mac_.value_or(timing::Mac()), mac_ ? needed_bits_ : INFINITY, path);
   for (KeptRun& kept : kept_) {
@@ -135,8 +136,10 @@ bool SpellCarry::falls_short() const {
 // If packets were plenty and carried little or nothing, the tagger had backed off from the path's noise.
 bool SpellCarry::had_carriers() const {
   if (report_.sent_bits >= needed_bits_ * 5 / 4) return true;
-  if (report_.sent_bits == 0) return may_be_held && report_.delivered >= 3 * timing::kFewestPackets;
-  return report_.delivered >= timing::kFewestPackets && report_.noise_us > kLoudNoiseUs;
+  if (!may_be_held) return false;
+  if (std::max(report_.noise_us, earlier_noise_us_) > kLoudNoiseUs)
+    return report_.delivered >= timing::kFewestPackets;
+  return report_.sent_bits == 0 && report_.delivered >= 3 * timing::kFewestPackets;
 }
 
 bool SpellCarry::within_reach(uint64_t packets) const {

@@ -84,6 +84,7 @@ class SpellCarry : public Carry {
   std::vector<KeptRun> kept_;
   timing::Report report_;
   double needed_bits_;
+  uint32_t earlier_noise_us_ = 0;  // The path's, when this began to be read.
   Nanos confirmed_at_ = kForever;
   Nanos last_exit_ = kLongAgo;
   bool paused_ = false;  // The last run held nothing.

@@ -254,7 +254,7 @@ TEST(Drain, N2643_ALedgerNodeIsNotSafeJustAfterAnotherHasStopped) {
   EXPECT_FALSE(fleet.becomes_safe(followers[1], 10 * kSecond));
 }
 
-TEST(Expulsions, N2648_JustAfterADeathDoNotCostAGroupItsMajority) {
+TEST(Expulsion, N2648_JustAfterADeathDoNotCostAGroupItsMajority) {
   Started fleet({}, 0);
   std::vector<std::string> followers = fleet.ledgers();
   std::erase(followers, fleet.leader());
