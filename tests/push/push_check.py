@@ -9,6 +9,7 @@ from receivers import Rsyslog, Webhook, make_certificate
 
 sys.path.append(str(pathlib.Path(__file__).parents[1] / "bugs/clients"))
 from harness import API, MODIFY, get, main, packet, send, wait_for  # noqa: E402
+from testbed.script import wait  # noqa: E402
 
 ODD = 'wéb "1" <b>] 5 <0>'
 CHAINS = [ODD, *(f"c{n}" for n in range(7))]
@@ -65,11 +66,14 @@ def body(cluster):
             send(lambda n: packet(vni, next(serials), act=MODIFY * (n == 50)), 1000, 0.1)
         harmed.append(CHAINS[len(harmed)])
 
+    def what_the_cluster_says():
+        return [cluster.cli(acme, *words) for words in (["incidents", "--all"], ["push", "list"])]
+
     def all_arrive():
         began = time.time()
         for read in (lambda: hook.incidents(secret), lambda: plain.incidents(plain_secret), syslog.incidents):
-            wait_for(lambda: len(first_sights(read())) >= len(harmed), 40, f"the incidents of {harmed}")
-            assert first_sights(read()) == harmed, read()
+            wait(lambda: len(first_sights(read())) >= len(harmed), 40)
+            assert first_sights(read()) == harmed, (harmed, first_sights(read()), what_the_cluster_says())
         delays.append(round(time.time() - began, 1))
 
     time.sleep(4)  # Taps excuse extra packets for 3 s after their logs begin.
