@@ -1,5 +1,6 @@
 #include "access/standing.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/parse.hpp>
 #include <nlohmann/json.hpp>
 
@@ -127,7 +128,7 @@ Status check_standing(const std::string& url, const std::filesystem::path& autho
   if (!standing) return fail(Code::kUnavailable, "{}: {}", url, standing.error().message);
   if (io::is_signed_by(*certificate, signed_text(*standing), standing->signature()) &&
       std::ranges::count(standing->nonces(), nonce) > 0 &&
-      standing->host() == boost::urls::parse_absolute_uri(url)->host_address())
+      boost::iequals(standing->host(), boost::urls::parse_absolute_uri(url)->host_address()))
     return {};
   return fail(Code::kUnavailable,
               "{}: its proof that it is admitted is not from this cluster, or not its own", url);

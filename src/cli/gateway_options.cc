@@ -48,26 +48,6 @@ Status check_named(const std::string& url, const node::DataFolder& data, bool ha
   return is_server ? node::check_standing(url, for_tls, for_tls) : Status();
 }
 
-Result<std::unique_ptr<http::Client>> open_client(const GatewayOptions& given, bool as_operator) {
-  const node::DataFolder data = data_folder(given.data_dir);
-  auto urls = given.gateways.empty() ? local_gateways(data) : given.gateways;
-  if (!urls) return urls.error();
-  auto token = find_token(given, data);
-  if (!token) return token.error();
-  http::Client::Options options{std::move(*urls), std::move(*token), given.authority, given.timeout};
-  options.probe = kQuickRequest;
-  const bool is_listed = given.gateways.empty();
-  const bool has_folder = is_listed || named_data_folder(given.data_dir);
-  if (given.authority.empty() && has_folder) options.authority = data.authority();
-  if (is_listed || as_operator) {
-    options.approve = [=, for_tls = options.authority](const std::string& url) {
-      return is_listed ? node::check_standing(url, data.authority(), for_tls)
-                       : check_named(url, data, has_folder, for_tls);
-    };
-  }
-  return http::Client::open(std::move(options));
-}
-
 }  // namespace
 
 void GatewayOptions::add_to(CLI::App& command) {
@@ -99,11 +79,20 @@ std::optional<node::DataFolder> GatewayOptions::own_folder() const {
 }
 
 Result<std::unique_ptr<http::Client>> GatewayOptions::connect() const {
-  return open_client(*this, own_folder().has_value());
-}
-
-Result<std::unique_ptr<http::Client>> GatewayOptions::connect_as_operator() const {
-  return open_client(*this, true);
+  const node::DataFolder data = data_folder(data_dir);
+  auto urls = gateways.empty() ? local_gateways(data) : gateways;
+  if (!urls) return urls.error();
+  auto token = find_token(*this, data);
+  if (!token) return token.error();
+  http::Client::Options options{std::move(*urls), std::move(*token), authority, timeout, kQuickRequest};
+  const bool is_listed = gateways.empty();
+  const bool has_folder = is_listed || named_data_folder(data_dir);
+  if (authority.empty() && has_folder) options.authority = data.authority();
+  options.approve = [=, for_tls = options.authority](const std::string& url) {
+    return is_listed ? node::check_standing(url, data.authority(), for_tls)
+                     : check_named(url, data, has_folder, for_tls);
+  };
+  return http::Client::open(std::move(options));
 }
 
 }  // namespace cw::cli

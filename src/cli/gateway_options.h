@@ -24,9 +24,6 @@ struct GatewayOptions {
 
   Result<std::unique_ptr<http::Client>> connect() const;
 
-  // A gateway that is named must then show its standing too, unless the name may be a proxy's.
-  Result<std::unique_ptr<http::Client>> connect_as_operator() const;
-
   // The data folder, if it is that of the cluster which these options reach.
   std::optional<node::DataFolder> own_folder() const;
 };

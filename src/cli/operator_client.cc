@@ -101,10 +101,10 @@ void on_operator_run(CLI::App& command, std::function<Result<int>(OperatorClient
   options->gateway.add_to(command);
   command.add_flag("--json", options->json, "Print the answer as JSON");
   on_run(command, [options, action = std::move(action)]() -> Result<int> {
-    auto http = options->gateway.connect_as_operator();
+    auto http = options->gateway.connect();
     if (!http) return http.error();
     OperatorClient client(std::move(*http), options->json, options->gateway.own_folder());
-    client.connect = [options] { return options->gateway.connect_as_operator(); };
+    client.connect = [options] { return options->gateway.connect(); };
     return action(client);
   });
 }

@@ -43,8 +43,8 @@ void erase_from(List& list, const Test& test) {
 void Changeover::load(pb::SyncUpdate& cache) {
   // A later incarnation, such as a drill's, is no part of this one's past.
   if (cache.incarnation() > incarnation_) {
-    cache.clear_chains();
-    cache.clear_leftovers();
+    cache.Clear();
+    return cache.set_more(true);
   }
   for (const pb::Leftover& leftover : cache.leftovers()) {
     const bool declined = leftover.state() == pb::Leftover::DECLINED;

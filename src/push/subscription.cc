@@ -6,6 +6,7 @@ namespace cw::push {
 namespace {
 
 constexpr Nanos kPollPause = kSecond;
+constexpr Nanos kLongestInOrder = 2 * kSecond;
 constexpr int kMostPausesToRetry = 3;
 constexpr int kMostToldSaved = 256;          // Over two pages.
 constexpr const char* kEveryIncident = "*";  // As the id in a saved Told.
@@ -75,8 +76,12 @@ bool Subscription::is_due(const Json& incident) const {
   if (!incident.contains("acknowledged"))
     return told == told_.end() || told->second.as != standing_of(incident);
   if (told != told_.end()) return !told->second.as.starts_with(standing_of(incident));
-  const auto acknowledged_at = parse_time(incident["acknowledged"].value("time", ""));
-  return !acknowledged_at || *acknowledged_at >= all_told_at_;
+  // The tagger's clock and the acknowledging gateway's must agree that it was among those told.
+  const auto is_old = [&](const std::string& text) {
+    const auto time = parse_time(text);
+    return time && *time < all_told_at_;
+  };
+  return !is_old(incident.value("first_time", "")) || !is_old(incident["acknowledged"].value("time", ""));
 }
 
 void Subscription::send(News news) {
@@ -119,7 +124,8 @@ void Subscription::take(const News& news, const Receipt& receipt) {
                    : error);
   failures_ = error.empty() ? 0 : failures_ + 1;
   if (!whole) {
-    looks_ahead_ |= error.empty() && !is_critical(news.incidents[receipt.delivered]);
+    busy_from_ = error.empty() ? std::min(busy_from_, now) : kForever;
+    looks_ahead_ |= busy_from_ < now - kLongestInOrder && !is_critical(news.incidents[receipt.delivered]);
     if (looks_ahead_ && !ahead_) ahead_ = progress.cursor();
     return poll_after(std::min(failures_, kMostPausesToRetry) * kPollPause);
   }
@@ -132,6 +138,7 @@ void Subscription::take(const News& news, const Receipt& receipt) {
   if (!news.more) {
     std::erase_if(told_, [&](const auto& told) { return told.second.at <= now - kRemindAfter; });
     ahead_.reset();
+    busy_from_ = kForever;
   }
   progress.set_cursor(news.cursor);
   if (!news.more && !news.partial) all_told_at_ = read_at_;

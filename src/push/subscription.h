@@ -73,6 +73,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Nanos read_at_ = 0;                 // These two are on the wall clock. When the latest read began,
   Nanos all_told_at_ = 0;             // and when the last did that left nothing to send.
   std::optional<std::string> ahead_;
+  Nanos busy_from_ = kForever;  // Since when the receiver has been taking a backlog.
   bool looks_ahead_ = false;
   std::stop_source delivery_;
   int failures_ = 0;  // In a row.

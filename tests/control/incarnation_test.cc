@@ -245,12 +245,15 @@ TEST_F(Changeovers, N2646_ALostChainsTimeIsLostUntilItIsAddedAgain) {
   EXPECT_FALSE(node::tenant::untold_loss(directory, last_id(), period, 0, 0).reached);
 }
 
-TEST(Changeover, N2649_KeepsNoChainOfALaterIncarnation) {
+TEST(Changeover, N2649_N2680_KeepsNoChainOfALaterIncarnation) {
   pb::SyncUpdate cache;
   cache.set_incarnation(7);
   cache.add_chains()->mutable_chain()->set_id(1);
-  control::Changeover("tagger", 0).load(cache);
+  control::Changeover tap("tagger", 3);
+  tap.load(cache);
   EXPECT_THAT(cache.chains(), IsEmpty());
+  tap.save(cache);
+  EXPECT_FALSE(cache.changed_over());
 }
 
 TEST_F(Changeovers, N2042_PuttingTapsBackToTheBackupsSettingsCountsAsAChange) {

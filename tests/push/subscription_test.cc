@@ -30,6 +30,7 @@ class Subscriptions : public testing::Test {
   void raise_acknowledged(const std::string& id, Nanos at) {
     raise(id);
     feed.back()["acknowledged"] = {{"time", format_time(at)}};
+    feed.back()["first_time"] = format_time(at);
   }
 
   pb::PushProgress progress() const {
@@ -230,6 +231,25 @@ TEST_F(Subscriptions, N2631_SendACriticalIncidentAheadOfABacklog) {
   EXPECT_THAT(received, testing::Contains("grave"));
   world.run_for(600 * kSecond);
   EXPECT_EQ(received.size(), 1301);
+}
+
+TEST_F(Subscriptions, N2681_SendWhatASlowClockAcknowledged) {
+  subscribe();
+  world.run_for(10 * kSecond);
+  raise_acknowledged("a", parts.runtime.wall() - 120 * kSecond);
+  feed.back()["first_time"] = format_time(parts.runtime.wall());
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a"));
+}
+
+TEST_F(Subscriptions, N2683_KeepTheOrderForAQuickReceiverThatTakesOneAtATime) {
+  takes = 1;
+  cause = "";
+  for (const char* id : {"a", "b", "c"}) raise(id, "info");
+  raise("d");
+  subscribe();
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(received, ElementsAre("a", "b", "c", "d"));
 }
 
 }  // namespace

@@ -315,6 +315,14 @@ TEST_F(RestoreTest, AnEarlierReleasesCacheOutlastsARestoreIntoANewFolder) {
   EXPECT_TRUE(claim_state(machine_, "ledger-a") && exists(machine_.cache("ledger-a")));
 }
 
+TEST_F(RestoreTest, N2685_AndOneIntoAFolderWhereInitHasRun) {
+  const Settings fresh = another_cluster();
+  ASSERT_TRUE(restore_from(all_, fresh, true));
+  install(fresh);
+  write_cache("ledger-a", "");
+  EXPECT_TRUE(claim_state(machine_, "ledger-a") && exists(machine_.cache("ledger-a")));
+}
+
 TEST_F(RestoreTest, N2361_AStoreThatIsRenamedBackAfterAWrongBundleStays) {
   install(settings_);
   ASSERT_TRUE(claim_state(machine_, "ledger-a") && open_store(machine_, "ledger-a", 0));

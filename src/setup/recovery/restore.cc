@@ -208,7 +208,7 @@ Status make_draft(Salvage& salvage, const DataFolder& draft, bool force, Restore
   if (status) status = io::write_file(draft.founding(), founding_hash(restored.members));
   if (status) status = io::write_file(draft.cluster(), cluster_name(state));
   std::set<std::string> elders = elders_of(data);
-  if (!exists(data.owner())) {
+  if (owner_of(data) != cluster_name(state)) {
     for (const NodeSettings& node : settings.nodes) elders.insert(node.name);
     for (const auto& [name, node] : state.nodes()) elders.insert(name);
   }
