@@ -1,6 +1,6 @@
 # N2680: In a cluster that was once restored, taps that move to a drill's machine decline chains that never changed.
 
-Status: open
+Status: fixed
 Class: LATE
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -10,4 +10,6 @@ It showed in 6 of 6 runs. With the data folder emptied it passed (1 run). It pas
 
 **Cause.** Only read. `Changeover::load` clears the chains of a later incarnation, and then sets `changed_over_`. So `declines` finds none to match a chain that is `from_backup`.
 
-**Test.** `tests/finds/operators/drill_machine_declines_restored_chains.py`, which is expected to fail.
+**What closed it.** Such a tap starts as one with an empty disk does.
+
+**Test.** `Changeover.N2649_N2680_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2681: An incident that is acknowledged while its receiver is down is never pushed, if the gateways' clocks differ.
 
-Status: open
+Status: fixed
 Class: LOSS
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -10,4 +10,6 @@ It showed in 5 of 5 runs. With a right clock it passed (1 run). On d532ee2e it p
 
 **Cause.** Only read. `Subscription::is_due` compares the acknowledging gateway's wall clock with `all_told_at_`, which is on the pusher's.
 
-**Test.** `tests/finds/clients/slow_clock_keeps_incident_from_push.py`, which is expected to fail.
+**What closed it.** The incident's own first time must be before that moment too, so the tagger's clock has to agree. One that came late in a backlog, and was acknowledged by a slow clock before it was sent, is still left out.
+
+**Test.** `Subscriptions.N2681_*`. We did not run it without the fix. The tester's script passes.

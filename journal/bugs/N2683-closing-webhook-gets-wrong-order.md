@@ -1,6 +1,6 @@
 # N2683: A quick webhook that takes one request a connection gets incidents out of order.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -10,4 +10,6 @@ It showed in 6 of 6 runs. With the connection kept it passed (1 run). It passed 
 
 **Cause.** Only read. `Subscription::take` looks ahead after any batch that ends early with no error. A closed connection ends one too.
 
-**Test.** `tests/finds/clients/closing_webhook_gets_wrong_order.py`, which is expected to fail.
+**What closed it.** Nothing goes ahead until a receiver has been taking a backlog for 2 s.
+
+**Test.** `Subscriptions.N2683_*`. We did not run it without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2684: Away from the set-up folder, `chains`, `incidents` and `acknowledge` send the operator's token to an expelled gateway.
 
-Status: open
+Status: fixed
 Class: SECURITY
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -10,4 +10,6 @@ It showed in 5 of 5 runs, and on d532ee2e (1 run). `status` and `tenant list` wi
 
 **Cause.** Only read. `GatewayOptions::connect` demands the proof only if the token equals the data folder's `operator.token`.
 
-**Test.** `tests/finds/ledger/reader_sends_token_to_expelled_gateway.py`, which is expected to fail.
+**What closed it.** Every command demands the proof by the same rule, whoever's token it has. That guards tenants' tokens too, for one more request.
+
+**Test.** `tests/bugs/operator/named_gateway_is_trusted_though_expelled.py --reader`. The tester's script passes.

@@ -1,6 +1,6 @@
 # N2685: A restore in a new folder where `init` has run makes nodes of 27175e74 set their own cluster's state aside.
 
-Status: open
+Status: fixed
 Class: HARM
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -11,4 +11,8 @@ It showed in 5 of 5 runs. Without the `init` it passed (1 run). It passed on d53
 
 **Cause.** Only read. `make_draft` makes the backup's nodes elders only if the folder has no `owner`. This one has that of another cluster, which lists none.
 
-**Test.** `tests/finds/ledger/restore_after_init_drops_own_caches.py`. It needs a build of 27175e74, so CI does not run it.
+**The earlier test.** `tests/finds/ledger/restore_after_init_drops_own_caches.py`. It needs a build of 27175e74, so CI does not run it.
+
+**What closed it.** The backup's nodes are elders unless the folder was already this cluster's.
+
+**Test.** `RestoreTest.N2685_*`. We did not run it without the fix. The tester's script passes.

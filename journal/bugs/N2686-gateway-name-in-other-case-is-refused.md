@@ -1,6 +1,6 @@
 # N2686: An operator's command refuses a sound gateway whose name is spelled in another letter case.
 
-Status: open
+Status: fixed
 Class: OTHER
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -10,4 +10,6 @@ It showed in 6 of 6 runs. With the same spelling it passed (2 runs). It passed o
 
 **Cause.** Only read. `check_standing` compares the two hosts byte by byte.
 
-**Test.** `tests/finds/ledger/gateway_name_in_other_case_is_refused.py`, which is expected to fail.
+**What closed it.** Host names are compared in either case.
+
+**Test.** `tests/bugs/operator/ipv6_only_name_never_joins.py` also names the gateway in capitals. The tester's script passes.

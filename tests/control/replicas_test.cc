@@ -260,7 +260,7 @@ TEST(Expulsion, N2648_JustAfterADeathDoNotCostAGroupItsMajority) {
   std::erase(followers, fleet.leader());
   for (const int dead : {0, 1}) fleet.process(followers.at(dead)).pause();
   pb::ControlCommand command;
-  command.set_expel_node(followers.at(2));
+  command.set_expel_server(fleet.state()->node(followers.at(2))->spec().host());
   const auto refused = fleet.submit(command);
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, HasSubstr("majority"));

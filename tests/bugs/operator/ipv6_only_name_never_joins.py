@@ -15,7 +15,10 @@ def scene(f):
     f.head = "replicas = 1\n"
     f.install(f.init())
     f.start()
-    return not f.healthy(), f.status()["health"]
+    if not f.healthy():
+        return True, f.status()["health"]
+    named = f.operator("tenant", "list", "--gateway", "https://STORE.example:7602", check=False)
+    return named.returncode != 0, named.said
 
 
 main(scene)

@@ -5,6 +5,7 @@ Promise (docs/reference/api.md): `stalled` is told if "The chain stayed behind f
 Trigger: the chain is added after the verifiers have died. With --control it is added before."""
 
 # Open: N2682
+# Open: U10
 # Shows: by timing
 from harness import CONTROL, chain, main, need, wait
 
