@@ -1,6 +1,6 @@
 # H827: Without --entry, if a capture has even one surplus frame, packets that only overtook others can be told as injections too.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -12,4 +12,8 @@ Cause (likely): `Aligner::run_by_count` counts between two markers, and a packet
 
 **Reopened.** A tester (a model) saw that one surplus frame, even an ARP, brings it back: 2 `inject` for 1 extra frame.
 
-**Test.** `Tampered.H827_*` for the mended part, and `tests/finds/field/overtaking_beside_a_surplus_accused.py`, which is expected to fail.
+**Second fix.** A stretch's surplus is no injection if a neighbouring stretch is short, whatever the totals say.
+
+**Cost.** Without `--entry`, an injection near such a stretch, or within 30 s after a drop, is only a doubt.
+
+**Test.** `TwoPaths.H827_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.

@@ -1,6 +1,6 @@
 # H833: If a function with nat and normalize alters every segment of a connection whose handshake was not seen, most count as its policy sends and none is a modify.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 27175e74. What follows is from its report, and is not our own run. Its cause was only read.
@@ -9,4 +9,10 @@ witness-guide.md: "One changed payload byte is `modify`". A function with `nat,n
 packets count in `policy_sends`, most in strays that say `intact`. One live run of 800 gave 282 inject and 518 policy sends. Cause (likely): the altered packets use up the search budget, so `Interior::leave` returns them untied, and
 verify/recover/untie.cc makes each `kForgotten` the function's own packet. Fix: never count an untied packet as policy, and name an altered segment by its unchanged sequence number and id before searching.
 
-**Test.** `tests/finds/field/altered_stream_counts_as_policy.py`, which is expected to fail.
+**Cause, confirmed.** Two. Altered segments never leave, so they pile up, and a segment of an unknown connection was sought in all of them until the budget ran out. And the verifier counted each untied packet as the function's own.
+
+**Fix.** A packet that an altered one was named after leaves that search, and a segment that has the very numbers and size of one inside is not sought elsewhere. An untied packet has a role of its own in the core, and counts as no policy.
+
+**Cost.** After a function has been caught, an honest piece of a packet that was wrongly named may be told too.
+
+**Test.** `Lookalikes.H833_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`. `Unchecked.H824_H833_*` checks the count; we did not run that one without the fix.

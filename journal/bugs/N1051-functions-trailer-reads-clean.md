@@ -1,6 +1,6 @@
 # N1051: In capture files a function may still append any trailer and read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 Ended by [no-silent-exemptions.md](../no-silent-exemptions.md). Test: `function_appends_trailer_clean.py`. What follows is from before that.
@@ -21,4 +21,8 @@ Left to try: give the length bits of its own in the envelope, and let no functio
 
 **Reopened.** This entry was "bytes that a function adds after the IP packet read clean", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files a function may still append any trailer and read clean. Mended only for live chains.
 
-**Test of what is open.** `tests/finds/field/functions_trailer_reads_clean.py`, which is expected to fail. We saw 20 or 60 bytes on one packet read clean, and 20, 60 or 200 on every packet. 200 bytes on one packet are `not_captured`.
+**Fix in files.** A frame that leaves a function with a trailer which it did not have at the input is unknown, unless the function has `trailer`. It is no finding, as a switch in front of the capture may have added it. Trailers that nearly all frames of one capture have, and the next capture lacks, are that capture's.
+
+**Cost.** A function whose card pads with other bytes than zeros needs the permission, as it does live.
+
+**Test.** `Around.N1051_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.

@@ -1,4 +1,4 @@
-# N1500: without `--entry`, slight reordering of fast traffic leaves most blocks unknown
+# N1500: Without `--entry`, steady reordering of fast traffic still leaves many blocks unknown.
 
 Status: open
 Class: CAUTIOUS
@@ -13,3 +13,6 @@ Class: CAUTIOUS
 We think that the aligner ends the run at its marker and the verifier by its count, so that a packet seems to leave before it was sent. Both would have to move the marker.
 
 **Test.** Expected to fail: `Accounting.Open_N1500_WithoutAnEntryReorderingWithinABlockLeavesItClean`.
+
+**Mended in part.** A run is now taken as found if one of the next 32 ends where the counts say, and no packet between its marker and its end has a copy. The aligner lets a run's surplus be the next run's. 300 seeds each of `random_holds.py` and `random_copies.py` accuse nobody and vouch for no harm.
+The test's share of clean packets first rose only to 12%: the next run's guess skipped the packet that had overtaken, and fitted by its own moved marker. Without that guess it is 57%, and the test asks for 90%. What loses the rest was not traced.

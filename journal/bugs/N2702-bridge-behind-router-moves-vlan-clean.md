@@ -1,6 +1,6 @@
 # N2702: In capture files, a bridge behind a router can move a connection to another VLAN, and it reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -10,4 +10,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `is_odd_around` takes the VLAN and the addresses from `original.packet`, the first capture's, and not from the function's input.
 
-**Test.** `tests/finds/field/bridge_behind_router_moves_vlan_clean.py`, which is expected to fail.
+**Test.** `tests/finds/field/bridge_behind_router_moves_vlan_clean.py`, which failed before the fix.
+
+**Fix.** The function's input notes a frame's VLANs and addresses where they differ from the first capture's, and the output is held to those.

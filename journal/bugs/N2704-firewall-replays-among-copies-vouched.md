@@ -1,6 +1,6 @@
 # N2704: In capture files of nothing but copies, a function that may drop can replay one and drop a later one, and all is vouched for.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -11,4 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `Aligner::follow_its_entry` skips `Slips` behind a function that may drop. That is right for copies that seem late, but no drop makes them early. And `Slips::note` takes the first delay for the true one.
 
-**Test.** `tests/finds/field/firewall_replays_among_copies_vouched.py`, which is expected to fail.
+**Test.** `tests/finds/field/firewall_replays_among_copies_vouched.py`, which failed before the fix.
+
+**Fix.** Behind a function that may drop, copies that are early count. A drop of the very first copy is still open, under [N580](N580-swap-among-only-copies.md).

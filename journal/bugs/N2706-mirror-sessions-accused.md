@@ -1,6 +1,6 @@
 # N2706: A mirror's own ERSPAN headers can be taken for the traffic's, and an honest link is accused of changing every packet.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -11,4 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `shares_mirrors` is one flag for all the mirrors of two captures, at every depth, and a tenth of equal headers sets it.
 
-**Test.** `tests/finds/field/mirror_sessions_accused.py`, which is expected to fail.
+**Test.** `tests/finds/field/mirror_sessions_accused.py`, which failed before the fix.
+
+**Fix.** Each pair of mirror ends is judged by itself. A difference is a finding only if nearly all of its frames have the same headers in both captures. If only some have, it is a doubt.

@@ -1,6 +1,6 @@
 # N2709: Once `--receiver` names the true next hop, a link can send whole hosts to a stranger, and they read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -11,4 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `Receivers::needs_no_name` lets each host have its own receiver as soon as every next hop is named.
 
-**Test.** `tests/finds/field/named_receiver_lets_stranger_pass.py`, which is expected to fail.
+**Test.** `tests/finds/field/named_receiver_lets_stranger_pass.py`, which failed before the fix.
+
+**Fix.** Hosts may have their own receivers only on a link that has no next hop for them, and keeps none of their addresses. Any other needs its name.

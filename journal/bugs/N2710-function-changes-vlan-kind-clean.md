@@ -1,6 +1,6 @@
 # N2710: A function can turn some frames' 802.1Q tags into 802.1ad tags, and they read clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -11,4 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Only read. `KeptVlans::Place` holds the tags' numbers and not their types.
 
-**Test.** `tests/finds/field/function_changes_vlan_kind_clean.py`, which is expected to fail.
+**Test.** `tests/finds/field/function_changes_vlan_kind_clean.py`, which failed before the fix.
+
+**Fix.** The outer tag's type is a part of the VLAN's name, live too.

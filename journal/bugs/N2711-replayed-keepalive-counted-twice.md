@@ -1,6 +1,6 @@
 # N2711: In capture files, one keepalive that a NAT sends twice is told as an injection and a modification.
 
-Status: open
+Status: fixed
 Class: WRONG
 
 **Found by.** A tester (a model), on the real programs of 041d469f.
@@ -11,4 +11,6 @@ The script showed it in 10 of 10 runs, and its control in 0 of 10.
 
 **Cause.** Not traced. It is likely the fix of H823: copies of one packet are not `are_several`, so the extra frame no longer joins their family. With two such connections the answer is right.
 
-**Test.** `tests/finds/field/replayed_keepalive_counted_twice.py`, which is expected to fail.
+**Test.** `tests/finds/field/replayed_keepalive_counted_twice.py`, which failed before the fix.
+
+**Fix.** The guess was right. An unknown frame joins a family if any two packets have its contents, equal or not.

@@ -1,4 +1,4 @@
-# N380: An honest function that answers a lost fragment after more than 260 s is accused.
+# N380: An honest function is accused if it answers a fragment from before its witness started, over 260 s after that start.
 
 Status: open
 Class: WRONG
@@ -24,4 +24,11 @@ The witness now waits 260 s, which also covers a timer that is set from the TTL.
 
 **Reopened.** This entry was "one fragment lost before the chain got a stock firewall accused", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: An honest function that answers a lost fragment after more than 260 s is accused. Its reviewer: "not a limit of the evidence".
 
-**Test of what is open.** `tests/finds/field/late_fragment_error_accused.py`, which is expected to fail. It uses capture files, so it need not wait the 270 s.
+**Third fix.** Each unanswered first fragment that the witness gives up, for room or for age, leaves 20 bits of its key for good. It excuses one "reassembly time exceeded", however late. That replaces two tables.
+
+**Cost.** Up to a million counts for a function with `reject`, which never expire.
+
+**Test.** `Errors.N380_*`, which fails without the fix. The script that reopened this passes, with and without `--control`.
+
+**What is left.** A witness that has started knows no earlier fragments, and excuses any such error for 260 s. A later one is still `inject`. To excuse them for good would end that finding on every chain in the kernel, for a timer that no standard gives (RFC 791's is at most 255 s). We hold that a stated limit is right here, and a second model has yet to check it.
+`Errors.Open_N380_*` is expected to fail.

@@ -1,6 +1,6 @@
 # N408: A function with reject can still put bytes of its own in an answer's route, timestamp, signature or multipath option.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A developer (a model), as a limit of the fix of N384.
@@ -19,4 +19,8 @@ choose TCP options anyway. A late error about a fragment is in doubt unless its 
 
 **Reopened.** This entry was "a function can still send a few bytes of its own in an answer's options", with the status "fixed". A model that reviewed 27175e74 found this left, in its own words and figures: A function with `reject` can still put bytes of its own in an answer's route, timestamp, signature or multipath option. The dropped packet must have had one as long.
 
-**Test of what is open.** `tests/finds/field/answer_carries_bytes_in_an_option.py`, which is expected to fail. It plays a reset's signature option, in capture files.
+**Second fix.** An answer that has filled in an option is still tied to its packet, and is then in doubt: nothing can check bytes that the function wrote. To accuse would be wrong, since Linux must fill in a recorded route. With `normalize` a function may choose TCP options anyway.
+
+**Cost.** `ping -R` into a rejecting firewall leaves a block unknown.
+
+**Test.** `Errors.N408_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`. `NorInIpOptionsThatAreNotItsToFillIn` asked for the old answer, and now asks for the doubt.

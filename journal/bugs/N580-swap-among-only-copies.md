@@ -1,4 +1,4 @@
-# N580: In capture files of nothing but copies, a drop and a replay cancel and are vouched for, however far apart.
+# N580: Without `--entry`, in a capture of nothing but copies under 3 ms apart, a drop and a far replay can cancel and read clean.
 
 Status: open
 Class: CLEAN
@@ -28,4 +28,14 @@ Every byte that was sent did pass every point in time, so this is the case that 
 
 **Reopened.** This entry was "in capture files of nothing but identical packets, a drop and a replay can cancel", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files of nothing but copies, a drop and a replay cancel and are vouched for, however far apart. **Should answer unknown,** as the requirements say of such streams. The files are equal, which rules out an accusation and not doubt. The reason given is lost coverage (N422). Z22, D32.
 
-**Test of what is open.** `tests/finds/field/drop_and_replay_among_copies_vouched.py`, which is expected to fail. `swap_among_only_copies.py` asks for today's answer, so a fix must replace it.
+**Second fix.** The clock does show the swap: between the two deeds every copy is a period late or early. `captures/slips.h` averages each class's delay over spans of 100 ms, against that of the last packet which had no copies, and follows a drift of 200 ppm. Two spans in a row that are over half a period out are `identical_copies`.
+
+**A wrong turn.** We first measured delay on the timeline. That has the tagger's holds in it, of up to 3 ms, and 11 of 130 runs of N422's script lost most of their clean packets. Delay now runs from one capture's clock to the next's.
+
+**Cost.** An honest queue that grows by half a period, under nothing but copies, is unknown while it lasts.
+
+**Test.** `OnlyCopies.N580_*`, which replaces `swap_among_only_copies.py`. The script that reopened this passes, with and without `--control`.
+
+**What is left.** Without `--entry` there is only the timeline, so a shift of under `--max-delay` cannot be seen. At 2 ms, 4 of 9 far swaps read clean, and the timing code caught the rest. To doubt all such streams is N422 again. A manifest that gave the time at which each run's last packet was sent would end it.
+`OnlyCopies.Open_N580_*` is expected to fail.
+Also, a tester (a model) saw a drop of a capture's very first copy vouched for, beside a later replay: the first delay is taken for the true one.

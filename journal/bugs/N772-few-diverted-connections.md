@@ -1,6 +1,6 @@
 # N772: In capture files, a link that sends an eighth or more of the connections to a stranger reads clean.
 
-Status: open
+Status: fixed
 Class: CLEAN
 
 **Found by.** A tester (a model). The last release has it too.
@@ -22,4 +22,10 @@ the entry, and nothing in a capture says whose that is. To doubt an even spread 
 
 **Reopened.** This entry was "in capture files, four connections that a link sends to a strange receiver read clean", with the status "limit". A model that reviewed 27175e74 found this left, in its own words and figures: In capture files, a link that sends an eighth or more of the connections to a stranger reads clean. **Should answer unknown** for a second receiver, unless the user names it. The title is stale: its four connections are now unknown (D31).
 
-**Test of what is open.** `tests/finds/field/many_diverted_connections_read_clean.py`, which is expected to fail. It diverts 20 of 100 connections.
+**Second fix.** A new receiver needs no name only if nearly all of the packets go to it, or if each host has its own (`captures/receivers.h`). Any other is unknown until the user names it with `--receiver`. To ask only that a host's packets keep together was not enough: with one connection a host, a stranger gets whole hosts. So a receiver of over four IP addresses counts as a next hop.
+
+**Cost.** A router with two next hops exits 3 until they are named. Named, even [N778](N778-uneven-paths-not-clean.md)'s is clean. Three tests that asked for the old answer now name them.
+
+**Test.** `Around.N772_*`, which fails without the fix. The script that first showed the bug passes, with and without `--control`.
+
+**Since.** [N2709](N2709-named-receiver-lets-stranger-pass.md) narrowed the rule for hosts.

@@ -61,7 +61,7 @@ class Aligner {
   // A packet at the point just before.
   void enter(const Passage& passage);
   // The hop from there may drop packets.
-  void note_policy_drops() { may_drop_ = true; }
+  void note_policy_drops() { slips_.allow_drops(); }
 
   // Nothing at the capture's end, or once it is unrelated().
   std::optional<Placed> next();
@@ -141,7 +141,6 @@ class Aligner {
   Inside inside_;
   std::deque<Passage> ahead_;  // Those that entered after the frontier.
   Slips slips_;
-  bool may_drop_ = false;
   std::deque<Landmark> markers_;  // Those that have not been passed.
   std::optional<RunEnds> run_ends_;
   Nanos covered_ = kLongAgo;  // All landmarks before this time have been added.

@@ -89,6 +89,12 @@ void Aligner::place_unknown(Placed& placed) const {
   placed.bounds = {is_among_known ? landmarks_.frontier() : time, time};
   if (run_ends_ && next && (run_first || is_in_a_run(time)))
     placed.bounds = {landmarks_.frontier() == kLongAgo ? time : landmarks_.frontier() + 1, next->time};
+  // The last packets of a run that has too many may be the next run's, and have overtaken the marker.
+  if (run_ends_ && next && std::cmp_less_equal(anchor_->index, run_ends_->surplus(*next, anchor_->index))) {
+    const auto later = std::ranges::upper_bound(markers_, next->time, {}, &Landmark::time);
+    if (later != markers_.end() && later->run_first <= placed.bounds.hi + kOvertakenLimit)
+      placed.bounds.hi = std::max(placed.bounds.hi, later->run_first);
+  }
   // It may be any packet that is missing here, altered. In a long silence it is likelier to be none.
   if (!run_ends_)
     placed.bounds.hi =
@@ -188,7 +194,7 @@ void Aligner::follow_its_entry(Placed& placed) {
   if (!entry) return;
   if (const Nanos delay = placed.packet.clock - entry->clock; anchor_->index == 0) {
     slips_.anchor(delay);
-  } else if (!may_drop_) {
+  } else {
     placed.slipped_since = slips_.note(name, entry->time, delay);
   }
   if (entry->lo <= bounds.hi) return;

@@ -18,9 +18,10 @@ uint64_t fixed_contents(const Dissected& frame, Permissions allowed, const packe
 
 void Lookalikes::add(Digest digest, uint64_t fixed_contents, Nanos time) {
   if (fixed_contents == 0) return;
-  Member& latest = by_contents_.try_emplace(fixed_contents, digest).first->second;
+  const auto [found, is_new] = by_contents_.try_emplace(fixed_contents, digest);
+  Member& latest = found->second;
   latest.time = time;
-  latest.has_others |= latest.family != digest;
+  latest.has_others = !is_new;
   if (latest.family != digest) by_digest_[digest] = latest;
 }
 

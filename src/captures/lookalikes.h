@@ -22,7 +22,7 @@ class Lookalikes {
     return found == by_digest_.end() ? digest : found->second.family;
   }
 
-  // Whether packets that differ have these contents.
+  // Whether several packets have these contents.
   bool are_several(uint64_t fixed_contents) const {
     const auto found = by_contents_.find(fixed_contents);
     return found != by_contents_.end() && found->second.has_others;

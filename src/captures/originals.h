@@ -7,6 +7,7 @@
 
 #include "captures/excuses.h"
 #include "captures/uncovered.h"
+#include "permit/kept_vlans.h"
 
 namespace cw::verify {
 
@@ -74,7 +75,13 @@ struct Original {
   // As later points had it, for the other ends of their links; and what differed, until it is passed on.
   std::vector<std::pair<size_t, Uncovered>> uncovered;
   std::vector<LinkChange> changes;
-  std::vector<std::pair<size_t, uint64_t>> trailers;  // Where the end of a link had another.
+  // As the ends of links had it, where that is otherwise.
+  struct Arrival {
+    size_t point = 0;
+    uint64_t trailer = 0;
+    packet::KeptVlans::Place place;
+  };
+  std::vector<Arrival> arrivals;
 
   bool awaited_at(size_t later) const { return point < later && (taken >> later & 1) == 0; }
   Cover* cover_at(size_t at) {

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMostOwnHosts = 4;  // A receiver with more IP addresses is a next hop.
 constexpr size_t kMaxKeys = 1'800'000;
 
-enum Tally : uint8_t { kAll, kOfReceiver, kOfHost, kOfBoth, kHosts };
+enum Tally : uint8_t { kAll, kOfReceiver, kOfHost, kOfBoth, kHosts, kNextHops };
 
 }  // namespace
 
@@ -23,7 +23,7 @@ Status Receivers::name(std::string_view address) {
   return {};
 }
 
-void Receivers::count(const Choice& choice) {
+void Receivers::count(const Choice& choice, bool is_kept) {
   const auto& [given, receiver, host] = choice;
   const auto add = [&](uint64_t key) {
     uint64_t* count = slot(counts_, key, kMaxKeys);
@@ -34,16 +34,15 @@ void Receivers::count(const Choice& choice) {
   add(hash_of(given, kOfHost, host));
   if (add(hash_of(given, kOfBoth, receiver, host)) == 1 &&
       add(hash_of(given, kHosts, receiver)) == kMostOwnHosts + 1)
-    next_hops_[given].push_back(receiver);
+    add(hash_of(given, kNextHops));
+  if (is_kept) add(hash_of(given, kNextHops));
 }
 
 bool Receivers::needs_no_name(const Choice& choice) const {
   const auto count = [&](auto... parts) { return value_of(counts_, hash_of(choice.given, parts...)); };
   if (nearly_all(count(kOfReceiver, choice.receiver), count(kAll))) return true;
-  const auto next_hops = next_hops_.find(choice.given);
-  const auto is_known = [&](uint32_t receiver) { return named_.contains(receiver); };
-  return nearly_all(count(kOfBoth, choice.receiver, choice.host), count(kOfHost, choice.host)) &&
-         (next_hops == next_hops_.end() || std::ranges::all_of(next_hops->second, is_known));
+  return count(kNextHops) == 0 &&
+         nearly_all(count(kOfBoth, choice.receiver, choice.host), count(kOfHost, choice.host));
 }
 
 }  // namespace cw::verify

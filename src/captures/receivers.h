@@ -23,7 +23,7 @@ class Receivers {
   bool is_named(const Choice& choice) const { return named_.contains(choice.receiver); }
   void take_names_of(const Receivers& other) { named_ = other.named_; }
 
-  void count(const Choice& choice);
+  void count(const Choice& choice, bool is_kept);
 
   // Whether nearly all go to this receiver, or else each host has its own, as on a subnet.
   bool needs_no_name(const Choice& choice) const;
@@ -31,7 +31,6 @@ class Receivers {
  private:
   std::set<uint32_t> named_;
   boost::unordered_flat_map<uint64_t, uint64_t> counts_;
-  boost::unordered_flat_map<uint64_t, std::vector<uint32_t>> next_hops_;  // By `given`.
 };
 
 }  // namespace cw::verify

@@ -46,7 +46,7 @@ Reconciler::Reconciler(Place place, FrameSource frames, const Survey& survey, co
                       {survey.wrappings, earlier.wrappings},
                       {earlier.wrappings, survey.wrappings},
                       survey.recuts_datagrams_of(earlier),
-                      survey.shares_mirrors_with(earlier)});
+                      survey.compare_mirrors(earlier)});
     other_forms_ |= survey.differs_in_forms_from(earlier);
   };
   pair_with(reference);

@@ -68,8 +68,8 @@ class Reconciler {
     OwnWraps ours;
     OwnWraps theirs;
     bool recuts_datagrams;
-    bool shares_mirrors;
-    std::optional<Nanos> offset;  // From this capture's clock to that one's.
+    boost::unordered_flat_map<uint64_t, Likeness> mirrors;  // See Survey::compare_mirrors().
+    std::optional<Nanos> offset;                            // From this capture's clock to that one's.
   };
 
   // What a frame is: one original, or pieces of some, or neither.
@@ -126,7 +126,8 @@ class Reconciler {
 
   // These are in reconciler_around.cc.
   Likeness fit(const Dissected& frame, const Original& original, bool whole) const;
-  std::optional<Likeness> fit_changed_tunnel(const Dissected& frame, const packet::Interior::Packet& entered);
+  void tie_tunnel(const Dissected& frame, const packet::Interior::Packet& entered, Likeness& around,
+                  bool& same);
   bool is_odd_around(const Dissected& frame, Original& original);
   bool has_own_trailer(const Dissected& frame, const Original& original);
 
@@ -179,6 +180,7 @@ class Reconciler {
   Twins twins_;
   packet::Interior tunnels_;  // Of the outer packets whose inner ones have been tied.
   packet::KeptVlans kept_vlans_;
+  bool has_tied_tunnels_ = false;  // Else each side of the function may have a tunnel of its own.
   GuessedEnds guessed_ends_;
   uint64_t noted_ = 0;                                       // The serial of the next Original to join those
   std::multimap<Nanos, std::shared_ptr<Original>> outside_;  // that are not yet due to enter it.

@@ -35,9 +35,14 @@ Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool 
   const auto differ = [&](const Tunnel& ours, const Tunnel& theirs) {
     return whole ? ours.whole != theirs.whole : ours.header != theirs.header;
   };
+  Likeness mirrors = Likeness::kSame;
+  const auto is_changed = [&](const Tunnel& ours, const Tunnel& theirs) {
+    if (differ(ours, theirs) || is_killed(ours, theirs))
+      mirrors = std::max(mirrors, value_of(pair.mirrors, ours.ends));
+    return mirrors == Likeness::kChanged;
+  };
   if (any_of_both(frame.tunnels, first.tunnels, differ) ||
-      (pair.shares_mirrors && (any_of_both(frame.mirrors, first.mirrors, differ) ||
-                               any_of_both(frame.mirrors, first.mirrors, is_killed))))
+      any_of_both(frame.mirrors, first.mirrors, is_changed))
     return Likeness::kChanged;
 
   const bool tails_fit = (whole && frame.tail == first.tail) ||
@@ -45,36 +50,52 @@ Likeness Reconciler::fit(const Dissected& frame, const Original& original, bool 
                          (frame.tail == 0 ? first.tail == 0 || first.partial || pair.earlier.has_trailers()
                                           : first.tail == 0 && !frame.partial && survey_.has_trailers());
   return std::max(OwnWraps::compare(frame, pair.ours, first, pair.theirs),
-                  tails_fit ? Likeness::kSame : Likeness::kDoubtful);
+                  tails_fit ? mirrors : Likeness::kDoubtful);
 }
 
-// A live witness ties the outermost packet. Nothing unless the function may have changed that one so.
-std::optional<Likeness> Reconciler::fit_changed_tunnel(const Dissected& frame,
-                                                       const packet::Interior::Packet& entered) {
+// A live witness ties the outermost packet. This does so too, and corrects what fit() and the inner tie said.
+void Reconciler::tie_tunnel(const Dissected& frame, const packet::Interior::Packet& entered, Likeness& around,
+                            bool& same) {
   const std::shared_ptr<Original>& given = Given::of(entered).original;
   const Dissected& first = given->packet;
-  if (frame.tunnels.empty() || first.tunnels.empty()) return std::nullopt;
+  if (frame.tunnels.empty() || first.tunnels.empty()) return;
   tunnels_.enter({given, first.outer, digester_.digest_of(first.outer), first.identity, given->time});
   const packet::Interior::Tie tied =
       tunnels_.leave(frame.outer, digester_.digest_of(frame.outer), given->time);
-  if (tied.kind != packet::TieKind::kChanged || tied.entered.front()->altered) return std::nullopt;
-  return tied.entered.front()->doubtful ? Likeness::kDoubtful : Likeness::kSame;
+  using enum packet::TieKind;
+  if (tied.kind == kChanged && !tied.entered.front()->altered) {
+    around = tied.entered.front()->doubtful ? Likeness::kDoubtful : Likeness::kSame;
+    same = false;
+  } else if (tied.kind == kUnknown ? tied.like != nullptr && tied.lacks == 0 && has_tied_tunnels_
+                                   : tied.kind != kSame) {
+    around = std::max(around, Likeness::kDoubtful);
+  }
+  has_tied_tunnels_ |= tied.kind == kChanged;
 }
 
 // Whether the function before this point has given the frame a VLAN or a trailer that it may not. A switch in
 // front of the capture may have done either, so that is only a doubt.
 bool Reconciler::is_odd_around(const Dissected& frame, Original& original) {
-  if (!place_.after_function) {
-    if (frame.trailer != original.packet.trailer) original.trailers.emplace_back(place_.point, frame.trailer);
-    return false;
-  }
   const auto place_of = [](const Dissected& each) {
     packet::KeptVlans::Place place = packet::KeptVlans::Place::of(each.bytes, each.outer);
     if (place.vlans == Vlans{}) place.vlans = each.inner.connection.vlans;
     return place;
   };
-  return !kept_vlans_.admit(std::array{place_of(original.packet)}, place_of(frame),
-                            hash_of(frame.tag, frame.vantage), frame.clock) ||
+  packet::KeptVlans::Place entry = place_of(original.packet);
+  if (!place_.after_function) {
+    if (!place_.is_exit && (frame.trailer != original.packet.trailer || place_of(frame) != entry))
+      original.arrivals.push_back({place_.point, frame.trailer, place_of(frame)});
+    return false;
+  }
+  // An earlier point's steps may free an original that this one has given up.
+  if (!place_.earlier.empty() && original.awaited_at(place_.point - 1) &&
+      original.time >= reached_ - kOvertakenLimit)
+    place_.earlier.back()->run_just_until(original.time + Aligner::kTolerance);
+  for (const Original::Arrival& arrival : original.arrivals) {
+    if (arrival.point + 1 == place_.point) entry = arrival.place;
+  }
+  return !kept_vlans_.admit(std::array{entry}, place_of(frame), hash_of(frame.tag, frame.vantage),
+                            frame.clock) ||
          has_own_trailer(frame, original);
 }
 
@@ -82,8 +103,9 @@ bool Reconciler::has_own_trailer(const Dissected& frame, const Original& origina
   if (frame.trailer_size == 0 || frame.trailer == original.packet.trailer ||
       (place_.extras & kTrailer) != 0 || (adds_trailers_ && survey_.has_usual_trailer(frame)))
     return false;
-  if (!place_.earlier.empty()) place_.earlier.back()->run_until(original.time);
-  return std::ranges::count(original.trailers, std::pair(place_.point - 1, frame.trailer)) == 0;
+  return std::ranges::none_of(original.arrivals, [&](const Original::Arrival& arrival) {
+    return arrival.point + 1 == place_.point && arrival.trailer == frame.trailer;
+  });
 }
 
 }  // namespace cw::verify

@@ -361,10 +361,8 @@ bool Reconciler::take_tied(Dissected& frame, Interior::Tie& tie) {
   for (const Interior::Packet* entered : tie.entered) {
     Original& given = original_of(*entered);
     Likeness around = fit(frame, given, same);
-    if (const auto outer = around != Likeness::kSame ? fit_changed_tunnel(frame, *entered) : std::nullopt) {
-      around = *outer;
-      same = false;
-    }
+    if (around != Likeness::kSame || (same && (place_.allowed & kNat) != 0))
+      tie_tunnel(frame, *entered, around, same);
     if (is_odd_around(frame, given)) around = std::max(around, Likeness::kDoubtful);
     Original::Cover seen{.altered = entered->altered || around == Likeness::kChanged,
                          .doubtful = entered->doubtful || frame.snapped || around == Likeness::kDoubtful};

@@ -40,6 +40,12 @@ class RunEnds {
   // Whether another waiting packet is the same as this one.
   bool is_repeated(const CapturedPacket& packet) const { return copies_.at(packet.digested.digest) > 1; }
 
+  // How many packets too many the next run has, if `marker` is its own and ends it at this index.
+  ptrdiff_t surplus(const Landmark& marker, size_t index) const {
+    return runs_.empty() || runs_.front().time != marker.time ? 0
+                                                              : placed_ + index + 1 - runs_.front().run_count;
+  }
+
   // The first end that is not before `frontier`. `offset`, added to the clock, gave the timeline until now.
   std::optional<End> next(Nanos frontier, std::optional<Nanos> offset);
 

@@ -26,7 +26,7 @@ std::optional<Nanos> Slips::note(uint64_t name, Nanos entered, Nanos delay, uint
   if (const double span = entered - stream.since; span >= kSpan) {
     const double lag = stream.lag / stream.samples;
     const double period = span / stream.copies;
-    const bool is_out = 2 * std::abs(lag) > period && std::abs(lag) > hold_;
+    const bool is_out = 2 * std::abs(lag) > period && std::abs(lag) > hold_ && (lag < 0 || !may_drop_);
     stream = {.since = entered,
               .drift = stream.drift + (is_out ? 0 : std::clamp(lag, -kMostDrift * span, kMostDrift * span)),
               .spans_out = is_out ? std::min(stream.spans_out + 1, kLeastSpans) : 0,

@@ -13,6 +13,8 @@ class Slips {
  public:
   // Each delay may include a hold of up to this, by the tagger.
   void allow_for(Nanos hold) { hold_ = hold; }
+  // Copies may then be late, but never early.
+  void allow_drops() { may_drop_ = true; }
 
   // A packet that can be no other took so long, by the two captures' clocks.
   void anchor(Nanos delay) {
@@ -39,6 +41,7 @@ class Slips {
   };
 
   Nanos hold_ = 0;
+  bool may_drop_ = false;
   std::optional<Nanos> delay_;
   boost::unordered_flat_map<uint64_t, Stream> streams_;
 };

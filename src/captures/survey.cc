@@ -121,8 +121,9 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
   }
   tails += frame.tail != 0 && !frame.partial;
   uncovered_sum += hash_of(frame.digest, Uncovered::of(frame, true).hash());
+  in_mirrors_ += !frame.mirrors.empty();
   for (const Tunnel& mirror : frame.mirrors) {
-    if (mirrored_.size() < kMaxHabitKeys) mirrored_.insert(hash_of(frame.digest, mirror.whole));
+    if (in_mirrors_ < kMaxHabitKeys) mirrored_[mirror.ends].insert(hash_of(frame.digest, mirror.whole));
   }
   if (frame.trailer_size != 0) {
     if (++trailers_ < kMaxHabitKeys) trailed_.insert(hash_of(frame.digest, frame.trailer));
@@ -143,8 +144,12 @@ void Survey::note(const packet::CapturedFrame& captured, const Dissected& frame)
     const bool cut = frame.inner.cut && !frame.snapped;
     *longest = {size, cut || (longest->cut && size == longest->size)};
   }
+  const Connection& inner = frame.inner.connection;
+  const uint16_t udp_port = inner.proto == packet::kUdp ? inner.dest_port : 0;
+  udp_ports_[udp_port] = udp_port != 0;
+  errors_ += inner.proto == packet::kIcmp || inner.proto == packet::kIcmp6;
   if (const Form form = form_of(frame); form.key != 0) {
-    if (FormCount* count = slot(forms_, form.key)) *count = {form.name, count->frames + 1};
+    if (FormCount* count = slot(forms_, form.key)) *count = {form.name, count->frames + 1, udp_port};
   }
   if (begins_tunnel_packet(frame.inner)) {
     const uint64_t wrapping =
@@ -174,6 +179,21 @@ void Survey::note_segment(const Dissected& frame) {
 bool Survey::shares(const Hashes& ours, const Hashes& theirs) {
   const uint64_t both = std::ranges::count_if(ours, [&](uint64_t each) { return theirs.contains(each); });
   return both != 0 && is_large(both, std::min(ours.size(), theirs.size()));
+}
+
+boost::unordered_flat_map<uint64_t, Likeness> Survey::compare_mirrors(const Survey& other) const {
+  boost::unordered_flat_map<uint64_t, Likeness> meanings;
+  for (const auto& [ends, ours] : mirrored_) {
+    const auto theirs = other.mirrored_.find(ends);
+    if (theirs == other.mirrored_.end()) continue;
+    const uint64_t both =
+        std::ranges::count_if(ours, [&](uint64_t each) { return theirs->second.contains(each); });
+    const bool are_sessions = !shares(ours, theirs->second) && 2 * in_mirrors_ > frames;
+    meanings[ends] = nearly_all(both, std::min(ours.size(), theirs->second.size())) ? Likeness::kChanged
+                     : are_sessions                                                 ? Likeness::kSame
+                                                                                    : Likeness::kDoubtful;
+  }
+  return meanings;
 }
 
 bool Survey::adds_trailers(const Survey& next) const {
@@ -235,10 +255,12 @@ bool Survey::recuts_datagrams_of(const Survey& other) const {
 
 std::optional<std::string_view> Survey::form_beyond(const Survey& other) const {
   for (const auto& [key, form] : forms_) {
-    // If the other has next to nothing in their place, they were dropped or added, and wrap none of its
-    // frames.
-    const bool may_wrap =
-        other.frames >= frames - form.frames + std::min(form.frames, other.frames) / kFormShare;
+    // If the other has next to nothing in their place, they were dropped, rejected or added, and wrap none of
+    // its frames.
+    const uint64_t theirs = other.frames - (other.errors_ - std::min(errors_, other.errors_));
+    const bool may_wrap = !other.udp_ports_[form.udp_port] &&
+                          (form.frames == frames ||
+                           theirs >= frames - form.frames + std::min(form.frames, theirs) / kFormShare);
     if (may_wrap && form.frames >= std::max(kHabit, frames / kFormShare) && !other.forms_.contains(key))
       return form.name;
   }

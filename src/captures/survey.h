@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 #include <set>
@@ -52,9 +53,9 @@ class Survey {
     return subnet_chatter_.contains(chatter.digest) || link_chatter_.contains(chatter.digest);
   }
 
-  // Whether both have the same packets in the same mirror headers. These are then the traffic's own, since a
-  // switch that mirrors two ports numbers each copy anew.
-  bool shares_mirrors_with(const Survey& other) const { return shares(mirrored_, other.mirrored_); }
+  // By the ends of each mirror: what it means if a frame has other headers there than in the other capture.
+  // They are the traffic's own if nearly all are the same, and two sessions' if few are and all is mirrored.
+  boost::unordered_flat_map<uint64_t, Likeness> compare_mirrors(const Survey& other) const;
 
   // Whether nearly every frame has a trailer, and `next`, at the other end of a link, does not have the same.
   bool adds_trailers(const Survey& next) const;
@@ -101,6 +102,7 @@ class Survey {
   struct FormCount {
     std::string_view name;
     uint64_t frames = 0;
+    uint16_t udp_port = 0;  // Of the last, or 0.
   };
 
   struct Segment {
@@ -129,8 +131,11 @@ class Survey {
   boost::unordered_flat_map<uint64_t, FormCount> forms_;
   Hashes link_chatter_;  // Senders and digests.
   Hashes subnet_chatter_;
-  Hashes mirrored_;  // The first frames in mirrors, with their headers.
-  Hashes trailed_;   // The first with trailers.
+  std::map<uint64_t, Hashes> mirrored_;  // By their ends: the first frames in mirrors, with their headers.
+  uint64_t in_mirrors_ = 0;
+  uint64_t errors_ = 0;  // ICMP packets.
+  std::bitset<UINT16_MAX + 1> udp_ports_;
+  Hashes trailed_;  // The first with trailers.
   Counts trailer_sizes_;
   uint64_t trailers_ = 0;
 };

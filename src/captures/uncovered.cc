@@ -158,7 +158,7 @@ void LinkHabits::note(size_t link, Tag tag, const Uncovered& before, const Uncov
   // Where the first capture shows no receiver, the sender tells the two directions apart.
   const Receivers::Choice receiver{hash_of(link, before.receiver != 0 ? before.receiver : after.sender),
                                    after.receiver, after.destination};
-  if (!links_counted_) receivers.count(receiver);
+  if (!links_counted_) receivers.count(receiver, before.receiver == after.receiver);
   const auto note_field = [&](size_t field, std::optional<uint32_t> from, std::optional<uint32_t> to,
                               uint64_t given, uint64_t choice) {
     if (!from || !to) return;

@@ -96,7 +96,6 @@ Nanos Core::State::unread_from(Where where) const {
 
 // When a tick next has more to do than to forget.
 Nanos Core::State::next_work() const {
-  if (!teller_.idle() || !std::ranges::all_of(counters_ | std::views::values, &Counter::idle)) return now;
   Nanos next = gaps_.empty() ? kForever : gaps_.begin()->first;
   for (const auto& [source, log] : logs) {
     // A join lengthens the limits, so what is overdue before it must be forgotten before it.
@@ -110,9 +109,16 @@ void Core::State::advance(Output& out, size_t sift_from) {
   for (const auto& [source, log] : logs) through = std::min(through, log.through());
   sift(through, sift_from);
   while (now + kTick <= through) {
-    // One empty tick forgets all that many would.
-    const __int128 idle_ticks = (__int128{std::min(next_work(), through)} - now) / kTick - 2;
-    if (idle_ticks > 0) now = static_cast<Nanos>(now + idle_ticks * kTick);
+    // One empty tick forgets all that many would. What is still inside when every limit has long passed
+    // waits for a sighting with wide bounds, as capture files give.
+    constexpr Nanos kPastAllLimits = 4 * kLateLimit;
+    const Nanos next = next_work();
+    if (next <= now + kTick || !worked_at_) worked_at_ = now;
+    const bool may_skip =
+        now > *worked_at_ + kPastAllLimits ||
+        (teller_.idle() && std::ranges::all_of(counters_ | std::views::values, &Counter::idle));
+    const __int128 idle_ticks = (__int128{std::min(next, through)} - now) / kTick - 2;
+    if (may_skip && idle_ticks > 0) now = static_cast<Nanos>(now + idle_ticks * kTick);
     step(out);
   }
 }

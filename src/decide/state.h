@@ -92,6 +92,7 @@ class Core::State {
   std::map<Where, Counter> counters_;
   std::multimap<Nanos, Gap> gaps_;  // Those yet to be taken in, by `from`.
   std::map<Source, Gap> unsent_;    // The last kUnsent of each source at which packets leave the chain.
+  std::optional<Nanos> worked_at_;  // When a sighting or a gap was last due. It only saves ticks.
   Teller teller_;
   Nanos stalls_from_ = kLongAgo;  // The last series of times in which taps held packets for long.
   Nanos stalls_until_ = kLongAgo;

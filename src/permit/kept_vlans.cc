@@ -10,8 +10,11 @@ namespace cw::packet {
 // Only Ethernet has both addresses.
 KeptVlans::Place KeptVlans::Place::of(Bytes frame, const Parsed& outermost) {
   Place place{outermost.connection.vlans};
-  if (frame.size() >= kEthernetSize && outermost.link_source == &frame[kLinkAddressSize])
-    place.addresses = combined(load<uint64_t>(frame.data()), load<uint32_t>(&frame[8])) | 1;
+  if (frame.size() < kEthernetSize || outermost.link_source != &frame[kLinkAddressSize]) return place;
+  place.addresses = combined(load<uint64_t>(frame.data()), load<uint32_t>(&frame[8])) | 1;
+  // The same number in another type of tag is another VLAN.
+  if (const uint16_t type = load_be16(&frame[12]); place.vlans[0] != 0 && type != kEtherVlan)
+    place.vlans[0] |= type == 0x88a8 ? 0x1000 : 0x2000;
   return place;
 }
 

@@ -461,6 +461,20 @@ TEST_F(Accounting, K10_WithoutAnEntryOnePacketsUncoveredChangeIsNotVouchedFor) {
   }
 }
 
+TEST_F(Accounting, U38_WithoutAnEntryARunsLastPacketMayChangePlaces) {
+  tag_options_.flows = "chain";
+  Trace input;
+  for (int i = 0; i < 10'000; ++i) input.push_back(made_up(kStart + i * 300 * kMicrosecond, i));
+  const Trace sent = tag(input);
+  verify_options_.entry.clear();
+  constexpr size_t kLast = 511;
+  for (const size_t other : {kLast - 1, kLast + 1}) {
+    Trace exit = sent;
+    std::swap(exit[kLast].bytes, exit[other].bytes);
+    EXPECT_EQ(verify(exit).of(sent[kLast].block), "clean");
+  }
+}
+
 TEST_F(Accounting, Open_N1500_WithoutAnEntryReorderingWithinABlockLeavesItClean) {
   tag_options_.flows = "chain";
   Trace input;

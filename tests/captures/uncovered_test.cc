@@ -37,7 +37,7 @@ struct Routed {
 TEST(LinkHabits, AmongManyHostsOnlyAWholeHostMayHaveARareReceiver) {
   Routed routed(100'000);
   EXPECT_FALSE(routed.habits.is_habit(routed.whole_host)) << "N772: beside a next hop it may be a stranger.";
-  ASSERT_TRUE(routed.habits.receivers.name("02:00:00:00:00:01"));
+  ASSERT_TRUE(routed.habits.receivers.name("02:00:00:00:00:02"));
   EXPECT_TRUE(routed.habits.is_habit(routed.whole_host));
   EXPECT_FALSE(routed.habits.is_habit(routed.odd_connection));
 }

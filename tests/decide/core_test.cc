@@ -449,5 +449,19 @@ TEST_F(Firewall, SurvivesAnySavedBytes) {
   EXPECT_GT(loaded, 0);
 }
 
+// It would take 60 billion ticks.
+TEST(WideBounds, N1972_ACenturysWaitForOneExitEnds) {
+  constexpr Nanos kCentury = Nanos{100} * 365 * 24 * 3600 * kSecond;
+  Core core(plain_chain({}), 0);
+  core.add({0, 0}, std::array{Sighting{{1, 1}, kSecond, kSecond}});
+  core.add({1, 0}, std::array{Sighting{{1, 1}, kSecond, kCentury}});
+  core.reach({0, 0}, kCentury + kLateLimit);
+  core.reach({1, 0}, kCentury + kLateLimit);
+  Output out;
+  core.advance(out);
+  EXPECT_EQ(core.decided({0, 0}), 1);
+  EXPECT_THAT(out.findings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace cw::decide

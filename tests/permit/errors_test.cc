@@ -509,5 +509,11 @@ TEST(Errors, N380_EachUnjoinedFragmentExcusesOneErrorHoweverLate) {
   }
 }
 
+TEST(Errors, Open_N380_NorIsOneAccusedThatIsAboutAFragmentFromBeforeTheStart) {
+  Function function({.allowed = kReject, .began = 0, .lacks_past = true});
+  function.now = 270 * kSecond;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(function.leave(unjoined(fragments(kSix, 1480)[0])).kind, kUnknown), "");
+}
+
 }  // namespace
 }  // namespace cw::packet::played

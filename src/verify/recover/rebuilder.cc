@@ -21,7 +21,10 @@ constexpr Nanos kBlockedWait = 100 * kMillisecond;
 
 // How many traces a search without details passes over.
 constexpr uint64_t kFarReach = 8 * tap::kMaxRunPackets;
-constexpr size_t kLaterRuns = 16;
+
+// And one without sums, for a later marker that is in its place.
+constexpr size_t kLaterRuns = 32;
+constexpr uint64_t kMarkersReach = kLaterRuns * tap::kMaxRunPackets;
 
 bool is_brief(const PointLog::Run& run) { return run.summary.last - run.summary.first <= kBriefRun; }
 bool is_repeat(const Trace& trace) { return trace.is(Trace::kRepeat); }
@@ -77,7 +80,8 @@ Rebuilder::Fit Rebuilder::guess(const PointLog::Run& run, std::vector<Trace>& tr
   const uint64_t after = awaited.after_taken();
   const uint64_t first = std::max(below.head(), after - std::min(after, Awaited::kReach));
   Fit fit = try_from(first, run, traces);
-  if (fit == Fit::kDiffers && after > first) fit = try_from(after, run, traces);
+  if (fit == Fit::kDiffers && after > first && !(marker_moved_ && run.for_sum == Asked::kGone))
+    fit = try_from(after, run, traces);
   return fit;
 }
 
@@ -100,7 +104,7 @@ Rebuilder::Fit Rebuilder::try_from(uint64_t place, const PointLog::Run& run, std
 }
 
 void Rebuilder::take_guess(const PointLog::Run& run, std::vector<Trace>& traces) {
-  found_none_ = false;
+  found_none_ = marker_moved_ = false;
   if (guess_end_ > guess_begin_) {
     for (uint64_t place = guess_begin_; place < guess_end_; ++place) below[place].flags |= Trace::kTaken;
     awaited.overtake(below, guess_end_);
@@ -185,11 +189,12 @@ Rebuilder::Result Rebuilder::without_details(const PointLog& log, std::vector<Tr
     return unchecked ? Result::kUnchecked : Result::kSummed;
   }
   if (below.through < run.bounds().hi + (unchecked ? verify::kStallLimit : kGuessWait) &&
-      below.end() < awaited.after_taken() + kFarReach)
+      below.end() < awaited.after_taken() + (unchecked ? kMarkersReach : kFarReach))
     return Result::kWaitsForBelow;
   traces.clear();
   // While there are sums, a cut would only take traces that they could prove to be the next run's.
-  return unchecked && cut_by_marker(log, traces) ? Result::kUnchecked : Result::kLost;
+  marker_moved_ = unchecked && cut_by_marker(log, traces);
+  return marker_moved_ ? Result::kUnchecked : Result::kLost;
 }
 
 // After a run that was lost, nothing says where the next one's traces begin.
@@ -216,7 +221,7 @@ bool Rebuilder::cut_by_marker(const PointLog& log, std::vector<Trace>& traces) {
   const PointLog::Run& run = log.runs().front();
   const size_t count = run.summary.count;
   std::vector<uint64_t> places;
-  for (uint64_t place = below.head(); place < below.end() && places.size() < kFarReach; ++place) {
+  for (uint64_t place = below.head(); place < below.end() && places.size() < kMarkersReach; ++place) {
     if (below.segment_of(place).lo > run.bounds().hi + verify::kStallLimit) break;
     if (!below[place].is(Trace::kTaken)) places.push_back(place);
   }

@@ -70,6 +70,7 @@ class Rebuilder {
   uint64_t guess_begin_ = 0;  // The free traces between these are the last guess.
   uint64_t guess_end_ = 0;
   size_t read_ahead_ = 0;       // Grows while run after run has to be fetched.
+  bool marker_moved_ = false;   // In the last run, so what that passed over is no extra.
   bool found_none_ = false;     // Of the last run's packets.
   bool prompt_ = false;         // No trace has been left over since a guess last held.
   std::optional<Nanos> delay_;  // From the tagger's clock to the exit's, for the last packet of a run.

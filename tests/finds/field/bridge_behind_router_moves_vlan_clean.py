@@ -3,7 +3,7 @@
 Trigger: the link before the bridge changes the Ethernet addresses. Control: it keeps them.
 """
 
-# Open: N2702
+# Fixed: N2702
 import struct
 
 from files import CONTROL, MACS, MS, background, hop, main, mixed, tag, verify

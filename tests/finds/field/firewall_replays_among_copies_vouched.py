@@ -3,7 +3,7 @@
 Control: the function may not drop.
 """
 
-# Open: N2704
+# Fixed: N2704
 from files import CONTROL, MS, Packet, hop, main, paced, tag, verify
 
 

@@ -3,7 +3,7 @@
 Control: it changes the number instead.
 """
 
-# Open: N2710
+# Fixed: N2710
 import struct
 
 from files import CONTROL, MACS, background, hop, main, tag, verify

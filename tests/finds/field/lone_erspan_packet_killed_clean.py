@@ -3,7 +3,7 @@
 Trigger: it sets the outer TTL to 1, and changes the outer IP id too. Control: it keeps the id.
 """
 
-# Open: N2708
+# Fixed: N2708
 import struct
 
 from files import CONTROL, MS, Packet, background, hop, main, mixed, paced, tag, verify

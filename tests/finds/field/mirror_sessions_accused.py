@@ -4,7 +4,7 @@ Trigger: entry and exit are two sessions of one switch, and a third of the traff
 session number, and the exit's count skips one half way. Control: no such traffic, and no skip.
 """
 
-# Open: N2706
+# Fixed: N2706
 import struct
 
 from files import CONTROL, MS, Packet, background, hop, main, mixed, noise, paced, tag, verify

@@ -3,7 +3,7 @@
 Trigger: `--receiver` names the next hop of the other 19 hosts. Control: none is named.
 """
 
-# Open: N2709
+# Fixed: N2709
 from files import CONTROL, Packet, hop, main, noise, paced, tag, verify
 
 

@@ -3,7 +3,7 @@
 Trigger: the 400 packets are GRE. Control: they are IP-in-IP.
 """
 
-# Open: N2700
+# Fixed: N2700
 from files import CONTROL, Packet, hop, main, noise, paced, tag, verify
 
 

@@ -3,7 +3,7 @@
 Trigger: a third of the packets are ESP, and each gets an ICMP error. Control: they are dropped in silence.
 """
 
-# Open: N2701
+# Fixed: N2701
 from files import CLIENT, CONTROL, MS, PUBLIC, Packet, background, hop, main, mixed, noise, paced, tag, verify
 
 

@@ -3,7 +3,7 @@
 Trigger: the connection's keepalives are identical. Control: each has its own IP id.
 """
 
-# Open: N2711
+# Fixed: N2711
 from files import CONTROL, MS, PUBLIC, Packet, background, hop, main, mixed, paced, tag, verify
 
 
