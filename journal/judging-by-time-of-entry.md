@@ -29,6 +29,13 @@ and that a removed chain went on accusing. Each was a case where the rules of on
 `simulate --spare-taps` changes keys, flow policies and permissions up to five times in a row, while verifiers, ledgers and gateways fail. In half its seeds no permission takes new ties, and no block may then be of unknown contents without a deed.
 tests/live_check makes bursts too, and no longer lets a change excuse anything.
 
+We made one run of each outside checker on the real programs, for 70 s on three busy cores, where they ask for five quiet ones.
+
+| Checker | Result |
+|---|---|
+| tests/live_check, seed 91, plain points, with changes, drains and killed verifiers | No deed was hidden, and no block was unknown without a cause. 10 injections were told only as sequels, which looks like [U16](bugs/U16-about-30-s-after-upgrade.md). 10 verdicts were up to 0.4 s late. |
+| The history testers', seed 911, all faults | Of 461 deeds 421 were told and 38 excused, and no excuse was unexplained. 2 findings named no connection, and one pushed incident had another severity. 13 claims of freshness were too early on the chain with two taggers; the two that we read came while one was paused. None of these was traced. |
+
 ## The cost
 
 A chain's first `nat` or `normalize` costs what a new key does, and so does the end of its last. A chain with several taggers has mark 4. A withdrawn `may_drop` ends at once for the packets that enter later.
